@@ -1,0 +1,209 @@
+//! What the application asks for, and what it gets back.
+
+use std::any::Any;
+use std::fmt;
+use std::time::Duration;
+
+use graywire_plan::{Collective, Member};
+use graywire_sum::{Dtype, Op, SumMode};
+use graywire_wire::Rank;
+use serde::{Deserialize, Serialize};
+
+/// Names a communicator. Its members derive it alike from its name and its list of ranks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GroupId(pub u64);
+
+impl GroupId {
+    /// The communicator of all the job's ranks, which is always open.
+    pub const WORLD: Self = Self(0);
+}
+
+/// Pairs a request with its [`Completion`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+/// The caller's memory, which the engine holds from a request until its completion.
+///
+/// Input and output may overlap: the output is written only after the call has committed.
+pub trait Buffers: Any + Send {
+    /// What this rank contributes.
+    fn input(&self) -> &[u8];
+    /// Where its result goes.
+    fn output(&mut self) -> &mut [u8];
+}
+
+/// Works in place.
+impl Buffers for Vec<u8> {
+    fn input(&self) -> &[u8] {
+        self
+    }
+    fn output(&mut self) -> &mut [u8] {
+        self
+    }
+}
+
+/// One collective call. Every member must make the same one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Call {
+    /// What moves where.
+    pub collective: Collective,
+    /// The count of elements, as [`Collective`] defines it.
+    pub elements: usize,
+    /// Their type.
+    pub dtype: Dtype,
+    /// The operation, for collectives that reduce.
+    pub op: Op,
+    /// How floats are added.
+    pub sum: SumMode,
+    /// The caller's label for errors; by default, how many collectives came before.
+    pub step: Option<u64>,
+}
+
+/// Something for a communicator to do.
+pub enum Request {
+    /// Waits until every member has asked the same. It must come first, and again after any
+    /// [`Error::Failed`] or [`Error::Fenced`]; until it succeeds, other requests repeat that error.
+    Join,
+    /// A collective, with one outcome for all members.
+    Collective(Call, Box<dyn Buffers>),
+    /// Sends the input to one member. It completes once the input is copied.
+    Send {
+        /// The receiver.
+        to: Member,
+        /// Matched against the receiver's.
+        tag: u32,
+        /// The message.
+        buffers: Box<dyn Buffers>,
+    },
+    /// Fills the output with the oldest message that matches.
+    Receive {
+        /// The sender, or `None` for anyone.
+        from: Option<Member>,
+        /// Matched against the sender's.
+        tag: u32,
+        /// Room for exactly the message.
+        buffers: Box<dyn Buffers>,
+    },
+}
+
+/// The end of a request.
+pub struct Completion {
+    /// Which request.
+    pub ticket: Ticket,
+    /// How it ended.
+    pub result: Result<Done, Error>,
+    /// The caller's memory, untouched after an error.
+    pub buffers: Option<Box<dyn Buffers>>,
+}
+
+/// A request's success.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Done {
+    /// The communicator is whole.
+    Joined {
+        /// How many times it has failed.
+        epoch: u32,
+        /// How many collectives it has committed in all.
+        committed: u64,
+    },
+    /// The collective committed, or the message was sent.
+    Finished,
+    /// A message came from this member.
+    Received(Member),
+}
+
+/// Why a request did not succeed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum Error {
+    /// The step failed, and succeeded on no rank.
+    #[error("step {step} failed: {cause}")]
+    Failed {
+        /// The call's label.
+        step: u64,
+        /// How many of the communicator's collectives committed; all later ones did not.
+        committed: u64,
+        /// Why, and who.
+        cause: Cause,
+    },
+    /// This rank could not learn the outcome in time, or lacks a result that others have. It must
+    /// join again and take its state from a peer.
+    #[error("step {step} fenced: this rank was cut off or paused, and the job may have gone on")]
+    Fenced {
+        /// The call's label.
+        step: u64,
+    },
+    /// Another process holds this rank now. This one can do nothing more.
+    #[error("another process has taken over this rank")]
+    Superseded,
+    /// A join or a receive found no partner in time.
+    #[error("timed out after {0:?}")]
+    TimedOut(Duration),
+    /// The request made no sense, and was not started.
+    #[error("invalid request: {0}")]
+    Invalid(String),
+}
+
+/// A rank, as an error names it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Culprit {
+    /// Its rank in the job.
+    pub rank: Rank,
+    /// Its server.
+    pub server: u32,
+}
+
+impl fmt::Display for Culprit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "rank {} (server {})", self.rank, self.server)
+    }
+}
+
+/// Why a step failed. Every rank is given the same.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error, Serialize, Deserialize)]
+pub enum Cause {
+    /// A process ended.
+    #[error("{0} exited")]
+    Exited(Culprit),
+    /// A new process took over a rank.
+    #[error("{0} was restarted")]
+    Restarted(Culprit),
+    /// A rank was paused or cut off past the deadline.
+    #[error("{0} stopped answering")]
+    Silent(Culprit),
+    /// A rank was alive, but did not make the call in time.
+    #[error("{0} had not made the call by the deadline")]
+    Late(Culprit),
+    /// Ranks made different calls.
+    #[error("{odd} called {called}, but {other} called {expected}")]
+    Mismatch {
+        /// The rank that differs from most.
+        odd: Culprit,
+        /// Its call.
+        called: String,
+        /// A rank of the majority.
+        other: Culprit,
+        /// The majority's call.
+        expected: String,
+    },
+    /// A rank's caller gave up, or what it was sent made no sense.
+    #[error("{0} abandoned the step")]
+    Abandoned(Culprit),
+    /// Every rank answered, but the data did not get through in time.
+    #[error("the deadline passed with every rank answering, so the network is too slow or lossy")]
+    Deadline,
+}
+
+impl Cause {
+    /// The rank to blame, if there is one.
+    pub fn culprit(&self) -> Option<Culprit> {
+        match *self {
+            Self::Exited(who)
+            | Self::Restarted(who)
+            | Self::Silent(who)
+            | Self::Late(who)
+            | Self::Abandoned(who)
+            | Self::Mismatch { odd: who, .. } => Some(who),
+            Self::Deadline => None,
+        }
+    }
+}

@@ -1,0 +1,93 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use graywire_plan::{Layout, Schedule};
+use graywire_transport::Recovery;
+use graywire_wire::{Key, Rank, Rate, Topology};
+use serde::{Deserialize, Serialize};
+
+/// Who an engine is, and what it is plugged into.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// This process's rank in the job.
+    pub rank: Rank,
+    /// How many processes held this rank before this one. No two may ever have the same.
+    pub incarnation: u32,
+    /// Where all the job's ranks sit.
+    pub layout: Arc<Layout>,
+    /// The job's key.
+    pub key: Key,
+    /// The choices that all ranks make alike.
+    pub policy: Policy,
+    /// The network. All ranks must describe it alike.
+    pub network: Network,
+}
+
+/// The choices that all ranks of a job make alike.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Policy {
+    /// The shape of the trees.
+    pub schedule: Schedule,
+    /// How a server's NICs share its traffic.
+    pub striping: Striping,
+    /// How lost frames are repaired.
+    pub transport: Recovery,
+    /// Who watches the links.
+    pub detection: Detection,
+    /// Where a sick link's traffic goes.
+    pub detour: Detour,
+    /// Whether payload is authenticated too, and not just checksummed.
+    pub authenticate_data: bool,
+}
+
+/// How a server's NICs share its traffic.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Striping {
+    /// A NIC that falls behind sheds work to those that are ahead.
+    #[default]
+    Dynamic,
+    /// Each NIC keeps its share unless it is taken out of service.
+    Static,
+}
+
+/// Who watches the links.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Detection {
+    /// The switches, from counters at both ends of each link.
+    #[default]
+    Switch,
+    /// The hosts, from end-to-end evidence.
+    Host,
+    /// Nobody.
+    Off,
+}
+
+/// Where a sick link's traffic goes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Detour {
+    /// Over all the server's other NICs, and a re-plan follows.
+    #[default]
+    Spread,
+    /// To the next NIC alone, with no re-plan: what other libraries do, kept for comparison.
+    Backup,
+}
+
+/// What a host knows of the network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Network {
+    /// The fabric, if its switches are Graywire's. `None` is direct mode.
+    pub fabric: Option<Topology>,
+    /// The NIC's speed, to which it paces itself; `None` leaves pacing to the kernel.
+    pub rate: Option<Rate>,
+    /// One link's delay, one way.
+    pub link_delay: Duration,
+    /// The payload of a full frame.
+    pub frame_bytes: usize,
+    /// How much the last queue before a NIC holds: a switch port's, or the socket's.
+    pub queue_bytes: usize,
+    /// Whether NICs at different places in their servers can be relied on to reach each other.
+    pub cross_rail: bool,
+}

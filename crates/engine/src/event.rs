@@ -1,0 +1,93 @@
+//! What an engine tells observers: a stream of events, and a snapshot on request.
+
+use graywire_plan::Weak;
+use graywire_transport::Counters;
+use graywire_wire::{Rank, Time, Verdict};
+use serde::{Deserialize, Serialize};
+
+use crate::{Cause, GroupId};
+
+/// Something that happened in one engine. Logs, metrics, traces and reports are all made from these.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+#[allow(missing_docs, reason = "the fields are the same throughout")]
+pub enum Event {
+    /// The caller made a collective call; `seq` counts the communicator's collectives.
+    Called {
+        group: GroupId,
+        seq: u64,
+        step: u64,
+        bytes: u64,
+    },
+    /// This rank has its whole result, which it may not expose yet.
+    Held { group: GroupId, seq: u64 },
+    /// The result is in the caller's buffer.
+    Returned { group: GroupId, seq: u64 },
+    /// An epoch ended with `committed` collectives in all.
+    Failed {
+        group: GroupId,
+        epoch: u32,
+        committed: u64,
+        cause: Cause,
+    },
+    /// This rank gave up on learning an outcome.
+    Fenced { group: GroupId, epoch: u32 },
+    /// Every member is there.
+    Joined { group: GroupId, epoch: u32 },
+    /// Collectives from `seq` on spare these servers.
+    Replanned {
+        group: GroupId,
+        seq: u64,
+        weak: Vec<Weak>,
+    },
+    /// A new verdict, `firsthand` if this rank's own detector or leaf gave it.
+    Verdict { verdict: Verdict, firsthand: bool },
+    /// This rank sends nothing more over the link.
+    Excluded { link: Rank },
+    /// This rank uses the link again.
+    Restored { link: Rank },
+    /// The server has no clean link left, and goes on over its least sick ones.
+    NoCleanPath { server: u32 },
+}
+
+/// One engine's state, for an operator.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// Each open communicator.
+    pub groups: Vec<GroupSnapshot>,
+    /// The verdicts that hold a link sick, each with when this rank first knew of the sickness.
+    pub sick: Vec<(Verdict, Time)>,
+    /// The links that this rank avoids.
+    pub excluded: Vec<Rank>,
+    /// The ranks that have exited and not been replaced.
+    pub exited: Vec<Rank>,
+    /// The NIC's totals.
+    pub transport: Counters,
+    /// Bytes that this NIC sent for other ranks.
+    pub bytes_relayed: u64,
+    /// Frames that were corrupt, truncated or for someone else.
+    pub frames_invalid: u64,
+    /// Frames that reached the host and found no room.
+    pub frames_missed: u64,
+    /// Whole messages that were duplicates, or of an epoch that has ended.
+    pub messages_stale: u64,
+}
+
+/// One communicator's state at one rank.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupSnapshot {
+    /// Which.
+    pub group: GroupId,
+    /// How many times it has failed.
+    pub epoch: u32,
+    /// Whether it takes calls.
+    pub joined: bool,
+    /// Collectives called here.
+    pub called: u64,
+    /// Collectives known here to have committed.
+    pub committed: u64,
+    /// The label of the latest call.
+    pub step: Option<u64>,
+    /// When the oldest unfinished call was made.
+    pub waiting_since: Option<Time>,
+}

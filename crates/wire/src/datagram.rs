@@ -1,0 +1,92 @@
+//! How frames ride on UDP: many to a datagram, since the kernel charges by the datagram.
+//!
+//! ```text
+//! link:u32  boot:u32  frames_before:u32  flags:u32  { length:u16  frame... }*      (little endian)
+//! ```
+//!
+//! The sender numbers the frames that it hands to the kernel. A gap in the numbers is therefore the
+//! carrier's doing, such as a full socket buffer, and never the link's. A receiver counts those frames
+//! as missed, as a real NIC does when its ring is full, and so they never look like wire loss.
+
+/// Bytes before the first frame.
+pub const ENVELOPE_BYTES: usize = 16;
+/// Bytes before each frame.
+pub const PREFIX_BYTES: usize = 2;
+/// The largest UDP payload over IPv4.
+pub const MAX_BYTES: usize = 65_507;
+
+const NO_CARRIER: u32 = 1;
+
+/// A datagram's header.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Envelope {
+    /// To a switch, the port that the frames enter by. To a host, the sender's rank in direct mode.
+    pub link: u32,
+    /// Changes whenever the sending process restarts.
+    pub boot: u32,
+    /// Frames in all earlier datagrams of this link and boot, wrapping.
+    pub frames_before: u32,
+    /// The link's carrier is down, which a real port would learn from its PHY.
+    pub no_carrier: bool,
+}
+
+impl Envelope {
+    /// The envelope's bytes.
+    pub fn to_bytes(self) -> [u8; ENVELOPE_BYTES] {
+        let flags = if self.no_carrier { NO_CARRIER } else { 0 };
+        let words = [self.link, self.boot, self.frames_before, flags];
+        core::array::from_fn(|at| words[at / 4].to_le_bytes()[at % 4])
+    }
+
+    /// Splits a datagram into its envelope and its frames.
+    pub fn open(datagram: &[u8]) -> Option<(Self, Frames<'_>)> {
+        let (header, rest) = datagram.split_first_chunk::<ENVELOPE_BYTES>()?;
+        let word = |n: usize| u32::from_le_bytes(core::array::from_fn(|at| header[4 * n + at]));
+        let envelope = Self {
+            link: word(0),
+            boot: word(1),
+            frames_before: word(2),
+            no_carrier: word(3) & NO_CARRIER != 0,
+        };
+        Some((envelope, Frames(rest)))
+    }
+}
+
+/// The unchecked frames of one datagram. It ends early at a truncated one.
+#[derive(Clone, Debug)]
+pub struct Frames<'a>(&'a [u8]);
+
+impl<'a> Iterator for Frames<'a> {
+    type Item = &'a [u8];
+
+    fn next(&mut self) -> Option<&'a [u8]> {
+        let (length, rest) = self.0.split_first_chunk::<PREFIX_BYTES>()?;
+        let (frame, rest) = rest.split_at_checked(u16::from_le_bytes(*length).into())?;
+        self.0 = rest;
+        Some(frame)
+    }
+}
+
+/// Finds the frames that the carrier lost on one link.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Gaps {
+    boot: Option<u32>,
+    expected: u32,
+}
+
+impl Gaps {
+    /// Takes note of a datagram that holds `frames`, and returns how many were missed just before
+    /// it. `None` means that the carrier reordered or repeated it: its frames were already counted,
+    /// so it must be discarded.
+    pub fn admit(&mut self, envelope: &Envelope, frames: u32) -> Option<u32> {
+        if self.boot.replace(envelope.boot) != Some(envelope.boot) {
+            self.expected = envelope.frames_before;
+        }
+        let missed = envelope.frames_before.wrapping_sub(self.expected);
+        if missed > u32::MAX / 2 {
+            return None;
+        }
+        self.expected = envelope.frames_before.wrapping_add(frames);
+        Some(missed)
+    }
+}

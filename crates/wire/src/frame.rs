@@ -1,0 +1,113 @@
+//! The unit that links carry, count and lose.
+//!
+//! ```text
+//! kind:u8  flags:u8  source:u16  destination:u16  body...  crc32c:u32      (little endian)
+//! ```
+
+use crate::Rank;
+use crate::crc::crc32c;
+
+/// Bytes before the body.
+pub const HEADER_BYTES: usize = 6;
+/// Bytes after the body.
+pub const TRAILER_BYTES: usize = 4;
+/// The most by which a frame may exceed the payload that it carries, all layers' headers included.
+pub const MAX_OVERHEAD_BYTES: usize = 128;
+
+const CONGESTED: u8 = 1;
+
+/// What a frame's body holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Kind {
+    /// Part of a message between two NICs: the payload that must leave a sick link.
+    Data = 1,
+    /// The transport's acknowledgement.
+    Ack = 2,
+    /// A probe between two hosts, or its answer.
+    Scout = 3,
+    /// One link end's counters, for the other end.
+    Report = 4,
+    /// Filler that gives the counters something to count.
+    Probe = 5,
+    /// A switch's verdicts on its ports.
+    Notice = 6,
+    /// Another tenant's traffic, which switches route and hosts discard.
+    Background = 7,
+}
+
+impl Kind {
+    /// The kind that a frame claims to be, before any check.
+    pub fn of(frame: &[u8]) -> Option<Self> {
+        Some(match frame.first()? {
+            1 => Self::Data,
+            2 => Self::Ack,
+            3 => Self::Scout,
+            4 => Self::Report,
+            5 => Self::Probe,
+            6 => Self::Notice,
+            7 => Self::Background,
+            _ => return None,
+        })
+    }
+}
+
+/// A view of a frame whose check sequence was right.
+#[derive(Clone, Copy, Debug)]
+pub struct Frame<'a> {
+    /// What the body holds.
+    pub kind: Kind,
+    /// Whether a switch on the way found its queue long.
+    pub congested: bool,
+    /// The NIC that sent it. Meaningless in frames that cross one link only.
+    pub source: Rank,
+    /// The NIC that it is for. Meaningless in frames that cross one link only.
+    pub destination: Rank,
+    /// Everything between header and trailer.
+    pub body: &'a [u8],
+}
+
+impl<'a> Frame<'a> {
+    /// Checks `bytes`; `None` if they are truncated, corrupt or of no known kind.
+    pub fn parse(bytes: &'a [u8]) -> Option<Self> {
+        let (covered, check) = bytes.split_last_chunk::<TRAILER_BYTES>()?;
+        let (header, body) = covered.split_first_chunk::<HEADER_BYTES>()?;
+        (crc32c(covered) == u32::from_le_bytes(*check)).then_some(Self {
+            kind: Kind::of(header)?,
+            congested: header[1] & CONGESTED != 0,
+            source: u16::from_le_bytes([header[2], header[3]]).into(),
+            destination: u16::from_le_bytes([header[4], header[5]]).into(),
+            body,
+        })
+    }
+}
+
+/// Completes a frame whose `body_bytes` are already at `out[HEADER_BYTES..]`, and returns its length.
+pub fn seal(
+    out: &mut [u8],
+    kind: Kind,
+    source: Rank,
+    destination: Rank,
+    body_bytes: usize,
+) -> usize {
+    out[..2].copy_from_slice(&[kind as u8, 0]);
+    out[2..4].copy_from_slice(&(source as u16).to_le_bytes());
+    out[4..6].copy_from_slice(&(destination as u16).to_le_bytes());
+    let length = HEADER_BYTES + body_bytes + TRAILER_BYTES;
+    write_check(&mut out[..length]);
+    length
+}
+
+/// Marks a valid frame as having met a long queue.
+pub fn mark_congested(frame: &mut [u8]) {
+    if let Some(flags) = frame.get_mut(1) {
+        *flags |= CONGESTED;
+        write_check(frame);
+    }
+}
+
+fn write_check(frame: &mut [u8]) {
+    if let Some((covered, check)) = frame.split_last_chunk_mut::<TRAILER_BYTES>() {
+        *check = crc32c(covered).to_le_bytes();
+    }
+}

@@ -1,0 +1,29 @@
+use core::fmt;
+use core::hash::Hasher;
+
+use siphasher::sip::SipHasher13;
+
+/// The job's secret. It is fresh for every job, so nothing recorded from one can be replayed into
+/// another.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Key(pub [u8; 16]);
+
+impl Key {
+    /// Authenticates the concatenation of `parts`. `purpose` keeps a tag that was made for one kind
+    /// of message from passing as another.
+    pub fn tag(&self, purpose: &str, parts: &[&[u8]]) -> u64 {
+        let mut hasher = SipHasher13::new_with_key(&self.0);
+        hasher.write_u8(purpose.len() as u8);
+        hasher.write(purpose.as_bytes());
+        for part in parts {
+            hasher.write(part);
+        }
+        hasher.finish()
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Key(..)")
+    }
+}

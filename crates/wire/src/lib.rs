@@ -1,0 +1,26 @@
+//! What hosts and switches must agree on: addresses, frames, keys and verdicts.
+//!
+//! Nothing here allocates, so the switch can use all of it.
+
+#![no_std]
+
+mod crc;
+pub mod datagram;
+pub mod frame;
+mod key;
+mod time;
+mod topology;
+mod verdict;
+
+pub use frame::{Frame, Kind};
+pub use key::Key;
+pub use time::{Rate, Time};
+pub use topology::{Topology, Wiring};
+pub use verdict::{Direction, Judge, Sickness, Symptom, Verdict};
+
+/// A process's number in the job. Each rank has one NIC and each NIC one access link, so a rank's
+/// number also names those.
+pub type Rank = u32;
+
+/// The most ranks that a frame can address.
+pub const MAX_RANKS: u32 = 1 << 16;

@@ -1,0 +1,82 @@
+use serde::{Deserialize, Serialize};
+
+use crate::Rank;
+
+/// Which NICs share a leaf.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Wiring {
+    /// NIC `n` of every server in a group.
+    Rail,
+    /// Every NIC of every server in a group.
+    Packed,
+}
+
+/// A leaf-spine fabric. Every route is arithmetic on these five numbers.
+///
+/// A leaf's ports are its hosts first, then one uplink for each spine. A spine's port `l` leads to
+/// leaf `l`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Topology {
+    /// Servers in the fabric.
+    pub servers: u32,
+    /// NICs, and so ranks, in each server.
+    pub nics: u32,
+    /// Which NICs share a leaf.
+    pub wiring: Wiring,
+    /// Servers in a group; the last group may be short.
+    pub servers_per_leaf: u32,
+    /// Spines, each with one link to every leaf.
+    pub spines: u32,
+}
+
+impl Topology {
+    /// Ranks in the fabric.
+    pub fn ranks(&self) -> u32 {
+        self.servers * self.nics
+    }
+
+    /// Leaves in the fabric.
+    pub fn leaves(&self) -> u32 {
+        self.servers.div_ceil(self.servers_per_leaf) * self.leaves_per_group()
+    }
+
+    /// The leaf, and the port on it, where `rank`'s link ends.
+    pub fn attachment(&self, rank: Rank) -> (u32, u32) {
+        let (server, nic) = (rank / self.nics, rank % self.nics);
+        let (group, place) = (
+            server / self.servers_per_leaf,
+            server % self.servers_per_leaf,
+        );
+        match self.wiring {
+            Wiring::Rail => (group * self.nics + nic, place),
+            Wiring::Packed => (group, place * self.nics + nic),
+        }
+    }
+
+    /// How many of `leaf`'s ports lead to hosts.
+    pub fn host_ports(&self, leaf: u32) -> u32 {
+        let servers = self.servers.saturating_sub(self.first_server(leaf));
+        servers.min(self.servers_per_leaf) * self.nics / self.leaves_per_group()
+    }
+
+    /// The rank on one of `leaf`'s host ports.
+    pub fn rank_at(&self, leaf: u32, port: u32) -> Rank {
+        let first = self.first_server(leaf);
+        match self.wiring {
+            Wiring::Rail => (first + port) * self.nics + leaf % self.nics,
+            Wiring::Packed => first * self.nics + port,
+        }
+    }
+
+    fn leaves_per_group(&self) -> u32 {
+        match self.wiring {
+            Wiring::Rail => self.nics,
+            Wiring::Packed => 1,
+        }
+    }
+
+    fn first_server(&self, leaf: u32) -> u32 {
+        leaf / self.leaves_per_group() * self.servers_per_leaf
+    }
+}

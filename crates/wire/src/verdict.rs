@@ -1,0 +1,76 @@
+use serde::{Deserialize, Serialize};
+
+use crate::Rank;
+
+/// One judge's latest word on one access link.
+///
+/// Verdicts are state, not events: of two for the same link and judge, the greater `version` stands,
+/// so repeating, reordering or replaying them changes nothing. A link is out of service while any
+/// judge holds it sick.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    /// The access link, by the rank at its host end.
+    pub link: Rank,
+    /// Who says so.
+    pub judge: Judge,
+    /// Grows with every change of mind, across the judge's restarts too.
+    pub version: u64,
+    /// What is wrong, or `None` for a link that is fit for service.
+    pub sickness: Option<Sickness>,
+}
+
+/// Who may take a link out of service.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Judge {
+    /// The leaf that the link ends on.
+    Switch,
+    /// The host at the link's other end.
+    Host,
+    /// A person, who drained it.
+    Operator,
+}
+
+/// Why a link is out of service.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sickness {
+    /// What was seen.
+    pub symptom: Symptom,
+    /// Which way.
+    pub direction: Direction,
+    /// The estimated share of frames lost, in millionths. It picks a server's least sick links.
+    pub loss_ppm: u32,
+    /// How long the link must stay clean before it returns.
+    pub hold_ms: u32,
+}
+
+/// What a judge saw.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Symptom {
+    /// Frames vanish or arrive corrupt.
+    Lossy,
+    /// Nothing arrives.
+    Silent,
+    /// The carrier is down.
+    NoCarrier,
+    /// Frames arrive, but well below the link's rate.
+    Slow,
+    /// The link is fine, but its leaf drops frames inside itself or cannot reach any spine.
+    SickSwitch,
+    /// An operator asked.
+    Drained,
+}
+
+/// A direction on a link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Direction {
+    /// Toward the spines.
+    Up,
+    /// Toward the hosts.
+    Down,
+    /// Both ways.
+    #[default]
+    Both,
+}
