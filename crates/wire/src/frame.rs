@@ -80,6 +80,11 @@ impl<'a> Frame<'a> {
             body,
         })
     }
+
+    /// Whether this is a [`keepalive`].
+    pub fn is_keepalive(&self) -> bool {
+        self.kind == Kind::Probe && self.body.is_empty()
+    }
 }
 
 /// Completes a frame whose `body_bytes` are already at `out[HEADER_BYTES..]`, and returns its length.
@@ -96,6 +101,17 @@ pub fn seal(
     let length = HEADER_BYTES + body_bytes + TRAILER_BYTES;
     write_check(&mut out[..length]);
     length
+}
+
+/// Bytes in a keepalive.
+pub const KEEPALIVE_BYTES: usize = HEADER_BYTES + TRAILER_BYTES;
+
+/// What a port's hardware sends while its software is quiet: a probe with no body. It shows that the
+/// wire still carries frames, and neither end counts it.
+pub fn keepalive() -> [u8; KEEPALIVE_BYTES] {
+    let mut frame = [0; KEEPALIVE_BYTES];
+    seal(&mut frame, Kind::Probe, 0, 0, 0);
+    frame
 }
 
 /// Marks a valid frame as having met a long queue.

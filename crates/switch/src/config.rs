@@ -1,0 +1,68 @@
+//! What a switch is told when it boots.
+
+use core::time::Duration;
+
+use graywire_wire::{Key, Rate, Topology};
+
+/// A switch's place in the fabric.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Hosts on its first ports, then one uplink for each spine.
+    Leaf(u32),
+    /// Leaf `l` on port `l`.
+    Spine(u32),
+}
+
+/// How a switch judges its links.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Detection {
+    /// It only forwards.
+    Off,
+    /// From the counters at both ends, confirmed by probes and damped.
+    Counters,
+    /// By a threshold on all drops, its own queues' included, with no damping. For comparison only.
+    Naive,
+}
+
+/// Everything that a switch knows at boot.
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    /// The fabric.
+    pub topology: Topology,
+    /// Which switch this is.
+    pub role: Role,
+    /// The job's key.
+    pub key: Key,
+    /// Grows with every restart.
+    pub boot: u32,
+    /// The speed of an access link.
+    pub nic_rate: Rate,
+    /// The speed of a link between a leaf and a spine.
+    pub uplink_rate: Rate,
+    /// Every link's delay, one way.
+    pub link_delay: Duration,
+    /// The payload of a full frame.
+    pub frame_bytes: usize,
+    /// How many frames an egress queue holds before it drops.
+    pub queue_frames: u32,
+    /// How links are judged.
+    pub detection: Detection,
+}
+
+impl Config {
+    /// How many ports the switch has.
+    pub fn ports(&self) -> u32 {
+        match self.role {
+            Role::Leaf(_) => self.host_ports() + self.topology.spines,
+            Role::Spine(_) => self.topology.leaves(),
+        }
+    }
+
+    /// How many of them, the first ones, lead to hosts.
+    pub fn host_ports(&self) -> u32 {
+        match self.role {
+            Role::Leaf(leaf) => self.topology.host_ports(leaf),
+            Role::Spine(_) => 0,
+        }
+    }
+}
