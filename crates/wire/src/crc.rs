@@ -1,9 +1,41 @@
 //! CRC32C, the frame check sequence.
+//!
+//! It runs on every frame at every hop, the switch included, so it must be fast with no `std` and no
+//! writable table. The crates that are fast need one or the other.
 
+#[cfg(all(target_arch = "x86_64", target_feature = "sse2"))]
+#[allow(unsafe_code)]
+mod x86;
+
+static PORTABLE: crc::Crc<u32, crc::Table<16>> =
+    crc::Crc::<u32, crc::Table<16>>::new(&crc::CRC_32_ISCSI);
+
+#[inline]
 pub(crate) fn crc32c(bytes: &[u8]) -> u32 {
-    !bytes.iter().fold(!0, |crc, &byte| {
-        (0..8).fold(crc ^ u32::from(byte), |crc, _| {
-            (crc >> 1) ^ (0x82F6_3B78 * (crc & 1))
-        })
-    })
+    #[cfg(all(target_arch = "x86_64", target_feature = "sse2"))]
+    if let Some(crc) = x86::crc32c(bytes) {
+        return crc;
+    }
+    PORTABLE.checksum(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn matches_the_standard_check_value() {
+        assert_eq!(crc32c(b"123456789"), 0xE306_9283);
+    }
+
+    #[test]
+    fn agrees_with_the_tables_at_every_length_and_alignment() {
+        let bytes: [u8; 2100] = core::array::from_fn(|at| ((at * at * 2_654_435_761) >> 13) as u8);
+        for start in 0..4 {
+            for end in start..bytes.len() {
+                let bytes = &bytes[start..end];
+                assert_eq!(crc32c(bytes), PORTABLE.checksum(bytes), "{start}..{end}");
+            }
+        }
+    }
 }
