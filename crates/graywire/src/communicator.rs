@@ -1,0 +1,281 @@
+//! A group of ranks that make collective calls together.
+
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use graywire_engine::{Done, Event, GroupId, Request, Snapshot};
+use graywire_plan::{Layout, Member};
+use graywire_sum::SumMode;
+use graywire_wire::{Rank, Time};
+
+use crate::driver::{Driver, Identity};
+use crate::{Error, Handle, Settings};
+
+/// How many events a subscriber may fall behind before it misses some.
+const SUBSCRIPTION_EVENTS: usize = 1 << 14;
+
+/// One rank's end of a group of ranks.
+///
+/// Clones are cheap and share the group. All of a process's communicators share one engine, which
+/// closes when the last of them is dropped.
+#[derive(Clone)]
+pub struct Communicator {
+    process: Arc<Process>,
+    group: GroupId,
+    members: Arc<[Rank]>,
+    member: Member,
+    deadline: Duration,
+    sum: SumMode,
+    step: Option<u64>,
+}
+
+/// Closes the driver when no communicator is left. Handles keep the driver alive, but not open.
+struct Process(Arc<Driver>);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}
+
+impl Communicator {
+    /// Joins the job that the launcher's variables describe.
+    pub fn from_env() -> Result<Self, Error> {
+        Self::init(Settings::from_env()?)
+    }
+
+    /// Joins the job, and returns the communicator of all its ranks once they have all joined.
+    ///
+    /// If another process held this rank before, this one replaces it, and returns once the
+    /// survivors have called [`recover`](Self::recover).
+    pub fn init(settings: Settings) -> Result<Self, Error> {
+        let world = Self::connect(settings)?;
+        world.recover()?;
+        Ok(world)
+    }
+
+    /// Takes this rank's place in the job and starts its engine, but leaves the first
+    /// [`recover`](Self::recover) to the caller, who can thus observe or interrupt it.
+    pub fn connect(settings: Settings) -> Result<Self, Error> {
+        settings.check()?;
+        Ok(Self {
+            group: GroupId::WORLD,
+            members: (0..settings.size).collect(),
+            member: settings.rank,
+            deadline: settings.deadline,
+            sum: settings.sum,
+            step: None,
+            process: Arc::new(Process(Driver::start(settings)?)),
+        })
+    }
+
+    /// This rank's number in this communicator.
+    pub fn rank(&self) -> Member {
+        self.member
+    }
+
+    /// How many members there are.
+    pub fn size(&self) -> u32 {
+        self.members.len() as u32
+    }
+
+    /// Each member's rank in the job.
+    pub fn members(&self) -> &[Rank] {
+        &self.members
+    }
+
+    /// The name under which events and snapshots speak of this communicator.
+    pub fn group(&self) -> GroupId {
+        self.group
+    }
+
+    /// Where all the job's ranks sit.
+    pub fn layout(&self) -> &Layout {
+        &self.identity().layout
+    }
+
+    /// The settings in force, with the key and the store's address filled in.
+    pub fn settings(&self) -> &Settings {
+        &self.identity().settings
+    }
+
+    /// How many processes held this rank before this one.
+    pub fn incarnation(&self) -> u32 {
+        self.identity().incarnation
+    }
+
+    /// Whether this process took over from another, and so must take its state from a peer.
+    pub fn is_replacement(&self) -> bool {
+        self.incarnation() > 0
+    }
+
+    /// How this communicator's typed calls add floats.
+    pub fn sum(&self) -> SumMode {
+        self.sum
+    }
+
+    /// The same communicator, whose calls are labelled `step` in errors and events.
+    pub fn at_step(&self, step: u64) -> Self {
+        Self {
+            step: Some(step),
+            ..self.clone()
+        }
+    }
+
+    /// The same communicator, whose calls end within `deadline`.
+    pub fn with_deadline(&self, deadline: Duration) -> Self {
+        Self {
+            deadline,
+            ..self.clone()
+        }
+    }
+
+    /// The same communicator, whose typed calls add floats in this way.
+    pub fn with_sum(&self, sum: SumMode) -> Self {
+        Self {
+            sum,
+            ..self.clone()
+        }
+    }
+
+    /// Starts any request and returns at once. A join has the settings' `join_timeout` to end in,
+    /// and anything else this communicator's deadline.
+    pub fn submit(&self, request: Request) -> Handle {
+        let deadline = self.deadline_for(&request);
+        self.submit_within(request, deadline)
+    }
+
+    /// Starts any request, to end within `deadline`.
+    pub fn submit_within(&self, request: Request, deadline: Duration) -> Handle {
+        let driver = self.driver().clone();
+        let slot = driver.submit(self.group, self.label(request), deadline);
+        Handle { driver, slot }
+    }
+
+    /// Runs any request to its end. It is quicker than `submit` and `wait`, since the caller does
+    /// the engine's work itself and no other thread need wake.
+    pub fn run(&self, request: Request) -> Result<Done, Error> {
+        let deadline = self.deadline_for(&request);
+        self.driver().run(self.group, self.label(request), deadline)
+    }
+
+    /// Waits until every member, or its replacement, has called this too. After [`Error::Failed`] or
+    /// [`Error::Fenced`] nothing else works until it has.
+    ///
+    /// Returns how many collectives the communicator has committed in all.
+    pub fn recover(&self) -> Result<u64, Error> {
+        match self.run(Request::Join)? {
+            Done::Joined { committed, .. } => Ok(committed),
+            other => Err(Error::Stopped(format!("a join ended as {other:?}"))),
+        }
+    }
+
+    /// The communicator of these `members` of this one, in that order, once they have all asked for
+    /// it by the same `name`. The others need do nothing.
+    pub fn subgroup(&self, name: &str, members: &[Member]) -> Result<Self, Error> {
+        let group = self.open(name, members)?;
+        group.recover()?;
+        Ok(group)
+    }
+
+    /// Like [`subgroup`](Self::subgroup), but leaves the first [`recover`](Self::recover) to the caller.
+    pub fn open(&self, name: &str, members: &[Member]) -> Result<Self, Error> {
+        let place = members.iter().position(|&member| member == self.member);
+        let place = place.ok_or_else(|| Error::Invalid(format!("this rank is not in {name:?}")))?;
+        let rank_of = |&member: &Member| {
+            let rank = self.members.get(member as usize).copied();
+            rank.ok_or_else(|| Error::Invalid(format!("there is no member {member}")))
+        };
+        let ranks: Arc<[Rank]> = members.iter().map(rank_of).collect::<Result<_, _>>()?;
+        let name = format!("{:x}/{name}", self.group.0);
+        let group = self
+            .driver()
+            .command(|engine, now| engine.open(now, &name, &ranks))??;
+        Ok(Self {
+            group,
+            members: ranks,
+            member: place as Member,
+            ..self.clone()
+        })
+    }
+
+    /// A communicator without these `servers`, as [`Culprit`](crate::Culprit) numbers them. Every
+    /// member that remains must ask for the same, whether or not this one has failed.
+    pub fn shrink(&self, servers: &[u32]) -> Result<Self, Error> {
+        let stays = |rank| !servers.contains(&self.layout().server_of(rank));
+        let members = (0..).zip(self.members()).filter(|&(_, &rank)| stays(rank));
+        self.subgroup(
+            "shrunk",
+            &members.map(|(member, _)| member).collect::<Vec<_>>(),
+        )
+    }
+
+    /// Ends this communicator's unfinished calls at once: here as fenced, and elsewhere as failed.
+    pub fn abandon(&self) {
+        // A stopped engine has no unfinished calls.
+        let _ = self
+            .driver()
+            .command(|engine, now| engine.abandon(now, self.group));
+    }
+
+    /// Takes the access link of the job's rank `link` out of service for the whole job, or ends that.
+    pub fn drain(&self, link: Rank, drained: bool) -> Result<(), Error> {
+        if link >= self.layout().size() {
+            return Err(Error::Invalid(format!("there is no link {link}")));
+        }
+        // Orders may be given on different machines, and only the wall clock ranks those.
+        let version = SystemTime::now()
+            .duration_since(UNIX_EPOCH)
+            .unwrap_or_default();
+        let version = version.as_micros() as u64;
+        self.driver()
+            .command(|engine, now| engine.drain(now, link, drained, version))
+    }
+
+    /// The engine's present state.
+    pub fn snapshot(&self) -> Result<Snapshot, Error> {
+        self.driver().inspect(|engine| engine.snapshot())
+    }
+
+    /// The engine's events from now on, stamped by [`now`](crate::now)'s clock. A subscriber that
+    /// falls far behind misses some, since the engine never waits.
+    pub fn subscribe(&self) -> mpsc::Receiver<(Time, Event)> {
+        let (sender, receiver) = mpsc::sync_channel(SUBSCRIPTION_EVENTS);
+        self.observe(move |time, event| drop(sender.try_send((time, event.clone()))));
+        receiver
+    }
+
+    /// Shows `observer` every event from now on. It runs inside the engine's loop, so it must be
+    /// quick and must not call into any communicator.
+    pub fn observe(&self, observer: impl FnMut(Time, &Event) + Send + 'static) {
+        self.driver().observe(Box::new(observer));
+    }
+
+    /// Leaves the job, with all of this process's communicators. It lingers briefly so that what the
+    /// other ranks still need from this one gets out. Unfinished calls end with an error.
+    pub fn close(&self) {
+        self.driver().close();
+    }
+
+    fn driver(&self) -> &Arc<Driver> {
+        &self.process.0
+    }
+
+    fn identity(&self) -> &Identity {
+        self.driver().identity()
+    }
+
+    fn deadline_for(&self, request: &Request) -> Duration {
+        match request {
+            Request::Join => self.settings().join_timeout,
+            _ => self.deadline,
+        }
+    }
+
+    fn label(&self, mut request: Request) -> Request {
+        if let Request::Collective(call, _) = &mut request {
+            call.step = call.step.or(self.step);
+        }
+        request
+    }
+}

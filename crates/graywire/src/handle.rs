@@ -1,0 +1,104 @@
+//! Calls that are under way.
+
+use std::any::Any;
+use std::marker::PhantomData;
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use graywire_engine::{Buffers, Done};
+use graywire_wire::Time;
+
+use crate::buffers::Owned;
+use crate::driver::{Driver, Slot};
+use crate::{Element, Error, now};
+
+/// A request that is under way. It goes on, and keeps its buffers, even if every handle is dropped.
+#[derive(Clone)]
+pub struct Handle {
+    pub(crate) driver: Arc<Driver>,
+    pub(crate) slot: Arc<Slot>,
+}
+
+impl Handle {
+    /// Blocks until the request ends, which it does by its deadline.
+    pub fn wait(&self) -> Result<Done, Error> {
+        loop {
+            if let Some(result) = self.driver.wait(&self.slot, Time::NEVER) {
+                return result;
+            }
+        }
+    }
+
+    /// Blocks until the request ends, or gives `None` after `timeout`. The request is not affected.
+    pub fn wait_timeout(&self, timeout: Duration) -> Option<Result<Done, Error>> {
+        self.driver.wait(&self.slot, now() + timeout)
+    }
+
+    /// Whether the request has ended.
+    pub fn is_done(&self) -> bool {
+        self.slot.is_done()
+    }
+
+    /// When the request ended, by [`now`]'s clock.
+    pub fn finished_at(&self) -> Option<Time> {
+        self.slot.finished_at()
+    }
+
+    /// Has `callback` run once the request ends. Callbacks run in order on a thread of their own, so
+    /// they may block or make calls without holding up the engine.
+    pub fn on_done(&self, callback: impl FnOnce(Result<Done, Error>) + Send + 'static) {
+        self.driver.on_done(&self.slot, Box::new(callback));
+    }
+
+    /// The buffers of a request that has ended, the first time that anyone asks.
+    pub fn take_buffers(&self) -> Option<Box<dyn Buffers>> {
+        self.slot.take_buffers()
+    }
+}
+
+/// A collective that is under way on vectors that it owns.
+#[must_use = "the result is in the vector that `finish` returns"]
+pub struct Pending<T> {
+    handle: Handle,
+    element: PhantomData<fn() -> T>,
+}
+
+impl<T: Element> Pending<T> {
+    pub(crate) fn new(handle: Handle) -> Self {
+        Self {
+            handle,
+            element: PhantomData,
+        }
+    }
+
+    /// Waits, and gives back the output vector. After an error it is as it was, ready for a retry.
+    pub fn finish(self) -> (Vec<T>, Result<(), Error>) {
+        let (_, output, result) = self.finish_with_input();
+        (output, result)
+    }
+
+    /// Like [`finish`](Self::finish), and gives back the input vector first if there was one.
+    pub fn finish_with_input(self) -> (Option<Vec<T>>, Vec<T>, Result<(), Error>) {
+        let result = self.handle.wait().map(drop);
+        let buffers = self
+            .handle
+            .take_buffers()
+            .map(|buffers| buffers as Box<dyn Any>);
+        match buffers.and_then(|buffers| buffers.downcast::<Owned<T>>().ok()) {
+            Some(owned) => (owned.input, owned.output, result),
+            None => (
+                None,
+                Vec::new(),
+                Err(Error::Invalid("the buffers were already taken".into())),
+            ),
+        }
+    }
+}
+
+impl<T> Deref for Pending<T> {
+    type Target = Handle;
+    fn deref(&self) -> &Handle {
+        &self.handle
+    }
+}

@@ -1,0 +1,45 @@
+//! Collectives that route around gray links and agree on every step's outcome.
+//!
+//! ```no_run
+//! use graywire::{Communicator, Error, Op};
+//!
+//! # fn main() -> Result<(), Error> {
+//! let world = Communicator::from_env()?;
+//! let mut gradients = vec![0.5_f32; 1 << 20];
+//! while let Err(error) = world.all_reduce(&mut gradients, Op::Sum) {
+//!     let Error::Failed { .. } = error else { return Err(error) };
+//!     // It failed on every rank and `gradients` is intact: wait for the job to be whole, and retry.
+//!     world.recover()?;
+//! }
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! The protocol is [`graywire_engine::Engine`], which does no I/O. This crate gives it a clock, a
+//! socket, shared memory and the store, and runs it on a thread of its own.
+
+mod buffers;
+mod clock;
+mod collectives;
+mod communicator;
+mod driver;
+mod error;
+mod handle;
+mod settings;
+
+pub use buffers::Element;
+pub use clock::now;
+pub use communicator::Communicator;
+pub use error::Error;
+pub use handle::{Handle, Pending};
+pub use settings::{Attachment, Settings, Socket, derive_key, fresh_key};
+
+pub use graywire_engine::{
+    Buffers, Call, Cause, Culprit, Detection, Detour, Done, Event, GroupId, GroupSnapshot, Network,
+    Policy, Request, Snapshot, Striping,
+};
+pub use graywire_plan::{Collective, Layout, Member, Schedule};
+pub use graywire_sum::{Dtype, Op, SumMode};
+pub use graywire_transport::Recovery;
+pub use graywire_wire::{Key, Rank, Time};
+pub use half::{bf16, f16};

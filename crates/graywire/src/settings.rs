@@ -1,0 +1,324 @@
+//! What a rank must be told, in code or through its environment.
+//!
+//! | Variable | Meaning |
+//! |---|---|
+//! | `RANK`, `WORLD_SIZE`, `LOCAL_RANK` | As torchrun sets them. Slurm's and Open MPI's names work too |
+//! | `MASTER_ADDR`, `MASTER_PORT` | Rank 0's host, and the launcher's port there |
+//! | `GRAYWIRE_KEY` | The job's secret: any text, fresh for each job. Required across machines |
+//! | `GRAYWIRE_STORE` | `HOST:PORT` or `etcd://HOST:PORT,...`. Without it rank 0 serves an embedded store |
+//! | `GRAYWIRE_INTERFACES` | Interface names or addresses, dealt to the ranks of a server in turn |
+//! | `GRAYWIRE_SERVER` | Ranks with the same value share memory. By default, those of one machine do |
+//! | `GRAYWIRE_DEADLINE`, `GRAYWIRE_JOIN_TIMEOUT` | In seconds |
+//! | `GRAYWIRE_SUM` | `exact` or `ordered` |
+//! | `GRAYWIRE_SCHEDULE`, `_STRIPING`, `_TRANSPORT`, `_DETECTION`, `_DETOUR`, `_AUTHENTICATE_DATA` | The fields of [`Policy`] |
+//! | `GRAYWIRE_MTU` | The largest packet to send, if less than the interface's |
+//! | `GRAYWIRE_FABRIC` | An [`Attachment`], as JSON. Without it the job runs in direct mode |
+
+use std::net::SocketAddr;
+use std::os::fd::RawFd;
+use std::time::Duration;
+
+use graywire_engine::{Network, Policy};
+use graywire_sum::SumMode;
+use graywire_wire::{Key, MAX_RANKS, Rank};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::Error;
+use crate::error::During;
+
+/// Everything that one rank needs in order to join its job.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Settings {
+    /// This process's rank.
+    pub rank: Rank,
+    /// How many ranks the job has.
+    pub size: u32,
+    /// This rank's number within its machine, which picks its interface.
+    pub local_rank: Option<u32>,
+    /// Rank 0's host.
+    pub master: String,
+    /// The launcher's port on the master. It is never bound: it tells one machine's jobs apart, and
+    /// the embedded store of a job that spans machines listens on the next port.
+    pub master_port: u16,
+    /// The job's secret. A job on one machine makes its own if it has none.
+    pub key: Option<Key>,
+    /// The store's address. Without one, rank 0 serves an embedded store.
+    pub store: Option<String>,
+    /// Interface names or addresses, indexed by local rank. If empty, the route to the master decides.
+    pub interfaces: Vec<String>,
+    /// Ranks with the same name share memory. By default, those of one machine and network namespace.
+    pub server: Option<String>,
+    /// The largest packet to send in direct mode, if less than the interface's.
+    pub mtu: Option<usize>,
+    /// How long a call may take.
+    pub deadline: Duration,
+    /// How long to wait for the other ranks, at the start and in recovery.
+    pub join_timeout: Duration,
+    /// How floats are added.
+    pub sum: SumMode,
+    /// The choices that all ranks make alike. With no switches to ask, hosts do the detecting.
+    pub policy: Policy,
+    /// Where this rank plugs into the emulated fabric. `None` is direct mode.
+    pub fabric: Option<Attachment>,
+}
+
+/// A rank's place on the emulated fabric.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachment {
+    /// The fabric and its links.
+    pub network: Network,
+    /// Where all this rank's datagrams go.
+    pub leaf: SocketAddr,
+    /// The leaf's port that they enter by.
+    pub port: u32,
+    /// Where the leaf sends to.
+    pub socket: Socket,
+}
+
+/// A rank's UDP socket on the emulated fabric.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Socket {
+    /// The rank binds this address.
+    Bind(SocketAddr),
+    /// The launcher bound it, and left it open under this number. The rank uses a duplicate.
+    Inherited(RawFd),
+}
+
+impl Settings {
+    /// The defaults, for a job on one machine.
+    pub fn new(rank: Rank, size: u32) -> Self {
+        Self {
+            rank,
+            size,
+            local_rank: None,
+            master: "127.0.0.1".into(),
+            master_port: 29_500,
+            key: None,
+            store: None,
+            interfaces: Vec::new(),
+            server: None,
+            mtu: None,
+            deadline: Duration::from_secs(300),
+            join_timeout: Duration::from_secs(600),
+            sum: SumMode::default(),
+            policy: Policy::default(),
+            fabric: None,
+        }
+    }
+
+    /// Reads the launcher's variables.
+    pub fn from_env() -> Result<Self, Error> {
+        Self::from_lookup(|name| std::env::var(name).ok())
+    }
+
+    /// Reads the variables from `lookup`, which lets a caller override or supply some.
+    pub fn from_lookup(lookup: impl Fn(&str) -> Option<String>) -> Result<Self, Error> {
+        let env = Variables(&lookup);
+        let missing = |name| Error::Settings(format!("{name} is not set; is there a launcher?"));
+        let rank = env.first(&["RANK", "SLURM_PROCID", "OMPI_COMM_WORLD_RANK"])?;
+        let size = env.first(&["WORLD_SIZE", "SLURM_NTASKS", "OMPI_COMM_WORLD_SIZE"])?;
+        let base = Self::new(
+            rank.ok_or_else(|| missing("RANK"))?,
+            size.ok_or_else(|| missing("WORLD_SIZE"))?,
+        );
+        let interfaces = env.text("GRAYWIRE_INTERFACES").unwrap_or_default();
+        let settings = Self {
+            local_rank: env.first(&[
+                "LOCAL_RANK",
+                "SLURM_LOCALID",
+                "OMPI_COMM_WORLD_LOCAL_RANK",
+            ])?,
+            master: env.text("MASTER_ADDR").unwrap_or(base.master),
+            master_port: env.get("MASTER_PORT")?.unwrap_or(base.master_port),
+            key: env.text("GRAYWIRE_KEY").map(|text| derive_key(&text)),
+            store: env.text("GRAYWIRE_STORE"),
+            interfaces: interfaces
+                .split_terminator(',')
+                .map(|name| name.trim().into())
+                .collect(),
+            server: env.text("GRAYWIRE_SERVER"),
+            mtu: env.get("GRAYWIRE_MTU")?,
+            deadline: env.seconds("GRAYWIRE_DEADLINE")?.unwrap_or(base.deadline),
+            join_timeout: env
+                .seconds("GRAYWIRE_JOIN_TIMEOUT")?
+                .unwrap_or(base.join_timeout),
+            sum: env.get("GRAYWIRE_SUM")?.unwrap_or(base.sum),
+            policy: env.policy()?,
+            fabric: env.get("GRAYWIRE_FABRIC")?,
+            ..base
+        };
+        settings.check().map(|()| settings)
+    }
+
+    /// The variables from which [`from_env`](Self::from_env) makes these settings again.
+    pub fn to_env(&self) -> Vec<(String, String)> {
+        let policy = self.policy;
+        let interfaces = Some(self.interfaces.join(",")).filter(|list| !list.is_empty());
+        let variables = [
+            ("RANK", show(self.rank)),
+            ("WORLD_SIZE", show(self.size)),
+            ("LOCAL_RANK", show(self.local_rank)),
+            ("MASTER_ADDR", show(&self.master)),
+            ("MASTER_PORT", show(self.master_port)),
+            ("GRAYWIRE_KEY", self.key.map(|key| hex::encode(key.0))),
+            ("GRAYWIRE_STORE", show(&self.store)),
+            ("GRAYWIRE_INTERFACES", interfaces),
+            ("GRAYWIRE_SERVER", show(&self.server)),
+            ("GRAYWIRE_MTU", show(self.mtu)),
+            ("GRAYWIRE_DEADLINE", show(self.deadline.as_secs_f64())),
+            (
+                "GRAYWIRE_JOIN_TIMEOUT",
+                show(self.join_timeout.as_secs_f64()),
+            ),
+            ("GRAYWIRE_SUM", show(self.sum)),
+            ("GRAYWIRE_SCHEDULE", show(policy.schedule)),
+            ("GRAYWIRE_STRIPING", show(policy.striping)),
+            ("GRAYWIRE_TRANSPORT", show(policy.transport)),
+            ("GRAYWIRE_DETECTION", show(policy.detection)),
+            ("GRAYWIRE_DETOUR", show(policy.detour)),
+            ("GRAYWIRE_AUTHENTICATE_DATA", show(policy.authenticate_data)),
+            ("GRAYWIRE_FABRIC", show(self.fabric)),
+        ];
+        let set = variables
+            .into_iter()
+            .filter_map(|(name, value)| Some((name.into(), value?)));
+        set.collect()
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Error> {
+        let (rank, size) = (self.rank, self.size);
+        let fits = |attachment: Attachment| {
+            attachment.network.fabric.is_some_and(|fabric| {
+                fabric.servers.checked_mul(fabric.nics) == Some(size) && fabric.servers_per_leaf > 0
+            })
+        };
+        let problem = if !(1..=MAX_RANKS).contains(&size) {
+            format!("a job has 1 to {MAX_RANKS} ranks, not {size}")
+        } else if rank >= size {
+            format!("there is no rank {rank} in a job of {size}")
+        } else if !self.fabric.is_none_or(fits) {
+            format!("the fabric must have one NIC for each of the {size} ranks")
+        } else if self.mtu.is_some_and(|mtu| mtu < 576) {
+            "the MTU must be at least 576".into()
+        } else {
+            return Ok(());
+        };
+        Err(Error::Settings(problem))
+    }
+}
+
+/// A key for a new job, from the operating system's randomness.
+pub fn fresh_key() -> Result<Key, Error> {
+    use std::io::Read;
+    let mut key = Key([0; 16]);
+    let mut source = std::fs::File::open("/dev/urandom").during("making a key")?;
+    source.read_exact(&mut key.0).during("making a key")?;
+    Ok(key)
+}
+
+/// The key that `text` stands for: itself if it is 32 hexadecimal digits, and otherwise its hash.
+pub fn derive_key(text: &str) -> Key {
+    let mut key = Key([0; 16]);
+    if hex::decode_to_slice(text, &mut key.0).is_err() {
+        key.0
+            .copy_from_slice(&blake3::derive_key("graywire job key", text.as_bytes())[..16]);
+    }
+    key
+}
+
+/// A value as JSON, except that a string goes bare and an absent value not at all.
+fn show(value: impl Serialize) -> Option<String> {
+    match serde_json::to_value(value).ok()? {
+        Value::Null => None,
+        Value::String(text) => Some(text),
+        other => Some(other.to_string()),
+    }
+}
+
+struct Variables<'a>(&'a dyn Fn(&str) -> Option<String>);
+
+impl Variables<'_> {
+    fn text(&self, name: &str) -> Option<String> {
+        self.0(name).filter(|text| !text.is_empty())
+    }
+
+    fn get<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
+        let Some(text) = self.text(name) else {
+            return Ok(None);
+        };
+        serde_json::from_str(&text)
+            .or_else(|_| serde_json::from_value(Value::from(text.as_str())))
+            .map_err(|error| Error::Settings(format!("{name}={text}: {error}")))
+    }
+
+    fn first(&self, names: &[&str]) -> Result<Option<u32>, Error> {
+        names
+            .iter()
+            .find_map(|name| self.get(name).transpose())
+            .transpose()
+    }
+
+    fn seconds(&self, name: &str) -> Result<Option<Duration>, Error> {
+        let span = self.get(name)?.map(Duration::try_from_secs_f64).transpose();
+        span.map_err(|error| Error::Settings(format!("{name}: {error}")))
+    }
+
+    fn policy(&self) -> Result<Policy, Error> {
+        let base = Policy::default();
+        Ok(Policy {
+            schedule: self.get("GRAYWIRE_SCHEDULE")?.unwrap_or(base.schedule),
+            striping: self.get("GRAYWIRE_STRIPING")?.unwrap_or(base.striping),
+            transport: self.get("GRAYWIRE_TRANSPORT")?.unwrap_or(base.transport),
+            detection: self.get("GRAYWIRE_DETECTION")?.unwrap_or(base.detection),
+            detour: self.get("GRAYWIRE_DETOUR")?.unwrap_or(base.detour),
+            authenticate_data: self
+                .get("GRAYWIRE_AUTHENTICATE_DATA")?
+                .unwrap_or(base.authenticate_data),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(pairs: &[(&str, &str)]) -> Result<Settings, Error> {
+        let find = |name: &str| pairs.iter().find(|pair| pair.0 == name);
+        Settings::from_lookup(|name| find(name).map(|pair| pair.1.into()))
+    }
+
+    #[test]
+    fn survives_the_environment() {
+        let settings = Settings {
+            key: Some(Key([7; 16])),
+            interfaces: vec!["eth0".into(), "10.0.0.1".into()],
+            server: Some("12".into()),
+            deadline: Duration::from_millis(1500),
+            sum: SumMode::Ordered,
+            ..Settings::new(3, 8)
+        };
+        let env = settings.to_env();
+        let pairs: Vec<_> = env
+            .iter()
+            .map(|(name, value)| (&name[..], &value[..]))
+            .collect();
+        assert_eq!(read(&pairs), Ok(settings));
+    }
+
+    #[test]
+    fn names_what_is_wrong() {
+        let slurm = [("SLURM_PROCID", "1"), ("SLURM_NTASKS", "2")];
+        assert_eq!(read(&slurm), Ok(Settings::new(1, 2)));
+        for (name, value) in [
+            ("GRAYWIRE_SUM", "fast"),
+            ("GRAYWIRE_DEADLINE", "-1"),
+            ("RANK", "x"),
+        ] {
+            let error = read(&[slurm[0], slurm[1], (name, value)]).unwrap_err();
+            assert!(error.to_string().contains(name), "{error}");
+        }
+    }
+}
