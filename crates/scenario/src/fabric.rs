@@ -1,0 +1,133 @@
+//! The `[fabric]` table.
+
+use std::time::Duration;
+
+use graywire_plan::Layout;
+use graywire_wire::{MAX_RANKS, Rate, Topology, Wiring};
+use serde::{Deserialize, Serialize};
+
+use crate::document::Keys;
+use crate::units::parse_rate;
+use crate::{Error, Limits, Link, Switch};
+
+const MAX_NICS: u32 = 64;
+const FRAME_BYTES: std::ops::RangeInclusive<usize> = 64..=32_768;
+
+/// The emulated network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fabric {
+    /// What is wired to what.
+    pub topology: Topology,
+    /// An access link's speed.
+    pub nic_rate: Rate,
+    /// The speed of a link between a leaf and a spine.
+    pub uplink_rate: Rate,
+    /// Each link's delay, one way.
+    pub link_delay: Duration,
+    /// The payload of a full frame.
+    pub frame_bytes: usize,
+    /// What each egress port holds before it drops.
+    pub queue_frames: u32,
+}
+
+impl Fabric {
+    pub(crate) fn read(keys: &Keys<'_>, limits: Option<Limits>) -> Result<Self, Error> {
+        keys.allow(&[
+            "servers",
+            "nics",
+            "wiring",
+            "servers_per_leaf",
+            "spines",
+            "nic_rate",
+            "uplink_rate",
+            "link_delay",
+            "frame_bytes",
+            "queue_frames",
+        ])?;
+        let topology = read_topology(keys)?;
+        if let Some(limits) = limits {
+            check_ports(keys, &topology, limits.ports)?;
+        }
+        let nic_rate = (keys.text("nic_rate", parse_rate)?).unwrap_or(Rate(400_000_000));
+        let leaf_bits = nic_rate.0 * u64::from(topology.host_ports(0));
+        let non_blocking = Rate(
+            nic_rate
+                .0
+                .max(leaf_bits / u64::from(topology.spines.max(1))),
+        );
+        Ok(Self {
+            topology,
+            nic_rate,
+            uplink_rate: (keys.text("uplink_rate", parse_rate)?).unwrap_or(non_blocking),
+            link_delay: (keys.duration("link_delay")?).unwrap_or(Duration::from_millis(1)),
+            frame_bytes: keys.whole("frame_bytes", FRAME_BYTES)?.unwrap_or(1024),
+            queue_frames: keys.whole("queue_frames", 1..=1 << 20)?.unwrap_or(256),
+        })
+    }
+
+    /// Where the ranks sit.
+    pub fn layout(&self) -> Layout {
+        let topology = self.topology;
+        Layout::uniform(topology.servers, topology.nics, topology.servers_per_leaf)
+    }
+
+    /// Every leaf, then every spine.
+    pub fn switches(&self) -> impl Iterator<Item = Switch> + use<> {
+        let leaves = (0..self.topology.leaves()).map(Switch::Leaf);
+        leaves.chain((0..self.topology.spines).map(Switch::Spine))
+    }
+
+    /// `link`'s speed.
+    pub fn rate_of(&self, link: Link) -> Rate {
+        match link {
+            Link::Access(_) => self.nic_rate,
+            Link::Uplink { .. } => self.uplink_rate,
+        }
+    }
+}
+
+fn read_topology(keys: &Keys<'_>) -> Result<Topology, Error> {
+    let servers = keys.whole("servers", 1..=MAX_RANKS)?.unwrap_or(8);
+    let nics = keys.whole("nics", 1..=MAX_NICS)?.unwrap_or(8);
+    if servers * nics > MAX_RANKS {
+        let problem = format!("{servers} x {nics} ranks, but frames address {MAX_RANKS} at most");
+        return Err(keys.error("servers", problem));
+    }
+    let per_leaf = keys.whole("servers_per_leaf", 1..=MAX_RANKS)?.unwrap_or(4);
+    let topology = Topology {
+        servers,
+        nics,
+        wiring: keys.choice("wiring")?.unwrap_or(Wiring::Rail),
+        servers_per_leaf: per_leaf.min(servers),
+        spines: keys.whole("spines", 0..=1024)?.unwrap_or(2),
+    };
+    if topology.spines == 0 && topology.leaves() > 1 {
+        let problem = format!("{} leaves need a spine to join them", topology.leaves());
+        return Err(keys.error("spines", problem));
+    }
+    Ok(topology)
+}
+
+fn check_ports(keys: &Keys<'_>, topology: &Topology, ports: u32) -> Result<(), Error> {
+    let (hosts, spines, leaves) = (topology.host_ports(0), topology.spines, topology.leaves());
+    if hosts + spines > ports {
+        let key = if spines > hosts {
+            "spines"
+        } else {
+            "servers_per_leaf"
+        };
+        let problem = format!(
+            "a leaf would need {} ports ({hosts} hosts and {spines} spines), but a switch has {ports}",
+            hosts + spines
+        );
+        return Err(keys.error(key, problem));
+    }
+    if leaves > ports {
+        let problem = format!(
+            "a spine would need {leaves} ports, one for each leaf, but a switch has {ports}; \
+             use fewer servers or a larger servers_per_leaf"
+        );
+        return Err(keys.error("servers", problem));
+    }
+    Ok(())
+}

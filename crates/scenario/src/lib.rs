@@ -1,0 +1,148 @@
+//! Scenario files: a fabric, a training job on it, and what happens to them.
+//!
+//! [`Scenario::load`] checks everything that can be checked before a run, so a driver may trust
+//! what it is given. The simulator and the real processes also share the meaning of a scenario: a
+//! [`Timeline`] says when each event is in force, and [`Event`]'s methods say what it touches.
+
+mod document;
+mod event;
+mod fabric;
+mod job;
+mod reach;
+mod target;
+mod timeline;
+mod units;
+
+use std::path::Path;
+
+use graywire_engine::{Network, Policy};
+use serde::{Deserialize, Serialize};
+
+use document::Document;
+pub use document::Error;
+pub use event::{Event, Kind, Milestone, When};
+pub use fabric::Fabric;
+pub use job::{Detection, Job, Tensor, UNTIMED_STEPS};
+pub use reach::{Cut, Process, Site};
+pub use target::{Link, Switch, Target};
+pub use timeline::{Change, Timeline};
+pub use units::parse_duration;
+
+/// One experiment.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Scenario {
+    /// Picks the inputs, the jitter and which frames the faults hit.
+    pub seed: u64,
+    /// The network.
+    pub fabric: Fabric,
+    /// What runs on it.
+    pub job: Job,
+    /// What happens to them.
+    pub events: Vec<Event>,
+}
+
+/// What the command line adds to a file.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// Replaces the file's seed.
+    pub seed: Option<u64>,
+    /// Assignments such as `job.transport=selective` or `event.0.rate=0.05`.
+    pub set: Vec<String>,
+    /// What the scenario must fit in; `None` for the simulator, which may go larger.
+    pub limits: Option<Limits>,
+}
+
+/// What real processes have room for.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Ports on one switch.
+    pub ports: u32,
+    /// Memory on one machine.
+    pub memory_bytes: u64,
+    /// Machines that share the servers between them.
+    pub machines: u32,
+}
+
+impl Scenario {
+    /// Reads and checks a file.
+    pub fn load(path: &Path, options: &Options) -> Result<Self, Error> {
+        let name = path.display().to_string();
+        let text = std::fs::read_to_string(path).map_err(|error| Error::at(&name, error))?;
+        Self::read(&name, &text, options)
+    }
+
+    /// Checks a file's text.
+    pub fn parse(text: &str, options: &Options) -> Result<Self, Error> {
+        Self::read("scenario", text, options)
+    }
+
+    fn read(name: &str, text: &str, options: &Options) -> Result<Self, Error> {
+        let mut document = Document::parse(name, text)?;
+        for assignment in &options.set {
+            document.assign(assignment)?;
+        }
+        let root = document.root();
+        root.allow(&["seed", "fabric", "job", "event"])?;
+        let seed = root.whole("seed", 0..=u64::MAX)?.unwrap_or(1);
+        let fabric = Fabric::read(&root.table("fabric")?, options.limits)?;
+        let job = Job::read(&root.table("job")?, &fabric, options.limits)?;
+        let events = root.tables("event")?;
+        let events = events.iter().map(|keys| Event::read(keys, &fabric));
+        Ok(Self {
+            seed: options.seed.unwrap_or(seed),
+            events: events.collect::<Result<_, _>>()?,
+            fabric,
+            job,
+        })
+    }
+
+    /// Checks an event that was given as `TARGET KIND key=value...` for this scenario's fabric.
+    pub fn event(&self, target: &str, kind: &str, keys: &[String]) -> Result<Event, Error> {
+        let mut document = Document::parse("the command line", "")?;
+        let named = [format!("target={target}"), format!("kind={kind}")];
+        for assignment in named.iter().chain(keys) {
+            document.assign(assignment)?;
+        }
+        Event::read(&document.root(), &self.fabric)
+    }
+
+    /// The same with its conditions and without its faults.
+    pub fn twin(&self) -> Self {
+        let mut twin = self.clone();
+        twin.events.retain(|event| !event.is_fault());
+        twin
+    }
+
+    /// The choices that every rank makes.
+    pub fn policy(&self) -> Policy {
+        Policy {
+            schedule: self.job.schedule,
+            striping: self.job.striping,
+            transport: self.job.transport,
+            detection: self.job.detection.into(),
+            detour: self.job.detour,
+            authenticate_data: self.job.authenticate_data,
+        }
+    }
+
+    /// What every rank is told of the network.
+    pub fn network(&self) -> Network {
+        let fabric = &self.fabric;
+        Network {
+            fabric: Some(fabric.topology),
+            rate: Some(fabric.nic_rate),
+            link_delay: fabric.link_delay,
+            frame_bytes: fabric.frame_bytes,
+            queue_bytes: fabric.frame_bytes * fabric.queue_frames as usize,
+            cross_rail: true,
+        }
+    }
+
+    /// The least time in which the NICs could carry one step.
+    pub fn floor_ms(&self) -> f64 {
+        let topology = self.fabric.topology;
+        let servers = f64::from(topology.servers);
+        let bits = 2.0 * (servers - 1.0) / servers * self.job.step_bytes() as f64 * 8.0;
+        1e3 * bits / (f64::from(topology.nics) * self.fabric.nic_rate.0 as f64)
+    }
+}
