@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::document::Keys;
 use crate::units::parse_rate;
-use crate::{Error, Limits, Link, Switch};
+use crate::{Error, Limits, Link};
 
 const MAX_NICS: u32 = 64;
 const FRAME_BYTES: std::ops::RangeInclusive<usize> = 64..=32_768;
@@ -69,12 +69,6 @@ impl Fabric {
     pub fn layout(&self) -> Layout {
         let topology = self.topology;
         Layout::uniform(topology.servers, topology.nics, topology.servers_per_leaf)
-    }
-
-    /// Every leaf, then every spine.
-    pub fn switches(&self) -> impl Iterator<Item = Switch> + use<> {
-        let leaves = (0..self.topology.leaves()).map(Switch::Leaf);
-        leaves.chain((0..self.topology.spines).map(Switch::Spine))
     }
 
     /// `link`'s speed.

@@ -4,6 +4,7 @@
 //! what it is given. The simulator and the real processes also share the meaning of a scenario: a
 //! [`Timeline`] says when each event is in force, and [`Event`]'s methods say what it touches.
 
+mod chassis;
 mod document;
 mod event;
 mod fabric;
@@ -22,9 +23,10 @@ use document::Document;
 pub use document::Error;
 pub use event::{Event, Kind, Milestone, When};
 pub use fabric::Fabric;
+pub use graywire_link::SwitchId;
 pub use job::{Detection, Job, Tensor, UNTIMED_STEPS};
-pub use reach::{Cut, Process, Site};
-pub use target::{Link, Switch, Target};
+pub use reach::{Cut, Process};
+pub use target::{Link, Target};
 pub use timeline::{Change, Timeline};
 pub use units::parse_duration;
 

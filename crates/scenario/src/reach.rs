@@ -1,21 +1,13 @@
-//! What an event touches while it is in force: links, processes, the store and compute time.
+//! What an event touches while it is in force: processes, the store and compute time.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use graywire_link::SwitchId;
 use graywire_wire::{Direction, Rank, Topology};
 use serde::{Deserialize, Serialize};
 
-use crate::{Event, Kind, Link, Switch, Target};
-
-/// Where the emulated wire applies an event.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Site {
-    /// On a link, in the event's direction.
-    Link(Link),
-    /// Between a switch's ports, where no link counter sees it.
-    Inside(Switch),
-}
+use crate::{Event, Kind, Link, Target};
 
 /// Something that can be killed or paused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -23,7 +15,7 @@ pub enum Process {
     /// A rank.
     Rank(Rank),
     /// A switch.
-    Switch(Switch),
+    Switch(SwitchId),
     /// The store.
     Store,
 }
@@ -48,22 +40,6 @@ impl std::ops::BitOr for Cut {
 }
 
 impl Event {
-    /// Where the wire misbehaves, or carries other tenants' traffic. A partition is a silent loss
-    /// of every frame at its sites.
-    pub fn sites(&self, topology: &Topology) -> Vec<Site> {
-        let mut sites = BTreeSet::new();
-        for &target in &self.targets {
-            match (self.kind, target) {
-                (Kind::Kill | Kind::Pause | Kind::Straggle { .. }, _) => {}
-                (Kind::Loss { .. }, Target::Switch(switch)) => {
-                    sites.insert(Site::Inside(switch));
-                }
-                _ => sites.extend(target.links(topology).into_iter().map(Site::Link)),
-            }
-        }
-        sites.into_iter().collect()
-    }
-
     /// The processes that it kills or pauses.
     pub fn processes(&self, topology: &Topology) -> Vec<Process> {
         if !matches!(self.kind, Kind::Kill | Kind::Pause) {

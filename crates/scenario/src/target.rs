@@ -1,18 +1,8 @@
 //! The names of a fabric's parts.
 
-use std::fmt;
-
+use graywire_link::{Neighbour, SwitchId};
 use graywire_wire::{Rank, Topology};
 use serde::{Deserialize, Serialize};
-
-/// A switch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Switch {
-    /// `leaf2`.
-    Leaf(u32),
-    /// `spine1`.
-    Spine(u32),
-}
 
 /// A cable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -34,7 +24,7 @@ pub enum Target {
     /// One link.
     Link(Link),
     /// One switch.
-    Switch(Switch),
+    Switch(SwitchId),
     /// `rank7`.
     Rank(Rank),
     /// `s5`.
@@ -43,39 +33,19 @@ pub enum Target {
     Store,
 }
 
-impl Switch {
-    /// Its place among all switches, leaves first.
-    pub fn index(self, topology: &Topology) -> usize {
-        match self {
-            Self::Leaf(leaf) => leaf as usize,
-            Self::Spine(spine) => (topology.leaves() + spine) as usize,
-        }
-    }
-
-    /// The link on each of its ports, in order.
-    pub fn links(self, topology: &Topology) -> Vec<Link> {
-        match self {
-            Self::Leaf(leaf) => (0..topology.host_ports(leaf))
-                .map(|port| Link::Access(topology.rank_at(leaf, port)))
-                .chain((0..topology.spines).map(|spine| Link::Uplink { leaf, spine }))
-                .collect(),
-            Self::Spine(spine) => (0..topology.leaves())
-                .map(|leaf| Link::Uplink { leaf, spine })
-                .collect(),
-        }
-    }
-}
-
-impl fmt::Display for Switch {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Leaf(leaf) => write!(f, "leaf{leaf}"),
-            Self::Spine(spine) => write!(f, "spine{spine}"),
-        }
-    }
-}
-
 impl Link {
+    /// The link on one of a switch's ports.
+    pub fn at(switch: SwitchId, port: u32, topology: &Topology) -> Self {
+        match (switch, switch.neighbour(topology, port)) {
+            (_, Neighbour::Host(rank)) => Self::Access(rank),
+            (SwitchId::Leaf(leaf), _) => Self::Uplink {
+                leaf,
+                spine: port - topology.host_ports(leaf),
+            },
+            (SwitchId::Spine(spine), _) => Self::Uplink { leaf: port, spine },
+        }
+    }
+
     /// The name that scenarios and reports use.
     pub fn name(self, topology: &Topology) -> String {
         match self {
@@ -102,7 +72,7 @@ impl Target {
                 "store" => targets.push(Self::Store),
                 "access" => targets.extend((0..topology.ranks()).map(Link::Access).map(Self::Link)),
                 "uplinks" => {
-                    let spines = (0..topology.spines).map(Switch::Spine);
+                    let spines = (0..topology.spines).map(SwitchId::Spine).map(Self::Switch);
                     let links = spines.flat_map(|spine| spine.links(topology));
                     targets.extend(links.map(Self::Link));
                 }
@@ -137,9 +107,9 @@ impl Target {
                 spine: spine(upper)?,
             })
         } else if name.starts_with("leaf") {
-            Self::Switch(Switch::Leaf(leaf(name)?))
+            Self::Switch(SwitchId::Leaf(leaf(name)?))
         } else if name.starts_with("spine") {
-            Self::Switch(Switch::Spine(spine(name)?))
+            Self::Switch(SwitchId::Spine(spine(name)?))
         } else if name.starts_with("rank") {
             Self::Rank(index(name, "rank", topology.ranks())?)
         } else {
@@ -160,7 +130,9 @@ impl Target {
     pub fn links(self, topology: &Topology) -> Vec<Link> {
         match self {
             Self::Link(link) => vec![link],
-            Self::Switch(switch) => switch.links(topology),
+            Self::Switch(switch) => (0..switch.ports(topology))
+                .map(|port| Link::at(switch, port, topology))
+                .collect(),
             _ => self.ranks(topology).map(Link::Access).collect(),
         }
     }

@@ -1,0 +1,114 @@
+//! A scenario in the emulated wire's terms.
+
+use std::time::Duration;
+
+use graywire_link::{Config, Effect, Fault, Site, SwitchId};
+use graywire_wire::{Key, Topology};
+
+use crate::{Detection, Event, Kind, Link, Scenario, Target};
+
+impl Scenario {
+    /// The dimensions of one switch. `max_lead` is how far the driver's own timing may let a
+    /// sender run ahead of its link.
+    pub fn chassis(&self, id: SwitchId, incarnation: u32, key: Key, max_lead: Duration) -> Config {
+        let fabric = &self.fabric;
+        Config {
+            id,
+            incarnation,
+            topology: fabric.topology,
+            key,
+            nic_rate: fabric.nic_rate,
+            uplink_rate: fabric.uplink_rate,
+            link_delay: fabric.link_delay,
+            frame_bytes: fabric.frame_bytes,
+            queue_frames: fabric.queue_frames,
+            detection: matches!(self.job.detection, Detection::Switch | Detection::Naive),
+            max_lead,
+            seed: self.seed,
+        }
+    }
+}
+
+impl Event {
+    /// What it does to the wire while it is in force. Each chassis picks out its own part.
+    pub fn faults(&self, topology: &Topology) -> Vec<Fault> {
+        let Some(effect) = self.kind.effect() else {
+            return Vec::new();
+        };
+        let fault = |site| Fault {
+            site,
+            direction: self.direction,
+            effect,
+        };
+        self.sites(topology).into_iter().map(fault).collect()
+    }
+
+    /// No link is in two of the sites, so that one named twice suffers once.
+    fn sites(&self, topology: &Topology) -> Vec<Site> {
+        let (mut sites, mut links) = (Vec::new(), Vec::new());
+        for &target in &self.targets {
+            match (self.kind, target) {
+                (Kind::Loss { .. }, Target::Switch(switch)) => sites.push(Site::Inside(switch)),
+                _ => links.extend(target.links(topology)),
+            }
+        }
+        links.sort_unstable();
+        links.dedup();
+        let (access, uplinks) =
+            links.split_at(links.partition_point(|link| matches!(link, Link::Access(_))));
+        for (links, count, all) in [
+            (access, topology.ranks(), Site::AllAccess),
+            (
+                uplinks,
+                topology.leaves() * topology.spines,
+                Site::AllUplinks,
+            ),
+        ] {
+            if links.len() == count as usize && count > 1 {
+                sites.push(all);
+            } else {
+                sites.extend(links.iter().map(|&link| match link {
+                    Link::Access(rank) => Site::Access(rank),
+                    Link::Uplink { leaf, spine } => Site::Uplink { leaf, spine },
+                }));
+            }
+        }
+        sites
+    }
+}
+
+impl Kind {
+    fn effect(self) -> Option<Effect> {
+        Some(match self {
+            Self::Loss {
+                rate,
+                burst,
+                min_bytes,
+                max_bytes,
+            } => Effect::Loss {
+                rate,
+                burst,
+                min_bytes,
+                max_bytes,
+            },
+            Self::Down => Effect::Down,
+            Self::Corrupt { rate } => Effect::Corrupt { rate },
+            Self::Duplicate { rate, by } => Effect::Duplicate { rate, by },
+            Self::Reorder { rate, by } => Effect::Reorder { rate, by },
+            Self::Delay { by } => Effect::Delay { by },
+            Self::Slow { fraction } => Effect::Slow { fraction },
+            Self::Partition => Effect::CUT,
+            Self::Incast {
+                senders,
+                frames,
+                every,
+            } => Effect::Incast {
+                senders,
+                frames,
+                every,
+            },
+            Self::Cross { load, burst_time } => Effect::Cross { load, burst_time },
+            Self::Kill | Self::Pause | Self::Straggle { .. } => return None,
+        })
+    }
+}
