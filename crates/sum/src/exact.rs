@@ -1,0 +1,248 @@
+//! Exact sums: the operands are added a block at a time, and the block is encoded or rounded.
+//!
+//! A partial that is as long as plain elements is plain elements. Any other is a run of blocks:
+//!
+//! ```text
+//! block:  layers: u8 | that many layers | for f64 only, the same again for its giants
+//! ```
+//!
+//! with a zero byte after the last if the length would otherwise be that of plain elements.
+
+use std::marker::PhantomData;
+
+use crate::element::Float;
+use crate::expansion::{BLOCK, Expansion, Layer, counts, two_sum};
+use crate::wide::{Rounding, Wide};
+use crate::{Isa, Malformed, Operand, layer};
+
+/// A finite `f64` of 2^960 or more is a *giant*. Giants are scaled down and summed apart, so that no
+/// sum overflows on the way to a result that does not.
+const GIANT: f64 = f64::from_bits((1023 + 960) << 52);
+const GIANT_SCALE: usize = 64;
+const GIANT_FACTOR: f64 = 1.0 / (1u128 << GIANT_SCALE) as f64;
+
+/// Writes the partial if it fits in `out`, and returns its length either way.
+pub fn combine<T: Float>(
+    isa: Isa,
+    operands: &[Operand<'_>],
+    elements: usize,
+    out: &mut [u8],
+) -> Result<usize, Malformed> {
+    let mut fold = Fold::<T>::new(isa, operands, elements);
+    let mut writer = Writer { out, length: 0 };
+    for start in (0..elements).step_by(BLOCK) {
+        let count = BLOCK.min(elements - start);
+        fold.next_block(count)?;
+        writer.expansion(isa, &fold.sums, count)?;
+        if T::FILLS_WORD {
+            writer.expansion(isa, &fold.giants, count)?;
+        }
+    }
+    fold.end()?;
+    if elements > 0 && writer.length == elements * T::BYTES {
+        writer.put(&[0]);
+    }
+    Ok(writer.length)
+}
+
+/// Fills `out` with the true sums over `divisor`, each rounded once.
+pub fn finish<T: Float>(
+    isa: Isa,
+    divisor: u32,
+    operands: &[Operand<'_>],
+    out: &mut [u8],
+) -> Result<(), Malformed> {
+    let mut fold = Fold::<T>::new(isa, operands, out.len() / T::BYTES);
+    for out in out.chunks_mut(BLOCK * T::BYTES) {
+        fold.next_block(out.len() / T::BYTES)?;
+        isa.run(
+            #[inline(always)]
+            || round::<T>(fold.sums.layers(), fold.giants.layers(), divisor, out),
+        );
+    }
+    fold.end()
+}
+
+struct Fold<'a, T> {
+    isa: Isa,
+    /// What is left to read of each operand.
+    plain: Vec<&'a [u8]>,
+    encoded: Vec<&'a [u8]>,
+    sums: Expansion,
+    giants: Expansion,
+    words: Layer,
+    element: PhantomData<T>,
+}
+
+impl<'a, T: Float> Fold<'a, T> {
+    fn new(isa: Isa, operands: &[Operand<'a>], elements: usize) -> Self {
+        let bytes = operands.iter().map(|operand| operand.bytes());
+        let (plain, encoded) = bytes.partition(|bytes| bytes.len() == elements * T::BYTES);
+        let (sums, giants) = Default::default();
+        Self {
+            isa,
+            plain,
+            encoded,
+            sums,
+            giants,
+            words: Layer::ZERO,
+            element: PhantomData,
+        }
+    }
+
+    /// Sums the next `count` elements of every operand.
+    fn next_block(&mut self, count: usize) -> Result<(), Malformed> {
+        self.sums.clear();
+        self.giants.clear();
+        self.isa.run(
+            #[inline(always)]
+            || {
+                for input in &mut self.plain {
+                    let bytes = input.split_off(..count * T::BYTES).ok_or(Malformed)?;
+                    self.words.0[count..].fill(0.0);
+                    for (word, bytes) in self.words.0.iter_mut().zip(bytes.chunks_exact(T::BYTES)) {
+                        *word = T::load(bytes).into();
+                    }
+                    if T::FILLS_WORD {
+                        set_giants_apart(&mut self.words, &mut self.giants);
+                    }
+                    self.sums.add(0, &mut self.words);
+                }
+                for input in &mut self.encoded {
+                    if add_encoded(input, count, &mut self.words, &mut self.sums)? == 0 {
+                        return Err(Malformed);
+                    }
+                    if T::FILLS_WORD {
+                        add_encoded(input, count, &mut self.words, &mut self.giants)?;
+                    }
+                }
+                Ok(())
+            },
+        )
+    }
+
+    fn end(&self) -> Result<(), Malformed> {
+        let spent = self.encoded.iter().all(|rest| matches!(rest, [] | [0]));
+        spent.then_some(()).ok_or(Malformed)
+    }
+}
+
+#[inline(always)]
+fn set_giants_apart(words: &mut Layer, giants: &mut Expansion) {
+    let is_giant = |word: f64| (word.abs() >= GIANT) & word.is_finite();
+    if words
+        .0
+        .iter()
+        .fold(false, |any, &word| any | is_giant(word))
+    {
+        let mut scaled = Layer::ZERO;
+        for (word, scaled) in words.0.iter_mut().zip(&mut scaled.0) {
+            if is_giant(*word) {
+                *scaled = std::mem::take(word) * GIANT_FACTOR;
+            }
+        }
+        giants.add(0, &mut scaled);
+    }
+}
+
+/// Adds the layers at the front of `input` to `sums`, and returns how many there were.
+#[inline(always)]
+fn add_encoded(
+    input: &mut &[u8],
+    count: usize,
+    words: &mut Layer,
+    sums: &mut Expansion,
+) -> Result<u8, Malformed> {
+    let &layers = input.split_off_first().ok_or(Malformed)?;
+    for depth in 0..layers {
+        layer::decode(input, count, words)?;
+        // Errors stay out of the top layer, where a +0 would erase the sign of a -0.
+        sums.add(usize::from(depth > 0), words);
+    }
+    Ok(layers)
+}
+
+/// Counts every byte, and keeps those that fit.
+struct Writer<'a> {
+    out: &'a mut [u8],
+    length: usize,
+}
+
+impl Writer<'_> {
+    fn put(&mut self, bytes: &[u8]) {
+        if let Some(room) = self.out.get_mut(self.length..self.length + bytes.len()) {
+            room.copy_from_slice(bytes);
+        }
+        self.length += bytes.len();
+    }
+
+    fn expansion(&mut self, isa: Isa, sums: &Expansion, count: usize) -> Result<(), Malformed> {
+        self.put(&[u8::try_from(sums.layers().len()).map_err(|_| Malformed)?]);
+        for words in sums.layers() {
+            let encode = |room: &mut _| {
+                isa.run(
+                    #[inline(always)]
+                    || layer::encode(words, count, room),
+                )
+            };
+            match self
+                .out
+                .get_mut(self.length..)
+                .and_then(<[u8]>::first_chunk_mut)
+            {
+                Some(room) => self.length += encode(room),
+                None => {
+                    let mut room = [0; layer::MAX_BYTES];
+                    let length = encode(&mut room);
+                    self.put(&room[..length]);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Rounds one block.
+#[inline(always)]
+fn round<T: Float>(sums: &[Layer], giants: &[Layer], divisor: u32, out: &mut [u8]) {
+    let top = &sums[0].0;
+    let second = &sums.get(1).unwrap_or(&Layer::ZERO).0;
+    for ((&top, &second), out) in top.iter().zip(second).zip(out.chunks_exact_mut(T::BYTES)) {
+        let (sum, error) = two_sum(top, second);
+        let bits = sum.to_bits();
+        let overshot = (bits ^ error.to_bits()) >> 63;
+        let odd = f64::from_bits(bits.wrapping_sub(overshot) | 1);
+        let sum = if !T::FILLS_WORD && counts(error) {
+            odd
+        } else {
+            sum
+        };
+        let sum = if second == 0.0 { top } else { sum };
+        T::store_rounded(sum / f64::from(divisor), out);
+    }
+    let all = (T::FILLS_WORD && divisor > 1) || divisor >= 1 << 26;
+    if !all && sums.len() <= 2 && giants.is_empty() {
+        return;
+    }
+    for (index, out) in out.chunks_exact_mut(T::BYTES).enumerate() {
+        let deep = sums
+            .iter()
+            .skip(2)
+            .chain(giants)
+            .any(|layer| layer.0[index] != 0.0);
+        if top[index].is_finite() && (deep || (all && (top[index] != 0.0 || second[index] != 0.0)))
+        {
+            let mut wide = Wide::ZERO;
+            sums.iter().for_each(|layer| wide.add(layer.0[index], 0));
+            giants
+                .iter()
+                .for_each(|layer| wide.add(layer.0[index], GIANT_SCALE));
+            let rounding = if T::FILLS_WORD {
+                Rounding::NearestEven
+            } else {
+                Rounding::Odd
+            };
+            T::store_rounded(wide.quotient(divisor, rounding), out);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Error-free addition of a block of numbers.
+//!
+//! Each number is kept as an unevaluated sum of `f64` words, one in each *layer*. The rounding error
+//! of an addition is itself an `f64`, and is added to the layer below. Layers appear only when some
+//! element needs them: gradients of 32 bits or fewer nearly always take one, and `f64`s two. Each is
+//! some 2^40 times smaller than the one above, which bounds the depth for any input.
+//!
+//! The top layer is what plain addition would give, so it alone carries infinities, NaN and the sign
+//! of zero, by IEEE 754's own rules.
+
+/// The elements in a block.
+pub const BLOCK: usize = 256;
+
+/// One word for each element of a block.
+#[derive(Clone)]
+#[repr(align(64))]
+pub struct Layer(pub [f64; BLOCK]);
+
+impl Layer {
+    pub const ZERO: Self = Self([0.0; BLOCK]);
+}
+
+/// The rounded sum, and what the rounding lost (Knuth's TwoSum). The loss is NaN if the sum is not
+/// finite.
+#[inline(always)]
+pub fn two_sum(a: f64, b: f64) -> (f64, f64) {
+    let sum = a + b;
+    let b_kept = sum - a;
+    (sum, (a - (sum - b_kept)) + (b - b_kept))
+}
+
+/// Whether `word` is a number other than zero.
+#[inline(always)]
+pub fn counts(word: f64) -> bool {
+    word.abs() > 0.0
+}
+
+/// The exact running sums of one block.
+#[derive(Default)]
+pub struct Expansion {
+    layers: Vec<Layer>,
+}
+
+impl Expansion {
+    pub fn clear(&mut self) {
+        self.layers.clear();
+    }
+
+    pub fn layers(&self) -> &[Layer] {
+        &self.layers
+    }
+
+    /// Adds `words`, which it uses up, at layer `depth` or the first unused one.
+    #[inline(always)]
+    pub fn add(&mut self, depth: usize, words: &mut Layer) {
+        for layer in self.layers.iter_mut().skip(depth) {
+            let mut lost = false;
+            for (sum, word) in layer.0.iter_mut().zip(&mut words.0) {
+                let error;
+                (*sum, error) = two_sum(*sum, *word);
+                *word = if counts(error) { error } else { 0.0 };
+                lost |= counts(error);
+            }
+            if !lost {
+                return;
+            }
+        }
+        self.layers.push(words.clone());
+    }
+}

@@ -1,0 +1,233 @@
+//! Exact sums against the oracle, on every instruction set.
+
+mod common;
+
+use common::{FORMATS, Format, combine, reduce};
+use graywire_sum::{Isa, Op, Operand, Reduction, SumMode};
+use proptest::prelude::*;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+
+/// What one element's terms look like.
+#[derive(Clone, Copy, Debug)]
+enum Shape {
+    AnyBits,
+    /// Full mantissas, with exponents spread this far.
+    Spread(u64),
+    /// Pairs that cancel, which leave whatever is small.
+    Cancelling,
+    /// One term, half of its last place, and crumbs that decide the tie.
+    Tie,
+    Edges,
+    Zeros,
+    MostlyZeros,
+    Subnormal,
+    NearOverflow,
+}
+
+const SHAPES: &[Shape] = &[
+    Shape::AnyBits,
+    Shape::Spread(2),
+    Shape::Spread(14),
+    Shape::Spread(28),
+    Shape::Spread(47),
+    Shape::Spread(120),
+    Shape::Cancelling,
+    Shape::Tie,
+    Shape::Edges,
+    Shape::Zeros,
+    Shape::MostlyZeros,
+    Shape::Subnormal,
+    Shape::NearOverflow,
+];
+
+fn terms(format: Format, shape: Shape, count: usize, rng: &mut SmallRng) -> Vec<u64> {
+    let (sign, infinity, one) = (format.sign(), format.infinity(), 1 << format.fraction_bits);
+    let middle = infinity / 2 / one * one;
+    let anchor = rng.random_range(0..infinity);
+    let edges = [
+        0,
+        1,
+        one - 1,
+        one,
+        middle,
+        infinity - 1,
+        infinity,
+        infinity + 1,
+    ];
+    let mut terms = Vec::new();
+    for index in 0..count {
+        let magnitude = match shape {
+            Shape::AnyBits => rng.random_range(0..sign),
+            Shape::Spread(by) => (middle + by / 2 * one)
+                .saturating_sub(rng.random_range(0..by * one))
+                .min(infinity - 1),
+            Shape::Cancelling if index % 2 == 1 => {
+                terms.push(terms[index - 1] ^ sign);
+                continue;
+            }
+            Shape::Cancelling => rng.random_range(0..infinity),
+            Shape::Tie if index == 0 => anchor,
+            Shape::Tie if index == 1 => {
+                (anchor / one).saturating_sub(u64::from(format.fraction_bits) + 1) * one
+            }
+            Shape::Tie if rng.random_ratio(1, count as u32) => {
+                rng.random_range(0..=anchor / one) * one
+            }
+            Shape::MostlyZeros if rng.random_ratio(1, 100) => middle + anchor % one,
+            Shape::Tie | Shape::Zeros | Shape::MostlyZeros => 0,
+            Shape::Edges => *edges.choose(rng).unwrap(),
+            Shape::Subnormal => {
+                rng.random_range(0..2 * one) >> rng.random_range(0..format.fraction_bits)
+            }
+            Shape::NearOverflow => infinity - 1 - rng.random_range(0..2 * one),
+        };
+        let negative = rng.random_bool(if matches!(shape, Shape::Zeros) {
+            0.9
+        } else {
+            0.5
+        });
+        terms.push(magnitude | if negative { sign } else { 0 });
+    }
+    terms.shuffle(rng);
+    terms
+}
+
+fn reduction(format: Format, divisor: Option<u32>) -> Reduction {
+    let op = if divisor.is_some() { Op::Avg } else { Op::Sum };
+    Reduction {
+        dtype: format.dtype,
+        op,
+        mode: SumMode::Exact,
+        ranks: divisor.unwrap_or(7),
+    }
+}
+
+fn inputs(format: Format, columns: &[Vec<u64>], ranks: usize) -> Vec<Vec<u8>> {
+    let row = |rank: usize| columns.iter().map(|terms| terms[rank]).collect::<Vec<_>>();
+    (0..ranks).map(|rank| format.to_bytes(&row(rank))).collect()
+}
+
+fn check(format: Format, divisor: Option<u32>, columns: &[Vec<u64>], ranks: usize, tree: &[usize]) {
+    let inputs = inputs(format, columns, ranks);
+    let truth = columns
+        .iter()
+        .map(|terms| format.true_quotient(terms, divisor.unwrap_or(1)));
+    let truth = format.to_bytes(&truth.collect::<Vec<_>>());
+    let all: Vec<_> = Isa::available().collect();
+    for isas in all.chunks(1).chain([&all[..]]) {
+        let result = reduce(&reduction(format, divisor), isas, &inputs, tree);
+        let size = format.dtype.bytes();
+        for ((got, wanted), terms) in result.chunks(size).zip(truth.chunks(size)).zip(columns) {
+            assert_eq!(got, wanted, "{isas:?} on {terms:x?}");
+        }
+    }
+}
+
+fn any_format() -> impl Strategy<Value = Format> {
+    prop::sample::select(&FORMATS[..])
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(3000))]
+
+    #[test]
+    fn any_tree_gives_the_true_sum(
+        format in any_format(),
+        divisor in prop_oneof![
+            4 => Just(None),
+            2 => (1..20u32).prop_map(Some),
+            1 => (1..=u32::MAX, 0..32u32).prop_map(|(x, by): (u32, u32)| Some((x >> by).max(1))),
+        ],
+        (usual, rare) in (prop::sample::select(SHAPES), prop::sample::select(SHAPES)),
+        rarity in prop::sample::select(&[0.0, 0.01, 0.5][..]),
+        (ranks, elements) in (1..24usize, 0..700usize),
+        tree in prop::collection::vec(1..10usize, 0..8),
+        seed: u64,
+    ) {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let column = |_| terms(format, if rng.random_bool(rarity) { rare } else { usual }, ranks, rng);
+        check(format, divisor, &(0..elements).map(column).collect::<Vec<_>>(), ranks, &tree);
+    }
+
+    #[test]
+    fn a_damaged_partial_never_panics(
+        format in any_format(),
+        shape in prop::sample::select(SHAPES),
+        elements in 1..400usize,
+        damage in prop::collection::vec((prop_oneof![0..8usize, any::<usize>()], any::<u8>()), 1..8),
+        seed: u64,
+    ) {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let columns: Vec<_> = (0..elements).map(|_| terms(format, shape, 3, rng)).collect();
+        let (how, inputs) = (reduction(format, Some(3)), inputs(format, &columns, 3));
+        let operands: Vec<_> = inputs.iter().map(|input| Operand::Raw(input)).collect();
+        let sound = combine(&how, Isa::best(), &operands, elements);
+        let mut damaged = sound.clone();
+        for (place, byte) in damage {
+            damaged[place % sound.len()] = byte;
+        }
+        let cut = &sound[..rng.random_range(0..sound.len() - 1)];
+        let mut out = inputs[0].clone();
+        for isa in Isa::available() {
+            prop_assert_eq!(&combine(&how, isa, &operands, elements), &sound);
+            let twice = [Operand::Partial(&damaged), operands[0], Operand::Partial(&damaged)];
+            let _ = how.combine_on(isa, &twice, elements, &mut out);
+            let _ = how.finish_on(isa, &twice, &mut out);
+            let refused = how.finish_on(isa, &[Operand::Partial(cut)], &mut out).is_err();
+            prop_assert_eq!(refused, cut.len() != out.len());
+        }
+    }
+}
+
+#[test]
+fn the_largest_job_is_exact() {
+    const RANKS: usize = 32_768;
+    let tree = [vec![8; RANKS / 8], vec![32; RANKS / 8 / 32]].concat();
+    let rng = &mut SmallRng::seed_from_u64(1);
+    for format in FORMATS {
+        let mut columns: Vec<_> = SHAPES
+            .iter()
+            .map(|&s| terms(format, s, RANKS, rng))
+            .collect();
+        columns.push(vec![format.infinity() - 1; RANKS]);
+        check(format, None, &columns, RANKS, &tree);
+        check(format, Some(RANKS as u32), &columns, RANKS, &[]);
+    }
+}
+
+#[test]
+fn every_half_survives_a_sum_with_zero() {
+    for format in &FORMATS[2..] {
+        let columns: Vec<_> = (0..1 << 16).map(|half| vec![half, format.sign()]).collect();
+        check(*format, None, &columns, 2, &[2]);
+        check(*format, Some(2), &columns, 2, &[]);
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+#[test]
+#[allow(unsafe_code)]
+fn the_callers_floating_point_mode_is_ignored_and_kept() {
+    /// Flush to zero, denormals are zero, and round toward zero.
+    const HOSTILE: u32 = 0xffc0;
+
+    fn swap(mode: u32) -> u32 {
+        let mut old = 0;
+        // SAFETY: the test does no floating-point arithmetic of its own.
+        unsafe {
+            std::arch::asm!("stmxcsr [{}]", "ldmxcsr [{}]", in(reg) &raw mut old, in(reg) &mode)
+        };
+        old
+    }
+
+    let rng = &mut SmallRng::seed_from_u64(2);
+    for format in FORMATS {
+        let shapes = SHAPES.iter().cycle().take(500);
+        let columns: Vec<_> = shapes.map(|&shape| terms(format, shape, 5, rng)).collect();
+        let usual = swap(HOSTILE);
+        check(format, None, &columns, 5, &[2, 2]);
+        assert_eq!(swap(usual) & !0x3f, HOSTILE);
+    }
+}
