@@ -1,22 +1,44 @@
 //! Turns a collective, a layout and link health into each member's tasks.
+//!
+//! A buffer is cut into *chunks*. Each chunk travels in one *lane*, which names the member that
+//! handles it in every server, and along one *tree* of servers: up it to be summed, down it to be
+//! spread. A schedule is a family of such trees, and a weight for each. Choosing the weights so that
+//! a weak server has fewer children is all there is to re-planning.
+//!
+//! | Module | Question that it answers |
+//! |---|---|
+//! | `forest`, `ring` | Which trees are there? |
+//! | `balance` | How much of the buffer should each carry? |
+//! | `cut` | Which elements go along which? |
+//! | `writer` | What does one member do for one chunk? |
+//! | `direct` | What about data that is neither summed nor spread? |
+//!
+//! Members plan apart and must agree to the element. So the floating-point arithmetic here keeps to
+//! the operations that IEEE 754 defines exactly, which give the same bits on every machine.
 
-#![allow(unused_variables)]
-
+mod balance;
+mod cut;
+mod direct;
+mod forest;
 mod layout;
+mod planner;
+mod ring;
+mod shares;
 mod task;
-
-use std::sync::Arc;
+mod tree;
+mod writer;
 
 use serde::{Deserialize, Serialize};
 
 pub use layout::{Layout, Member};
+pub use planner::Planner;
 pub use task::{Action, Input, Pace, Task};
 
 /// The shape of the trees.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Schedule {
-    /// Chosen by size and topology.
+    /// As `Tree`, but a small collective on few servers ignores the leaf groups to halve its hops.
     #[default]
     Auto,
     /// Every tree is a path round the servers.
@@ -86,19 +108,4 @@ pub struct Weak {
     pub server: u32,
     /// What is left, in thousandths; at least 1.
     pub permille: u16,
-}
-
-/// Plans for one layout in one state of health. Members that build it alike get plans that fit.
-#[derive(Debug)]
-pub struct Planner {}
-
-impl Planner {
-    /// `weak` ascends by server.
-    pub fn new(layout: Arc<Layout>, options: Options, weak: &[Weak]) -> Self {
-        Self {}
-    }
-    /// `member`'s tasks.
-    pub fn plan(&mut self, member: Member, shape: &Shape) -> Vec<Task> {
-        todo!()
-    }
 }

@@ -1,0 +1,289 @@
+//! Chooses the trees for a collective, and walks its chunks along them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use smallvec::smallvec;
+
+use crate::cut::{Chunk, Cut, Sizes};
+use crate::direct::shifted;
+use crate::forest::Forest;
+use crate::ring::Ring;
+use crate::shares::golden;
+use crate::tree::{Node, Pick, Trees};
+use crate::writer::{Audience, Writer};
+use crate::{Collective, Layout, Member, Options, Schedule, Shape, Task, Weak};
+
+/// The most servers that one owner hears from within a group; larger groups are split.
+const LARGEST_GROUP: usize = 64;
+
+/// The most families of trees that a planner remembers.
+const CACHED_FAMILIES: usize = 16;
+
+const FULL_PERMILLE: u16 = 1000;
+
+/// Plans for one layout in one state of health. Members that build it alike get plans that fit.
+#[derive(Debug)]
+pub struct Planner {
+    layout: Arc<Layout>,
+    options: Options,
+    /// The most members that any server has.
+    lanes: usize,
+    /// Each server's bandwidth.
+    permille: Vec<u16>,
+    cache: BTreeMap<Family, Arc<dyn Trees>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Family {
+    form: Form,
+    partial_percent: u32,
+    /// A server that is in none of the trees.
+    without: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Form {
+    TwoLevel,
+    OneLevel,
+    Ring,
+    /// A ring that takes no account of health.
+    PlainRing,
+}
+
+impl Planner {
+    /// `weak` ascends by server.
+    pub fn new(layout: Arc<Layout>, options: Options, weak: &[Weak]) -> Self {
+        let members = |server| layout.members_of(server).len();
+        let lanes = (0..layout.servers()).map(members).max().unwrap_or(1);
+        let bandwidth = |server| {
+            let found = weak.binary_search_by_key(&server, |weak| weak.server);
+            let permille = found.map_or(FULL_PERMILLE, |index| {
+                weak[index].permille.min(FULL_PERMILLE)
+            });
+            // A member that must carry two lanes is as slow as one with half the bandwidth.
+            (usize::from(permille) / lanes.div_ceil(members(server))).max(1) as u16
+        };
+        let permille = (0..layout.servers()).map(bandwidth).collect();
+        Self {
+            layout,
+            options,
+            lanes,
+            permille,
+            cache: BTreeMap::new(),
+        }
+    }
+
+    /// `member`'s tasks. It must be in the layout, as must the collective's root if it has one.
+    pub fn plan(&mut self, member: Member, shape: &Shape) -> Vec<Task> {
+        let layout = Arc::clone(&self.layout);
+        let mut writer = Writer::new(&layout, member);
+        let sizes = Sizes::new(self.options.piece_bytes, shape);
+        match shape.collective {
+            Collective::Barrier => {}
+            Collective::AllReduce => self.all_reduce(&mut writer, shape, sizes),
+            Collective::Reduce(root) | Collective::Broadcast(root) => {
+                self.one_root(&mut writer, root, shape, sizes)
+            }
+            Collective::AllGather | Collective::ReduceScatter => {
+                self.every_root(&mut writer, shape, sizes)
+            }
+            Collective::Gather(root) => writer.gather(root, shape.elements, sizes),
+            Collective::Scatter(root) => writer.scatter(root, shape.elements, sizes),
+            Collective::AllToAll {
+                ref send,
+                ref receive,
+            } => writer.all_to_all(send, receive, sizes),
+        }
+        writer.tasks
+    }
+
+    fn all_reduce(&mut self, writer: &mut Writer, shape: &Shape, sizes: Sizes) {
+        let form = self.form(shape, sizes);
+        let trees = self.trees(form, shape, None);
+        // In a ring the owner decides the order of the sum, so a fixed order cannot take turns.
+        let turn = if form == Form::PlainRing {
+            0
+        } else {
+            shape.turn
+        };
+        let cut = Cut::new(shape.elements, self.lanes, trees.grid(), sizes);
+        let first_lane = if cut.leaves_idle(self.lanes) {
+            turn as usize % self.lanes
+        } else {
+            0
+        };
+        let server = writer.server;
+        for (chunk, pick) in cut.chunks(trees.home(server), turn, first_lane) {
+            writer.sum(
+                &chunk,
+                || trees.node(server, pick),
+                Audience::All,
+                chunk.span.start,
+            );
+        }
+    }
+
+    /// Reduce and broadcast. The root's server must move the whole buffer once, so when that is large
+    /// it does no more: it sits above a forest of all the other servers, with one child a chunk.
+    fn one_root(&mut self, writer: &mut Writer, root: Member, shape: &Shape, sizes: Sizes) {
+        let (server, apex) = (writer.server, self.layout.server_of(root));
+        let form = self.form(shape, sizes).with_any_root();
+        let above = form != Form::PlainRing && self.layout.servers() > 2 && !is_small(shape, sizes);
+        let trees = self.trees(form, shape, above.then_some(apex));
+        let node = |pick: Pick| {
+            if !above {
+                trees.node_toward(server, apex, pick.owner)
+            } else if server == apex {
+                Node {
+                    parent: None,
+                    folds: smallvec![vec![trees.root(pick), apex]],
+                }
+            } else {
+                let node = trees.node(server, pick);
+                Node {
+                    parent: node.parent.or(Some(apex)),
+                    ..node
+                }
+            }
+        };
+        let summing = matches!(shape.collective, Collective::Reduce(_));
+        let lanes = if summing || self.layout.servers() > 1 {
+            self.lanes
+        } else {
+            1
+        };
+        let cut = Cut::new(shape.elements, lanes, trees.grid(), sizes);
+        let home = if above && server != apex {
+            trees.home(server)
+        } else {
+            0.0
+        };
+        for (chunk, pick) in cut.chunks(home, shape.turn, self.layout.place_of(root)) {
+            let keep = chunk.span.start;
+            if summing {
+                writer.sum(&chunk, || node(pick), Audience::Only(root), keep);
+            } else {
+                writer.spread(&chunk, || node(pick), root, Audience::AllBut(root), keep);
+            }
+        }
+    }
+
+    /// Reduce-scatter and all-gather, in which each member is the root of its own block.
+    fn every_root(&mut self, writer: &mut Writer, shape: &Shape, sizes: Sizes) {
+        let trees = self.trees(self.form(shape, sizes).with_any_root(), shape, None);
+        let (server, servers) = (writer.server, self.layout.servers());
+        let roots = (server + 1..servers)
+            .chain(0..=server)
+            .flat_map(|server| self.layout.members_of(server));
+        for (piece, span) in sizes.pieces(shape.elements).enumerate() {
+            for &root in roots.clone() {
+                let phase = golden(shape.turn as usize + piece + root as usize);
+                let node = || trees.node_toward(server, self.layout.server_of(root), phase);
+                let in_block = shifted(span.clone(), root as usize * shape.elements);
+                let chunk = |span| Chunk {
+                    id: piece * self.layout.size() as usize + root as usize,
+                    lane: self.layout.place_of(root),
+                    span,
+                };
+                if shape.collective == Collective::ReduceScatter {
+                    writer.sum(&chunk(in_block), node, Audience::Only(root), span.start);
+                } else {
+                    writer.spread(
+                        &chunk(span.clone()),
+                        node,
+                        root,
+                        Audience::All,
+                        in_block.start,
+                    );
+                }
+            }
+        }
+    }
+
+    fn form(&self, shape: &Shape, sizes: Sizes) -> Form {
+        match self.options.schedule {
+            Schedule::Ring if shape.fixed_order => Form::PlainRing,
+            Schedule::Ring => Form::Ring,
+            Schedule::Auto if is_small(shape, sizes) => Form::OneLevel,
+            Schedule::Auto | Schedule::Tree => Form::TwoLevel,
+        }
+    }
+
+    fn trees(&mut self, form: Form, shape: &Shape, without: Option<u32>) -> Arc<dyn Trees> {
+        let family = Family {
+            form,
+            partial_percent: shape.partial_percent.max(100),
+            without,
+        };
+        if let Some(trees) = self.cache.get(&family) {
+            return Arc::clone(trees);
+        }
+        if self.cache.len() == CACHED_FAMILIES {
+            self.cache.clear();
+        }
+        let trees = self.build(family);
+        self.cache.insert(family, Arc::clone(&trees));
+        trees
+    }
+
+    fn build(&self, family: Family) -> Arc<dyn Trees> {
+        let mut by_leaf = BTreeMap::<u32, Vec<u32>>::new();
+        for server in (0..self.layout.servers()).filter(|&server| Some(server) != family.without) {
+            by_leaf
+                .entry(self.layout.leaf_group_of(server))
+                .or_default()
+                .push(server);
+        }
+        let mut groups: Vec<_> = by_leaf.into_values().collect();
+        let order = groups.concat();
+        let width = f64::from(family.partial_percent) / 100.0;
+        match family.form {
+            Form::Ring => return Arc::new(Ring::new(order, &self.permille, width)),
+            Form::PlainRing => {
+                return Arc::new(Ring::new(
+                    order,
+                    &vec![FULL_PERMILLE; self.permille.len()],
+                    width,
+                ));
+            }
+            Form::OneLevel if order.len() <= LARGEST_GROUP => groups = vec![order],
+            // Servers that share no leaves may be grouped in any way.
+            _ if groups.len() == order.len() => groups = vec![order],
+            _ => {}
+        }
+        Arc::new(Forest::new(
+            groups.iter().flat_map(|group| split(group)).collect(),
+            &self.permille,
+            width,
+        ))
+    }
+}
+
+impl Form {
+    /// A re-planned ring cannot be rooted at a weak server.
+    fn with_any_root(self) -> Self {
+        if self == Self::Ring {
+            Self::PlainRing
+        } else {
+            self
+        }
+    }
+}
+
+/// Whether the collective's time goes on hops rather than on bytes.
+fn is_small(shape: &Shape, sizes: Sizes) -> bool {
+    shape.elements <= sizes.small
+}
+
+/// Splits a group that is too large into about as many groups as each then has servers.
+fn split(group: &[u32]) -> impl Iterator<Item = Vec<u32>> {
+    let count = if group.len() <= LARGEST_GROUP {
+        1
+    } else {
+        group.len().isqrt()
+    };
+    group
+        .chunks(group.len().div_ceil(count))
+        .map(<[u32]>::to_vec)
+}

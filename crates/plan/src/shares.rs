@@ -1,0 +1,77 @@
+//! Weights, laid end to end on the unit interval.
+
+/// Divides `0.0..1.0` into consecutive shares, some of which may be empty.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Shares {
+    /// Ascends from exactly 0 to exactly 1.
+    bounds: Vec<f64>,
+}
+
+impl Shares {
+    /// `count` shares of one size.
+    pub fn equal(count: usize) -> Self {
+        Self::weighted(&vec![1.0; count.max(1)])
+    }
+
+    /// Shares in proportion to `weights`, of which at least one is positive.
+    pub fn weighted(weights: &[f64]) -> Self {
+        let total: f64 = weights.iter().sum();
+        let mut sum = 0.0;
+        let ends = weights.iter().map(|weight| {
+            sum += weight;
+            sum / total
+        });
+        Self {
+            bounds: [0.0].into_iter().chain(ends).collect(),
+        }
+    }
+
+    /// The shares between these points, which may come in any order and repeat.
+    pub fn between(points: impl IntoIterator<Item = f64>) -> Self {
+        let mut bounds: Vec<f64> = points.into_iter().chain([0.0, 1.0]).collect();
+        bounds.sort_by(f64::total_cmp);
+        bounds.dedup();
+        Self { bounds }
+    }
+
+    pub fn count(&self) -> usize {
+        self.bounds.len() - 1
+    }
+
+    pub fn bounds(&self) -> &[f64] {
+        &self.bounds
+    }
+
+    /// The share that holds `point`.
+    pub fn find(&self, point: f64) -> usize {
+        self.bounds[1..self.count()].partition_point(|&bound| bound <= point)
+    }
+
+    /// The point that lies `fraction` of the way through share `index`.
+    pub fn point(&self, index: usize, fraction: f64) -> f64 {
+        self.bounds[index] + (self.bounds[index + 1] - self.bounds[index]) * fraction
+    }
+
+    /// The part of `whole` that share `index` covers.
+    pub fn of(&self, whole: &Span, index: usize) -> Span {
+        let at = |bound: f64| whole.start + (whole.len() as f64 * bound).round() as usize;
+        at(self.bounds[index])..at(self.bounds[index + 1])
+    }
+}
+
+/// Consecutive elements of a buffer.
+pub(crate) type Span = std::ops::Range<usize>;
+
+/// Part `index` of `elements` cut into `count` parts that differ by at most one.
+pub(crate) fn even_part(elements: usize, count: usize, index: usize) -> Span {
+    let at = |index: usize| (elements as u128 * index as u128 / count as u128) as usize;
+    at(index)..at(index + 1)
+}
+
+/// Term `index` of the golden-ratio sequence, any run of which is spread evenly over `0.0..1.0`.
+pub(crate) fn golden(index: usize) -> f64 {
+    let turns = (index as u32)
+        .wrapping_mul(0x9e37_79b9)
+        .wrapping_add(1 << 31);
+    (f64::from(turns) + 0.5) / (1u64 << 32) as f64
+}

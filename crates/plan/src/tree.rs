@@ -1,0 +1,63 @@
+//! What every schedule has in common: a family of trees over the servers.
+
+use smallvec::SmallVec;
+
+use crate::shares::Shares;
+
+/// Picks one tree of a family, by two points of the unit interval.
+///
+/// When both are spread evenly over a buffer, the servers' loads are as the family intends.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Pick {
+    /// Says who owns the chunk.
+    pub owner: f64,
+    /// Says which of the trees with those owners it takes.
+    pub variant: f64,
+}
+
+/// One server's place in one tree.
+#[derive(Debug, Default)]
+pub(crate) struct Node {
+    pub parent: Option<u32>,
+    /// The sums that it makes, one after another: whose partial sums go into each, in order. It
+    /// appears in each itself, standing for all that it has summed so far.
+    pub folds: SmallVec<[Vec<u32>; 2]>,
+}
+
+impl Node {
+    /// The children of `server`, whose node this is, in the order in which to send to them: those
+    /// with the longest way still to go first, and from a different start for every sender.
+    pub fn children(&self, server: u32) -> impl Iterator<Item = u32> {
+        self.folds.iter().rev().flat_map(move |fold| {
+            let own = fold.iter().position(|&s| s == server).unwrap_or(0);
+            fold[own + 1..].iter().chain(&fold[..own]).copied()
+        })
+    }
+}
+
+/// Where a family wants a buffer cut, so that every tree gets exactly its share.
+#[derive(Debug)]
+pub(crate) struct Grid {
+    /// How many owners a round has.
+    pub owners: usize,
+    /// The values of [`Pick::owner`] at which the tree changes, those that matter most first.
+    pub owner_bounds: Vec<f64>,
+    /// The ranges of [`Pick::variant`] within which it does not.
+    pub variants: Shares,
+}
+
+/// A family of trees, weighted to suit the servers' bandwidths.
+pub(crate) trait Trees: std::fmt::Debug + Send + Sync {
+    fn grid(&self) -> &Grid;
+
+    /// The value of [`Pick::owner`] near which `server` itself is the owner.
+    fn home(&self, server: u32) -> f64;
+
+    fn root(&self, pick: Pick) -> u32;
+
+    fn node(&self, server: u32, pick: Pick) -> Node;
+
+    /// `server`'s place in a tree whose root is given. Loads are even when every server is the root
+    /// of as much data and `phase` is spread over the unit interval.
+    fn node_toward(&self, server: u32, root: u32, phase: f64) -> Node;
+}

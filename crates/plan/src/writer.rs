@@ -1,0 +1,249 @@
+//! Writes one member's tasks for chunks that go up or down a tree.
+//!
+//! All members of a server must be shown the chunks in one order. Their `Stage` and `Feed` tasks then
+//! follow it, so the earliest unfinished chunk never waits for credit that a later one holds.
+
+use smallvec::{SmallVec, smallvec};
+
+use crate::cut::Chunk;
+use crate::tree::Node;
+use crate::{Action, Input, Layout, Member, Pace, Task};
+
+/// The pieces that one member may make of one chunk.
+#[derive(Clone, Copy)]
+pub(crate) enum Step {
+    /// Its own input, for its server's carrier.
+    Staged,
+    /// The sum over its server, for itself.
+    Server,
+    /// The sum over its group, for itself.
+    Group,
+    /// What it sends toward the root.
+    Up,
+    /// The result.
+    Down,
+}
+
+impl Step {
+    pub fn tag(self, chunk: &Chunk) -> u32 {
+        (chunk.id * (Self::Down as usize + 1) + self as usize) as u32
+    }
+
+    pub fn from(self, from: Member, chunk: &Chunk) -> Input {
+        Input::Piece {
+            from,
+            tag: self.tag(chunk),
+        }
+    }
+
+    /// A task that copies `input`, at once and to nowhere.
+    pub fn task(self, chunk: &Chunk, input: Input) -> Task {
+        Task {
+            tag: self.tag(chunk),
+            elements: chunk.span.len(),
+            inputs: smallvec![input],
+            action: Action::Copy,
+            to: SmallVec::new(),
+            keep: None,
+            pace: Pace::Free,
+        }
+    }
+}
+
+/// Who ends up with a chunk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Audience {
+    All,
+    AllBut(Member),
+    Only(Member),
+}
+
+impl Audience {
+    fn includes(self, member: Member) -> bool {
+        match self {
+            Self::All => true,
+            Self::AllBut(other) => member != other,
+            Self::Only(other) => member == other,
+        }
+    }
+}
+
+/// One member's plan, as far as it has been written.
+pub(crate) struct Writer<'a> {
+    pub layout: &'a Layout,
+    pub member: Member,
+    pub server: u32,
+    pub tasks: Vec<Task>,
+}
+
+impl<'a> Writer<'a> {
+    pub fn new(layout: &'a Layout, member: Member) -> Self {
+        Self {
+            layout,
+            member,
+            server: layout.server_of(member),
+            tasks: Vec::new(),
+        }
+    }
+
+    /// The member that handles `chunk` in `server`.
+    pub fn carrier(&self, server: u32, chunk: &Chunk) -> Member {
+        let members = self.layout.members_of(server);
+        members[chunk.lane % members.len()]
+    }
+
+    /// Sums the members' input at `chunk`, and leaves the result at `keep` with `audience`. If that
+    /// is one member, its server is the root.
+    pub fn sum(
+        &mut self,
+        chunk: &Chunk,
+        node: impl FnOnce() -> Node,
+        audience: Audience,
+        keep: usize,
+    ) {
+        let carrier = self.carrier(self.server, chunk);
+        if carrier != self.member {
+            self.stage(chunk, carrier);
+            return self.collect(chunk, carrier, audience, keep);
+        }
+        let node = node();
+        let mut task = self.fold(chunk, &node);
+        match node.parent {
+            None => task.action = Action::Finish,
+            Some(parent) => {
+                let parent = self.carrier(parent, chunk);
+                task.to.push(parent);
+                self.tasks.push(task);
+                if audience != Audience::All {
+                    return;
+                }
+                task = Step::Down.task(chunk, Step::Down.from(parent, chunk));
+            }
+        }
+        self.deliver(task, chunk, &node, audience, keep);
+    }
+
+    /// Takes `source`'s input at `chunk` to `audience`, to be kept at `keep`. Its server is the root.
+    pub fn spread(
+        &mut self,
+        chunk: &Chunk,
+        node: impl FnOnce() -> Node,
+        source: Member,
+        audience: Audience,
+        keep: usize,
+    ) {
+        let carrier = self.carrier(self.server, chunk);
+        if carrier != self.member {
+            if self.member == source {
+                self.stage(chunk, carrier);
+            }
+            return self.collect(chunk, carrier, audience, keep);
+        }
+        let node = node();
+        let task = match node.parent {
+            Some(parent) => {
+                Step::Down.task(chunk, Step::Down.from(self.carrier(parent, chunk), chunk))
+            }
+            None => Task {
+                pace: Pace::Feed,
+                ..Step::Down.task(chunk, self.input_of(source, chunk))
+            },
+        };
+        self.deliver(task, chunk, &node, audience, keep);
+    }
+
+    pub fn stage(&mut self, chunk: &Chunk, carrier: Member) {
+        self.tasks.push(Task {
+            to: smallvec![carrier],
+            pace: Pace::Stage,
+            ..Step::Staged.task(chunk, Input::Own(chunk.span.start))
+        });
+    }
+
+    /// How the carrier comes by the input of `member`, which shares its server.
+    pub fn input_of(&self, member: Member, chunk: &Chunk) -> Input {
+        if member == self.member {
+            Input::Own(chunk.span.start)
+        } else {
+            Step::Staged.from(member, chunk)
+        }
+    }
+
+    /// Keeps what `from` delivers, if it is meant for this member.
+    pub fn collect(&mut self, chunk: &Chunk, from: Member, audience: Audience, keep: usize) {
+        if audience.includes(self.member) {
+            let task = Step::Down.task(chunk, Step::Down.from(from, chunk));
+            self.tasks.push(Task {
+                keep: Some(keep),
+                ..task
+            });
+        }
+    }
+
+    /// Writes all but the last of the tasks that sum this server's subtree, and returns the last.
+    fn fold(&mut self, chunk: &Chunk, node: &Node) -> Task {
+        let members = self.layout.members_of(self.server);
+        let mut task = Step::Up.task(chunk, Input::Own(chunk.span.start));
+        task.pace = Pace::Feed;
+        if members.len() > 1 {
+            task.inputs = members
+                .iter()
+                .map(|&member| self.input_of(member, chunk))
+                .collect();
+            task.action = Action::Combine;
+        }
+        for (fold, step) in node.folds.iter().zip([Step::Server, Step::Group]) {
+            let so_far = if task.action == Action::Copy {
+                task.inputs[0]
+            } else {
+                self.tasks.push(Task {
+                    tag: step.tag(chunk),
+                    to: smallvec![self.member],
+                    ..task
+                });
+                step.from(self.member, chunk)
+            };
+            let operand = |&server: &u32| {
+                if server == self.server {
+                    so_far
+                } else {
+                    Step::Up.from(self.carrier(server, chunk), chunk)
+                }
+            };
+            task = Task {
+                inputs: fold.iter().map(operand).collect(),
+                action: Action::Combine,
+                ..Step::Up.task(chunk, so_far)
+            };
+        }
+        task
+    }
+
+    /// Addresses the task that yields the result: down the tree, and to this server's members.
+    fn deliver(
+        &mut self,
+        mut task: Task,
+        chunk: &Chunk,
+        node: &Node,
+        audience: Audience,
+        keep: usize,
+    ) {
+        task.tag = Step::Down.tag(chunk);
+        if !matches!(audience, Audience::Only(_)) {
+            task.to.extend(
+                node.children(self.server)
+                    .map(|child| self.carrier(child, chunk)),
+            );
+        }
+        let peers = self.layout.members_of(self.server).iter();
+        task.to.extend(
+            peers
+                .copied()
+                .filter(|&peer| peer != self.member && audience.includes(peer)),
+        );
+        task.keep = audience.includes(self.member).then_some(keep);
+        if task.keep.is_some() || !task.to.is_empty() {
+            self.tasks.push(task);
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! Every plan ends, and leaves the right elements in the right places.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod executor;
+
+use std::sync::Arc;
+
+use executor::{Term, execute};
+use graywire_plan::{Collective, Layout, Member, Options, Planner, Schedule, Shape, Weak};
+use proptest::collection::{btree_map, vec};
+use proptest::prelude::*;
+use proptest::sample::select;
+
+#[derive(Clone, Debug)]
+struct Job {
+    layout: Layout,
+    options: Options,
+    weak: Vec<Weak>,
+    shape: Shape,
+}
+
+impl Job {
+    fn run(&self, collective: impl Fn(Member) -> Collective) -> Vec<Vec<Term>> {
+        let plan = |member| {
+            let shape = Shape {
+                collective: collective(member),
+                ..self.shape.clone()
+            };
+            Planner::new(Arc::new(self.layout.clone()), self.options, &self.weak)
+                .plan(member, &shape)
+        };
+        execute(&self.layout, (0..self.layout.size()).map(plan).collect())
+    }
+
+    /// Checks that each member's output is a finished sum of these elements of everybody's input.
+    fn sums(&self, collective: Collective, expected: impl Fn(Member) -> std::ops::Range<usize>) {
+        for (member, output) in (0..).zip(self.run(|_| collective.clone())) {
+            assert_eq!(output.len(), expected(member).len());
+            for (term, index) in output.iter().zip(expected(member)) {
+                assert!(matches!(term, Term::Final(_)));
+                assert!(
+                    term.leaves()
+                        .into_iter()
+                        .eq((0..self.layout.size()).map(|from| (from, index)))
+                );
+            }
+        }
+    }
+
+    /// Checks that each member's output is these runs of input: whose, from where, and how long.
+    fn copies(
+        &self,
+        collective: impl Fn(Member) -> Collective,
+        expected: impl Fn(Member) -> Vec<(Member, usize, usize)>,
+    ) {
+        for (member, output) in (0..).zip(self.run(collective)) {
+            let run =
+                |(from, start, len)| (start..start + len).map(move |index| Term::Leaf(from, index));
+            assert_eq!(
+                output,
+                expected(member)
+                    .into_iter()
+                    .flat_map(run)
+                    .collect::<Vec<_>>()
+            );
+        }
+    }
+}
+
+fn layouts() -> impl Strategy<Value = Layout> {
+    let uniform = (1..10u32, 1..4u32, 1..5u32)
+        .prop_map(|(servers, nics, per_leaf)| Layout::uniform(servers, nics, per_leaf));
+    let ragged = (vec(0..9u32, 1..16), 1..6u32).prop_map(|(servers, per_leaf)| {
+        Layout::new(servers.into_iter().map(|s| (s, s / per_leaf)))
+    });
+    prop_oneof![uniform, ragged]
+}
+
+fn jobs(most_elements: usize) -> impl Strategy<Value = Job> {
+    let options = (
+        select(vec![Schedule::Auto, Schedule::Ring, Schedule::Tree]),
+        select(vec![1, 16, 64, 256, 1 << 16]),
+    );
+    let permille = prop_oneof![1..=1000u16, select(vec![500, 875])];
+    let elements = prop_oneof![0..4usize, 0..most_elements];
+    let call = (
+        elements,
+        select(vec![100, 150, 200, 400]),
+        any::<bool>(),
+        any::<u32>(),
+    );
+    (layouts(), options, btree_map(0..9u32, permille, 0..7), call).prop_map(
+        |(layout, (schedule, piece_bytes), weak, call)| {
+            let (elements, partial_percent, fixed_order, turn) = call;
+            Job {
+                layout,
+                options: Options {
+                    schedule,
+                    piece_bytes,
+                },
+                weak: weak
+                    .into_iter()
+                    .map(|(server, permille)| Weak { server, permille })
+                    .collect(),
+                shape: Shape {
+                    partial_percent,
+                    fixed_order,
+                    turn,
+                    ..common::shape(Collective::Barrier, elements)
+                },
+            }
+        },
+    )
+}
+
+proptest! {
+    #[test]
+    fn all_reduce_and_reduce_count_each_contribution_once(job in jobs(400), root: Member) {
+        let (n, root) = (job.shape.elements, root % job.layout.size());
+        job.sums(Collective::AllReduce, |_| 0..n);
+        job.sums(Collective::Reduce(root), |member| if member == root { 0..n } else { 0..0 });
+    }
+
+    #[test]
+    fn reduce_scatter_counts_each_contribution_once(job in jobs(40)) {
+        let n = job.shape.elements;
+        job.sums(Collective::ReduceScatter, |member| member as usize * n..(member as usize + 1) * n);
+    }
+
+    #[test]
+    fn broadcast_reaches_everyone_else(job in jobs(400), root: Member) {
+        let (n, root) = (job.shape.elements, root % job.layout.size());
+        job.copies(|_| Collective::Broadcast(root), |member| vec![(root, 0, if member == root { 0 } else { n })]);
+    }
+
+    #[test]
+    fn blocks_reach_their_places(job in jobs(40), root: Member) {
+        let (n, root) = (job.shape.elements, root % job.layout.size());
+        let everyone = || (0..job.layout.size()).map(|from| (from, 0, n)).collect();
+        job.copies(|_| Collective::Barrier, |_| vec![]);
+        job.copies(|_| Collective::AllGather, |_| everyone());
+        job.copies(|_| Collective::Gather(root), |member| if member == root { everyone() } else { vec![] });
+        job.copies(|_| Collective::Scatter(root), |member| vec![(root, member as usize * n, n)]);
+    }
+
+    #[test]
+    fn all_to_all_moves_uneven_runs(job in jobs(40)) {
+        let members = || 0..job.layout.size();
+        let count = |from: Member, to: Member| (from * 7 + to * 3) as usize % 5 * job.shape.elements / 4;
+        let start = |from, to| (0..to).map(|earlier| count(from, earlier)).sum();
+        job.copies(
+            |me| Collective::AllToAll {
+                send: members().map(|to| count(me, to)).collect(),
+                receive: members().map(|from| count(from, me)).collect(),
+            },
+            |me| members().map(|from| (from, start(from, me), count(from, me))).collect(),
+        );
+    }
+
+    #[test]
+    fn a_fixed_order_survives_any_health_and_turn(mut job in jobs(150), root: Member) {
+        job.shape.fixed_order = true;
+        let mut healthy = Job { weak: vec![], ..job.clone() };
+        healthy.shape.turn = 0;
+        for collective in [Collective::AllReduce, Collective::Reduce(root % job.layout.size())] {
+            prop_assert!(job.run(|_| collective.clone()) == healthy.run(|_| collective.clone()));
+        }
+        (job.shape.elements, healthy.shape.elements) = (job.shape.elements / 8, job.shape.elements / 8);
+        prop_assert!(job.run(|_| Collective::ReduceScatter) == healthy.run(|_| Collective::ReduceScatter));
+    }
+}
+
+#[test]
+fn a_group_too_large_for_one_owner_is_split() {
+    for servers_per_leaf in [1, 70] {
+        let job = Job {
+            layout: Layout::uniform(70, 1, servers_per_leaf),
+            options: Options {
+                schedule: Schedule::Auto,
+                piece_bytes: 16,
+            },
+            weak: vec![Weak {
+                server: 69,
+                permille: 500,
+            }],
+            shape: common::shape(Collective::AllReduce, 100),
+        };
+        job.sums(Collective::AllReduce, |_| 0..100);
+    }
+}
