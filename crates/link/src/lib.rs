@@ -1,71 +1,47 @@
 //! The emulated wire, its faults, and the chassis that holds one switch and its wires.
+//!
+//! ```text
+//!            inbound wire                                outbound wire
+//! host  --> rate, delay, faults --> ingress -> egress --> queue, rate, delay, faults --> host
+//! switch -> rate, delay ----------> (graywire_switch) --> queue, rate, faults ---------> switch
+//! ```
+//!
+//! Hosts contain no emulator, so a leaf's [`Chassis`] emulates both directions of an access link. An
+//! uplink is split: its sender has the queue and the faults, and its receiver has the delay. Every
+//! frame that enters a chassis therefore waits one link delay, and a driver may sleep that long
+//! without looking at its socket.
+//!
+//! Each frame carries the time at which it is due, and the chassis takes them in that order. Rates,
+//! delays and queue depths are thus exact however late the driver calls.
+//!
+//! The switch is handed one frame at a time and sees nothing else of this crate.
 
 #![no_std]
-#![allow(unused_variables)]
 
+#[cfg(feature = "alloc")]
+extern crate alloc;
+
+mod agenda;
+mod background;
 mod cabling;
+mod chassis;
 mod config;
+mod dice;
 mod fault;
+mod hazards;
+mod memory;
+mod pool;
+mod port;
 mod stats;
+mod wire;
 
 pub use cabling::{Neighbour, SwitchId};
+pub use chassis::{Chassis, Delivery};
 pub use config::{Config, Misfit};
 pub use fault::{Effect, Fault, FaultId, Site};
+pub use graywire_switch::{Change, Detection, PortTelemetry};
+pub use hazards::MAX_FAULTS;
+#[cfg(feature = "alloc")]
+pub use memory::Heap;
+pub use memory::Memory;
 pub use stats::{PortStats, WireStats};
-
-use graywire_wire::Time;
-
-/// Chassis memory from the global allocator.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Heap;
-
-/// A frame that has reached the far end of a port.
-#[derive(Clone, Copy, Debug)]
-pub struct Delivery<'a> {
-    /// The port that it left by.
-    pub port: u32,
-    /// When it was due: the driver hands it to the neighbour with no further delay.
-    pub at: Time,
-    /// The frame, unchecked.
-    pub frame: &'a [u8],
-}
-
-/// One switch with its wires.
-#[derive(Debug)]
-pub struct Chassis<M>(M);
-
-impl Chassis<Heap> {
-    /// A switch that has just been powered on.
-    pub fn new(config: &Config, now: Time) -> Result<Self, Misfit> {
-        Ok(Self(Heap))
-    }
-}
-
-impl<M> Chassis<M> {
-    /// Takes a frame that the neighbour on `port` sent at `now`.
-    pub fn handle_frame(&mut self, now: Time, port: u32, frame: &[u8]) {}
-    /// Takes note of frames that the neighbour on `port` sent but the carrier lost.
-    pub fn handle_missed(&mut self, port: u32, frames: u32) {}
-    /// Runs the wires and the switch up to `now`, stopping at each frame that leaves.
-    pub fn poll_frame(&mut self, now: Time) -> Option<Delivery<'_>> {
-        None
-    }
-    /// When `poll_frame` next has something to do.
-    pub fn next_wake(&self) -> Time {
-        Time::NEVER
-    }
-    /// Starts this chassis's part of a fault, if it has one.
-    pub fn set_fault(&mut self, now: Time, id: FaultId, fault: &Fault) -> Result<(), Misfit> {
-        Ok(())
-    }
-    /// Ends every fault that was set under `id`.
-    pub fn clear_fault(&mut self, now: Time, id: FaultId) {}
-    /// Whether `port` has a carrier. It changes only with a fault, and the driver tells the host.
-    pub fn carrier(&self, port: u32) -> bool {
-        true
-    }
-    /// What has happened on `port`.
-    pub fn stats(&self, port: u32) -> PortStats {
-        PortStats::default()
-    }
-}

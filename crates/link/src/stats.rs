@@ -1,6 +1,6 @@
 //! The emulator's own record of what happened, for the report. The switch cannot read it.
 
-use graywire_wire::Time;
+use graywire_wire::{Kind, Time};
 use serde::{Deserialize, Serialize};
 
 /// Both directions of the link on one port.
@@ -40,4 +40,14 @@ pub struct WireStats {
     pub queue_drops: u64,
     /// Frames that the emulator itself could not carry: an artifact, and never wire loss.
     pub missed: u64,
+}
+
+impl WireStats {
+    pub(crate) fn offer(&mut self, now: Time, frame: &[u8]) {
+        if Kind::of(frame) == Some(Kind::Data) {
+            self.data_frames += 1;
+            self.data_bytes += frame.len() as u64;
+            self.last_data_at = now;
+        }
+    }
 }

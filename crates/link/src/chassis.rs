@@ -1,0 +1,389 @@
+//! One switch with its wires, run in the order of their timestamps.
+
+use core::fmt;
+use core::time::Duration;
+
+use graywire_switch::{Change, Emitted, PortTelemetry, Switch};
+use graywire_wire::frame::{self, KEEPALIVE_BYTES};
+use graywire_wire::{Kind, Time};
+
+use crate::agenda::Agenda;
+use crate::background::Filler;
+use crate::dice::Dice;
+use crate::pool::{Pool, Slot};
+use crate::port::Port;
+use crate::{Config, Detection, Fault, FaultId, Memory, Misfit, PortStats, SwitchId};
+
+/// How often a quiet host's NIC shows that its wire still works.
+const KEEPALIVE_EVERY: Duration = Duration::from_millis(2);
+
+/// The switch's timers run no more often than this, so that time passes whatever they ask for.
+const TIMER_GRAIN: Duration = Duration::from_nanos(100);
+
+/// A frame that has reached the far end of a port.
+#[derive(Clone, Copy, Debug)]
+pub struct Delivery<'a> {
+    /// The port that it left by.
+    pub port: u32,
+    /// When it was due: the driver hands it to the neighbour with no further delay.
+    pub at: Time,
+    /// The frame, unchecked.
+    pub frame: &'a [u8],
+}
+
+/// One switch with its wires.
+pub struct Chassis<M: Memory> {
+    config: Config,
+    switch: M::Switch,
+    ports: M::Slice<Port>,
+    pool: Pool<M>,
+    inputs: Agenda<M>,
+    outputs: Agenda<M>,
+    filler: Filler<M>,
+    /// Where the switch writes frames of its own.
+    scratch: M::Slice<u8>,
+    /// The time that the switch has reached.
+    clock: Time,
+    timers_not_before: Time,
+    keepalives_at: Time,
+    faults_set: u64,
+}
+
+#[cfg(feature = "alloc")]
+impl Chassis<crate::Heap> {
+    /// A switch that has just been powered on.
+    pub fn new(config: &Config, now: Time) -> Result<Self, Misfit> {
+        config.check()?;
+        let switch = Switch::new(config.switch(), now).ok_or(config.too_many_ports())?;
+        Ok(Self::assemble(config, switch.into(), &mut crate::Heap, now))
+    }
+}
+
+impl<M: Memory> Chassis<M> {
+    /// Cables a switch that was booted from [`Config::switch`]. `config` must pass its check.
+    pub fn assemble(config: &Config, switch: M::Switch, memory: &mut M, now: Time) -> Self {
+        let ports = config.ports() as usize;
+        let watched = config.detection != Detection::Off && matches!(config.id, SwitchId::Leaf(_));
+        Self {
+            config: *config,
+            switch,
+            ports: memory.slice(ports, |port| Port::new(config, port as u32)),
+            inputs: Agenda::new(memory, ports),
+            outputs: Agenda::new(memory, ports),
+            filler: Filler::new(memory, config.frame_bytes),
+            scratch: memory.slice(config.longest_frame(), |_| 0),
+            pool: Pool::new(memory, config.slots(), config.longest_frame()),
+            clock: now,
+            timers_not_before: now,
+            keepalives_at: if watched { now } else { Time::NEVER },
+            faults_set: 0,
+        }
+    }
+
+    /// Takes a frame that the neighbour on `port` sent at `now`.
+    pub fn handle_frame(&mut self, now: Time, port: u32, frame: &[u8]) {
+        let Some(it) = self.ports.get_mut(port as usize) else {
+            return;
+        };
+        it.last_heard_at = now;
+        let wire = &mut it.inbound;
+        wire.stats.offer(now, frame);
+        if it.to_host && wire.backlog(now) > self.config.max_lead {
+            if !wire.hazards.takes_capacity() {
+                return self.handle_missed(port, 1);
+            }
+            // The host has counted it as sent, and a full queue must not look like wire loss.
+            wire.stats.queue_drops += 1;
+            return self.switch.count_missed(port, 1);
+        }
+        let Some(slot) = self.pool.store(frame, self.filler.expand(frame).len()) else {
+            return self.handle_missed(port, 1);
+        };
+        let first_due = wire.next_due();
+        if it.to_host {
+            wire.push(&mut self.pool, now, slot);
+        } else {
+            wire.relay(&mut self.pool, now, slot);
+        }
+        if wire.next_due() != first_due {
+            self.inputs.set(port, it.next_input());
+        }
+    }
+
+    /// Takes note of frames that the neighbour on `port` sent but the carrier lost.
+    pub fn handle_missed(&mut self, port: u32, frames: u32) {
+        if let Some(it) = self.ports.get_mut(port as usize) {
+            it.inbound.stats.missed += u64::from(frames);
+            self.switch.count_missed(port, frames);
+        }
+    }
+
+    /// Runs the wires and the switch up to `now`, and returns the earliest frame that has left.
+    pub fn poll_frame(&mut self, now: Time) -> Option<Delivery<'_>> {
+        self.advance(now);
+        loop {
+            let (at, port) = self.outputs.first();
+            if !is_due(at, now) {
+                return None;
+            }
+            let wire = &mut self.ports[port as usize].outbound;
+            let arrived = wire.pop(&mut self.pool);
+            self.outputs.set(port, wire.next_due());
+            if let Some(slot) = arrived {
+                return Some(self.deliver(port, at, slot));
+            }
+        }
+    }
+
+    /// As [`Self::poll_frame`] until it has no more, but with each port's frames together.
+    pub fn drain(&mut self, now: Time, mut send: impl FnMut(Delivery<'_>)) {
+        self.advance(now);
+        while let (mut at, port) = self.outputs.first()
+            && is_due(at, now)
+        {
+            while is_due(at, now) {
+                if let Some(slot) = self.ports[port as usize].outbound.pop(&mut self.pool) {
+                    send(self.deliver(port, at, slot));
+                }
+                at = self.ports[port as usize].outbound.next_due();
+            }
+            self.outputs.set(port, at);
+        }
+    }
+
+    /// When `poll_frame` next has something to do.
+    pub fn next_wake(&self) -> Time {
+        let frames = self.inputs.first().0.min(self.outputs.first().0);
+        frames.min(self.next_timer()).min(self.keepalives_at)
+    }
+
+    /// Wakes from a pause: the switch finds that it is `now`, and does not live the time between.
+    pub fn resume(&mut self, now: Time) {
+        self.clock = self.clock.max(now);
+    }
+
+    /// Starts this chassis's part of a fault, if it has one.
+    pub fn set_fault(&mut self, now: Time, id: FaultId, fault: &Fault) -> Result<(), Misfit> {
+        let (topology, home) = (self.config.topology, self.config.id);
+        let (tier, index) = match home {
+            SwitchId::Leaf(leaf) => (0, leaf),
+            SwitchId::Spine(spine) => (1, spine),
+        };
+        // Counting the faults gives a flapping one fresh luck each time that it returns.
+        self.faults_set += 1;
+        let mut dice = Dice::new(&[self.config.seed, tier, index.into(), self.faults_set]);
+        for port in (0..self.config.ports()).filter(|&it| fault.site.covers(&topology, home, it)) {
+            let dice = Dice::new(&[dice.roll()]);
+            let added = self.ports[port as usize].add_fault(now, home, id, fault, dice);
+            self.settle(now, port);
+            added?;
+        }
+        Ok(())
+    }
+
+    /// Ends every fault that was set under `id`.
+    pub fn clear_fault(&mut self, now: Time, id: FaultId) {
+        for port in 0..self.config.ports() {
+            self.ports[port as usize].remove_fault(id);
+            self.settle(now, port);
+        }
+    }
+
+    /// Whether `port` has a carrier. It changes only with a fault, and the driver tells the host.
+    pub fn carrier(&self, port: u32) -> bool {
+        self.ports.get(port as usize).is_some_and(|it| it.carrier)
+    }
+
+    /// What has happened on `port`.
+    pub fn stats(&self, port: u32) -> PortStats {
+        let stats = |it: &Port| PortStats {
+            inbound: it.inbound.stats,
+            outbound: it.outbound.stats,
+        };
+        self.ports.get(port as usize).map(stats).unwrap_or_default()
+    }
+
+    /// What the switch itself believes of `port`.
+    pub fn telemetry(&self, port: u32) -> Option<PortTelemetry> {
+        self.switch.telemetry(port)
+    }
+
+    /// The next link that the switch has taken out of service or returned.
+    pub fn poll_change(&mut self) -> Option<Change> {
+        self.switch.poll_change()
+    }
+
+    /// The switch.
+    pub fn switch(&self) -> &Switch {
+        &self.switch
+    }
+
+    fn advance(&mut self, now: Time) {
+        loop {
+            let ((input_at, port), timer_at) = (self.inputs.first(), self.next_timer());
+            let at = input_at.min(timer_at).min(self.keepalives_at);
+            if !is_due(at, now) {
+                return;
+            }
+            self.clock = self.clock.max(at);
+            // Input goes first, or a switch that wakes from a pause would find every link silent.
+            if input_at <= self.clock {
+                self.take_input(port, input_at);
+            } else if self.keepalives_at <= self.clock {
+                self.send_keepalives();
+            } else {
+                self.run_timers();
+            }
+        }
+    }
+
+    fn next_timer(&self) -> Time {
+        self.switch.next_wake().max(self.timers_not_before)
+    }
+
+    fn take_input(&mut self, port: u32, at: Time) {
+        let it = &mut self.ports[port as usize];
+        if it.inbound.next_due() <= at {
+            if let Some(slot) = it.inbound.pop(&mut self.pool) {
+                self.ingress(port, slot);
+            }
+        } else if it.outbound.hazards.take_background(at, it.frame_times) {
+            self.send_background(port);
+        } else if it.inbound.hazards.take_background(at, it.frame_times)
+            && it.inbound.backlog(at) <= self.config.max_lead
+            && let Some(slot) = self.pool.store(&self.filler.stub, self.filler.full.len())
+        {
+            it.inbound.push(&mut self.pool, at, slot);
+        }
+        self.inputs
+            .set(port, self.ports[port as usize].next_input());
+    }
+
+    fn ingress(&mut self, port: u32, slot: Slot) {
+        let frame = self.pool.frame(slot);
+        if self.filler.is_stub(frame) {
+            // A tenant's frame goes no further. One from a host's side was not the host's to count.
+            if !self.ports[port as usize].to_host {
+                self.switch.ingress(self.clock, port, &self.filler.full);
+            }
+        } else if let Some(to) = self.switch.ingress(self.clock, port, frame) {
+            return self.cross(to, slot);
+        }
+        self.pool.free(slot);
+    }
+
+    /// Carries a frame across the switch and offers it to `port`'s queue.
+    fn cross(&mut self, port: u32, slot: Slot) {
+        let Some(it) = self.ports.get_mut(port as usize) else {
+            return self.pool.free(slot);
+        };
+        let queued = it.outbound.queued(&self.pool, self.clock);
+        let (frame, stats) = (self.pool.frame_mut(slot), &mut it.outbound.stats);
+        stats.offer(self.clock, frame);
+        if !it.inside.is_empty() && it.inside.fate(frame.len()).lost {
+            stats.lost_inside += 1;
+        } else if self.switch.egress(self.clock, port, frame, queued) {
+            return self.transmit(port, slot);
+        } else if queued >= self.config.queue_frames && Kind::of(frame) != Some(Kind::Probe) {
+            stats.queue_drops += 1;
+        }
+        self.pool.free(slot);
+    }
+
+    fn send_background(&mut self, port: u32) {
+        let wire = &mut self.ports[port as usize].outbound;
+        let queued = wire.queued(&self.pool, self.clock);
+        let Some(slot) = self.pool.store(&self.filler.stub, self.filler.full.len()) else {
+            return;
+        };
+        if self
+            .switch
+            .egress(self.clock, port, &mut self.filler.full, queued)
+        {
+            return self.transmit(port, slot);
+        }
+        wire.stats.queue_drops += u64::from(queued >= self.config.queue_frames);
+        self.pool.free(slot);
+    }
+
+    fn transmit(&mut self, port: u32, slot: Slot) {
+        let wire = &mut self.ports[port as usize].outbound;
+        let first_due = wire.next_due();
+        wire.push(&mut self.pool, self.clock, slot);
+        if wire.next_due() != first_due {
+            self.outputs.set(port, wire.next_due());
+        }
+    }
+
+    fn run_timers(&mut self) {
+        self.timers_not_before = self.clock + TIMER_GRAIN;
+        // The switch counts its own frames as it makes them, so it is asked only if there is room.
+        while self.pool.has_room()
+            && let Some(Emitted {
+                port,
+                length,
+                crossbar,
+            }) = self.poll_switch()
+            && let Some(slot) = self.pool.store(&self.scratch[..length], length)
+        {
+            if crossbar {
+                self.cross(port, slot);
+            } else {
+                self.transmit(port, slot);
+            }
+        }
+    }
+
+    fn poll_switch(&mut self) -> Option<Emitted> {
+        let (ports, pool, clock) = (&self.ports, &self.pool, self.clock);
+        let queued = |port| ports[port as usize].outbound.queued(pool, clock);
+        self.switch.poll_frame(clock, queued, &mut self.scratch)
+    }
+
+    /// Stands in for the hardware of NICs whose process is descheduled, paused or dead.
+    fn send_keepalives(&mut self) {
+        self.keepalives_at = self.clock + KEEPALIVE_EVERY;
+        let quiet_since = self.clock - KEEPALIVE_EVERY;
+        for (port, it) in (0..).zip(self.ports.iter_mut()) {
+            if it.to_host && it.last_heard_at <= quiet_since {
+                let fate = it.inbound.hazards.fate(KEEPALIVE_BYTES);
+                if !fate.lost && fate.flip.is_none() {
+                    self.switch.ingress(self.clock, port, &frame::keepalive());
+                }
+            }
+        }
+    }
+
+    /// Brings a port into line with its faults.
+    fn settle(&mut self, now: Time, port: u32) {
+        let it = &mut self.ports[port as usize];
+        it.inbound.retune();
+        it.outbound.retune();
+        self.inputs.set(port, it.next_input());
+        let carrier = it.outbound.hazards.carrier();
+        if core::mem::replace(&mut it.carrier, carrier) != carrier {
+            self.advance(now);
+            self.clock = self.clock.max(now);
+            self.switch.handle_carrier(self.clock, port, carrier);
+        }
+    }
+
+    fn deliver(&mut self, port: u32, at: Time, slot: Slot) -> Delivery<'_> {
+        self.pool.free(slot);
+        let mut frame = self.pool.frame(slot);
+        if self.ports[port as usize].to_host {
+            frame = self.filler.expand(frame);
+        }
+        Delivery { port, at, frame }
+    }
+}
+
+fn is_due(at: Time, now: Time) -> bool {
+    at <= now && at != Time::NEVER
+}
+
+impl<M: Memory> fmt::Debug for Chassis<M> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Chassis({} at {:?})", self.config.id, self.clock)
+    }
+}

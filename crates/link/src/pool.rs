@@ -1,0 +1,168 @@
+//! The packet buffer: equal slots that all of a chassis's wires share.
+//!
+//! A frame is copied in once and moves from wire to wire by its link alone. The slot freed last is
+//! used first, so only as many pages are ever touched as there were frames in flight.
+
+use graywire_wire::Time;
+
+use crate::Memory;
+
+/// Where each field of a slot starts.
+const DUE: usize = 0;
+const NEXT: usize = 8;
+const LENGTH: usize = 12;
+const WIRE_BYTES: usize = 14;
+const FRAME: usize = 16;
+
+const CACHE_LINE_BYTES: usize = 64;
+const NO_SLOT: u32 = u32::MAX;
+
+/// One frame's place in the pool.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Slot(u32);
+
+pub(crate) struct Pool<M: Memory> {
+    bytes: M::Slice<u8>,
+    slot_bytes: usize,
+    freed: Option<Slot>,
+    ever_used: u32,
+}
+
+/// The size of a slot for frames of up to `longest` bytes.
+pub(crate) fn slot_bytes(longest: usize) -> usize {
+    (FRAME + longest).next_multiple_of(CACHE_LINE_BYTES)
+}
+
+impl<M: Memory> Pool<M> {
+    pub(crate) fn new(memory: &mut M, slots: usize, longest: usize) -> Self {
+        Self {
+            bytes: memory.zeroed(slots * slot_bytes(longest)),
+            slot_bytes: slot_bytes(longest),
+            freed: None,
+            ever_used: 0,
+        }
+    }
+
+    pub(crate) fn has_room(&self) -> bool {
+        self.freed.is_some() || self.start(Slot(self.ever_used)) < self.bytes.len()
+    }
+
+    /// Copies in a frame that takes `wire_bytes` on a wire. `None` if there is no room for it.
+    pub(crate) fn store(&mut self, frame: &[u8], wire_bytes: usize) -> Option<Slot> {
+        if FRAME + frame.len() > self.slot_bytes {
+            return None;
+        }
+        let slot = self.take()?;
+        self.write(slot, LENGTH, (frame.len() as u16).to_le_bytes());
+        self.write(slot, WIRE_BYTES, (wire_bytes as u16).to_le_bytes());
+        self.frame_mut(slot).copy_from_slice(frame);
+        Some(slot)
+    }
+
+    pub(crate) fn copy(&mut self, original: Slot) -> Option<Slot> {
+        let slot = self.take()?;
+        let (from, to) = (self.start(original), self.start(slot));
+        let length = FRAME + self.frame(original).len();
+        self.bytes.copy_within(from..from + length, to);
+        Some(slot)
+    }
+
+    /// Frees a slot. Its frame can be read until the next one is stored.
+    pub(crate) fn free(&mut self, slot: Slot) {
+        self.set_next(slot, self.freed);
+        self.freed = Some(slot);
+    }
+
+    pub(crate) fn frame(&self, slot: Slot) -> &[u8] {
+        let length = u16::from_le_bytes(self.read(slot, LENGTH));
+        &self.bytes[self.start(slot) + FRAME..][..length.into()]
+    }
+
+    pub(crate) fn frame_mut(&mut self, slot: Slot) -> &mut [u8] {
+        let (start, length) = (self.start(slot) + FRAME, self.frame(slot).len());
+        &mut self.bytes[start..][..length]
+    }
+
+    pub(crate) fn wire_bytes(&self, slot: Slot) -> usize {
+        u16::from_le_bytes(self.read(slot, WIRE_BYTES)).into()
+    }
+
+    pub(crate) fn due(&self, slot: Slot) -> Time {
+        Time(u64::from_le_bytes(self.read(slot, DUE)))
+    }
+
+    pub(crate) fn next(&self, slot: Slot) -> Option<Slot> {
+        let next = u32::from_le_bytes(self.read(slot, NEXT));
+        (next != NO_SLOT).then_some(Slot(next))
+    }
+
+    fn set_next(&mut self, slot: Slot, next: Option<Slot>) {
+        self.write(slot, NEXT, next.map_or(NO_SLOT, |it| it.0).to_le_bytes());
+    }
+
+    fn take(&mut self) -> Option<Slot> {
+        if let Some(slot) = self.freed {
+            self.freed = self.next(slot);
+            return Some(slot);
+        }
+        self.has_room().then(|| {
+            self.ever_used += 1;
+            Slot(self.ever_used - 1)
+        })
+    }
+
+    fn start(&self, slot: Slot) -> usize {
+        slot.0 as usize * self.slot_bytes
+    }
+
+    fn read<const N: usize>(&self, slot: Slot, field: usize) -> [u8; N] {
+        let mut value = [0; N];
+        value.copy_from_slice(&self.bytes[self.start(slot) + field..][..N]);
+        value
+    }
+
+    fn write<const N: usize>(&mut self, slot: Slot, field: usize, value: [u8; N]) {
+        let start = self.start(slot) + field;
+        self.bytes[start..][..N].copy_from_slice(&value);
+    }
+}
+
+/// Frames in the order in which they are due, linked through their slots.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Line {
+    ends: Option<(Slot, Slot)>,
+    first_due: Time,
+    last_due: Time,
+}
+
+impl Line {
+    pub(crate) const EMPTY: Self = Self {
+        ends: None,
+        first_due: Time::NEVER,
+        last_due: Time::ZERO,
+    };
+
+    pub(crate) fn first_due(&self) -> Time {
+        self.first_due
+    }
+
+    /// Appends a frame that is due at `due`, or with the frame ahead if that is later.
+    pub(crate) fn push<M: Memory>(&mut self, pool: &mut Pool<M>, slot: Slot, due: Time) {
+        self.last_due = due.max(self.last_due);
+        pool.write(slot, DUE, self.last_due.0.to_le_bytes());
+        pool.set_next(slot, None);
+        match &mut self.ends {
+            Some((_, last)) => pool.set_next(core::mem::replace(last, slot), Some(slot)),
+            None => (self.ends, self.first_due) = (Some((slot, slot)), self.last_due),
+        }
+    }
+
+    pub(crate) fn pop<M: Memory>(&mut self, pool: &Pool<M>) -> Option<Slot> {
+        let (first, last) = self.ends?;
+        match pool.next(first) {
+            Some(next) => (self.ends, self.first_due) = (Some((next, last)), pool.due(next)),
+            None => *self = Self::EMPTY,
+        }
+        Some(first)
+    }
+}

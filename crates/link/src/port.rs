@@ -1,0 +1,95 @@
+//! One port's two wires, and which part of a fault falls on each.
+
+use core::time::Duration;
+
+use graywire_wire::frame::{HEADER_BYTES, TRAILER_BYTES};
+use graywire_wire::{Direction, Time};
+
+use crate::background::FrameTimes;
+use crate::dice::Dice;
+use crate::hazards::{Hazard, Hazards};
+use crate::wire::Wire;
+use crate::{Config, Effect, Fault, FaultId, Misfit, Neighbour, Site, SwitchId};
+
+#[derive(Debug)]
+pub(crate) struct Port {
+    pub(crate) to_host: bool,
+    pub(crate) carrier: bool,
+    pub(crate) last_heard_at: Time,
+    pub(crate) frame_times: FrameTimes,
+    pub(crate) inbound: Wire,
+    pub(crate) outbound: Wire,
+    /// On the way across the switch to this port.
+    pub(crate) inside: Hazards,
+}
+
+impl Port {
+    pub(crate) fn new(config: &Config, port: u32) -> Self {
+        let neighbour = config.id.neighbour(&config.topology, port);
+        let to_host = matches!(neighbour, Neighbour::Host(_));
+        let rate = config.port_rate(port);
+        let filler_bytes = HEADER_BYTES + config.frame_bytes + TRAILER_BYTES;
+        let least = Duration::from_nanos(1);
+        Self {
+            to_host,
+            carrier: true,
+            last_heard_at: Time::ZERO,
+            frame_times: FrameTimes {
+                on_nic: config.nic_rate.time_for(filler_bytes).max(least),
+                on_link: rate.time_for(filler_bytes).max(least),
+            },
+            inbound: Wire::new(rate, config.link_delay),
+            outbound: Wire::new(rate, config.link_delay * u32::from(to_host)),
+            inside: Hazards::default(),
+        }
+    }
+
+    /// When something next comes for the switch from here: a neighbour's frame or a tenant's.
+    pub(crate) fn next_input(&self) -> Time {
+        let background = self.inbound.hazards.next_background();
+        let background = background.min(self.outbound.hazards.next_background());
+        self.inbound.next_due().min(background)
+    }
+
+    /// Takes its part of a fault whose site covers this port of switch `home`.
+    pub(crate) fn add_fault(
+        &mut self,
+        now: Time,
+        home: SwitchId,
+        id: FaultId,
+        fault: &Fault,
+        mut dice: Dice,
+    ) -> Result<(), Misfit> {
+        let times = self.frame_times;
+        let mut hazard = || Hazard::new(now, id, fault.effect, times, Dice::new(&[dice.roll()]));
+        let outward = match home {
+            SwitchId::Leaf(_) if !self.to_host => Direction::Up,
+            _ => Direction::Down,
+        };
+        let goes_out = fault.direction == Direction::Both || fault.direction == outward;
+        let comes_in = self.to_host && fault.direction != outward;
+        let (inside, inbound, outbound) = match (fault.site, fault.effect) {
+            (Site::Inside(id), Effect::Loss { .. }) => (id == home && goes_out, false, false),
+            (_, Effect::Down) => (false, self.to_host, true),
+            // Senders converge on a host, and never on its way up.
+            (_, Effect::Incast { .. }) => (false, false, goes_out),
+            _ => (false, comes_in, goes_out),
+        };
+        if inside {
+            self.inside.add(hazard())?;
+        }
+        if inbound {
+            self.inbound.hazards.add(hazard())?;
+        }
+        if outbound {
+            self.outbound.hazards.add(hazard())?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn remove_fault(&mut self, id: FaultId) {
+        self.inside.remove(id);
+        self.inbound.hazards.remove(id);
+        self.outbound.hazards.remove(id);
+    }
+}

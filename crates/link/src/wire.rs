@@ -1,0 +1,174 @@
+//! One direction of a link.
+//!
+//! A frame's arrival is known as soon as it enters: `max(now, free_at) + serialisation + delay`. So
+//! one line of frames is both the egress queue and the cable: those that have yet to be serialised
+//! are the queue. Faults strike at the far end, so that one which begins now also hits the frames
+//! already in flight.
+
+use core::cell::Cell;
+use core::time::Duration;
+
+use graywire_wire::{Rate, Time};
+
+use crate::hazards::Hazards;
+use crate::pool::{Line, Pool, Slot};
+use crate::{Memory, WireStats};
+
+/// Serialisation is reckoned in 2^-20 ns, or rounding would change a fast link's rate.
+const FRACTION_BITS: u32 = 20;
+
+#[derive(Debug)]
+pub(crate) struct Wire {
+    pub(crate) stats: WireStats,
+    rate: Rate,
+    delay: Duration,
+    fractions_per_byte: u64,
+    free_at: Time,
+    free_at_fraction: u64,
+    line: Line,
+    /// The oldest frame that was still queued when last asked, and how many were.
+    queue: Cell<(Option<Slot>, u32)>,
+    /// Frames that reached the far end and that a fault holds there: all of them, or a few.
+    delayed: Line,
+    overtaken: Line,
+    /// After changing these, call [`Self::retune`].
+    pub(crate) hazards: Hazards,
+}
+
+impl Wire {
+    pub(crate) fn new(rate: Rate, delay: Duration) -> Self {
+        Self {
+            stats: WireStats::default(),
+            rate,
+            delay,
+            fractions_per_byte: fractions_per_byte(rate, 1.0),
+            free_at: Time::ZERO,
+            free_at_fraction: 0,
+            line: Line::EMPTY,
+            queue: Cell::default(),
+            delayed: Line::EMPTY,
+            overtaken: Line::EMPTY,
+            hazards: Hazards::default(),
+        }
+    }
+
+    pub(crate) fn retune(&mut self) {
+        self.fractions_per_byte = fractions_per_byte(self.rate, self.hazards.fraction());
+    }
+
+    /// How long a frame that entered now would wait for its turn.
+    pub(crate) fn backlog(&self, now: Time) -> Duration {
+        self.free_at - now
+    }
+
+    /// Frames that have not yet left the sender. `now` must never go back.
+    pub(crate) fn queued<M: Memory>(&self, pool: &Pool<M>, now: Time) -> u32 {
+        let (mut oldest, mut count) = self.queue.get();
+        let gone_if_due_by = now + self.delay;
+        while let Some(slot) = oldest.filter(|&it| pool.due(it) <= gone_if_due_by) {
+            (oldest, count) = (pool.next(slot), count - 1);
+        }
+        self.queue.set((oldest, count));
+        count
+    }
+
+    /// Puts a frame on the wire behind those already there.
+    pub(crate) fn push<M: Memory>(&mut self, pool: &mut Pool<M>, now: Time, slot: Slot) {
+        self.occupy(now, pool.wire_bytes(slot));
+        self.append(pool, slot, self.free_at);
+    }
+
+    /// As [`Self::push`], for a frame that another chassis has serialised already. It waits only if
+    /// that chassis released it in a batch, which this undoes.
+    pub(crate) fn relay<M: Memory>(&mut self, pool: &mut Pool<M>, now: Time, slot: Slot) {
+        self.occupy(Time::ZERO, pool.wire_bytes(slot));
+        self.free_at = self.free_at.max(now);
+        self.append(pool, slot, self.free_at);
+    }
+
+    /// When [`Self::pop`] next has work.
+    pub(crate) fn next_due(&self) -> Time {
+        let held = self.delayed.first_due().min(self.overtaken.first_due());
+        self.line.first_due().min(held)
+    }
+
+    /// Takes the frame at [`Self::next_due`], and returns it if it arrives now.
+    pub(crate) fn pop<M: Memory>(&mut self, pool: &mut Pool<M>) -> Option<Slot> {
+        let due = self.next_due();
+        if self.delayed.first_due() == due {
+            return self.delayed.pop(pool);
+        }
+        if self.overtaken.first_due() == due {
+            return self.overtaken.pop(pool);
+        }
+        let slot = self.line.pop(pool)?;
+        if let (Some(oldest), count) = self.queue.get()
+            && oldest == slot
+        {
+            self.queue.set((pool.next(slot), count - 1));
+        }
+        if self.hazards.is_empty() && self.delayed.first_due() == Time::NEVER {
+            return Some(slot);
+        }
+        self.strike(pool, slot, due)
+    }
+
+    fn strike<M: Memory>(&mut self, pool: &mut Pool<M>, slot: Slot, due: Time) -> Option<Slot> {
+        let fate = self.hazards.fate(pool.wire_bytes(slot));
+        if fate.lost {
+            self.stats.lost += 1;
+            pool.free(slot);
+            return None;
+        }
+        let arrival = due + fate.delay;
+        if let Some(by) = fate.copy
+            && let Some(copy) = pool.copy(slot)
+        {
+            self.stats.duplicated += 1;
+            self.overtaken.push(pool, copy, arrival + by);
+        }
+        if let Some(roll) = fate.flip {
+            self.stats.corrupted += 1;
+            flip_bit(pool.frame_mut(slot), roll);
+        }
+        if let Some(by) = fate.late {
+            self.overtaken.push(pool, slot, arrival + by);
+        } else if arrival > due || self.delayed.first_due() != Time::NEVER {
+            // Even after a delay has ended, nothing may pass the frames that it still holds.
+            self.delayed.push(pool, slot, arrival);
+        } else {
+            return Some(slot);
+        }
+        None
+    }
+
+    fn occupy(&mut self, now: Time, bytes: usize) {
+        let fractions = self.fractions_per_byte.saturating_mul(bytes as u64);
+        let fractions = fractions.saturating_add(self.free_at_fraction);
+        self.free_at = Time(
+            self.free_at
+                .max(now)
+                .0
+                .saturating_add(fractions >> FRACTION_BITS),
+        );
+        self.free_at_fraction = fractions % (1 << FRACTION_BITS);
+        self.stats.frames += 1;
+        self.stats.bytes += bytes as u64;
+    }
+
+    fn append<M: Memory>(&mut self, pool: &mut Pool<M>, slot: Slot, sent_at: Time) {
+        self.line.push(pool, slot, sent_at + self.delay);
+        let (oldest, count) = self.queue.get();
+        self.queue.set((oldest.or(Some(slot)), count + 1));
+    }
+}
+
+fn fractions_per_byte(rate: Rate, fraction: f64) -> u64 {
+    (8e9 * f64::from(1 << FRACTION_BITS) / (rate.0 as f64 * fraction)) as u64
+}
+
+fn flip_bit(frame: &mut [u8], roll: u64) {
+    if let Some(byte) = (roll as usize / 8).checked_rem(frame.len()) {
+        frame[byte] ^= 1 << (roll % 8);
+    }
+}
