@@ -4,18 +4,14 @@ use core::fmt;
 use core::time::Duration;
 
 use graywire_switch::{Change, Emitted, PortTelemetry, Switch};
-use graywire_wire::frame::{self, KEEPALIVE_BYTES};
-use graywire_wire::{Kind, Time};
+use graywire_wire::{Kind, Time, frame};
 
 use crate::agenda::Agenda;
 use crate::background::Filler;
 use crate::dice::Dice;
 use crate::pool::{Pool, Slot};
-use crate::port::Port;
+use crate::port::{KEEPALIVE_EVERY, Port};
 use crate::{Config, Detection, Fault, FaultId, Memory, Misfit, PortStats, SwitchId};
-
-/// How often a quiet host's NIC shows that its wire still works.
-const KEEPALIVE_EVERY: Duration = Duration::from_millis(2);
 
 /// The switch's timers run no more often than this, so that time passes whatever they ask for.
 const TIMER_GRAIN: Duration = Duration::from_nanos(100);
@@ -63,11 +59,11 @@ impl<M: Memory> Chassis<M> {
     /// Cables a switch that was booted from [`Config::switch`]. `config` must pass its check.
     pub fn assemble(config: &Config, switch: M::Switch, memory: &mut M, now: Time) -> Self {
         let ports = config.ports() as usize;
-        let watched = config.detection != Detection::Off && matches!(config.id, SwitchId::Leaf(_));
+        let watched = config.detection != Detection::Off;
         Self {
             config: *config,
             switch,
-            ports: memory.slice(ports, |port| Port::new(config, port as u32)),
+            ports: memory.slice(ports, |port| Port::new(config, port as u32, now)),
             inputs: Agenda::new(memory, ports),
             outputs: Agenda::new(memory, ports),
             filler: Filler::new(memory, config.frame_bytes),
@@ -340,16 +336,12 @@ impl<M: Memory> Chassis<M> {
         self.switch.poll_frame(clock, queued, &mut self.scratch)
     }
 
-    /// Stands in for the hardware of NICs whose process is descheduled, paused or dead.
+    /// Stands in for the hardware of neighbours whose process is not running.
     fn send_keepalives(&mut self) {
         self.keepalives_at = self.clock + KEEPALIVE_EVERY;
-        let quiet_since = self.clock - KEEPALIVE_EVERY;
         for (port, it) in (0..).zip(self.ports.iter_mut()) {
-            if it.to_host && it.last_heard_at <= quiet_since {
-                let fate = it.inbound.hazards.fate(KEEPALIVE_BYTES);
-                if !fate.lost && fate.flip.is_none() {
-                    self.switch.ingress(self.clock, port, &frame::keepalive());
-                }
+            if it.keepalive_arrives(self.clock) {
+                self.switch.ingress(self.clock, port, &frame::keepalive());
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use core::time::Duration;
 
-use graywire_wire::frame::{HEADER_BYTES, TRAILER_BYTES};
+use graywire_wire::frame::{HEADER_BYTES, KEEPALIVE_BYTES, TRAILER_BYTES};
 use graywire_wire::{Direction, Time};
 
 use crate::background::FrameTimes;
@@ -10,6 +10,13 @@ use crate::dice::Dice;
 use crate::hazards::{Hazard, Hazards};
 use crate::wire::Wire;
 use crate::{Config, Effect, Fault, FaultId, Misfit, Neighbour, Site, SwitchId};
+
+/// How often a quiet neighbour's hardware shows that its wire still works.
+pub(crate) const KEEPALIVE_EVERY: Duration = Duration::from_millis(2);
+
+/// How long a quiet switch is taken to be descheduled rather than dead. A NIC outlives its process,
+/// so a host's keepalives never end.
+const SWITCH_GRACE: Duration = Duration::from_millis(50);
 
 #[derive(Debug)]
 pub(crate) struct Port {
@@ -21,10 +28,12 @@ pub(crate) struct Port {
     pub(crate) outbound: Wire,
     /// On the way across the switch to this port.
     pub(crate) inside: Hazards,
+    /// Those on the way in that can stop a keepalive, wherever that direction is emulated.
+    on_keepalives: Hazards,
 }
 
 impl Port {
-    pub(crate) fn new(config: &Config, port: u32) -> Self {
+    pub(crate) fn new(config: &Config, port: u32, now: Time) -> Self {
         let neighbour = config.id.neighbour(&config.topology, port);
         let to_host = matches!(neighbour, Neighbour::Host(_));
         let rate = config.port_rate(port);
@@ -33,7 +42,7 @@ impl Port {
         Self {
             to_host,
             carrier: true,
-            last_heard_at: Time::ZERO,
+            last_heard_at: now,
             frame_times: FrameTimes {
                 on_nic: config.nic_rate.time_for(filler_bytes).max(least),
                 on_link: rate.time_for(filler_bytes).max(least),
@@ -41,6 +50,7 @@ impl Port {
             inbound: Wire::new(rate, config.link_delay),
             outbound: Wire::new(rate, config.link_delay * u32::from(to_host)),
             inside: Hazards::default(),
+            on_keepalives: Hazards::default(),
         }
     }
 
@@ -49,6 +59,16 @@ impl Port {
         let background = self.inbound.hazards.next_background();
         let background = background.min(self.outbound.hazards.next_background());
         self.inbound.next_due().min(background)
+    }
+
+    /// Whether the neighbour's hardware sends a keepalive now, and it survives the wire.
+    pub(crate) fn keepalive_arrives(&mut self, now: Time) -> bool {
+        let quiet = now - self.last_heard_at;
+        if quiet < KEEPALIVE_EVERY || (!self.to_host && quiet > SWITCH_GRACE) {
+            return false;
+        }
+        let fate = self.on_keepalives.fate(KEEPALIVE_BYTES);
+        !fate.lost && fate.flip.is_none()
     }
 
     /// Takes its part of a fault whose site covers this port of switch `home`.
@@ -67,10 +87,10 @@ impl Port {
             _ => Direction::Down,
         };
         let goes_out = fault.direction == Direction::Both || fault.direction == outward;
-        let comes_in = self.to_host && fault.direction != outward;
+        let comes_in = fault.direction != outward;
         let (inside, inbound, outbound) = match (fault.site, fault.effect) {
             (Site::Inside(id), Effect::Loss { .. }) => (id == home && goes_out, false, false),
-            (_, Effect::Down) => (false, self.to_host, true),
+            (_, Effect::Down) => (false, true, true),
             // Senders converge on a host, and never on its way up.
             (_, Effect::Incast { .. }) => (false, false, goes_out),
             _ => (false, comes_in, goes_out),
@@ -79,6 +99,9 @@ impl Port {
             self.inside.add(hazard())?;
         }
         if inbound {
+            self.on_keepalives.add(hazard())?;
+        }
+        if inbound && self.to_host {
             self.inbound.hazards.add(hazard())?;
         }
         if outbound {
@@ -89,6 +112,7 @@ impl Port {
 
     pub(crate) fn remove_fault(&mut self, id: FaultId) {
         self.inside.remove(id);
+        self.on_keepalives.remove(id);
         self.inbound.hazards.remove(id);
         self.outbound.hazards.remove(id);
     }

@@ -22,7 +22,11 @@ impl Scenario {
             link_delay: fabric.link_delay,
             frame_bytes: fabric.frame_bytes,
             queue_frames: fabric.queue_frames,
-            detection: matches!(self.job.detection, Detection::Switch | Detection::Naive),
+            detection: match self.job.detection {
+                Detection::Switch => graywire_link::Detection::Counters,
+                Detection::Naive => graywire_link::Detection::Naive,
+                Detection::Host | Detection::Off => graywire_link::Detection::Off,
+            },
             max_lead,
             seed: self.seed,
         }
