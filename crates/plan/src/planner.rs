@@ -250,7 +250,7 @@ impl Planner {
             Form::OneLevel if order.len() <= LARGEST_GROUP => groups = vec![order],
             // Servers that share no leaves may be grouped in any way.
             _ if groups.len() == order.len() => groups = vec![order],
-            _ => {}
+            _ => absorb_short_group(&mut groups),
         }
         Arc::new(Forest::new(
             groups.iter().flat_map(|group| split(group)).collect(),
@@ -274,6 +274,17 @@ impl Form {
 /// Whether the collective's time goes on hops rather than on bytes.
 fn is_small(shape: &Shape, sizes: Sizes) -> bool {
     shape.elements <= sizes.small
+}
+
+/// Joins a very short last group to the one before. Alone it would be the root of far more than its
+/// share, and a root receives more than it sends when partial sums are wide.
+fn absorb_short_group(groups: &mut Vec<Vec<u32>>) {
+    if let [.., before, last] = &mut groups[..]
+        && last.len() * 2 <= before.len()
+    {
+        before.append(last);
+        groups.pop();
+    }
 }
 
 /// Splits a group that is too large into about as many groups as each then has servers.

@@ -27,10 +27,13 @@ impl Term {
     }
 }
 
+/// Its elements, and the pace of the task that made it.
+type Piece = (Vec<Term>, Pace);
+
 struct Executor<'a> {
     layout: &'a Layout,
     /// By receiver, sender and tag; `None` once consumed.
-    pieces: HashMap<(Member, Member, u32), Option<(Vec<Term>, Pace)>>,
+    pieces: HashMap<(Member, Member, u32), Option<Piece>>,
     /// The senders and receivers between which a staged piece is outstanding.
     staged: HashSet<(Member, Member)>,
     outputs: Vec<Vec<(usize, Term)>>,

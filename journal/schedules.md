@@ -1,0 +1,74 @@
+# Schedules
+
+**The problem.** Links are the bottleneck, so a collective takes as long as its busiest NIC. Spreading a
+lost NIC's load over the other seven costs 14.3%, which is all of the 15% that we promise. The plan must
+take load *off* the weak server, for any mix of weak servers, and every rank must work it out alone.
+
+All figures here are bytes counted from real plans by `crates/plan/tests/loads.rs`, not times.
+
+## Steps and bytes
+
+`N` servers of `L` ranks, a buffer of `D` bytes, and partial sums `p` times as wide as results.
+
+| Collective | Network hops | Bytes each way, busiest server | Carried by |
+|---|---|---|---|
+| All-reduce, tree | 4, or 2 with one leaf group | `(1 + p) D (N - 1) / N` | all lanes |
+| All-reduce, ring | `2 (N - 1)` | the same | all lanes |
+| All-reduce of 4 KiB or less, `auto` | 2 up to 64 servers, else 4 | `2 (ranks - 1)` messages in all | one lane, by turns |
+| Broadcast; reduce | 3 (2 with one group); ring `N - 1` | `D`; `p D` | all lanes |
+| All-gather; reduce-scatter (`D` a rank) | 2 (1 with one group); ring `N - 1` | `(N - 1) L D`; `p` times that | the block's own lane |
+| Gather, scatter (`D` a rank) | 1 | `(N - 1) L D` at the root's | all lanes |
+| All-to-all | 1 | what the caller asked for | each rank's own NIC |
+
+## Weights
+
+A server with `x` children on average, which is the root of a fraction `r` of the chunks, sends
+`p (1 - r) + x` and receives `(1 - r) + p x`. The solver bisects for the least time in which all servers
+together can take the `N - 1` children. Like groups and like servers are solved once. The worst case that
+we could build, 4,096 servers with 499 different bandwidths, took 93 ms to solve and plan on a loaded machine.
+
+Busiest NIC over a perfect healthy all-reduce, with one weak server (the whole table is a snapshot test):
+
+| Servers (a leaf) | `p` | NICs lost | Bound | Tree | Ring |
+|---|---|---|---|---|---|
+| 8 (8) | 1 | 1, 2, 4 | 1.016, 1.032, 1.143 | 1.016, 1.032, 1.143 | 1.016, 1.032, 1.143 |
+| 8 (8) | 2 | 1, 2, 4 | 1.035, 1.073, 1.524 | 1.035, 1.073, 1.524 | 1.045, 1.076, 1.524 |
+| 8 (4) | 2 | 1, 2, 4 | 1.035, 1.073, 1.524 | 1.081, 1.117, 1.524 | 1.045, 1.076, 1.524 |
+| 512 (32) | 1 | 1, 2, 4 | 1.000, 1.000, 1.002 | 1.005, 1.000, 1.002 | 1.000, 1.000, 1.002 |
+| 512 (32) | 2 | 1, 2, 4 | 1.000, 1.001, 1.336 | 1.001, 1.001, 1.336 | 1.000, 1.001, 1.336 |
+
+Weighing the groups' shares of the *roots*, as well as the owners within a group, spreads the relief over
+the whole job. Owners alone cannot beat 1.016 for four NICs of a group of 32; with roots it is 1.002.
+
+**Wrong guess:** that this would work for two groups. There an owner sends one piece across and receives one
+whether it is the root or not, so no load can cross, and 8 servers in two groups do no better than 4 alone.
+A single level would reach the bound, but puts 4/7 of the traffic on the spines instead of 1/7. The planner
+does not know whether the uplinks are oversubscribed, so we kept two levels and give up the 4%.
+
+**Also missed at first:** a short last group. Five servers in groups of 4 and 1 came to 1.094 with wide sums,
+as the lone server must be the root of half the buffer. A group of half the size or less now joins its
+neighbour. What is left is 1.034 for groups of 4 and 3, 1.008 for 4, 4 and 3, and 1.001 for 33 servers in eights.
+
+## Cutting
+
+| Option | Balance | Why not |
+|---|---|---|
+| Equal chunks, dealt by weight | Off by up to a chunk an owner | A 4 MB bucket on 64 ranks is about one chunk an owner, so a 3% shift cannot be expressed |
+| Always cut at every weight | Exact | A 25 MiB bucket on 4,096 ranks would be 6 KB pieces, 16 times the tasks |
+| **Cut exactly where pieces stay large, else take turns** | Under 1.002 in one call on even groups up to 32 servers; 1.001 over 76 buckets at 512 | Chosen |
+
+The first two were rejected on arithmetic, not built. Turns follow the golden-ratio sequence, so any run of
+calls is near the weights. Over 76 buckets at 512 servers with `p = 2`: one NIC lost 1.005, a whole leaf 1.133,
+one or two NICs lost in every group 1.017.
+
+A weak server sends its partial sums before it receives results, so its relief shows in time only when
+several rounds or buckets overlap.
+
+## The ring
+
+Results come back along the path that the sum took, not onward round the ring, so both ends of the path are
+lightly loaded and a weak server can be given one. It *hangs* off the path for a solved fraction of the chunks.
+It is never the root, which is why the ring is 1% over the bound with wide sums. The order of a ring's sum
+depends on its path, so with `ordered` sums a ring is never re-planned; a tree always can be.
+
+`auto` never picks the ring: it moves the same bytes in more hops.
