@@ -1,0 +1,294 @@
+//! Turns the recordings of a run and its twin into a [`Report`].
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use graywire_engine::Event as Seen;
+use graywire_scenario::{Link, Scenario};
+use graywire_wire::Time;
+
+use crate::attempts::{self, Attempt, median, millis};
+use crate::outages::{self, Outage};
+use crate::recording::Spell;
+use crate::traffic::Traffic;
+use crate::{
+    Act, Findings, LinkLoad, Promises, Recording, Report, Reroute, Step, Twin, Violation, check,
+    faults,
+};
+
+/// P5's limit.
+const SWITCH_BYTES: u64 = 32_768;
+
+/// One recording, with all that is derived from it alone.
+pub(crate) struct Case<'a> {
+    pub scenario: &'a Scenario,
+    pub recording: &'a Recording,
+    pub spells: Vec<Spell<'a>>,
+    pub attempts: Vec<Attempt>,
+    pub outages: Vec<Outage>,
+    pub traffic: Traffic,
+    findings: Findings,
+}
+
+impl Report {
+    /// Judges a `run` of `scenario`, given a run of [`Scenario::twin`]. A wrong answer in either
+    /// breaks P1 or P2, and a false reroute in either breaks P4.
+    pub fn new(scenario: &Scenario, twin: &Recording, run: &Recording) -> Self {
+        let twin_scenario = scenario.twin();
+        let (twin, mut case) = (Case::new(&twin_scenario, twin), Case::new(scenario, run));
+        case.compare_with(&twin);
+
+        let eras = faults::eras(&case, &twin);
+        let faults: Vec<_> = eras.iter().map(faults::Era::report).collect();
+        let verdicts = eras
+            .iter()
+            .zip(&faults)
+            .filter_map(|(era, fault)| era.verdict(fault));
+        let (rerouted, rerouted_why) = sum_up(verdicts.collect());
+        let (quiet, quiet_why) = case.quiet(&twin);
+        let switch_bytes_max = run.switch_bytes_max.max(twin.recording.switch_bytes_max);
+        let measure = if run.simulated {
+            "of state; only real processes have a stack to count"
+        } else {
+            "as the kernel counts them"
+        };
+        let links = case.links();
+        Self {
+            ranks: scenario.fabric.topology.ranks(),
+            nics: scenario.fabric.topology.nics,
+            seed: scenario.seed,
+            simulated: run.simulated,
+            floor_ms: scenario.floor_ms(),
+            machine_kept_up: run.machine_kept_up && twin.recording.machine_kept_up,
+            finished: case.is_finished(),
+            startup_ms: millis(run.started - run.launched),
+            commit_ms_p50: case.commit_latency().map_or(0.0, millis),
+            twin: twin.as_twin(),
+            steps: case.steps(),
+            elements_checked: case.findings.elements_checked,
+            wrong_elements: case.findings.wrong_elements,
+            faults,
+            reroutes: case.reroutes(|link| matches!(link, Link::Access(_))),
+            uplink_reroutes: case.reroutes(|link| matches!(link, Link::Uplink { .. })),
+            false_reroutes: case.false_reroutes(),
+            congestion_drops: links.iter().map(|link| link.congestion_drops).sum(),
+            switch_bytes_max,
+            promises: Promises {
+                exact: case.findings.inexact.is_empty(),
+                agreed: case.findings.disagreed.is_empty(),
+                rerouted,
+                quiet,
+                bounded: (1..=SWITCH_BYTES).contains(&switch_bytes_max),
+            },
+            evidence: Promises {
+                exact: case.findings.exactness(),
+                agreed: case.findings.agreement(),
+                rerouted: rerouted_why,
+                quiet: quiet_why,
+                bounded: format!("the largest switch had {switch_bytes_max} bytes {measure}"),
+            },
+            server_bytes: case.server_bytes(),
+            links,
+        }
+    }
+}
+
+fn sum_up(verdicts: Vec<Result<String, String>>) -> (bool, String) {
+    let held = verdicts.iter().all(Result::is_ok);
+    let telling = verdicts
+        .into_iter()
+        .filter(|verdict| verdict.is_ok() == held);
+    let lines: Vec<_> = telling.map(|(Ok(line) | Err(line))| line).collect();
+    if lines.is_empty() {
+        return (true, "no link lost 0.5% for 200 ms".into());
+    }
+    (held, lines.join("; "))
+}
+
+impl<'a> Case<'a> {
+    fn new(scenario: &'a Scenario, recording: &'a Recording) -> Self {
+        let topology = &scenario.fabric.topology;
+        let history = recording.history(scenario);
+        Self {
+            scenario,
+            recording,
+            spells: recording.spells(scenario),
+            attempts: attempts::list(scenario, recording),
+            outages: outages::list(topology, recording, &history.disturbances),
+            traffic: Traffic::new(topology, &recording.samples),
+            findings: check(&history, recording.slack),
+        }
+    }
+
+    /// Takes on the twin's violations, and demands the twin's bits wherever the inputs were the same.
+    fn compare_with(&mut self, twin: &Self) {
+        let in_twin = |violation: &Violation| Violation {
+            id: violation.id,
+            what: format!("in the twin, {}", violation.what),
+        };
+        let theirs = twin.digests();
+        for (id, digest) in self.digests() {
+            if theirs.get(&id).is_some_and(|&other| other != digest) {
+                let what = "the bits differ from the twin's".into();
+                self.findings.inexact.push(Violation { id, what });
+                self.findings.wrong_elements += 1;
+            }
+        }
+        self.findings.wrong_elements += twin.findings.wrong_elements;
+        self.findings
+            .inexact
+            .extend(twin.findings.inexact.iter().map(in_twin));
+        self.findings
+            .disagreed
+            .extend(twin.findings.disagreed.iter().map(in_twin));
+    }
+
+    fn digests(&self) -> BTreeMap<crate::CallId, u64> {
+        let digests = self
+            .recording
+            .entries
+            .iter()
+            .filter_map(|entry| match entry.act {
+                Act::Inspected { id, inspection } => Some((id, inspection.digest)),
+                _ => None,
+            });
+        digests.collect()
+    }
+
+    pub fn clock_ms(&self, at: Time) -> f64 {
+        millis(at - self.recording.started)
+    }
+
+    pub fn is_finished(&self) -> bool {
+        let steps = u64::from(self.scenario.job.steps);
+        self.attempts
+            .iter()
+            .any(|attempt| attempt.step + 1 >= steps && attempt.ok > 0)
+    }
+
+    /// The timed steps; all of them in a job too short to have any.
+    fn timed(&self) -> impl Iterator<Item = &Attempt> {
+        let any = self.attempts.iter().any(Attempt::is_timed);
+        self.attempts
+            .iter()
+            .filter(move |attempt| attempt.is_timed() || !any)
+    }
+
+    pub fn usual(&self, span: fn(&Attempt) -> Duration) -> Option<Duration> {
+        median(self.timed().map(span))
+    }
+
+    fn as_twin(&self) -> Twin {
+        Twin {
+            comm_ms_p50: self.usual(Attempt::comm).map_or(0.0, millis),
+            comm_ms_max: self.timed().map(Attempt::comm).max().map_or(0.0, millis),
+            step_ms_p50: self.usual(Attempt::whole).map_or(0.0, millis),
+            steps: self.steps(),
+        }
+    }
+
+    fn steps(&self) -> Vec<Step> {
+        // Samples are taken as steps are submitted, so those times divide the traffic best.
+        let ends = self
+            .attempts
+            .iter()
+            .skip(1)
+            .map(|next| next.submitted)
+            .chain([Time::NEVER]);
+        let step = |(attempt, until): (&Attempt, Time)| Step {
+            step: attempt.step,
+            attempt: attempt.number,
+            ok: attempt.ok,
+            failed: attempt.failed,
+            fenced: attempt.fenced,
+            comm_ms: millis(attempt.comm()),
+            step_ms: millis(attempt.whole()),
+            at_ms: self.clock_ms(attempt.submitted),
+            cause: attempt.cause.clone(),
+            nic_bytes: (0..self.scenario.fabric.topology.ranks())
+                .map(|rank| {
+                    self.traffic
+                        .growth(Link::Access(rank), attempt.submitted, until, |it| {
+                            it.data_bytes
+                        })
+                })
+                .collect(),
+        };
+        self.attempts.iter().zip(ends).map(step).collect()
+    }
+
+    fn commit_latency(&self) -> Option<Duration> {
+        let mut latest: BTreeMap<_, [Option<Time>; 2]> = BTreeMap::new();
+        for seen in &self.recording.observations {
+            if let Seen::Held { group, seq } | Seen::Returned { group, seq } = seen.event {
+                let which = usize::from(matches!(seen.event, Seen::Returned { .. }));
+                let time = &mut latest.entry((group, seq)).or_default()[which];
+                *time = (*time).max(Some(seen.at));
+            }
+        }
+        median(
+            latest
+                .into_values()
+                .filter_map(|[held, returned]| Some(returned? - held?)),
+        )
+    }
+
+    fn is_false(&self, outage: &Outage) -> bool {
+        outage.is_false(&self.scenario.fabric.topology, &self.spells)
+    }
+
+    fn false_reroutes(&self) -> u64 {
+        self.outages
+            .iter()
+            .filter(|outage| self.is_false(outage))
+            .count() as u64
+    }
+
+    fn reroutes(&self, is_wanted: fn(Link) -> bool) -> Vec<Reroute> {
+        let reroute = |outage: &Outage| Reroute {
+            link: outage.link.name(&self.scenario.fabric.topology),
+            at_ms: self.clock_ms(outage.from),
+            returned_at_ms: outage.until.map(|at| self.clock_ms(at)),
+            is_false: self.is_false(outage),
+        };
+        self.outages
+            .iter()
+            .filter(|outage| is_wanted(outage.link))
+            .map(reroute)
+            .collect()
+    }
+
+    /// P4 allows one false reroute for each whole hour.
+    fn quiet(&self, twin: &Self) -> (bool, String) {
+        let lasted = self.recording.ended - self.recording.started;
+        let (ours, theirs) = (self.false_reroutes(), twin.false_reroutes());
+        let drops: u64 = self.links().iter().map(|link| link.congestion_drops).sum();
+        let mut why = format!("{ours} false reroutes in {lasted:.1?}, with {drops} queue drops");
+        if theirs > ours {
+            why += &format!("; {theirs} in the twin");
+        }
+        (ours.max(theirs) <= lasted.as_secs() / 3600, why)
+    }
+
+    fn links(&self) -> Vec<LinkLoad> {
+        let loads = self.traffic.finals().map(|(link, [up, down])| LinkLoad {
+            link: link.name(&self.scenario.fabric.topology),
+            up_bytes: up.data_bytes,
+            down_bytes: down.data_bytes,
+            frames_dropped: up.dropped + down.dropped,
+            congestion_drops: up.queue_drops + down.queue_drops,
+        });
+        loads.collect()
+    }
+
+    fn server_bytes(&self) -> Vec<u64> {
+        let topology = self.scenario.fabric.topology;
+        let mut bytes = vec![0; topology.servers as usize];
+        for (link, [up, down]) in self.traffic.finals() {
+            if let Link::Access(rank) = link {
+                bytes[(rank / topology.nics) as usize] += up.data_bytes + down.data_bytes;
+            }
+        }
+        bytes
+    }
+}

@@ -1,0 +1,174 @@
+//! When each link was out of service, and whether it deserved to be.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use graywire_engine::Event as Seen;
+use graywire_scenario::{Event, Kind, Link, SwitchId, Target};
+use graywire_wire::{Rank, Time, Topology};
+
+use crate::recording::Spell;
+use crate::{Disturbance, Harm, Recording};
+
+/// P4 calls a link healthy up to this wire loss.
+const HEALTHY_LOSS: f64 = 1e-5;
+/// A verdict may come this long after its fault has ended, since evidence and notices take time.
+const AFTERMATH: Duration = Duration::from_secs(1);
+
+/// One time that one link was out of service.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Outage {
+    pub link: Link,
+    /// When the first sender excluded it.
+    pub from: Time,
+    /// When the last did.
+    pub everywhere: Option<Time>,
+    /// When the first used it again.
+    pub until: Option<Time>,
+}
+
+/// In the order of their beginnings.
+pub(crate) fn list(
+    topology: &Topology,
+    recording: &Recording,
+    disturbances: &[Disturbance],
+) -> Vec<Outage> {
+    let mut turns: BTreeMap<Rank, Vec<_>> = BTreeMap::new();
+    for seen in &recording.observations {
+        if let Seen::Excluded { link } | Seen::Restored { link } = seen.event {
+            let excluded = matches!(seen.event, Seen::Excluded { .. });
+            turns
+                .entry(link)
+                .or_default()
+                .push((seen.at, seen.rank, excluded));
+        }
+    }
+    let mut outages = Vec::new();
+    for (link, mut turns) in turns {
+        turns.sort_by_key(|&(at, ..)| at);
+        outages.extend(of_access_link(
+            Link::Access(link),
+            &turns,
+            topology,
+            disturbances,
+        ));
+    }
+    outages.extend(of_uplinks(recording));
+    outages.sort_by_key(|outage| (outage.from, outage.link));
+    outages
+}
+
+/// An outage lasts while any rank that can hear verdicts excludes the link.
+fn of_access_link(
+    link: Link,
+    turns: &[(Time, Rank, bool)],
+    topology: &Topology,
+    disturbances: &[Disturbance],
+) -> Vec<Outage> {
+    let mut outages: Vec<Outage> = Vec::new();
+    let mut excluding = BTreeSet::new();
+    for &(at, rank, excluded) in turns {
+        let absent = absent_at(at, disturbances);
+        let is_open =
+            |outage: &&mut Outage| outage.until.is_none() || !excluding.is_subset(&absent);
+        match (outages.last_mut().filter(is_open), excluded) {
+            (None, true) => {
+                excluding.clear();
+                outages.push(Outage {
+                    link,
+                    from: at,
+                    everywhere: None,
+                    until: None,
+                });
+            }
+            (Some(outage), false) => outage.until = outage.until.or(Some(at)),
+            _ => {}
+        }
+        if !excluded {
+            excluding.remove(&rank);
+            continue;
+        }
+        excluding.insert(rank);
+        let accounted = excluding.len() + absent.difference(&excluding).count();
+        if let Some(outage) = outages
+            .last_mut()
+            .filter(|_| accounted >= topology.ranks() as usize)
+        {
+            outage.everywhere = outage.everywhere.or(Some(at));
+        }
+    }
+    outages
+}
+
+fn absent_at(at: Time, disturbances: &[Disturbance]) -> BTreeSet<Rank> {
+    let in_force = disturbances.iter().filter(|it| it.overlaps(at, at));
+    let lists = in_force.filter_map(|it| match &it.harm {
+        Harm::Killed(ranks) | Harm::Paused(ranks) | Harm::CutOff(ranks) => Some(ranks),
+        Harm::StoreOut | Harm::Network => None,
+    });
+    lists.flatten().copied().collect()
+}
+
+/// Both ends of an uplink may speak of it, and the first to do so counts.
+fn of_uplinks(recording: &Recording) -> Vec<Outage> {
+    let mut steering = recording.steering.clone();
+    steering.retain(|turn| matches!(turn.link, Link::Uplink { .. }));
+    steering.sort_by_key(|turn| turn.at);
+    let mut outages: Vec<Outage> = Vec::new();
+    for turn in steering {
+        let open = outages
+            .iter_mut()
+            .rfind(|it| it.link == turn.link && it.until.is_none());
+        match (open, turn.sick) {
+            (None, true) => outages.push(Outage {
+                link: turn.link,
+                from: turn.at,
+                everywhere: Some(turn.at),
+                until: None,
+            }),
+            (Some(outage), false) => outage.until = Some(turn.at),
+            _ => {}
+        }
+    }
+    outages
+}
+
+/// The links that `event` makes worse than healthy. A leaf's sickness is that of its hosts' links,
+/// and a spine's that of its uplinks.
+pub(crate) fn sickened(event: &Event, topology: &Topology) -> BTreeSet<Link> {
+    match event.kind {
+        Kind::Incast { .. } | Kind::Cross { .. } | Kind::Straggle { .. } => return BTreeSet::new(),
+        Kind::Loss { rate, .. } | Kind::Corrupt { rate } if rate <= HEALTHY_LOSS => {
+            return BTreeSet::new();
+        }
+        _ => {}
+    }
+    // A paused rank's NIC and cable are as healthy as ever.
+    let harmed =
+        |target: &&Target| event.kind != Kind::Pause || matches!(target, Target::Switch(_));
+    event
+        .targets
+        .iter()
+        .filter(harmed)
+        .flat_map(|target| target.links(topology))
+        .collect()
+}
+
+impl Outage {
+    /// Whether the link was healthy, and so were its leaf and at least one way up from there.
+    pub fn is_false(&self, topology: &Topology, spells: &[Spell<'_>]) -> bool {
+        let recent = spells
+            .iter()
+            .filter(|spell| spell.overlaps(self.from - AFTERMATH, self.from));
+        let sick: BTreeSet<_> = recent
+            .flat_map(|spell| sickened(spell.event, topology))
+            .collect();
+        let (leaf, _) = self.link.leaf_port(topology);
+        let mut links = Target::Switch(SwitchId::Leaf(leaf))
+            .links(topology)
+            .into_iter();
+        let has_way_up =
+            links.any(|link| matches!(link, Link::Uplink { .. }) && !sick.contains(&link));
+        !sick.contains(&self.link) && (has_way_up || topology.spines == 0)
+    }
+}

@@ -1,0 +1,161 @@
+//! Everything that a driver writes down during one run.
+
+use std::time::Duration;
+
+use graywire_link::{PortStats, SwitchId};
+use graywire_scenario::{Change, Event, Kind, Link, Process, Scenario};
+use graywire_wire::{Rank, Time, Topology};
+use serde::{Deserialize, Serialize};
+
+use crate::{Disturbance, Entry, Harm, History};
+
+/// One run, real or simulated. All times are on one clock, and no list needs to be in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recording {
+    /// When the driver began to start switches and ranks.
+    pub launched: Time,
+    /// When every rank had joined. Reports count from here.
+    pub started: Time,
+    /// When the ranks were stopped.
+    pub ended: Time,
+    /// How late the driver may be in waking a rank, or in applying an event.
+    pub slack: Duration,
+    /// Every rank's calls and returns.
+    pub entries: Vec<Entry>,
+    /// Every engine's events.
+    pub observations: Vec<Observation>,
+    /// The timeline's changes, each at the time when it was applied.
+    pub changes: Vec<Change>,
+    /// The emulator's counters: every switch's at the end, and at best also whenever a step is
+    /// submitted, an event changes or a link is excluded.
+    pub samples: Vec<Sample>,
+    /// The switches' decisions on their uplinks, of which no host hears.
+    pub steering: Vec<Steering>,
+    /// The most private writable memory that any switch had.
+    pub switch_bytes_max: u64,
+    /// Whether the emulator kept to its link rates.
+    pub machine_kept_up: bool,
+    /// Whether time was virtual.
+    pub simulated: bool,
+}
+
+/// An engine's event.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Observation {
+    /// Whose engine.
+    pub rank: Rank,
+    /// When.
+    pub at: Time,
+    /// What.
+    pub event: graywire_engine::Event,
+}
+
+/// One chassis's counters. They may start again from zero when it restarts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sample {
+    /// When they were read.
+    pub at: Time,
+    /// Whose they are.
+    pub switch: SwitchId,
+    /// By port.
+    pub ports: Vec<PortStats>,
+}
+
+/// A switch took an uplink out of service, or brought it back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Steering {
+    /// When.
+    pub at: Time,
+    /// Which link.
+    pub link: Link,
+    /// Whether it is out of service from now on.
+    pub sick: bool,
+}
+
+/// A time for which one event was in force without a break.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Spell<'a> {
+    pub index: usize,
+    pub event: &'a Event,
+    pub from: Time,
+    pub until: Time,
+}
+
+impl Spell<'_> {
+    pub fn overlaps(&self, from: Time, until: Time) -> bool {
+        self.from <= until && self.until >= from
+    }
+}
+
+impl Recording {
+    /// The calls and returns, with what `scenario` did to the job.
+    pub fn history(&self, scenario: &Scenario) -> History {
+        let disturbances = self.spells(scenario).into_iter().flat_map(|spell| {
+            let harms = harms(spell.event, &scenario.fabric.topology);
+            let Spell { from, until, .. } = spell;
+            harms
+                .into_iter()
+                .map(move |harm| Disturbance { from, until, harm })
+        });
+        History {
+            entries: self.entries.clone(),
+            disturbances: disturbances.collect(),
+            ended: self.ended,
+        }
+    }
+
+    /// In the order of their beginnings.
+    pub(crate) fn spells<'a>(&self, scenario: &'a Scenario) -> Vec<Spell<'a>> {
+        let mut changes = self.changes.clone();
+        changes.sort_by_key(|change| change.at);
+        let mut spells: Vec<Spell<'_>> = Vec::new();
+        for Change {
+            event: index,
+            on,
+            at,
+        } in changes
+        {
+            if let Some(event) = scenario.events.get(index).filter(|_| on) {
+                spells.push(Spell {
+                    index,
+                    event,
+                    from: at,
+                    until: Time::NEVER,
+                });
+            } else if let Some(spell) = spells.iter_mut().rfind(|spell| spell.index == index) {
+                spell.until = at;
+            }
+        }
+        spells
+    }
+}
+
+fn harms(event: &Event, topology: &Topology) -> Vec<Harm> {
+    let mut harms = Vec::new();
+    let mut stopped = Vec::new();
+    for process in event.processes(topology) {
+        match process {
+            Process::Rank(rank) => stopped.push(rank),
+            Process::Switch(_) => harms.push(Harm::Network),
+            Process::Store => harms.push(Harm::StoreOut),
+        }
+    }
+    if !stopped.is_empty() {
+        harms.push(match event.kind {
+            Kind::Kill => Harm::Killed(stopped),
+            _ => Harm::Paused(stopped),
+        });
+    }
+    let is_cut = |&rank: &Rank| event.cut(rank, topology) != Default::default();
+    let cut_off: Vec<_> = (0..topology.ranks()).filter(is_cut).collect();
+    if cut_off.len() == topology.ranks() as usize {
+        harms.push(Harm::StoreOut);
+    } else if !cut_off.is_empty() {
+        harms.push(Harm::CutOff(cut_off));
+    }
+    if !event.faults(topology).is_empty() {
+        harms.push(Harm::Network);
+    }
+    harms.dedup();
+    harms
+}

@@ -1,0 +1,119 @@
+//! The report for a person: what broke, when it was found, what it cost, and each promise.
+
+use std::fmt;
+
+use crate::Report;
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let done = self
+            .steps
+            .iter()
+            .filter(|step| step.ok > 0)
+            .map(|step| step.step + 1)
+            .max();
+        writeln!(
+            f,
+            "{} ranks, {} steps{}. Without faults a step communicates for {:.1} ms (floor {:.1} ms).",
+            self.ranks,
+            done.unwrap_or(0),
+            if self.simulated {
+                " in virtual time"
+            } else {
+                ""
+            },
+            self.twin.comm_ms_p50,
+            self.floor_ms,
+        )?;
+        if !self.finished {
+            writeln!(f, "The job could not go on to its last step.")?;
+        }
+        if !self.machine_kept_up {
+            writeln!(
+                f,
+                "This machine fell behind the link rates, so times and ratios are no evidence."
+            )?;
+        }
+        self.write_faults(f)?;
+        self.write_failures(f)?;
+        writeln!(f)?;
+        let lines = self.promises.named().into_iter().zip(self.evidence.named());
+        for (number, ((name, held), (_, why))) in (1..).zip(lines) {
+            let verdict = if *held { "held" } else { "BROKEN" };
+            writeln!(f, "P{number} {name:<9}{verdict:<7}{why}")?;
+        }
+        Ok(())
+    }
+}
+
+impl Report {
+    fn write_faults(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let names = self
+            .faults
+            .iter()
+            .map(|fault| format!("{} {}", fault.target, fault.kind));
+        let Some(width) = names.clone().map(|name| name.len()).max() else {
+            return Ok(());
+        };
+        let mut row = |name: &str, cells: [String; 6]| {
+            write!(f, "\n{name:<width$}")?;
+            cells.iter().try_for_each(|cell| write!(f, "{cell:>12}"))
+        };
+        row(
+            "fault",
+            [
+                "onset",
+                "dropped",
+                "detected",
+                "rerouted",
+                "comm ratio",
+                "lost",
+            ]
+            .map(String::from),
+        )?;
+        let or_dash = |cell: Option<String>| cell.unwrap_or_else(|| "-".into());
+        for (name, fault) in names.zip(&self.faults) {
+            let cells = [
+                format!("{:.2} s", fault.at_ms / 1e3),
+                fault.frames_dropped.to_string(),
+                or_dash(fault.detected_ms.map(|ms| format!("{ms:.1} ms"))),
+                or_dash(fault.rerouted_ms.map(|ms| format!("{ms:.1} ms"))),
+                or_dash(fault.settled_comm_ratio.map(|ratio| format!("{ratio:.3}"))),
+                format!("{:.3} s", fault.seconds_lost),
+            ];
+            row(&name, cells)?;
+        }
+        writeln!(f)
+    }
+
+    fn write_failures(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const SHOWN: usize = 6;
+        let failures: Vec<_> = self
+            .steps
+            .iter()
+            .filter(|step| step.failed + step.fenced > 0)
+            .collect();
+        if !failures.is_empty() {
+            writeln!(f)?;
+        }
+        for step in failures.iter().take(SHOWN) {
+            let cause = step
+                .cause
+                .as_ref()
+                .map_or(String::new(), |cause| format!(": {cause}"));
+            writeln!(
+                f,
+                "step {} failed on {} ranks and fenced {}{cause}",
+                step.step, step.failed, step.fenced
+            )?;
+        }
+        if failures.len() > SHOWN {
+            writeln!(
+                f,
+                "and {} more attempts did not succeed",
+                failures.len() - SHOWN
+            )?;
+        }
+        Ok(())
+    }
+}
