@@ -1,27 +1,61 @@
 //! Reliable messages between NICs.
+//!
+//! An [`Endpoint`] delivers each message whole, at least once, until it is withdrawn. Either end may
+//! restart empty without telling the other, and frames may be lost, repeated, reordered or replayed.
+//!
+//! Each peer has two *flows* in each direction, one urgent and one bulk, so that a vote never waits
+//! behind a shut window or another message's repair. A flow cuts its messages into numbered
+//! *segments*. The numbering belongs to a *stream*, and within a stream a number always means the same
+//! bytes. Whatever would break that rule, such as a withdrawal in mid-message or a restart, starts a
+//! new stream, whose numbers lie elsewhere in a 64-bit space. That is the whole of connection
+//! management: there is no handshake, so the first frame already carries payload.
+//!
+//! | Module | Mechanism |
+//! |---|---|
+//! | `segment`, `ack`, `signer` | The two frames, and how they are authenticated |
+//! | `outbox` | Cuts messages into segments |
+//! | `flight` | Finds the lost ones, under either [`Recovery`] |
+//! | `rtt` | Round trips, and when to probe |
+//! | `shares`, `window` | Congestion control: the receiver's half and the sender's |
+//! | `sender`, `receiver` | The two ends of a flow |
+//! | `evidence` | What a detector can learn from the traffic |
+//! | `endpoint` | Whose turn it is |
 
-#![allow(unused_variables)]
-
+mod ack;
+mod endpoint;
+mod evidence;
+mod flight;
 mod heap;
+mod outbox;
+mod receiver;
+mod rtt;
+mod segment;
+mod sender;
+mod shares;
+mod signer;
+mod window;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use graywire_wire::{Frame, Key, Rank, Rate, Time};
+use graywire_wire::{Key, Rank, Rate};
 use serde::{Deserialize, Serialize};
 
+pub use endpoint::Endpoint;
+pub use evidence::Evidence;
 pub use heap::{Block, Heap, PrivateHeap};
 
 /// The size of a message's head.
 pub const HEAD_BYTES: usize = 48;
+/// The largest body that a receiver will make room for.
+pub const MAX_BODY_BYTES: usize = 64 << 20;
 
 /// What the transport delivers whole or not at all.
 #[derive(Clone, Debug)]
 pub struct Message {
     /// The layer above's header, which is always authenticated.
     pub head: [u8; HEAD_BYTES],
-    /// The payload, possibly empty.
+    /// The payload: possibly empty, and at most [`MAX_BODY_BYTES`].
     pub body: Bytes,
 }
 
@@ -87,47 +121,9 @@ pub struct Counters {
     pub frames_rejected: u64,
 }
 
-/// All of one NIC's flows.
-pub struct Endpoint {}
-
-impl Endpoint {
-    /// An endpoint that assembles bodies in `heap`.
-    pub fn new(config: Config, heap: Arc<dyn Heap>) -> Self {
-        Self {}
-    }
-    /// Queues `message`, to be retried until it is delivered or withdrawn. An `urgent` one goes ahead
-    /// of those not yet begun, and its body is always authenticated.
-    pub fn send(&mut self, now: Time, to: Rank, token: u64, message: Message, urgent: bool) {
-        todo!()
-    }
-    /// Gives up the undelivered messages whose peer and token `pick` selects, and returns their
-    /// tokens. No frame of theirs is sent afterwards, though they may yet arrive.
-    pub fn withdraw(&mut self, pick: impl FnMut(Rank, u64) -> bool) -> Vec<u64> {
-        todo!()
-    }
-    /// Takes a `Data` or `Ack` frame.
-    pub fn handle_frame(&mut self, now: Time, frame: &Frame<'_>) {
-        todo!()
-    }
-    /// Writes the next frame into `out` and returns its destination and length; also runs the timers.
-    /// Without `data`, the link is full and only acknowledgements are made.
-    pub fn poll_frame(&mut self, now: Time, data: bool, out: &mut [u8]) -> Option<(Rank, usize)> {
-        todo!()
-    }
-    /// The next thing to act on.
-    pub fn poll_event(&mut self) -> Option<Event> {
-        todo!()
-    }
-    /// When `poll_frame` next has something to do with this `data`; in the past if it has now.
-    pub fn next_wake(&self, data: bool) -> Time {
-        todo!()
-    }
-    /// Bytes queued and not yet sent once.
-    pub fn backlog_bytes(&self) -> usize {
-        todo!()
-    }
-    /// Running totals.
-    pub fn counters(&self) -> Counters {
-        todo!()
-    }
+/// One of the two flows between this NIC and a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct FlowId {
+    peer: Rank,
+    urgent: bool,
 }

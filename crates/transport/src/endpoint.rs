@@ -1,0 +1,264 @@
+//! All of one NIC's flows, and whose turn it is.
+//!
+//! Acknowledgements go first, then urgent flows, then bulk ones. Among those that may send, the flow
+//! with the oldest message is served, so messages finish in about the order queued and a flow whose
+//! window is shut delays nobody. An idle flow is in no list, and costs only its memory.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use graywire_wire::{Frame, Kind, Rank, Time};
+use rustc_hash::FxHashMap;
+
+use crate::ack::Ack;
+use crate::evidence::Dossier;
+use crate::outbox::Letter;
+use crate::receiver::Receiver;
+use crate::segment::Segment;
+use crate::sender::Sender;
+use crate::shares::Shares;
+use crate::signer::{Signer, Stream};
+use crate::{Config, Counters, Event, Evidence, FlowId, Heap, MAX_BODY_BYTES, Message};
+
+/// Set in the order of every bulk message, which puts it after all urgent ones.
+const BULK: u64 = 1 << 63;
+
+/// What all flows use.
+pub(crate) struct Context {
+    pub config: Config,
+    pub signer: Signer,
+    pub heap: Arc<dyn Heap>,
+    pub shares: Shares,
+    pub events: VecDeque<Event>,
+    pub counters: Counters,
+    pub dossier: Dossier,
+    streams: u32,
+}
+
+impl Context {
+    /// A stream that is later than any that this rank has had.
+    pub fn new_stream(&mut self, destination: Rank) -> Stream {
+        self.streams += 1;
+        let id = u64::from(self.config.incarnation) << 32 | u64::from(self.streams);
+        Stream { source: self.config.rank, destination, id }
+    }
+}
+
+/// A sender, and what the [`Agenda`] has on file for it.
+struct Filed {
+    sender: Sender,
+    turn: Option<u64>,
+    deadline: Option<Time>,
+    backlog_bytes: usize,
+}
+
+/// The busy senders. Each either may send or awaits an answer.
+#[derive(Default)]
+struct Agenda {
+    ready: BTreeSet<(u64, FlowId)>,
+    waiting: BTreeSet<(Time, FlowId)>,
+    backlog_bytes: usize,
+}
+
+impl Agenda {
+    /// Brings the lists up to date after anything has happened to a sender.
+    fn refile(&mut self, config: &Config, id: FlowId, flow: &mut Filed) {
+        let turn = flow.sender.turn(config);
+        let deadline = if turn.is_none() { flow.sender.deadline() } else { None };
+        relist(&mut self.ready, id, &mut flow.turn, turn);
+        relist(&mut self.waiting, id, &mut flow.deadline, deadline);
+        self.backlog_bytes -= flow.backlog_bytes;
+        flow.backlog_bytes = flow.sender.backlog_bytes();
+        self.backlog_bytes += flow.backlog_bytes;
+    }
+}
+
+fn relist<K: Ord + Copy>(list: &mut BTreeSet<(K, FlowId)>, id: FlowId, filed: &mut Option<K>, key: Option<K>) {
+    if *filed != key {
+        if let Some(old) = std::mem::replace(filed, key) {
+            list.remove(&(old, id));
+        }
+        list.extend(key.map(|key| (key, id)));
+    }
+}
+
+/// All of one NIC's flows.
+pub struct Endpoint {
+    context: Context,
+    senders: FxHashMap<FlowId, Box<Filed>>,
+    receivers: FxHashMap<FlowId, Box<Receiver>>,
+    agenda: Agenda,
+    acks_due: VecDeque<FlowId>,
+    queued: u64,
+}
+
+impl Endpoint {
+    /// An endpoint that assembles bodies in `heap`.
+    pub fn new(config: Config, heap: Arc<dyn Heap>) -> Self {
+        Self {
+            context: Context {
+                config,
+                signer: Signer::new(config.key),
+                heap,
+                shares: Shares::new(&config),
+                events: VecDeque::new(),
+                counters: Counters::default(),
+                dossier: Dossier::default(),
+                streams: 0,
+            },
+            senders: FxHashMap::default(),
+            receivers: FxHashMap::default(),
+            agenda: Agenda::default(),
+            acks_due: VecDeque::new(),
+            queued: 0,
+        }
+    }
+
+    /// Queues `message`, to be retried until it is delivered or withdrawn. An `urgent` one goes ahead
+    /// of all that are not, and its body is always authenticated.
+    pub fn send(&mut self, now: Time, to: Rank, token: u64, message: Message, urgent: bool) {
+        debug_assert!(message.body.len() <= MAX_BODY_BYTES);
+        let id = FlowId { peer: to, urgent };
+        let flow = self.senders.entry(id).or_insert_with(|| {
+            let sender = Sender::new(&mut self.context, id);
+            Box::new(Filed { sender, turn: None, deadline: None, backlog_bytes: 0 })
+        });
+        self.queued += 1;
+        let order = if urgent { self.queued } else { self.queued | BULK };
+        flow.sender.push(now, &self.context.config, Letter { token, order, message });
+        self.agenda.refile(&self.context.config, id, flow);
+    }
+
+    /// Gives up the undelivered messages whose peer and token `pick` selects, and returns their
+    /// tokens. No frame of theirs is sent afterwards, though they may yet arrive.
+    ///
+    /// Withdrawing a message that has been begun makes its flow's other messages start again.
+    pub fn withdraw(&mut self, mut pick: impl FnMut(Rank, u64) -> bool) -> Vec<u64> {
+        let ready = self.agenda.ready.iter().map(|&(_, id)| id);
+        let busy: Vec<_> = ready.chain(self.agenda.waiting.iter().map(|&(_, id)| id)).collect();
+        let mut tokens = Vec::new();
+        for id in busy {
+            self.with_sender(id, |sender, context| {
+                sender.withdraw(context, |token| {
+                    let picked = pick(id.peer, token);
+                    tokens.extend(picked.then_some(token));
+                    picked
+                });
+            });
+        }
+        tokens
+    }
+
+    /// Takes a `Data` or `Ack` frame.
+    pub fn handle_frame(&mut self, now: Time, frame: &Frame<'_>) {
+        let taken = match frame.kind {
+            _ if frame.destination != self.context.config.rank => None,
+            Kind::Data => self.handle_segment(now, frame),
+            Kind::Ack => self.handle_ack(now, frame),
+            _ => None,
+        };
+        self.context.counters.frames_rejected += u64::from(taken.is_none());
+    }
+
+    /// Returns `None` if the frame is malformed or forged.
+    fn handle_segment(&mut self, now: Time, frame: &Frame<'_>) -> Option<()> {
+        let context = &mut self.context;
+        let unverified = Segment::parse(&context.config, frame.body)?;
+        let segment = &unverified.segment;
+        let id = FlowId { peer: frame.source, urgent: segment.urgent };
+        let known = self.receivers.get(&id);
+        let stream = match (segment.stream, known) {
+            (Some(name), _) if known.is_none_or(|it| name >= it.stream().id) => {
+                Stream { source: frame.source, destination: frame.destination, id: name }
+            }
+            (None, Some(it)) if it.recognises(context, segment) => it.stream(),
+            _ => {
+                context.counters.frames_discarded += 1;
+                return Some(());
+            }
+        };
+        if !unverified.is_authentic(&context.config, &context.signer, stream) {
+            return None;
+        }
+        let new = || Box::new(Receiver::new(context, stream, id.urgent));
+        let receiver = self.receivers.entry(id).or_insert_with(new);
+        if receiver.stream() != stream {
+            receiver.follow(context, stream);
+        }
+        if receiver.handle(now, context, segment, frame.congested) {
+            self.acks_due.push_back(id);
+        }
+        Some(())
+    }
+
+    fn handle_ack(&mut self, now: Time, frame: &Frame<'_>) -> Option<()> {
+        let ack = Ack::parse(frame.body)?;
+        let id = FlowId { peer: frame.source, urgent: ack.urgent };
+        let known = self.with_sender(id, |sender, context| {
+            sender.handle_ack(now, context, &ack, frame.body);
+        });
+        self.context.counters.frames_discarded += u64::from(known.is_none());
+        Some(())
+    }
+
+    /// Writes the next frame into `out` and returns its destination and length; also runs the timers.
+    /// Without `data`, the link is full and only acknowledgements are made.
+    ///
+    /// `out` must hold `frame_bytes + MAX_OVERHEAD_BYTES`.
+    pub fn poll_frame(&mut self, now: Time, data: bool, out: &mut [u8]) -> Option<(Rank, usize)> {
+        if let Some(id) = self.acks_due.pop_front() {
+            return Some(self.receivers.get_mut(&id)?.write_ack(&self.context, out));
+        }
+        if !data {
+            return None;
+        }
+        while let Some(&(deadline, id)) = self.agenda.waiting.first()
+            && deadline <= now
+        {
+            self.with_sender(id, Sender::expire)?;
+        }
+        let &(_, id) = self.agenda.ready.first()?;
+        self.with_sender(id, |sender, context| sender.poll(now, context, out))?
+    }
+
+    fn with_sender<T>(&mut self, id: FlowId, act: impl FnOnce(&mut Sender, &mut Context) -> T) -> Option<T> {
+        let flow = self.senders.get_mut(&id)?;
+        let result = act(&mut flow.sender, &mut self.context);
+        self.agenda.refile(&self.context.config, id, flow);
+        Some(result)
+    }
+
+    /// The next thing to act on.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.context.events.pop_front()
+    }
+
+    /// The next peer whose traffic has shown signs of trouble since it was last returned.
+    pub fn poll_evidence(&mut self) -> Option<(Rank, Evidence)> {
+        self.context.dossier.take()
+    }
+
+    /// When `poll_frame` next has something to do with this `data`; in the past if it has now.
+    pub fn next_wake(&self, data: bool) -> Time {
+        if !self.acks_due.is_empty() || data && !self.agenda.ready.is_empty() {
+            return Time::ZERO;
+        }
+        let deadline = self.agenda.waiting.first().filter(|_| data);
+        deadline.map_or(Time::NEVER, |&(deadline, _)| deadline)
+    }
+
+    /// Bytes queued and not yet sent once.
+    pub fn backlog_bytes(&self) -> usize {
+        self.agenda.backlog_bytes
+    }
+
+    /// Whether every message has been delivered or withdrawn.
+    pub fn is_drained(&self) -> bool {
+        self.agenda.ready.is_empty() && self.agenda.waiting.is_empty()
+    }
+
+    /// Running totals.
+    pub fn counters(&self) -> Counters {
+        self.context.counters
+    }
+}

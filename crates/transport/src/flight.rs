@@ -1,0 +1,180 @@
+//! The segments of a stream that are not yet acknowledged, and which of them are lost.
+//!
+//! Every transmission has a serial, and every acknowledgement echoes the latest to arrive. A path
+//! keeps frames in order, so a segment is lost if it is still missing when a later transmission has
+//! arrived. This one rule finds first losses, lost repairs and, given a probe, lost tails. No timer
+//! ever declares a loss, so a peer that is merely descheduled is sent nothing twice.
+//!
+//! The two kinds of [`Recovery`] differ only in what follows: selective repeat sends that segment
+//! again, and go-back-N sends everything from there on, since its receiver has kept none of it.
+
+use std::collections::VecDeque;
+
+use graywire_wire::Time;
+
+use crate::Recovery;
+use crate::ack::Ack;
+use crate::outbox::Cut;
+
+/// Serials are 16 bits on the wire, so fewer than that many may await an echo.
+const MAX_TRANSMISSIONS: usize = 1 << 15;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    /// Last sent with this serial.
+    Flying(u64),
+    /// Waiting to be sent.
+    Due,
+    /// The receiver has it, but lacks an earlier one.
+    Held,
+}
+
+struct Entry {
+    cut: Cut,
+    /// What it counts for against the window.
+    weight_bytes: u32,
+    state: State,
+}
+
+struct Transmission {
+    place: u64,
+    at: Time,
+}
+
+/// What one acknowledgement revealed.
+#[derive(Default)]
+pub(crate) struct News {
+    /// How many messages are now delivered.
+    pub delivered: usize,
+    /// When the echoed frame was sent, unless this echo is old.
+    pub echoed: Option<Time>,
+    /// Segments found missing. Go-back-N learns of one for each rewind.
+    pub lost: u32,
+}
+
+/// A sender's record of one stream. A segment's *place* counts from the start of the stream.
+#[derive(Default)]
+pub(crate) struct Flight {
+    entries: VecDeque<Entry>,
+    first_place: u64,
+    log: VecDeque<Transmission>,
+    first_serial: u64,
+    /// Places to send again. Some may have been acknowledged since, but never the first.
+    repairs: VecDeque<u64>,
+    flying_bytes: usize,
+}
+
+impl Flight {
+    /// The weight of what is presumed to be in the network.
+    pub fn flying_bytes(&self) -> usize {
+        self.flying_bytes
+    }
+
+    /// The place of the oldest unacknowledged segment, and that of the next new one.
+    pub fn places(&self) -> (u64, u64) {
+        (self.first_place, self.first_place + self.entries.len() as u64)
+    }
+
+    /// The next segment to send again.
+    pub fn repair(&self) -> Option<u64> {
+        self.repairs.front().copied()
+    }
+
+    /// The segment whose fate would tell the most: the last that is flying.
+    pub fn tail(&self) -> Option<u64> {
+        let is_flying = |entry: &Entry| matches!(entry.state, State::Flying(_));
+        Some(self.first_place + self.entries.iter().rposition(is_flying)? as u64)
+    }
+
+    /// Adds a segment, to be transmitted at once, and returns its place.
+    pub fn push(&mut self, cut: Cut, weight_bytes: usize) -> u64 {
+        self.entries.push_back(Entry { cut, weight_bytes: weight_bytes as u32, state: State::Due });
+        self.places().1 - 1
+    }
+
+    /// Records a transmission of the segment at `place`, and returns its cut and serial.
+    pub fn transmit(&mut self, now: Time, place: u64) -> (Cut, u16) {
+        let serial = self.first_serial + self.log.len() as u64;
+        self.log.push_back(Transmission { place, at: now });
+        let index = (place - self.first_place) as usize;
+        self.set_state(index, State::Flying(serial));
+        self.prune_repairs();
+        (self.entries[index].cut, serial as u16)
+    }
+
+    /// Whether so much has gone unanswered that serials would soon be ambiguous.
+    pub fn is_exhausted(&self) -> bool {
+        self.log.len() >= MAX_TRANSMISSIONS
+    }
+
+    /// Takes an acknowledgement of everything before `expected`, which lies within
+    /// [`places`](Self::places).
+    pub fn acknowledge(&mut self, expected: u64, ack: &Ack<'_>, recovery: Recovery) -> News {
+        let mut news = News::default();
+        while self.first_place < expected {
+            self.set_state(0, State::Held);
+            news.delivered += self.entries.pop_front().map_or(0, |entry| entry.cut.last.into());
+            self.first_place += 1;
+        }
+        let count = self.entries.len();
+        for index in ack.held_offsets().take_while(|&index| index < count) {
+            self.set_state(index, State::Held);
+        }
+        let echoed = usize::from(ack.echo.wrapping_sub(self.first_serial as u16));
+        if let Some(transmission) = self.log.get(echoed) {
+            news.echoed = Some(transmission.at);
+            for _ in 0..=echoed {
+                news.lost += u32::from(self.retire_transmission(recovery));
+            }
+        }
+        self.prune_repairs();
+        news
+    }
+
+    /// Forgets the oldest transmission, which has had its chance, and says whether it was lost.
+    fn retire_transmission(&mut self, recovery: Recovery) -> bool {
+        let Some(Transmission { place, .. }) = self.log.pop_front() else {
+            return false;
+        };
+        let flying = State::Flying(self.first_serial);
+        self.first_serial += 1;
+        if self.state_at(place) != Some(flying) {
+            return false;
+        }
+        let (first, end) = self.places();
+        let again = match recovery {
+            Recovery::Selective => place..place + 1,
+            Recovery::GoBackN => {
+                self.repairs.clear();
+                first..end
+            }
+        };
+        for place in again {
+            self.set_state((place - first) as usize, State::Due);
+            self.repairs.push_back(place);
+        }
+        true
+    }
+
+    fn prune_repairs(&mut self) {
+        while self.repair().is_some_and(|place| self.state_at(place) != Some(State::Due)) {
+            self.repairs.pop_front();
+        }
+    }
+
+    fn state_at(&self, place: u64) -> Option<State> {
+        let index = place.checked_sub(self.first_place)?;
+        Some(self.entries.get(index as usize)?.state)
+    }
+
+    fn set_state(&mut self, index: usize, state: State) {
+        let entry = &mut self.entries[index];
+        if matches!(entry.state, State::Flying(_)) {
+            self.flying_bytes -= entry.weight_bytes as usize;
+        }
+        if matches!(state, State::Flying(_)) {
+            self.flying_bytes += entry.weight_bytes as usize;
+        }
+        entry.state = state;
+    }
+}

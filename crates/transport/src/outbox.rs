@@ -1,0 +1,120 @@
+//! One flow's undelivered messages, and the knife that cuts them into segments.
+
+use std::collections::VecDeque;
+
+use crate::Message;
+use crate::segment::Opening;
+
+/// A message that has not been delivered.
+pub(crate) struct Letter {
+    pub token: u64,
+    /// Its place among all that the endpoint has queued.
+    pub order: u64,
+    pub message: Message,
+}
+
+/// Which bytes a segment carries. A repeat is read from the message again, so nothing is copied aside.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Cut {
+    /// Counts the flow's messages.
+    letter: u64,
+    offset: u32,
+    pub bytes: u32,
+    /// Whether it ends its message.
+    pub last: bool,
+}
+
+/// Messages in the order queued: those wholly cut, perhaps one partly cut, and the rest.
+#[derive(Default)]
+pub(crate) struct Outbox {
+    letters: VecDeque<Letter>,
+    delivered: u64,
+    /// The index of the message to cut next, and how much of it is gone.
+    cursor: usize,
+    offset: usize,
+    uncut_bytes: usize,
+}
+
+impl Outbox {
+    pub fn push(&mut self, letter: Letter) {
+        self.uncut_bytes += letter.message.body.len();
+        self.letters.push_back(letter);
+    }
+
+    pub fn uncut_bytes(&self) -> usize {
+        self.uncut_bytes
+    }
+
+    /// The order of the oldest message.
+    pub fn oldest(&self) -> Option<u64> {
+        self.letters.front().map(|letter| letter.order)
+    }
+
+    /// The order of the message that the next cut will come from.
+    pub fn upcoming(&self) -> Option<u64> {
+        self.letters.get(self.cursor).map(|letter| letter.order)
+    }
+
+    /// Takes up to `limit_bytes` from the upcoming message.
+    pub fn cut(&mut self, limit_bytes: usize) -> Option<Cut> {
+        let left = self.letters.get(self.cursor)?.message.body.len() - self.offset;
+        let bytes = left.min(limit_bytes);
+        let cut = Cut {
+            letter: self.delivered + self.cursor as u64,
+            offset: self.offset as u32,
+            bytes: bytes as u32,
+            last: bytes == left,
+        };
+        self.uncut_bytes -= bytes;
+        self.offset += bytes;
+        if cut.last {
+            (self.cursor, self.offset) = (self.cursor + 1, 0);
+        }
+        Some(cut)
+    }
+
+    /// What a cut of an undelivered message holds.
+    pub fn read(&self, cut: Cut) -> (Option<Opening>, &[u8]) {
+        let message = &self.letters[(cut.letter - self.delivered) as usize].message;
+        let opening = (cut.offset == 0).then(|| Opening {
+            body_bytes: message.body.len() as u32,
+            head: message.head,
+        });
+        (opening, &message.body[cut.offset as usize..][..cut.bytes as usize])
+    }
+
+    /// Drops the oldest message, whose last cut has been acknowledged, and returns its token.
+    pub fn deliver(&mut self) -> Option<u64> {
+        let letter = self.letters.pop_front()?;
+        self.delivered += 1;
+        self.cursor -= 1;
+        Some(letter.token)
+    }
+
+    /// Removes the messages that `pick` selects. If any had been begun it returns true, and all
+    /// earlier cuts are void.
+    pub fn withdraw(&mut self, mut pick: impl FnMut(u64) -> bool) -> bool {
+        let begun = self.cursor + usize::from(self.offset > 0);
+        let (mut index, mut torn) = (0, false);
+        self.letters.retain(|letter| {
+            let picked = pick(letter.token);
+            if picked && index < begun {
+                torn = true;
+            } else if picked {
+                self.uncut_bytes -= letter.message.body.len();
+            }
+            index += 1;
+            !picked
+        });
+        if torn {
+            self.rewind();
+        }
+        torn
+    }
+
+    /// Voids all cuts, so that every message starts again.
+    pub fn rewind(&mut self) {
+        (self.cursor, self.offset) = (0, 0);
+        self.uncut_bytes = self.letters.iter().map(|letter| letter.message.body.len()).sum();
+    }
+}

@@ -1,0 +1,187 @@
+//! The receiving end of a flow.
+//!
+//! Segments that arrive in order are copied straight into their message's block. Under selective
+//! repeat, those that arrive beyond a gap wait in buffers of their own until it closes; under
+//! go-back-N they are dropped.
+
+use std::collections::VecDeque;
+
+use graywire_wire::{Rank, Time};
+
+use crate::ack::{Ack, MAX_HELD_BYTES, span_segments};
+use crate::endpoint::Context;
+use crate::segment::{Opening, Segment};
+use crate::shares::{Claim, Grant};
+use crate::signer::Stream;
+use crate::{Block, Event, HEAD_BYTES, Message, Recovery};
+
+/// Urgent flows are not counted, and each may have this fraction of the path.
+const URGENT_SHARES: u16 = 8;
+
+/// A message that has begun to arrive.
+struct Assembly {
+    head: [u8; HEAD_BYTES],
+    block: Box<dyn Block>,
+    body_bytes: usize,
+    filled_bytes: usize,
+}
+
+/// A segment that came before its turn.
+struct Early {
+    opening: Option<Opening>,
+    payload: Vec<u8>,
+}
+
+/// One stream from one peer.
+pub(crate) struct Receiver {
+    stream: Stream,
+    urgent: bool,
+    expected: u64,
+    assembly: Option<Assembly>,
+    /// Entry `n` is segment `expected + n`.
+    early: VecDeque<Option<Early>>,
+    /// The serial of the latest frame.
+    echo: u16,
+    /// Frames since the last acknowledgement, and how many of them were marked.
+    arrivals: u32,
+    marked: u32,
+    claim: Claim,
+    ack_due: bool,
+}
+
+impl Receiver {
+    pub fn new(context: &Context, stream: Stream, urgent: bool) -> Self {
+        Self {
+            stream,
+            urgent,
+            expected: context.signer.origin(stream),
+            assembly: None,
+            early: VecDeque::new(),
+            echo: u16::MAX,
+            arrivals: 0,
+            marked: 0,
+            claim: Claim::default(),
+            ack_due: false,
+        }
+    }
+
+    pub fn stream(&self) -> Stream {
+        self.stream
+    }
+
+    /// Drops what it has of the present stream, in favour of a later one.
+    pub fn follow(&mut self, context: &Context, stream: Stream) {
+        *self = Self {
+            claim: std::mem::take(&mut self.claim),
+            ack_due: self.ack_due,
+            ..Self::new(context, stream, self.urgent)
+        };
+    }
+
+    /// Whether a segment that does not name its stream is numbered as one of this stream's would be.
+    pub fn recognises(&self, context: &Context, segment: &Segment<'_>) -> bool {
+        let distance = (segment.number.wrapping_sub(self.expected) as i64).unsigned_abs();
+        distance <= span_segments(&context.config) as u64
+    }
+
+    /// Takes a segment of this stream, and says whether an acknowledgement has just become due.
+    pub fn handle(&mut self, now: Time, context: &mut Context, segment: &Segment<'_>, marked: bool) -> bool {
+        let skipped = segment.serial.wrapping_sub(self.echo).wrapping_sub(1) as i16;
+        if skipped > 0 && !marked && self.marked == 0 {
+            context.dossier.note(self.stream.source, |it| &mut it.lost_inbound, skipped as u32);
+        }
+        self.echo = segment.serial;
+        self.arrivals = self.arrivals.saturating_add(1);
+        self.marked = self.marked.saturating_add(marked.into());
+        if !self.urgent {
+            context.shares.count(now, &mut self.claim, segment.payload.len(), segment.hungry);
+        }
+        if !segment.bare && !self.accept(context, segment) {
+            context.counters.frames_discarded += 1;
+        }
+        (segment.ask || skipped > 0) && !std::mem::replace(&mut self.ack_due, true)
+    }
+
+    fn accept(&mut self, context: &mut Context, segment: &Segment<'_>) -> bool {
+        let ahead = segment.number.wrapping_sub(self.expected);
+        if ahead == 0 {
+            if !self.append(context, segment.opening, segment.payload) {
+                return false;
+            }
+            while let Some(early) = self.early.front_mut().and_then(Option::take) {
+                self.append(context, early.opening, &early.payload);
+            }
+            return true;
+        }
+        let config = &context.config;
+        if config.recovery == Recovery::GoBackN || ahead >= span_segments(config) as u64 {
+            return false;
+        }
+        let index = ahead as usize;
+        if self.early.len() <= index {
+            self.early.resize_with(index + 1, || None);
+        }
+        let fresh = self.early[index].is_none();
+        self.early[index].get_or_insert_with(|| Early {
+            opening: segment.opening,
+            payload: segment.payload.to_vec(),
+        });
+        fresh
+    }
+
+    /// Adds the expected segment to its message. It refuses one that does not fit, which no sender
+    /// would have made.
+    fn append(&mut self, context: &mut Context, opening: Option<Opening>, payload: &[u8]) -> bool {
+        match (opening, &self.assembly) {
+            (Some(opening), None) if payload.len() <= opening.body_bytes as usize => {
+                self.begin(context, opening);
+            }
+            (None, Some(it)) if payload.len() <= it.body_bytes - it.filled_bytes => {}
+            _ => return false,
+        }
+        if let Some(it) = &mut self.assembly {
+            (*it.block).as_mut()[it.filled_bytes..][..payload.len()].copy_from_slice(payload);
+            it.filled_bytes += payload.len();
+        }
+        if let Some(it) = self.assembly.take_if(|it| it.filled_bytes == it.body_bytes) {
+            self.deliver(context, Message { head: it.head, body: it.block.freeze(it.body_bytes) });
+        }
+        self.expected = self.expected.wrapping_add(1);
+        self.early.pop_front();
+        true
+    }
+
+    fn begin(&mut self, context: &mut Context, Opening { body_bytes, head }: Opening) {
+        let body_bytes = body_bytes as usize;
+        if body_bytes == 0 {
+            self.deliver(context, Message { head, body: bytes::Bytes::new() });
+        } else {
+            let block = context.heap.allocate(body_bytes);
+            self.assembly = Some(Assembly { head, block, body_bytes, filled_bytes: 0 });
+        }
+    }
+
+    fn deliver(&self, context: &mut Context, message: Message) {
+        context.counters.bytes_received += message.body.len() as u64;
+        context.events.push_back(Event::Received(self.stream.source, message));
+    }
+
+    /// Writes the acknowledgement that is due.
+    pub fn write_ack(&mut self, context: &Context, out: &mut [u8]) -> (Rank, usize) {
+        let mut held = [0; MAX_HELD_BYTES];
+        for (index, early) in self.early.iter().enumerate() {
+            held[index / 8] |= u8::from(early.is_some()) << (index % 8);
+        }
+        let ack = Ack {
+            urgent: self.urgent,
+            incarnation: context.config.incarnation,
+            expected: self.expected,
+            echo: self.echo,
+            grant: if self.urgent { Grant::even(URGENT_SHARES) } else { context.shares.grant(&self.claim) },
+            marked: (255 * u64::from(self.marked)).div_ceil(self.arrivals.max(1).into()) as u8,
+            held: &held[..self.early.len().div_ceil(8)],
+        };
+        (self.arrivals, self.marked, self.ack_due) = (0, 0, false);
+        ack.write(&context.signer, self.stream, out)
+    }
+}

@@ -1,0 +1,59 @@
+//! A flow's round trip, and how long to wait before asking what became of a frame.
+
+use std::time::Duration;
+
+use crate::Config;
+
+/// Probes never slow beyond this or two timeouts, so a flow resumes soon after a partition heals.
+const MAX_BACKOFF: Duration = Duration::from_millis(100);
+/// The most that is allowed for a peer's scheduling, however steady its round trips have been.
+const MAX_SLACK: Duration = Duration::from_millis(1);
+/// A sample may exceed the estimate by this factor or [`MAX_BACKOFF`], whichever is more. One pause
+/// of seconds would otherwise leave the flow slow to repair for a long while after.
+const MAX_JUMP: u32 = 4;
+
+/// The estimator of RFC 6298.
+pub(crate) struct Rtt {
+    smoothed: Duration,
+    variation: Duration,
+    least: Option<Duration>,
+    slack: Duration,
+}
+
+impl Rtt {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            smoothed: config.round_trip,
+            variation: config.round_trip / 2,
+            least: None,
+            slack: (4 * config.round_trip).clamp(Duration::from_micros(10), MAX_SLACK),
+        }
+    }
+
+    pub fn sample(&mut self, sample: Duration) {
+        let sample = sample.min(MAX_BACKOFF.max(MAX_JUMP * self.smoothed));
+        if self.least.is_none() {
+            (self.smoothed, self.variation) = (sample, sample / 2);
+        }
+        self.least = Some(self.least.map_or(sample, |least| least.min(sample)));
+        self.variation = (3 * self.variation + self.smoothed.abs_diff(sample)) / 4;
+        self.smoothed = (7 * self.smoothed + sample) / 8;
+    }
+
+    pub fn smoothed(&self) -> Duration {
+        self.smoothed
+    }
+
+    /// The round trip over empty queues, as far as is known.
+    pub fn least(&self) -> Duration {
+        self.least.unwrap_or(self.smoothed)
+    }
+
+    /// How long to wait for an answer after `unanswered` probes in a row.
+    pub fn timeout(&self, unanswered: u32) -> Duration {
+        let base = self.smoothed + (4 * self.variation).max(self.slack).max(self.smoothed / 4);
+        // A lost probe is likelier than a dead peer at first, so the second follows as quickly.
+        let backed_off = base * (1 << unanswered.saturating_sub(1).min(16));
+        backed_off.min(MAX_BACKOFF.max(2 * self.smoothed))
+    }
+}

@@ -1,0 +1,159 @@
+//! The body of a `Data` frame.
+//!
+//! ```text
+//! flags:u8  number:u64  serial:u16                        always
+//! stream:u64                                              if NAMED
+//! body_bytes:u32  head:[u8; 48]                           if FIRST
+//! tag:u64                                                 if NAMED, or if payload is authenticated
+//! payload...
+//! ```
+
+use bytes::{Buf, BufMut};
+use graywire_wire::frame::{HEADER_BYTES, seal};
+use graywire_wire::{Kind, Rank};
+
+use crate::signer::{Signer, Stream, TAG_BYTES};
+use crate::{Config, HEAD_BYTES, MAX_BODY_BYTES};
+
+const URGENT: u8 = 1;
+const NAMED: u8 = 1 << 1;
+const FIRST: u8 = 1 << 2;
+const ASK: u8 = 1 << 3;
+const HUNGRY: u8 = 1 << 4;
+const BARE: u8 = 1 << 5;
+
+/// What the first segment of a message says of it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Opening {
+    pub body_bytes: u32,
+    pub head: [u8; HEAD_BYTES],
+}
+
+/// Part of a message.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Segment<'a> {
+    pub urgent: bool,
+    /// The sender wants an acknowledgement now.
+    pub ask: bool,
+    /// The sender could use more than an even share of the receiver's link.
+    pub hungry: bool,
+    /// The contents are left out: this only asks whether the segment has arrived.
+    pub bare: bool,
+    /// The stream's origin plus the segment's place in it.
+    pub number: u64,
+    /// Counts the stream's transmissions, repeats included.
+    pub serial: u16,
+    /// The stream's id, which is always present with an opening.
+    pub stream: Option<u64>,
+    pub opening: Option<Opening>,
+    pub payload: &'a [u8],
+}
+
+/// A segment whose tag has not been checked.
+pub(crate) struct Unverified<'a> {
+    pub segment: Segment<'a>,
+    header: &'a [u8],
+    tag: Option<&'a [u8; TAG_BYTES]>,
+}
+
+impl<'a> Segment<'a> {
+    /// Writes the whole frame, and returns its destination and length.
+    pub fn write(
+        &self,
+        config: &Config,
+        signer: &Signer,
+        stream: Stream,
+        out: &mut [u8],
+    ) -> (Rank, usize) {
+        let body = &mut out[HEADER_BYTES..];
+        let mut length = self.write_header(body);
+        if self.is_tagged(config) {
+            let tag = signer.segment(stream, &body[..length], self.covered(config));
+            body[length..][..TAG_BYTES].copy_from_slice(&tag);
+            length += TAG_BYTES;
+        }
+        body[length..][..self.payload.len()].copy_from_slice(self.payload);
+        length += self.payload.len();
+        let to = stream.destination;
+        (to, seal(out, Kind::Data, stream.source, to, length))
+    }
+
+    fn write_header(&self, mut out: &mut [u8]) -> usize {
+        let room = out.len();
+        let flag = |set: bool, bit: u8| if set { bit } else { 0 };
+        out.put_u8(
+            flag(self.urgent, URGENT)
+                | flag(self.stream.is_some(), NAMED)
+                | flag(self.opening.is_some(), FIRST)
+                | flag(self.ask, ASK)
+                | flag(self.hungry, HUNGRY)
+                | flag(self.bare, BARE),
+        );
+        out.put_u64_le(self.number);
+        out.put_u16_le(self.serial);
+        if let Some(stream) = self.stream {
+            out.put_u64_le(stream);
+        }
+        if let Some(opening) = &self.opening {
+            out.put_u32_le(opening.body_bytes);
+            out.put_slice(&opening.head);
+        }
+        room - out.len()
+    }
+
+    /// Reads a frame's body; `None` if it is malformed.
+    pub fn parse(config: &Config, body: &'a [u8]) -> Option<Unverified<'a>> {
+        let mut rest = body;
+        let flags = rest.try_get_u8().ok()?;
+        let mut segment = Self {
+            urgent: flags & URGENT != 0,
+            ask: flags & ASK != 0,
+            hungry: flags & HUNGRY != 0,
+            bare: flags & BARE != 0,
+            number: rest.try_get_u64_le().ok()?,
+            serial: rest.try_get_u16_le().ok()?,
+            stream: None,
+            opening: None,
+            payload: &[],
+        };
+        if flags & NAMED != 0 {
+            segment.stream = Some(rest.try_get_u64_le().ok()?);
+        }
+        if flags & FIRST != 0 {
+            let body_bytes = rest.try_get_u32_le().ok()?;
+            let (&head, after) = rest.split_first_chunk()?;
+            if segment.stream.is_none() || body_bytes as usize > MAX_BODY_BYTES {
+                return None;
+            }
+            (segment.opening, rest) = (Some(Opening { body_bytes, head }), after);
+        }
+        let header = &body[..body.len() - rest.len()];
+        let mut tag = None;
+        if segment.is_tagged(config) {
+            let (found, after) = rest.split_first_chunk()?;
+            (tag, rest) = (Some(found), after);
+        }
+        segment.payload = rest;
+        (rest.len() <= config.frame_bytes).then_some(Unverified { segment, header, tag })
+    }
+
+    fn covers_payload(&self, config: &Config) -> bool {
+        self.urgent || config.authenticate_data
+    }
+
+    fn is_tagged(&self, config: &Config) -> bool {
+        self.stream.is_some() || self.covers_payload(config)
+    }
+
+    fn covered(&self, config: &Config) -> &'a [u8] {
+        if self.covers_payload(config) { self.payload } else { &[] }
+    }
+}
+
+impl Unverified<'_> {
+    /// Whether the tag, if one is due, was made for this segment of `stream`.
+    pub fn is_authentic(&self, config: &Config, signer: &Signer, stream: Stream) -> bool {
+        let covered = self.segment.covered(config);
+        self.tag.is_none_or(|tag| *tag == signer.segment(stream, self.header, covered))
+    }
+}

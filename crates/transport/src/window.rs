@@ -1,0 +1,139 @@
+//! The sender's half of congestion control: how much one flow may have in the network.
+//!
+//! The window is the receiver's grant times a *throttle*. The grant protects the last hop. The
+//! throttle answers to what the receiver cannot count, such as another tenant on an uplink: it falls
+//! with congestion marks and climbs back in a few round trips. There is no slow start.
+//!
+//! A loss with no marks around it is the wire's doing, and sending less would not cure it.
+
+use std::time::Duration;
+
+use graywire_wire::Time;
+
+use crate::Config;
+use crate::ack::Ack;
+use crate::flight::News;
+use crate::rtt::Rtt;
+use crate::shares::Grant;
+
+/// How many senders to allow for before the receiver has said.
+const PRESUMED_SENDERS: u16 = 16;
+/// Windows and segments are not divided more finely than this.
+const GRAIN_BYTES: usize = 1024;
+/// What the throttle regains in each round trip.
+const RECOVERY: f32 = 1.0 / 16.0;
+/// What it loses in a round trip in which every frame is marked.
+const MARK_PENALTY: f32 = 0.25;
+/// What it loses in a round trip in which a queue overflowed.
+const OVERFLOW_PENALTY: f32 = 0.5;
+/// What it loses for a loss on a network that does not mark, where the cause is unknown.
+const DOUBT_PENALTY: f32 = 0.125;
+
+/// What all senders together may have in flight toward one NIC: the wire, and part of the last queue.
+pub(crate) fn capacity_bytes(config: &Config, round_trip: Duration) -> usize {
+    config.rate.map_or(0, |rate| rate.bytes_in(round_trip)) + queue_allowance_bytes(config)
+}
+
+/// The rest of the queue is left for grants that overlap while they change hands. A socket needs more
+/// of that margin than a port, because it does not drain at all while its owner is descheduled.
+fn queue_allowance_bytes(config: &Config) -> usize {
+    match config.rate {
+        Some(_) => config.queue_bytes / 4 * 3,
+        None => config.queue_bytes / 2,
+    }
+}
+
+/// The least that a segment counts for, since even an empty one takes a place in a queue.
+pub(crate) fn grain_bytes(config: &Config) -> usize {
+    config.frame_bytes.clamp(1, GRAIN_BYTES)
+}
+
+/// The congestion signals of one round trip.
+#[derive(Default)]
+struct Round {
+    began: Time,
+    acks: u32,
+    marked: u32,
+    /// Whether the throttle has already paid for a loss.
+    punished: bool,
+}
+
+/// One flow's allowance.
+pub(crate) struct Window {
+    bytes: usize,
+    even_bytes: usize,
+    senders: u16,
+    throttle: f32,
+    round: Round,
+    marked_at: Option<Time>,
+}
+
+impl Window {
+    pub fn new(config: &Config) -> Self {
+        let mut window = Self {
+            bytes: 0,
+            even_bytes: 0,
+            senders: PRESUMED_SENDERS,
+            throttle: 1.0,
+            round: Round::default(),
+            marked_at: None,
+        };
+        window.reopen(config);
+        window
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// What this flow may have without asking for more.
+    pub fn even_bytes(&self) -> usize {
+        self.even_bytes
+    }
+
+    /// Starts a burst after a pause. All senders may do so in the same instant, with no
+    /// acknowledgements to space them out, so their first windows must fit the queue alone.
+    pub fn reopen(&mut self, config: &Config) {
+        self.throttle = 1.0;
+        let bytes = queue_allowance_bytes(config) / usize::from(self.senders.max(1));
+        self.bytes = bytes.max(2 * grain_bytes(config));
+        self.even_bytes = self.bytes;
+    }
+
+    /// Takes a fresh acknowledgement.
+    pub fn update(&mut self, now: Time, config: &Config, rtt: &Rtt, ack: &Ack<'_>, news: &News) {
+        if ack.marked > 0 {
+            self.marked_at = Some(now);
+        }
+        self.round.acks += 1;
+        self.round.marked += u32::from(ack.marked);
+        if news.echoed.is_some_and(|sent| sent >= self.round.began) {
+            let marked = self.round.marked as f32 / (255.0 * self.round.acks as f32);
+            self.throttle = (self.throttle * (1.0 - MARK_PENALTY * marked) + RECOVERY).min(1.0);
+            self.round = Round { began: now, ..Round::default() };
+        }
+        if news.lost > 0 && !self.round.punished {
+            self.round.punished = true;
+            self.throttle *= 1.0 - self.loss_penalty(now, config, rtt);
+        }
+        // No path is much longer than twice the near one; a longer first sample was queueing.
+        let capacity = capacity_bytes(config, rtt.least().min(3 * config.round_trip));
+        let part = |grant: Grant| capacity * usize::from(grant.share) / usize::from(u16::MAX);
+        self.senders = ack.grant.senders;
+        self.even_bytes = part(Grant::even(self.senders));
+        self.bytes = ((part(ack.grant) as f32 * self.throttle) as usize).max(2 * grain_bytes(config));
+    }
+
+    /// Whether the path has had a long queue within the last couple of round trips.
+    pub fn is_congested(&self, now: Time, rtt: &Rtt) -> bool {
+        self.marked_at.is_some_and(|at| now - at <= 2 * rtt.smoothed())
+    }
+
+    fn loss_penalty(&self, now: Time, config: &Config, rtt: &Rtt) -> f32 {
+        match config.rate {
+            _ if self.is_congested(now, rtt) => OVERFLOW_PENALTY,
+            Some(_) => 0.0,
+            None => DOUBT_PENALTY,
+        }
+    }
+}
