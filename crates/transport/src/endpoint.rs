@@ -40,7 +40,11 @@ impl Context {
     pub fn new_stream(&mut self, destination: Rank) -> Stream {
         self.streams += 1;
         let id = u64::from(self.config.incarnation) << 32 | u64::from(self.streams);
-        Stream { source: self.config.rank, destination, id }
+        Stream {
+            source: self.config.rank,
+            destination,
+            id,
+        }
     }
 }
 
@@ -64,7 +68,11 @@ impl Agenda {
     /// Brings the lists up to date after anything has happened to a sender.
     fn refile(&mut self, config: &Config, id: FlowId, flow: &mut Filed) {
         let turn = flow.sender.turn(config);
-        let deadline = if turn.is_none() { flow.sender.deadline() } else { None };
+        let deadline = if turn.is_none() {
+            flow.sender.deadline()
+        } else {
+            None
+        };
         relist(&mut self.ready, id, &mut flow.turn, turn);
         relist(&mut self.waiting, id, &mut flow.deadline, deadline);
         self.backlog_bytes -= flow.backlog_bytes;
@@ -73,7 +81,12 @@ impl Agenda {
     }
 }
 
-fn relist<K: Ord + Copy>(list: &mut BTreeSet<(K, FlowId)>, id: FlowId, filed: &mut Option<K>, key: Option<K>) {
+fn relist<K: Ord + Copy>(
+    list: &mut BTreeSet<(K, FlowId)>,
+    id: FlowId,
+    filed: &mut Option<K>,
+    key: Option<K>,
+) {
     if *filed != key {
         if let Some(old) = std::mem::replace(filed, key) {
             list.remove(&(old, id));
@@ -121,11 +134,28 @@ impl Endpoint {
         let id = FlowId { peer: to, urgent };
         let flow = self.senders.entry(id).or_insert_with(|| {
             let sender = Sender::new(&mut self.context, id);
-            Box::new(Filed { sender, turn: None, deadline: None, backlog_bytes: 0 })
+            Box::new(Filed {
+                sender,
+                turn: None,
+                deadline: None,
+                backlog_bytes: 0,
+            })
         });
         self.queued += 1;
-        let order = if urgent { self.queued } else { self.queued | BULK };
-        flow.sender.push(now, &self.context.config, Letter { token, order, message });
+        let order = if urgent {
+            self.queued
+        } else {
+            self.queued | BULK
+        };
+        flow.sender.push(
+            now,
+            &self.context.config,
+            Letter {
+                token,
+                order,
+                message,
+            },
+        );
         self.agenda.refile(&self.context.config, id, flow);
     }
 
@@ -135,7 +165,9 @@ impl Endpoint {
     /// Withdrawing a message that has been begun makes its flow's other messages start again.
     pub fn withdraw(&mut self, mut pick: impl FnMut(Rank, u64) -> bool) -> Vec<u64> {
         let ready = self.agenda.ready.iter().map(|&(_, id)| id);
-        let busy: Vec<_> = ready.chain(self.agenda.waiting.iter().map(|&(_, id)| id)).collect();
+        let busy: Vec<_> = ready
+            .chain(self.agenda.waiting.iter().map(|&(_, id)| id))
+            .collect();
         let mut tokens = Vec::new();
         for id in busy {
             self.with_sender(id, |sender, context| {
@@ -165,12 +197,17 @@ impl Endpoint {
         let context = &mut self.context;
         let unverified = Segment::parse(&context.config, frame.body)?;
         let segment = &unverified.segment;
-        let id = FlowId { peer: frame.source, urgent: segment.urgent };
+        let id = FlowId {
+            peer: frame.source,
+            urgent: segment.urgent,
+        };
         let known = self.receivers.get(&id);
         let stream = match (segment.stream, known) {
-            (Some(name), _) if known.is_none_or(|it| name >= it.stream().id) => {
-                Stream { source: frame.source, destination: frame.destination, id: name }
-            }
+            (Some(name), _) if known.is_none_or(|it| name >= it.stream().id) => Stream {
+                source: frame.source,
+                destination: frame.destination,
+                id: name,
+            },
             (None, Some(it)) if it.recognises(context, segment) => it.stream(),
             _ => {
                 context.counters.frames_discarded += 1;
@@ -193,7 +230,10 @@ impl Endpoint {
 
     fn handle_ack(&mut self, now: Time, frame: &Frame<'_>) -> Option<()> {
         let ack = Ack::parse(frame.body)?;
-        let id = FlowId { peer: frame.source, urgent: ack.urgent };
+        let id = FlowId {
+            peer: frame.source,
+            urgent: ack.urgent,
+        };
         let known = self.with_sender(id, |sender, context| {
             sender.handle_ack(now, context, &ack, frame.body);
         });
@@ -221,7 +261,11 @@ impl Endpoint {
         self.with_sender(id, |sender, context| sender.poll(now, context, out))?
     }
 
-    fn with_sender<T>(&mut self, id: FlowId, act: impl FnOnce(&mut Sender, &mut Context) -> T) -> Option<T> {
+    fn with_sender<T>(
+        &mut self,
+        id: FlowId,
+        act: impl FnOnce(&mut Sender, &mut Context) -> T,
+    ) -> Option<T> {
         let flow = self.senders.get_mut(&id)?;
         let result = act(&mut flow.sender, &mut self.context);
         self.agenda.refile(&self.context.config, id, flow);

@@ -80,7 +80,10 @@ impl Outbox {
             body_bytes: message.body.len() as u32,
             head: message.head,
         });
-        (opening, &message.body[cut.offset as usize..][..cut.bytes as usize])
+        (
+            opening,
+            &message.body[cut.offset as usize..][..cut.bytes as usize],
+        )
     }
 
     /// Drops the oldest message, whose last cut has been acknowledged, and returns its token.
@@ -115,6 +118,10 @@ impl Outbox {
     /// Voids all cuts, so that every message starts again.
     pub fn rewind(&mut self) {
         (self.cursor, self.offset) = (0, 0);
-        self.uncut_bytes = self.letters.iter().map(|letter| letter.message.body.len()).sum();
+        self.uncut_bytes = self
+            .letters
+            .iter()
+            .map(|letter| letter.message.body.len())
+            .sum();
     }
 }

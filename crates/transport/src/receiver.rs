@@ -85,16 +85,28 @@ impl Receiver {
     }
 
     /// Takes a segment of this stream, and says whether an acknowledgement has just become due.
-    pub fn handle(&mut self, now: Time, context: &mut Context, segment: &Segment<'_>, marked: bool) -> bool {
+    pub fn handle(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        segment: &Segment<'_>,
+        marked: bool,
+    ) -> bool {
         let skipped = segment.serial.wrapping_sub(self.echo).wrapping_sub(1) as i16;
         if skipped > 0 && !marked && self.marked == 0 {
-            context.dossier.note(self.stream.source, |it| &mut it.lost_inbound, skipped as u32);
+            context.dossier.note(
+                self.stream.source,
+                |it| &mut it.lost_inbound,
+                skipped as u32,
+            );
         }
         self.echo = segment.serial;
         self.arrivals = self.arrivals.saturating_add(1);
         self.marked = self.marked.saturating_add(marked.into());
         if !self.urgent {
-            context.shares.count(now, &mut self.claim, segment.payload.len(), segment.hungry);
+            context
+                .shares
+                .count(now, &mut self.claim, segment.payload.len(), segment.hungry);
         }
         if !segment.bare && !self.accept(context, segment) {
             context.counters.frames_discarded += 1;
@@ -144,7 +156,13 @@ impl Receiver {
             it.filled_bytes += payload.len();
         }
         if let Some(it) = self.assembly.take_if(|it| it.filled_bytes == it.body_bytes) {
-            self.deliver(context, Message { head: it.head, body: it.block.freeze(it.body_bytes) });
+            self.deliver(
+                context,
+                Message {
+                    head: it.head,
+                    body: it.block.freeze(it.body_bytes),
+                },
+            );
         }
         self.expected = self.expected.wrapping_add(1);
         self.early.pop_front();
@@ -154,16 +172,29 @@ impl Receiver {
     fn begin(&mut self, context: &mut Context, Opening { body_bytes, head }: Opening) {
         let body_bytes = body_bytes as usize;
         if body_bytes == 0 {
-            self.deliver(context, Message { head, body: bytes::Bytes::new() });
+            self.deliver(
+                context,
+                Message {
+                    head,
+                    body: bytes::Bytes::new(),
+                },
+            );
         } else {
             let block = context.heap.allocate(body_bytes);
-            self.assembly = Some(Assembly { head, block, body_bytes, filled_bytes: 0 });
+            self.assembly = Some(Assembly {
+                head,
+                block,
+                body_bytes,
+                filled_bytes: 0,
+            });
         }
     }
 
     fn deliver(&self, context: &mut Context, message: Message) {
         context.counters.bytes_received += message.body.len() as u64;
-        context.events.push_back(Event::Received(self.stream.source, message));
+        context
+            .events
+            .push_back(Event::Received(self.stream.source, message));
     }
 
     /// Writes the acknowledgement that is due.
@@ -177,7 +208,11 @@ impl Receiver {
             incarnation: context.config.incarnation,
             expected: self.expected,
             echo: self.echo,
-            grant: if self.urgent { Grant::even(URGENT_SHARES) } else { context.shares.grant(&self.claim) },
+            grant: if self.urgent {
+                Grant::even(URGENT_SHARES)
+            } else {
+                context.shares.grant(&self.claim)
+            },
             marked: (255 * u64::from(self.marked)).div_ceil(self.arrivals.max(1).into()) as u8,
             held: &held[..self.early.len().div_ceil(8)],
         };

@@ -134,7 +134,11 @@ impl<'a> Segment<'a> {
             (tag, rest) = (Some(found), after);
         }
         segment.payload = rest;
-        (rest.len() <= config.frame_bytes).then_some(Unverified { segment, header, tag })
+        (rest.len() <= config.frame_bytes).then_some(Unverified {
+            segment,
+            header,
+            tag,
+        })
     }
 
     fn covers_payload(&self, config: &Config) -> bool {
@@ -146,7 +150,11 @@ impl<'a> Segment<'a> {
     }
 
     fn covered(&self, config: &Config) -> &'a [u8] {
-        if self.covers_payload(config) { self.payload } else { &[] }
+        if self.covers_payload(config) {
+            self.payload
+        } else {
+            &[]
+        }
     }
 }
 
@@ -154,6 +162,7 @@ impl Unverified<'_> {
     /// Whether the tag, if one is due, was made for this segment of `stream`.
     pub fn is_authentic(&self, config: &Config, signer: &Signer, stream: Stream) -> bool {
         let covered = self.segment.covered(config);
-        self.tag.is_none_or(|tag| *tag == signer.segment(stream, self.header, covered))
+        self.tag
+            .is_none_or(|tag| *tag == signer.segment(stream, self.header, covered))
     }
 }

@@ -107,7 +107,11 @@ impl Sender {
 
     /// The order of the message that this flow would work on, if it may send now.
     pub fn turn(&self, config: &Config) -> Option<u64> {
-        let Progress { flight, unasked_bytes, .. } = &self.progress;
+        let Progress {
+            flight,
+            unasked_bytes,
+            ..
+        } = &self.progress;
         if self.probe_due {
             return self.outbox.oldest();
         }
@@ -120,7 +124,9 @@ impl Sender {
             return self.outbox.oldest();
         }
         let (first, end) = flight.places();
-        self.outbox.upcoming().filter(|_| end - first < span_segments(config) as u64)
+        self.outbox
+            .upcoming()
+            .filter(|_| end - first < span_segments(config) as u64)
     }
 
     /// When to probe, if nothing is sent or heard before then.
@@ -133,7 +139,9 @@ impl Sender {
     pub fn expire(&mut self, context: &mut Context) {
         context.counters.timeouts += 1;
         let silent = self.progress.unanswered_probes > 0;
-        context.dossier.note(self.id.peer, |it| &mut it.silences, silent.into());
+        context
+            .dossier
+            .note(self.id.peer, |it| &mut it.silences, silent.into());
         if self.progress.flight.is_exhausted() {
             self.restart(context);
         } else {
@@ -142,16 +150,32 @@ impl Sender {
     }
 
     /// Writes the frame that [`turn`](Self::turn) promised.
-    pub fn poll(&mut self, now: Time, context: &mut Context, out: &mut [u8]) -> Option<(Rank, usize)> {
+    pub fn poll(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        out: &mut [u8],
+    ) -> Option<(Rank, usize)> {
         let config = &context.config;
         let (place, reason) = self.choose(config)?;
         let (cut, serial) = self.progress.flight.transmit(now, place);
         self.active_at = now;
         let ask = self.should_ask(config, cut, reason);
-        let Progress { stream, origin, flight, receiver, unanswered_probes, .. } = &self.progress;
+        let Progress {
+            stream,
+            origin,
+            flight,
+            receiver,
+            unanswered_probes,
+            ..
+        } = &self.progress;
         let bare = reason == Reason::Probe
             && (cut.bytes > MAX_PROBE_BYTES || cut.bytes > 0 && *unanswered_probes > 2);
-        let (opening, payload) = if bare { (None, &[][..]) } else { self.outbox.read(cut) };
+        let (opening, payload) = if bare {
+            (None, &[][..])
+        } else {
+            self.outbox.read(cut)
+        };
         // A receiver that may not know the stream, being new or restarted, must be told its name.
         let named = opening.is_some() || receiver.is_none() || reason == Reason::Probe;
         let segment = Segment {
@@ -184,12 +208,17 @@ impl Sender {
             return Some((place, Reason::Repair));
         }
         let cut = self.outbox.cut(limit_bytes)?;
-        Some((progress.flight.push(cut, weight_bytes(config, cut)), Reason::New))
+        Some((
+            progress.flight.push(cut, weight_bytes(config, cut)),
+            Reason::New,
+        ))
     }
 
     /// Jumbo frames shrink to fit a small window, so that even a crowded socket has room for all.
     fn segment_bytes(&self, config: &Config) -> usize {
-        (self.window.bytes() / 2).min(config.frame_bytes).max(grain_bytes(config))
+        (self.window.bytes() / 2)
+            .min(config.frame_bytes)
+            .max(grain_bytes(config))
     }
 
     fn should_ask(&mut self, config: &Config, cut: Cut, reason: Reason) -> bool {
@@ -237,9 +266,12 @@ impl Sender {
         self.rtt.sample(now - sent);
         (self.active_at, self.probe_due) = (now, false);
         self.progress.unanswered_probes = 0;
-        self.window.update(now, &context.config, &self.rtt, ack, &news);
+        self.window
+            .update(now, &context.config, &self.rtt, ack, &news);
         if !self.window.is_congested(now, &self.rtt) {
-            context.dossier.note(self.id.peer, |it| &mut it.lost_outbound, news.lost);
+            context
+                .dossier
+                .note(self.id.peer, |it| &mut it.lost_outbound, news.lost);
         }
     }
 }

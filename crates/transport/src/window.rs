@@ -110,7 +110,10 @@ impl Window {
         if news.echoed.is_some_and(|sent| sent >= self.round.began) {
             let marked = self.round.marked as f32 / (255.0 * self.round.acks as f32);
             self.throttle = (self.throttle * (1.0 - MARK_PENALTY * marked) + RECOVERY).min(1.0);
-            self.round = Round { began: now, ..Round::default() };
+            self.round = Round {
+                began: now,
+                ..Round::default()
+            };
         }
         if news.lost > 0 && !self.round.punished {
             self.round.punished = true;
@@ -121,12 +124,14 @@ impl Window {
         let part = |grant: Grant| capacity * usize::from(grant.share) / usize::from(u16::MAX);
         self.senders = ack.grant.senders;
         self.even_bytes = part(Grant::even(self.senders));
-        self.bytes = ((part(ack.grant) as f32 * self.throttle) as usize).max(2 * grain_bytes(config));
+        self.bytes =
+            ((part(ack.grant) as f32 * self.throttle) as usize).max(2 * grain_bytes(config));
     }
 
     /// Whether the path has had a long queue within the last couple of round trips.
     pub fn is_congested(&self, now: Time, rtt: &Rtt) -> bool {
-        self.marked_at.is_some_and(|at| now - at <= 2 * rtt.smoothed())
+        self.marked_at
+            .is_some_and(|at| now - at <= 2 * rtt.smoothed())
     }
 
     fn loss_penalty(&self, now: Time, config: &Config, rtt: &Rtt) -> f32 {
