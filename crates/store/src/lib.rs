@@ -1,11 +1,38 @@
 //! The job's log and directory: etcd, or embedded.
+//!
+//! Both are one thing underneath, a map whose keys are written once and which remembers the order
+//! they were written in. The *log* is the part that every client follows in that order, and the
+//! *directory* is the part that is looked up by name. Since nothing is ever overwritten, every request
+//! can simply be repeated, and that is all that a [`Client`] does about failures.
+//!
+//! ```
+//! use std::time::Duration;
+//! use graywire_store::{Client, Server};
+//!
+//! let key = graywire_wire::Key([7; 16]);
+//! let server = Server::start("127.0.0.1:0".parse()?, key, tempfile::tempfile()?)?;
+//! let client = Client::connect(&server.address().to_string(), key, Box::new(drop))?;
+//! let patience = Duration::from_secs(60);
+//! assert_eq!(client.claim("rank/0", b"first", patience)?, b"first");
+//! assert_eq!(client.claim("rank/0", b"second", patience)?, b"first");
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
-#![allow(unused_variables)]
+mod backend;
+mod client;
+mod dial;
+mod embedded;
+mod etcd;
+mod seal;
+mod session;
+mod worker;
 
-use std::net::SocketAddr;
-use std::time::Duration;
+pub use client::Client;
+pub use embedded::Server;
 
-use graywire_wire::Key;
+/// The most that an entry's name and value may take together: what etcd accepts by default, less
+/// room for the request around them.
+pub const MAX_ENTRY_BYTES: usize = 1400 << 10;
 
 /// Why the store could not answer.
 #[derive(Debug, thiserror::Error)]
@@ -16,62 +43,13 @@ pub enum Error {
     /// No answer came in time.
     #[error("the store did not answer in time: {0}")]
     Unreachable(String),
+    /// The entry exceeds [`MAX_ENTRY_BYTES`].
+    #[error("the store entry {0:?} is too large")]
+    TooLarge(String),
+    /// Someone without the job's key has overwritten the entry.
+    #[error("the store entry {0:?} has been tampered with")]
+    Tampered(String),
     /// The operating system refused.
     #[error(transparent)]
     Io(#[from] std::io::Error),
-}
-
-/// One process's connection to one job's part of the store. It reconnects by itself.
-///
-/// Everything in the store is written once. Values are authenticated with the job's key, and those
-/// that are not authentic are never returned.
-pub struct Client {}
-
-impl Client {
-    /// Connects in the background. `on_entry` is given every entry of the log, from the first, in
-    /// order and once, on the client's thread.
-    pub fn connect(
-        address: &str,
-        key: Key,
-        on_entry: Box<dyn FnMut(Vec<u8>) + Send>,
-    ) -> Result<Self, Error> {
-        todo!()
-    }
-    /// Adds an entry to the log unless one has this name. Returns at once, and retries until the
-    /// store has it; one client's entries keep their order.
-    pub fn append(&self, name: String, value: Vec<u8>) {
-        todo!()
-    }
-    /// Writes a directory entry unless there is one, and returns the value that stands.
-    pub fn claim(&self, name: &str, value: &[u8], timeout: Duration) -> Result<Vec<u8>, Error> {
-        todo!()
-    }
-    /// Waits until a directory entry exists.
-    pub fn wait(&self, name: &str, timeout: Duration) -> Result<Vec<u8>, Error> {
-        todo!()
-    }
-    /// Waits until `count` directory entries begin with `prefix`, and returns all that do.
-    pub fn wait_all(
-        &self,
-        prefix: &str,
-        count: usize,
-        timeout: Duration,
-    ) -> Result<Vec<(String, Vec<u8>)>, Error> {
-        todo!()
-    }
-}
-
-/// The embedded store, serving one job on a thread of its own until dropped.
-pub struct Server {}
-
-impl Server {
-    /// Listens on `address`. Each write is synced to `file` before anyone learns of it, and what the
-    /// file already holds is served again.
-    pub fn start(address: SocketAddr, key: Key, file: std::fs::File) -> Result<Self, Error> {
-        todo!()
-    }
-    /// Where it listens.
-    pub fn address(&self) -> SocketAddr {
-        todo!()
-    }
 }

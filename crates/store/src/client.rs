@@ -1,0 +1,270 @@
+//! The blocking interface, and the thread behind it.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, HashSet};
+use std::ops::ControlFlow::{Break, Continue};
+use std::rc::Rc;
+use std::time::Duration;
+
+use graywire_wire::Key;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::task::spawn_local;
+use tokio::time::timeout;
+
+use crate::backend::{Backend, Entry};
+use crate::dial::{Dialer, endpoints};
+use crate::seal::Shelf;
+use crate::session::Session;
+use crate::worker::Worker;
+use crate::{Error, embedded, etcd};
+
+/// How long a client that is dropped goes on trying to deliver its appends.
+const LINGER: Duration = Duration::from_millis(250);
+/// The most appends that are sent without waiting for an answer.
+const BATCH: usize = 64;
+
+type OnEntry = Box<dyn FnMut(Vec<u8>) + Send>;
+type Answer = Result<Vec<(String, Vec<u8>)>, Error>;
+
+enum Question {
+    Claim(Entry),
+    Wait { key_prefix: String, count: usize },
+}
+
+struct Call {
+    name: String,
+    question: Question,
+    patience: Duration,
+    answer: std::sync::mpsc::Sender<Answer>,
+}
+
+/// One process's connection to one job's part of the store. It reconnects by itself.
+///
+/// Everything in the store is written once. Values are authenticated with the job's key, and those
+/// that are not authentic are never returned.
+pub struct Client {
+    key: Key,
+    appends: UnboundedSender<Entry>,
+    calls: UnboundedSender<Call>,
+    /// Last, so that the channels are closed by the time that it is waited for.
+    _worker: Worker,
+}
+
+impl Client {
+    /// Connects in the background. `on_entry` is given every entry of the log, from the first, in
+    /// order and once, on the client's thread. It must not block, nor call a method here that does.
+    pub fn connect(address: &str, key: Key, on_entry: OnEntry) -> Result<Self, Error> {
+        match address.strip_prefix("etcd://") {
+            Some(list) => Self::start::<etcd::Connection>(endpoints(list, address)?, key, on_entry),
+            None if address.contains(',') => Err(Error::Address(address.into())),
+            None => {
+                Self::start::<embedded::Connection>(endpoints(address, address)?, key, on_entry)
+            }
+        }
+    }
+
+    fn start<B>(endpoints: Vec<String>, key: Key, on_entry: OnEntry) -> Result<Self, Error>
+    where
+        B: Backend<Context: From<Key>>,
+    {
+        let (appends, queued) = unbounded_channel();
+        let (calls, called) = unbounded_channel();
+        let worker = Worker::start("graywire-store", async move |stop| {
+            let session = Rc::new(Session::<B>::new(Dialer::new(endpoints, key.into())));
+            let logged = RefCell::default();
+            let deadline = async {
+                let _ = stop.await;
+                tokio::time::sleep(LINGER).await;
+            };
+            let reading = async {
+                let error = read_log(&session, Shelf::log(key), &logged, on_entry).await;
+                tracing::error!(%error, "the log can be followed no further");
+                std::future::pending().await
+            };
+            tokio::select! {
+                never = session.maintain() => match never {},
+                () = reading => {}
+                () = serve_calls(&session, Shelf::directory(key), called) => {}
+                () = write_log(&session, &logged, queued) => {}
+                () = deadline => {}
+            }
+        })?;
+        Ok(Self {
+            key,
+            appends,
+            calls,
+            _worker: worker,
+        })
+    }
+
+    /// Adds an entry to the log unless one has this name. Returns at once, and retries until the
+    /// store has it; one client's entries keep their order. One that exceeds
+    /// [`MAX_ENTRY_BYTES`](crate::MAX_ENTRY_BYTES) is reported and left out.
+    pub fn append(&self, name: String, value: Vec<u8>) {
+        match Shelf::log(self.key).seal(&name, &value) {
+            Ok(entry) => drop(self.appends.send(entry)),
+            Err(error) => tracing::error!(%error, "an entry was left out of the log"),
+        }
+    }
+
+    /// Writes a directory entry unless there is one, and returns the value that stands.
+    pub fn claim(&self, name: &str, value: &[u8], timeout: Duration) -> Result<Vec<u8>, Error> {
+        let entry = Shelf::directory(self.key).seal(name, value)?;
+        self.call(name, Question::Claim(entry), timeout)
+            .map(only_value)
+    }
+
+    /// Waits until a directory entry exists.
+    pub fn wait(&self, name: &str, timeout: Duration) -> Result<Vec<u8>, Error> {
+        let key_prefix = Shelf::directory(self.key).key(name);
+        self.call(
+            name,
+            Question::Wait {
+                key_prefix,
+                count: 1,
+            },
+            timeout,
+        )
+        .map(only_value)
+    }
+
+    /// Waits until `count` directory entries begin with `prefix`, and returns all that do, by name.
+    ///
+    /// Every entry travels to every caller. In a large job, let one rank gather and publish.
+    pub fn wait_all(
+        &self,
+        prefix: &str,
+        count: usize,
+        timeout: Duration,
+    ) -> Result<Vec<(String, Vec<u8>)>, Error> {
+        let key_prefix = Shelf::directory(self.key).prefix(prefix);
+        self.call(prefix, Question::Wait { key_prefix, count }, timeout)
+    }
+
+    fn call(&self, name: &str, question: Question, patience: Duration) -> Answer {
+        let (answer, answered) = std::sync::mpsc::channel();
+        let _ = self.calls.send(Call {
+            name: name.into(),
+            question,
+            patience,
+            answer,
+        });
+        // The thread times the call, since it can say what went wrong. This covers its being stuck.
+        let answer = answered.recv_timeout(patience.saturating_add(Duration::from_secs(1)));
+        answer.map_err(|_| Error::Unreachable("the client's thread is not running".into()))?
+    }
+}
+
+fn only_value(mut entries: Vec<(String, Vec<u8>)>) -> Vec<u8> {
+    entries.pop().unwrap_or_default().1
+}
+
+/// Follows the log until an entry has been tampered with. To skip that one would leave this client
+/// with a different log from those who read it in time.
+async fn read_log<B: Backend>(
+    session: &Session<B>,
+    shelf: Shelf,
+    logged: &RefCell<HashSet<String>>,
+    mut on_entry: OnEntry,
+) -> Error {
+    let sink = |batch: Vec<Entry>| {
+        for entry in batch {
+            if let Some(name) = shelf.name(&entry.key)
+                && logged.borrow_mut().insert(entry.key.clone())
+            {
+                match shelf.open(name, &entry.value) {
+                    Ok(value) => on_entry(value),
+                    Err(error) => return Break(error),
+                }
+            }
+        }
+        Continue(())
+    };
+    session.follow(&shelf.prefix(""), sink).await
+}
+
+/// Delivers appends until the client is dropped and none is left.
+async fn write_log<B: Backend>(
+    session: &Session<B>,
+    logged: &RefCell<HashSet<String>>,
+    mut queued: UnboundedReceiver<Entry>,
+) {
+    let mut batch = Vec::new();
+    while queued.recv_many(&mut batch, BATCH).await > 0 {
+        let deliver = async |backend: &B| loop {
+            // When thousands of ranks report the same thing, most see it logged before they send it.
+            batch.retain(|entry| !logged.borrow().contains(&entry.key));
+            if batch.is_empty() {
+                return Ok(());
+            }
+            let done = backend.put_some(&batch).await?;
+            batch.drain(..done);
+        };
+        session.retry(deliver).await;
+    }
+}
+
+async fn serve_calls<B: Backend>(
+    session: &Rc<Session<B>>,
+    shelf: Shelf,
+    mut called: UnboundedReceiver<Call>,
+) {
+    while let Some(Call {
+        name,
+        question,
+        patience,
+        answer,
+    }) = called.recv().await
+    {
+        let session = session.clone();
+        spawn_local(async move {
+            let mut found = BTreeMap::new();
+            let asked = timeout(patience, ask(&session, shelf, &name, &question, &mut found)).await;
+            let _ = answer.send(match (asked, session.trouble(), question) {
+                (Ok(result), ..) => result.map(|()| found.into_iter().collect()),
+                (_, Some(trouble), _) => Err(Error::Unreachable(format!("{name:?}: {trouble}"))),
+                (.., Question::Claim(_)) => Err(Error::Unreachable(format!("claiming {name:?}"))),
+                (.., Question::Wait { count, .. }) => Err(Error::Unreachable(format!(
+                    "{name:?}: {} of {count} entries have been written",
+                    found.len()
+                ))),
+            });
+        });
+    }
+    std::future::pending().await
+}
+
+async fn ask<B: Backend>(
+    session: &Session<B>,
+    shelf: Shelf,
+    name: &str,
+    question: &Question,
+    found: &mut BTreeMap<String, Vec<u8>>,
+) -> Result<(), Error> {
+    let (key_prefix, count) = match question {
+        Question::Wait { key_prefix, count } => (key_prefix, *count),
+        Question::Claim(entry) => {
+            let standing = session
+                .retry(async |backend| backend.put(entry).await)
+                .await;
+            found.insert(name.into(), shelf.open(name, &standing)?);
+            return Ok(());
+        }
+    };
+    let sink = |batch: Vec<Entry>| {
+        for entry in batch {
+            if let Some(name) = shelf.name(&entry.key) {
+                match shelf.open(name, &entry.value) {
+                    Ok(value) => found.insert(name.into(), value),
+                    Err(error) => return Break(Err(error)),
+                };
+            }
+        }
+        if found.len() < count {
+            Continue(())
+        } else {
+            Break(Ok(()))
+        }
+    };
+    session.follow(key_prefix, sink).await
+}

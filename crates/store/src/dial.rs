@@ -1,0 +1,125 @@
+//! Getting a connection soon after one can be had, without besieging a store that is merely slow.
+//!
+//! A lost SYN is repeated at once, since the kernel would wait a second. But a store that has accepted
+//! a connection and not yet answered is busy or paused, and will answer on that same connection.
+
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::select_all;
+use tokio::net::{TcpStream, lookup_host};
+use tokio::time::{sleep, timeout};
+
+use crate::Error;
+use crate::backend::Backend;
+
+/// Between attempts on one endpoint, and between the first attempts on successive ones.
+const RETRY_GAP: Duration = Duration::from_millis(60);
+/// How long the kernel is left to connect in its own time, which a distant store needs.
+const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a greeting may take, at first and at most. It doubles each time that it runs out.
+const GREETING_PATIENCE: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(16)];
+
+/// Splits `HOST:PORT[,HOST:PORT]...`, which is part of `address`.
+pub fn endpoints(list: &str, address: &str) -> Result<Vec<String>, Error> {
+    let endpoint = |text: &str| {
+        let (host, port) = text.rsplit_once(':')?;
+        let sound = !host.is_empty() && !host.contains(['/', ' ']) && port.parse::<u16>().is_ok();
+        sound.then(|| text.to_owned())
+    };
+    let all: Option<_> = list.split(',').map(endpoint).collect();
+    all.ok_or_else(|| Error::Address(address.into()))
+}
+
+/// Between half of `period` and all of it, so that many clients do not keep step.
+pub fn jittered(period: Duration) -> Duration {
+    period.mul_f64(0.5 + fastrand::f64() / 2.0)
+}
+
+pub struct Dialer<B: Backend> {
+    endpoints: Vec<String>,
+    context: Rc<B::Context>,
+    /// The endpoint last connected to, which is tried last: it is the one that has just failed.
+    latest: Cell<usize>,
+    /// Why the last attempt failed, unless one has succeeded since.
+    pub trouble: RefCell<Option<String>>,
+}
+
+impl<B: Backend> Dialer<B> {
+    pub fn new(endpoints: Vec<String>, context: B::Context) -> Self {
+        let latest = Cell::new(fastrand::usize(..endpoints.len()));
+        let trouble = RefCell::new(Some(format!("no answer from {}", endpoints.join(", "))));
+        Self {
+            endpoints,
+            context: Rc::new(context),
+            latest,
+            trouble,
+        }
+    }
+
+    /// Tries every endpoint until one is fit to serve.
+    pub async fn dial(&self) -> B {
+        let count = self.endpoints.len();
+        let attempts = (0..count).map(|turn| {
+            Box::pin(async move {
+                let index = (self.latest.get() + 1 + turn) % count;
+                if turn > 0 {
+                    sleep(RETRY_GAP * turn as u32).await;
+                }
+                (index, self.dial_one(&self.endpoints[index]).await)
+            })
+        });
+        let ((index, backend), ..) = select_all(attempts).await;
+        self.latest.set(index);
+        self.trouble.take();
+        backend
+    }
+
+    async fn dial_one(&self, endpoint: &str) -> B {
+        let [mut patience, most] = GREETING_PATIENCE;
+        loop {
+            let opened = match connect(endpoint).await {
+                Ok(stream) => timeout(patience, B::open(stream, self.context.clone())).await,
+                Err(error) => Ok(Err(error)),
+            };
+            let error = match opened {
+                Ok(Ok(backend)) => return backend,
+                Ok(Err(error)) => error,
+                Err(elapsed) => {
+                    patience = most.min(patience * 2);
+                    elapsed.into()
+                }
+            };
+            self.trouble.replace(Some(format!("{endpoint}: {error}")));
+            sleep(jittered(RETRY_GAP)).await;
+        }
+    }
+}
+
+async fn connect(endpoint: &str) -> io::Result<TcpStream> {
+    let addresses: Vec<_> = lookup_host(endpoint).await?.collect();
+    let patient = timeout(CONNECT_PATIENCE, TcpStream::connect(&addresses[..]));
+    let eager = async {
+        sleep(RETRY_GAP).await;
+        for address in addresses.iter().cycle() {
+            if let Ok(connected) = timeout(RETRY_GAP, TcpStream::connect(address)).await {
+                return connected;
+            }
+        }
+        Err(io::ErrorKind::AddrNotAvailable.into())
+    };
+    let stream = tokio::select! {
+        biased;
+        connected = patient => connected??,
+        connected = eager => connected?,
+    };
+    // Dialling a closed local port often enough connects a socket to itself, and takes the port.
+    if stream.local_addr()? == stream.peer_addr()? {
+        stream.set_zero_linger()?;
+        return Err(io::ErrorKind::ConnectionRefused.into());
+    }
+    stream.set_nodelay(true)?;
+    Ok(stream)
+}

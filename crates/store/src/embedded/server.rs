@@ -1,0 +1,271 @@
+//! The embedded store's server.
+//!
+//! One thread serves every connection, and a second waits for the disk, so that a slow disk does not
+//! look like a dead server. What arrives during one sync shares the next. A connection has only
+//! cursors into the one table, so a client that stops reading costs no memory and delays nobody.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
+use std::fs::File;
+use std::io;
+use std::net::SocketAddr;
+use std::ops::{Bound, Range};
+use std::rc::Rc;
+use std::time::Duration;
+
+use graywire_wire::Key;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Notify, watch};
+use tokio::task::{spawn_blocking, spawn_local};
+use tokio::time::{sleep, timeout};
+
+use super::channel::{self, FULL_BYTES, Writer};
+use super::journal::Journal;
+use super::{Identity, Reply, Request};
+use crate::Error;
+use crate::backend::Entry;
+use crate::worker::{Stop, Worker};
+
+/// How long a connection may stay without proving that it holds the key.
+const GREETING_PATIENCE: Duration = Duration::from_secs(10);
+
+/// The embedded store, serving one job on a thread of its own until dropped.
+pub struct Server {
+    address: SocketAddr,
+    _worker: Worker,
+}
+
+impl Server {
+    /// Listens on `address`. Each write is synced to `file` before anyone learns of it, and what the
+    /// file already holds is served again. If the file cannot be written, the server stops.
+    ///
+    /// Every client takes a descriptor, so this raises the process's soft limit on them to the hard.
+    pub fn start(address: SocketAddr, key: Key, file: File) -> Result<Self, Error> {
+        let listener = listen(address)?;
+        let address = listener.local_addr()?;
+        let (journal, identity, entries) = Journal::recover(file, key)?;
+        let worker = Worker::start("graywire-stored", async move |stop| {
+            let store = Rc::new(Store::new(key, identity, entries));
+            let ended = tokio::select! {
+                Err(error) = accept(&store, listener) => Err(error),
+                ended = store.commit(journal, stop) => ended,
+            };
+            if let Err(error) = ended {
+                tracing::error!(%error, "the store has stopped");
+            }
+        })?;
+        Ok(Self {
+            address,
+            _worker: worker,
+        })
+    }
+
+    /// Where it listens.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+}
+
+fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    );
+    let listener = std::net::TcpListener::bind(address)?;
+    // A whole job connects at once. The kernel caps this at what it allows.
+    rustix::net::listen(&listener, i32::from(i16::MAX))?;
+    listener.set_nonblocking(true)?;
+    Ok(listener)
+}
+
+async fn accept(store: &Rc<Store>, listener: std::net::TcpListener) -> io::Result<Infallible> {
+    let listener = TcpListener::from_std(listener)?;
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => drop(spawn_local(serve(store.clone(), stream))),
+            // Most likely out of descriptors, which those that close will free.
+            Err(_) => sleep(Duration::from_millis(10)).await,
+        }
+    }
+}
+
+/// Every entry, durable or not yet.
+#[derive(Default)]
+struct Table {
+    entries: Vec<Entry>,
+    places: BTreeMap<String, usize>,
+}
+
+impl Table {
+    /// Adds `entry` unless its key is taken, and returns the place of the one that stands.
+    fn put(&mut self, entry: Entry) -> usize {
+        *self.places.entry(entry.key.clone()).or_insert_with(|| {
+            self.entries.push(entry);
+            self.entries.len() - 1
+        })
+    }
+
+    /// The places in `span` whose keys begin with `prefix`, in order.
+    fn find(&self, prefix: &str, span: Range<usize>) -> Vec<usize> {
+        // The index wins unless the prefix has more entries than the span, which trying it shows.
+        let from = self
+            .places
+            .range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
+        let mut under = from
+            .take_while(|(key, _)| key.starts_with(prefix))
+            .map(|(_, &place)| place);
+        let mut places: Vec<_> = under.by_ref().take(span.len()).collect();
+        if under.next().is_some() {
+            return span
+                .filter(|&place| self.entries[place].key.starts_with(prefix))
+                .collect();
+        }
+        places.retain(|place| span.contains(place));
+        places.sort_unstable();
+        places
+    }
+}
+
+struct Store {
+    key: Key,
+    identity: Identity,
+    table: RefCell<Table>,
+    grown: Notify,
+    /// How many entries are on disk. No client hears of the others.
+    durable: watch::Sender<usize>,
+}
+
+impl Store {
+    fn new(key: Key, identity: Identity, entries: Vec<Entry>) -> Self {
+        let mut table = Table::default();
+        for entry in entries {
+            table.put(entry);
+        }
+        let durable = watch::Sender::new(table.entries.len());
+        Self {
+            key,
+            identity,
+            table: RefCell::new(table),
+            grown: Notify::new(),
+            durable,
+        }
+    }
+
+    /// Syncs entries as they come. It stops only between writes, since another server may be given the
+    /// file as soon as this one is gone.
+    async fn commit(&self, mut journal: Journal, mut stop: Stop) -> io::Result<()> {
+        loop {
+            tokio::select! {
+                biased;
+                _ = &mut stop => return Ok(()),
+                () = self.grown.notified() => {}
+            }
+            let batch = self.table.borrow().entries[*self.durable.borrow()..].to_vec();
+            let count = batch.len();
+            if count > 0 {
+                journal =
+                    spawn_blocking(move || journal.append(&batch).map(|()| journal)).await??;
+                self.durable.send_modify(|durable| *durable += count);
+            }
+        }
+    }
+}
+
+struct Watch {
+    prefix: String,
+    after: usize,
+    /// Whether the first batch, which is sent even if empty, is still to go.
+    fresh: bool,
+}
+
+async fn serve(store: Rc<Store>, stream: TcpStream) -> io::Result<Infallible> {
+    stream.set_nodelay(true)?;
+    let admitted = channel::admit(stream, store.key, store.identity);
+    let (mut reader, mut writer) = timeout(GREETING_PATIENCE, admitted).await??;
+    let mut committed = store.durable.subscribe();
+    let (mut puts, mut watches) = (VecDeque::new(), BTreeMap::new());
+    loop {
+        tokio::select! {
+            filled = reader.fill() => filled?,
+            _ = committed.changed() => {}
+        }
+        while let Some((number, request)) = reader.take::<(u64, Request)>()? {
+            match request {
+                Request::Ping => writer.push(&(number, Reply::Pong)).await?,
+                Request::Put(entry) => {
+                    puts.push_back((number, store.table.borrow_mut().put(entry)));
+                    store.grown.notify_one();
+                }
+                Request::Watch { prefix, after } => {
+                    watches.insert(
+                        number,
+                        Watch {
+                            prefix,
+                            after: after as usize,
+                            fresh: true,
+                        },
+                    );
+                }
+                Request::Cancel => drop(watches.remove(&number)),
+            }
+        }
+        let durable = *committed.borrow_and_update();
+        for (&number, watch) in &mut watches {
+            advance(&store.table, number, watch, durable, &mut writer).await?;
+        }
+        while let Some(&(number, place)) = puts.front().filter(|&&(_, place)| place < durable) {
+            let standing = store.table.borrow().entries[place].value.clone();
+            writer.push(&(number, Reply::Standing(standing))).await?;
+            puts.pop_front();
+        }
+        writer.flush().await?;
+    }
+}
+
+/// Sends a watch what it lacks of the first `durable` entries.
+async fn advance(
+    table: &RefCell<Table>,
+    number: u64,
+    watch: &mut Watch,
+    durable: usize,
+    writer: &mut Writer,
+) -> io::Result<()> {
+    let places = table.borrow().find(&watch.prefix, watch.after..durable);
+    watch.after = watch.after.max(durable);
+    if !std::mem::take(&mut watch.fresh) && places.is_empty() {
+        return Ok(());
+    }
+    let (mut entries, mut bytes) = (Vec::new(), 0);
+    for place in places {
+        let entry = table.borrow().entries[place].clone();
+        bytes += entry.key.len() + entry.value.len();
+        entries.push(entry);
+        if bytes >= FULL_BYTES {
+            writer
+                .push(&(
+                    number,
+                    Reply::Entries {
+                        entries,
+                        reached: None,
+                    },
+                ))
+                .await?;
+            (entries, bytes) = (Vec::new(), 0);
+        }
+    }
+    writer
+        .push(&(
+            number,
+            Reply::Entries {
+                entries,
+                reached: Some(watch.after as u64),
+            },
+        ))
+        .await
+}

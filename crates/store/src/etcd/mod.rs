@@ -1,0 +1,179 @@
+//! The store as a corner of an etcd cluster.
+//!
+//! A job's keys lie under `graywire/ID/`, where the ID is derived from the job's key. An entry's
+//! position is the revision that created it. Nothing is read from etcd's history, so compaction does
+//! no harm; and nothing is deleted, which is left to whoever ends the job.
+
+mod grpc;
+mod messages;
+
+use std::io;
+use std::ops::ControlFlow;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use graywire_wire::Key;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use crate::backend::{Backend, Entry};
+use messages::*;
+
+/// A member forwards a write to its leader, and if that has just died says nothing for seven seconds.
+/// So a write is repeated after this long, and then after twice as long.
+const PUT_PATIENCE: Duration = Duration::from_millis(500);
+
+/// What all of a job's keys begin with.
+pub struct Root(String);
+
+impl From<Key> for Root {
+    fn from(key: Key) -> Self {
+        Self(format!("graywire/{:016x}/", key.tag("store root", &[])))
+    }
+}
+
+pub struct Connection {
+    channel: grpc::Channel,
+    root: Rc<Root>,
+}
+
+impl Connection {
+    fn path(&self, key: &str) -> Bytes {
+        format!("{}{key}", self.root.0).into()
+    }
+
+    /// The entries among `pairs` that were created beyond `cursor`, in order. Moves `cursor` past them.
+    fn fresh(&self, mut pairs: Vec<KeyValue>, cursor: &mut u64) -> Vec<Entry> {
+        pairs.retain(|pair| pair.create_revision > *cursor);
+        pairs.sort_by_key(|pair| pair.create_revision);
+        *cursor = pairs.last().map_or(*cursor, |pair| pair.create_revision);
+        let entry = |pair: KeyValue| {
+            let key = str::from_utf8(&pair.key)
+                .ok()?
+                .strip_prefix(&self.root.0)?
+                .into();
+            Some(Entry {
+                key,
+                value: pair.value,
+            })
+        };
+        pairs.into_iter().filter_map(entry).collect()
+    }
+}
+
+impl Backend for Connection {
+    type Context = Root;
+
+    async fn open(stream: TcpStream, root: Rc<Root>) -> io::Result<Self> {
+        let connection = Self {
+            channel: grpc::Channel::open(stream).await?,
+            root,
+        };
+        connection.ping().await?;
+        Ok(connection)
+    }
+
+    /// A read is linearizable, so a member that is cut off from its peers cannot answer it.
+    async fn ping(&self) -> io::Result<()> {
+        let request = RangeRequest {
+            key: self.path(""),
+            ..Default::default()
+        };
+        self.channel
+            .call::<RangeResponse>("KV/Range", &request)
+            .await
+            .map(drop)
+    }
+
+    async fn put(&self, entry: &Entry) -> io::Result<Bytes> {
+        let key = self.path(&entry.key);
+        let put = PutRequest {
+            key: key.clone(),
+            value: entry.value.clone(),
+        };
+        let get = RangeRequest {
+            key: key.clone(),
+            ..Default::default()
+        };
+        let request = TxnRequest {
+            compare: vec![Compare {
+                key,
+                version: Some(0),
+            }],
+            success: vec![RequestOp {
+                put: Some(put),
+                range: None,
+            }],
+            failure: vec![RequestOp {
+                put: None,
+                range: Some(get),
+            }],
+        };
+        let mut patience = PUT_PATIENCE;
+        let mut response: TxnResponse = loop {
+            match timeout(patience, self.channel.call("KV/Txn", &request)).await {
+                Ok(response) => break response?,
+                Err(_) => patience *= 2,
+            }
+        };
+        if response.succeeded {
+            return Ok(entry.value.clone());
+        }
+        let standing = response.responses.pop().and_then(|op| op.range?.kvs.pop());
+        Ok(standing
+            .ok_or_else(|| io::Error::other("a key is taken, yet has no value"))?
+            .value)
+    }
+
+    /// One at a time, since keys that are written together share a revision and so have no order.
+    async fn put_some(&self, entries: &[Entry]) -> io::Result<usize> {
+        let Some(first) = entries.first() else {
+            return Ok(0);
+        };
+        self.put(first).await.map(|_| 1)
+    }
+
+    /// Watches from the present, and only then reads the past. A watch that starts in the past would
+    /// wait for etcd's catch-up loop, which takes 512 watchers every 100 ms.
+    async fn watch(
+        &self,
+        prefix: &str,
+        mut after: u64,
+        mut sink: impl FnMut(u64, Vec<Entry>) -> ControlFlow<()>,
+    ) -> io::Result<()> {
+        let key = self.path(prefix);
+        // No UTF-8 contains this byte.
+        let range_end = Bytes::from([&key[..], &[0xff]].concat());
+        let create = Some(WatchCreateRequest {
+            key: key.clone(),
+            range_end: range_end.clone(),
+        });
+        let mut replies = self
+            .channel
+            .subscribe("Watch/Watch", &WatchRequest { create })
+            .await?;
+        let mut next_events = async || match replies.next().await? {
+            WatchResponse { canceled: true, .. } => Err(io::Error::other("etcd ended the watch")),
+            WatchResponse { events, .. } => Ok(events.into_iter().filter_map(|event| event.kv)),
+        };
+        let _created = next_events().await?;
+        let past = RangeRequest {
+            key,
+            range_end,
+            min_create_revision: after.saturating_add(1),
+        };
+        let mut pairs = self
+            .channel
+            .call::<RangeResponse>("KV/Range", &past)
+            .await?
+            .kvs;
+        loop {
+            let batch = self.fresh(pairs, &mut after);
+            if sink(after, batch).is_break() {
+                return Ok(());
+            }
+            pairs = next_events().await?.collect();
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Names and values, authenticated from end to end so that the store need not be trusted with them.
+//!
+//! ```text
+//! key:    shelf / name # tag of the two, in hexadecimal
+//! value:  value | tag of the key's tag and the value
+//! ```
+//!
+//! The tag in the key keeps a stranger who can write to etcd from taking a name before its owner does.
+
+use graywire_wire::Key;
+
+use crate::backend::Entry;
+use crate::{Error, MAX_ENTRY_BYTES};
+
+/// The log, or the directory, of one job.
+#[derive(Clone, Copy)]
+pub struct Shelf {
+    key: Key,
+    path: &'static str,
+}
+
+impl Shelf {
+    pub fn log(key: Key) -> Self {
+        Self { key, path: "log/" }
+    }
+
+    pub fn directory(key: Key) -> Self {
+        Self { key, path: "dir/" }
+    }
+
+    /// What the keys of all names that begin with `prefix` begin with.
+    pub fn prefix(&self, prefix: &str) -> String {
+        format!("{}{prefix}", self.path)
+    }
+
+    pub fn key(&self, name: &str) -> String {
+        format!("{}{name}#{:016x}", self.path, self.name_tag(name))
+    }
+
+    pub fn seal(&self, name: &str, value: &[u8]) -> Result<Entry, Error> {
+        if name.len() + value.len() > MAX_ENTRY_BYTES {
+            return Err(Error::TooLarge(name.into()));
+        }
+        let value = [value, &self.value_tag(name, value)].concat().into();
+        Ok(Entry {
+            key: self.key(name),
+            value,
+        })
+    }
+
+    /// The name in `key`, unless a stranger made it.
+    pub fn name<'a>(&self, key: &'a str) -> Option<&'a str> {
+        let (name, _) = key.strip_prefix(self.path)?.rsplit_once('#')?;
+        (self.key(name) == key).then_some(name)
+    }
+
+    pub fn open(&self, name: &str, sealed: &[u8]) -> Result<Vec<u8>, Error> {
+        match sealed.split_last_chunk() {
+            Some((value, tag)) if *tag == self.value_tag(name, value) => Ok(value.to_vec()),
+            _ => Err(Error::Tampered(name.into())),
+        }
+    }
+
+    fn name_tag(&self, name: &str) -> u64 {
+        self.key
+            .tag("store name", &[self.path.as_bytes(), name.as_bytes()])
+    }
+
+    fn value_tag(&self, name: &str, value: &[u8]) -> [u8; 8] {
+        self.key
+            .tag("store value", &[&self.name_tag(name).to_le_bytes(), value])
+            .to_le_bytes()
+    }
+}
