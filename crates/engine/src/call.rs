@@ -86,6 +86,17 @@ pub enum Request {
     },
 }
 
+impl Request {
+    pub(crate) fn into_buffers(self) -> Option<Box<dyn Buffers>> {
+        match self {
+            Self::Join => None,
+            Self::Collective(_, buffers)
+            | Self::Send { buffers, .. }
+            | Self::Receive { buffers, .. } => Some(buffers),
+        }
+    }
+}
+
 /// The end of a request.
 pub struct Completion {
     /// Which request.
@@ -185,7 +196,10 @@ pub enum Cause {
         /// The majority's call.
         expected: String,
     },
-    /// A rank's caller gave up, or what it was sent made no sense.
+    /// Ranks made like calls, but what one sent is not what another expected.
+    #[error("what {0} sent or expected does not fit the other ranks' calls; check the splits")]
+    Misfit(Culprit),
+    /// A rank's caller gave up.
     #[error("{0} abandoned the step")]
     Abandoned(Culprit),
     /// Every rank answered, but the data did not get through in time.
@@ -201,6 +215,7 @@ impl Cause {
             | Self::Restarted(who)
             | Self::Silent(who)
             | Self::Late(who)
+            | Self::Misfit(who)
             | Self::Abandoned(who)
             | Self::Mismatch { odd: who, .. } => Some(who),
             Self::Deadline => None,

@@ -91,3 +91,35 @@ pub struct Network {
     /// Whether NICs at different places in their servers can be relied on to reach each other.
     pub cross_rail: bool,
 }
+
+/// What a process may lose to the scheduler without its link running dry.
+const SCHEDULING_SLACK: Duration = Duration::from_millis(8);
+/// A piece is stored whole before it is folded or passed on, so each hop costs about this.
+const PIECE_TIME: Duration = Duration::from_micros(650);
+/// Beyond this a piece no longer stays in the cache between its copies.
+const MAX_PIECE_BYTES: usize = 256 << 10;
+const MAX_WINDOW_BYTES: usize = 4 << 20;
+
+impl Network {
+    /// The size of piece to aim for.
+    pub(crate) fn piece_bytes(&self) -> usize {
+        let bytes = self
+            .rate
+            .map_or(usize::MAX, |rate| rate.bytes_in(PIECE_TIME));
+        bytes.max(8 * self.frame_bytes).min(MAX_PIECE_BYTES)
+    }
+
+    /// How many unacknowledged bytes keep a NIC busy, even by the longest path.
+    pub(crate) fn window_bytes(&self) -> usize {
+        let span = self.link_delay * 8 + SCHEDULING_SLACK;
+        let bytes = self.rate.map_or(usize::MAX, |rate| rate.bytes_in(span));
+        bytes.min(MAX_WINDOW_BYTES) + 4 * self.piece_bytes()
+    }
+
+    /// How many bytes a rank may have staged for one peer.
+    pub(crate) fn staging_bytes(&self) -> usize {
+        (4 * self.piece_bytes())
+            .max(self.window_bytes() / 4)
+            .min(1 << 20)
+    }
+}

@@ -1,0 +1,367 @@
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use graywire_transport::{Heap, Message};
+use graywire_wire::{Direction, Judge, Rank, Sickness, Symptom, Time, Verdict};
+
+use crate::effects::Effects;
+use crate::entry::{Entry, encode};
+use crate::group::{Allowance, Group, Roster};
+use crate::links::{Links, Origin};
+use crate::mail::Letter;
+use crate::{
+    Append, Completion, Config, Detour, Error, Event, Gauges, GroupId, Request, Snapshot, Ticket,
+};
+
+/// What one turn may copy or fold for each communicator, so that the NIC is never left for long.
+const TURN_BYTES: usize = 1 << 20;
+/// How long a goodbye goes unreported. When a job ends, its ranks are gone by then, and the store is
+/// spared an entry for each.
+const GOODBYE_GRACE: Duration = Duration::from_millis(200);
+
+/// One rank's whole protocol, as a state machine that opens no socket and reads no clock.
+///
+/// A driver loops: give it all input (`submit`, `handle_*`), call [`advance`](Self::advance), drain
+/// every `poll_*` (local messages before frames), and sleep until [`next_wake`](Self::next_wake).
+pub struct Engine {
+    config: Config,
+    heap: Arc<dyn Heap>,
+    links: Links,
+    groups: BTreeMap<GroupId, Group>,
+    /// Letters for communicators that other members have opened first.
+    unopened: Vec<Letter>,
+    /// The log so far, without repeats, for communicators that are opened later.
+    log: Vec<Entry>,
+    /// For each rank that the log has spoken of: its latest process, and whether that has exited.
+    processes: BTreeMap<Rank, (u32, bool)>,
+    /// Exits seen here, each with when to put it in the log.
+    unreported: BTreeMap<(Rank, u32), Time>,
+    effects: Effects,
+    next_ticket: u64,
+    has_work: bool,
+}
+
+impl Engine {
+    /// An engine that knows nothing yet. The driver must feed it the log from the first entry.
+    pub fn new(config: Config, heap: Arc<dyn Heap>, gauges: Arc<dyn Gauges>, now: Time) -> Self {
+        let Config {
+            rank, incarnation, ..
+        } = config;
+        let world = Group::new(
+            Roster::world(&config.layout, rank),
+            &config,
+            Arc::clone(&heap),
+        );
+        let mut effects = Effects {
+            now,
+            ..Effects::default()
+        };
+        effects
+            .entries
+            .extend((incarnation > 0).then_some(Entry::Replaced { rank, incarnation }));
+        Self {
+            links: Links::new(&config, Arc::clone(&heap), gauges, now),
+            config,
+            heap,
+            groups: BTreeMap::from([(GroupId::WORLD, world)]),
+            unopened: Vec::new(),
+            log: Vec::new(),
+            processes: BTreeMap::new(),
+            unreported: BTreeMap::new(),
+            effects,
+            next_ticket: 0,
+            has_work: false,
+        }
+    }
+
+    /// Opens the communicator of `ranks`, which become its members in that order. All of them must
+    /// give the same name; the other ranks need do nothing.
+    pub fn open(&mut self, now: Time, name: &str, ranks: &[Rank]) -> Result<GroupId, Error> {
+        self.effects.now = now;
+        let id = GroupId(
+            self.config
+                .key
+                .tag("communicator", &[&encode(&(name, ranks))])
+                | 1,
+        );
+        if !self.groups.contains_key(&id) {
+            let roster = Roster::subset(id, &self.config.layout, ranks, self.config.rank);
+            let mut group = Group::new(
+                roster.map_err(Error::Invalid)?,
+                &self.config,
+                Arc::clone(&self.heap),
+            );
+            for entry in &self.log {
+                group.handle_entry(entry, &mut self.effects);
+            }
+            for letter in self.unopened.extract_if(.., |letter| letter.group == id) {
+                group.handle_letter(letter, &mut self.effects);
+            }
+            self.groups.insert(id, group);
+            self.links.changed = true;
+        }
+        Ok(id)
+    }
+
+    /// Starts a request, which completes within `deadline` whatever happens.
+    pub fn submit(
+        &mut self,
+        now: Time,
+        group: GroupId,
+        request: Request,
+        deadline: Duration,
+    ) -> Ticket {
+        self.effects.now = now;
+        self.next_ticket += 1;
+        let ticket = Ticket(self.next_ticket);
+        match self.groups.get_mut(&group) {
+            Some(group) => group.submit(ticket, request, deadline, &mut self.effects),
+            None => {
+                let error = Error::Invalid("the communicator is not open".into());
+                self.effects
+                    .complete(ticket, Err(error), request.into_buffers());
+            }
+        }
+        ticket
+    }
+
+    /// Ends the communicator's unfinished requests at once, here as fenced and elsewhere as failed.
+    pub fn abandon(&mut self, now: Time, group: GroupId) {
+        self.effects.now = now;
+        if let Some(group) = self.groups.get_mut(&group) {
+            group.abandon(&mut self.effects);
+        }
+    }
+
+    /// Takes an access link out of service for the whole job, or ends that. `version` must grow from
+    /// one order to the next, wherever each is given.
+    pub fn drain(&mut self, now: Time, link: Rank, drained: bool, version: u64) {
+        self.effects.now = now;
+        let (symptom, direction) = (Symptom::Drained, Direction::Both);
+        let sickness = drained.then_some(Sickness {
+            symptom,
+            direction,
+            loss_ppm: 0,
+            hold_ms: 0,
+        });
+        let verdict = Verdict {
+            link,
+            judge: Judge::Operator,
+            version,
+            sickness,
+        };
+        self.links
+            .learn(vec![verdict], Origin::Firsthand, &mut self.effects);
+    }
+
+    /// Takes a frame from the NIC, unchecked.
+    pub fn handle_frame(&mut self, now: Time, frame: &[u8]) {
+        self.links.nic.handle_frame(now, frame);
+    }
+
+    /// Learns of frames that reached the host and found no room.
+    pub fn handle_missed(&mut self, frames: u32) {
+        self.links.nic.handle_missed(frames);
+    }
+
+    /// Takes the PHY's word on the carrier.
+    pub fn handle_carrier(&mut self, now: Time, up: bool) {
+        self.links.nic.handle_carrier(now, up);
+    }
+
+    /// Takes a message from a rank of this server. They must come in the order sent.
+    pub fn handle_local(&mut self, now: Time, from: Rank, message: Message) {
+        self.links
+            .mail
+            .handle_local(now, from, message, &mut self.links.nic.transport);
+    }
+
+    /// Learns for certain that a process has ended; `clean` if it said goodbye first.
+    pub fn handle_exit(&mut self, now: Time, rank: Rank, incarnation: u32, clean: bool) {
+        self.effects.now = now;
+        if rank != self.config.rank && self.is_news(rank, (incarnation, true)) {
+            self.links.handle_exit(rank, &mut self.effects);
+            self.unreported.insert(
+                (rank, incarnation),
+                if clean { now + GOODBYE_GRACE } else { now },
+            );
+        }
+    }
+
+    /// Takes the next entry of the job's log. None may be skipped; a forged one is ignored.
+    pub fn handle_entry(&mut self, now: Time, value: &[u8]) {
+        self.effects.now = now;
+        let Some(entry) = Entry::open(value, &self.config.key) else {
+            return;
+        };
+        if !self.track_process(&entry) {
+            return;
+        }
+        for (&id, group) in &mut self.groups {
+            let epoch = group.epoch();
+            group.handle_entry(&entry, &mut self.effects);
+            if group.epoch() != epoch {
+                self.links.post(&mut self.effects);
+                self.links
+                    .mail
+                    .cancel(id, group.epoch(), &mut self.links.nic.transport);
+            }
+        }
+        self.log.push(entry);
+    }
+
+    /// Runs timers and a bounded amount of copying and arithmetic.
+    pub fn advance(&mut self, now: Time) {
+        let Self {
+            links,
+            groups,
+            effects,
+            ..
+        } = self;
+        effects.now = now;
+        links.service(effects);
+        while let Some(letter) = links.receive(effects) {
+            match groups.get_mut(&letter.group) {
+                Some(group) => group.handle_letter(letter, effects),
+                None => self.unopened.push(letter),
+            }
+        }
+        if std::mem::take(&mut links.changed) && self.config.policy.detour == Detour::Spread {
+            let weak = links.health.weak_servers();
+            groups.values_mut().for_each(|group| group.set_weak(&weak));
+        }
+
+        self.has_work = false;
+        for (&id, group) in groups {
+            let network_bytes = self
+                .config
+                .network
+                .window_bytes()
+                .saturating_sub(links.mail.unacknowledged_bytes(id));
+            let mut allowance = Allowance {
+                work_bytes: TURN_BYTES,
+                network_bytes,
+            };
+            group.advance(&mut allowance, effects);
+            self.has_work |= allowance.work_bytes == 0;
+        }
+        self.unreported.retain(|&(rank, incarnation), due| {
+            effects
+                .entries
+                .extend((*due <= now).then_some(Entry::Exited { rank, incarnation }));
+            *due > now
+        });
+        links.post(effects);
+    }
+
+    /// The next message for a rank of this server. Its body may lie outside this rank's heap.
+    pub fn poll_local(&mut self) -> Option<(Rank, Message)> {
+        self.links.mail.poll_local()
+    }
+
+    /// Writes the next frame into `out`, which must hold `frame_bytes + MAX_OVERHEAD_BYTES`, and
+    /// returns the NIC that it is for (this one, if it is for the leaf) and its length.
+    pub fn poll_frame(&mut self, now: Time, out: &mut [u8]) -> Option<(Rank, usize)> {
+        if self.is_superseded() {
+            return None;
+        }
+        self.links.nic.poll_frame(now, out).or_else(|| {
+            // The detectors' timers run as they are polled, and their verdicts must not wait.
+            self.links.service(&mut self.effects);
+            None
+        })
+    }
+
+    /// The next entry for the log. The driver must retry it until the store has it.
+    pub fn poll_append(&mut self) -> Option<Append> {
+        self.effects
+            .entries
+            .pop_front()
+            .map(|entry| entry.seal(&self.config.key))
+    }
+
+    /// The next request that has ended.
+    pub fn poll_completion(&mut self) -> Option<Completion> {
+        self.effects.completions.pop_front()
+    }
+
+    /// The next thing that observers may care about.
+    pub fn poll_event(&mut self) -> Option<(Time, Event)> {
+        self.effects.events.pop_front()
+    }
+
+    /// When to run the loop again if no input comes; in the past if there is work now.
+    pub fn next_wake(&self, now: Time) -> Time {
+        if self.has_work || self.links.has_work() || !self.effects.letters.is_empty() {
+            return Time::ZERO;
+        }
+        let nic = if self.is_superseded() {
+            Time::NEVER
+        } else {
+            self.links.nic.next_wake()
+        };
+        let groups = self.groups.values().map(|group| group.next_wake(now));
+        groups
+            .chain(self.unreported.values().copied())
+            .fold(nic, Time::min)
+    }
+
+    /// Whether all that this rank sent has arrived, so that it may exit without delaying anyone.
+    pub fn is_drained(&self) -> bool {
+        self.is_superseded() || self.effects.letters.is_empty() && self.links.mail.is_drained()
+    }
+
+    /// The present state, for an operator.
+    pub fn snapshot(&self) -> Snapshot {
+        let Links {
+            nic, mail, health, ..
+        } = &self.links;
+        Snapshot {
+            groups: self.groups.values().map(Group::snapshot).collect(),
+            sick: health
+                .verdicts()
+                .filter(|(verdict, _)| verdict.sickness.is_some())
+                .collect(),
+            excluded: health.excluded().iter().copied().collect(),
+            exited: health.exited().iter().copied().collect(),
+            transport: nic.transport.counters(),
+            bytes_relayed: mail.bytes_relayed,
+            frames_invalid: nic.frames_invalid,
+            frames_missed: nic.frames_missed,
+            messages_stale: self.effects.stale_letters,
+        }
+    }
+
+    fn is_superseded(&self) -> bool {
+        let latest = self.processes.get(&self.config.rank);
+        latest.is_some_and(|&(incarnation, _)| incarnation > self.config.incarnation)
+    }
+
+    /// Whether a process's `(incarnation, exited)` is later than what the log has said of its rank.
+    fn is_news(&self, rank: Rank, state: (u32, bool)) -> bool {
+        rank < self.config.layout.size()
+            && state > self.processes.get(&rank).copied().unwrap_or_default()
+    }
+
+    /// Follows an exit or a replacement. `false` if the entry is out of date, and must be ignored.
+    fn track_process(&mut self, entry: &Entry) -> bool {
+        let (rank, incarnation, exited) = match *entry {
+            Entry::Exited { rank, incarnation } => (rank, incarnation, true),
+            Entry::Replaced { rank, incarnation } => (rank, incarnation, false),
+            Entry::Motion { .. } => return true,
+        };
+        if !self.is_news(rank, (incarnation, exited)) {
+            return false;
+        }
+        self.processes.insert(rank, (incarnation, exited));
+        self.unreported
+            .retain(|&(other, theirs), _| other != rank || (theirs, true) > (incarnation, exited));
+        match (rank == self.config.rank, exited) {
+            (true, _) => {}
+            (false, true) => self.links.handle_exit(rank, &mut self.effects),
+            (false, false) => self.links.handle_replacement(rank, &mut self.effects),
+        }
+        true
+    }
+}

@@ -1,0 +1,98 @@
+//! The entries of the job's log.
+
+use graywire_wire::{Key, Rank};
+use serde::{Deserialize, Serialize};
+
+use crate::GroupId;
+
+const PURPOSE: &str = "log entry";
+
+/// An entry for the job's log, which the store puts in one order for all ranks.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Append {
+    /// Entries with the same key say the same, so the store keeps the first only.
+    pub key: String,
+    /// The entry, already authenticated.
+    pub value: Vec<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Entry {
+    Exited {
+        rank: Rank,
+        incarnation: u32,
+    },
+    Replaced {
+        rank: Rank,
+        incarnation: u32,
+    },
+    Motion {
+        group: GroupId,
+        epoch: u32,
+        by: Rank,
+        motion: Motion,
+    },
+}
+
+/// A step toward ending one communicator's epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Motion {
+    Freeze {
+        vote: u64,
+        complaint: Option<Complaint>,
+    },
+    /// The call that this rank made, where ranks disagree.
+    Testify {
+        signature: u64,
+        call: String,
+    },
+    Close,
+}
+
+/// What a rank knows of why the epoch has to end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Complaint {
+    Silent(Rank),
+    Late(Rank),
+    Disagrees { number: u64, with: Rank },
+    Abandoned,
+}
+
+impl Entry {
+    pub fn seal(&self, key: &Key) -> Append {
+        let mut value = encode(self);
+        value.extend(key.tag(PURPOSE, &[&value]).to_le_bytes());
+        Append {
+            key: self.name(),
+            value,
+        }
+    }
+
+    pub fn open(value: &[u8], key: &Key) -> Option<Self> {
+        let (entry, tag) = value.split_last_chunk()?;
+        let authentic = key.tag(PURPOSE, &[entry]) == u64::from_le_bytes(*tag);
+        authentic.then(|| postcard::from_bytes(entry).ok())?
+    }
+
+    fn name(&self) -> String {
+        match self {
+            Self::Exited { rank, incarnation } => format!("exited/{rank}/{incarnation}"),
+            Self::Replaced { rank, incarnation } => format!("replaced/{rank}/{incarnation}"),
+            Self::Motion {
+                group: GroupId(group),
+                epoch,
+                by,
+                motion,
+            } => match motion {
+                Motion::Freeze { .. } => format!("{group:x}/{epoch}/freeze/{by}"),
+                Motion::Testify { .. } => format!("{group:x}/{epoch}/testify/{by}"),
+                Motion::Close => format!("{group:x}/{epoch}/close"),
+            },
+        }
+    }
+}
+
+/// Serialises one of this crate's own plain types, which cannot fail.
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_allocvec(value).unwrap_or_default()
+}

@@ -1,0 +1,264 @@
+//! Runs one epoch's collectives side by side, and bounds what they have in flight.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use graywire_plan::{Action, Input, Member, Pace, Planner};
+use graywire_transport::Heap;
+use graywire_wire::Time;
+use rustc_hash::FxHashMap;
+
+use super::roster::Pen;
+use super::run::{Arrival, Piece, Run};
+use crate::mail::{Label, Note};
+use crate::outcome::Stamp;
+use crate::{Buffers, Call, Ticket};
+
+/// A call whose outcome is not known yet.
+pub(super) struct Pending {
+    pub ticket: Ticket,
+    pub call: Call,
+    pub stamp: Stamp,
+    /// The label for errors.
+    pub step: u64,
+    pub buffers: Box<dyn Buffers>,
+    pub called_at: Time,
+    pub deadline: Duration,
+    /// `None` until it has been planned.
+    pub run: Option<Run>,
+}
+
+/// What the outcome protocol must hear of.
+pub(super) enum Progress {
+    Held(u64, Stamp),
+    /// A piece for this number from this member does not fit this member's call.
+    Misfit(u64, Member),
+}
+
+/// How much may be done in one turn.
+pub(crate) struct Allowance {
+    /// Bytes that may be copied or folded.
+    pub work_bytes: usize,
+    /// Bytes that may be fed to the network.
+    pub network_bytes: usize,
+}
+
+pub(super) struct Executor {
+    heap: Arc<dyn Heap>,
+    staging_bytes: usize,
+    /// The number of the first of `pending`.
+    first: u64,
+    pending: VecDeque<Pending>,
+    /// The numbers below this have been planned.
+    planned: u64,
+    /// Pieces of collectives that this member has not planned yet.
+    early: BTreeMap<u64, Vec<(Member, Label, Bytes)>>,
+    /// Bytes staged for each local peer and not yet credited.
+    staged: FxHashMap<Member, usize>,
+    /// Bytes of each local peer's that have been used and not yet credited.
+    owed: BTreeMap<Member, usize>,
+    progress: VecDeque<Progress>,
+}
+
+impl Executor {
+    pub fn new(heap: Arc<dyn Heap>, staging_bytes: usize) -> Self {
+        Self {
+            heap,
+            staging_bytes,
+            first: 1,
+            pending: VecDeque::new(),
+            planned: 1,
+            early: BTreeMap::new(),
+            staged: FxHashMap::default(),
+            owed: BTreeMap::new(),
+            progress: VecDeque::new(),
+        }
+    }
+
+    /// The number that the next call will have.
+    pub fn next_number(&self) -> u64 {
+        self.first + self.pending.len() as u64
+    }
+
+    /// The first number that has not been planned.
+    pub fn next_unplanned(&self) -> u64 {
+        self.planned
+    }
+
+    pub fn pending(&self) -> impl Iterator<Item = (u64, &Pending)> {
+        (self.first..).zip(&self.pending)
+    }
+
+    pub fn get(&self, number: u64) -> Option<&Pending> {
+        self.pending.get(number.checked_sub(self.first)? as usize)
+    }
+
+    pub fn push(&mut self, pending: Pending) {
+        self.pending.push_back(pending);
+    }
+
+    /// Removes the oldest call, if its number is below `limit`.
+    pub fn pop_below(&mut self, limit: u64) -> Option<(u64, Pending)> {
+        let pending = (self.first < limit).then(|| self.pending.pop_front())??;
+        self.first += 1;
+        self.planned = self.planned.max(self.first);
+        Some((self.first - 1, pending))
+    }
+
+    /// Plans the oldest call that has no plan yet.
+    pub fn plan_next(&mut self, planner: &mut Planner, pen: &mut Pen<'_>) {
+        let number = self.planned;
+        let Some(pending) = self.pending.get_mut((number - self.first) as usize) else {
+            return;
+        };
+        let tasks = planner.plan(pen.roster.me, &pending.call.shape(pen.roster, number));
+        if tasks.is_empty() {
+            self.progress
+                .push_back(Progress::Held(number, pending.stamp));
+        }
+        pending.run = Some(Run::new(tasks, pending.call.reduction(pen.roster)));
+        self.planned += 1;
+        for (from, label, bytes) in self.early.remove(&number).unwrap_or_default() {
+            self.handle_piece(from, label, bytes, pen);
+        }
+    }
+
+    pub fn handle_piece(&mut self, from: Member, label: Label, bytes: Bytes, pen: &mut Pen<'_>) {
+        if label.number >= self.planned {
+            return self
+                .early
+                .entry(label.number)
+                .or_default()
+                .push((from, label, bytes));
+        }
+        let index = label.number.checked_sub(self.first);
+        let arrival = match index.and_then(|index| self.pending.get_mut(index as usize)) {
+            Some(Pending {
+                stamp,
+                run: Some(run),
+                ..
+            }) if stamp.signature == label.signature => {
+                let staged_by = label.staged.then_some(from);
+                run.accept(
+                    from,
+                    label.tag,
+                    Piece {
+                        bytes,
+                        partial: label.partial,
+                        staged_by,
+                    },
+                )
+            }
+            Some(_) => Arrival::Foreign,
+            None => Arrival::Duplicate,
+        };
+        match arrival {
+            Arrival::Accepted => {}
+            Arrival::Duplicate => pen.effects.stale_letters += 1,
+            Arrival::Foreign => self
+                .progress
+                .push_back(Progress::Misfit(label.number, from)),
+        }
+    }
+
+    pub fn handle_credit(&mut self, from: Member, bytes: u64) {
+        let staged = self.staged.entry(from).or_default();
+        *staged = staged.saturating_sub(bytes as usize);
+    }
+
+    pub fn poll_progress(&mut self) -> Option<Progress> {
+        self.progress.pop_front()
+    }
+
+    /// Runs tasks until none is ready or the allowance is spent.
+    pub fn work(&mut self, allowance: &mut Allowance, pen: &mut Pen<'_>) {
+        // Folding what has arrived frees memory and feeding keeps the link busy; staging can wait.
+        const PRIORITY: [Pace; 3] = [Pace::Free, Pace::Feed, Pace::Stage];
+        while allowance.work_bytes > 0 {
+            let ready = |pace| Some((self.find_ready(pace, allowance)?, pace));
+            let Some((index, pace)) = PRIORITY.into_iter().find_map(ready) else {
+                break;
+            };
+            self.execute(index, pace, allowance, pen);
+        }
+        for (peer, bytes) in std::mem::take(&mut self.owed) {
+            pen.say(peer, Note::Credit(bytes as u64));
+        }
+    }
+
+    /// The place in `pending` of a call that can run a task of this pace now.
+    fn find_ready(&self, pace: Pace, allowance: &Allowance) -> Option<usize> {
+        let mut runs = self
+            .pending
+            .iter()
+            .map_while(|pending| pending.run.as_ref())
+            .enumerate();
+        let (index, (task, has_inputs)) =
+            runs.find_map(|(index, run)| Some((index, run.peek(pace)?)))?;
+        let has_credit = |peer| {
+            self.staged
+                .get(peer)
+                .is_none_or(|&bytes| bytes < self.staging_bytes)
+        };
+        let allowed = match pace {
+            Pace::Stage => task.to.iter().all(has_credit),
+            Pace::Feed => allowance.network_bytes > 0,
+            Pace::Free => true,
+        };
+        (has_inputs && allowed).then_some(index)
+    }
+
+    fn execute(&mut self, index: usize, pace: Pace, allowance: &mut Allowance, pen: &mut Pen<'_>) {
+        let (number, me) = (self.first + index as u64, pen.roster.me);
+        let Pending {
+            run: Some(run),
+            stamp,
+            buffers,
+            ..
+        } = &mut self.pending[index]
+        else {
+            return;
+        };
+        let repay = |piece: &Piece| {
+            if let Some(peer) = piece.staged_by {
+                *self.owed.entry(peer).or_default() += piece.bytes.len();
+            }
+        };
+        let Ok((task, piece)) = run.execute(pace, buffers.input(), &*self.heap, repay) else {
+            return self.progress.push_back(Progress::Misfit(number, me));
+        };
+
+        let length = piece.bytes.len();
+        let is_new = task.action != Action::Copy || matches!(task.inputs[0], Input::Own(_));
+        let touched_bytes = if is_new {
+            length * task.inputs.len()
+        } else {
+            0
+        };
+        allowance.work_bytes = allowance.work_bytes.saturating_sub(touched_bytes);
+        let (tag, staged) = (task.tag, pace == Pace::Stage);
+        let label = Label {
+            number,
+            signature: stamp.signature,
+            tag,
+            partial: piece.partial,
+            staged,
+        };
+        for &to in task.to.iter().filter(|&&to| to != me) {
+            if staged {
+                *self.staged.entry(to).or_default() += length;
+            } else if !pen.roster.is_local(to) {
+                allowance.network_bytes = allowance.network_bytes.saturating_sub(length);
+            }
+            pen.send(to, Note::Piece(label), piece.bytes.clone());
+        }
+        if task.to.contains(&me) {
+            run.accept(me, tag, piece);
+        }
+        if run.is_finished() {
+            self.progress.push_back(Progress::Held(number, *stamp));
+        }
+    }
+}

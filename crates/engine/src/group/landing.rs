@@ -1,0 +1,67 @@
+//! Copies committed results to their callers: the only place that writes a collective's output.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use super::executor::Pending;
+use crate::effects::Effects;
+use crate::{Buffers, Done, Event, GroupId, Ticket};
+
+struct Committed {
+    seq: u64,
+    ticket: Ticket,
+    buffers: Box<dyn Buffers>,
+    pieces: Vec<(usize, Bytes)>,
+}
+
+#[derive(Default)]
+pub(super) struct Landing {
+    queue: VecDeque<Committed>,
+}
+
+impl Landing {
+    pub fn push(
+        &mut self,
+        seq: u64,
+        Pending {
+            ticket,
+            buffers,
+            run,
+            ..
+        }: Pending,
+    ) {
+        let pieces = run.map(|run| run.kept).unwrap_or_default();
+        self.queue.push_back(Committed {
+            seq,
+            ticket,
+            buffers,
+            pieces,
+        });
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    /// Copies about `bytes`, and completes the calls that are then whole.
+    pub fn work(&mut self, mut bytes: usize, group: GroupId, effects: &mut Effects) {
+        while let Some(mut call) = self.queue.pop_front() {
+            let output = call.buffers.output();
+            while bytes > 0
+                && let Some((offset, piece)) = call.pieces.pop()
+            {
+                output[offset..][..piece.len()].copy_from_slice(&piece);
+                bytes = bytes.saturating_sub(piece.len());
+            }
+            if !call.pieces.is_empty() {
+                return self.queue.push_front(call);
+            }
+            effects.report(Event::Returned {
+                group,
+                seq: call.seq,
+            });
+            effects.complete(call.ticket, Ok(Done::Finished), Some(call.buffers));
+        }
+    }
+}

@@ -1,0 +1,427 @@
+//! One communicator at one rank.
+//!
+//! This file routes requests, letters and log entries to the parts that deal with them:
+//!
+//! | Part | Concern |
+//! |---|---|
+//! | [`executor`], [`run`] | Moving and folding a collective's pieces |
+//! | [`replan`] | Which plan a collective runs |
+//! | [`crate::outcome`] | Whether it committed |
+//! | [`settlement`], [`timing`] | When to end an epoch |
+//! | [`roll_call`], [`blame`] | Whose fault that was |
+//! | [`landing`] | Handing results over |
+//! | [`inbox`] | Send and receive |
+
+mod blame;
+mod executor;
+mod inbox;
+mod landing;
+mod replan;
+mod requests;
+mod roll_call;
+mod roster;
+mod run;
+mod settlement;
+mod spec;
+mod timing;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use graywire_plan::{Member, Options, Weak};
+use graywire_transport::Heap;
+use graywire_wire::{Key, Time};
+
+pub(crate) use self::executor::Allowance;
+use self::executor::{Executor, Progress};
+use self::inbox::Inbox;
+use self::landing::Landing;
+use self::replan::Replan;
+use self::requests::Joiner;
+use self::roster::Pen;
+pub(crate) use self::roster::Roster;
+use self::settlement::Settlement;
+pub use self::timing::settling_margin;
+use crate::effects::Effects;
+use crate::entry::{Complaint, Entry, Motion};
+use crate::mail::{Letter, Note};
+use crate::outcome::{Fact, Output, Participant, Record, Standing, Tree};
+use crate::{Cause, Config, Event, GroupSnapshot};
+
+/// What every epoch is built from.
+struct Kit {
+    heap: Arc<dyn Heap>,
+    key: Key,
+    options: Options,
+    staging_bytes: usize,
+}
+
+/// Everything that is thrown away when an epoch ends.
+struct Epoch {
+    number: u32,
+    /// How many collectives committed before it.
+    first_seq: u64,
+    executor: Executor,
+    replan: Replan,
+    settlement: Settlement,
+}
+
+impl Epoch {
+    fn new(kit: &Kit, roster: &Roster, participant: &Participant) -> Self {
+        Self {
+            number: participant.ledger().epoch(),
+            first_seq: participant.ledger().earlier_collectives(),
+            executor: Executor::new(Arc::clone(&kit.heap), kit.staging_bytes),
+            replan: Replan::new(Arc::clone(&roster.layout), kit.options),
+            settlement: Settlement::default(),
+        }
+    }
+
+    /// How many of the communicator's collectives come before this epoch's `number`.
+    fn seq(&self, number: u64) -> u64 {
+        self.first_seq + number - 1
+    }
+}
+
+pub(crate) struct Group {
+    kit: Kit,
+    roster: Roster,
+    participant: Participant,
+    epoch: Epoch,
+    /// Letters of epochs that the log has not reached here.
+    premature: Vec<Letter>,
+    landing: Landing,
+    inbox: Inbox,
+    joiners: Vec<Joiner>,
+    /// Why this member last stopped being joined.
+    cause: Cause,
+    /// The default label of the next call, which keeps counting while calls fail.
+    next_step: u64,
+    last_step: Option<u64>,
+    /// What the root wants the plan to allow for.
+    weak: Vec<Weak>,
+}
+
+impl Group {
+    pub fn new(roster: Roster, config: &Config, heap: Arc<dyn Heap>) -> Self {
+        let options = Options {
+            schedule: config.policy.schedule,
+            piece_bytes: config.network.piece_bytes(),
+        };
+        let kit = Kit {
+            heap,
+            key: config.key,
+            options,
+            staging_bytes: config.network.staging_bytes(),
+        };
+        let tree = Tree::new(&roster.layout, roster.me);
+        let participant = Participant::new(roster.me, config.incarnation, roster.size(), tree);
+        Self {
+            epoch: Epoch::new(&kit, &roster, &participant),
+            kit,
+            roster,
+            participant,
+            premature: Vec::new(),
+            landing: Landing::default(),
+            inbox: Inbox::default(),
+            joiners: Vec::new(),
+            cause: Cause::Deadline,
+            next_step: 0,
+            last_step: None,
+            weak: Vec::new(),
+        }
+    }
+
+    pub fn epoch(&self) -> u32 {
+        self.epoch.number
+    }
+
+    /// Takes what is left of each weak server's bandwidth, by the job's numbering.
+    pub fn set_weak(&mut self, servers: &BTreeMap<u32, u16>) {
+        if self.roster.me == 0 {
+            let ours = |(&server, &permille)| {
+                Some(Weak {
+                    server: self.roster.server_for(server)?,
+                    permille,
+                })
+            };
+            self.weak = servers.iter().filter_map(ours).collect();
+            self.weak.sort_by_key(|weak| weak.server);
+        }
+    }
+
+    pub fn handle_letter(&mut self, letter: Letter, effects: &mut Effects) {
+        if letter.epoch > self.epoch.number {
+            return self.premature.push(letter);
+        }
+        let is_current = letter.epoch == self.epoch.number && self.participant.is_seated();
+        let Some(from) = self.roster.member_of(letter.from).filter(|_| is_current) else {
+            effects.stale_letters += 1;
+            return;
+        };
+        let Epoch {
+            executor,
+            replan,
+            settlement,
+            ..
+        } = &mut self.epoch;
+        let pen = &mut Pen {
+            roster: &self.roster,
+            epoch: letter.epoch,
+            effects,
+        };
+        match letter.note {
+            Note::Piece(label) => executor.handle_piece(from, label, letter.body, pen),
+            Note::Credit(bytes) => executor.handle_credit(from, bytes),
+            Note::Ballot(ballot) => self.participant.handle_ballot(from, letter.epoch, ballot),
+            Note::Answer(called) => settlement.roll_call.handle_answer(from, called),
+            Note::Fragment(fragment) => {
+                self.inbox.handle_fragment(from, fragment, letter.body, pen)
+            }
+            Note::Replan(round) => {
+                let (next, tree) = (executor.next_unplanned(), self.participant.tree());
+                replan.handle(from, round, letter.body, next, tree, pen);
+            }
+            Note::Ask { number, signature } => {
+                pen.say(from, Note::Answer(executor.next_number()));
+                if executor
+                    .get(number)
+                    .is_some_and(|call| call.stamp.signature != signature)
+                {
+                    self.dispute(number, from, effects);
+                }
+            }
+            Note::Verdicts => {}
+        }
+        self.follow_outcome(effects);
+    }
+
+    pub fn handle_entry(&mut self, entry: &Entry, effects: &mut Effects) {
+        if let Some(fact) = self.read(entry) {
+            self.participant.handle_fact(fact);
+            self.follow_outcome(effects);
+            self.epoch
+                .settlement
+                .observe(effects.now, &self.participant);
+        }
+    }
+
+    pub fn advance(&mut self, allowance: &mut Allowance, effects: &mut Effects) {
+        let landing_bytes = allowance.work_bytes;
+        self.plan(effects);
+        let pen = &mut Pen {
+            roster: &self.roster,
+            epoch: self.epoch.number,
+            effects,
+        };
+        self.epoch.executor.work(allowance, pen);
+        while let Some(progress) = self.epoch.executor.poll_progress() {
+            match progress {
+                Progress::Misfit(number, with) => self.dispute(number, with, effects),
+                Progress::Held(number, stamp) => {
+                    effects.report(Event::Held {
+                        group: self.roster.id,
+                        seq: self.epoch.seq(number),
+                    });
+                    self.participant.hold(number, stamp);
+                }
+            }
+        }
+        self.follow_outcome(effects);
+
+        let pen = &mut Pen {
+            roster: &self.roster,
+            epoch: self.epoch.number,
+            effects,
+        };
+        self.epoch
+            .settlement
+            .advance(&mut self.participant, &self.epoch.executor, pen);
+        self.follow_outcome(effects);
+        self.expire_joiners(effects);
+        self.inbox.expire(effects);
+        self.landing.work(landing_bytes, self.roster.id, effects);
+    }
+
+    pub fn next_wake(&self, now: Time) -> Time {
+        if !self.landing.is_empty() {
+            return Time::ZERO;
+        }
+        let Epoch {
+            settlement,
+            executor,
+            ..
+        } = &self.epoch;
+        let settle = settlement.next_wake(now, &self.participant, executor, &self.roster);
+        self.joiners
+            .iter()
+            .map(Joiner::expires_at)
+            .fold(settle.min(self.inbox.next_wake()), Time::min)
+    }
+
+    pub fn snapshot(&self) -> GroupSnapshot {
+        let executor = &self.epoch.executor;
+        let oldest = executor.pending().next();
+        GroupSnapshot {
+            group: self.roster.id,
+            epoch: self.epoch.number,
+            joined: self.participant.standing() == Standing::Joined,
+            called: self.epoch.seq(executor.next_number()),
+            committed: self
+                .epoch
+                .seq(oldest.map_or(executor.next_number(), |(number, _)| number)),
+            step: self.last_step,
+            waiting_since: oldest.map(|(_, call)| call.called_at),
+        }
+    }
+
+    fn plan(&mut self, effects: &mut Effects) {
+        let pen = &mut Pen {
+            roster: &self.roster,
+            epoch: self.epoch.number,
+            effects,
+        };
+        let Epoch {
+            executor,
+            replan,
+            first_seq,
+            ..
+        } = &mut self.epoch;
+        if self.roster.me == 0 && self.participant.standing() == Standing::Joined {
+            replan.propose(
+                &self.weak,
+                executor.next_unplanned(),
+                self.participant.tree(),
+                pen,
+            );
+        }
+        while executor.next_unplanned() < executor.next_number()
+            && let Some((planner, news)) = replan.planner_for(executor.next_unplanned())
+        {
+            if let Some(weak) = news {
+                let seq = *first_seq + executor.next_unplanned() - 1;
+                pen.effects.report(Event::Replanned {
+                    group: self.roster.id,
+                    seq,
+                    weak,
+                });
+            }
+            executor.plan_next(planner, pen);
+        }
+    }
+
+    /// What an entry means for this communicator's outcomes; the rest of it goes toward the blame.
+    fn read(&mut self, entry: &Entry) -> Option<Fact> {
+        let (roster, blame) = (&self.roster, &mut self.epoch.settlement.blame);
+        match *entry {
+            Entry::Exited { rank, .. } => {
+                let member = roster.member_of(rank)?;
+                blame.note_cause(Cause::Exited(roster.culprit(rank)));
+                Some(Fact::Exited(member))
+            }
+            Entry::Replaced { rank, incarnation } => {
+                let member = roster.member_of(rank)?;
+                blame.note_cause(Cause::Restarted(roster.culprit(rank)));
+                Some(Fact::Replaced {
+                    member,
+                    incarnation,
+                })
+            }
+            Entry::Motion { group, epoch, .. }
+                if (group, epoch) != (roster.id, self.epoch.number) =>
+            {
+                None
+            }
+            Entry::Motion {
+                epoch,
+                by,
+                ref motion,
+                ..
+            } => match *motion {
+                Motion::Freeze { vote, complaint } => {
+                    let member = roster.member_of(by)?;
+                    if let Some(complaint) = complaint {
+                        blame.note_complaint(by, complaint, roster);
+                    }
+                    Some(Fact::Frozen {
+                        epoch,
+                        member,
+                        vote,
+                    })
+                }
+                Motion::Testify {
+                    signature,
+                    ref call,
+                } => {
+                    blame.note_testimony(by, signature, call);
+                    None
+                }
+                Motion::Close => Some(Fact::Closed(epoch)),
+            },
+        }
+    }
+
+    fn dispute(&mut self, number: u64, with: Member, effects: &mut Effects) {
+        if !self.epoch.settlement.blame.is_disputed() {
+            self.freeze(
+                Complaint::Disagrees {
+                    number,
+                    with: self.roster.rank_of(with),
+                },
+                effects,
+            );
+        }
+    }
+
+    fn freeze(&mut self, complaint: Complaint, effects: &mut Effects) {
+        let pen = &mut Pen {
+            roster: &self.roster,
+            epoch: self.epoch.number,
+            effects,
+        };
+        settlement::freeze(&mut self.participant, Some(complaint), pen);
+    }
+
+    fn follow_outcome(&mut self, effects: &mut Effects) {
+        while let Some(output) = self.participant.poll() {
+            match output {
+                Output::Send(to, epoch, ballot) => {
+                    Pen {
+                        roster: &self.roster,
+                        epoch,
+                        effects,
+                    }
+                    .say(to, Note::Ballot(ballot));
+                }
+                Output::Committed(count) => {
+                    while let Some((number, call)) = self.epoch.executor.pop_below(count) {
+                        self.landing.push(self.epoch.seq(number), call);
+                    }
+                }
+                Output::Joined => self.finish_joining(effects),
+                Output::Disagrees(number, with) => self.dispute(number, with, effects),
+                Output::Dropped(standing) => self.fail_requests(standing, effects),
+                Output::Ended(record) => self.begin_next_epoch(record, effects),
+            }
+        }
+    }
+
+    fn begin_next_epoch(&mut self, record: Record, effects: &mut Effects) {
+        let next = Epoch::new(&self.kit, &self.roster, &self.participant);
+        let cause = std::mem::replace(&mut self.epoch, next)
+            .settlement
+            .blame
+            .cause(&self.roster);
+        let (group, committed) = (self.roster.id, self.epoch.first_seq);
+        effects.report(Event::Failed {
+            group,
+            epoch: record.epoch,
+            committed,
+            cause,
+        });
+        self.inbox.end_epoch();
+        for letter in std::mem::take(&mut self.premature) {
+            self.handle_letter(letter, effects);
+        }
+    }
+}

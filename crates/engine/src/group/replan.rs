@@ -1,0 +1,139 @@
+//! Changes every member's plan at the same collective.
+//!
+//! Members run ahead of each other, so the root cannot simply name a number: someone may have planned
+//! it already. It sends *hold* down the tree, learns the furthest that anyone has got, and sends the new
+//! plan down to apply from there. Calls wait for that one round trip; pieces in flight do not.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use graywire_plan::{Layout, Member, Options, Planner, Weak};
+
+use super::roster::Pen;
+use crate::entry::encode;
+use crate::mail::{Note, Round};
+use crate::outcome::Tree;
+
+pub(super) struct Replan {
+    layout: Arc<Layout>,
+    options: Options,
+    planner: Planner,
+    /// The version that `planner` is. Version 0 knows of no weak server.
+    in_use: u32,
+    /// The later versions that are known, each with its first number.
+    upcoming: BTreeMap<u32, (u64, Vec<Weak>)>,
+    /// The latest version that this member has been told to hold for.
+    announced: u32,
+    /// For that version, how far this member and each child that has answered have got.
+    holding: BTreeMap<Member, u64>,
+    /// At the root, what that version says.
+    proposed: Vec<Weak>,
+}
+
+impl Replan {
+    pub fn new(layout: Arc<Layout>, options: Options) -> Self {
+        Self {
+            planner: Planner::new(Arc::clone(&layout), options, &[]),
+            layout,
+            options,
+            in_use: 0,
+            upcoming: BTreeMap::new(),
+            announced: 0,
+            holding: BTreeMap::new(),
+            proposed: Vec::new(),
+        }
+    }
+
+    /// At the root, starts a change unless one is under way. `next` is its first unplanned number.
+    pub fn propose(&mut self, weak: &[Weak], next: u64, tree: &Tree, pen: &mut Pen<'_>) {
+        if weak != self.proposed && !self.is_holding() {
+            self.proposed = weak.to_vec();
+            self.hold(self.announced + 1, next, tree, pen);
+        }
+    }
+
+    pub fn handle(
+        &mut self,
+        from: Member,
+        round: Round,
+        body: Bytes,
+        next: u64,
+        tree: &Tree,
+        pen: &mut Pen<'_>,
+    ) {
+        match round {
+            Round::Hold { version } if version > self.announced => {
+                self.hold(version, next, tree, pen)
+            }
+            Round::Holding { version, next } if version == self.announced => {
+                self.count(from, next, tree, pen);
+            }
+            Round::Adopt { version, first } => self.adopt(version, first, body, tree, pen),
+            Round::Hold { .. } | Round::Holding { .. } => {}
+        }
+    }
+
+    /// The planner for `number`, and its weak servers if they are new; `None` while that is not agreed.
+    pub fn planner_for(&mut self, number: u64) -> Option<(&mut Planner, Option<Vec<Weak>>)> {
+        if self.is_holding() {
+            return None;
+        }
+        let mut news = None;
+        while let Some(entry) = self
+            .upcoming
+            .first_entry()
+            .filter(|entry| entry.get().0 <= number)
+        {
+            let (version, (_, weak)) = entry.remove_entry();
+            (self.in_use, news) = (version, Some(weak));
+        }
+        if let Some(weak) = &news {
+            self.planner = Planner::new(Arc::clone(&self.layout), self.options, weak);
+        }
+        Some((&mut self.planner, news))
+    }
+
+    fn is_holding(&self) -> bool {
+        self.in_use + (self.upcoming.len() as u32) < self.announced
+    }
+
+    fn hold(&mut self, version: u32, next: u64, tree: &Tree, pen: &mut Pen<'_>) {
+        self.announced = version;
+        self.holding.clear();
+        for &child in &tree.children {
+            pen.say(child, Note::Replan(Round::Hold { version }));
+        }
+        self.count(pen.roster.me, next, tree, pen);
+    }
+
+    fn count(&mut self, member: Member, next: u64, tree: &Tree, pen: &mut Pen<'_>) {
+        if self.holding.insert(member, next).is_some() || self.holding.len() <= tree.children.len()
+        {
+            return;
+        }
+        let (version, next) = (
+            self.announced,
+            self.holding.values().copied().fold(next, u64::max),
+        );
+        match tree.parent {
+            Some(parent) => pen.say(parent, Note::Replan(Round::Holding { version, next })),
+            None => self.adopt(version, next, encode(&self.proposed).into(), tree, pen),
+        }
+    }
+
+    fn adopt(&mut self, version: u32, first: u64, body: Bytes, tree: &Tree, pen: &mut Pen<'_>) {
+        if version > self.in_use
+            && let Ok(weak) = postcard::from_bytes(&body)
+            && self.upcoming.insert(version, (first, weak)).is_none()
+        {
+            for &child in &tree.children {
+                pen.send(
+                    child,
+                    Note::Replan(Round::Adopt { version, first }),
+                    body.clone(),
+                );
+            }
+        }
+    }
+}

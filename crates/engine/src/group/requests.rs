@@ -1,0 +1,234 @@
+//! The caller's side of a communicator: taking requests, and ending those that cannot succeed.
+
+use std::time::Duration;
+
+use graywire_wire::Time;
+
+use super::Group;
+use super::executor::Pending;
+use super::inbox::Receiver;
+use super::roster::Pen;
+use crate::effects::Effects;
+use crate::entry::Complaint;
+use crate::outcome::Standing;
+use crate::{Buffers, Call, Done, Error, Event, Request, Ticket};
+
+/// A join that has not been answered.
+pub(super) struct Joiner {
+    ticket: Ticket,
+    called_at: Time,
+    deadline: Duration,
+}
+
+impl Joiner {
+    pub fn expires_at(&self) -> Time {
+        self.called_at + self.deadline
+    }
+}
+
+impl Group {
+    pub fn submit(
+        &mut self,
+        ticket: Ticket,
+        request: Request,
+        deadline: Duration,
+        effects: &mut Effects,
+    ) {
+        let (called_at, size) = (effects.now, self.roster.size());
+        match request {
+            Request::Join => {
+                self.joiners.push(Joiner {
+                    ticket,
+                    called_at,
+                    deadline,
+                });
+                match self.participant.standing() {
+                    Standing::Joined => self.answer_joiners(Ok(self.joined()), effects),
+                    Standing::Superseded => self.answer_joiners(Err(Error::Superseded), effects),
+                    _ => self.participant.join(),
+                }
+                self.follow_outcome(effects);
+            }
+            Request::Collective(call, buffers) => {
+                self.call(ticket, call, buffers, deadline, effects)
+            }
+            Request::Send {
+                to: peer, buffers, ..
+            }
+            | Request::Receive {
+                from: Some(peer),
+                buffers,
+                ..
+            } if peer >= size => {
+                let error = Error::Invalid(format!("there is no member {peer} among {size}"));
+                effects.complete(ticket, Err(error), Some(buffers));
+            }
+            Request::Send { to, tag, buffers } => {
+                let result = self.admit(self.next_step).map(|()| {
+                    let pen = &mut Pen {
+                        roster: &self.roster,
+                        epoch: self.epoch.number,
+                        effects,
+                    };
+                    let piece_bytes = self.kit.options.piece_bytes;
+                    self.inbox
+                        .send(to, tag, buffers.input(), piece_bytes, &*self.kit.heap, pen);
+                    Done::Finished
+                });
+                effects.complete(ticket, result, Some(buffers));
+            }
+            Request::Receive { from, tag, buffers } => {
+                self.inbox.receive(
+                    Receiver {
+                        ticket,
+                        from,
+                        tag,
+                        buffers,
+                        called_at,
+                        deadline,
+                    },
+                    effects,
+                );
+                if let Err(error) = self.admit(self.next_step) {
+                    self.inbox.fail(&error, effects);
+                }
+            }
+        }
+    }
+
+    pub fn abandon(&mut self, effects: &mut Effects) {
+        self.freeze(Complaint::Abandoned, effects);
+        self.participant.fence();
+        self.follow_outcome(effects);
+        self.answer_joiners(
+            Err(Error::Fenced {
+                step: self.next_step,
+            }),
+            effects,
+        );
+    }
+
+    pub(super) fn finish_joining(&mut self, effects: &mut Effects) {
+        self.next_step = self.epoch.first_seq;
+        self.inbox.join_epoch(self.epoch.number);
+        effects.report(Event::Joined {
+            group: self.roster.id,
+            epoch: self.epoch.number,
+        });
+        self.answer_joiners(Ok(self.joined()), effects);
+    }
+
+    pub(super) fn expire_joiners(&mut self, effects: &mut Effects) {
+        let now = effects.now;
+        for joiner in self
+            .joiners
+            .extract_if(.., |joiner| joiner.expires_at() <= now)
+        {
+            effects.complete(joiner.ticket, Err(Error::TimedOut(joiner.deadline)), None);
+        }
+    }
+
+    /// Ends every request, now that this member's standing has dropped.
+    pub(super) fn fail_requests(&mut self, standing: Standing, effects: &mut Effects) {
+        self.cause = self.epoch.settlement.blame.cause(&self.roster);
+        if standing == Standing::Fenced {
+            effects.report(Event::Fenced {
+                group: self.roster.id,
+                epoch: self.epoch.number,
+            });
+        }
+        while let Some((
+            _,
+            Pending {
+                ticket,
+                step,
+                buffers,
+                ..
+            },
+        )) = self.epoch.executor.pop_below(u64::MAX)
+        {
+            effects.complete(ticket, Err(self.refusal(step)), Some(buffers));
+        }
+        let error = self.refusal(self.next_step);
+        self.inbox.fail(&error, effects);
+        self.answer_joiners(Err(error), effects);
+    }
+
+    fn call(
+        &mut self,
+        ticket: Ticket,
+        call: Call,
+        mut buffers: Box<dyn Buffers>,
+        deadline: Duration,
+        effects: &mut Effects,
+    ) {
+        if let Err(problem) = call.check(&mut *buffers, &self.roster) {
+            return effects.complete(ticket, Err(Error::Invalid(problem)), Some(buffers));
+        }
+        let step = call.step.unwrap_or(self.next_step);
+        (self.next_step, self.last_step) = (self.next_step + 1, Some(step));
+        if let Err(error) = self.admit(step) {
+            return effects.complete(ticket, Err(error), Some(buffers));
+        }
+        let (seq, bytes) = (
+            self.epoch.seq(self.epoch.executor.next_number()),
+            buffers.input().len() as u64,
+        );
+        effects.report(Event::Called {
+            group: self.roster.id,
+            seq,
+            step,
+            bytes,
+        });
+        let (stamp, called_at) = (call.stamp(self.roster.me, &self.kit.key), effects.now);
+        self.epoch.executor.push(Pending {
+            ticket,
+            call,
+            stamp,
+            step,
+            buffers,
+            called_at,
+            deadline,
+            run: None,
+        });
+    }
+
+    fn admit(&self, step: u64) -> Result<(), Error> {
+        match self.participant.standing() {
+            Standing::Joined => Ok(()),
+            _ => Err(self.refusal(step)),
+        }
+    }
+
+    /// The error for a request that finds this member not joined.
+    fn refusal(&self, step: u64) -> Error {
+        match self.participant.standing() {
+            Standing::New | Standing::Joined => {
+                Error::Invalid("the communicator has not been joined".into())
+            }
+            Standing::Fenced => Error::Fenced { step },
+            Standing::Superseded => Error::Superseded,
+            Standing::Failed => {
+                let committed = self.participant.ledger().earlier_collectives();
+                Error::Failed {
+                    step,
+                    committed,
+                    cause: self.cause.clone(),
+                }
+            }
+        }
+    }
+
+    fn joined(&self) -> Done {
+        Done::Joined {
+            epoch: self.epoch.number,
+            committed: self.snapshot().committed,
+        }
+    }
+
+    fn answer_joiners(&mut self, result: Result<Done, Error>, effects: &mut Effects) {
+        for joiner in self.joiners.drain(..) {
+            effects.complete(joiner.ticket, result.clone(), None);
+        }
+    }
+}

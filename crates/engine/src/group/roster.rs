@@ -1,0 +1,126 @@
+use std::sync::Arc;
+
+use bytes::Bytes;
+use graywire_plan::{Layout, Member};
+use graywire_wire::Rank;
+use rustc_hash::FxHashMap;
+
+use crate::mail::{Letter, Note};
+use crate::{Culprit, GroupId};
+
+/// Who is in a communicator: the translation between its members and the job's ranks.
+pub(crate) struct Roster {
+    pub id: GroupId,
+    /// This rank.
+    pub me: Member,
+    /// Where the members sit.
+    pub layout: Arc<Layout>,
+    job: Arc<Layout>,
+    /// `None` for the whole job, whose members are its ranks.
+    subset: Option<(Vec<Rank>, FxHashMap<Rank, Member>)>,
+}
+
+impl Roster {
+    pub fn world(job: &Arc<Layout>, rank: Rank) -> Self {
+        let (layout, job) = (Arc::clone(job), Arc::clone(job));
+        Self {
+            id: GroupId::WORLD,
+            me: rank,
+            layout,
+            job,
+            subset: None,
+        }
+    }
+
+    pub fn subset(
+        id: GroupId,
+        job: &Arc<Layout>,
+        ranks: &[Rank],
+        rank: Rank,
+    ) -> Result<Self, String> {
+        if let Some(stranger) = ranks.iter().find(|&&rank| rank >= job.size()) {
+            return Err(format!("the job has no rank {stranger}"));
+        }
+        let members: FxHashMap<Rank, Member> = ranks.iter().copied().zip(0..).collect();
+        if members.len() < ranks.len() {
+            return Err("a rank is listed twice".into());
+        }
+        Ok(Self {
+            id,
+            me: *members
+                .get(&rank)
+                .ok_or(format!("rank {rank} is not among the members"))?,
+            layout: Arc::new(job.subset(ranks)),
+            job: Arc::clone(job),
+            subset: Some((ranks.to_vec(), members)),
+        })
+    }
+
+    pub fn size(&self) -> u32 {
+        self.layout.size()
+    }
+
+    pub fn rank_of(&self, member: Member) -> Rank {
+        self.subset
+            .as_ref()
+            .map_or(member, |(ranks, _)| ranks[member as usize])
+    }
+
+    pub fn member_of(&self, rank: Rank) -> Option<Member> {
+        match &self.subset {
+            Some((_, members)) => members.get(&rank).copied(),
+            None => (rank < self.size()).then_some(rank),
+        }
+    }
+
+    pub fn is_local(&self, member: Member) -> bool {
+        self.layout.server_of(member) == self.layout.server_of(self.me)
+    }
+
+    /// This communicator's number for one of the job's servers, if it has a member there.
+    pub fn server_for(&self, job_server: u32) -> Option<u32> {
+        let member = self
+            .job
+            .members_of(job_server)
+            .iter()
+            .find_map(|&rank| self.member_of(rank));
+        member.map(|member| self.layout.server_of(member))
+    }
+
+    pub fn culprit(&self, rank: Rank) -> Culprit {
+        Culprit {
+            rank,
+            server: self.job.server_of(rank),
+        }
+    }
+
+    pub fn letter(&self, to: Member, epoch: u32, note: Note, body: Bytes) -> Letter {
+        Letter {
+            from: self.rank_of(self.me),
+            to: self.rank_of(to),
+            group: self.id,
+            epoch,
+            note,
+            body,
+        }
+    }
+}
+
+/// Writes one epoch's letters.
+pub(super) struct Pen<'a> {
+    pub roster: &'a Roster,
+    pub epoch: u32,
+    pub effects: &'a mut crate::effects::Effects,
+}
+
+impl Pen<'_> {
+    pub fn say(&mut self, to: Member, note: Note) {
+        self.send(to, note, Bytes::new());
+    }
+
+    pub fn send(&mut self, to: Member, note: Note, body: Bytes) {
+        self.effects
+            .letters
+            .push_back(self.roster.letter(to, self.epoch, note, body));
+    }
+}

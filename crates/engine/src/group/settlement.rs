@@ -1,0 +1,165 @@
+//! This member's part in ending a troubled epoch: what it writes to the log, and when.
+
+use graywire_wire::Time;
+
+use super::blame::Blame;
+use super::executor::{Executor, Pending};
+use super::roll_call::RollCall;
+use super::roster::{Pen, Roster};
+use super::timing::Slots;
+use crate::entry::{Complaint, Entry, Motion};
+use crate::outcome::Participant;
+
+#[derive(Default)]
+pub(super) struct Settlement {
+    pub blame: Blame,
+    pub roll_call: RollCall,
+    /// When this member first read that the epoch has to end.
+    troubled_at: Option<Time>,
+    /// When it first read a frozen vote.
+    first_vote_at: Option<Time>,
+    testified: bool,
+    closed: bool,
+}
+
+/// When each step is due.
+struct Agenda {
+    freeze: Time,
+    close: Time,
+    fence: Time,
+}
+
+impl Settlement {
+    /// Follows every entry of the log.
+    pub fn observe(&mut self, now: Time, participant: &Participant) {
+        if participant.ledger().is_troubled() {
+            self.troubled_at.get_or_insert(now);
+        }
+        if participant.ledger().lowest_vote().is_some() {
+            self.first_vote_at.get_or_insert(now);
+        }
+    }
+
+    pub fn next_wake(
+        &self,
+        now: Time,
+        participant: &Participant,
+        calls: &Executor,
+        roster: &Roster,
+    ) -> Time {
+        let Agenda {
+            freeze,
+            close,
+            fence,
+        } = self.agenda(now, participant, calls, roster);
+        let oldest = calls.pending().next();
+        let ask = oldest.map_or(Time::NEVER, |(_, oldest)| self.roll_call.next_wake(oldest));
+        freeze.min(close).min(fence).min(ask)
+    }
+
+    pub fn advance(&mut self, participant: &mut Participant, calls: &Executor, pen: &mut Pen<'_>) {
+        let now = pen.effects.now;
+        let agenda = self.agenda(now, participant, calls, pen.roster);
+        if agenda.freeze.min(agenda.fence) <= now {
+            freeze(participant, self.accusation(now, calls, pen.roster), pen);
+        }
+        if let Some(pending) = self
+            .blame
+            .summons(pen.roster)
+            .and_then(|number| calls.get(number))
+            && !std::mem::replace(&mut self.testified, true)
+        {
+            let (signature, call) = (pending.stamp.signature, pending.call.describe());
+            append(Motion::Testify { signature, call }, pen);
+        }
+        if agenda.close <= now {
+            self.closed = true;
+            append(Motion::Close, pen);
+        }
+        if agenda.fence <= now {
+            participant.fence();
+        } else if let Some((number, oldest)) = calls.pending().next() {
+            self.roll_call.ask(number, oldest, participant.tree(), pen);
+        }
+    }
+
+    fn accusation(&self, now: Time, calls: &Executor, roster: &Roster) -> Option<Complaint> {
+        let (number, oldest) = calls
+            .pending()
+            .next()
+            .filter(|_| !self.blame.is_certain(roster))?;
+        self.roll_call.accusation(now, number, oldest, roster)
+    }
+
+    fn agenda(
+        &self,
+        now: Time,
+        participant: &Participant,
+        calls: &Executor,
+        roster: &Roster,
+    ) -> Agenda {
+        let pressing = calls
+            .pending()
+            .map(|(_, call)| call)
+            .min_by_key(|call| call.called_at + call.deadline);
+        let alarm = pressing.map_or(Time::NEVER, Pending::alarm_at);
+        let slots = Slots::new(pressing.map(|call| call.deadline));
+        let stagger = slots.stagger(roster.me);
+
+        let freeze = match self.troubled_at {
+            _ if participant.is_frozen() || !participant.is_seated() => Time::NEVER,
+            None => alarm + stagger,
+            // The root's vote is the lowest, so it decides the matter.
+            Some(at) if roster.me == 0 || self.accusation(now, calls, roster).is_some() => at,
+            Some(at) if participant.is_behind() && !participant.ledger().is_decided() => {
+                at + stagger
+            }
+            Some(_) => Time::NEVER,
+        };
+        let close = match self.first_vote_at {
+            Some(at) if !self.closed && participant.is_seated() => {
+                let is_certain = self.blame.is_certain(roster);
+                let grace = slots.grace(roster.size(), false);
+                let end = match is_certain {
+                    true if participant.ledger().is_decided() => at,
+                    false if self.blame.is_disputed() => (at + slots.grace(roster.size(), true))
+                        .min(alarm)
+                        .max(at + grace),
+                    _ => at + grace,
+                };
+                if participant.is_frozen() {
+                    end
+                } else {
+                    end + stagger
+                }
+            }
+            _ => Time::NEVER,
+        };
+        Agenda {
+            freeze,
+            close,
+            fence: pressing.map_or(Time::NEVER, Pending::fence_at),
+        }
+    }
+}
+
+/// Freezes this member's vote, if it is not frozen, and puts it in the log.
+pub(super) fn freeze(
+    participant: &mut Participant,
+    complaint: Option<Complaint>,
+    pen: &mut Pen<'_>,
+) {
+    if let Some(vote) = participant.freeze() {
+        append(Motion::Freeze { vote, complaint }, pen);
+    }
+}
+
+fn append(motion: Motion, pen: &mut Pen<'_>) {
+    let (group, by) = (pen.roster.id, pen.roster.rank_of(pen.roster.me));
+    pen.effects.entries.push_back(Entry::Motion {
+        group,
+        epoch: pen.epoch,
+        by,
+        motion,
+    });
+}

@@ -1,0 +1,148 @@
+//! Checks a call, and derives from it what the planner and the voter need.
+
+use graywire_plan::{Collective, Member, Shape};
+use graywire_sum::Reduction;
+use graywire_wire::Key;
+
+use super::roster::Roster;
+use crate::entry::encode;
+use crate::outcome::Stamp;
+use crate::{Buffers, Call};
+
+impl Call {
+    /// Refuses a call that does not fit its buffers or its communicator.
+    pub(super) fn check(&self, buffers: &mut dyn Buffers, roster: &Roster) -> Result<(), String> {
+        if self.reduces() && !self.reduction(roster).is_defined() {
+            return Err(format!("{:?} is not defined for {:?}", self.op, self.dtype));
+        }
+        let (input, output) = self.elements_at(roster)?;
+        let sides = [
+            ("input", input, buffers.input().len()),
+            ("output", output, buffers.output().len()),
+        ];
+        for (side, elements, bytes) in sides {
+            let needed = elements.saturating_mul(self.dtype.bytes());
+            if needed != 0 && needed != bytes {
+                return Err(format!(
+                    "{} needs an {side} of {needed} bytes, not {bytes}",
+                    self.describe()
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn reduction(&self, roster: &Roster) -> Reduction {
+        Reduction {
+            dtype: self.dtype,
+            op: self.op,
+            mode: self.sum,
+            ranks: roster.size(),
+        }
+    }
+
+    pub(super) fn shape(&self, roster: &Roster, number: u64) -> Shape {
+        let reduction = self.reduction(roster);
+        let per_server = roster.size().div_ceil(roster.layout.servers());
+        Shape {
+            collective: self.collective.clone(),
+            elements: self.elements,
+            element_bytes: self.dtype.bytes(),
+            partial_percent: if self.reduces() {
+                reduction.partial_percent(per_server)
+            } else {
+                100
+            },
+            fixed_order: self.reduces() && reduction.needs_fixed_order(),
+            turn: number as u32,
+        }
+    }
+
+    pub(super) fn stamp(&self, me: Member, key: &Key) -> Stamp {
+        let arithmetic = self.reduces().then_some((self.op, self.sum));
+        let (collective, balance) = match &self.collective {
+            Collective::AllToAll { send, receive } => {
+                let digest = |pair: (Member, Member), count| {
+                    key.tag("split", &[&encode(&(pair, count))]) as u32
+                };
+                let pairs = (0..).zip(send.iter().zip(receive));
+                let balance = pairs.fold(0u32, |sum, (peer, (sent, received))| {
+                    sum.wrapping_add(digest((me, peer), sent))
+                        .wrapping_sub(digest((peer, me), received))
+                });
+                (None, balance)
+            }
+            other => (Some((other, self.elements)), 0),
+        };
+        let signature = key.tag(
+            "call",
+            &[&encode(&(collective, self.dtype, arithmetic, self.step))],
+        );
+        Stamp { signature, balance }
+    }
+
+    /// The call, as an error shows it: `all-reduce of f32[1024] (exact sum) for step 3`.
+    pub(super) fn describe(&self) -> String {
+        let data = format!("{:?}[{}]", self.dtype, self.elements);
+        let mut text = match &self.collective {
+            Collective::Barrier => "barrier".into(),
+            Collective::AllReduce => format!("all-reduce of {data}"),
+            Collective::Reduce(root) => format!("reduce to {root} of {data}"),
+            Collective::Broadcast(root) => format!("broadcast from {root} of {data}"),
+            Collective::AllGather => format!("all-gather of {data}"),
+            Collective::ReduceScatter => format!("reduce-scatter of {data}"),
+            Collective::Gather(root) => format!("gather to {root} of {data}"),
+            Collective::Scatter(root) => format!("scatter from {root} of {data}"),
+            Collective::AllToAll { .. } => format!("all-to-all of {:?}", self.dtype),
+        };
+        if self.reduces() {
+            text += &format!(" ({:?} {:?})", self.sum, self.op);
+        }
+        if let Some(step) = self.step {
+            text += &format!(" for step {step}");
+        }
+        text.to_lowercase()
+    }
+
+    fn reduces(&self) -> bool {
+        matches!(
+            self.collective,
+            Collective::AllReduce | Collective::Reduce(_) | Collective::ReduceScatter
+        )
+    }
+
+    /// How many elements this member puts in and gets out.
+    fn elements_at(&self, roster: &Roster) -> Result<(usize, usize), String> {
+        let (me, size) = (roster.me, roster.size() as usize);
+        let (one, all) = (self.elements, self.elements.saturating_mul(size));
+        let by_root = |root: Member, at_root, elsewhere| match root {
+            _ if root == me => Ok(at_root),
+            _ if root < roster.size() => Ok(elsewhere),
+            _ => Err(format!("the root is {root}, but there are {size} members")),
+        };
+        let total = |counts: &[usize]| {
+            counts
+                .iter()
+                .fold(0, |sum: usize, &count| sum.saturating_add(count))
+        };
+        match &self.collective {
+            Collective::Barrier => Ok((0, 0)),
+            Collective::AllReduce => Ok((one, one)),
+            Collective::AllGather => Ok((one, all)),
+            Collective::ReduceScatter => Ok((all, one)),
+            Collective::Reduce(root) => by_root(*root, (one, one), (one, 0)),
+            Collective::Broadcast(root) => by_root(*root, (one, 0), (0, one)),
+            Collective::Gather(root) => by_root(*root, (one, all), (one, 0)),
+            Collective::Scatter(root) => by_root(*root, (all, one), (0, one)),
+            Collective::AllToAll { send, receive } => {
+                if send.len() != size || receive.len() != size {
+                    return Err(format!("all-to-all needs {size} splits each way"));
+                }
+                if send[me as usize] != receive[me as usize] {
+                    return Err("all-to-all must send itself as much as it receives".into());
+                }
+                Ok((total(send), total(receive)))
+            }
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! When to freeze, close and fence. None of this bears on safety; it decides who is fenced, how soon a
+//! failure is known, and how many ranks write to the store.
+//!
+//! ```text
+//! call                       alarm       first vote in the log     close        fence   deadline
+//!  |---------------------------|---stagger---|--------grace----------|            |--------|
+//!                              |<------------------------ margin ----------------------->|
+//! ```
+//!
+//! Members take turns in *slots*, twice as many in each as in the last. Each writes only if the log
+//! still needs it when its slot comes, so thousands of ranks make a handful of writes.
+
+use std::time::Duration;
+
+use graywire_plan::Member;
+use graywire_wire::Time;
+
+use super::executor::Pending;
+
+/// About one write to the store, seen by all.
+const SLOT: Duration = Duration::from_millis(5);
+/// What the grace allows beyond the last slot, for a store or a rank that is slow.
+const SPARE_SLOTS: u32 = 12;
+/// A dispute waits this many times the grace for witnesses that have not made the call yet.
+const DISPUTE_GRACES: u32 = 10;
+
+/// The end of a deadline that is kept for settling the outcome: a straggler must come before it.
+pub fn settling_margin(deadline: Duration) -> Duration {
+    let usual = (deadline / 4).min(50 * SLOT);
+    usual.max((deadline / 25).min(Duration::from_secs(2)))
+}
+
+impl Pending {
+    pub fn alarm_at(&self) -> Time {
+        self.called_at + (self.deadline - settling_margin(self.deadline))
+    }
+
+    pub fn fence_at(&self) -> Time {
+        self.called_at + (self.deadline - settling_margin(self.deadline) / 10)
+    }
+}
+
+/// The length of a slot, for a member whose most pressing call has this deadline.
+#[derive(Clone, Copy)]
+pub(super) struct Slots(Duration);
+
+impl Slots {
+    pub fn new(deadline: Option<Duration>) -> Self {
+        Self(deadline.map_or(SLOT, |deadline| SLOT.min(settling_margin(deadline) / 50)))
+    }
+
+    /// How long `member` lets others go first. The root waits for nobody.
+    pub fn stagger(self, member: Member) -> Duration {
+        self.0 * (Member::BITS - member.leading_zeros())
+    }
+
+    /// How long it takes until all of `size` members have had their say.
+    pub fn grace(self, size: u32, disputed: bool) -> Duration {
+        (self.stagger(size) + self.0 * SPARE_SLOTS) * if disputed { DISPUTE_GRACES } else { 1 }
+    }
+}

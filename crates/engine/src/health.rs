@@ -1,0 +1,126 @@
+//! Which NICs this rank will use.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use graywire_plan::Layout;
+use graywire_wire::{Judge, Rank, Time, Verdict};
+
+use crate::Event;
+
+/// When a server has no clean link, it uses those that lose at most this many times the least.
+const LEAST_SICK_FACTOR: u32 = 4;
+/// A link that loses this much is worth using only if all do.
+const HOPELESS_PPM: u32 = 500_000;
+
+/// Every judge's latest verdict on every link. Ranks that have heard the same verdicts, in any order,
+/// exclude the same links.
+pub(crate) struct Health {
+    layout: Arc<Layout>,
+    /// With each, when this rank first heard of that spell of sickness.
+    verdicts: BTreeMap<(Rank, Judge), (Verdict, Time)>,
+    excluded: BTreeSet<Rank>,
+    exited: BTreeSet<Rank>,
+    without_clean_link: BTreeSet<u32>,
+}
+
+impl Health {
+    pub fn new(layout: Arc<Layout>) -> Self {
+        Self {
+            layout,
+            verdicts: BTreeMap::new(),
+            excluded: BTreeSet::new(),
+            exited: BTreeSet::new(),
+            without_clean_link: BTreeSet::new(),
+        }
+    }
+
+    pub fn is_usable(&self, nic: Rank) -> bool {
+        !self.excluded.contains(&nic) && !self.exited.contains(&nic)
+    }
+
+    pub fn excluded(&self) -> &BTreeSet<Rank> {
+        &self.excluded
+    }
+
+    pub fn exited(&self) -> &BTreeSet<Rank> {
+        &self.exited
+    }
+
+    pub fn verdicts(&self) -> impl Iterator<Item = (Verdict, Time)> {
+        self.verdicts.values().copied()
+    }
+
+    /// Records a verdict, and says whether it is news. [`review`](Self::review) must follow.
+    pub fn learn(&mut self, now: Time, verdict: Verdict) -> bool {
+        let key = (verdict.link, verdict.judge);
+        let since = match self.verdicts.get(&key) {
+            _ if verdict.link >= self.layout.size() => return false,
+            Some((known, _)) if known.version >= verdict.version => return false,
+            Some((known, since)) if known.sickness.is_some() => *since,
+            _ => now,
+        };
+        self.verdicts.insert(key, (verdict, since));
+        true
+    }
+
+    /// Records that a NIC's process has ended, or is back. [`review`](Self::review) must follow.
+    pub fn set_exited(&mut self, nic: Rank, exited: bool) {
+        if exited {
+            self.exited.insert(nic);
+        } else {
+            self.exited.remove(&nic);
+        }
+    }
+
+    /// Decides afresh which of a server's links to exclude.
+    pub fn review(&mut self, server: u32, mut report: impl FnMut(Event)) {
+        let nics = self.layout.members_of(server);
+        let running = nics.iter().filter(|nic| !self.exited.contains(nic));
+        // `None`, a clean link, is the least of all.
+        let least_loss = running.map(|&nic| self.loss_ppm(nic)).min().flatten();
+        let tolerated = least_loss.map(|least| match least {
+            0..HOPELESS_PPM => (least * LEAST_SICK_FACTOR).min(HOPELESS_PPM - 1),
+            _ => u32::MAX,
+        });
+        if tolerated.is_none() {
+            self.without_clean_link.remove(&server);
+        } else if self.without_clean_link.insert(server) {
+            report(Event::NoCleanPath { server });
+        }
+        for &link in nics {
+            if self.loss_ppm(link) > tolerated {
+                if self.excluded.insert(link) {
+                    report(Event::Excluded { link });
+                }
+            } else if self.excluded.remove(&link) {
+                report(Event::Restored { link });
+            }
+        }
+    }
+
+    /// The worst that any judge says of a link, or `None` if it is clean.
+    pub fn loss_ppm(&self, link: Rank) -> Option<u32> {
+        let judged = self
+            .verdicts
+            .range((link, Judge::Switch)..=(link, Judge::Operator));
+        judged
+            .filter_map(|(_, (verdict, _))| Some(verdict.sickness?.loss_ppm))
+            .max()
+    }
+
+    /// The thousandths of its bandwidth that each server with an excluded link has left.
+    pub fn weak_servers(&self) -> BTreeMap<u32, u16> {
+        let mut lost = BTreeMap::<u32, usize>::new();
+        for &link in &self.excluded {
+            *lost.entry(self.layout.server_of(link)).or_default() += 1;
+        }
+        let permille = |server, lost: usize| {
+            let nics = self.layout.members_of(server).len();
+            ((nics - lost) * 1000 / nics).max(1) as u16
+        };
+        lost.into_iter()
+            .map(|(server, lost)| (server, permille(server, lost)))
+            .collect()
+    }
+}

@@ -1,0 +1,261 @@
+//! What ranks say to each other, and how it fits a message's head.
+
+use bytes::Bytes;
+use graywire_transport::{HEAD_BYTES, Message};
+use graywire_wire::Rank;
+use zerocopy::little_endian::{U16, U32, U64};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
+
+use crate::GroupId;
+use crate::outcome::{Ballot, Stamp};
+
+/// One rank's message to another, by whatever route.
+#[derive(Clone, Debug)]
+pub(crate) struct Letter {
+    pub from: Rank,
+    pub to: Rank,
+    pub group: GroupId,
+    pub epoch: u32,
+    pub note: Note,
+    pub body: Bytes,
+}
+
+/// What a letter says. Any may arrive twice or out of order, except within a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Note {
+    /// The body is a task's piece.
+    Piece(Label),
+    /// The receiver may stage this many more bytes.
+    Credit(u64),
+    Ballot(Ballot),
+    /// The sender has waited long for this call.
+    Ask {
+        number: u64,
+        signature: u64,
+    },
+    /// The sender has made the calls below this number.
+    Answer(u64),
+    Replan(Round),
+    /// The body is part of a message from one member to another.
+    Fragment(Fragment),
+    /// The body lists verdicts. It belongs to no communicator.
+    Verdicts,
+}
+
+/// Names a piece.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Label {
+    pub number: u64,
+    pub signature: u64,
+    pub tag: u32,
+    /// The piece is a partial sum, not plain elements.
+    pub partial: bool,
+    /// The sender wants credit back for it.
+    pub staged: bool,
+}
+
+/// The three waves of a re-plan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Round {
+    /// Start no collective until this version is known.
+    Hold { version: u32 },
+    /// The sender's subtree holds, and has started only numbers below `next`.
+    Holding { version: u32, next: u64 },
+    /// The body lists the weak servers, for numbers from `first` on.
+    Adopt { version: u32, first: u64 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Fragment {
+    /// Counts the sender's messages to this receiver.
+    pub message: u32,
+    pub index: u32,
+    pub tag: u32,
+    pub total_bytes: u64,
+}
+
+/// A message between ranks of a server, or (always `Deliver`) between NICs.
+#[derive(Clone, Debug)]
+pub(crate) enum Errand {
+    /// Read this letter, or pass it to the rank of this server that it is for.
+    Deliver(Letter),
+    /// Send this letter out through your NIC, to the NIC `via`.
+    Carry {
+        letter: Letter,
+        via: Rank,
+        token: u64,
+    },
+    /// The letter that you gave me to carry has arrived.
+    Carried(u64),
+    /// Stop trying to send that letter.
+    Recall(u64),
+}
+
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Head {
+    errand: u8,
+    note: u8,
+    from: U16,
+    to: U16,
+    via: U16,
+    token: U64,
+    group: U64,
+    epoch: U32,
+    small: U32,
+    first: U64,
+    second: U64,
+}
+
+const PIECE: u8 = 0x10;
+const PARTIAL: u8 = 1;
+const STAGED: u8 = 2;
+
+impl Note {
+    /// Whether it goes ahead of payload.
+    pub fn is_urgent(&self) -> bool {
+        !matches!(self, Self::Piece(_) | Self::Fragment(_))
+    }
+
+    fn pack(self) -> (u8, u32, u64, u64) {
+        match self {
+            Self::Credit(bytes) => (0, 0, bytes, 0),
+            Self::Ballot(Ballot::Vote(number, stamp)) => {
+                (1, stamp.balance, number, stamp.signature)
+            }
+            Self::Ballot(Ballot::Commit(count)) => (2, 0, count, 0),
+            Self::Ask { number, signature } => (3, 0, number, signature),
+            Self::Answer(called) => (4, 0, called, 0),
+            Self::Replan(Round::Hold { version }) => (5, version, 0, 0),
+            Self::Replan(Round::Holding { version, next }) => (6, version, next, 0),
+            Self::Replan(Round::Adopt { version, first }) => (7, version, first, 0),
+            Self::Fragment(Fragment {
+                message,
+                index,
+                tag,
+                total_bytes,
+            }) => (
+                8,
+                tag,
+                u64::from(message) << 32 | u64::from(index),
+                total_bytes,
+            ),
+            Self::Verdicts => (9, 0, 0, 0),
+            Self::Piece(label) => {
+                let flags = (u8::from(label.partial) * PARTIAL) | (u8::from(label.staged) * STAGED);
+                (PIECE | flags, label.tag, label.number, label.signature)
+            }
+        }
+    }
+
+    fn unpack(code: u8, small: u32, first: u64, second: u64) -> Option<Self> {
+        Some(match code {
+            0 => Self::Credit(first),
+            1 => Self::Ballot(Ballot::Vote(
+                first,
+                Stamp {
+                    signature: second,
+                    balance: small,
+                },
+            )),
+            2 => Self::Ballot(Ballot::Commit(first)),
+            3 => Self::Ask {
+                number: first,
+                signature: second,
+            },
+            4 => Self::Answer(first),
+            5 => Self::Replan(Round::Hold { version: small }),
+            6 => Self::Replan(Round::Holding {
+                version: small,
+                next: first,
+            }),
+            7 => Self::Replan(Round::Adopt {
+                version: small,
+                first,
+            }),
+            8 => Self::Fragment(Fragment {
+                message: (first >> 32) as u32,
+                index: first as u32,
+                tag: small,
+                total_bytes: second,
+            }),
+            9 => Self::Verdicts,
+            _ if code & !(PARTIAL | STAGED) == PIECE => Self::Piece(Label {
+                number: first,
+                signature: second,
+                tag: small,
+                partial: code & PARTIAL != 0,
+                staged: code & STAGED != 0,
+            }),
+            _ => return None,
+        })
+    }
+}
+
+impl From<Errand> for Message {
+    fn from(errand: Errand) -> Self {
+        let (errand, letter, via, token) = match errand {
+            Errand::Deliver(letter) => (0, Some(letter), 0, 0),
+            Errand::Carry { letter, via, token } => (1, Some(letter), via, token),
+            Errand::Carried(token) => (2, None, 0, token),
+            Errand::Recall(token) => (3, None, 0, token),
+        };
+        let mut head = Head {
+            errand,
+            via: U16::new(via as u16),
+            token: token.into(),
+            ..Head::new_zeroed()
+        };
+        let mut body = Bytes::new();
+        if let Some(letter) = letter {
+            let (note, small, first, second) = letter.note.pack();
+            head = Head {
+                note,
+                from: U16::new(letter.from as u16),
+                to: U16::new(letter.to as u16),
+                group: letter.group.0.into(),
+                epoch: letter.epoch.into(),
+                small: small.into(),
+                first: first.into(),
+                second: second.into(),
+                ..head
+            };
+            body = letter.body;
+        }
+        let head: [u8; HEAD_BYTES] = zerocopy::transmute!(head);
+        Self { head, body }
+    }
+}
+
+impl Errand {
+    /// `None` if the head makes no sense in a job of `ranks`.
+    pub fn parse(message: Message, ranks: u32) -> Option<Self> {
+        let head: Head = zerocopy::transmute!(message.head);
+        let rank = |field: U16| Some(Rank::from(field.get())).filter(|&rank| rank < ranks);
+        let token = head.token.get();
+        let letter = Letter {
+            from: rank(head.from)?,
+            to: rank(head.to)?,
+            group: GroupId(head.group.get()),
+            epoch: head.epoch.get(),
+            note: Note::unpack(
+                head.note,
+                head.small.get(),
+                head.first.get(),
+                head.second.get(),
+            )?,
+            body: message.body,
+        };
+        match head.errand {
+            0 => Some(Self::Deliver(letter)),
+            1 => Some(Self::Carry {
+                letter,
+                via: rank(head.via)?,
+                token,
+            }),
+            2 => Some(Self::Carried(token)),
+            3 => Some(Self::Recall(token)),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Chooses the two NICs by which a letter leaves one server and enters another.
+
+use std::sync::Arc;
+
+use graywire_plan::Layout;
+use graywire_wire::Rank;
+use rustc_hash::FxHashMap;
+
+use crate::health::Health;
+use crate::{Config, Detour, Striping};
+
+/// How long the queues of a server's NICs are. Readings may be stale; they only steer.
+pub trait Gauges: Send + Sync {
+    /// Publishes this NIC's backlog.
+    fn publish(&self, bytes: u64);
+    /// The backlog that a rank of this server last published.
+    fn read(&self, peer: Rank) -> u64;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Path {
+    pub out: Rank,
+    pub into: Rank,
+}
+
+impl Path {
+    pub fn is_usable(self, health: &Health) -> bool {
+        health.is_usable(self.out) && health.is_usable(self.into)
+    }
+}
+
+pub(super) struct Router {
+    rank: Rank,
+    layout: Arc<Layout>,
+    gauges: Arc<dyn Gauges>,
+    cross_rail: bool,
+    detour: Detour,
+    /// The backlog beyond which this NIC sheds work, unless striping is static.
+    shed_bytes: Option<u64>,
+    /// What has been diverted to each NIC, so that the next letter can go to the one with least.
+    diverted_bytes: FxHashMap<Rank, u64>,
+}
+
+impl Router {
+    pub fn new(config: &Config, gauges: Arc<dyn Gauges>) -> Self {
+        let dynamic = config.policy.striping == Striping::Dynamic;
+        Self {
+            rank: config.rank,
+            layout: Arc::clone(&config.layout),
+            gauges,
+            cross_rail: config.network.cross_rail,
+            detour: config.policy.detour,
+            // An unpaced NIC waits on the processor, and a peer's would do no better.
+            shed_bytes: (dynamic && config.network.rate.is_some())
+                .then(|| config.network.window_bytes() as u64 / 4),
+            diverted_bytes: FxHashMap::default(),
+        }
+    }
+
+    pub fn publish(&self, backlog_bytes: usize) {
+        self.gauges.publish(backlog_bytes as u64);
+    }
+
+    /// Forgets past shares, which would send everything to a NIC that has just returned.
+    pub fn reset(&mut self) {
+        self.diverted_bytes.clear();
+    }
+
+    pub fn choose(
+        &mut self,
+        to: Rank,
+        bytes: usize,
+        backlog_bytes: usize,
+        health: &Health,
+    ) -> Path {
+        let place = self.layout.place_of(self.rank);
+        let ours = self.layout.members_of(self.layout.server_of(self.rank));
+        let theirs = self.layout.members_of(self.layout.server_of(to));
+        let rail = |n: usize| Path {
+            out: ours[n % ours.len()],
+            into: theirs[n % theirs.len()],
+        };
+        let home = if self.cross_rail {
+            Path {
+                out: self.rank,
+                into: to,
+            }
+        } else {
+            rail(place)
+        };
+        // Each list begins after this rank's place, so that ties do not all fall on one NIC.
+        let turns = || place + 1..=place + ours.len().max(theirs.len());
+        let rails = || turns().map(rail);
+
+        let diverted = if home.is_usable(health) {
+            let backlog = backlog_bytes as u64;
+            if self.shed_bytes.is_none_or(|limit| backlog < limit) {
+                return home;
+            }
+            let is_ahead = |out| out != self.rank && self.gauges.read(out) < backlog / 4;
+            self.pick(rails().filter(|path| is_ahead(path.out)), health)
+        } else {
+            // Changing only the sick end leaves the healthy server's NICs evenly loaded.
+            let one_end = rails().flat_map(|path| {
+                [
+                    Path {
+                        out: path.out,
+                        ..home
+                    },
+                    Path {
+                        into: path.into,
+                        ..home
+                    },
+                ]
+            });
+            let spread = self.cross_rail && self.detour == Detour::Spread;
+            let any_pair = rails().flat_map(|a| rails().map(move |b| Path { into: b.into, ..a }));
+            (self.pick(one_end.filter(|_| spread), health))
+                .or_else(|| self.pick(rails(), health))
+                .or_else(|| self.pick(any_pair, health))
+        };
+        let Some(path) = diverted else { return home };
+        for (nic, usual) in [(path.out, home.out), (path.into, home.into)] {
+            if nic != usual {
+                *self.diverted_bytes.entry(nic).or_default() += bytes as u64;
+            }
+        }
+        path
+    }
+
+    fn pick(&self, paths: impl Iterator<Item = Path>, health: &Health) -> Option<Path> {
+        let mut usable = paths.filter(|path| path.is_usable(health));
+        let load = |nic| self.diverted_bytes.get(&nic).copied().unwrap_or(0);
+        match self.detour {
+            Detour::Spread => usable.min_by_key(|path| load(path.out) + load(path.into)),
+            Detour::Backup => usable.next(),
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! One NIC: the transport, whichever detector is in use, and the pacing that they share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use graywire_detect::{HostPort, HostPortConfig};
+use graywire_scout::Scout;
+use graywire_transport::{Endpoint, Heap};
+use graywire_wire::{Frame, Kind, Rank, Rate, Time, Verdict};
+
+use crate::{Config, Detection};
+
+/// How far ahead of the wire a NIC runs, so that the link stays busy while its process sleeps.
+const LEAD: Duration = Duration::from_millis(2);
+/// The least and the most that the lead may be in frames, on very slow and very fast links.
+const LEAD_FRAMES: (usize, usize) = (4, 128);
+
+pub(crate) struct Nic {
+    rank: Rank,
+    ranks: u32,
+    pub transport: Endpoint,
+    port: Option<HostPort>,
+    scout: Option<Scout>,
+    pacer: Pacer,
+    pub frames_invalid: u64,
+    pub frames_missed: u64,
+}
+
+impl Nic {
+    pub fn new(config: &Config, heap: Arc<dyn Heap>, now: Time) -> Self {
+        let Config {
+            rank,
+            incarnation,
+            key,
+            policy,
+            network,
+            ..
+        } = *config;
+        let transport = graywire_transport::Config {
+            rank,
+            incarnation,
+            key,
+            recovery: policy.transport,
+            frame_bytes: network.frame_bytes,
+            rate: network.rate,
+            round_trip: network.link_delay * 4,
+            queue_bytes: network.queue_bytes,
+            authenticate_data: policy.authenticate_data,
+        };
+        let port = match (policy.detection, network.fabric, network.rate) {
+            (Detection::Switch, Some(topology), Some(rate)) => {
+                let (delay, frame_bytes) = (network.link_delay, network.frame_bytes);
+                let config = HostPortConfig {
+                    rank,
+                    incarnation,
+                    topology,
+                    key,
+                    rate,
+                    delay,
+                    frame_bytes,
+                };
+                Some(HostPort::new(config, now))
+            }
+            _ => None,
+        };
+        let scout = (policy.detection != Detection::Off && port.is_none()).then(|| {
+            Scout::new(
+                transport,
+                Arc::clone(&config.layout),
+                network.cross_rail,
+                now,
+            )
+        });
+        Self {
+            rank,
+            ranks: config.layout.size(),
+            transport: Endpoint::new(transport, heap),
+            port,
+            scout,
+            pacer: Pacer::new(network.rate, network.frame_bytes),
+            frames_invalid: 0,
+            frames_missed: 0,
+        }
+    }
+
+    pub fn handle_frame(&mut self, now: Time, bytes: &[u8]) {
+        let Some(frame) = Frame::parse(bytes) else {
+            self.frames_invalid += 1;
+            return;
+        };
+        if let Some(port) = &mut self.port {
+            port.handle_frame(now, &frame);
+        }
+        let is_ours = frame.destination == self.rank && frame.source < self.ranks;
+        match (frame.kind, &mut self.scout) {
+            (Kind::Report | Kind::Probe | Kind::Notice | Kind::Background, _) => {}
+            (Kind::Data | Kind::Ack, _) if is_ours => self.transport.handle_frame(now, &frame),
+            (Kind::Scout, Some(scout)) if is_ours => scout.handle_frame(now, &frame),
+            _ => self.frames_invalid += 1,
+        }
+    }
+
+    pub fn handle_missed(&mut self, frames: u32) {
+        self.frames_missed += u64::from(frames);
+        if let Some(port) = &mut self.port {
+            port.count_missed(frames);
+        }
+    }
+
+    pub fn handle_carrier(&mut self, now: Time, up: bool) {
+        if let Some(port) = &mut self.port {
+            port.handle_carrier(now, up);
+        }
+    }
+
+    pub fn set_excluded(&mut self, nic: Rank, excluded: bool) {
+        if let Some(scout) = &mut self.scout {
+            scout.set_excluded(nic, excluded);
+        }
+    }
+
+    /// The verdicts that have come from this NIC's detector or its leaf since the last call.
+    pub fn take_verdicts(&mut self, now: Time) -> Vec<Verdict> {
+        let mut verdicts = Vec::new();
+        if let Some(port) = &mut self.port {
+            verdicts.extend(std::iter::from_fn(|| port.poll_verdict()));
+        }
+        if let Some(scout) = &mut self.scout {
+            scout.observe(now, &mut self.transport);
+            verdicts.extend(std::iter::from_fn(|| scout.poll_verdict()));
+        }
+        verdicts
+    }
+
+    pub fn poll_frame(&mut self, now: Time, out: &mut [u8]) -> Option<(Rank, usize)> {
+        let room = self.pacer.has_room(now);
+        // What the detectors must send goes first, and their probes only where no payload would.
+        let frame = (self.poll_detector(now, false, out))
+            .or_else(|| {
+                let (to, length) = self.transport.poll_frame(now, room, out)?;
+                if let Some(port) = &mut self.port {
+                    port.count_sent(now, length);
+                }
+                Some((to, length))
+            })
+            .or_else(|| room.then(|| self.poll_detector(now, true, out))?)?;
+        self.pacer.charge(now, frame.1);
+        Some(frame)
+    }
+
+    pub fn next_wake(&self) -> Time {
+        let wake = |room| {
+            let port = self
+                .port
+                .as_ref()
+                .map_or(Time::NEVER, |port| port.next_wake(room));
+            let scout = self
+                .scout
+                .as_ref()
+                .map_or(Time::NEVER, |scout| scout.next_wake(room));
+            self.transport.next_wake(room).min(port).min(scout)
+        };
+        wake(false).min(wake(true).max(self.pacer.refill_at()))
+    }
+
+    fn poll_detector(&mut self, now: Time, spare: bool, out: &mut [u8]) -> Option<(Rank, usize)> {
+        match (&mut self.port, &mut self.scout) {
+            (Some(port), _) => Some((self.rank, port.poll_frame(now, spare, out)?)),
+            (_, Some(scout)) => scout.poll_frame(now, spare, out),
+            (None, None) => None,
+        }
+    }
+}
+
+/// Holds a NIC to its line rate.
+struct Pacer {
+    rate: Option<Rate>,
+    lead: Duration,
+    /// When the last frame sent will have left.
+    free_at: Time,
+}
+
+impl Pacer {
+    fn new(rate: Option<Rate>, frame_bytes: usize) -> Self {
+        let frames = |count| rate.map_or(LEAD, |rate| rate.time_for(count * frame_bytes));
+        let lead = LEAD.clamp(frames(LEAD_FRAMES.0), frames(LEAD_FRAMES.1));
+        Self {
+            rate,
+            lead,
+            free_at: Time::ZERO,
+        }
+    }
+
+    fn has_room(&self, now: Time) -> bool {
+        self.free_at <= now + self.lead
+    }
+
+    /// When half the lead is used up, which makes each wake-up worth a batch of frames.
+    fn refill_at(&self) -> Time {
+        self.free_at - self.lead / 2
+    }
+
+    fn charge(&mut self, now: Time, bytes: usize) {
+        if let Some(rate) = self.rate {
+            self.free_at = self.free_at.max(now) + rate.time_for(bytes);
+        }
+    }
+}

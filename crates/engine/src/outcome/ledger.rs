@@ -1,0 +1,133 @@
+use std::collections::BTreeSet;
+
+use graywire_plan::Member;
+
+/// What an entry of the job's log means for one communicator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Fact {
+    /// A member's process ended.
+    Exited(Member),
+    /// A new process took over a member.
+    Replaced {
+        /// Which member.
+        member: Member,
+        /// How many processes came before it.
+        incarnation: u32,
+    },
+    /// A member will not vote again in this epoch.
+    Frozen {
+        /// The epoch.
+        epoch: u32,
+        /// Which member.
+        member: Member,
+        /// How many numbers it had voted for.
+        vote: u64,
+    },
+    /// Votes frozen from here on come too late for this epoch.
+    Closed(u32),
+}
+
+/// How an epoch ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Record {
+    /// The epoch.
+    pub epoch: u32,
+    /// The numbers below this committed, and the rest did not.
+    pub committed: u64,
+}
+
+/// The log, folded. Every member that has read as far has the same.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Ledger {
+    size: u32,
+    epoch: u32,
+    earlier_collectives: u64,
+    troubled: bool,
+    lowest_vote: Option<u64>,
+    root_froze: bool,
+    newcomers: BTreeSet<Member>,
+}
+
+impl Ledger {
+    pub(super) fn new(size: u32) -> Self {
+        Self {
+            size,
+            epoch: 0,
+            earlier_collectives: 0,
+            troubled: false,
+            lowest_vote: None,
+            root_froze: false,
+            newcomers: BTreeSet::new(),
+        }
+    }
+
+    /// The first epoch that has no record.
+    pub fn epoch(&self) -> u32 {
+        self.epoch
+    }
+
+    /// How many collectives committed in all earlier epochs.
+    pub fn earlier_collectives(&self) -> u64 {
+        self.earlier_collectives
+    }
+
+    /// Whether the epoch has to end.
+    pub fn is_troubled(&self) -> bool {
+        self.troubled
+    }
+
+    /// Where the epoch would end if it were closed now.
+    pub fn lowest_vote(&self) -> Option<u64> {
+        self.lowest_vote
+    }
+
+    /// Whether no member can hold less than the lowest vote, so that closing now fences nobody.
+    pub fn is_decided(&self) -> bool {
+        self.root_froze || self.lowest_vote == Some(0)
+    }
+
+    pub(super) fn is_newcomer(&self, member: Member) -> bool {
+        self.newcomers.contains(&member)
+    }
+
+    pub(super) fn apply(&mut self, fact: Fact) -> Option<Record> {
+        match fact {
+            Fact::Exited(_) => self.troubled = true,
+            Fact::Replaced { member, .. } => {
+                self.troubled = true;
+                self.newcomers.insert(member);
+                if self.newcomers.len() == self.size as usize {
+                    // Nobody is left who could freeze a vote, or who will ever read the record.
+                    return Some(self.end(self.lowest_vote.unwrap_or(0)));
+                }
+            }
+            Fact::Frozen {
+                epoch,
+                member,
+                vote,
+            } if epoch == self.epoch => {
+                self.troubled = true;
+                self.root_froze |= member == 0;
+                self.lowest_vote = Some(self.lowest_vote.map_or(vote, |lowest| lowest.min(vote)));
+            }
+            Fact::Closed(epoch) if epoch == self.epoch => {
+                return self.lowest_vote.map(|vote| self.end(vote));
+            }
+            Fact::Frozen { .. } | Fact::Closed(_) => {}
+        }
+        None
+    }
+
+    fn end(&mut self, committed: u64) -> Record {
+        let record = Record {
+            epoch: self.epoch,
+            committed,
+        };
+        *self = Self {
+            epoch: self.epoch + 1,
+            earlier_collectives: self.earlier_collectives + committed.saturating_sub(1),
+            ..Self::new(self.size)
+        };
+        record
+    }
+}

@@ -1,0 +1,27 @@
+//! One outcome for each collective, whatever fails.
+//!
+//! A communicator lives in *epochs*. Within one, its collectives are numbered from 1; number 0 is the
+//! join. A member votes for a number once it and its whole subtree hold the result, and the root's vote
+//! is the commit. So **nothing commits beyond any member's last vote**, and that is all the safety
+//! argument needs:
+//!
+//! - A member that *freezes* never votes again in the epoch, and puts its last vote in the job's log.
+//! - A *close* in the log ends the epoch at the lowest vote frozen before it. That is at least what any
+//!   member has committed, and every member reads the same log, so no collective is both OK and failed.
+//! - A member that holds less than the record says, or that gives up before it has read the record, is
+//!   *fenced*: it claims neither.
+//! - A process that takes over a rank knows nothing of its predecessor's votes, so it sits out the epoch
+//!   in which the log announces it.
+//!
+//! Nothing here knows the time. Freezing, closing and fencing are safe at any moment; when they are
+//! *wise* is decided elsewhere. That is what lets a model checker explore this very code.
+
+mod ledger;
+mod participant;
+mod tree;
+mod voter;
+
+pub use ledger::{Fact, Ledger, Record};
+pub use participant::{Output, Participant, Standing};
+pub use tree::Tree;
+pub use voter::{Ballot, Stamp};

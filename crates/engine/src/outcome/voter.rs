@@ -1,0 +1,85 @@
+use std::collections::BTreeMap;
+
+use graywire_plan::Member;
+
+/// What a vote says of the call that it is for, so that unlike calls never commit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Stamp {
+    /// A digest of the call, the same on every member.
+    pub signature: u64,
+    /// A digest of what the subtree sends less what it expects; zero over all members.
+    pub balance: u32,
+}
+
+/// A message of the fast path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Ballot {
+    /// The sender's subtree holds this number's result.
+    Vote(u64, Stamp),
+    /// The numbers below this have committed.
+    Commit(u64),
+}
+
+/// What [`Voter::tally`] found.
+pub(super) enum Tally {
+    Waiting,
+    Cast(u64, Stamp),
+    Disagrees(u64, Member),
+}
+
+/// One member's votes in one epoch. All counts are of numbers from 0, without gaps.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Voter {
+    pub held: u64,
+    pub voted: u64,
+    pub committed: u64,
+    pub frozen: bool,
+    own: BTreeMap<u64, Stamp>,
+    children: BTreeMap<u64, BTreeMap<Member, Stamp>>,
+    disputed: bool,
+}
+
+impl Voter {
+    pub fn hold(&mut self, number: u64, stamp: Stamp) {
+        if number >= self.held {
+            self.own.insert(number, stamp);
+        }
+        while self.own.contains_key(&self.held) {
+            self.held += 1;
+        }
+    }
+
+    pub fn handle_vote(&mut self, child: Member, number: u64, stamp: Stamp) {
+        if number >= self.voted {
+            self.children
+                .entry(number)
+                .or_default()
+                .insert(child, stamp);
+        }
+    }
+
+    /// Casts the next vote if this member and all its `children` are ready for it.
+    pub fn tally(&mut self, children: usize, is_root: bool) -> Tally {
+        let number = self.voted;
+        let Some(&(mut stamp)) = self.own.get(&number) else {
+            return Tally::Waiting;
+        };
+        let votes = self.children.get(&number);
+        if self.frozen || self.disputed || votes.map_or(0, BTreeMap::len) < children {
+            return Tally::Waiting;
+        }
+        let mut dissenter = None;
+        for (&child, theirs) in votes.into_iter().flatten() {
+            stamp.balance = stamp.balance.wrapping_add(theirs.balance);
+            dissenter = dissenter.or((theirs.signature != stamp.signature).then_some(child));
+        }
+        if let Some(member) = dissenter.or((is_root && stamp.balance != 0).then_some(0)) {
+            self.disputed = true;
+            return Tally::Disagrees(number, member);
+        }
+        self.own.remove(&number);
+        self.children.remove(&number);
+        self.voted += 1;
+        Tally::Cast(number, stamp)
+    }
+}
