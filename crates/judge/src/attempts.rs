@@ -18,8 +18,8 @@ pub(crate) struct Attempt {
     pub failed: u32,
     pub fenced: u32,
     pub cause: Option<String>,
-    /// The end of the attempt before.
-    pub began: Time,
+    /// The job's own time at the end of the attempt before, and at the end of this one.
+    pub elapsed: [Duration; 2],
     /// When the last rank made its first call.
     pub submitted: Time,
     /// When the last rank returned from its last.
@@ -32,7 +32,7 @@ impl Attempt {
     }
 
     pub fn whole(&self) -> Duration {
-        self.ended - self.began
+        self.elapsed[1].saturating_sub(self.elapsed[0])
     }
 
     pub fn is_timed(&self) -> bool {
@@ -63,7 +63,7 @@ pub(crate) fn list(scenario: &Scenario, recording: &Recording) -> Vec<Attempt> {
             failed: 0,
             fenced: 0,
             cause: None,
-            began: last.map_or(recording.started, |last| last.ended),
+            elapsed: [last.map_or(Duration::ZERO, |last| last.elapsed[1]); 2],
             submitted: Time::ZERO,
             ended: Time::ZERO,
         };
@@ -87,6 +87,7 @@ pub(crate) fn list(scenario: &Scenario, recording: &Recording) -> Vec<Attempt> {
                 Some(_) => {}
             }
         }
+        attempt.elapsed[1] = recording.elapsed(attempt.ended);
         attempts.push(attempt);
     }
     attempts

@@ -210,7 +210,7 @@ impl Era<'_> {
                     .attempts
                     .iter()
                     .rfind(|it| it.step == attempt.step)?;
-                Some(self.case.clock_ms(attempt.ended) - self.twin.clock_ms(same.ended))
+                Some(millis(attempt.elapsed[1]) - millis(same.elapsed[1]))
             });
             lag.unwrap_or(0.0) / 1e3
         };

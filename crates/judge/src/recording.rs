@@ -20,6 +20,9 @@ pub struct Recording {
     pub ended: Time,
     /// How late the driver may be in waking a rank, or in applying an event.
     pub slack: Duration,
+    /// When the driver kept the whole job waiting for its own purposes, such as checking results,
+    /// from and until. That is no part of any step's time.
+    pub holds: Vec<(Time, Time)>,
     /// Every rank's calls and returns.
     pub entries: Vec<Entry>,
     /// Every engine's events.
@@ -102,6 +105,15 @@ impl Recording {
             disturbances: disturbances.collect(),
             ended: self.ended,
         }
+    }
+
+    /// The time that the job itself had taken by `at`.
+    pub(crate) fn elapsed(&self, at: Time) -> Duration {
+        let held = self
+            .holds
+            .iter()
+            .map(|&(from, until)| until.min(at) - from.max(self.started));
+        (at - self.started).saturating_sub(held.sum())
     }
 
     /// In the order of their beginnings.

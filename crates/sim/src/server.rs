@@ -1,0 +1,102 @@
+//! The ranks that share memory, run in the order of their wake-ups.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use fastrand::Rng;
+use graywire_engine::Gauges;
+use graywire_wire::{Rank, Time};
+
+use crate::host::{Host, Input, Output};
+use crate::luck;
+use crate::setup::Setup;
+
+/// How long a message takes between two ranks of a server, at least and at most.
+const LOCAL_LATENCY: [Duration; 2] = [Duration::from_micros(1), Duration::from_micros(10)];
+
+pub(crate) struct Server {
+    pub hosts: Vec<Host>,
+    pub output: Output,
+    /// When a host next has something to do.
+    pub wake: Time,
+    /// When a worker next needs its inputs.
+    pub chores_due: Time,
+    rng: Rng,
+}
+
+/// One rank's view of its server's backlogs. A server runs on one thread at a time.
+struct Backlogs {
+    own: usize,
+    all: Arc<[AtomicU64]>,
+}
+
+impl Gauges for Backlogs {
+    fn publish(&self, bytes: u64) {
+        self.all[self.own].store(bytes, Ordering::Relaxed);
+    }
+
+    fn read(&self, peer: Rank) -> u64 {
+        self.all[peer as usize % self.all.len()].load(Ordering::Relaxed)
+    }
+}
+
+impl Server {
+    pub fn new(setup: &Setup, index: u32) -> Self {
+        let nics = setup.scenario.fabric.topology.nics;
+        let all: Arc<[AtomicU64]> = (0..nics).map(|_| AtomicU64::new(0)).collect();
+        let mut output = Output::default();
+        let host = |nic: u32| {
+            let gauges = Arc::new(Backlogs {
+                own: nic as usize,
+                all: all.clone(),
+            });
+            Host::new(setup, index * nics + nic, gauges, &mut output)
+        };
+        Self {
+            hosts: (0..nics).map(host).collect(),
+            output,
+            wake: Time::ZERO,
+            chores_due: Time::NEVER,
+            rng: luck::stream(setup.scenario.seed, "server", &[index.into()]),
+        }
+    }
+
+    /// Lives through the round from `start` to `end`.
+    pub fn run(&mut self, setup: &Setup, start: Time, end: Time) {
+        let nics = self.hosts.len();
+        let mut wakes: Vec<_> = self
+            .hosts
+            .iter()
+            .map(|host| host.next_wake(setup, end))
+            .collect();
+        let mut held = vec![false; nics];
+        while let Some((place, &wake)) = (wakes.iter().enumerate())
+            .filter(|&(place, &wake)| wake <= end && !held[place])
+            .min_by_key(|&(_, &wake)| wake)
+        {
+            let now = wake.max(start);
+            let host = &mut self.hosts[place];
+            host.run(setup, now, &mut self.output);
+            (wakes[place], held[place]) = (host.next_wake(setup, end), host.is_held());
+            let from = host.rank;
+            for (to, message) in self.output.locals.drain(..) {
+                assert_eq!(
+                    to as usize / nics,
+                    from as usize / nics,
+                    "a local message left its server"
+                );
+                let latency = luck::between(&mut self.rng, LOCAL_LATENCY[0], LOCAL_LATENCY[1]);
+                let place = to as usize % nics;
+                self.hosts[place].post(now + latency, Input::Local(from, message));
+                wakes[place] = self.hosts[place].next_wake(setup, end);
+            }
+        }
+        self.wake = wakes.into_iter().min().unwrap_or(Time::NEVER);
+        let workers = self.hosts.iter().flat_map(Host::workers);
+        self.chores_due = workers
+            .map(|(_, worker)| worker.chores_due())
+            .min()
+            .unwrap_or(Time::NEVER);
+    }
+}

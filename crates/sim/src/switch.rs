@@ -1,0 +1,109 @@
+//! One switch's process: the chassis, when there is one, and the frames at its ports.
+
+use std::time::Duration;
+
+use graywire_judge::{Sample, Steering};
+use graywire_link::{Chassis, Heap, Misfit, Neighbour, SwitchId};
+use graywire_scenario::Link;
+use graywire_wire::Time;
+
+use crate::batch::Batch;
+use crate::host::Life;
+use crate::setup::Setup;
+
+/// How far ahead of its link a host may run, as for real processes.
+const MAX_LEAD: Duration = Duration::from_millis(20);
+
+pub(crate) struct Port {
+    pub neighbour: Neighbour,
+    pub inbound: Batch,
+    pub outbound: Batch,
+}
+
+pub(crate) struct Switch {
+    pub id: SwitchId,
+    pub life: Life,
+    pub chassis: Option<Chassis<Heap>>,
+    pub ports: Vec<Port>,
+    pub steering: Vec<Steering>,
+    /// When it next has something to do.
+    pub wake: Time,
+    /// No frame reaches it earlier than this, however long it lay in the socket.
+    pub woke_at: Time,
+    incarnation: u32,
+}
+
+impl Switch {
+    pub fn new(setup: &Setup, id: SwitchId) -> Result<Self, Misfit> {
+        let topology = &setup.scenario.fabric.topology;
+        let port = |port| Port {
+            neighbour: id.neighbour(topology, port),
+            inbound: Batch::default(),
+            outbound: Batch::default(),
+        };
+        let mut switch = Self {
+            id,
+            life: Life::Running,
+            chassis: None,
+            ports: (0..id.ports(topology)).map(port).collect(),
+            steering: Vec::new(),
+            wake: Time::ZERO,
+            woke_at: Time::ZERO,
+            incarnation: 0,
+        };
+        switch.boot(setup, Time::ZERO)?;
+        Ok(switch)
+    }
+
+    pub fn boot(&mut self, setup: &Setup, now: Time) -> Result<(), Misfit> {
+        let config = setup
+            .scenario
+            .chassis(self.id, self.incarnation, setup.key, MAX_LEAD);
+        self.chassis = Some(Chassis::new(&config, now)?);
+        self.incarnation += 1;
+        self.ports.iter_mut().for_each(|port| port.inbound.clear());
+        Ok(())
+    }
+
+    /// Takes in what its neighbours sent in the last round, and lives until `end`.
+    pub fn run(&mut self, setup: &Setup, end: Time) {
+        self.wake = Time::NEVER;
+        let Some(chassis) = self.chassis.as_mut().filter(|_| self.life == Life::Running) else {
+            return;
+        };
+        for (index, port) in (0..).zip(&mut self.ports) {
+            while let Some((at, frame)) = port.inbound.pop(Time::NEVER) {
+                chassis.handle_frame(at.max(self.woke_at), index, frame);
+            }
+            if let missed @ 1.. = port.inbound.take_missed() {
+                chassis.handle_missed(index, missed);
+            }
+        }
+        chassis.drain(end, |delivery| {
+            let at = delivery.at.max(self.woke_at);
+            self.ports[delivery.port as usize]
+                .outbound
+                .push(at, delivery.frame);
+        });
+        while let Some(change) = chassis.poll_change() {
+            self.steering.push(Steering {
+                at: chassis
+                    .telemetry(change.port)
+                    .map_or(end, |port| port.since),
+                link: Link::at(self.id, change.port, &setup.scenario.fabric.topology),
+                sick: change.sickness.is_some(),
+            });
+        }
+        self.wake = chassis.next_wake();
+    }
+
+    pub fn sample(&self, at: Time) -> Option<Sample> {
+        let chassis = self.chassis.as_ref()?;
+        let ports = (0..self.ports.len() as u32).map(|port| chassis.stats(port));
+        Some(Sample {
+            at,
+            switch: self.id,
+            ports: ports.collect(),
+        })
+    }
+}

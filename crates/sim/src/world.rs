@@ -1,0 +1,362 @@
+//! The whole fabric, advanced in rounds.
+//!
+//! Nothing that is sent arrives before one link delay has passed. So within a round no longer than
+//! that, no switch can affect another and no server anything but itself: the switches run, then the
+//! servers, each on any thread, and every frame still has its exact time. Between rounds frames
+//! change hands, the store works and the scenario's events strike. Idle time is skipped.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use graywire_engine::Event as Seen;
+use graywire_judge::{Entry, Recording};
+use graywire_link::{Misfit, Neighbour, SwitchId};
+use graywire_scenario::{Kind, Milestone, Timeline};
+use graywire_wire::{Rank, Time, Topology};
+use rayon::prelude::*;
+
+use crate::host::{Host, Input};
+use crate::server::Server;
+use crate::setup::Setup;
+use crate::store::Store;
+use crate::switch::Switch;
+
+/// Rounds are this long even if links are shorter, which delays frames by the difference.
+const SHORTEST_ROUND: Duration = Duration::from_micros(1);
+/// The store and events wait for the end of a round, so rounds are no longer than this.
+const LONGEST_ROUND: Duration = Duration::from_millis(1);
+/// A round is worth sharing among threads if the last one moved this many frames.
+const PARALLEL_FRAMES: usize = 256;
+/// And so are the workers' chores, if a step has this many bytes over all ranks.
+const PARALLEL_BYTES: u64 = 4 << 20;
+/// With no progress for this many deadlines after the last fault has ended, the job is stuck.
+const PATIENCE_DEADLINES: u32 = 8;
+
+pub(crate) struct World {
+    pub setup: Setup,
+    pub now: Time,
+    pub servers: Vec<Server>,
+    pub switches: Vec<Switch>,
+    pub store: Store,
+    pub timeline: Timeline,
+    pub recording: Recording,
+    /// How many ranks have passed each milestone, in each attempt.
+    passed: BTreeMap<(Milestone, u32), u32>,
+    /// For each workload, the most steps that any rank has behind it, and since when.
+    furthest: Vec<(u64, Time)>,
+    frames_moved: usize,
+}
+
+impl World {
+    pub fn new(setup: Setup) -> Result<Self, Misfit> {
+        let scenario = &setup.scenario;
+        let topology = scenario.fabric.topology;
+        Ok(Self {
+            now: Time::ZERO,
+            switches: SwitchId::all(&topology)
+                .map(|id| Switch::new(&setup, id))
+                .collect::<Result<_, _>>()?,
+            servers: (0..topology.servers)
+                .map(|index| Server::new(&setup, index))
+                .collect(),
+            store: Store::new(scenario.seed, topology.ranks()),
+            timeline: Timeline::new(&scenario.events),
+            recording: Recording {
+                slack: setup.nap,
+                switch_bytes_max: size_of::<graywire_switch::Switch>() as u64,
+                machine_kept_up: true,
+                simulated: true,
+                ..Recording::default()
+            },
+            passed: BTreeMap::new(),
+            furthest: vec![(0, Time::ZERO); setup.workloads.len()],
+            frames_moved: 0,
+            setup,
+        })
+    }
+
+    pub fn topology(&self) -> Topology {
+        self.setup.scenario.fabric.topology
+    }
+
+    pub fn host(&mut self, rank: Rank) -> &mut Host {
+        host(&mut self.servers, rank)
+    }
+
+    /// Runs until every workload has finished or is stuck. `progress` hears of each step.
+    pub fn run(&mut self, progress: &dyn Fn(u64)) -> Result<(), Misfit> {
+        let mut review_at = Time::ZERO;
+        loop {
+            self.round(review_at)?;
+            if self.now >= review_at {
+                let before = self.furthest[0].0;
+                if self.review() {
+                    return Ok(());
+                }
+                if self.furthest[0].0 > before {
+                    progress(self.furthest[0].0);
+                }
+                review_at = self.now + 4 * LONGEST_ROUND;
+            }
+        }
+    }
+
+    /// Runs one round, which ends by `limit`.
+    pub fn round(&mut self, limit: Time) -> Result<(), Misfit> {
+        let wakes = self
+            .servers
+            .iter()
+            .map(|it| it.wake)
+            .chain(self.switches.iter().map(|it| it.wake));
+        let first = wakes.fold(self.store.next_wake(), Time::min).max(self.now);
+        let length = self
+            .setup
+            .scenario
+            .fabric
+            .link_delay
+            .clamp(SHORTEST_ROUND, LONGEST_ROUND);
+        let end = (first + length)
+            .min(self.timeline.next_wake())
+            .min(limit)
+            .max(self.now);
+        let (setup, start) = (&self.setup, std::mem::replace(&mut self.now, end));
+        let parallel = std::mem::take(&mut self.frames_moved) >= PARALLEL_FRAMES;
+
+        each(
+            &mut self.switches,
+            parallel,
+            |it| it.wake <= end,
+            |it| it.run(setup, end),
+        );
+        self.move_frames_down();
+        if self.servers.iter().any(|server| server.chores_due <= end) {
+            self.do_chores();
+        }
+        let setup = &self.setup;
+        each(
+            &mut self.servers,
+            parallel,
+            |it| it.wake <= end,
+            |it| it.run(setup, start, end),
+        );
+        self.move_frames_up();
+
+        self.collect();
+        let servers = &mut self.servers;
+        self.store.advance(end, |rank, entry| {
+            post(servers, rank, end, Input::Entry(entry))
+        });
+        self.strike()
+    }
+
+    fn move_frames_down(&mut self) {
+        let (topology, nics) = (self.topology(), self.topology().nics as usize);
+        for from in 0..self.switches.len() {
+            for port in 0..self.switches[from].ports.len() {
+                let it = &mut self.switches[from].ports[port];
+                if it.outbound.len() == 0 {
+                    continue;
+                }
+                self.frames_moved += it.outbound.len();
+                let at = it.outbound.first_at();
+                match it.neighbour {
+                    Neighbour::Host(rank) => {
+                        let server = &mut self.servers[rank as usize / nics];
+                        server.wake = server.wake.min(at);
+                        server.hosts[rank as usize % nics]
+                            .from_leaf
+                            .append(&mut it.outbound);
+                    }
+                    Neighbour::Switch { id, port: far } => {
+                        let ends = self.switches.get_disjoint_mut([from, place(&topology, id)]);
+                        let [near, switch] = ends.expect("a link joins two switches of the fabric");
+                        switch.wake = switch.wake.min(at);
+                        switch.ports[far as usize]
+                            .inbound
+                            .append(&mut near.ports[port].outbound);
+                    }
+                }
+            }
+        }
+    }
+
+    fn move_frames_up(&mut self) {
+        let topology = self.topology();
+        let hosts = self.servers.iter_mut().flat_map(|server| &mut server.hosts);
+        for host in hosts.filter(|host| host.to_leaf.len() > 0) {
+            let (leaf, port) = topology.attachment(host.rank);
+            let switch = &mut self.switches[leaf as usize];
+            switch.wake = switch.wake.min(host.to_leaf.first_at());
+            switch.ports[port as usize]
+                .inbound
+                .append(&mut host.to_leaf);
+        }
+    }
+
+    fn do_chores(&mut self) {
+        let bytes = self.setup.scenario.job.step_bytes() * u64::from(self.topology().ranks());
+        let mut hosts: Vec<_> = self
+            .servers
+            .iter_mut()
+            .flat_map(|server| &mut server.hosts)
+            .collect();
+        each(
+            &mut hosts,
+            bytes >= PARALLEL_BYTES,
+            |_| true,
+            |host| host.do_chores(),
+        );
+        self.servers
+            .iter_mut()
+            .for_each(|server| server.chores_due = Time::NEVER);
+    }
+
+    /// Passes on what the hosts did in the round.
+    fn collect(&mut self) {
+        let (topology, mut progress, mut leaves) = (self.topology(), Vec::new(), Vec::new());
+        for output in self.servers.iter_mut().map(|server| &mut server.output) {
+            for (rank, append) in output.appends.drain(..) {
+                self.store.append(self.now, rank, append);
+            }
+            for seen in output.observations.drain(..) {
+                if let Seen::Excluded { link } = seen.event {
+                    leaves.push(topology.attachment(link).0 as usize);
+                }
+                self.recording.observations.push(seen);
+            }
+            progress.append(&mut output.progress);
+        }
+        leaves.sort_unstable();
+        leaves.dedup();
+        let samples = leaves
+            .into_iter()
+            .filter_map(|leaf| self.switches[leaf].sample(self.now));
+        self.recording.samples.extend(samples);
+        progress.sort_unstable();
+        for (at, milestone, attempt) in progress {
+            self.pass(at, milestone, attempt);
+        }
+    }
+
+    fn pass(&mut self, at: Time, milestone: Milestone, attempt: u32) {
+        let ranks = self.topology().ranks();
+        let count = self.passed.entry((milestone, attempt)).or_default();
+        *count += 1;
+        if *count < ranks && !matches!(milestone, Milestone::Return(_)) {
+            return;
+        }
+        self.passed.remove(&(milestone, attempt));
+        self.timeline.handle_milestone(at, milestone);
+        match milestone {
+            Milestone::Start if self.recording.started == Time::ZERO => self.recording.started = at,
+            Milestone::Step(_) => self.sample(),
+            _ => {}
+        }
+    }
+
+    pub fn sample(&mut self) {
+        let samples = self
+            .switches
+            .iter()
+            .filter_map(|switch| switch.sample(self.now));
+        self.recording.samples.extend(samples);
+    }
+
+    /// Takes stock of the workers, and returns whether there is nothing more to wait for.
+    fn review(&mut self) -> bool {
+        let job = &self.setup.scenario.job;
+        let mut hindmost = vec![u64::MAX; self.furthest.len()];
+        let hosts = self.servers.iter().flat_map(|server| &server.hosts);
+        for (index, worker) in hosts.flat_map(Host::workers) {
+            hindmost[*index] = hindmost[*index].min(worker.step());
+            if worker.step() > self.furthest[*index].0 {
+                self.furthest[*index] = (worker.step(), self.now);
+            }
+        }
+        let events = self.timeline.events();
+        let ends = (0..events.len()).map(|event| self.timeline.ends_at(event));
+        let calm_from = ends
+            .filter(|&at| at < Time::NEVER)
+            .max()
+            .unwrap_or_default();
+        let straggling = events.iter().map(|event| match event.kind {
+            Kind::Straggle { by } => by,
+            _ => Duration::ZERO,
+        });
+        let gap = job.compute + job.jitter + straggling.sum();
+        let calls = self
+            .setup
+            .workloads
+            .iter()
+            .map(|it| (it.calls.len() - it.overlapping) as u32);
+        let patience = job.deadline * (PATIENCE_DEADLINES + calls.max().unwrap_or(0)) + 2 * gap;
+        self.furthest
+            .iter()
+            .zip(hindmost)
+            .all(|(&(steps, since), hindmost)| {
+                if steps >= job.steps.into() {
+                    // Whoever missed the last step has nobody left to join.
+                    hindmost >= steps || self.now > since + 2 * job.deadline
+                } else {
+                    self.now > since.max(calm_from) + patience
+                }
+            })
+    }
+
+    /// The recording, with the histories of the workloads that ran beside the scenario's.
+    pub fn finish(mut self) -> (Recording, Vec<Vec<Entry>>) {
+        self.do_chores();
+        self.sample();
+        let mut recording = self.recording;
+        recording.ended = self.now;
+        for switch in self.switches {
+            recording.steering.extend(switch.steering);
+        }
+        let mut histories = vec![Vec::new(); self.setup.workloads.len()];
+        for host in self.servers.into_iter().flat_map(|server| server.hosts) {
+            for (history, entries) in histories.iter_mut().zip(host.into_entries()) {
+                history.extend(entries);
+            }
+        }
+        recording.entries = histories.remove(0);
+        (recording, histories)
+    }
+}
+
+/// Where `id` is among all switches, leaves first.
+pub(crate) fn place(topology: &Topology, id: SwitchId) -> usize {
+    match id {
+        SwitchId::Leaf(leaf) => leaf as usize,
+        SwitchId::Spine(spine) => (topology.leaves() + spine) as usize,
+    }
+}
+
+fn host(servers: &mut [Server], rank: Rank) -> &mut Host {
+    let nics = servers[0].hosts.len();
+    &mut servers[rank as usize / nics].hosts[rank as usize % nics]
+}
+
+/// Queues `input` for `rank`, between rounds.
+pub(crate) fn post(servers: &mut [Server], rank: Rank, at: Time, input: Input) {
+    host(servers, rank).post(at, input);
+    let server = &mut servers[rank as usize / servers[0].hosts.len()];
+    server.wake = server.wake.min(at);
+}
+
+fn each<T: Send>(
+    parts: &mut [T],
+    parallel: bool,
+    is_due: impl Fn(&T) -> bool + Sync,
+    run: impl Fn(&mut T) + Sync,
+) {
+    let run = |part: &mut T| {
+        if is_due(part) {
+            run(part);
+        }
+    };
+    if parallel {
+        parts.par_iter_mut().for_each(run);
+    } else {
+        parts.iter_mut().for_each(run);
+    }
+}
