@@ -90,7 +90,8 @@ impl<M: Memory> Chassis<M> {
             }
             // The host has counted it as sent, and a full queue must not look like wire loss.
             wire.stats.queue_drops += 1;
-            return self.switch.count_missed(port, 1);
+            wire.missed_entering = wire.missed_entering.wrapping_add(1);
+            return;
         }
         let Some(slot) = self.pool.store(frame, self.filler.expand(frame).len()) else {
             return self.handle_missed(port, 1);
@@ -110,7 +111,7 @@ impl<M: Memory> Chassis<M> {
     pub fn handle_missed(&mut self, port: u32, frames: u32) {
         if let Some(it) = self.ports.get_mut(port as usize) {
             it.inbound.stats.missed += u64::from(frames);
-            self.switch.count_missed(port, frames);
+            it.inbound.missed_entering = it.inbound.missed_entering.wrapping_add(frames);
         }
     }
 
@@ -240,7 +241,11 @@ impl<M: Memory> Chassis<M> {
     fn take_input(&mut self, port: u32, at: Time) {
         let it = &mut self.ports[port as usize];
         if it.inbound.next_due() <= at {
-            if let Some(slot) = it.inbound.pop(&mut self.pool) {
+            let arrived = it.inbound.pop(&mut self.pool);
+            if let missed @ 1.. = core::mem::take(&mut it.inbound.missed_arrived) {
+                self.switch.count_missed(port, missed);
+            }
+            if let Some(slot) = arrived {
                 self.ingress(port, slot);
             }
         } else if it.outbound.hazards.take_background(at, it.frame_times) {

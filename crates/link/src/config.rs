@@ -7,6 +7,7 @@ use graywire_switch::{Detection, HEADROOM_FRAMES, MAX_PORTS, Role};
 use graywire_wire::datagram::{ENVELOPE_BYTES, MAX_BYTES, PREFIX_BYTES};
 use graywire_wire::frame::MAX_OVERHEAD_BYTES;
 use graywire_wire::{Key, Rate, Topology};
+use serde::{Deserialize, Serialize};
 
 use crate::agenda::Entry;
 use crate::port::Port;
@@ -26,7 +27,7 @@ const MOST_SPARE_BYTES: usize = 256 << 20;
 const PADDING_BYTES: usize = 4096;
 
 /// Everything that a chassis and its switch are told.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Config {
     /// Which switch this is.
     pub id: SwitchId,
@@ -35,6 +36,7 @@ pub struct Config {
     /// The fabric.
     pub topology: Topology,
     /// The job's key.
+    #[serde(with = "KeyForm")]
     pub key: Key,
     /// The speed of an access link.
     pub nic_rate: Rate,
@@ -47,11 +49,24 @@ pub struct Config {
     /// The depth of each egress queue.
     pub queue_frames: u32,
     /// How the switch judges its links.
+    #[serde(with = "DetectionForm")]
     pub detection: Detection,
     /// How far ahead of its link's rate a host may run before its frames are missed.
     pub max_lead: Duration,
     /// Seeds every fault.
     pub seed: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Key")]
+struct KeyForm([u8; 16]);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Detection")]
+enum DetectionForm {
+    Off,
+    Counters,
+    Naive,
 }
 
 /// Something asked of a chassis that it has no room for.

@@ -12,7 +12,8 @@ const DUE: usize = 0;
 const NEXT: usize = 8;
 const LENGTH: usize = 12;
 const WIRE_BYTES: usize = 14;
-const FRAME: usize = 16;
+const MISSED_BEFORE: usize = 16;
+const FRAME: usize = 20;
 
 const CACHE_LINE_BYTES: usize = 64;
 const NO_SLOT: u32 = u32::MAX;
@@ -85,6 +86,13 @@ impl<M: Memory> Pool<M> {
 
     pub(crate) fn wire_bytes(&self, slot: Slot) -> usize {
         u16::from_le_bytes(self.read(slot, WIRE_BYTES)).into()
+    }
+
+    /// Notes how many frames the emulator missed just ahead of this one, and returns the old note.
+    pub(crate) fn replace_missed(&mut self, slot: Slot, frames: u32) -> u32 {
+        let old = u32::from_le_bytes(self.read(slot, MISSED_BEFORE));
+        self.write(slot, MISSED_BEFORE, frames.to_le_bytes());
+        old
     }
 
     pub(crate) fn due(&self, slot: Slot) -> Time {

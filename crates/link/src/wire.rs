@@ -20,6 +20,10 @@ const FRACTION_BITS: u32 = 20;
 #[derive(Debug)]
 pub(crate) struct Wire {
     pub(crate) stats: WireStats,
+    /// Frames that the emulator did not carry, as a count that travels with the next one that it
+    /// does. It must not reach the switch ahead of a report that was sent before them.
+    pub(crate) missed_entering: u32,
+    pub(crate) missed_arrived: u32,
     rate: Rate,
     delay: Duration,
     fractions_per_byte: u64,
@@ -39,6 +43,8 @@ impl Wire {
     pub(crate) fn new(rate: Rate, delay: Duration) -> Self {
         Self {
             stats: WireStats::default(),
+            missed_entering: 0,
+            missed_arrived: 0,
             rate,
             delay,
             fractions_per_byte: fractions_per_byte(rate, 1.0),
@@ -96,7 +102,10 @@ impl Wire {
     pub(crate) fn pop<M: Memory>(&mut self, pool: &mut Pool<M>) -> Option<Slot> {
         let due = self.next_due();
         if self.delayed.first_due() == due {
-            return self.delayed.pop(pool);
+            return self
+                .delayed
+                .pop(pool)
+                .inspect(|&slot| self.unload(pool, slot));
         }
         if self.overtaken.first_due() == due {
             return self.overtaken.pop(pool);
@@ -108,6 +117,7 @@ impl Wire {
             self.queue.set((pool.next(slot), count - 1));
         }
         if self.hazards.is_empty() && self.delayed.first_due() == Time::NEVER {
+            self.unload(pool, slot);
             return Some(slot);
         }
         self.strike(pool, slot, due)
@@ -115,6 +125,12 @@ impl Wire {
 
     fn strike<M: Memory>(&mut self, pool: &mut Pool<M>, slot: Slot, due: Time) -> Option<Slot> {
         let fate = self.hazards.fate(pool.wire_bytes(slot));
+        let stays_in_line = !fate.lost && fate.late.is_none();
+        // Even after a delay has ended, nothing may pass the frames that it still holds.
+        let delayed = !fate.delay.is_zero() || self.delayed.first_due() != Time::NEVER;
+        if !(delayed && stays_in_line) {
+            self.unload(pool, slot);
+        }
         if fate.lost {
             self.stats.lost += 1;
             pool.free(slot);
@@ -133,13 +149,18 @@ impl Wire {
         }
         if let Some(by) = fate.late {
             self.overtaken.push(pool, slot, arrival + by);
-        } else if arrival > due || self.delayed.first_due() != Time::NEVER {
-            // Even after a delay has ended, nothing may pass the frames that it still holds.
+        } else if delayed {
             self.delayed.push(pool, slot, arrival);
         } else {
             return Some(slot);
         }
         None
+    }
+
+    fn unload<M: Memory>(&mut self, pool: &mut Pool<M>, slot: Slot) {
+        self.missed_arrived = self
+            .missed_arrived
+            .wrapping_add(pool.replace_missed(slot, 0));
     }
 
     fn occupy(&mut self, now: Time, bytes: usize) {
@@ -157,6 +178,7 @@ impl Wire {
     }
 
     fn append<M: Memory>(&mut self, pool: &mut Pool<M>, slot: Slot, sent_at: Time) {
+        pool.replace_missed(slot, core::mem::take(&mut self.missed_entering));
         self.line.push(pool, slot, sent_at + self.delay);
         let (oldest, count) = self.queue.get();
         self.queue.set((oldest.or(Some(slot)), count + 1));

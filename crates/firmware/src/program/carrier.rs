@@ -1,0 +1,154 @@
+//! Carries a chassis's frames to and from its neighbours, many to a datagram.
+
+use core::net::SocketAddr;
+use core::time::Duration;
+
+use graywire_link::{Chassis, Memory, Neighbour};
+use graywire_wire::Time;
+use graywire_wire::datagram::{Envelope, Gaps, MAX_BYTES, PREFIX_BYTES};
+
+use super::memory::Shared;
+use super::socket::{Address, BATCH, Inbox, Outbox};
+use super::sys;
+use crate::message::Boot;
+
+/// A datagram can arrive while its batch is being read. A stamp later than this is a clock that was set.
+const MOST_AHEAD: Duration = Duration::from_millis(10);
+
+struct Peer {
+    address: Address,
+    gaps: Gaps,
+    /// For the next datagram to it.
+    envelope: Envelope,
+}
+
+impl Peer {
+    /// A machine may send from any of its addresses, so only a local peer's is known exactly.
+    fn is(&self, sender: &Address) -> bool {
+        let ip = self.address.ip();
+        sender.port() == self.address.port() && (sender.ip() == ip || !ip.is_loopback())
+    }
+}
+
+/// What one look at the socket found.
+pub(super) struct Intake {
+    /// Everything that arrived before this time is now in the chassis.
+    pub(super) complete_until: Time,
+    pub(super) datagrams: usize,
+    pub(super) strangers: u64,
+}
+
+pub(super) struct Carrier {
+    peers: &'static mut [Peer],
+    inbox: Inbox,
+    outbox: Outbox,
+    datagram_bytes: usize,
+    /// The port that the open datagram is for.
+    open: Option<u32>,
+}
+
+impl Carrier {
+    pub(super) fn new(shared: &mut Shared, boot: &Boot) -> Self {
+        let config = &boot.config;
+        let peer = |port| Peer {
+            address: Address::default(),
+            gaps: Gaps::default(),
+            envelope: Envelope {
+                link: match config.id.neighbour(&config.topology, port as u32) {
+                    Neighbour::Host(_) => 0,
+                    Neighbour::Switch { port, .. } => port,
+                },
+                boot: config.incarnation,
+                ..Envelope::default()
+            },
+        };
+        let mut carrier = Self {
+            peers: shared.slice(config.ports() as usize, peer),
+            inbox: Inbox::new(shared),
+            outbox: Outbox::new(shared),
+            datagram_bytes: boot.datagram_bytes.min(MAX_BYTES),
+            open: None,
+        };
+        // The socket outlives a switch, and what was sent to a dead one is gone.
+        while carrier.inbox.receive().len() == BATCH {}
+        carrier
+    }
+
+    pub(super) fn set_neighbour(&mut self, port: u32, address: SocketAddr) {
+        if let Some(peer) = self.peers.get_mut(port as usize) {
+            peer.address = address.into();
+        }
+    }
+
+    /// Gives the chassis a batch of what has arrived since `earliest`, each frame at the time when
+    /// the kernel took it in. So it makes no difference how long this process slept.
+    pub(super) fn receive(
+        &mut self,
+        chassis: &mut Chassis<Shared>,
+        earliest: Time,
+        now: Time,
+    ) -> Intake {
+        let wall_ahead_ns = sys::wall_clock_ns().wrapping_sub(now.0);
+        let batch = self.inbox.receive();
+        let (datagrams, mut strangers, mut at) = (batch.len(), 0, now);
+        for datagram in batch {
+            let stamp = datagram
+                .stamp_ns
+                .map(|it| Time(it.wrapping_sub(wall_ahead_ns)));
+            at = stamp
+                .filter(|&it| it < now + MOST_AHEAD)
+                .unwrap_or(now)
+                .max(earliest);
+            let Some((envelope, frames)) = Envelope::open(datagram.bytes) else {
+                strangers += 1;
+                continue;
+            };
+            let peer = self.peers.get_mut(envelope.link as usize);
+            let Some(peer) = peer.filter(|it| it.is(datagram.from)) else {
+                strangers += 1;
+                continue;
+            };
+            if let Some(missed) = peer.gaps.admit(&envelope, frames.clone().count() as u32) {
+                chassis.handle_missed(envelope.link, missed);
+                frames.for_each(|frame| chassis.handle_frame(at, envelope.link, frame));
+            }
+        }
+        let complete_until = if datagrams == BATCH { at.min(now) } else { now };
+        Intake {
+            complete_until,
+            datagrams,
+            strangers,
+        }
+    }
+
+    pub(super) fn send(&mut self, port: u32, frame: &[u8]) {
+        let bytes = self.outbox.open_bytes() + PREFIX_BYTES + frame.len();
+        if self.open != Some(port) || bytes > self.datagram_bytes {
+            self.begin(port);
+        }
+        self.outbox.append(&(frame.len() as u16).to_le_bytes());
+        self.outbox.append(frame);
+        let envelope = &mut self.peers[port as usize].envelope;
+        envelope.frames_before = envelope.frames_before.wrapping_add(1);
+    }
+
+    /// Tells a neighbour that its carrier is down, again and again, or once that it is back.
+    pub(super) fn signal_carrier(&mut self, port: u32, up: bool) {
+        let was_down = core::mem::replace(&mut self.peers[port as usize].envelope.no_carrier, !up);
+        if was_down || !up {
+            self.begin(port);
+        }
+    }
+
+    pub(super) fn flush(&mut self) {
+        self.outbox.flush();
+        self.open = None;
+    }
+
+    fn begin(&mut self, port: u32) {
+        let peer = &self.peers[port as usize];
+        self.outbox.open(peer.address);
+        self.outbox.append(&peer.envelope.to_bytes());
+        self.open = Some(port);
+    }
+}

@@ -1,0 +1,95 @@
+//! The program, from its first Rust instruction to its loop.
+//!
+//! Its stack is all the private memory that it has, and the switch's state takes most of that. So
+//! large values are built in place, and functions with large frames are kept from being inlined,
+//! which would make them add up.
+
+mod carrier;
+#[allow(unsafe_code)]
+mod memory;
+mod pace;
+mod rounds;
+#[allow(unsafe_code)]
+mod socket;
+#[allow(unsafe_code)]
+mod sys;
+
+use core::fmt::{Display, Write};
+use core::mem::MaybeUninit;
+
+use graywire_link::Chassis;
+use graywire_switch::Switch;
+use graywire_wire::Time;
+
+use self::carrier::Carrier;
+use self::memory::{Private, Shared};
+use self::pace::Pace;
+use self::rounds::Rounds;
+use crate::mailbox::Mailbox;
+use crate::message::Vitals;
+
+/// Runs the switch until it is killed.
+///
+/// # Safety
+///
+/// This must be the first call of a process that a launcher started. It must be made on the stack
+/// that begins at `stack_bottom`, and `kernel_stack` must be the stack pointer that was left.
+#[allow(unsafe_code)]
+pub unsafe extern "C" fn start(kernel_stack: *const usize, stack_bottom: *const u64) -> ! {
+    let mut switch = MaybeUninit::<Switch>::uninit();
+    // SAFETY: the caller vouches for both stacks and for the launcher's file. This function never
+    // returns, so its local lives as long as the process.
+    let (switch, private, (mailbox, shared)) = unsafe {
+        need(
+            "unmap its first stack",
+            memory::unmap_kernel_stack(kernel_stack),
+        );
+        let shared = need("map its packet buffer", Shared::map());
+        (&mut *&raw mut switch, Private::at(stack_bottom), shared)
+    };
+    assemble(switch, private, mailbox, shared).run()
+}
+
+#[inline(never)]
+fn assemble(
+    switch: &'static mut MaybeUninit<Switch>,
+    private: Private,
+    mailbox: &'static Mailbox,
+    mut shared: Shared,
+) -> &'static mut Rounds {
+    let parent = need("tie itself to its launcher", sys::introduce());
+    let cap_enforced = need("cap its memory", memory::cap());
+    let Some(boot) = mailbox.boot.read().filter(|it| it.launcher == parent) else {
+        fail(&"its launcher is gone");
+    };
+    let carrier = Carrier::new(&mut shared, &boot);
+    let now = sys::now();
+    let Some(switch) = Switch::init(switch, boot.config.switch(), now) else {
+        fail(&"it has too many ports");
+    };
+    let chassis = Chassis::assemble(&boot.config, switch, &mut shared, now);
+    shared.keep(Rounds {
+        chassis,
+        carrier,
+        mailbox,
+        pace: Pace::new(&boot),
+        private,
+        vitals: Vitals {
+            cap_enforced,
+            ..Vitals::default()
+        },
+        ports: boot.config.ports(),
+        reached: now,
+        excused_until: Time::ZERO,
+    })
+}
+
+fn need<T>(action: &str, result: Result<T, sys::Errno>) -> T {
+    result.unwrap_or_else(|errno| fail(&format_args!("cannot {action} (os error {errno})")))
+}
+
+/// Says why, and ends the process.
+pub fn fail(reason: &dyn Display) -> ! {
+    let _ = writeln!(sys::StandardError, "graywire-switch: {reason}");
+    sys::exit(1)
+}

@@ -1,0 +1,136 @@
+//! The program's loop: take orders, take in datagrams, run the chassis, send, report, rest.
+
+use core::time::Duration;
+
+use graywire_link::Chassis;
+use graywire_wire::{Kind, Time};
+
+use super::carrier::Carrier;
+use super::memory::{Private, Shared};
+use super::pace::{Pace, Rest};
+use super::sys;
+use crate::mailbox::Mailbox;
+use crate::message::{LATE_AFTER, Order, PortReport, Vitals};
+
+const REPORT_EVERY: Duration = Duration::from_millis(2);
+const MEASURE_STACK_EVERY: Duration = Duration::from_millis(100);
+
+/// How long after a pause its effects still show: in stale frames, and in gaps behind them.
+const AFTERMATH: Duration = Duration::from_millis(50);
+
+pub(super) struct Rounds {
+    pub(super) chassis: Chassis<Shared>,
+    pub(super) carrier: Carrier,
+    pub(super) mailbox: &'static Mailbox,
+    pub(super) pace: Pace,
+    pub(super) private: Private,
+    pub(super) vitals: Vitals,
+    pub(super) ports: u32,
+    /// How far the chassis has run.
+    pub(super) reached: Time,
+    pub(super) excused_until: Time,
+}
+
+impl Rounds {
+    pub(super) fn run(&mut self) -> ! {
+        let (mut report_at, mut measure_at) = (Time::ZERO, Time::ZERO);
+        loop {
+            // The clock is read first, so that a reading after a pause always comes with its order.
+            let now = sys::now();
+            self.take_orders();
+            let payload_before = self.vitals.data_frames;
+            let heard = self.exchange(now);
+            if now >= measure_at {
+                measure_at = now + MEASURE_STACK_EVERY;
+                self.vitals.high_water_bytes = self.private.high_water_bytes();
+            }
+            if now >= report_at {
+                report_at = now + REPORT_EVERY;
+                self.report();
+            }
+            if self.reached < now {
+                continue;
+            }
+            let payload = self.vitals.data_frames - payload_before;
+            match self
+                .pace
+                .rest(now, self.chassis.next_wake(), heard, payload)
+            {
+                Rest::Until(time) => sys::sleep_until(time),
+                Rest::Listen(at_most) => sys::wait_for_datagram(at_most),
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn take_orders(&mut self) {
+        while let Some(order) = self.mailbox.orders.pop() {
+            match order {
+                // The launcher has checked that it fits.
+                Order::SetFault(id, fault) => {
+                    let _ = self.chassis.set_fault(self.reached, id, &fault);
+                }
+                Order::ClearFault(id) => self.chassis.clear_fault(self.reached, id),
+                Order::SetNeighbour(port, address) => self.carrier.set_neighbour(port, address),
+                Order::Resume => self.excused_until = sys::now() + AFTERMATH,
+            }
+        }
+    }
+
+    /// Returns whether any datagram came.
+    #[inline(never)]
+    fn exchange(&mut self, now: Time) -> bool {
+        let excused = now < self.excused_until;
+        let missed_before = excused.then(|| self.missed());
+        if excused {
+            self.reached = now;
+            self.chassis.resume(now);
+        }
+        let intake = self.carrier.receive(&mut self.chassis, self.reached, now);
+        self.reached = intake.complete_until;
+        self.vitals.rounds += 1;
+        self.vitals.strangers += intake.strangers;
+        if let Some(before) = missed_before {
+            self.vitals.missed_in_pauses += self.missed() - before;
+        }
+
+        let (carrier, vitals) = (&mut self.carrier, &mut self.vitals);
+        self.chassis.drain(self.reached, |delivery| {
+            carrier.send(delivery.port, delivery.frame);
+            vitals.frames_sent += 1;
+            if Kind::of(delivery.frame) == Some(Kind::Data) && !excused {
+                let lag_ns = now.0.saturating_sub(delivery.at.0);
+                vitals.data_frames += 1;
+                vitals.frames_late += u64::from(lag_ns > LATE_AFTER.as_nanos() as u64);
+                vitals.total_lag_ns += lag_ns;
+                vitals.worst_lag_ns = vitals.worst_lag_ns.max(lag_ns);
+            }
+        });
+        self.carrier.flush();
+        while let Some(change) = self.chassis.poll_change() {
+            // If the launcher does not read them, the ports' reports still show the present state.
+            self.mailbox.changes.push(&(now, change));
+        }
+        intake.datagrams > 0
+    }
+
+    #[inline(never)]
+    fn report(&mut self) {
+        for (port, board) in (0..self.ports).zip(&self.mailbox.ports) {
+            self.carrier
+                .signal_carrier(port, self.chassis.carrier(port));
+            board.post(&PortReport {
+                stats: self.chassis.stats(port),
+                telemetry: self.chassis.telemetry(port).unwrap_or_default(),
+            });
+        }
+        self.carrier.flush();
+        self.mailbox.vitals.post(&self.vitals);
+    }
+
+    fn missed(&self) -> u64 {
+        (0..self.ports)
+            .map(|port| self.chassis.stats(port).inbound.missed)
+            .sum()
+    }
+}
