@@ -4,6 +4,7 @@ use graywire_wire::{Key, Rank};
 use serde::{Deserialize, Serialize};
 
 use crate::GroupId;
+use crate::outcome::LastVote;
 
 const PURPOSE: &str = "log entry";
 
@@ -38,7 +39,7 @@ pub(crate) enum Entry {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Motion {
     Freeze {
-        vote: u64,
+        vote: LastVote,
         complaint: Option<Complaint>,
     },
     /// The call that this rank made, where ranks disagree.

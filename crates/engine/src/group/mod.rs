@@ -339,15 +339,10 @@ impl Group {
                 ..
             } => match *motion {
                 Motion::Freeze { vote, complaint } => {
-                    let member = roster.member_of(by)?;
                     if let Some(complaint) = complaint {
                         blame.note_complaint(by, complaint, roster);
                     }
-                    Some(Fact::Frozen {
-                        epoch,
-                        member,
-                        vote,
-                    })
+                    Some(Fact::Frozen { epoch, vote })
                 }
                 Motion::Testify {
                     signature,

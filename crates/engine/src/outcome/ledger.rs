@@ -1,6 +1,16 @@
 use std::collections::BTreeSet;
 
 use graywire_plan::Member;
+use serde::{Deserialize, Serialize};
+
+/// A member's last word in an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LastVote {
+    /// How many numbers it had voted for.
+    pub count: u64,
+    /// Whether it knew that they had all committed, in which case every member holds them.
+    pub committed: bool,
+}
 
 /// What an entry of the job's log means for one communicator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -18,10 +28,8 @@ pub enum Fact {
     Frozen {
         /// The epoch.
         epoch: u32,
-        /// Which member.
-        member: Member,
-        /// How many numbers it had voted for.
-        vote: u64,
+        /// Its vote.
+        vote: LastVote,
     },
     /// Votes frozen from here on come too late for this epoch.
     Closed(u32),
@@ -44,7 +52,7 @@ pub struct Ledger {
     earlier_collectives: u64,
     troubled: bool,
     lowest_vote: Option<u64>,
-    root_froze: bool,
+    decided: bool,
     newcomers: BTreeSet<Member>,
 }
 
@@ -56,7 +64,7 @@ impl Ledger {
             earlier_collectives: 0,
             troubled: false,
             lowest_vote: None,
-            root_froze: false,
+            decided: false,
             newcomers: BTreeSet::new(),
         }
     }
@@ -83,7 +91,7 @@ impl Ledger {
 
     /// Whether no member can hold less than the lowest vote, so that closing now fences nobody.
     pub fn is_decided(&self) -> bool {
-        self.root_froze || self.lowest_vote == Some(0)
+        self.decided
     }
 
     pub(super) fn is_newcomer(&self, member: Member) -> bool {
@@ -101,14 +109,10 @@ impl Ledger {
                     return Some(self.end(self.lowest_vote.unwrap_or(0)));
                 }
             }
-            Fact::Frozen {
-                epoch,
-                member,
-                vote,
-            } if epoch == self.epoch => {
+            Fact::Frozen { epoch, vote } if epoch == self.epoch => {
                 self.troubled = true;
-                self.root_froze |= member == 0;
-                self.lowest_vote = Some(self.lowest_vote.map_or(vote, |lowest| lowest.min(vote)));
+                self.decided |= vote.committed;
+                self.lowest_vote = Some(self.lowest_vote.unwrap_or(u64::MAX).min(vote.count));
             }
             Fact::Closed(epoch) if epoch == self.epoch => {
                 return self.lowest_vote.map(|vote| self.end(vote));

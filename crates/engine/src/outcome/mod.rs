@@ -21,7 +21,7 @@ mod participant;
 mod tree;
 mod voter;
 
-pub use ledger::{Fact, Ledger, Record};
+pub use ledger::{Fact, LastVote, Ledger, Record};
 pub use participant::{Output, Participant, Standing};
 pub use tree::Tree;
 pub use voter::{Ballot, Stamp};

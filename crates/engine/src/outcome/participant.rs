@@ -3,7 +3,7 @@ use std::collections::VecDeque;
 use graywire_plan::Member;
 
 use super::voter::{Tally, Voter};
-use super::{Ballot, Fact, Ledger, Record, Stamp, Tree};
+use super::{Ballot, Fact, LastVote, Ledger, Record, Stamp, Tree};
 
 /// Whether a member may make calls, and if not, why.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -158,9 +158,15 @@ impl Participant {
     }
 
     /// Stops voting, and returns the vote that must now go in the log, unless that was done already.
-    pub fn freeze(&mut self) -> Option<u64> {
+    pub fn freeze(&mut self) -> Option<LastVote> {
         let first = self.is_seated() && !std::mem::replace(&mut self.voter.frozen, true);
-        first.then_some(self.voter.voted)
+        let Voter {
+            voted, committed, ..
+        } = self.voter;
+        first.then_some(LastVote {
+            count: voted,
+            committed: voted == committed,
+        })
     }
 
     /// Gives up on every call that is not OK yet. The vote must have been frozen.

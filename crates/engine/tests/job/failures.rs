@@ -1,0 +1,192 @@
+use std::time::Duration;
+
+use graywire_engine::{Done, Error, GroupId, Request, Ticket, settling_margin};
+use graywire_plan::Collective;
+use graywire_wire::Rank;
+
+use crate::harness::{DEADLINE, Job, buffers, call};
+
+const N: usize = 1000;
+
+fn start_all_but(job: &mut Job, absent: &[Rank]) -> Vec<(Rank, Ticket)> {
+    let ranks = job
+        .ranks()
+        .into_iter()
+        .filter(|rank| !absent.contains(rank));
+    ranks.map(|rank| job.all_reduce(rank, N)).collect()
+}
+
+#[track_caller]
+fn assert_all_fail(job: &mut Job, tickets: Vec<(Rank, Ticket)>, message: &str) {
+    for ticket in tickets {
+        let ended = job.wait(ticket);
+        assert_eq!(
+            ended.result.unwrap_err().to_string(),
+            message,
+            "at rank {}",
+            ticket.0
+        );
+        assert!(
+            ended.output.iter().all(|&element| element == 0),
+            "a failed call wrote its output"
+        );
+    }
+}
+
+#[track_caller]
+fn assert_recovers(job: &mut Job) {
+    let ranks = job.ranks();
+    job.join(GroupId::WORLD, &ranks);
+    for ticket in start_all_but(job, &[]) {
+        assert!(job.wait(ticket).output == vec![ranks.iter().sum::<u32>() as i32; N]);
+    }
+}
+
+#[test]
+fn an_exit_fails_the_step_at_once_and_a_replacement_resumes_it() {
+    for victim in [0, 4] {
+        let mut job = Job::new(3, 3);
+        let (tickets, killed_at) = (start_all_but(&mut job, &[victim]), job.now);
+        job.kill(victim);
+        let message = format!(
+            "step 0 failed: rank {victim} (server {}) exited",
+            victim / 3
+        );
+        assert_all_fail(&mut job, tickets, &message);
+        assert!(job.now - killed_at < Duration::from_millis(50));
+        job.start(victim);
+        assert_recovers(&mut job);
+    }
+}
+
+#[test]
+fn a_root_that_dies_having_told_only_some_leaves_the_step_ok_everywhere() {
+    let mut job = Job::new(2, 3);
+    job.muted.insert((0, 1));
+    let barrier = || Request::Collective(call(Collective::Barrier, 0), buffers(&[], 0));
+    let tickets: Vec<_> = (0..6)
+        .map(|rank| job.submit(rank, GroupId::WORLD, barrier()))
+        .collect();
+    assert_eq!(job.wait(tickets[5]).result, Ok(Done::Finished));
+    job.kill(0);
+    assert_eq!(job.wait(tickets[1]).result, Ok(Done::Finished));
+}
+
+#[test]
+fn a_straggler_fails_nothing_inside_the_deadline_and_is_named_beyond_it() {
+    let mut job = Job::new(3, 3);
+    let mut tickets = start_all_but(&mut job, &[5]);
+    job.run_for(DEADLINE - settling_margin(DEADLINE) - Duration::from_millis(10));
+    tickets.push(job.all_reduce(5, N));
+    tickets
+        .into_iter()
+        .for_each(|ticket| assert_eq!(job.wait(ticket).result, Ok(Done::Finished)));
+
+    let mut tickets = start_all_but(&mut job, &[5]);
+    job.run_for(DEADLINE);
+    tickets.push(job.all_reduce(5, N));
+    assert_all_fail(
+        &mut job,
+        tickets,
+        "step 1 failed: rank 5 (server 1) had not made the call by the deadline",
+    );
+    assert_recovers(&mut job);
+}
+
+#[test]
+fn a_rank_paused_past_the_deadline_is_named() {
+    for victim in [0, 3, 5] {
+        let mut job = Job::new(3, 3);
+        let mut tickets = start_all_but(&mut job, &[]);
+        let own = tickets.remove(victim as usize);
+        job.set_paused(victim, true);
+        let message = format!(
+            "step 0 failed: rank {victim} (server {}) stopped answering",
+            victim / 3
+        );
+        assert_all_fail(&mut job, tickets, &message);
+        job.set_paused(victim, false);
+        assert_all_fail(&mut job, vec![own], &message);
+        assert_recovers(&mut job);
+    }
+}
+
+#[test]
+fn the_odd_one_out_is_named_long_before_the_deadline() {
+    for (odd, elements) in [(0, 0), (4, N + 1), (8, 1_000_000)] {
+        let mut job = Job::new(3, 3);
+        let (mut tickets, began) = (start_all_but(&mut job, &[odd]), job.now);
+        tickets.push(job.all_reduce(odd, elements));
+        let message = format!(
+            "step 0 failed: rank {odd} (server {}) called all-reduce of i32[{elements}] (exact sum), \
+             but rank {} (server 0) called all-reduce of i32[{N}] (exact sum)",
+            odd / 3,
+            u32::from(odd == 0),
+        );
+        assert_all_fail(&mut job, tickets, &message);
+        assert!(job.now - began < DEADLINE / 4);
+        assert_recovers(&mut job);
+    }
+}
+
+#[test]
+fn splits_that_do_not_fit_never_commit() {
+    let mut job = Job::new(2, 1);
+    let splits = [(vec![0, 0], vec![0, 0]), (vec![1, 0], vec![0, 0])];
+    let tickets = (0..).zip(splits).map(|(rank, (send, receive))| {
+        let request = Request::Collective(
+            call(Collective::AllToAll { send, receive }, 0),
+            buffers(&[1], 0),
+        );
+        job.submit(rank, GroupId::WORLD, request)
+    });
+    for ticket in tickets.collect::<Vec<_>>() {
+        assert!(matches!(
+            job.wait(ticket).result,
+            Err(Error::Failed { step: 0, .. })
+        ));
+    }
+}
+
+#[test]
+fn a_rank_that_gives_up_is_fenced_and_the_rest_fail() {
+    let mut job = Job::new(2, 2);
+    let mut tickets = start_all_but(&mut job, &[1]);
+    let now = job.now;
+    job.engine(3).abandon(now, GroupId::WORLD);
+    assert_eq!(
+        job.wait(tickets.remove(2)).result,
+        Err(Error::Fenced { step: 0 })
+    );
+    assert_all_fail(
+        &mut job,
+        tickets,
+        "step 0 failed: rank 3 (server 1) abandoned the step",
+    );
+    assert_recovers(&mut job);
+}
+
+#[test]
+fn survivors_can_go_on_as_a_smaller_communicator() {
+    let (mut job, survivors) = (Job::new(3, 2), [2, 3, 4, 5]);
+    job.kill(0);
+    job.kill(1);
+    let now = job.now;
+    let groups = survivors.map(|rank| job.engine(rank).open(now, "shrunk", &survivors).unwrap());
+    job.join(groups[0], &survivors);
+}
+
+#[test]
+fn four_thousand_ranks_settle_a_silent_root_in_a_few_writes() {
+    let mut job = Job::new(512, 8);
+    let (tickets, began) = (start_all_but(&mut job, &[0]), job.now);
+    job.set_paused(0, true);
+    let last = tickets[tickets.len() - 1];
+    let ended = job.wait(last);
+    assert_eq!(
+        ended.result.unwrap_err().to_string(),
+        "step 0 failed: rank 0 (server 0) stopped answering"
+    );
+    println!("{} appends, {:?}", job.appends, ended.at - began);
+    assert!(job.appends < 100, "{} writes", job.appends);
+}

@@ -1,0 +1,323 @@
+//! A job of engines on a perfect network, in virtual time. Links and switches are the simulator's
+//! business; this is for what callers see.
+
+use std::any::Any;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use graywire_engine::*;
+use graywire_plan::{Collective, Layout};
+use graywire_sum::{Dtype, Op, SumMode};
+use graywire_wire::{Key, Rank, Time};
+
+pub const DEADLINE: Duration = Duration::from_secs(2);
+const WIRE: Duration = Duration::from_micros(100);
+const STORE: Duration = Duration::from_millis(2);
+
+struct NoGauges;
+
+impl Gauges for NoGauges {
+    fn publish(&self, _: u64) {}
+    fn read(&self, _: Rank) -> u64 {
+        0
+    }
+}
+
+enum Input {
+    Frame(Vec<u8>),
+    Local(Rank, Message),
+}
+
+struct Process {
+    engine: Engine,
+    inbox: VecDeque<(Time, Input)>,
+    entries_read: usize,
+    wake: Time,
+    paused: bool,
+}
+
+pub struct Job {
+    pub now: Time,
+    pub config: Config,
+    processes: Vec<Option<Process>>,
+    incarnations: Vec<u32>,
+    log: Vec<(Time, Append)>,
+    /// Writes asked of the store, repeats included.
+    pub appends: usize,
+    /// Links that lose everything.
+    pub dead_links: BTreeSet<Rank>,
+    /// Loses the messages within a server, from and to these ranks.
+    pub muted: BTreeSet<(Rank, Rank)>,
+    pub events: Vec<(Rank, Event)>,
+    completions: BTreeMap<(Rank, Ticket), Ended>,
+}
+
+pub struct Ended {
+    pub at: Time,
+    pub result: Result<Done, Error>,
+    pub output: Vec<i32>,
+}
+
+pub struct Pair {
+    input: Vec<u8>,
+    output: Vec<u8>,
+}
+
+impl Buffers for Pair {
+    fn input(&self) -> &[u8] {
+        &self.input
+    }
+    fn output(&mut self) -> &mut [u8] {
+        &mut self.output
+    }
+}
+
+pub fn buffers(input: &[i32], output_elements: usize) -> Box<Pair> {
+    let input = input.iter().flat_map(|value| value.to_le_bytes()).collect();
+    Box::new(Pair {
+        input,
+        output: vec![0; 4 * output_elements],
+    })
+}
+
+pub fn call(collective: Collective, elements: usize) -> Call {
+    Call {
+        collective,
+        elements,
+        dtype: Dtype::I32,
+        op: Op::Sum,
+        sum: SumMode::Exact,
+        step: None,
+    }
+}
+
+impl Job {
+    /// A job whose ranks have all joined.
+    pub fn new(servers: u32, nics: u32) -> Self {
+        let config = Config {
+            rank: 0,
+            incarnation: 0,
+            layout: Arc::new(Layout::uniform(servers, nics, 32)),
+            key: Key([7; 16]),
+            policy: Policy {
+                detection: Detection::Off,
+                ..Policy::default()
+            },
+            network: Network {
+                fabric: None,
+                rate: None,
+                link_delay: WIRE / 2,
+                frame_bytes: 4096,
+                queue_bytes: 1 << 20,
+                cross_rail: true,
+            },
+        };
+        let mut job = Self {
+            now: Time(1),
+            config,
+            processes: (0..servers * nics).map(|_| None).collect(),
+            incarnations: vec![0; (servers * nics) as usize],
+            log: Vec::new(),
+            appends: 0,
+            dead_links: BTreeSet::new(),
+            muted: BTreeSet::new(),
+            events: Vec::new(),
+            completions: BTreeMap::new(),
+        };
+        job.ranks().into_iter().for_each(|rank| job.start(rank));
+        job.join(GroupId::WORLD, &job.ranks());
+        job
+    }
+
+    pub fn ranks(&self) -> Vec<Rank> {
+        (0..self.config.layout.size()).collect()
+    }
+
+    pub fn start(&mut self, rank: Rank) {
+        let incarnation = self.incarnations[rank as usize];
+        self.incarnations[rank as usize] += 1;
+        let config = Config {
+            rank,
+            incarnation,
+            ..self.config.clone()
+        };
+        let engine = Engine::new(config, Arc::new(PrivateHeap), Arc::new(NoGauges), self.now);
+        let inbox = VecDeque::new();
+        self.processes[rank as usize] = Some(Process {
+            engine,
+            inbox,
+            entries_read: 0,
+            wake: self.now,
+            paused: false,
+        });
+    }
+
+    /// Ends a process, as seen by its server and by one rank of the next.
+    pub fn kill(&mut self, rank: Rank) {
+        self.processes[rank as usize] = None;
+        let (layout, now) = (Arc::clone(&self.config.layout), self.now);
+        let server = layout.server_of(rank);
+        let buddy = layout.members_of((server + 1) % layout.servers())[0];
+        let incarnation = self.incarnations[rank as usize] - 1;
+        for &witness in layout.members_of(server).iter().chain([&buddy]) {
+            if self.processes[witness as usize].is_some() {
+                self.engine(witness)
+                    .handle_exit(now, rank, incarnation, false);
+            }
+        }
+    }
+
+    pub fn set_paused(&mut self, rank: Rank, paused: bool) {
+        self.process(rank).paused = paused;
+    }
+
+    pub fn engine(&mut self, rank: Rank) -> &mut Engine {
+        let process = self.process(rank);
+        process.wake = Time::ZERO;
+        &mut process.engine
+    }
+
+    pub fn submit(&mut self, rank: Rank, group: GroupId, request: Request) -> (Rank, Ticket) {
+        let now = self.now;
+        (
+            rank,
+            self.engine(rank).submit(now, group, request, DEADLINE),
+        )
+    }
+
+    /// Starts an all-reduce in the world of `elements` copies of the rank's number.
+    pub fn all_reduce(&mut self, rank: Rank, elements: usize) -> (Rank, Ticket) {
+        let buffers = buffers(&vec![rank as i32; elements], elements);
+        self.submit(
+            rank,
+            GroupId::WORLD,
+            Request::Collective(call(Collective::AllReduce, elements), buffers),
+        )
+    }
+
+    pub fn join(&mut self, group: GroupId, ranks: &[Rank]) {
+        let tickets: Vec<_> = ranks
+            .iter()
+            .map(|&rank| self.submit(rank, group, Request::Join))
+            .collect();
+        for ticket in tickets {
+            self.wait(ticket).result.unwrap();
+        }
+    }
+
+    pub fn wait(&mut self, ticket: (Rank, Ticket)) -> Ended {
+        let limit = self.now + DEADLINE;
+        loop {
+            if let Some(ended) = self.completions.remove(&ticket) {
+                return ended;
+            }
+            assert!(self.step(limit), "{ticket:?} outlived its deadline");
+        }
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        let limit = self.now + span;
+        while self.step(limit) {}
+        self.now = limit;
+    }
+
+    fn process(&mut self, rank: Rank) -> &mut Process {
+        self.processes[rank as usize].as_mut().unwrap()
+    }
+
+    fn due(&self, rank: Rank) -> Time {
+        let Some(process) = self.processes[rank as usize]
+            .as_ref()
+            .filter(|process| !process.paused)
+        else {
+            return Time::NEVER;
+        };
+        let inputs = [
+            process.inbox.front().map(|input| input.0),
+            self.log.get(process.entries_read).map(|entry| entry.0),
+        ];
+        inputs.into_iter().flatten().fold(process.wake, Time::min)
+    }
+
+    /// Runs every process that is due next, unless that is after `limit`.
+    fn step(&mut self, limit: Time) -> bool {
+        let ranks = 0..self.config.layout.size();
+        let next = ranks.clone().map(|rank| self.due(rank)).min().unwrap();
+        if next > limit {
+            return false;
+        }
+        self.now = self.now.max(next);
+        for rank in ranks {
+            if self.due(rank) <= self.now {
+                self.turn(rank);
+            }
+        }
+        true
+    }
+
+    fn turn(&mut self, rank: Rank) {
+        let (now, mut process) = (self.now, self.processes[rank as usize].take().unwrap());
+        let engine = &mut process.engine;
+        while let Some((_, input)) = process.inbox.pop_front_if(|input| input.0 <= now) {
+            match input {
+                Input::Frame(frame) => engine.handle_frame(now, &frame),
+                Input::Local(from, message) => engine.handle_local(now, from, message),
+            }
+        }
+        for (_, entry) in self.log[process.entries_read..]
+            .iter()
+            .take_while(|entry| entry.0 <= now)
+        {
+            engine.handle_entry(now, &entry.value);
+            process.entries_read += 1;
+        }
+        engine.advance(now);
+
+        while let Some((to, message)) = engine.poll_local() {
+            if !self.muted.contains(&(rank, to)) {
+                self.deliver(to, Input::Local(rank, message));
+            }
+        }
+        let mut frame = [0; 8192];
+        while let Some((to, length)) = engine.poll_frame(now, &mut frame) {
+            if !self.dead_links.contains(&rank) && !self.dead_links.contains(&to) {
+                self.deliver(to, Input::Frame(frame[..length].to_vec()));
+            }
+        }
+        while let Some(append) = engine.poll_append() {
+            self.appends += 1;
+            if self.log.iter().all(|(_, entry)| entry.key != append.key) {
+                self.log.push((now + STORE, append));
+            }
+        }
+        while let Some(Completion {
+            ticket,
+            result,
+            buffers,
+        }) = engine.poll_completion()
+        {
+            let pair = buffers.map(|buffers| (buffers as Box<dyn Any>).downcast::<Pair>().unwrap());
+            let words = pair.iter().flat_map(|pair| pair.output.as_chunks().0);
+            let output = words.copied().map(i32::from_le_bytes).collect();
+            self.completions.insert(
+                (rank, ticket),
+                Ended {
+                    at: now,
+                    result,
+                    output,
+                },
+            );
+        }
+        self.events
+            .extend(std::iter::from_fn(|| engine.poll_event()).map(|(_, event)| (rank, event)));
+        process.wake = engine.next_wake(now).max(now + Duration::from_micros(1));
+        self.processes[rank as usize] = Some(process);
+    }
+
+    fn deliver(&mut self, to: Rank, input: Input) {
+        if let Some(process) = &mut self.processes[to as usize] {
+            process.inbox.push_back((self.now + WIRE, input));
+        }
+    }
+}

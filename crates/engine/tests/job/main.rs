@@ -1,0 +1,5 @@
+//! What callers of a whole job of engines see.
+
+mod calls;
+mod failures;
+mod harness;

@@ -1,0 +1,337 @@
+//! A model check of the shipped outcome protocol.
+//!
+//! Every interleaving of these is explored: members finish overlapping collectives in any order, ballots
+//! are delayed, reordered or never delivered, each process reads the log at its own pace, writes reach the
+//! log late or never, any process freezes, closes or gives up at any moment, members rejoin and retry, and
+//! a rank is taken over while its old process runs on. A crash or a pause is a process that takes no
+//! further step, which the interleavings already include.
+
+use std::collections::BTreeSet;
+
+use graywire_engine::outcome::{
+    Ballot, Fact, LastVote, Output, Participant, Stamp, Standing, Tree,
+};
+use graywire_plan::{Layout, Member};
+use stateright::{Checker, Model, Property};
+
+#[derive(Clone)]
+struct Protocol {
+    layout: Layout,
+    /// Overlapping collectives in each epoch.
+    calls: u64,
+    /// Epochs in which members join and make calls.
+    epochs: u32,
+    /// How many times in all a process may freeze its vote.
+    freezes: u8,
+    /// Whether one rank may be taken over.
+    takeover: bool,
+    bug: Option<Bug>,
+}
+
+/// Departures from the protocol that the check must catch.
+#[derive(Clone, Copy, PartialEq)]
+enum Bug {
+    FreezesLessThanItVoted,
+    GivingUpMeansFailed,
+    NewcomerIsNotAnnounced,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Process {
+    member: Member,
+    participant: Participant,
+    read: usize,
+    /// A write that the store has not taken yet.
+    writing: Option<Fact>,
+    /// The epoch that it has joined, and the numbers of its calls that are still open.
+    joined: Option<(u32, std::ops::Range<u64>)>,
+    held: BTreeSet<(u32, u64)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct State {
+    processes: Vec<Process>,
+    log: Vec<Fact>,
+    /// Sender, receiver, epoch and ballot, in one fixed order so that equal states look equal.
+    network: Vec<(Member, Member, u32, Ballot)>,
+    freezes: u8,
+    ok: BTreeSet<(u32, u64)>,
+    failed: BTreeSet<(u32, u64)>,
+    ok_without_result: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Hold(u64),
+    Receive(usize),
+    Read,
+    Write,
+    Freeze,
+    GiveUp,
+    Close,
+    Rejoin,
+    BeTakenOver,
+}
+
+impl Protocol {
+    fn process(&self, member: Member, incarnation: u32) -> Process {
+        let tree = Tree::new(&self.layout, member);
+        let mut participant = Participant::new(member, incarnation, self.layout.size(), tree);
+        participant.join();
+        let writing = (incarnation > 0).then_some(Fact::Replaced {
+            member,
+            incarnation,
+        });
+        Process {
+            member,
+            participant,
+            read: 0,
+            writing,
+            joined: None,
+            held: BTreeSet::new(),
+        }
+    }
+
+    fn steps(&self, state: &State, process: &Process) -> Vec<Step> {
+        let (participant, ledger) = (&process.participant, process.participant.ledger());
+        let may_write =
+            process.writing.is_none() && participant.is_seated() && ledger.epoch() < self.epochs;
+        let mut steps = Vec::new();
+        if let Some((epoch, open)) = &process.joined {
+            steps.extend(
+                open.clone()
+                    .filter(|&number| !process.held.contains(&(*epoch, number)))
+                    .map(Step::Hold),
+            );
+        }
+        let is_ours = |&(_, to, epoch, _): &(Member, Member, u32, Ballot)| {
+            to == process.member && epoch <= ledger.epoch()
+        };
+        steps.extend(
+            (0..state.network.len())
+                .filter(|&at| is_ours(&state.network[at]))
+                .map(Step::Receive),
+        );
+        let has_dropped = matches!(participant.standing(), Standing::Failed | Standing::Fenced);
+        let optional = [
+            (Step::Read, process.read < state.log.len()),
+            (Step::Write, process.writing.is_some()),
+            (
+                Step::Freeze,
+                may_write && !participant.is_frozen() && state.freezes < self.freezes,
+            ),
+            (
+                Step::GiveUp,
+                participant.is_frozen() && process.joined.is_some(),
+            ),
+            (
+                Step::Close,
+                may_write
+                    && ledger.lowest_vote().is_some()
+                    && !state.log.contains(&Fact::Closed(ledger.epoch())),
+            ),
+            (Step::Rejoin, has_dropped && ledger.epoch() < self.epochs),
+            (
+                Step::BeTakenOver,
+                self.takeover && state.processes.len() == self.layout.size() as usize,
+            ),
+        ];
+        steps.extend(
+            optional
+                .into_iter()
+                .filter_map(|(step, possible)| possible.then_some(step)),
+        );
+        steps
+    }
+
+    fn take(&self, state: &mut State, index: usize, step: Step) {
+        let process = &mut state.processes[index];
+        let (member, epoch) = (process.member, process.participant.ledger().epoch());
+        match step {
+            Step::Hold(number) => {
+                process.held.insert((epoch, number));
+                process.participant.hold(number, Stamp::default());
+            }
+            Step::Receive(at) => {
+                let (from, _, epoch, ballot) = state.network.remove(at);
+                process.participant.handle_ballot(from, epoch, ballot);
+            }
+            Step::Read => {
+                process.participant.handle_fact(state.log[process.read]);
+                process.read += 1;
+            }
+            Step::Write => state.log.extend(process.writing.take()),
+            Step::Freeze => {
+                state.freezes += 1;
+                let shortfall = u64::from(self.bug == Some(Bug::FreezesLessThanItVoted));
+                let vote = process.participant.freeze().map(|vote| LastVote {
+                    count: vote.count.saturating_sub(shortfall),
+                    ..vote
+                });
+                process.writing = vote.map(|vote| Fact::Frozen { epoch, vote });
+            }
+            Step::GiveUp => process.participant.fence(),
+            // A close that is written late is the same as one that is decided late.
+            Step::Close => state.log.push(Fact::Closed(epoch)),
+            Step::Rejoin => process.participant.join(),
+            Step::BeTakenOver => {
+                let incarnation = u32::from(self.bug != Some(Bug::NewcomerIsNotAnnounced));
+                state.processes.push(self.process(member, incarnation));
+            }
+        }
+    }
+
+    fn follow_outputs(&self, state: &mut State) {
+        for process in &mut state.processes {
+            while let Some(output) = process.participant.poll() {
+                match output {
+                    Output::Send(to, epoch, ballot) if epoch < self.epochs => {
+                        state.network.push((process.member, to, epoch, ballot));
+                    }
+                    Output::Joined => {
+                        process.joined =
+                            Some((process.participant.ledger().epoch(), 1..self.calls + 1))
+                    }
+                    Output::Committed(count) => {
+                        let (epoch, open) = process.joined.as_mut().unwrap();
+                        while open.start < count {
+                            state.ok.insert((*epoch, open.start));
+                            state.ok_without_result |=
+                                !process.held.contains(&(*epoch, open.start));
+                            open.start += 1;
+                        }
+                    }
+                    Output::Dropped(standing) => {
+                        let failed = standing == Standing::Failed
+                            || self.bug == Some(Bug::GivingUpMeansFailed);
+                        if let Some((epoch, open)) = process.joined.take().filter(|_| failed) {
+                            state.failed.extend(open.map(|number| (epoch, number)));
+                        }
+                        process.held.clear();
+                    }
+                    Output::Send(..) | Output::Disagrees(..) | Output::Ended(_) => {}
+                }
+            }
+        }
+        state
+            .network
+            .sort_by_key(|&(from, to, epoch, ballot)| match ballot {
+                Ballot::Vote(number, _) | Ballot::Commit(number) => (from, to, epoch, number),
+            });
+    }
+
+    /// The names of the properties that do not hold.
+    fn check(self) -> Vec<&'static str> {
+        let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+        let checker = self.checker().threads(threads).spawn_dfs().join();
+        println!("{} states", checker.unique_state_count());
+        let properties = checker.model().properties().into_iter();
+        let is_broken = |property: &Property<Self>| {
+            checker.discovery(property.name).is_some()
+                == (property.expectation == stateright::Expectation::Always)
+        };
+        properties
+            .filter(is_broken)
+            .map(|property| property.name)
+            .collect()
+    }
+}
+
+impl Model for Protocol {
+    type State = State;
+    type Action = (usize, Step);
+
+    fn init_states(&self) -> Vec<State> {
+        let processes = (0..self.layout.size())
+            .map(|member| self.process(member, 0))
+            .collect();
+        let mut state = State {
+            processes,
+            ..State::default()
+        };
+        self.follow_outputs(&mut state);
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
+        for (index, process) in state.processes.iter().enumerate() {
+            actions.extend(
+                self.steps(state, process)
+                    .into_iter()
+                    .map(|step| (index, step)),
+            );
+        }
+    }
+
+    fn next_state(&self, state: &State, (index, step): Self::Action) -> Option<State> {
+        let mut state = state.clone();
+        self.take(&mut state, index, step);
+        self.follow_outputs(&mut state);
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always(AGREED, |_, state| state.ok.is_disjoint(&state.failed)),
+            Property::<Self>::always("OK only with the result", |_, state| {
+                !state.ok_without_result
+            }),
+            Property::<Self>::always("closing early fences nobody", |_, state| {
+                let mut participants = state.processes.iter().map(|process| &process.participant);
+                !participants
+                    .any(|each| each.ledger().is_decided() && each.is_seated() && each.is_behind())
+            }),
+            Property::<Self>::sometimes("the last call commits", |model, state| {
+                state.ok.contains(&(model.epochs - 1, model.calls))
+            }),
+            Property::<Self>::sometimes("a call fails", |_, state| !state.failed.is_empty()),
+        ]
+    }
+}
+
+const AGREED: &str = "never both OK and failed";
+
+fn protocol(servers: &[u32], calls: u64, epochs: u32, freezes: u8, takeover: bool) -> Protocol {
+    let layout = Layout::new(servers.iter().map(|&server| (server, 0)));
+    Protocol {
+        layout,
+        calls,
+        epochs,
+        freezes,
+        takeover,
+        bug: None,
+    }
+}
+
+#[test]
+fn overlapping_collectives_with_several_ranks_a_server() {
+    assert_eq!(protocol(&[0, 1, 1], 2, 1, 2, false).check(), [""; 0]);
+}
+
+#[test]
+fn retries_and_a_restart() {
+    assert_eq!(protocol(&[0, 1], 1, 2, 2, true).check(), [""; 0]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn larger_jobs() {
+    assert_eq!(protocol(&[0, 0, 1, 1], 2, 1, 2, false).check(), [""; 0]);
+    assert_eq!(protocol(&[0, 1, 1], 3, 1, 3, false).check(), [""; 0]);
+    assert_eq!(protocol(&[0, 1, 1], 2, 2, 1, true).check(), [""; 0]);
+}
+
+#[test]
+fn the_check_catches_planted_bugs() {
+    for bug in [
+        Bug::FreezesLessThanItVoted,
+        Bug::GivingUpMeansFailed,
+        Bug::NewcomerIsNotAnnounced,
+    ] {
+        let model = Protocol {
+            bug: Some(bug),
+            ..protocol(&[0, 1], 1, 1, 1, true)
+        };
+        assert!(model.check().contains(&AGREED));
+    }
+}
