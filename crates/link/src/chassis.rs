@@ -278,7 +278,7 @@ impl<M: Memory> Chassis<M> {
         let Some(it) = self.ports.get_mut(port as usize) else {
             return self.pool.free(slot);
         };
-        let queued = it.outbound.queued(&self.pool, self.clock);
+        let queued = it.outbound.queued(self.clock);
         let (frame, stats) = (self.pool.frame_mut(slot), &mut it.outbound.stats);
         stats.offer(self.clock, frame);
         if !it.inside.is_empty() && it.inside.fate(frame.len()).lost {
@@ -293,7 +293,7 @@ impl<M: Memory> Chassis<M> {
 
     fn send_background(&mut self, port: u32) {
         let wire = &mut self.ports[port as usize].outbound;
-        let queued = wire.queued(&self.pool, self.clock);
+        let queued = wire.queued(self.clock);
         let Some(slot) = self.pool.store(&self.filler.stub, self.filler.full.len()) else {
             return;
         };
@@ -336,8 +336,8 @@ impl<M: Memory> Chassis<M> {
     }
 
     fn poll_switch(&mut self) -> Option<Emitted> {
-        let (ports, pool, clock) = (&self.ports, &self.pool, self.clock);
-        let queued = |port| ports[port as usize].outbound.queued(pool, clock);
+        let (ports, clock) = (&self.ports, self.clock);
+        let queued = |port| ports[port as usize].outbound.queued(clock);
         self.switch.poll_frame(clock, queued, &mut self.scratch)
     }
 

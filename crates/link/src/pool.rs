@@ -1,4 +1,4 @@
-//! The packet buffer: equal slots that all of a chassis's wires share.
+//! The packet buffer: slots of two sizes, which all of a chassis's wires share.
 //!
 //! A frame is copied in once and moves from wire to wire by its link alone. The slot freed last is
 //! used first, so only as many pages are ever touched as there were frames in flight.
@@ -15,7 +15,8 @@ const WIRE_BYTES: usize = 14;
 const MISSED_BEFORE: usize = 16;
 const FRAME: usize = 20;
 
-const CACHE_LINE_BYTES: usize = 64;
+/// The size of a slot for a short frame, and the unit in which slots are placed.
+const SHORT_SLOT_BYTES: usize = 64;
 const NO_SLOT: u32 = u32::MAX;
 
 /// One frame's place in the pool.
@@ -24,36 +25,42 @@ pub(crate) struct Slot(u32);
 
 pub(crate) struct Pool<M: Memory> {
     bytes: M::Slice<u8>,
-    slot_bytes: usize,
-    freed: Option<Slot>,
-    ever_used: u32,
+    /// Short, then long.
+    slot_bytes: [usize; 2],
+    freed: [Option<Slot>; 2],
+    ever_used_bytes: usize,
 }
 
 /// The size of a slot for frames of up to `longest` bytes.
 pub(crate) fn slot_bytes(longest: usize) -> usize {
-    (FRAME + longest).next_multiple_of(CACHE_LINE_BYTES)
+    (FRAME + longest).next_multiple_of(SHORT_SLOT_BYTES)
+}
+
+fn size_class(length: usize) -> usize {
+    usize::from(FRAME + length > SHORT_SLOT_BYTES)
 }
 
 impl<M: Memory> Pool<M> {
     pub(crate) fn new(memory: &mut M, slots: usize, longest: usize) -> Self {
         Self {
             bytes: memory.zeroed(slots * slot_bytes(longest)),
-            slot_bytes: slot_bytes(longest),
-            freed: None,
-            ever_used: 0,
+            slot_bytes: [SHORT_SLOT_BYTES, slot_bytes(longest)],
+            freed: [None; 2],
+            ever_used_bytes: 0,
         }
     }
 
+    /// Whether a frame of any length can be stored.
     pub(crate) fn has_room(&self) -> bool {
-        self.freed.is_some() || self.start(Slot(self.ever_used)) < self.bytes.len()
+        self.ever_used_bytes + self.slot_bytes[1] <= self.bytes.len() || !self.freed.contains(&None)
     }
 
     /// Copies in a frame that takes `wire_bytes` on a wire. `None` if there is no room for it.
     pub(crate) fn store(&mut self, frame: &[u8], wire_bytes: usize) -> Option<Slot> {
-        if FRAME + frame.len() > self.slot_bytes {
+        if FRAME + frame.len() > self.slot_bytes[1] {
             return None;
         }
-        let slot = self.take()?;
+        let slot = self.take(size_class(frame.len()))?;
         self.write(slot, LENGTH, (frame.len() as u16).to_le_bytes());
         self.write(slot, WIRE_BYTES, (wire_bytes as u16).to_le_bytes());
         self.frame_mut(slot).copy_from_slice(frame);
@@ -61,17 +68,18 @@ impl<M: Memory> Pool<M> {
     }
 
     pub(crate) fn copy(&mut self, original: Slot) -> Option<Slot> {
-        let slot = self.take()?;
+        let length = self.frame(original).len();
+        let slot = self.take(size_class(length))?;
         let (from, to) = (self.start(original), self.start(slot));
-        let length = FRAME + self.frame(original).len();
-        self.bytes.copy_within(from..from + length, to);
+        self.bytes.copy_within(from..from + FRAME + length, to);
         Some(slot)
     }
 
     /// Frees a slot. Its frame can be read until the next one is stored.
     pub(crate) fn free(&mut self, slot: Slot) {
-        self.set_next(slot, self.freed);
-        self.freed = Some(slot);
+        let class = size_class(self.frame(slot).len());
+        let next = self.freed[class].replace(slot);
+        self.set_next(slot, next);
     }
 
     pub(crate) fn frame(&self, slot: Slot) -> &[u8] {
@@ -95,11 +103,11 @@ impl<M: Memory> Pool<M> {
         old
     }
 
-    pub(crate) fn due(&self, slot: Slot) -> Time {
+    fn due(&self, slot: Slot) -> Time {
         Time(u64::from_le_bytes(self.read(slot, DUE)))
     }
 
-    pub(crate) fn next(&self, slot: Slot) -> Option<Slot> {
+    fn next(&self, slot: Slot) -> Option<Slot> {
         let next = u32::from_le_bytes(self.read(slot, NEXT));
         (next != NO_SLOT).then_some(Slot(next))
     }
@@ -108,19 +116,20 @@ impl<M: Memory> Pool<M> {
         self.write(slot, NEXT, next.map_or(NO_SLOT, |it| it.0).to_le_bytes());
     }
 
-    fn take(&mut self) -> Option<Slot> {
-        if let Some(slot) = self.freed {
-            self.freed = self.next(slot);
+    fn take(&mut self, class: usize) -> Option<Slot> {
+        if let Some(slot) = self.freed[class] {
+            self.freed[class] = self.next(slot);
             return Some(slot);
         }
-        self.has_room().then(|| {
-            self.ever_used += 1;
-            Slot(self.ever_used - 1)
+        let start = self.ever_used_bytes;
+        (start + self.slot_bytes[class] <= self.bytes.len()).then(|| {
+            self.ever_used_bytes += self.slot_bytes[class];
+            Slot((start / SHORT_SLOT_BYTES) as u32)
         })
     }
 
     fn start(&self, slot: Slot) -> usize {
-        slot.0 as usize * self.slot_bytes
+        slot.0 as usize * SHORT_SLOT_BYTES
     }
 
     fn read<const N: usize>(&self, slot: Slot, field: usize) -> [u8; N] {

@@ -47,8 +47,8 @@ impl Port {
                 on_nic: config.nic_rate.time_for(filler_bytes).max(least),
                 on_link: rate.time_for(filler_bytes).max(least),
             },
-            inbound: Wire::new(rate, config.link_delay),
-            outbound: Wire::new(rate, config.link_delay * u32::from(to_host)),
+            inbound: Wire::new(rate, config.link_delay, filler_bytes),
+            outbound: Wire::new(rate, config.link_delay * u32::from(to_host), filler_bytes),
             inside: Hazards::default(),
             on_keepalives: Hazards::default(),
         }

@@ -5,7 +5,6 @@
 //! are the queue. Faults strike at the far end, so that one which begins now also hits the frames
 //! already in flight.
 
-use core::cell::Cell;
 use core::time::Duration;
 
 use graywire_wire::{Rate, Time};
@@ -26,12 +25,13 @@ pub(crate) struct Wire {
     pub(crate) missed_arrived: u32,
     rate: Rate,
     delay: Duration,
+    full_frame_bytes: u64,
     fractions_per_byte: u64,
+    full_frame_ns: u64,
     free_at: Time,
     free_at_fraction: u64,
     line: Line,
-    /// The oldest frame that was still queued when last asked, and how many were.
-    queue: Cell<(Option<Slot>, u32)>,
+
     /// Frames that reached the far end and that a fault holds there: all of them, or a few.
     delayed: Line,
     overtaken: Line,
@@ -40,26 +40,32 @@ pub(crate) struct Wire {
 }
 
 impl Wire {
-    pub(crate) fn new(rate: Rate, delay: Duration) -> Self {
-        Self {
+    pub(crate) fn new(rate: Rate, delay: Duration, full_frame_bytes: usize) -> Self {
+        let mut wire = Self {
             stats: WireStats::default(),
             missed_entering: 0,
             missed_arrived: 0,
             rate,
             delay,
-            fractions_per_byte: fractions_per_byte(rate, 1.0),
+            full_frame_bytes: full_frame_bytes as u64,
+            fractions_per_byte: 0,
+            full_frame_ns: 0,
             free_at: Time::ZERO,
             free_at_fraction: 0,
             line: Line::EMPTY,
-            queue: Cell::default(),
+
             delayed: Line::EMPTY,
             overtaken: Line::EMPTY,
             hazards: Hazards::default(),
-        }
+        };
+        wire.retune();
+        wire
     }
 
     pub(crate) fn retune(&mut self) {
-        self.fractions_per_byte = fractions_per_byte(self.rate, self.hazards.fraction());
+        let ns_per_byte = 8e9 / (self.rate.0 as f64 * self.hazards.fraction());
+        self.fractions_per_byte = (ns_per_byte * f64::from(1 << FRACTION_BITS)) as u64;
+        self.full_frame_ns = ((ns_per_byte * self.full_frame_bytes as f64) as u64).max(1);
     }
 
     /// How long a frame that entered now would wait for its turn.
@@ -67,15 +73,15 @@ impl Wire {
         self.free_at - now
     }
 
-    /// Frames that have not yet left the sender. `now` must never go back.
-    pub(crate) fn queued<M: Memory>(&self, pool: &Pool<M>, now: Time) -> u32 {
-        let (mut oldest, mut count) = self.queue.get();
-        let gone_if_due_by = now + self.delay;
-        while let Some(slot) = oldest.filter(|&it| pool.due(it) <= gone_if_due_by) {
-            (oldest, count) = (pool.next(slot), count - 1);
-        }
-        self.queue.set((oldest, count));
-        count
+    /// What has not yet left the sender, in full frames, rounded up. As in a real switch's buffer, a
+    /// short frame takes little room.
+    pub(crate) fn queued(&self, now: Time) -> u32 {
+        let frames = self
+            .free_at
+            .0
+            .saturating_sub(now.0)
+            .div_ceil(self.full_frame_ns);
+        frames.try_into().unwrap_or(u32::MAX)
     }
 
     /// Puts a frame on the wire behind those already there.
@@ -111,11 +117,7 @@ impl Wire {
             return self.overtaken.pop(pool);
         }
         let slot = self.line.pop(pool)?;
-        if let (Some(oldest), count) = self.queue.get()
-            && oldest == slot
-        {
-            self.queue.set((pool.next(slot), count - 1));
-        }
+
         if self.hazards.is_empty() && self.delayed.first_due() == Time::NEVER {
             self.unload(pool, slot);
             return Some(slot);
@@ -180,13 +182,7 @@ impl Wire {
     fn append<M: Memory>(&mut self, pool: &mut Pool<M>, slot: Slot, sent_at: Time) {
         pool.replace_missed(slot, core::mem::take(&mut self.missed_entering));
         self.line.push(pool, slot, sent_at + self.delay);
-        let (oldest, count) = self.queue.get();
-        self.queue.set((oldest.or(Some(slot)), count + 1));
     }
-}
-
-fn fractions_per_byte(rate: Rate, fraction: f64) -> u64 {
-    (8e9 * f64::from(1 << FRACTION_BITS) / (rate.0 as f64 * fraction)) as u64
 }
 
 fn flip_bit(frame: &mut [u8], roll: u64) {
