@@ -2,14 +2,18 @@
 
 use std::time::Duration;
 
+use graywire_engine::settling_margin;
 use graywire_wire::{Rank, Time};
 
 use crate::ledger::{Ledger, Part};
 use crate::{Act, CallId, Disturbance, Harm, History, Outcome, Violation};
 
-/// A call must end by its deadline, and agreeing on a failure takes time. So the library may give
-/// up this share of the deadline early, and a straggler that late is no longer inside it.
-const SETTLING_SHARE: f64 = 0.25;
+/// A call must end by its deadline, and agreeing on a failure takes time. So the library gives up a
+/// stated margin early, and a straggler that late is no longer inside the deadline. Whatever it
+/// states, it is not allowed more than a quarter.
+fn patience(deadline: Duration) -> Duration {
+    deadline - settling_margin(deadline).min(deadline / 4)
+}
 
 pub(crate) fn check(history: &History, ledger: &Ledger<'_>, slack: Duration) -> Vec<Violation> {
     let court = Court::new(history, ledger, slack);
@@ -80,11 +84,7 @@ impl<'a> Court<'a> {
     fn new(history: &'a History, ledger: &'a Ledger<'a>, slack: Duration) -> Self {
         let undisturbed = ledger.collectives.values().filter_map(|parts| {
             let from = parts.iter().map(|part| part.called).max()?;
-            let until = parts
-                .iter()
-                .filter_map(|part| part.returned)
-                .map(|(at, _)| at)
-                .max()?;
+            let until = parts.iter().filter_map(Part::returned_at).max()?;
             let is_calm = !history
                 .disturbances
                 .iter()
@@ -140,7 +140,11 @@ impl<'a> Court<'a> {
                 Some("had its input changed by a call that gave an error".into())
             }
             Outcome::Fenced { .. }
-                if !self.was_isolated(part.rank, self.attempt_began(part.problem.id), at) =>
+                if !self.was_isolated(
+                    part.rank,
+                    self.ledger.attempt_began(part.problem.id),
+                    at,
+                ) =>
             {
                 Some("was fenced, though neither it nor the store was paused or cut off".into())
             }
@@ -157,48 +161,39 @@ impl<'a> Court<'a> {
             })
     }
 
-    /// When any rank made the first call of `id`'s attempt.
-    fn attempt_began(&self, id: CallId) -> Time {
-        let first = self
-            .ledger
-            .collectives
-            .range(CallId { index: 0, ..id }..)
-            .next();
-        let calls = first.into_iter().flat_map(|(_, parts)| parts);
-        calls.map(|part| part.called).min().unwrap_or_default()
-    }
-
     /// Whether anything explains the first failed collective of an attempt.
+    ///
+    /// Trouble in one collective may be settled only after that has committed, and then the next
+    /// one fails. So everything counts that has happened since the attempt before this one began.
     fn has_cause(&self, id: CallId, parts: &[Part<'_>]) -> bool {
+        let before = self.ledger.attempt_before(id);
+        let earlier = before
+            .into_iter()
+            .flat_map(|last| self.ledger.through(last));
+        let mut recent = earlier.clone().chain(self.ledger.through(id));
+        let from = before.map_or(Time::ZERO, |last| self.ledger.attempt_began(last));
         let failures = parts.iter().filter(|part| part.is_failed());
-        let first = parts.iter().min_by_key(|part| part.called);
-        let (Some(first), Some((failed_at, _))) = (
-            first,
-            failures
-                .filter_map(|part| part.returned)
-                .min_by_key(|(at, _)| *at),
-        ) else {
-            return false;
-        };
-        let patience = first.deadline.mul_f64(1.0 - SETTLING_SHARE);
-        let timed_out = failed_at + self.slack >= first.called + patience;
-        self.lost_a_member(id, failed_at)
-            || timed_out && self.was_held_up(parts, first.called, patience)
-    }
-
-    /// Whether a rank died or was fenced since the attempt before `id`'s began.
-    fn lost_a_member(&self, id: CallId, until: Time) -> bool {
-        let collectives = &self.ledger.collectives;
-        let before = collectives.range(..CallId { index: 0, ..id }).next_back();
-        let before = before.map(|(&id, _)| CallId { index: 0, ..id });
-        let from = before.map_or(Time::ZERO, |id| self.attempt_began(id));
-        let mut since = collectives
-            .range(before.unwrap_or(id)..=id)
-            .flat_map(|(_, parts)| parts);
-        since.any(Part::is_fenced)
+        let until = failures.filter_map(Part::returned_at).min().unwrap_or(from);
+        let lost_a_member = recent.clone().flatten().any(Part::is_fenced)
             || self
                 .during(from, until)
-                .any(|it| matches!(it.harm, Harm::Killed(_)))
+                .any(|it| matches!(it.harm, Harm::Killed(_)));
+        // Joining again and catching up are calls too, though histories leave them out.
+        let errors = earlier.flatten().filter(|part| part.is_failed());
+        let recovering_from = errors.filter_map(Part::returned_at).min();
+        lost_a_member
+            || recovering_from.is_some_and(|at| until - at >= patience(parts[0].deadline))
+            || recent.any(|parts| self.timed_out(parts, until))
+    }
+
+    /// Whether a rank had waited out its patience by `until`, and with reason.
+    fn timed_out(&self, parts: &[Part<'_>], until: Time) -> bool {
+        let patience = patience(parts[0].deadline);
+        let waited = |part: &&Part<'_>| {
+            part.returned_at().unwrap_or(until).min(until) - part.called + self.slack >= patience
+        };
+        let first = parts.iter().filter(waited).min_by_key(|part| part.called);
+        first.is_some_and(|part| self.was_held_up(parts, part.called, patience))
     }
 
     /// Whether the network was at fault, or stragglers and pauses left too little of `patience`.

@@ -40,19 +40,17 @@ impl Attempt {
     }
 }
 
-/// In the order of their steps.
+/// In the order in which they began.
 pub(crate) fn list(scenario: &Scenario, recording: &Recording) -> Vec<Attempt> {
     let ledger = Ledger::new(&recording.entries);
-    let mut grouped: BTreeMap<_, BTreeMap<_, Vec<&Part<'_>>>> = BTreeMap::new();
-    for (id, parts) in &ledger.collectives {
-        let ranks = grouped.entry((id.step, id.attempt)).or_default();
-        for part in parts {
-            ranks.entry(part.rank).or_default().push(part);
-        }
-    }
     let collectives = scenario.job.tensors().count();
     let mut attempts: Vec<Attempt> = Vec::new();
-    for ((step, _), ranks) in grouped {
+    for &(_, id) in &ledger.attempts {
+        let mut ranks: BTreeMap<_, Vec<&Part<'_>>> = BTreeMap::new();
+        for part in ledger.through(id).flatten() {
+            ranks.entry(part.rank).or_default().push(part);
+        }
+        let step = id.step;
         let last = attempts.last();
         let mut attempt = Attempt {
             step,

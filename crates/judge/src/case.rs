@@ -93,6 +93,13 @@ impl Report {
     }
 }
 
+/// The times that a healthy link was taken out of service. They need no twin.
+pub fn false_reroutes(scenario: &Scenario, recording: &Recording) -> Vec<Reroute> {
+    let mut reroutes = Case::new(scenario, recording).reroutes(|_| true);
+    reroutes.retain(|reroute| reroute.is_false);
+    reroutes
+}
+
 fn sum_up(verdicts: Vec<Result<String, String>>) -> (bool, String) {
     let held = verdicts.iter().all(Result::is_ok);
     let telling = verdicts

@@ -1,6 +1,6 @@
 //! A history, sorted by collective and rank.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use graywire_wire::{Rank, Time};
@@ -24,6 +24,10 @@ impl<'a> Part<'a> {
         self.returned.map(|(_, outcome)| outcome)
     }
 
+    pub fn returned_at(&self) -> Option<Time> {
+        self.returned.map(|(at, _)| at)
+    }
+
     pub fn is_ok(&self) -> bool {
         self.outcome() == Some(&Outcome::Ok)
     }
@@ -41,6 +45,9 @@ impl<'a> Part<'a> {
 pub(crate) struct Ledger<'a> {
     /// Never an empty list.
     pub collectives: BTreeMap<CallId, Vec<Part<'a>>>,
+    /// Each attempt's last possible collective, by when it began. That is not the order of their
+    /// steps, since a job that has lost all its ranks starts again.
+    pub attempts: BTreeSet<(Time, CallId)>,
     /// Entries that repeat another, or follow no call.
     pub strays: Vec<&'a Entry>,
 }
@@ -89,6 +96,38 @@ impl<'a> Ledger<'a> {
         for ((id, ..), part) in parts {
             ledger.collectives.entry(id).or_default().push(part);
         }
+        let firsts = ledger.collectives.keys().filter(|id| id.index == 0);
+        let attempts = firsts.map(|&id| {
+            (
+                ledger.attempt_began(id),
+                CallId {
+                    index: u32::MAX,
+                    ..id
+                },
+            )
+        });
+        ledger.attempts = attempts.collect();
         ledger
+    }
+
+    /// The collectives of `last`'s attempt, up to that one.
+    pub fn through(&self, last: CallId) -> impl Iterator<Item = &Vec<Part<'a>>> + Clone {
+        self.collectives
+            .range(CallId { index: 0, ..last }..=last)
+            .map(|(_, parts)| parts)
+    }
+
+    /// When any rank made the first call of `id`'s attempt.
+    pub fn attempt_began(&self, id: CallId) -> Time {
+        let calls = self.through(id).take(1).flatten();
+        calls.map(|part| part.called).min().unwrap_or_default()
+    }
+
+    pub fn attempt_before(&self, id: CallId) -> Option<CallId> {
+        let own = (self.attempt_began(id), CallId { index: 0, ..id });
+        self.attempts
+            .range(..own)
+            .next_back()
+            .map(|&(_, last)| last)
     }
 }

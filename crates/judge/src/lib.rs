@@ -26,6 +26,7 @@ mod report;
 mod table;
 mod traffic;
 
+pub use case::false_reroutes;
 pub use check::{Findings, Violation, check};
 pub use history::{Act, Disturbance, Entry, Harm, History, Line, Outcome};
 pub use problem::{CallId, Inspection, Problem};

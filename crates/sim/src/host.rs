@@ -293,7 +293,7 @@ impl Process {
             let ends = worker
                 .step_ended_by(&completion)
                 .filter(|_| is_fresh && *index == 0);
-            if let Some(step) = ends.filter(|&step| setup.aims_at_return(step)) {
+            if let Some(step) = ends.filter(|step| setup.awaited_returns.contains(step)) {
                 context.progress.push((now, Milestone::Return(step), 0));
                 self.held = Some(completion);
                 return true;

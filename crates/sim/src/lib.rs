@@ -5,6 +5,7 @@
 //! however many threads share the work.
 
 mod batch;
+pub mod campaign;
 mod host;
 mod luck;
 mod server;

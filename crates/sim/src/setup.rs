@@ -1,5 +1,6 @@
-//! What all parts of one simulation share, and none changes.
+//! What all parts of one simulation share. It changes only between rounds.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,10 @@ use crate::workload::Workload;
 /// A busy host wakes once for this many frames, as a NIC that moderates its interrupts would have it.
 const FRAMES_PER_WAKE: u32 = 8;
 const LONGEST_NAP: Duration = Duration::from_micros(200);
+/// Rounds are this long even if links are shorter, which delays frames by the difference.
+const SHORTEST_ROUND: Duration = Duration::from_micros(1);
+/// The store and events wait for the end of a round, so rounds are no longer than this.
+const LONGEST_ROUND: Duration = Duration::from_millis(1);
 
 #[derive(Debug)]
 pub(crate) struct Setup {
@@ -23,6 +28,10 @@ pub(crate) struct Setup {
     pub key: Key,
     /// The least time between two wake-ups of a host, unless a round ends between them.
     pub nap: Duration,
+    /// The length of a round.
+    pub round: Duration,
+    /// The steps whose first return an event still waits for.
+    pub awaited_returns: BTreeSet<u32>,
     layout: Arc<Layout>,
 }
 
@@ -32,6 +41,13 @@ impl Setup {
         let workloads = [Workload::of(scenario)]
             .into_iter()
             .chain(beside.iter().cloned());
+        let returns = scenario
+            .events
+            .iter()
+            .filter_map(|event| match event.at.after {
+                Milestone::Return(step) => Some(step),
+                _ => None,
+            });
         Self {
             scenario: scenario.clone(),
             workloads: workloads.map(Arc::new).collect(),
@@ -40,6 +56,8 @@ impl Setup {
                 .to_le_bytes()),
             nap: (fabric.nic_rate.time_for(fabric.frame_bytes) * FRAMES_PER_WAKE)
                 .clamp(Duration::from_nanos(1), LONGEST_NAP),
+            round: fabric.link_delay.clamp(SHORTEST_ROUND, LONGEST_ROUND),
+            awaited_returns: returns.collect(),
             layout: Arc::new(fabric.layout()),
         }
     }
@@ -53,10 +71,5 @@ impl Setup {
             policy: self.scenario.policy(),
             network: self.scenario.network(),
         }
-    }
-
-    /// Whether an event is aimed at the moment before `step` returns.
-    pub fn aims_at_return(&self, step: u32) -> bool {
-        (self.scenario.events.iter()).any(|event| event.at.after == Milestone::Return(step))
     }
 }

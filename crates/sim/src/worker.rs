@@ -216,7 +216,7 @@ impl Worker {
             dtype: Dtype::I64,
             op: Op::Max,
             sum: SumMode::Exact,
-            step: Some(self.step),
+            step: None,
         };
         let input = self.step.to_le_bytes().to_vec();
         let operands = Box::new(Operands {

@@ -21,11 +21,10 @@ use crate::setup::Setup;
 use crate::store::Store;
 use crate::switch::Switch;
 
-/// Rounds are this long even if links are shorter, which delays frames by the difference.
-const SHORTEST_ROUND: Duration = Duration::from_micros(1);
-/// The store and events wait for the end of a round, so rounds are no longer than this.
-const LONGEST_ROUND: Duration = Duration::from_millis(1);
-/// A round is worth sharing among threads if the last one moved this many frames.
+/// How often to see whether the job is over.
+const REVIEW_EVERY: Duration = Duration::from_millis(4);
+/// A round is worth sharing among threads with this many ranks, if the last moved this many frames.
+const PARALLEL_RANKS: u32 = 16;
 const PARALLEL_FRAMES: usize = 256;
 /// And so are the workers' chores, if a step has this many bytes over all ranks.
 const PARALLEL_BYTES: u64 = 4 << 20;
@@ -62,7 +61,7 @@ impl World {
             store: Store::new(scenario.seed, topology.ranks()),
             timeline: Timeline::new(&scenario.events),
             recording: Recording {
-                slack: setup.nap,
+                slack: setup.nap + setup.round,
                 switch_bytes_max: size_of::<graywire_switch::Switch>() as u64,
                 machine_kept_up: true,
                 simulated: true,
@@ -96,7 +95,7 @@ impl World {
                 if self.furthest[0].0 > before {
                     progress(self.furthest[0].0);
                 }
-                review_at = self.now + 4 * LONGEST_ROUND;
+                review_at = self.now + REVIEW_EVERY;
             }
         }
     }
@@ -109,18 +108,13 @@ impl World {
             .map(|it| it.wake)
             .chain(self.switches.iter().map(|it| it.wake));
         let first = wakes.fold(self.store.next_wake(), Time::min).max(self.now);
-        let length = self
-            .setup
-            .scenario
-            .fabric
-            .link_delay
-            .clamp(SHORTEST_ROUND, LONGEST_ROUND);
-        let end = (first + length)
+        let end = (first + self.setup.round)
             .min(self.timeline.next_wake())
             .min(limit)
             .max(self.now);
         let (setup, start) = (&self.setup, std::mem::replace(&mut self.now, end));
-        let parallel = std::mem::take(&mut self.frames_moved) >= PARALLEL_FRAMES;
+        let parallel = std::mem::take(&mut self.frames_moved) >= PARALLEL_FRAMES
+            && self.topology().ranks() >= PARALLEL_RANKS;
 
         each(
             &mut self.switches,
@@ -250,6 +244,7 @@ impl World {
         match milestone {
             Milestone::Start if self.recording.started == Time::ZERO => self.recording.started = at,
             Milestone::Step(_) => self.sample(),
+            Milestone::Return(step) => drop(self.setup.awaited_returns.remove(&step)),
             _ => {}
         }
     }
@@ -301,6 +296,12 @@ impl World {
                     self.now > since.max(calm_from) + patience
                 }
             })
+    }
+
+    /// A workload that has not finished, and the step that it is at.
+    pub fn stuck(&self) -> Option<(usize, u64)> {
+        let mut steps = self.furthest.iter().map(|&(steps, _)| steps).enumerate();
+        steps.find(|&(_, steps)| steps < self.setup.scenario.job.steps.into())
     }
 
     /// The recording, with the histories of the workloads that ran beside the scenario's.

@@ -1,0 +1,224 @@
+//! Many small jobs under random faults. Each must keep P1, P2 and P4, and finish.
+
+mod draw;
+mod story;
+
+use std::error::Error;
+use std::fmt;
+use std::ops::Range;
+use std::panic;
+use std::time::Duration;
+
+use graywire_judge::{
+    Disturbance, Entry, Findings, Harm, History, Recording, check, false_reroutes,
+};
+use graywire_scenario::{Options, Scenario};
+use graywire_wire::Rank;
+use rayon::prelude::*;
+
+pub use draw::scenario;
+pub use story::story;
+
+use crate::setup::Setup;
+use crate::workload::Workload;
+use crate::world::World;
+
+/// What some seeds showed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    /// How many were run.
+    pub seeds: u64,
+    /// Their virtual time.
+    pub simulated: Duration,
+    /// Times that an event came into force.
+    pub strikes: u64,
+    /// Calls, over all ranks.
+    pub calls: u64,
+    /// Of those, how many failed.
+    pub failed: u64,
+    /// And how many were fenced.
+    pub fenced: u64,
+    /// Elements of all-reduces that were compared with the oracle.
+    pub elements_checked: u64,
+    /// Each seed that broke a promise, with how, in order.
+    pub violations: Vec<(u64, String)>,
+}
+
+/// Runs `seeds` on all of rayon's threads, and tells `progress` of each that is done.
+pub fn run(seeds: Range<u64>, progress: &(dyn Fn(&Tally) + Sync)) -> Tally {
+    let tallies = seeds.par_bridge().map(run_seed).inspect(progress);
+    let mut tally = tallies.reduce(Tally::default, Tally::merge);
+    tally.violations.sort();
+    tally
+}
+
+/// Runs one seed. A panic counts as a violation.
+pub fn run_seed(seed: u64) -> Tally {
+    let mut tally = Tally {
+        seeds: 1,
+        ..Tally::default()
+    };
+    let trial = || {
+        Trial::run(seed)
+            .map_err(|error| error.to_string())?
+            .judge(&mut tally)
+    };
+    let outcome = panic::catch_unwind(panic::AssertUnwindSafe(trial));
+    let outcome = outcome.unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        Err(format!(
+            "panicked: {}",
+            text.or(panic.downcast_ref().copied()).unwrap_or("?")
+        ))
+    });
+    tally
+        .violations
+        .extend(outcome.err().map(|what| (seed, what)));
+    tally
+}
+
+/// One seed's run.
+struct Trial {
+    scenario: Scenario,
+    recording: Recording,
+    /// The other communicators' workloads, each with its history.
+    beside: Vec<(Workload, Vec<Entry>)>,
+    /// A workload that did not finish, and the step that it was at.
+    stuck: Option<(usize, u64)>,
+}
+
+impl Trial {
+    fn run(seed: u64) -> Result<Self, Box<dyn Error>> {
+        let scenario = Scenario::parse(&scenario(seed), &Options::default())?;
+        let beside = draw::side_workloads(&scenario);
+        let mut world = World::new(Setup::new(&scenario, &beside))?;
+        world.run(&|_| {})?;
+        let stuck = world.stuck();
+        let (recording, histories) = world.finish();
+        let beside = beside.into_iter().zip(histories).collect();
+        Ok(Self {
+            scenario,
+            recording,
+            beside,
+            stuck,
+        })
+    }
+
+    fn judge(self, tally: &mut Tally) -> Result<(), String> {
+        let Self {
+            scenario,
+            recording,
+            beside,
+            stuck,
+        } = self;
+        tally.simulated = recording.ended - recording.launched;
+        tally.strikes = recording.changes.iter().filter(|change| change.on).count() as u64;
+
+        let history = recording.history(&scenario);
+        tally.admit(&check(&history, recording.slack))?;
+        for (index, (workload, entries)) in (1..).zip(beside) {
+            let disturbances = history
+                .disturbances
+                .iter()
+                .flat_map(|it| as_seen_by(&workload.members, it));
+            let history = History {
+                entries,
+                disturbances: disturbances.collect(),
+                ended: history.ended,
+            };
+            let admitted = tally.admit(&check(&history, recording.slack));
+            admitted.map_err(|what| format!("communicator {index}, {what}"))?;
+        }
+        if let Some((index, step)) = stuck {
+            return Err(format!(
+                "communicator {index} never got past step {step}, though all faults had ended"
+            ));
+        }
+        match false_reroutes(&scenario, &recording).first() {
+            Some(reroute) => Err(format!(
+                "healthy {} was taken out at {} ms",
+                reroute.link, reroute.at_ms
+            )),
+            None => Ok(()),
+        }
+    }
+}
+
+/// A disturbance in the numbering of a communicator's `members`. Other ranks are only its couriers.
+fn as_seen_by(members: &[Rank], disturbance: &Disturbance) -> Vec<Disturbance> {
+    let (Harm::Killed(ranks) | Harm::Paused(ranks) | Harm::CutOff(ranks)) = &disturbance.harm
+    else {
+        return vec![disturbance.clone()];
+    };
+    let inside: Vec<_> = (0..)
+        .zip(members)
+        .filter(|(_, rank)| ranks.contains(rank))
+        .map(|(member, _)| member)
+        .collect();
+    let outside = (inside.len() < ranks.len()).then_some(Harm::Network);
+    let inside = (!inside.is_empty()).then(|| match disturbance.harm {
+        Harm::Killed(_) => Harm::Killed(inside),
+        Harm::Paused(_) => Harm::Paused(inside),
+        _ => Harm::CutOff(inside),
+    });
+    inside
+        .into_iter()
+        .chain(outside)
+        .map(|harm| Disturbance {
+            harm,
+            ..*disturbance
+        })
+        .collect()
+}
+
+impl Tally {
+    fn admit(&mut self, findings: &Findings) -> Result<(), String> {
+        self.calls += findings.calls;
+        self.failed += findings.failed;
+        self.fenced += findings.fenced;
+        self.elements_checked += findings.elements_checked;
+        let mut violations = findings.inexact.iter().chain(&findings.disagreed);
+        violations
+            .next()
+            .map_or(Ok(()), |violation| Err(violation.to_string()))
+    }
+
+    fn merge(mut self, other: Self) -> Self {
+        self.seeds += other.seeds;
+        self.simulated += other.simulated;
+        self.strikes += other.strikes;
+        self.calls += other.calls;
+        self.failed += other.failed;
+        self.fenced += other.fenced;
+        self.elements_checked += other.elements_checked;
+        self.violations.extend(other.violations);
+        self
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (seed, what) in &self.violations {
+            writeln!(f, "seed {seed}: {what}")?;
+        }
+        let Self {
+            seeds,
+            simulated,
+            strikes,
+            calls,
+            failed,
+            fenced,
+            elements_checked,
+            ..
+        } = self;
+        writeln!(
+            f,
+            "{seeds} seeds, {simulated:.0?} of virtual time, {strikes} faults"
+        )?;
+        writeln!(
+            f,
+            "{calls} calls, of which {failed} failed and {fenced} were fenced; {elements_checked} elements checked"
+        )?;
+        writeln!(f, "{} seeds broke a promise", self.violations.len())
+    }
+}
