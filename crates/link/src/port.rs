@@ -16,7 +16,7 @@ pub(crate) const KEEPALIVE_EVERY: Duration = Duration::from_millis(2);
 
 /// How long a quiet switch is taken to be descheduled rather than dead. A NIC outlives its process,
 /// so a host's keepalives never end.
-const SWITCH_GRACE: Duration = Duration::from_millis(50);
+const SWITCH_GRACE: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 pub(crate) struct Port {

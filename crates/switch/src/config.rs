@@ -2,6 +2,7 @@
 
 use core::time::Duration;
 
+use graywire_detect::{Seal, Tuning};
 use graywire_wire::{Key, Rate, Topology};
 
 /// A switch's place in the fabric.
@@ -63,6 +64,32 @@ impl Config {
         match self.role {
             Role::Leaf(leaf) => self.topology.host_ports(leaf),
             Role::Spine(_) => 0,
+        }
+    }
+
+    pub(crate) fn tuning(&self, rate: Rate) -> Tuning {
+        let (tick, delay) = (Tuning::tick_for(self.nic_rate), self.link_delay);
+        Tuning::new(
+            &self.topology,
+            tick,
+            rate,
+            delay,
+            self.frame_bytes,
+            self.queue_frames,
+        )
+    }
+
+    /// Both ends name a link by its leaf and that leaf's port.
+    pub(crate) fn seal(&self, port: u32) -> Seal<'_> {
+        let (leaf, port, at_leaf) = match self.role {
+            Role::Leaf(leaf) => (leaf, port, true),
+            Role::Spine(spine) => (port, self.topology.host_ports(port) + spine, false),
+        };
+        Seal {
+            key: &self.key,
+            leaf,
+            port,
+            at_leaf,
         }
     }
 }

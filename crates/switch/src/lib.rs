@@ -1,58 +1,133 @@
 //! A leaf or spine switch that judges its own links, in under 32 KB.
+//!
+//! It keeps a fixed record for each port and nothing for any flow. It owns no frame: a *chassis* holds
+//! the queues, and asks the switch what to do.
+//!
+//! ```text
+//! wire -> ingress -> (crossbar) -> egress -> queue -> wire
+//!                                            ^
+//!                       poll_frame ----------'   reports, probes and notices
+//! ```
+//!
+//! A leaf tells its hosts when an access link, or the leaf itself, is sick. A sick uplink or spine is
+//! no host's concern: the leaves steer around it.
 
 #![no_std]
 
 mod config;
+mod crossbar;
+mod emit;
+mod forward;
+mod naive;
+mod notices;
+mod port;
+mod port_set;
+mod routing;
 mod telemetry;
 
 use core::mem::MaybeUninit;
+use core::time::Duration;
 
-use graywire_wire::{Frame, Kind, Time, frame};
+use graywire_detect::{Rider, Tuning};
+use graywire_wire::{Direction, Sickness, Time};
 
 pub use config::{Config, Detection, Role};
+pub use emit::{Emitted, HEADROOM_FRAMES};
 pub use telemetry::{Change, PortTelemetry};
+
+use crate::crossbar::Crossbar;
+use crate::emit::Turns;
+use crate::port::Port;
+use crate::port_set::PortSet;
 
 /// The most ports that a switch can have.
 pub const MAX_PORTS: usize = 128;
 
-/// The most by which the switch's own frames may lengthen a full egress queue.
-pub const HEADROOM_FRAMES: u32 = 16;
-
-/// A frame that the switch itself made.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Emitted {
-    /// The port that it is for.
-    pub port: u32,
-    /// Its length.
-    pub length: usize,
-    /// True for a self-probe, which must cross the switch as a forwarded frame does and then be given
-    /// to [`Switch::egress`], which consumes it. Any other frame is already counted as sent, and goes
-    /// straight to the tail of the port's queue.
-    pub crossbar: bool,
-}
+// The rest of the 32 KB is for the stack and the chassis.
+const _: () = assert!(size_of::<Switch>() <= 23 * 1024);
 
 /// One switch's whole logic, as a state machine that owns no buffer and reads no clock.
 #[derive(Debug)]
 pub struct Switch {
     config: Config,
-    ports: [PortTelemetry; MAX_PORTS],
+    host_ports: u32,
+    port_count: u32,
+    access: Tuning,
+    uplink: Tuning,
+    booted: Time,
+    next_tick: Time,
+    ticks: u32,
+    excused_until: Time,
+    turns: Turns,
+    crossbar: Crossbar,
+    /// What is wrong with the switch itself.
+    own_sickness: Option<Sickness>,
+    /// For how long every uplink has been sick.
+    cut_off_ticks: u8,
+    /// How many verdicts it has given on access links.
+    changes: u32,
+    /// The links that are out of service, and those whose leaving or return is yet to be polled.
+    sick: PortSet,
+    unpolled: PortSet,
+    /// What its reports carry.
+    rider: Rider,
+    ports: [Port; MAX_PORTS],
+}
+
+/// Writes each field of a `Switch` but `ports` where it lies. It fails to compile if one is left out.
+macro_rules! write_fields {
+    ($switch:ident, { $($field:ident: $value:expr,)* }) => {
+        let _ = |Switch { $($field: _,)* ports: _ }: &Switch| ();
+        $((&raw mut (*$switch).$field).write($value);)*
+    };
 }
 
 impl Switch {
     /// Boots a switch in `place`, without building it on the stack first. `None` if it would need
     /// more than [`MAX_PORTS`].
-    pub fn init(place: &mut MaybeUninit<Self>, config: Config, _now: Time) -> Option<&mut Self> {
-        if config.ports() as usize > MAX_PORTS {
+    #[allow(unsafe_code)]
+    pub fn init(place: &mut MaybeUninit<Self>, config: Config, now: Time) -> Option<&mut Self> {
+        if !(1..=MAX_PORTS).contains(&(config.ports() as usize)) {
             return None;
         }
-        let ports = [PortTelemetry::default(); MAX_PORTS];
-        Some(place.write(Self { config, ports }))
+        let switch = place.as_mut_ptr();
+        // SAFETY: `switch` is valid for writes, no reference to it is made until the end, and by then
+        // the macro and the loop have written every field.
+        unsafe {
+            write_fields!(switch, {
+                config: config,
+                host_ports: config.host_ports(),
+                port_count: config.ports(),
+                access: config.tuning(config.nic_rate),
+                uplink: config.tuning(config.uplink_rate),
+                booted: now,
+                next_tick: now,
+                ticks: 0,
+                excused_until: now,
+                turns: Turns::default(),
+                crossbar: Crossbar::default(),
+                own_sickness: None,
+                cut_off_ticks: 0,
+                changes: 0,
+                sick: PortSet::default(),
+                unpolled: PortSet::default(),
+                rider: Rider::default(),
+            });
+            for port in 0..MAX_PORTS {
+                let to_host = port < config.host_ports() as usize;
+                (&raw mut (*switch).ports[port]).write(Port::new(to_host));
+            }
+            Some(place.assume_init_mut())
+        }
     }
 
     /// As [`init`](Self::init), for callers with an ordinary stack.
-    pub fn new(config: Config, _now: Time) -> Option<Self> {
-        let ports = [PortTelemetry::default(); MAX_PORTS];
-        (config.ports() as usize <= MAX_PORTS).then_some(Self { config, ports })
+    #[allow(unsafe_code)]
+    pub fn new(config: Config, now: Time) -> Option<Self> {
+        let mut place = MaybeUninit::uninit();
+        Self::init(&mut place, config, now)?;
+        // SAFETY: `init` has just written all of it.
+        Some(unsafe { place.assume_init() })
     }
 
     /// What it was booted with.
@@ -60,74 +135,46 @@ impl Switch {
         &self.config
     }
 
-    /// Checks and counts a frame from `port`, and returns the port that it must cross to, if any.
-    pub fn ingress(&mut self, _now: Time, port: u32, frame: &[u8]) -> Option<u32> {
-        let frame = Frame::parse(frame)?;
-        let counters = self.ports.get_mut(port as usize)?;
-        counters.received = counters.received.wrapping_add(1);
-        let topology = &self.config.topology;
-        if matches!(frame.kind, Kind::Report | Kind::Probe | Kind::Notice)
-            || frame.destination >= topology.ranks()
-        {
-            return None;
-        }
-        let (leaf, place) = topology.attachment(frame.destination);
-        match self.config.role {
-            Role::Spine(_) => Some(leaf),
-            Role::Leaf(own) if own == leaf => Some(place),
-            Role::Leaf(_) => Some(self.config.host_ports() + place.checked_rem(topology.spines)?),
-        }
-    }
-
-    /// Admits a frame that crossed the switch to `port`'s queue, where `queued_frames` wait already.
-    /// If true, the frame is counted as sent and must join the queue.
-    pub fn egress(&mut self, _now: Time, port: u32, frame: &mut [u8], queued_frames: u32) -> bool {
-        let Some(counters) = self.ports.get_mut(port as usize) else {
-            return false;
-        };
-        if queued_frames >= self.config.queue_frames {
-            counters.queue_drops = counters.queue_drops.wrapping_add(1);
-            return false;
-        }
-        if queued_frames >= self.config.queue_frames / 4 {
-            frame::mark_congested(frame);
-        }
-        counters.sent = counters.sent.wrapping_add(1);
-        true
-    }
-
-    /// Counts frames that crossed `port`'s link but found no room in the chassis.
-    pub fn count_missed(&mut self, _port: u32, _frames: u32) {}
-
-    /// Takes the PHY's word on a port's carrier.
-    pub fn handle_carrier(&mut self, _now: Time, _port: u32, _up: bool) {}
-
-    /// Runs timers, and writes the next report, probe or notice into `out`, which must hold
-    /// `frame_bytes + MAX_OVERHEAD_BYTES`. Call it until it returns `None`, after all waiting input.
-    ///
-    /// `queued_frames` gives the length of a port's egress queue. Probes are made only for a short
-    /// queue, and nothing for one that has used up [`HEADROOM_FRAMES`].
-    pub fn poll_frame(
-        &mut self,
-        _now: Time,
-        _queued_frames: impl Fn(u32) -> u32,
-        _out: &mut [u8],
-    ) -> Option<Emitted> {
-        None
-    }
-
-    /// When `poll_frame` next has something to do, if no input comes.
-    pub fn next_wake(&self) -> Time {
-        Time::NEVER
-    }
-
-    /// The next link that has left service or returned since this was last asked.
-    pub fn poll_change(&mut self) -> Option<Change> {
-        None
+    /// Has this switch and its neighbours send each batch of routine probes as one frame that stands for
+    /// them all. It makes a large fabric cheap to simulate, and needs a wire that can lose part of such
+    /// a train.
+    pub fn send_trains(&mut self) {
+        self.ports
+            .iter_mut()
+            .for_each(|port| port.end.send_trains());
     }
 
     /// A port's counters and state.
     pub fn telemetry(&self, port: u32) -> Option<PortTelemetry> {
-        (port < self.config.ports()).then(|| self.ports[port as usize])
+        let it = self.ports[..self.port_count as usize].get(port as usize)?;
+        let (lost_in, lost_out) = it.watch.lost();
+        Some(PortTelemetry {
+            sent: it.end.sent(),
+            received: it.end.received(),
+            lost_out,
+            lost_in,
+            queue_drops: it.queue_drops,
+            sickness: self.sickness(port),
+            since: match it.since_ms {
+                0 => Time::ZERO,
+                ms => self.booted + Duration::from_millis(ms.into()),
+            },
+        })
+    }
+
+    fn tuning(&self, port: u32) -> Tuning {
+        if port < self.host_ports {
+            self.access
+        } else {
+            self.uplink
+        }
+    }
+
+    /// The way that frames go when they leave by `port`.
+    fn outward(&self, port: u32) -> Direction {
+        match self.config.role {
+            Role::Leaf(_) if port >= self.host_ports => Direction::Up,
+            _ => Direction::Down,
+        }
     }
 }

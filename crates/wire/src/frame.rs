@@ -38,6 +38,7 @@ pub enum Kind {
 
 impl Kind {
     /// The kind that a frame claims to be, before any check.
+    #[inline]
     pub fn of(frame: &[u8]) -> Option<Self> {
         Some(match frame.first()? {
             1 => Self::Data,
@@ -69,6 +70,7 @@ pub struct Frame<'a> {
 
 impl<'a> Frame<'a> {
     /// Checks `bytes`; `None` if they are truncated, corrupt or of no known kind.
+    #[inline]
     pub fn parse(bytes: &'a [u8]) -> Option<Self> {
         let (covered, check) = bytes.split_last_chunk::<TRAILER_BYTES>()?;
         let (header, body) = covered.split_first_chunk::<HEADER_BYTES>()?;
@@ -84,6 +86,17 @@ impl<'a> Frame<'a> {
     /// Whether this is a [`keepalive`].
     pub fn is_keepalive(&self) -> bool {
         self.kind == Kind::Probe && self.body.is_empty()
+    }
+
+    /// How many frames this one counts as: none for a keepalive, and otherwise one, unless it is a
+    /// *train*, a probe that a simulation sends in place of many.
+    #[inline]
+    pub fn stands_for(&self) -> u32 {
+        match (self.kind, self.body.first_chunk()) {
+            (Kind::Probe, Some(count)) => u16::from_le_bytes(*count).into(),
+            (Kind::Probe, None) => 0,
+            _ => 1,
+        }
     }
 }
 
@@ -119,6 +132,14 @@ pub fn mark_congested(frame: &mut [u8]) {
     if let Some(flags) = frame.get_mut(1) {
         *flags |= CONGESTED;
         write_check(frame);
+    }
+}
+
+/// Makes a valid probe stand for `count` frames.
+pub fn set_train(probe: &mut [u8], count: u16) {
+    if let Some(field) = probe.get_mut(HEADER_BYTES..HEADER_BYTES + 2) {
+        field.copy_from_slice(&count.to_le_bytes());
+        write_check(probe);
     }
 }
 

@@ -69,6 +69,11 @@ impl Topology {
         }
     }
 
+    /// The group of servers that `leaf` serves.
+    pub fn group_of_leaf(&self, leaf: u32) -> u32 {
+        leaf / self.leaves_per_group()
+    }
+
     fn leaves_per_group(&self) -> u32 {
         match self.wiring {
             Wiring::Rail => self.nics,
@@ -77,6 +82,6 @@ impl Topology {
     }
 
     fn first_server(&self, leaf: u32) -> u32 {
-        leaf / self.leaves_per_group() * self.servers_per_leaf
+        self.group_of_leaf(leaf) * self.servers_per_leaf
     }
 }

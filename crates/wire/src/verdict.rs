@@ -74,3 +74,14 @@ pub enum Direction {
     #[default]
     Both,
 }
+
+impl Direction {
+    /// The opposite way.
+    pub fn reversed(self) -> Self {
+        match self {
+            Self::Up => Self::Down,
+            Self::Down => Self::Up,
+            Self::Both => Self::Both,
+        }
+    }
+}

@@ -1,0 +1,275 @@
+//! The host's end of an access link.
+
+use core::time::Duration;
+
+use graywire_wire::{
+    Direction, Frame, Judge, Key, Kind, Rank, Rate, Symptom, Time, Topology, Verdict,
+};
+
+use crate::notice::{self, Entry, Place};
+use crate::{Finding, LinkEnd, Room, Seal, Standing, Tuning};
+
+/// A leaf has at most this many ports, so this many of its verdicts can wait to be polled.
+const INBOX: usize = 128;
+/// How long a leaf may take to be heard for the first time.
+const START_UP: Duration = Duration::from_secs(1);
+
+/// How far ahead of the wire a burst of probes may run.
+const PROBE_LEAD: Duration = Duration::from_millis(2);
+
+/// What a NIC knows of its link.
+#[derive(Clone, Copy, Debug)]
+pub struct HostPortConfig {
+    /// The rank that owns the NIC.
+    pub rank: Rank,
+    /// How many processes held this rank before this one.
+    pub incarnation: u32,
+    /// The fabric.
+    pub topology: Topology,
+    /// The job's key.
+    pub key: Key,
+    /// The link's speed.
+    pub rate: Rate,
+    /// The link's delay, one way.
+    pub delay: Duration,
+    /// The payload of a full frame.
+    pub frame_bytes: usize,
+}
+
+impl HostPortConfig {
+    fn seal(&self, (leaf, port): (u32, u32)) -> Seal<'_> {
+        Seal {
+            key: &self.key,
+            leaf,
+            port,
+            at_leaf: false,
+        }
+    }
+}
+
+/// The host's end of an access link: it counts, reports, probes, and hears the leaf's notices.
+///
+/// The leaf judges the link. The host only holds a *lease*: if it hears nothing from the leaf, which may
+/// be dead and unable to say so, it takes its own link out of service.
+#[derive(Debug)]
+pub struct HostPort {
+    config: HostPortConfig,
+    attachment: (u32, u32),
+    tuning: Tuning,
+    end: LinkEnd,
+    last_tick: Time,
+    next_tick: Time,
+    /// Probes that go ahead of waiting traffic take at most half of the link, and have it until then.
+    probed_until: Time,
+    /// How far the leaf's notices have been read.
+    read: Place,
+    /// Verdicts that are yet to be polled, by port, and which ports have one.
+    inbox: [Option<(u32, Entry)>; INBOX],
+    unpolled: u128,
+    lease: Lease,
+}
+
+#[derive(Debug, Default)]
+struct Lease {
+    standing: Standing,
+    quiet_ticks: u16,
+    no_carrier: bool,
+    /// Changes of mind made, and how many of them have been polled.
+    changes: u32,
+    polled: u32,
+}
+
+impl HostPort {
+    /// A port that has seen nothing yet.
+    pub fn new(config: HostPortConfig, now: Time) -> Self {
+        let HostPortConfig {
+            topology,
+            rate,
+            delay,
+            frame_bytes,
+            ..
+        } = config;
+        let tuning = Tuning::new(
+            &topology,
+            Tuning::tick_for(rate),
+            rate,
+            delay,
+            frame_bytes,
+            0,
+        );
+        Self {
+            config,
+            attachment: topology.attachment(config.rank),
+            tuning,
+            end: LinkEnd::default(),
+            last_tick: now,
+            next_tick: now + tuning.tick,
+            probed_until: now,
+            read: Place::default(),
+            inbox: [None; INBOX],
+            unpolled: 0,
+            lease: Lease::default(),
+        }
+    }
+
+    /// Counts a frame that some other layer put on the link.
+    #[inline]
+    pub fn count_sent(&mut self, _now: Time, frame_length: usize) {
+        self.end.count_sent(frame_length, &self.tuning);
+    }
+
+    /// Counts frames that crossed the link but found no room in the host.
+    pub fn count_missed(&mut self, frames: u32) {
+        self.end.count_missed(frames);
+    }
+
+    /// Takes the PHY's word on the carrier.
+    pub fn handle_carrier(&mut self, _now: Time, up: bool) {
+        self.lease.no_carrier = !up;
+        if !up {
+            self.convict(Finding::dead(Symptom::NoCarrier, Direction::Both));
+        }
+    }
+
+    /// Counts any valid frame that arrived, and acts on those that are meant for this layer.
+    #[inline]
+    pub fn handle_frame(&mut self, now: Time, frame: &Frame<'_>) {
+        if !frame.is_keepalive() {
+            self.lease.quiet_ticks = 0;
+        }
+        self.end.count_received(frame);
+        match frame.kind {
+            Kind::Report => self.handle_report(now, frame),
+            Kind::Notice => self.handle_notice(frame),
+            _ => {}
+        }
+    }
+
+    /// Writes and counts the next report or probe. Full-size probes are made only if the link is
+    /// `spare`. Call it after all waiting input, and before each frame of any other layer.
+    #[inline]
+    pub fn poll_frame(&mut self, now: Time, spare: bool, out: &mut [u8]) -> Option<usize> {
+        if now >= self.next_tick {
+            self.tick(now);
+        }
+        let room = match (spare, now + PROBE_LEAD >= self.probed_until) {
+            (true, _) => Room::Spare,
+            (false, true) => Room::Small,
+            (false, false) => Room::None,
+        };
+        if !self.end.wants(room) {
+            return None;
+        }
+        let own = (self.config.incarnation, &self.read.to_rider());
+        let seal = self.config.seal(self.attachment);
+        let length = self.end.poll_frame(room, own, &seal, &self.tuning, out)?;
+        if !spare {
+            self.probed_until = self.probed_until.max(now) + self.tuning.rate.time_for(2 * length);
+        }
+        Some(length)
+    }
+
+    /// The next verdict: the leaf's on any of its links, or this host's on a leaf that fell silent.
+    pub fn poll_verdict(&mut self) -> Option<Verdict> {
+        let version = |boot: u32, change: u32| u64::from(boot) << 32 | u64::from(change);
+        if self.lease.polled != self.lease.changes {
+            self.lease.polled = self.lease.changes;
+            return Some(Verdict {
+                link: self.config.rank,
+                judge: Judge::Host,
+                version: version(self.config.incarnation, self.lease.changes),
+                sickness: self.lease.standing.sickness(),
+            });
+        }
+        let port = self.unpolled.trailing_zeros();
+        let (boot, entry) = self.inbox.get_mut(port as usize)?.take()?;
+        self.unpolled &= !(1 << port);
+        Some(Verdict {
+            link: self.config.topology.rank_at(self.attachment.0, port),
+            judge: Judge::Switch,
+            version: version(boot, entry.change),
+            sickness: entry.sickness,
+        })
+    }
+
+    /// When `poll_frame` next has something to do, if the link stays `spare` or not.
+    #[inline]
+    pub fn next_wake(&self, spare: bool) -> Time {
+        if self.end.wants(if spare { Room::Spare } else { Room::None }) {
+            Time::ZERO
+        } else if self.end.wants(Room::Small) {
+            self.next_tick.min(self.probed_until - PROBE_LEAD / 2)
+        } else {
+            self.next_tick
+        }
+    }
+
+    fn tick(&mut self, now: Time) {
+        // Late, so that it is the leaf's report and not the timer that normally starts a tick.
+        (self.last_tick, self.next_tick) = (now, now + self.tuning.tick * 5 / 4);
+        self.end.tick(&self.tuning);
+        let lease_ticks = if self.end.has_heard() {
+            self.tuning.lease_ticks * 4 / 5
+        } else {
+            self.tuning.ticks_in(START_UP)
+        };
+        let heard = self.lease.quiet_ticks == 0 && !self.lease.no_carrier;
+        if self.lease.quiet_ticks >= lease_ticks {
+            self.convict(Finding::dead(Symptom::Silent, Direction::Down));
+        } else if heard && self.lease.standing.credit(true, &self.tuning) {
+            self.lease.changes += 1;
+        }
+        self.lease.quiet_ticks = self.lease.quiet_ticks.saturating_add(1);
+    }
+
+    fn convict(&mut self, finding: Finding) {
+        self.lease.changes += u32::from(self.lease.standing.convict(finding, &self.tuning));
+    }
+
+    fn handle_report(&mut self, now: Time, frame: &Frame<'_>) {
+        let seal = self.config.seal(self.attachment);
+        let Some(heard) = self
+            .end
+            .handle_report(frame, self.config.incarnation, &seal)
+        else {
+            return;
+        };
+        // An earlier holder of this rank may have left a verdict standing.
+        if heard.restarted && self.config.incarnation > 0 {
+            self.lease.changes = self.lease.changes.max(1);
+        }
+        // Ticking on the leaf's report saves a wake-up at each end.
+        if now - self.last_tick >= self.tuning.tick * 7 / 8 {
+            self.next_tick = now;
+        }
+    }
+
+    fn handle_notice(&mut self, frame: &Frame<'_>) {
+        let Some((after, entries)) = notice::read(frame, &self.config.seal(self.attachment)) else {
+            return;
+        };
+        let boot = after.boot;
+        self.read = self.read.max(Place { boot, change: 0 });
+        if after > self.read {
+            // One before it was lost. The leaf will go back to that.
+            return;
+        }
+        let host_ports = self
+            .config
+            .topology
+            .host_ports(self.attachment.0)
+            .min(INBOX as u32);
+        for entry in entries {
+            let place = Place {
+                boot,
+                change: entry.change,
+            };
+            if place > self.read && u32::from(entry.port) < host_ports {
+                self.read = place;
+                self.inbox[usize::from(entry.port)] = Some((boot, entry));
+                self.unpolled |= 1 << entry.port;
+            }
+        }
+        self.end.report_now();
+    }
+}

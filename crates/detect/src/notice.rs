@@ -1,0 +1,144 @@
+//! How a leaf tells a host of its verdicts.
+//!
+//! The leaf numbers its changes of mind, and keeps only each port's latest. A notice says "here is every
+//! port whose latest change is numbered after `after`, up to the last one listed". Every report from the
+//! host says how far it has read, and the leaf repeats what lies beyond. So the leaf keeps two numbers
+//! for each host, and no queue.
+
+use graywire_wire::frame::HEADER_BYTES;
+use graywire_wire::{Direction, Frame, Kind, Sickness, Symptom};
+use zerocopy::little_endian::U32;
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use crate::{Rider, Seal};
+
+/// Few enough that a notice is a small frame, which fits any link and escapes faults by size.
+const MOST_ENTRIES: usize = 6;
+
+const SYMPTOMS: [Symptom; 5] = [
+    Symptom::Lossy,
+    Symptom::Silent,
+    Symptom::NoCarrier,
+    Symptom::Slow,
+    Symptom::SickSwitch,
+];
+const DIRECTIONS: [Direction; 3] = [Direction::Up, Direction::Down, Direction::Both];
+const FIT: u8 = u8::MAX;
+
+/// A place in one leaf's changes of mind. Later places compare greater, across restarts too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    /// The leaf's boot.
+    pub boot: u32,
+    /// How many changes it had made in that boot.
+    pub change: u32,
+}
+
+impl Place {
+    /// As a host's reports carry it.
+    pub fn to_rider(self) -> Rider {
+        (u128::from(self.boot) << 32 | u128::from(self.change)).to_le_bytes()
+    }
+
+    /// Reads it from a host's report.
+    pub fn from_rider(rider: Rider) -> Self {
+        let bits = u128::from_le_bytes(rider);
+        Self {
+            boot: (bits >> 32) as u32,
+            change: bits as u32,
+        }
+    }
+}
+
+/// One port's latest verdict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// The leaf's port.
+    pub port: u8,
+    /// The number of the change that made it so.
+    pub change: u32,
+    /// What is wrong, if anything.
+    pub sickness: Option<Sickness>,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct Packed {
+    port: u8,
+    symptom: u8,
+    direction: u8,
+    change: U32,
+    loss_ppm: U32,
+    hold_ms: U32,
+}
+
+impl Packed {
+    fn new(entry: Entry) -> Self {
+        fn code<T: PartialEq>(all: &[T], one: Option<T>) -> u8 {
+            let at = one.and_then(|one| all.iter().position(|each| *each == one));
+            at.map_or(FIT, |at| at as u8)
+        }
+        let sickness = entry.sickness;
+        Self {
+            port: entry.port,
+            symptom: code(&SYMPTOMS, sickness.map(|it| it.symptom)),
+            direction: code(&DIRECTIONS, sickness.map(|it| it.direction)),
+            change: entry.change.into(),
+            loss_ppm: sickness.map_or(0, |it| it.loss_ppm).into(),
+            hold_ms: sickness.map_or(0, |it| it.hold_ms).into(),
+        }
+    }
+
+    fn entry(&self) -> Entry {
+        let symptom = SYMPTOMS.get(usize::from(self.symptom));
+        let direction = DIRECTIONS.get(usize::from(self.direction));
+        Entry {
+            port: self.port,
+            change: self.change.get(),
+            sickness: symptom
+                .zip(direction)
+                .map(|(&symptom, &direction)| Sickness {
+                    symptom,
+                    direction,
+                    loss_ppm: self.loss_ppm.get(),
+                    hold_ms: self.hold_ms.get(),
+                }),
+        }
+    }
+}
+
+/// Writes a notice of the first few `entries`, which must be in the order of their changes. Returns its
+/// length, and the last change in it.
+pub fn write(
+    after: Place,
+    entries: impl Iterator<Item = Entry>,
+    seal: &Seal<'_>,
+    out: &mut [u8],
+) -> (usize, u32) {
+    let mut body_bytes = 0;
+    let mut put = |bytes: &[u8]| {
+        out[HEADER_BYTES + body_bytes..][..bytes.len()].copy_from_slice(bytes);
+        body_bytes += bytes.len();
+    };
+    put([after.boot, after.change].map(U32::new).as_bytes());
+    let mut last = after.change;
+    for entry in entries.take(MOST_ENTRIES) {
+        put(Packed::new(entry).as_bytes());
+        last = entry.change;
+    }
+    (seal.close(Kind::Notice, out, body_bytes), last)
+}
+
+/// The place that an authentic notice follows, and its entries.
+pub(crate) fn read<'f>(
+    frame: &Frame<'f>,
+    seal: &Seal<'_>,
+) -> Option<(Place, impl Iterator<Item = Entry> + use<'f>)> {
+    let ([boot, change], rest) = <[U32; 2]>::read_from_prefix(seal.open(frame)?).ok()?;
+    let entries = <[Packed]>::ref_from_bytes(rest).ok()?;
+    let after = Place {
+        boot: boot.get(),
+        change: change.get(),
+    };
+    Some((after, entries.iter().map(Packed::entry)))
+}

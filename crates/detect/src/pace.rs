@@ -1,0 +1,98 @@
+//! Notices a link that loses nothing but runs below its rate.
+//!
+//! Congestion and stalled senders make frames late too, so neither test looks at delay or throughput.
+//! Each looks for something that a link at full speed cannot do:
+//!
+//! - On the way out, hold frames in its queue after the time that sending them all would take.
+//! - On the way in, never once deliver two frames back to back, though every tick sends such a pair.
+
+use core::time::Duration;
+
+use graywire_wire::{Direction, Time};
+
+use crate::Tuning;
+
+/// A shorter time on the wire is lost in the clock's rounding.
+pub(crate) const MEASURABLE: Duration = Duration::from_nanos(20);
+
+/// The ticks of evidence that a verdict takes.
+const TICKS_TO_CONVICT: u8 = 12;
+
+/// Times are the clock's low 32 bits, which wrap every 4 s, and are refreshed by every tick's frames.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Pace {
+    last_arrival: u32,
+    /// When even a link at the lowest acceptable rate would have emptied the queue.
+    drained_at: u32,
+    spaced_ticks: u8,
+    late_ticks: u8,
+    timed: bool,
+    late: bool,
+}
+
+/// How long `length` bytes take at four fifths of the rate. Below that, a link is slow.
+fn longest_ns(length: usize, tuning: &Tuning) -> u32 {
+    (length as u64 * 10_000_000_000).div_ceil(tuning.rate.0.max(1)) as u32
+}
+
+impl Pace {
+    #[inline]
+    pub fn handle_arrival(&mut self, now: Time, length: usize, tuning: &Tuning) {
+        let since_last = (now.0 as u32).wrapping_sub(self.last_arrival);
+        self.last_arrival = now.0 as u32;
+        if !self.timed {
+            let longest = longest_ns(length, tuning);
+            // Where even full frames are too quick to time, the link gets the benefit of the doubt.
+            let counts = longest >= MEASURABLE.as_nanos() as u32 || length >= tuning.full_bytes;
+            self.timed = counts && since_last <= longest;
+        }
+    }
+
+    /// A frame joins the queue behind `queued_frames`.
+    #[inline]
+    pub fn handle_departure(
+        &mut self,
+        now: Time,
+        length: usize,
+        queued_frames: u32,
+        tuning: &Tuning,
+    ) {
+        let now = now.0 as u32;
+        let overdue = now.wrapping_sub(self.drained_at) as i32 > 0;
+        self.late |= overdue && queued_frames > 1;
+        if overdue || queued_frames == 0 {
+            self.drained_at = now;
+        }
+        self.drained_at = self.drained_at.wrapping_add(longest_ns(length, tuning));
+    }
+
+    /// Ends a tick, in which the far end sent a pair to time if `paired`. Returns which way is slow.
+    pub fn tick(&mut self, paired: bool, outward: Direction) -> Option<Direction> {
+        self.spaced_ticks = if self.timed {
+            0
+        } else {
+            self.spaced_ticks + u8::from(paired)
+        };
+        // Traffic comes and goes, so evidence of a late queue builds faster than it fades.
+        self.late_ticks = if self.late {
+            self.late_ticks + 3
+        } else {
+            self.late_ticks.saturating_sub(1)
+        };
+        (self.timed, self.late) = (false, false);
+        let slow = if self.late_ticks >= TICKS_TO_CONVICT {
+            outward
+        } else if self.spaced_ticks >= TICKS_TO_CONVICT {
+            outward.reversed()
+        } else {
+            return None;
+        };
+        (self.spaced_ticks, self.late_ticks) = (0, 0);
+        Some(slow)
+    }
+
+    /// Whether there is no evidence of slowness at all.
+    pub fn is_clear(&self) -> bool {
+        self.spaced_ticks == 0 && self.late_ticks == 0
+    }
+}

@@ -1,0 +1,136 @@
+//! Fills a link with just enough frames to judge it by.
+//!
+//! Evidence is counted in frames, not in time, so each tick tops the last one's traffic up to a quota.
+//! Most probes are as small as a frame can be. A judge that has seen a loss *orders* many more.
+
+use graywire_wire::Kind;
+use graywire_wire::frame::{self, HEADER_BYTES, TRAILER_BYTES};
+
+use crate::Tuning;
+use crate::pace::MEASURABLE;
+
+/// The length of a small probe.
+pub const SMALL_PROBE_BYTES: usize = HEADER_BYTES + 2 + TRAILER_BYTES;
+
+/// What a link has room for just now, besides reports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Room {
+    /// Its queue is long, so another frame might push real traffic out.
+    None,
+    /// Real traffic is waiting, but small probes would hardly delay it.
+    Small,
+    /// Nothing is waiting.
+    Spare,
+}
+
+/// A judge's request for evidence, counted from the last frame that it has judged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Order {
+    /// Until this many more frames of any kind have gone, send small probes.
+    pub small: u16,
+    /// Until this many have, send full-size ones whenever the link is spare.
+    pub full: u16,
+}
+
+impl Order {
+    /// What is left of it after `frames`.
+    pub(crate) fn less(self, frames: u32) -> Self {
+        let frames = frames.try_into().unwrap_or(u16::MAX);
+        Self {
+            small: self.small.saturating_sub(frames),
+            full: self.full.saturating_sub(frames),
+        }
+    }
+
+    pub(crate) fn max(self, other: Self) -> Self {
+        Self {
+            small: self.small.max(other.small),
+            full: self.full.max(other.full),
+        }
+    }
+}
+
+/// Writes a probe of `length` bytes that stands for `count` of its kind, and returns its length.
+pub fn write_probe(out: &mut [u8], length: usize, count: u16) -> usize {
+    // The filler is cleared so that no earlier frame leaks onto another link.
+    let body = &mut out[HEADER_BYTES..length - TRAILER_BYTES];
+    body.fill(0);
+    body[..2].copy_from_slice(&count.to_le_bytes());
+    let body_bytes = body.len();
+    frame::seal(out, Kind::Probe, 0, 0, body_bytes)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Probe {
+    /// Goes straight after the tick's report whatever the load, for the other end to time.
+    Ruler,
+    Small,
+    Full,
+    OrderedSmall,
+    OrderedFull,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Prober {
+    /// Frames of real traffic since the last tick, and the large ones among them.
+    traffic: u16,
+    full_traffic: u16,
+    /// What is left of this tick's batch.
+    small: u16,
+    full: u16,
+    ruler: bool,
+    pub order: Order,
+}
+
+impl Prober {
+    pub fn count_traffic(&mut self, length: usize, tuning: &Tuning) {
+        self.traffic = self.traffic.saturating_add(1);
+        let large = 2 * length > tuning.full_bytes;
+        self.full_traffic = self.full_traffic.saturating_add(large.into());
+        self.full = self.full.saturating_sub(large.into());
+        self.small = self.small.saturating_sub(1);
+    }
+
+    /// Plans the next batch.
+    pub fn tick(&mut self, tuning: &Tuning) {
+        let busy = self.full_traffic >= tuning.full_frames;
+        self.full = tuning.full_frames.saturating_sub(self.full_traffic);
+        self.small = (tuning.evidence_frames)
+            .saturating_sub(self.traffic)
+            .saturating_sub(self.full)
+            .min(if busy { tuning.busy_probes } else { u16::MAX });
+        (self.traffic, self.full_traffic, self.ruler) = (0, 0, true);
+    }
+
+    pub fn next(&self, room: Room) -> Option<Probe> {
+        [
+            (self.ruler, Room::None, Probe::Ruler),
+            (self.small > 0, Room::Small, Probe::Small),
+            (self.order.small > 0, Room::Small, Probe::OrderedSmall),
+            (self.full > 0, Room::Spare, Probe::Full),
+            (self.order.full > 0, Room::Spare, Probe::OrderedFull),
+        ]
+        .into_iter()
+        .find_map(|(wanted, needs, probe)| (wanted && room >= needs).then_some(probe))
+    }
+
+    /// Takes `probe` off the plan, and returns its length and how many it stands for: if `trains` are
+    /// allowed, all of its kind in the batch.
+    pub fn take(&mut self, probe: Probe, trains: bool, tuning: &Tuning) -> (usize, u16) {
+        let take = |left: &mut u16| {
+            let count = if trains { (*left).max(1) } else { 1 };
+            *left = left.saturating_sub(count);
+            count
+        };
+        self.ruler = false;
+        match probe {
+            Probe::Ruler if tuning.rate.time_for(SMALL_PROBE_BYTES) < MEASURABLE => {
+                (tuning.full_bytes, take(&mut self.full))
+            }
+            Probe::Ruler | Probe::Small => (SMALL_PROBE_BYTES, take(&mut self.small)),
+            Probe::Full => (tuning.full_bytes, take(&mut self.full)),
+            Probe::OrderedSmall => (SMALL_PROBE_BYTES, 1),
+            Probe::OrderedFull => (tuning.full_bytes, 1),
+        }
+    }
+}

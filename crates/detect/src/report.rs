@@ -1,0 +1,60 @@
+//! One end's counters, as they cross the link. `docs/wire-link.md` describes each field.
+
+use graywire_wire::frame::{HEADER_BYTES, TRAILER_BYTES};
+use graywire_wire::{Frame, Kind};
+use zerocopy::little_endian::{U16, U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::seal::{Seal, TAG_BYTES};
+
+pub(crate) const REPORT_BYTES: usize =
+    HEADER_BYTES + size_of::<Report>() + TAG_BYTES + TRAILER_BYTES;
+
+/// `peer_boot` is the boot of the end that this report is for.
+pub(crate) const KNOWS_PEER: u16 = 1;
+/// `judged`, `deficit` and `gaps` hold a tally.
+pub(crate) const TALLIED: u16 = 2;
+/// Probes may travel as trains.
+pub(crate) const TRAINS: u16 = 4;
+
+/// What a report carries for the layer above, as state that every report repeats: from a host, how far
+/// it has read the notices; from a spine, the leaves that it cannot reach.
+pub type Rider = [u8; 16];
+
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub(crate) struct Report {
+    pub flags: U16,
+    pub boot: U32,
+    pub peer_boot: U32,
+    /// Never wraps, so it also puts reports in order and exposes a replay.
+    pub sent: U64,
+    pub received: U16,
+    pub judged: U32,
+    pub deficit: U32,
+    pub gaps: U16,
+    pub order_small: U16,
+    pub order_full: U16,
+}
+
+impl Report {
+    pub fn has(&self, flag: u16) -> bool {
+        self.flags.get() & flag != 0
+    }
+
+    pub fn write(&self, rider: &Rider, seal: &Seal<'_>, out: &mut [u8]) -> usize {
+        // A rider is nearly always zero, and its trailing zeros are left off.
+        let rider = &rider[..16 - u128::from_le_bytes(*rider).leading_zeros() as usize / 8];
+        let (fixed, rest) = out[HEADER_BYTES..].split_at_mut(size_of::<Self>());
+        fixed.copy_from_slice(self.as_bytes());
+        rest[..rider.len()].copy_from_slice(rider);
+        seal.close(Kind::Report, out, size_of::<Self>() + rider.len())
+    }
+
+    pub fn read(frame: &Frame<'_>, seal: &Seal<'_>) -> Option<(Self, Rider)> {
+        let (report, rest) = Self::read_from_prefix(seal.open(frame)?).ok()?;
+        let mut rider = Rider::default();
+        rider.get_mut(..rest.len())?.copy_from_slice(rest);
+        Some((report, rider))
+    }
+}

@@ -1,0 +1,141 @@
+//! Decides whether one direction's losses are a fault or bad luck.
+//!
+//! This is an integer CUSUM. A loss opens a *case* and gives it an allowance of frames; every further
+//! loss adds to the allowance, every frame sent uses some, and the case is closed when none is left. A
+//! link is convicted when one case holds enough *separate* losses. So a long run of lost frames keeps a
+//! case open for long, as it should, but alone it never convicts.
+//!
+//! An open case orders probes to use its allowance up at once. On a healthy link that closes it. On a
+//! sick one the probes find further losses, which order further probes, and the verdict takes
+//! milliseconds. The probes change how soon a case ends, and not how it ends.
+
+use crate::tuning::REPORT_EVERY_FRAMES;
+use crate::{Order, Sample};
+
+/// The most that a healthy link loses.
+pub(crate) const HEALTHY_LOSS: f64 = 1e-5;
+
+/// A lone loss's allowance. At 0.5% the next comes within 200 frames, and at 1e-5 within 100,000.
+const GAP_FRAMES: u32 = 3072;
+/// A run of losses is allowed this much for each of its frames, if that comes to more.
+const RUN_FRAMES: u32 = 1024;
+const MOST_FRAMES_FOR_A_GAP: u32 = 65_536;
+/// The last of an allowance is spent on full-size probes, or small ones would clear a link that loses
+/// only large frames.
+const FULL_SIZE_RESERVE: u32 = 1536;
+/// Bounds a burst of probes.
+const MOST_ORDERED: u32 = 4096;
+/// A verdict waits one whole tick, so that frames which are only late can turn up.
+const SETTLE_TICKS: u8 = 2;
+
+/// An upper bound on the chance that a loss on a healthy link opens a case that reaches `gaps`.
+///
+/// A case is the busy period of a queue with random arrivals (losses) and a fixed service time (the
+/// allowance), so its size has the Borel distribution, `P(n) = e^-rn (rn)^(n-1) / n!`.
+pub fn false_alarms_per_loss(gaps: u8) -> f64 {
+    let r = HEALTHY_LOSS * f64::from(GAP_FRAMES + REPORT_EVERY_FRAMES);
+    let n = f64::from(gaps);
+    let first_term = (2..=gaps).fold(1.0, |term, k| term * r * n / f64::from(k));
+    first_term / (1.0 - r * core::f64::consts::E)
+}
+
+/// The case against one direction of a link, if there is one.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Score {
+    /// Frames left before the case is closed. Zero if none is open.
+    allowance: u32,
+    frames: u32,
+    /// Net of frames that turned up late.
+    lost: u32,
+    gaps: u8,
+    /// The most frames that lately turned up late or twice at once. A link that does that shows gaps
+    /// with no loss, so it takes more to convict.
+    disorder: u8,
+    calm_ticks: u8,
+    settle_ticks: u8,
+}
+
+impl Score {
+    /// Adds evidence.
+    pub fn add(&mut self, sample: Sample) {
+        // Where in the sample its losses fell is not known, so they are taken as evenly spaced.
+        let leading = sample.frames / u32::from(sample.gaps.max(1));
+        self.spend(leading);
+        if sample.lost < 0 {
+            let late = sample.lost.unsigned_abs().try_into().unwrap_or(u8::MAX);
+            (self.disorder, self.calm_ticks) = (self.disorder.max(late), 0);
+        }
+        if sample.gaps > 0 || sample.lost != 0 {
+            self.charge(sample, leading);
+            self.spend(sample.frames - leading);
+        }
+    }
+
+    /// Ends a tick. On a conviction, closes the case and returns the share lost, in millionths.
+    pub fn tick(&mut self, gaps_to_convict: u8) -> Option<u32> {
+        self.calm_ticks = (self.calm_ticks + 1) % 32;
+        if self.calm_ticks == 0 {
+            self.disorder /= 2;
+        }
+        let enough_lost = u32::from(gaps_to_convict) + 4 * u32::from(self.disorder);
+        if self.gaps < gaps_to_convict || self.lost < enough_lost {
+            self.settle_ticks = 0;
+            return None;
+        }
+        self.settle_ticks += 1;
+        if self.settle_ticks < SETTLE_TICKS {
+            return None;
+        }
+        let loss_ppm = u64::from(self.lost) * 1_000_000 / u64::from(self.frames.max(self.lost));
+        self.close();
+        Some(loss_ppm as u32)
+    }
+
+    /// The probes that would settle the case.
+    pub fn order(&self, gaps_to_convict: u8) -> Order {
+        if self.disorder > 0 || self.gaps >= gaps_to_convict {
+            return Order::default();
+        }
+        let small = self.allowance.saturating_sub(FULL_SIZE_RESERVE);
+        Order {
+            small: small.min(MOST_ORDERED) as u16,
+            full: self.allowance.min(MOST_ORDERED) as u16,
+        }
+    }
+
+    /// How many separate losses the open case holds; zero if there is none.
+    pub fn gaps(&self) -> u8 {
+        self.gaps
+    }
+
+    fn charge(&mut self, sample: Sample, leading: u32) {
+        if self.allowance == 0 {
+            self.frames = leading.min(REPORT_EVERY_FRAMES);
+        }
+        let gaps = u32::from(sample.gaps);
+        let for_runs = (sample.lost.max(0) as u32).saturating_mul(RUN_FRAMES);
+        let allowed = for_runs.clamp(gaps * GAP_FRAMES, gaps * MOST_FRAMES_FOR_A_GAP);
+        self.lost = self.lost.saturating_add_signed(sample.lost);
+        self.gaps = (gaps + u32::from(self.gaps)).try_into().unwrap_or(u8::MAX);
+        // Frames that turn up after all take their allowance back with them.
+        let earned = (self.lost.saturating_mul(GAP_FRAMES)).saturating_sub(self.frames);
+        let earned = earned.saturating_add(REPORT_EVERY_FRAMES * self.lost.min(1));
+        self.allowance = self.allowance.saturating_add(allowed).min(earned);
+    }
+
+    fn spend(&mut self, frames: u32) {
+        self.frames = self.frames.saturating_add(frames);
+        self.allowance = self.allowance.saturating_sub(frames);
+        if self.allowance == 0 {
+            self.close();
+        }
+    }
+
+    fn close(&mut self) {
+        *self = Self {
+            disorder: self.disorder,
+            calm_ticks: self.calm_ticks,
+            ..Self::default()
+        };
+    }
+}

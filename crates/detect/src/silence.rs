@@ -1,0 +1,87 @@
+//! Notices a direction that carries nothing, which counters cannot, since they cross the same link.
+//!
+//! A process may be stalled for seconds while its link is fine. So the way in is dead only if not even
+//! the far port's keepalives arrive, and the way out only if fresh reports keep saying that nothing has.
+
+use graywire_wire::Direction;
+
+use crate::Tuning;
+
+/// How long one direction has shown no progress.
+#[derive(Clone, Copy, Debug, Default)]
+struct Stall {
+    /// Ticks with no frame at all.
+    empty: u8,
+    /// Ticks with frames, but no report among them: a fault that takes only small frames.
+    unreported: u16,
+}
+
+impl Stall {
+    fn is_dead(&self, tuning: &Tuning) -> bool {
+        u16::from(self.empty) > tuning.silence_ticks.min(254)
+            || self.unreported > tuning.unreported_ticks
+    }
+}
+
+const FRAME_IN: u8 = 1;
+const COUNTED_IN: u8 = 2;
+const REPORT_IN: u8 = 4;
+const FRAME_OUT: u8 = 8;
+const REPORT_OUT: u8 = 16;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Silence {
+    inbound: Stall,
+    outbound: Stall,
+    /// The far end's count of frames received, as it last reported it.
+    peer_received: u16,
+    /// What has been seen since the last tick.
+    seen: u8,
+}
+
+impl Silence {
+    /// A valid frame arrived, `counted` unless it was a keepalive.
+    #[inline]
+    pub fn handle_frame(&mut self, counted: bool) {
+        self.seen |= FRAME_IN | if counted { COUNTED_IN } else { 0 };
+    }
+
+    /// A fresh report arrived, whose sender has had a new one from this end if `answered`.
+    pub fn handle_report(&mut self, peer_received: u16, answered: bool) {
+        let moved = core::mem::replace(&mut self.peer_received, peer_received) != peer_received;
+        self.seen |= REPORT_IN
+            | if moved { FRAME_OUT } else { 0 }
+            | if answered { FRAME_OUT | REPORT_OUT } else { 0 };
+    }
+
+    /// Ends a tick, and returns whether reports crossed both ways in it.
+    pub fn tick(&mut self) -> bool {
+        let seen = core::mem::take(&mut self.seen);
+        let saw = |what: u8| seen & what != 0;
+        let age = |ticks: u8, ended: bool| if ended { 0 } else { ticks.saturating_add(1) };
+        self.inbound.empty = age(self.inbound.empty, saw(FRAME_IN));
+        if saw(REPORT_IN) {
+            self.inbound.unreported = 0;
+            self.outbound.empty = age(self.outbound.empty, saw(FRAME_OUT));
+            let waited = self.outbound.unreported.saturating_add(1);
+            self.outbound.unreported = if saw(REPORT_OUT) { 0 } else { waited };
+        } else if saw(COUNTED_IN) {
+            self.inbound.unreported = self.inbound.unreported.saturating_add(1);
+        }
+        saw(REPORT_OUT)
+    }
+
+    /// Forgets the silence so far.
+    pub fn excuse(&mut self) {
+        (self.inbound, self.outbound) = Default::default();
+    }
+
+    /// Which way is dead, if either, given which way `outward` is.
+    pub fn dead(&self, outward: Direction, tuning: &Tuning) -> Option<Direction> {
+        if self.inbound.is_dead(tuning) {
+            Some(outward.reversed())
+        } else {
+            self.outbound.is_dead(tuning).then_some(outward)
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Every interval and threshold, derived from what a link is.
+
+use core::time::Duration;
+
+use graywire_wire::{Rate, Topology};
+
+use crate::prober::SMALL_PROBE_BYTES;
+use crate::report::REPORT_BYTES;
+use crate::score::{HEALTHY_LOSS, false_alarms_per_loss};
+
+/// A report follows at least every this many frames, so losses this far apart are seen as separate.
+pub const REPORT_EVERY_FRAMES: u32 = 64;
+
+/// Waking a process costs as much as hundreds of probes, so they go in batches this far apart.
+const TICK: Duration = Duration::from_millis(8);
+/// At 0.5% loss, this many frames a second show a first loss within 160 ms in all but 1 case in 20,000.
+const EVIDENCE_FRAMES_PER_S: u64 = 12_500;
+/// How many of those should be full-size, for faults that spare small frames.
+const FULL_FRAMES_PER_S: u64 = 3_000;
+/// Hardware keeps a link talking while its software is stalled, so this can be short.
+const SILENCE: Duration = Duration::from_millis(40);
+/// Nothing speaks for a stalled switch, so this is as long as a reroute within 200 ms allows.
+const LEASE: Duration = Duration::from_millis(140);
+/// The whole fabric's budget, with a wide margin under the promised one an hour.
+const FALSE_ALARMS_PER_HOUR: f64 = 0.001;
+
+/// The numbers that govern one kind of link.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// The link's speed.
+    pub rate: Rate,
+    /// The time from one batch of reports and probes to the next.
+    pub tick: Duration,
+    /// The length of a full-size probe.
+    pub full_bytes: usize,
+    /// How many separate losses in one case convict a link.
+    pub gaps_to_convict: u8,
+    /// The frames that a link should carry in each tick, probes included, if it has room.
+    pub evidence_frames: u16,
+    /// How many of them should be full-size.
+    pub full_frames: u16,
+    /// The most small probes that a busy link carries in a tick.
+    pub busy_probes: u16,
+    /// Ticks with nothing heard before a link is dead.
+    pub silence_ticks: u16,
+    /// Ticks with frames but no report before a link is dead: one may wait behind a full queue.
+    pub unreported_ticks: u16,
+    /// Ticks with no word from a switch before it is taken for dead.
+    pub lease_ticks: u16,
+    /// For how many ticks a link is loaded before it returns to service.
+    pub proof_ticks: u16,
+}
+
+impl Tuning {
+    /// The tick of a fabric, which is longer only where reports would take over 1% of a NIC's link.
+    pub fn tick_for(nic_rate: Rate) -> Duration {
+        TICK.max(nic_rate.time_for(100 * REPORT_BYTES))
+    }
+
+    /// For a link of `topology` whose ends act once a `tick`, and queue at most `queue_frames`.
+    pub fn new(
+        topology: &Topology,
+        tick: Duration,
+        rate: Rate,
+        delay: Duration,
+        frame_bytes: usize,
+        queue_frames: u32,
+    ) -> Self {
+        // As long as the longest frames of real traffic, so that no fault by size can spare it.
+        let full_bytes = frame_bytes + graywire_wire::frame::MAX_OVERHEAD_BYTES / 2;
+        let tick_bytes = rate.bytes_in(tick);
+        let each_tick = |per_s: u64| (per_s * tick.as_micros() as u64 / 1_000_000) as usize;
+        let ticks = |span: Duration| narrow(span.as_nanos().div_ceil(tick.as_nanos()) as usize);
+        let silence = SILENCE.max(3 * tick) + 2 * delay + rate.time_for(2 * full_bytes);
+        let full_queue = rate.time_for(queue_frames as usize * full_bytes);
+        let evidence = each_tick(EVIDENCE_FRAMES_PER_S).min(tick_bytes / 2 / SMALL_PROBE_BYTES);
+        let busy_bytes = (tick_bytes / 55).saturating_sub(REPORT_BYTES);
+        Self {
+            rate,
+            tick,
+            full_bytes,
+            gaps_to_convict: gaps_to_convict(topology, rate, frame_bytes),
+            evidence_frames: narrow(evidence),
+            full_frames: narrow(
+                each_tick(FULL_FRAMES_PER_S).min(tick_bytes.div_ceil(16 * full_bytes)),
+            ),
+            busy_probes: narrow(busy_bytes / (SMALL_PROBE_BYTES + 1)),
+            silence_ticks: ticks(silence),
+            unreported_ticks: ticks(silence + full_queue),
+            lease_ticks: ticks(LEASE.max(silence + tick)),
+            proof_ticks: ticks(rate.time_for(1024 * full_bytes)).clamp(24, 256),
+        }
+    }
+
+    /// How many ticks `span` takes, rounded up.
+    pub fn ticks_in(&self, span: Duration) -> u16 {
+        narrow(span.as_nanos().div_ceil(self.tick.as_nanos()) as usize)
+    }
+}
+
+fn narrow(count: usize) -> u16 {
+    count.try_into().unwrap_or(u16::MAX)
+}
+
+/// The fewest that keep the budget, were every link of the fabric as fast as this one, always full,
+/// and losing as much as a healthy link may.
+fn gaps_to_convict(topology: &Topology, rate: Rate, frame_bytes: usize) -> u8 {
+    let uplinks = f64::from(topology.leaves()) * f64::from(topology.spines);
+    let directions = 2.0 * (f64::from(topology.ranks()) + uplinks);
+    let frames_per_s = rate.0 as f64 / (8 * frame_bytes) as f64 + EVIDENCE_FRAMES_PER_S as f64;
+    let losses_per_hour = directions * frames_per_s * 3600.0 * HEALTHY_LOSS;
+    (6..32)
+        .find(|&gaps| losses_per_hour * false_alarms_per_loss(gaps) <= FALSE_ALARMS_PER_HOUR)
+        .unwrap_or(32)
+}

@@ -1,0 +1,103 @@
+//! Watches the inside of the switch, where no link counter can see.
+//!
+//! Every frame that is routed must reach an egress port, if only to be dropped by its queue. So the
+//! crossbar is judged as one more link, with the same score, and when traffic is scarce the switch
+//! probes it too.
+
+use graywire_detect::{
+    Finding, Order, REPORT_EVERY_FRAMES, SMALL_PROBE_BYTES, Sample, Score, Standing, Tuning,
+};
+use graywire_wire::{Direction, Sickness, Symptom};
+
+#[derive(Debug, Default)]
+pub(crate) struct Crossbar {
+    score: Score,
+    standing: Standing,
+    /// Frames in and out since the last sample.
+    entered: u32,
+    left: u32,
+    /// The probes that are due, and how many there have ever been.
+    due: u16,
+    probes: u32,
+}
+
+impl Crossbar {
+    pub fn sickness(&self) -> Option<Sickness> {
+        self.standing.sickness()
+    }
+
+    #[inline]
+    pub fn enter(&mut self, tuning: &Tuning) {
+        if self.entered >= REPORT_EVERY_FRAMES {
+            self.sample(tuning);
+        }
+        self.entered += 1;
+        self.due = self.due.saturating_sub(1);
+    }
+
+    #[inline]
+    pub fn leave(&mut self) {
+        self.left = self.left.saturating_add(1);
+    }
+
+    /// Ends a tick. Returns whether the verdict changed.
+    pub fn tick(&mut self, tuning: &Tuning) -> bool {
+        // Probes here take no link's time, so they are sent whatever else has been.
+        self.due = self.due.max(tuning.evidence_frames);
+        self.sample(tuning);
+        match self.score.tick(tuning.gaps_to_convict) {
+            Some(loss_ppm) => {
+                let (symptom, direction) = (Symptom::SickSwitch, Direction::Both);
+                self.standing.convict(
+                    Finding {
+                        symptom,
+                        direction,
+                        loss_ppm,
+                    },
+                    tuning,
+                )
+            }
+            None => self.standing.credit(self.score.gaps() == 0, tuning),
+        }
+    }
+
+    pub fn wants_probe(&self) -> bool {
+        self.due > 0
+    }
+
+    /// Counts a probe in, and returns the port to aim it at and its length. A fault may lie on the way
+    /// to hosts or to switches alone, and may take large frames alone, so probes try each in turn.
+    pub fn probe(&mut self, host_ports: u32, ports: u32, tuning: &Tuning) -> (u32, usize) {
+        self.enter(tuning);
+        self.probes = self.probes.wrapping_add(1);
+        let (to_switch, full, turn) = (self.probes & 1 != 0, self.probes & 2 != 0, self.probes / 4);
+        let port = match (host_ports, ports - host_ports) {
+            (0, _) | (_, 0) => turn % ports,
+            (hosts, switches) if to_switch => hosts + turn % switches,
+            (hosts, _) => turn % hosts,
+        };
+        (
+            port,
+            if full {
+                tuning.full_bytes
+            } else {
+                SMALL_PROBE_BYTES
+            },
+        )
+    }
+
+    fn sample(&mut self, tuning: &Tuning) {
+        let lost = self.entered.saturating_sub(self.left);
+        let (frames, gaps) = (self.entered, (lost > 0).into());
+        self.score.add(Sample {
+            frames,
+            lost: lost as i32,
+            gaps,
+        });
+        (self.entered, self.left) = (0, 0);
+        if self.standing.is_fit() || self.standing.returns_within(tuning.proof_ticks) {
+            let Order { full, .. } = self.score.order(tuning.gaps_to_convict);
+            self.due = self.due.max(full);
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! What the switch does for every frame: check, count, route, and count again.
+
+use graywire_detect::Room;
+use graywire_wire::{Frame, Kind, Time, frame};
+
+use crate::port::Neighbour;
+use crate::{Detection, Switch};
+
+impl Switch {
+    /// Checks and counts a frame whose last bit reached `port` at `now`, and returns the port that it
+    /// must cross to, if any. It must reach [`egress`](Self::egress) before any other call is made, or
+    /// it is taken for lost inside the switch.
+    #[inline]
+    pub fn ingress(&mut self, now: Time, port: u32, frame: &[u8]) -> Option<u32> {
+        let frame = Frame::parse(frame).filter(|_| port < self.port_count)?;
+        self.count_arrival(now, port, &frame);
+        if matches!(frame.kind, Kind::Report | Kind::Probe | Kind::Notice) {
+            return None;
+        }
+        let to = self.route(&frame)?;
+        if is_conserved(Some(frame.kind)) {
+            self.crossbar.enter(&self.access);
+        }
+        Some(to)
+    }
+
+    /// Admits a frame that crossed the switch to `port`'s queue, where `queued_frames` wait already.
+    /// If true, the frame is counted as sent and must join the queue.
+    #[inline]
+    pub fn egress(&mut self, now: Time, port: u32, frame: &mut [u8], queued_frames: u32) -> bool {
+        let kind = Kind::of(frame);
+        if is_conserved(kind) {
+            self.crossbar.leave();
+        }
+        if kind == Some(Kind::Probe) || port >= self.port_count {
+            return false;
+        }
+        let tuning = if port < self.host_ports {
+            &self.access
+        } else {
+            &self.uplink
+        };
+        let it = &mut self.ports[port as usize];
+        if queued_frames >= self.config.queue_frames {
+            it.queue_drops = it.queue_drops.wrapping_add(1);
+            return false;
+        }
+        if queued_frames >= self.config.queue_frames.div_ceil(4) {
+            frame::mark_congested(frame);
+        }
+        it.end.count_sent(frame.len(), tuning);
+        if self.config.detection != Detection::Off {
+            it.watch
+                .handle_departure(now, frame.len(), queued_frames, tuning);
+            if it.end.wants(Room::None) {
+                self.turns.ready.set(port, true);
+            }
+        }
+        true
+    }
+
+    /// Counts frames that crossed `port`'s link but found no room in the chassis.
+    pub fn count_missed(&mut self, port: u32, frames: u32) {
+        if let Some(it) = self.ports.get_mut(port as usize) {
+            it.end.count_missed(frames);
+        }
+    }
+
+    /// Takes the PHY's word on a port's carrier.
+    pub fn handle_carrier(&mut self, now: Time, port: u32, up: bool) {
+        if let Some(it) = self.ports.get_mut(port as usize) {
+            it.watch.handle_carrier(up);
+            if !up {
+                self.next_tick = self.next_tick.min(now);
+            }
+        }
+    }
+
+    #[inline]
+    fn count_arrival(&mut self, now: Time, port: u32, frame: &Frame<'_>) {
+        let tuning = if port < self.host_ports {
+            &self.access
+        } else {
+            &self.uplink
+        };
+        let it = &mut self.ports[port as usize];
+        it.end.count_received(frame);
+        it.watch.handle_arrival(now, frame, tuning);
+        if let Neighbour::Switch { powered, .. } = &mut it.neighbour {
+            *powered = true;
+        }
+        if frame.kind == Kind::Report {
+            self.handle_report(port, frame);
+        }
+    }
+
+    fn handle_report(&mut self, port: u32, frame: &Frame<'_>) {
+        let (tuning, boot) = (self.tuning(port), self.config.boot);
+        let it = &mut self.ports[port as usize];
+        let Some(heard) = it.end.handle_report(frame, boot, &self.config.seal(port)) else {
+            return;
+        };
+        it.watch.handle_report(&heard);
+        if self.config.detection == Detection::Counters {
+            it.watch.order_probes(&mut it.end, &tuning);
+        }
+        match (&mut it.neighbour, heard.rider) {
+            (Neighbour::Host(reader), Some(rider)) => reader.handle_rider(rider, boot),
+            (Neighbour::Switch { unreachable, .. }, Some(rider)) => *unreachable = rider,
+            (_, None) => {}
+        }
+        if it.end.wants(Room::Spare) {
+            self.turns.ready.set(port, true);
+        }
+    }
+}
+
+/// Another tenant's frames may enter by ports that are not this job's, and so are left out of the count.
+fn is_conserved(kind: Option<Kind>) -> bool {
+    kind != Some(Kind::Background)
+}

@@ -1,0 +1,93 @@
+//! All that the switch keeps for one port.
+
+use graywire_detect::{Finding, LinkEnd, Rider, Tuning, Watch};
+use graywire_wire::{Direction, Symptom};
+
+use crate::Detection;
+use crate::naive::Naive;
+use crate::notices::Reader;
+
+/// What is known of the neighbour, beyond its link.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Neighbour {
+    Host(Reader),
+    Switch {
+        /// The leaves that it cannot reach, if it is a spine.
+        unreachable: Rider,
+        /// Whether its port has ever shown life, as it does before its software has started.
+        powered: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Port {
+    pub end: LinkEnd,
+    pub watch: Watch,
+    pub neighbour: Neighbour,
+    pub queue_drops: u32,
+    /// When the link last left service or returned, in milliseconds since boot.
+    pub since_ms: u32,
+    naive: Naive,
+}
+
+impl Port {
+    pub fn new(to_host: bool) -> Self {
+        let switch = Neighbour::Switch {
+            unreachable: Rider::default(),
+            powered: false,
+        };
+        Self {
+            end: LinkEnd::default(),
+            watch: Watch::default(),
+            neighbour: if to_host {
+                Neighbour::Host(Reader::default())
+            } else {
+                switch
+            },
+            queue_drops: 0,
+            since_ms: 0,
+            naive: Naive::default(),
+        }
+    }
+
+    /// Ends tick number `tick` and starts the next. Returns whether the verdict changed.
+    pub fn tick(
+        &mut self,
+        tick: u32,
+        detection: Detection,
+        outward: Direction,
+        tuning: &Tuning,
+    ) -> bool {
+        self.end.tick(tuning);
+        let (finding, working) = self.watch.examine(outward, tuning);
+        let finding = finding.filter(|it| it.symptom != Symptom::Silent || !self.is_starting());
+        if detection == Detection::Naive {
+            return self.judge_naively(tick, finding);
+        }
+        self.watch.judge(finding, working, tuning)
+    }
+
+    /// Whether the link is in service, with a running switch or host at its other end.
+    pub fn is_usable(&self) -> bool {
+        self.watch.standing().is_fit() && self.end.has_heard()
+    }
+
+    /// Switches may start seconds apart. Nothing is routed to one until it has been heard.
+    fn is_starting(&self) -> bool {
+        matches!(self.neighbour, Neighbour::Switch { powered: true, .. }) && !self.end.has_heard()
+    }
+
+    fn judge_naively(&mut self, tick: u32, finding: Option<Finding>) -> bool {
+        let dead = finding.filter(|it| matches!(it.symptom, Symptom::Silent | Symptom::NoCarrier));
+        let (lost_in, lost_out) = self.watch.lost();
+        let dropped = self
+            .queue_drops
+            .wrapping_add(lost_in)
+            .wrapping_add(lost_out);
+        if tick.is_multiple_of(Naive::WINDOW_TICKS) {
+            let lossy = self.naive.end_window(self.end.sent(), dropped);
+            return self.watch.overrule(dead.or(lossy));
+        }
+        dead.is_some() && self.watch.overrule(dead)
+    }
+}

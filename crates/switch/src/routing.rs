@@ -1,0 +1,95 @@
+//! Routes are arithmetic on the destination.
+//!
+//! All frames between two hosts take the same spine while the fabric's health stays the same, since a
+//! go-back-N receiver takes reordering for loss.
+
+use graywire_wire::{Frame, Rank};
+
+use crate::port::{Neighbour, Port};
+use crate::port_set::PortSet;
+use crate::{Role, Switch};
+
+/// A spine does not say how sick its link to another leaf is, so that ranks below any link of this
+/// leaf's own that is known to carry most frames.
+const UNREACHABLE_COST: u32 = 500_000;
+
+impl Switch {
+    /// The port that a frame must leave by.
+    #[inline]
+    pub(crate) fn route(&self, frame: &Frame<'_>) -> Option<u32> {
+        let topology = &self.config.topology;
+        if frame.destination >= topology.ranks() {
+            return None;
+        }
+        let (leaf, place) = topology.attachment(frame.destination);
+        let Role::Leaf(own) = self.config.role else {
+            return Some(leaf);
+        };
+        if leaf == own {
+            return Some(place);
+        }
+        // A leaf's hosts take its spines in turn, so traffic between two leaves balances exactly. Where
+        // the hosts do not divide evenly, each pair of groups starts its turn at a different spine.
+        let groups = topology.group_of_leaf(own) + topology.group_of_leaf(leaf);
+        let turn = place + groups * self.host_ports;
+        let spine = turn.checked_rem(topology.spines)?;
+        let spine = match cost(&self.uplinks()[spine as usize], leaf) {
+            0 => spine,
+            _ => self.detour(spine, leaf, frame.source, frame.destination),
+        };
+        Some(self.host_ports + spine)
+    }
+
+    pub(crate) fn uplinks(&self) -> &[Port] {
+        &self.ports[self.host_ports as usize..self.port_count as usize]
+    }
+
+    /// Spreads the flows of a sick spine over the least sick ones.
+    #[cold]
+    fn detour(&self, usual: u32, leaf: u32, source: Rank, destination: Rank) -> u32 {
+        let costs = (0..).zip(self.uplinks().iter().map(|port| cost(port, leaf)));
+        let least = costs.clone().map(|(_, cost)| cost).min();
+        let mut best = costs
+            .filter(|&(_, cost)| Some(cost) == least)
+            .map(|(spine, _)| spine);
+        if best.clone().any(|spine| spine == usual) {
+            return usual;
+        }
+        let hash = (source << 16 | destination).wrapping_mul(0x9E37_79B9) >> 16;
+        let choice = hash as usize % best.clone().count().max(1);
+        best.nth(choice).unwrap_or(usual)
+    }
+
+    /// What a spine tells every leaf: the leaves that it cannot be trusted to reach.
+    pub(crate) fn unreachable(&self) -> PortSet {
+        if self.crossbar.sickness().is_some() {
+            return PortSet::first(self.port_count);
+        }
+        let mut leaves = PortSet::default();
+        for (leaf, port) in (0..).zip(self.uplinks()) {
+            leaves.set(leaf, !port.is_usable());
+        }
+        leaves
+    }
+}
+
+impl Port {
+    /// The leaves that the spine on this port last said it cannot reach.
+    pub(crate) fn unreachable(&self) -> PortSet {
+        match self.neighbour {
+            Neighbour::Switch { unreachable, .. } => PortSet::from_bytes(unreachable),
+            Neighbour::Host(_) => PortSet::default(),
+        }
+    }
+}
+
+/// How bad the way to `leaf` through an uplink is; zero if nothing is known against it.
+#[inline]
+fn cost(uplink: &Port, leaf: u32) -> u32 {
+    let near = match uplink.watch.standing().sickness() {
+        Some(sickness) => 1 + sickness.loss_ppm.next_power_of_two() / 2,
+        None if uplink.end.has_heard() => 0,
+        None => UNREACHABLE_COST,
+    };
+    near + UNREACHABLE_COST * u32::from(uplink.unreachable().contains(leaf))
+}
