@@ -159,6 +159,17 @@ impl<M: Memory> Chassis<M> {
         self.clock = self.clock.max(now);
     }
 
+    /// Learns that the driver was stalled until `now`, and is about to replay the time between.
+    pub fn handle_stall(&mut self, now: Time) {
+        self.switch.handle_stall(now);
+    }
+
+    /// Lets one frame stand for each batch of routine probes, which makes a large fabric cheap to
+    /// simulate. Such a train loses frames one by one, but takes the wire's time of only one.
+    pub fn send_trains(&mut self) {
+        self.switch.send_trains();
+    }
+
     /// Starts this chassis's part of a fault, if it has one.
     pub fn set_fault(&mut self, now: Time, id: FaultId, fault: &Fault) -> Result<(), Misfit> {
         let (topology, home) = (self.config.topology, self.config.id);

@@ -7,9 +7,9 @@
 
 use core::time::Duration;
 
-use graywire_wire::{Rate, Time};
+use graywire_wire::{Rate, Time, frame};
 
-use crate::hazards::Hazards;
+use crate::hazards::{Fate, Hazards};
 use crate::pool::{Line, Pool, Slot};
 use crate::{Memory, WireStats};
 
@@ -126,7 +126,7 @@ impl Wire {
     }
 
     fn strike<M: Memory>(&mut self, pool: &mut Pool<M>, slot: Slot, due: Time) -> Option<Slot> {
-        let fate = self.hazards.fate(pool.wire_bytes(slot));
+        let fate = self.roll(pool, slot);
         let stays_in_line = !fate.lost && fate.late.is_none();
         // Even after a delay has ended, nothing may pass the frames that it still holds.
         let delayed = !fate.delay.is_zero() || self.delayed.first_due() != Time::NEVER;
@@ -163,6 +163,26 @@ impl Wire {
         self.missed_arrived = self
             .missed_arrived
             .wrapping_add(pool.replace_missed(slot, 0));
+    }
+
+    /// Rolls the dice for a frame, or for each that a train stands for. A train that keeps any of its
+    /// frames goes on without the others.
+    fn roll<M: Memory>(&mut self, pool: &mut Pool<M>, slot: Slot) -> Fate {
+        let (count, bytes) = (frame::train(pool.frame(slot)), pool.wire_bytes(slot));
+        if count <= 1 {
+            return self.hazards.fate(bytes);
+        }
+        let (mut left, mut survivor) = (0, None);
+        for _ in 0..count {
+            let fate = self.hazards.fate(bytes);
+            if !fate.lost && fate.flip.is_none() {
+                (left, survivor) = (left + 1, Some(fate));
+            }
+        }
+        // With no survivor, the caller counts the last loss.
+        self.stats.lost += u64::from(count - left.max(1));
+        frame::set_train(pool.frame_mut(slot), left);
+        survivor.unwrap_or(Fate { lost: true, ..Fate::default() })
     }
 
     fn occupy(&mut self, now: Time, bytes: usize) {

@@ -135,6 +135,14 @@ pub fn mark_congested(frame: &mut [u8]) {
     }
 }
 
+/// How many frames a probe claims to stand for, before any check. One, for any other frame.
+pub fn train(frame: &[u8]) -> u16 {
+    match (Kind::of(frame), frame.get(HEADER_BYTES..)) {
+        (Some(Kind::Probe), Some(&[low, high, _, _, _, _, ..])) => u16::from_le_bytes([low, high]),
+        _ => 1,
+    }
+}
+
 /// Makes a valid probe stand for `count` frames.
 pub fn set_train(probe: &mut [u8], count: u16) {
     if let Some(field) = probe.get_mut(HEADER_BYTES..HEADER_BYTES + 2) {

@@ -18,6 +18,9 @@ const MEASURE_STACK_EVERY: Duration = Duration::from_millis(100);
 /// How long after a pause its effects still show: in stale frames, and in gaps behind them.
 const AFTERMATH: Duration = Duration::from_millis(50);
 
+/// Further behind than this, the switch's own lateness could pass for its links' silence.
+const STALL: Duration = Duration::from_millis(16);
+
 pub(super) struct Rounds {
     pub(super) chassis: Chassis<Shared>,
     pub(super) carrier: Carrier,
@@ -85,6 +88,8 @@ impl Rounds {
         if excused {
             self.reached = now;
             self.chassis.resume(now);
+        } else if now - self.reached > STALL {
+            self.chassis.handle_stall(now);
         }
         let intake = self.carrier.receive(&mut self.chassis, self.reached, now);
         self.reached = intake.complete_until;

@@ -1,0 +1,7 @@
+//! The shipped detector on the emulated wire, in virtual time.
+
+mod access;
+mod healthy;
+mod restarts;
+mod rig;
+mod switches;
