@@ -25,8 +25,13 @@ const MOST_FRAMES_FOR_A_GAP: u32 = 65_536;
 const FULL_SIZE_RESERVE: u32 = 1536;
 /// Bounds a burst of probes.
 const MOST_ORDERED: u32 = 4096;
-/// A verdict waits one whole tick, so that frames which are only late can turn up.
-const SETTLE_TICKS: u8 = 2;
+/// A verdict waits for a report that was sent a whole tick after the last loss, so that frames which are
+/// only late can turn up.
+const SETTLE_TICKS: u8 = 3;
+/// What is known of a link's disorder is halved this often.
+const FORGET_TICKS: u32 = 32;
+/// How many more losses a conviction takes for each frame of disorder.
+const LOST_PER_DISORDER: u32 = 4;
 
 /// An upper bound on the chance that a loss on a healthy link opens a case that reaches `gaps`.
 ///
@@ -51,19 +56,21 @@ pub struct Score {
     /// The most frames that lately turned up late or twice at once. A link that does that shows gaps
     /// with no loss, so it takes more to convict.
     disorder: u8,
-    calm_ticks: u8,
+    /// A surplus of frames in the last sample, which the next is expected to cancel.
+    surplus: u8,
     settle_ticks: u8,
 }
 
 impl Score {
     /// Adds evidence.
     pub fn add(&mut self, sample: Sample) {
+        let sample = self.cancel_late_report(sample);
         // Where in the sample its losses fell is not known, so they are taken as evenly spaced.
         let leading = sample.frames / u32::from(sample.gaps.max(1));
         self.spend(leading);
         if sample.lost < 0 {
             let late = sample.lost.unsigned_abs().try_into().unwrap_or(u8::MAX);
-            (self.disorder, self.calm_ticks) = (self.disorder.max(late), 0);
+            self.disorder = self.disorder.max(late);
         }
         if sample.gaps > 0 || sample.lost != 0 {
             self.charge(sample, leading);
@@ -71,14 +78,19 @@ impl Score {
         }
     }
 
-    /// Ends a tick. On a conviction, closes the case and returns the share lost, in millionths.
-    pub fn tick(&mut self, gaps_to_convict: u8) -> Option<u32> {
-        self.calm_ticks = (self.calm_ticks + 1) % 32;
-        if self.calm_ticks == 0 {
-            self.disorder /= 2;
+    /// Ends tick number `tick`. On a conviction, closes the case and returns the share lost, in
+    /// millionths.
+    pub fn tick(&mut self, tick: u32, gaps_to_convict: u8) -> Option<u32> {
+        if tick.is_multiple_of(FORGET_TICKS) {
+            // Losses that disorder explained are forgotten with it.
+            let forgotten = self.disorder.div_ceil(2);
+            self.disorder -= forgotten;
+            self.lost = self
+                .lost
+                .saturating_sub(LOST_PER_DISORDER * u32::from(forgotten));
         }
-        let enough_lost = u32::from(gaps_to_convict) + 4 * u32::from(self.disorder);
-        if self.gaps < gaps_to_convict || self.lost < enough_lost {
+        let enough_lost = u32::from(gaps_to_convict) + LOST_PER_DISORDER * u32::from(self.disorder);
+        if self.gaps < gaps_to_convict || self.lost < enough_lost || self.surplus > 0 {
             self.settle_ticks = 0;
             return None;
         }
@@ -108,6 +120,31 @@ impl Score {
         self.gaps
     }
 
+    /// A report that is itself overtaken shows more frames than were sent, and the next one as many
+    /// missing. So a surplus that the case cannot explain is held over to the next sample.
+    fn cancel_late_report(&mut self, sample: Sample) -> Sample {
+        let held = core::mem::take(&mut self.surplus);
+        if held > 0 {
+            let lost = sample.lost.saturating_sub(held.into());
+            let gaps = if lost > 0 { sample.gaps } else { 0 };
+            return Sample {
+                lost,
+                gaps,
+                ..sample
+            };
+        }
+        match u8::try_from(-i64::from(sample.lost)) {
+            Ok(surplus) if u32::from(surplus) > self.lost => {
+                self.surplus = surplus;
+                Sample {
+                    frames: sample.frames,
+                    ..Sample::default()
+                }
+            }
+            _ => sample,
+        }
+    }
+
     fn charge(&mut self, sample: Sample, leading: u32) {
         if self.allowance == 0 {
             self.frames = leading.min(REPORT_EVERY_FRAMES);
@@ -134,7 +171,7 @@ impl Score {
     fn close(&mut self) {
         *self = Self {
             disorder: self.disorder,
-            calm_ticks: self.calm_ticks,
+            surplus: self.surplus,
             ..Self::default()
         };
     }

@@ -98,16 +98,21 @@ impl Watch {
         self.silence.handle_report(heard.received, answered);
     }
 
-    /// Ends a tick, and returns what is wrong with the link, if anything, and whether both ends were
+    /// Ends tick number `tick`, and returns what is wrong with the link, if anything, and whether both ends were
     /// at work. `outward` is the way that this end sends.
-    pub fn examine(&mut self, outward: Direction, tuning: &Tuning) -> (Option<Finding>, bool) {
+    pub fn examine(
+        &mut self,
+        tick: u32,
+        outward: Direction,
+        tuning: &Tuning,
+    ) -> (Option<Finding>, bool) {
         let working = self.silence.tick();
         let slow = self.pace.tick(working, outward).map(|direction| Finding {
             symptom: Symptom::Slow,
             direction,
             loss_ppm: 0,
         });
-        let lossy = self.examine_losses(outward, tuning.gaps_to_convict);
+        let lossy = self.examine_losses(tick, outward, tuning.gaps_to_convict);
         let dead = if self.no_carrier {
             Some(Finding::dead(Symptom::NoCarrier, Direction::Both))
         } else {
@@ -126,10 +131,15 @@ impl Watch {
         }
     }
 
-    fn examine_losses(&mut self, outward: Direction, gaps_to_convict: u8) -> Option<Finding> {
+    fn examine_losses(
+        &mut self,
+        tick: u32,
+        outward: Direction,
+        gaps_to_convict: u8,
+    ) -> Option<Finding> {
         let both = self.inbound.gaps().min(self.outbound.gaps()) >= gaps_to_convict / 2;
-        let lost_out = self.outbound.tick(gaps_to_convict);
-        let lost_in = self.inbound.tick(gaps_to_convict);
+        let lost_out = self.outbound.tick(tick, gaps_to_convict);
+        let lost_in = self.inbound.tick(tick, gaps_to_convict);
         let one_way = if lost_out > lost_in {
             outward
         } else {

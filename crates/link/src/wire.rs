@@ -182,7 +182,10 @@ impl Wire {
         // With no survivor, the caller counts the last loss.
         self.stats.lost += u64::from(count - left.max(1));
         frame::set_train(pool.frame_mut(slot), left);
-        survivor.unwrap_or(Fate { lost: true, ..Fate::default() })
+        survivor.unwrap_or(Fate {
+            lost: true,
+            ..Fate::default()
+        })
     }
 
     fn occupy(&mut self, now: Time, bytes: usize) {

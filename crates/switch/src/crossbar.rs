@@ -40,12 +40,12 @@ impl Crossbar {
         self.left = self.left.saturating_add(1);
     }
 
-    /// Ends a tick. Returns whether the verdict changed.
-    pub fn tick(&mut self, tuning: &Tuning) -> bool {
+    /// Ends tick number `tick`. Returns whether the verdict changed.
+    pub fn tick(&mut self, tick: u32, tuning: &Tuning) -> bool {
         // Probes here take no link's time, so they are sent whatever else has been.
         self.due = self.due.max(tuning.evidence_frames);
         self.sample(tuning);
-        match self.score.tick(tuning.gaps_to_convict) {
+        match self.score.tick(tick, tuning.gaps_to_convict) {
             Some(loss_ppm) => {
                 let (symptom, direction) = (Symptom::SickSwitch, Direction::Both);
                 self.standing.convict(

@@ -79,7 +79,7 @@ impl Switch {
             0
         };
         let cut_off = cut_off.filter(|_| self.cut_off_ticks >= CUT_OFF_TICKS);
-        let changed = self.crossbar.tick(&self.access);
+        let changed = self.crossbar.tick(self.ticks, &self.access);
         let sickness = self.crossbar.sickness().or(cut_off);
         if changed || sickness.is_some() != self.own_sickness.is_some() {
             self.own_sickness = sickness;

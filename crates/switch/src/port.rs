@@ -59,7 +59,7 @@ impl Port {
         tuning: &Tuning,
     ) -> bool {
         self.end.tick(tuning);
-        let (finding, working) = self.watch.examine(outward, tuning);
+        let (finding, working) = self.watch.examine(tick, outward, tuning);
         let finding = finding.filter(|it| it.symptom != Symptom::Silent || !self.is_starting());
         if detection == Detection::Naive {
             return self.judge_naively(tick, finding);

@@ -3,8 +3,12 @@
 use std::time::Duration;
 
 use graywire_detect::{HostPort, HostPortConfig};
-use graywire_link::{Chassis, Config, Detection, Effect, Fault, Heap, Neighbour, PortStats, Site, SwitchId};
-use graywire_wire::{Direction, Frame, Key, Kind, Rank, Rate, Sickness, Time, Topology, Verdict, Wiring, frame};
+use graywire_link::{
+    Chassis, Config, Detection, Effect, Fault, Heap, Neighbour, PortStats, Site, SwitchId,
+};
+use graywire_wire::{
+    Direction, Frame, Key, Kind, Rank, Rate, Sickness, Time, Topology, Verdict, Wiring, frame,
+};
 
 pub const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -17,7 +21,13 @@ pub fn pair(seed: u64) -> Config {
     Config {
         id: SwitchId::Leaf(0),
         incarnation: 0,
-        topology: Topology { servers: 2, nics: 1, wiring: Wiring::Rail, servers_per_leaf: 2, spines: 0 },
+        topology: Topology {
+            servers: 2,
+            nics: 1,
+            wiring: Wiring::Rail,
+            servers_per_leaf: 2,
+            spines: 0,
+        },
         key: Key([7; 16]),
         nic_rate: Rate(400 * MBIT),
         uplink_rate: Rate(800 * MBIT),
@@ -33,7 +43,11 @@ pub fn pair(seed: u64) -> Config {
 /// Three leaves of four hosts, and two spines.
 pub fn fabric(seed: u64) -> Config {
     let mut config = pair(seed);
-    (config.topology.servers, config.topology.servers_per_leaf, config.topology.spines) = (12, 4, 2);
+    (
+        config.topology.servers,
+        config.topology.servers_per_leaf,
+        config.topology.spines,
+    ) = (12, 4, 2);
     config
 }
 
@@ -110,10 +124,25 @@ impl Rig {
     }
 
     pub fn start_host(&mut self, rank: Rank) {
-        let Config { topology, key, nic_rate: rate, link_delay: delay, frame_bytes, .. } = self.config;
+        let Config {
+            topology,
+            key,
+            nic_rate: rate,
+            link_delay: delay,
+            frame_bytes,
+            ..
+        } = self.config;
         let host = &mut self.hosts[rank as usize];
         let incarnation = host.incarnation;
-        let config = HostPortConfig { rank, incarnation, topology, key, rate, delay, frame_bytes };
+        let config = HostPortConfig {
+            rank,
+            incarnation,
+            topology,
+            key,
+            rate,
+            delay,
+            frame_bytes,
+        };
         host.port = Some(HostPort::new(config, self.now));
         host.incarnation += 1;
     }
@@ -149,7 +178,11 @@ impl Rig {
     }
 
     pub fn inject(&mut self, site: Site, direction: Direction, effect: Effect) -> Time {
-        let fault = Fault { site, direction, effect };
+        let fault = Fault {
+            site,
+            direction,
+            effect,
+        };
         for chassis in self.switches.iter_mut().filter_map(|it| it.1.as_mut()) {
             chassis.set_fault(self.now, 0, &fault).unwrap();
         }
@@ -182,8 +215,17 @@ impl Rig {
 
     /// What `host` last heard its leaf say of `link`.
     pub fn view(&self, host: Rank, link: Rank) -> Option<Sickness> {
-        let about = |it: &&Heard| it.by == host && it.verdict.link == link && it.verdict.judge == graywire_wire::Judge::Switch;
-        self.heard.iter().filter(about).max_by_key(|it| it.verdict.version)?.verdict.sickness
+        let about = |it: &&Heard| {
+            it.by == host
+                && it.verdict.link == link
+                && it.verdict.judge == graywire_wire::Judge::Switch
+        };
+        self.heard
+            .iter()
+            .filter(about)
+            .max_by_key(|it| it.verdict.version)?
+            .verdict
+            .sickness
     }
 
     /// The links that any host has heard anything against, in order.
@@ -212,7 +254,9 @@ impl Rig {
         };
         while let Some(delivery) = chassis.poll_frame(self.now) {
             match id.neighbour(&self.config.topology, delivery.port) {
-                Neighbour::Host(rank) => self.hosts[rank as usize].receive(self.now, delivery.frame),
+                Neighbour::Host(rank) => {
+                    self.hosts[rank as usize].receive(self.now, delivery.frame)
+                }
                 Neighbour::Switch { id, port } => {
                     let index = self.index(id);
                     if let Some(next) = &mut self.switches[index].1 {
@@ -222,7 +266,8 @@ impl Rig {
             }
         }
         while let Some(change) = chassis.poll_change() {
-            self.changes.push((self.now, id, change.port, change.sickness));
+            self.changes
+                .push((self.now, id, change.port, change.sickness));
         }
         self.switches[index].1 = Some(chassis);
     }
@@ -246,7 +291,11 @@ impl Rig {
         let nic = host.port.as_mut().unwrap();
         nic.handle_carrier(now, chassis.is_none_or(|it| it.carrier(port)));
         let verdicts = std::iter::from_fn(|| nic.poll_verdict());
-        self.heard.extend(verdicts.map(|verdict| Heard { at: now, by: rank, verdict }));
+        self.heard.extend(verdicts.map(|verdict| Heard {
+            at: now,
+            by: rank,
+            verdict,
+        }));
     }
 }
 
@@ -263,19 +312,28 @@ impl Host {
     }
 
     fn record(&mut self, direction: Direction, bytes: &[u8]) {
-        if let (Some(tape), Some(Kind::Report | Kind::Notice)) = (&mut self.recording, Kind::of(bytes)) {
+        if let (Some(tape), Some(Kind::Report | Kind::Notice)) =
+            (&mut self.recording, Kind::of(bytes))
+        {
             tape.push((direction, bytes.to_vec()));
         }
     }
 
     /// In the engine's order: what the port must send, then payload, then probes for a spare link.
-    fn poll_frame(&mut self, now: Time, rank: Rank, config: &Config, out: &mut [u8]) -> Option<usize> {
+    fn poll_frame(
+        &mut self,
+        now: Time,
+        rank: Rank,
+        config: &Config,
+        out: &mut [u8],
+    ) -> Option<usize> {
         let (port, rate) = (self.port.as_mut()?, config.nic_rate);
         let room = self.wire_free_at <= now + Duration::from_micros(200);
         let length = port.poll_frame(now, false, out).or_else(|| {
             let (to, share) = self.flow.filter(|_| room && self.flow_due_at <= now)?;
             let length = frame::seal(out, Kind::Data, rank, to, config.frame_bytes + 32);
-            self.flow_due_at = self.flow_due_at.max(now - ms(1)) + rate.time_for(length).div_f64(share);
+            self.flow_due_at =
+                self.flow_due_at.max(now - ms(1)) + rate.time_for(length).div_f64(share);
             self.payload_sent += 1;
             port.count_sent(now, length);
             Some(length)
@@ -287,7 +345,13 @@ impl Host {
 }
 
 /// The time from a fault's onset on rank 0's link until another host knows, if within `limit`.
-pub fn time_to_verdict(config: Config, load: f64, direction: Direction, effect: Effect, limit: Duration) -> Option<(Duration, Sickness)> {
+pub fn time_to_verdict(
+    config: Config,
+    load: f64,
+    direction: Direction,
+    effect: Effect,
+    limit: Duration,
+) -> Option<(Duration, Sickness)> {
     let mut rig = Rig::new(config);
     rig.load(1, load);
     rig.run(ms(24));
@@ -298,9 +362,19 @@ pub fn time_to_verdict(config: Config, load: f64, direction: Direction, effect: 
 }
 
 pub fn loss_in_runs(rate: f64, burst: f64) -> Effect {
-    Effect::Loss { rate, burst, min_bytes: 0, max_bytes: u32::MAX }
+    Effect::Loss {
+        rate,
+        burst,
+        min_bytes: 0,
+        max_bytes: u32::MAX,
+    }
 }
 
 pub fn loss_by_size(rate: f64, min_bytes: u32, max_bytes: u32) -> Effect {
-    Effect::Loss { rate, burst: 1.0, min_bytes, max_bytes }
+    Effect::Loss {
+        rate,
+        burst: 1.0,
+        min_bytes,
+        max_bytes,
+    }
 }

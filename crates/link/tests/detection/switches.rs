@@ -43,7 +43,13 @@ fn peers_in_the_same_place_share_the_spines_evenly() {
 
 #[test]
 fn a_sick_uplink_is_avoided_both_ways_and_used_again_once_healed() {
-    for (direction, effect) in [(Up, Effect::loss(0.005)), (Down, Effect::loss(0.005)), (Up, Effect::CUT), (Down, Effect::CUT), (Both, Effect::Down)] {
+    for (direction, effect) in [
+        (Up, Effect::loss(0.005)),
+        (Down, Effect::loss(0.005)),
+        (Up, Effect::CUT),
+        (Down, Effect::CUT),
+        (Both, Effect::Down),
+    ] {
         let mut rig = busy();
         rig.inject(UPLINK, direction, effect);
         is_steered_around(&mut rig);
@@ -53,7 +59,11 @@ fn a_sick_uplink_is_avoided_both_ways_and_used_again_once_healed() {
         rig.load(8, 0.25);
         rig.run(ms(50));
         let after = payload_up(&mut rig);
-        assert_eq!(after[0] - before[0], after[1] - before[1], "{direction:?} {effect:?}");
+        assert_eq!(
+            after[0] - before[0],
+            after[1] - before[1],
+            "{direction:?} {effect:?}"
+        );
     }
 }
 
@@ -73,13 +83,22 @@ fn a_dead_spine_is_avoided() {
 
 #[test]
 fn a_leaf_that_drops_inside_takes_all_its_links_out_at_once_and_each_once() {
-    let faults = [(Both, Effect::loss(0.005)), (Up, Effect::loss(0.01)), (Down, loss_by_size(0.01, 1000, u32::MAX)), (Both, Effect::CUT)];
+    let faults = [
+        (Both, Effect::loss(0.005)),
+        (Up, Effect::loss(0.01)),
+        (Down, loss_by_size(0.01, 1000, u32::MAX)),
+        (Both, Effect::CUT),
+    ];
     for ((direction, effect), load) in faults.into_iter().flat_map(|it| [(it, 0.0), (it, 0.25)]) {
         let mut rig = busy();
         rig.load(4, load);
         let onset = rig.inject(Site::Inside(Leaf(1)), direction, effect);
         rig.run(ms(2000));
-        assert_eq!((rig.blamed(), rig.removals(), rig.heard.len()), (vec![4, 5, 6, 7], 4, 16), "{direction:?} {effect:?}");
+        assert_eq!(
+            (rig.blamed(), rig.removals(), rig.heard.len()),
+            (vec![4, 5, 6, 7], 4, 16),
+            "{direction:?} {effect:?}"
+        );
         for heard in &rig.heard {
             assert_eq!(heard.verdict.sickness.unwrap().symptom, Symptom::SickSwitch);
             assert!(heard.at - onset <= ms(200));
