@@ -9,7 +9,7 @@ use graywire_sum::SumMode;
 use graywire_wire::{Rank, Time};
 
 use crate::driver::{Driver, Identity};
-use crate::{Error, Handle, Settings};
+use crate::{Error, Handle, Settings, now};
 
 /// How many events a subscriber may fall behind before it misses some.
 const SUBSCRIPTION_EVENTS: usize = 1 << 14;
@@ -155,8 +155,15 @@ impl Communicator {
     /// Runs any request to its end. It is quicker than `submit` and `wait`, since the caller does
     /// the engine's work itself and no other thread need wake.
     pub fn run(&self, request: Request) -> Result<Done, Error> {
-        let deadline = self.deadline_for(&request);
-        self.driver().run(self.group, self.label(request), deadline)
+        self.run_for(request, Duration::MAX).wait()
+    }
+
+    /// Like [`run`](Self::run), but returns after `patience` even if the request is still under way,
+    /// so that the caller can look for signals.
+    pub fn run_for(&self, request: Request, patience: Duration) -> Handle {
+        let (driver, deadline) = (self.driver().clone(), self.deadline_for(&request));
+        let slot = driver.run(self.group, self.label(request), deadline, now() + patience);
+        Handle { driver, slot }
     }
 
     /// Waits until every member, or its replacement, has called this too. After [`Error::Failed`] or

@@ -24,8 +24,13 @@ mod collectives;
 mod communicator;
 mod driver;
 mod error;
+mod fork;
 mod handle;
+mod join;
+mod net;
 mod settings;
+mod shm;
+mod watch;
 
 pub use buffers::Element;
 pub use clock::now;

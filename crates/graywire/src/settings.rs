@@ -5,7 +5,8 @@
 //! | `RANK`, `WORLD_SIZE`, `LOCAL_RANK` | As torchrun sets them. Slurm's and Open MPI's names work too |
 //! | `MASTER_ADDR`, `MASTER_PORT` | Rank 0's host, and the launcher's port there |
 //! | `GRAYWIRE_KEY` | The job's secret: any text, fresh for each job. Required across machines |
-//! | `GRAYWIRE_STORE` | `HOST:PORT` or `etcd://HOST:PORT,...`. Without it rank 0 serves an embedded store |
+//! | `GRAYWIRE_JOB` | Tells apart one machine's jobs that have no key and the same port. Slurm's and Open MPI's job names serve too |
+//! | `GRAYWIRE_STORE` | `HOST:PORT` or `etcd://HOST:PORT,...`. Without it the master's ranks serve an embedded store |
 //! | `GRAYWIRE_INTERFACES` | Interface names or addresses, dealt to the ranks of a server in turn |
 //! | `GRAYWIRE_SERVER` | Ranks with the same value share memory. By default, those of one machine do |
 //! | `GRAYWIRE_DEADLINE`, `GRAYWIRE_JOIN_TIMEOUT` | In seconds |
@@ -28,6 +29,8 @@ use serde_json::Value;
 use crate::Error;
 use crate::error::During;
 
+const JOB_NAMES: [&str; 3] = ["GRAYWIRE_JOB", "SLURM_JOB_ID", "PMIX_NAMESPACE"];
+
 /// Everything that one rank needs in order to join its job.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
@@ -42,9 +45,11 @@ pub struct Settings {
     /// The launcher's port on the master. It is never bound: it tells one machine's jobs apart, and
     /// the embedded store of a job that spans machines listens on the next port.
     pub master_port: u16,
+    /// Tells apart the jobs of one machine that have no key and the same `master_port`.
+    pub job: Option<String>,
     /// The job's secret. A job on one machine makes its own if it has none.
     pub key: Option<Key>,
-    /// The store's address. Without one, rank 0 serves an embedded store.
+    /// The store's address. Without one, the ranks on the master serve an embedded store.
     pub store: Option<String>,
     /// Interface names or addresses, indexed by local rank. If empty, the route to the master decides.
     pub interfaces: Vec<String>,
@@ -96,6 +101,7 @@ impl Settings {
             local_rank: None,
             master: "127.0.0.1".into(),
             master_port: 29_500,
+            job: None,
             key: None,
             store: None,
             interfaces: Vec::new(),
@@ -131,7 +137,8 @@ impl Settings {
                 "SLURM_LOCALID",
                 "OMPI_COMM_WORLD_LOCAL_RANK",
             ])?,
-            master: env.text("MASTER_ADDR").unwrap_or(base.master),
+            master: env.master(base.size)?.unwrap_or(base.master),
+            job: JOB_NAMES.iter().find_map(|name| env.text(name)),
             master_port: env.get("MASTER_PORT")?.unwrap_or(base.master_port),
             key: env.text("GRAYWIRE_KEY").map(|text| derive_key(&text)),
             store: env.text("GRAYWIRE_STORE"),
@@ -163,6 +170,7 @@ impl Settings {
             ("LOCAL_RANK", show(self.local_rank)),
             ("MASTER_ADDR", show(&self.master)),
             ("MASTER_PORT", show(self.master_port)),
+            ("GRAYWIRE_JOB", show(&self.job)),
             ("GRAYWIRE_KEY", self.key.map(|key| hex::encode(key.0))),
             ("GRAYWIRE_STORE", show(&self.store)),
             ("GRAYWIRE_INTERFACES", interfaces),
@@ -259,6 +267,20 @@ impl Variables<'_> {
             .iter()
             .find_map(|name| self.get(name).transpose())
             .transpose()
+    }
+
+    /// `None` if the launcher says that the whole job is here, so that it stays on loopback.
+    fn master(&self, size: u32) -> Result<Option<String>, Error> {
+        let here = self.first(&["LOCAL_WORLD_SIZE", "OMPI_COMM_WORLD_LOCAL_SIZE"])?;
+        let nodes = self.first(&["SLURM_STEP_NUM_NODES"])?;
+        let master = self.text("MASTER_ADDR");
+        let is_spread = here.map_or(nodes.is_some_and(|nodes| nodes > 1), |here| here < size);
+        if is_spread && master.is_none() && self.text("GRAYWIRE_STORE").is_none() {
+            return Err(Error::Settings(
+                "a job that spans machines needs MASTER_ADDR".into(),
+            ));
+        }
+        Ok(master.filter(|_| here != Some(size)))
     }
 
     fn seconds(&self, name: &str) -> Result<Option<Duration>, Error> {

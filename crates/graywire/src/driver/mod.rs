@@ -1,55 +1,270 @@
-#![allow(unused_variables)]
-use crate::{Error, Layout, Settings, Time};
-use graywire_engine::{Buffers, Done, Engine, Event, GroupId, Request};
+//! Runs the engine in a real process.
+//!
+//! Whoever holds the *wheel* drives: it takes [turns](core::Core::turn) while there is work, and
+//! sleeps when there is none. That is normally the engine's own thread, so that a rank relays and
+//! learns outcomes while its application computes. But a caller that is about to block takes the
+//! wheel itself, and the thread stays asleep: to hand a call to another thread and be woken by it
+//! afterwards would cost more than a small all-reduce does.
+
+mod core;
+mod inbox;
+mod log;
+mod sleep;
+mod slot;
+mod start;
+
+use std::any::Any;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
-pub(crate) struct Identity {
+
+use graywire_engine::{Done, Engine, GroupId, Request};
+use graywire_plan::Layout;
+use graywire_wire::Time;
+use parking_lot::Mutex;
+
+use self::core::{Core, Observer};
+use crate::{Error, Settings, fork, now};
+pub use inbox::{Inbox, Input, new_bell};
+use sleep::{Bed, Standby};
+pub use slot::Slot;
+use slot::{Callback, Desk};
+
+/// How long a closing rank waits for what it has sent to arrive.
+const LINGER: Duration = Duration::from_secs(1);
+/// How many turns a caller whose call has ended will take to spare the thread from waking.
+const PARTING_TURNS: usize = 3;
+
+/// What a process learned in joining.
+pub struct Identity {
     pub settings: Settings,
     pub layout: Arc<Layout>,
     pub incarnation: u32,
 }
-pub(crate) struct Slot;
-impl Slot {
-    pub fn is_done(&self) -> bool {
-        todo!()
+
+pub struct Driver {
+    identity: Identity,
+    /// `None` once stopped. It is locked for one turn at a time, and never while sleeping.
+    core: Mutex<Option<Core>>,
+    wheel: Mutex<Bed>,
+    /// Whether a caller has the wheel, or is about to.
+    is_wanted: AtomicBool,
+    standby: Standby,
+    inbox: Arc<Inbox>,
+    desk: Arc<Desk>,
+    /// How long a waiting caller polls for more input before it sleeps.
+    spin: Duration,
+    fork_depth: u32,
+}
+
+impl Driver {
+    pub fn identity(&self) -> &Identity {
+        &self.identity
     }
-    pub fn finished_at(&self) -> Option<Time> {
-        todo!()
+
+    /// Starts a request, and has the engine's thread see to it.
+    pub fn submit(&self, group: GroupId, request: Request, deadline: Duration) -> Arc<Slot> {
+        let slot = self.enqueue(group, request, deadline);
+        self.inbox.ring();
+        slot
     }
-    pub fn take_buffers(&self) -> Option<Box<dyn Buffers>> {
-        todo!()
+
+    /// Starts a request, and sees to it on this thread until it ends or `until`.
+    pub fn run(
+        &self,
+        group: GroupId,
+        request: Request,
+        deadline: Duration,
+        until: Time,
+    ) -> Arc<Slot> {
+        let slot = self.enqueue(group, request, deadline);
+        if !self.try_drive(&slot, until) {
+            self.inbox.ring();
+            slot.wait(until);
+        }
+        slot
+    }
+
+    /// Blocks until the request ends or `until`. It never unwinds.
+    pub fn wait(&self, slot: &Slot, until: Time) -> Option<Result<Done, Error>> {
+        if !slot.is_done() && self.is_inherited() {
+            return Some(Err(inherited()));
+        }
+        self.try_drive(slot, until);
+        slot.wait(until)
+    }
+
+    pub fn on_done(&self, slot: &Slot, callback: Callback) {
+        self.desk.on_done(slot, callback);
+    }
+
+    /// Does something to the engine, between turns.
+    pub fn command<T>(&self, command: impl FnOnce(&mut Engine, Time) -> T) -> Result<T, Error> {
+        let result = self.with_core(|core| {
+            // Requests that were made before the command must come before it.
+            core.read_inbox(&self.inbox);
+            command(core.engine(), now())
+        })?;
+        self.inbox.post(Input::Nudge);
+        Ok(result)
+    }
+
+    pub fn inspect<T>(&self, look: impl FnOnce(&Engine) -> T) -> Result<T, Error> {
+        self.with_core(|core| look(core.engine()))
+    }
+
+    pub fn observe(&self, observer: Observer) {
+        // A stopped engine has no more events.
+        let _ = self.with_core(|core| core.observe(observer));
+    }
+
+    pub fn close(&self) {
+        let until = now() + LINGER;
+        let is_busy = |core: &mut Core| !self.inbox.is_empty() || !core.is_drained();
+        while self.with_core(is_busy) == Ok(true) && now() < until {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        if !self.is_inherited() {
+            let core = self.core.lock().take();
+            self.stop(core, "it was closed".into(), !std::thread::panicking());
+        }
+    }
+
+    fn enqueue(&self, group: GroupId, request: Request, deadline: Duration) -> Arc<Slot> {
+        if self.is_inherited() {
+            return Slot::refused(request, inherited());
+        }
+        let (slot, promise, request) = self.desk.accept(request);
+        self.inbox.push(Input::Submit {
+            group,
+            request,
+            deadline,
+            promise,
+        });
+        slot
+    }
+
+    /// Whether this is a forked child's copy, whose threads and sockets are its parent's.
+    fn is_inherited(&self) -> bool {
+        self.fork_depth != fork::depth()
+    }
+
+    /// Locks the core. A panic inside stops the engine, which ends every request with an error.
+    fn with_core<T>(&self, work: impl FnOnce(&mut Core) -> T) -> Result<T, Error> {
+        if self.is_inherited() {
+            return Err(inherited());
+        }
+        let mut guard = self.core.lock();
+        let core = guard.as_mut().ok_or_else(|| self.desk.stopped())?;
+        catch_unwind(AssertUnwindSafe(|| work(core))).map_err(|panic| {
+            let core = guard.take();
+            drop(guard);
+            let reason = format!("its engine broke down: {}", message_of(&*panic));
+            tracing::error!(rank = self.identity.settings.rank, "{reason}");
+            self.stop(core, reason, false);
+            self.desk.stopped()
+        })
+    }
+
+    fn stop(&self, core: Option<Core>, reason: String, is_clean: bool) {
+        let Some(core) = core else { return };
+        self.desk.close(reason);
+        let _ = catch_unwind(AssertUnwindSafe(|| core.stop(is_clean)));
+        self.inbox.close();
+    }
+
+    /// The engine's thread.
+    fn serve(&self) {
+        loop {
+            if self.take_shift().is_err() || self.desk.is_closed() {
+                return;
+            }
+            self.standby.wait();
+        }
+    }
+
+    /// Drives until there is nothing to do, or a caller wants to.
+    fn take_shift(&self) -> Result<(), Error> {
+        let mut bed = self.wheel.lock();
+        if !self.is_wanted.load(SeqCst) {
+            bed.forget();
+        }
+        while !self.is_wanted.load(SeqCst) {
+            let turn = self.with_core(|core| core.turn(&self.inbox))?;
+            if turn.wake > turn.at && self.with_core(Core::announce_nap)? {
+                bed.set_alarm(turn.wake);
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Drives until the request ends or `until`, unless another caller is driving.
+    fn try_drive(&self, slot: &Slot, until: Time) -> bool {
+        if slot.is_done() || self.is_wanted.swap(true, SeqCst) {
+            return false;
+        }
+        self.standby.mute();
+        let mut bed = self.wheel.lock();
+        let drove = self
+            .drive(&mut bed, slot, until)
+            .and_then(|wake| self.hand_back(&mut bed, wake));
+        drop(bed);
+        self.standby.unmute();
+        self.is_wanted.store(false, SeqCst);
+        if drove != Ok(true) {
+            self.inbox.ring();
+        }
+        drove.is_ok()
+    }
+
+    /// Returns when the engine next wants a turn.
+    fn drive(&self, bed: &mut Bed, slot: &Slot, until: Time) -> Result<Time, Error> {
+        let mut busy_at = now();
+        loop {
+            let turn = self.with_core(|core| core.turn(&self.inbox))?;
+            if slot.is_done() || turn.at >= until {
+                return Ok(turn.wake);
+            }
+            if turn.had_input || turn.wake <= turn.at {
+                busy_at = turn.at;
+            }
+            if turn.wake <= turn.at {
+                continue;
+            }
+            if turn.at - busy_at < self.spin {
+                std::thread::yield_now();
+            } else if self.with_core(Core::announce_nap)? {
+                bed.set_alarm_by(turn.wake.min(until));
+                bed.sleep();
+            }
+        }
+    }
+
+    /// Leaves things as the sleeping thread would have, and says whether it can sleep on.
+    fn hand_back(&self, bed: &mut Bed, mut wake: Time) -> Result<bool, Error> {
+        for _ in 0..PARTING_TURNS {
+            bed.forget();
+            let may_nap = |core: &mut Core| self.inbox.is_empty() && core.announce_nap();
+            if wake > now() && self.with_core(may_nap)? {
+                bed.set_alarm_by(wake);
+                return Ok(true);
+            }
+            wake = self.with_core(|core| core.turn(&self.inbox))?.wake;
+        }
+        Ok(false)
     }
 }
-pub(crate) struct Driver;
-impl Driver {
-    pub fn start(settings: Settings) -> Result<Arc<Self>, Error> {
-        todo!()
-    }
-    pub fn identity(&self) -> &Identity {
-        todo!()
-    }
-    pub fn submit(&self, group: GroupId, request: Request, deadline: Duration) -> Arc<Slot> {
-        todo!()
-    }
-    pub fn run(&self, group: GroupId, request: Request, deadline: Duration) -> Result<Done, Error> {
-        todo!()
-    }
-    pub fn wait(&self, slot: &Slot, until: Time) -> Option<Result<Done, Error>> {
-        todo!()
-    }
-    pub fn on_done(&self, slot: &Slot, callback: Box<dyn FnOnce(Result<Done, Error>) + Send>) {
-        todo!()
-    }
-    pub fn command<T>(&self, f: impl FnOnce(&mut Engine, Time) -> T) -> Result<T, Error> {
-        todo!()
-    }
-    pub fn inspect<T>(&self, f: impl FnOnce(&Engine) -> T) -> Result<T, Error> {
-        todo!()
-    }
-    pub fn observe(&self, observer: Box<dyn FnMut(Time, &Event) + Send>) {
-        todo!()
-    }
-    pub fn close(&self) {
-        todo!()
-    }
+
+fn inherited() -> Error {
+    Error::Stopped("it belongs to the process that this one was forked from".into())
+}
+
+fn message_of(panic: &(dyn Any + Send)) -> &str {
+    let owned = panic.downcast_ref::<String>().map(String::as_str);
+    owned
+        .or(panic.downcast_ref::<&str>().copied())
+        .unwrap_or("a panic")
 }

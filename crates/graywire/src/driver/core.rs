@@ -1,0 +1,250 @@
+//! The engine with all that it is plugged into, and one turn of its loop.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::fence;
+use std::time::Duration;
+
+use graywire_engine::{Engine, Event, Ticket};
+use graywire_store::Client;
+use graywire_wire::Time;
+use rustc_hash::FxHashMap;
+
+use super::inbox::{Inbox, Input};
+use super::log::Log;
+use super::slot::Promise;
+use crate::join::Process;
+use crate::join::home::Home;
+use crate::net::Nic;
+use crate::now;
+use crate::shm::heap::SharedHeap;
+use crate::shm::peers::{Header, Peers};
+use crate::watch::Watch;
+
+/// Memory that goes unused for one to two of these is given back. It is longer than a training
+/// step, so that a steady job never faults its pages in twice.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(15);
+/// How soon to try again when the kernel has no room for frames.
+const SEND_RETRY: Duration = Duration::from_micros(50);
+
+pub type Observer = Box<dyn FnMut(Time, &Event) + Send>;
+
+/// The order of the fields is the order in which they stop. The engine must be gone before the
+/// watch hangs up, since neighbours then take back what they had lent it.
+pub struct Parts {
+    pub engine: Engine,
+    pub nic: Nic,
+    pub peers: Peers,
+    pub heap: SharedHeap,
+    pub watch: Watch,
+    pub store: Arc<Client>,
+    pub home: Home,
+    pub log: Log,
+    pub own: Process,
+    pub size: u32,
+}
+
+pub struct Core {
+    promises: FxHashMap<Ticket, Arc<Promise>>,
+    parts: Parts,
+    observers: Vec<Observer>,
+    naps: u64,
+    is_napping: bool,
+    sweep_at: Time,
+}
+
+/// What came of one turn.
+pub struct Turn {
+    pub at: Time,
+    pub had_input: bool,
+    /// When the next is due if no input comes.
+    pub wake: Time,
+}
+
+impl Core {
+    pub fn new(parts: Parts) -> Self {
+        Self {
+            promises: FxHashMap::default(),
+            parts,
+            observers: Vec::new(),
+            naps: 0,
+            is_napping: false,
+            sweep_at: now() + SWEEP_INTERVAL,
+        }
+    }
+
+    pub fn engine(&mut self) -> &mut Engine {
+        &mut self.parts.engine
+    }
+
+    pub fn observe(&mut self, observer: Observer) {
+        self.observers.push(observer);
+    }
+
+    /// All input, then a bounded amount of work, then all output.
+    pub fn turn(&mut self, inbox: &Inbox) -> Turn {
+        if std::mem::take(&mut self.is_napping) {
+            Header::Nap.of(self.parts.heap.mapping()).store(0, Relaxed);
+        }
+        let had_inbox = self.read_inbox(inbox);
+        let Parts {
+            engine,
+            nic,
+            peers,
+            heap,
+            store,
+            ..
+        } = &mut self.parts;
+        let (at, had_frames) = nic.receive(engine);
+        let had_mail = peers.receive(|rank, message| engine.handle_local(at, rank, message));
+
+        engine.advance(at);
+        if at >= self.sweep_at {
+            heap.sweep();
+            self.sweep_at = at + SWEEP_INTERVAL;
+        }
+
+        while let Some((rank, message)) = engine.poll_local() {
+            peers.send(rank, message);
+        }
+        peers.flush();
+        let has_frames = nic.transmit(engine, at);
+        while let Some(append) = engine.poll_append() {
+            store.append(append.key, append.value);
+        }
+        self.report();
+        Turn {
+            at,
+            had_input: had_inbox || had_frames || had_mail,
+            wake: self.next_wake(at, has_frames),
+        }
+    }
+
+    /// Asks neighbours to ring the bell from now on, and says whether it is safe to sleep.
+    pub fn announce_nap(&mut self) -> bool {
+        self.naps += 1;
+        self.is_napping = true;
+        Header::Nap
+            .of(self.parts.heap.mapping())
+            .store(self.naps, Relaxed);
+        // The other half of the fence in `Peers::flush`.
+        fence(SeqCst);
+        !self.parts.peers.has_work()
+    }
+
+    /// Says whether there was anything.
+    pub fn read_inbox(&mut self, inbox: &Inbox) -> bool {
+        let mut any = false;
+        while let Some(input) = inbox.pop() {
+            self.handle(input);
+            any = true;
+        }
+        any
+    }
+
+    /// Whether this rank may exit without delaying anyone.
+    pub fn is_drained(&self) -> bool {
+        self.parts.engine.is_drained()
+            && self.parts.peers.is_flushed()
+            && !self.parts.nic.is_blocked()
+    }
+
+    pub fn stop(self, is_clean: bool) {
+        let Parts {
+            engine,
+            peers,
+            mut watch,
+            store,
+            mut home,
+            own,
+            size,
+            ..
+        } = self.parts;
+        drop((engine, self.promises));
+        if is_clean {
+            peers.say_goodbye();
+            watch.say_goodbye();
+        }
+        drop(watch);
+        if is_clean {
+            home.leave(&store, own.rank, size);
+        }
+        // The client lingers over its last appends, and this rank may be the one that serves them.
+        drop((store, home));
+    }
+
+    fn handle(&mut self, input: Input) {
+        let Parts {
+            engine,
+            nic,
+            peers,
+            watch,
+            log,
+            own,
+            ..
+        } = &mut self.parts;
+        let now = now();
+        match input {
+            Input::Submit {
+                group,
+                request,
+                deadline,
+                promise,
+            } => {
+                self.promises
+                    .insert(engine.submit(now, group, request, deadline), promise);
+            }
+            Input::Entry(value) => engine.handle_entry(now, &value),
+            Input::Arrival(process, _) if process.rank == own.rank => {}
+            Input::Arrival(process, contact) => {
+                if peers.expect(process) {
+                    nic.readdress(process.rank, contact.nic);
+                    log.present(process.rank, true);
+                }
+                watch.meet(process, contact.lifeline());
+            }
+            Input::Neighbour(link) => peers.connect(link),
+            Input::NeighbourExit(process) => {
+                let clean = peers.disconnect(process, |rank, message| {
+                    engine.handle_local(now, rank, message)
+                });
+                engine.handle_exit(now, process.rank, process.incarnation, clean);
+                log.present(process.rank, !peers.expect(process));
+            }
+            Input::Exit(process, clean) => {
+                engine.handle_exit(now, process.rank, process.incarnation, clean)
+            }
+            Input::Carrier(up) => engine.handle_carrier(now, up),
+            Input::Nudge => {}
+            Input::Broken(why) => std::panic::resume_unwind(Box::new(why)),
+        }
+    }
+
+    /// Events go first, so that a caller who has its result can count on having been shown them.
+    fn report(&mut self) {
+        let Parts { engine, log, .. } = &mut self.parts;
+        while let Some((time, event)) = engine.poll_event() {
+            log.write(&event);
+            self.observers
+                .iter_mut()
+                .for_each(|observer| observer(time, &event));
+        }
+        while let Some(completion) = engine.poll_completion() {
+            if let Some(promise) = self.promises.remove(&completion.ticket) {
+                promise.keep(completion.result.map_err(Into::into));
+            }
+        }
+    }
+
+    fn next_wake(&self, now: Time, has_frames: bool) -> Time {
+        let Parts { engine, nic, .. } = &self.parts;
+        if nic.is_blocked() {
+            // The engine would ask for a turn at once, for frames that cannot be taken.
+            now + SEND_RETRY
+        } else if has_frames {
+            now
+        } else {
+            engine.next_wake(now).min(self.sweep_at)
+        }
+    }
+}

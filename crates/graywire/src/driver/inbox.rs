@@ -1,0 +1,90 @@
+//! Input from other threads, which waits here until the driver's next turn.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use graywire_engine::{GroupId, Request};
+use nix::sys::eventfd::{EfdFlags, EventFd};
+use parking_lot::Mutex;
+
+use super::slot::Promise;
+use crate::join::{Contact, Process};
+use crate::shm::peers::{Link, ring};
+
+pub enum Input {
+    Submit {
+        group: GroupId,
+        request: Request,
+        deadline: Duration,
+        promise: Arc<Promise>,
+    },
+    /// An entry of the log that is the engine's.
+    Entry(Vec<u8>),
+    Arrival(Process, Contact),
+    Neighbour(Link),
+    NeighbourExit(Process),
+    /// A lifeline closed, and whether after a goodbye.
+    Exit(Process, bool),
+    Carrier(bool),
+    /// The engine was given a command, and may have work.
+    Nudge,
+    /// The rank cannot go on.
+    Broken(String),
+}
+
+pub struct Inbox {
+    /// `None` once the driver has stopped.
+    queue: Mutex<Option<VecDeque<Input>>>,
+    /// Wakes the driver. Neighbours hold it too.
+    pub bell: Arc<File>,
+}
+
+pub fn new_bell() -> io::Result<File> {
+    let bell = EventFd::from_flags(EfdFlags::EFD_CLOEXEC | EfdFlags::EFD_NONBLOCK)?;
+    Ok(OwnedFd::from(bell).into())
+}
+
+impl Inbox {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self {
+            queue: Mutex::new(Some(VecDeque::new())),
+            bell: Arc::new(new_bell()?),
+        })
+    }
+
+    /// Adds an input and wakes the driver.
+    pub fn post(&self, input: Input) {
+        self.push(input);
+        self.ring();
+    }
+
+    /// Adds an input, which the caller will drive or ring for. After a stop it is dropped.
+    pub fn push(&self, input: Input) {
+        if let Some(queue) = &mut *self.queue.lock() {
+            queue.push_back(input);
+        }
+    }
+
+    pub fn ring(&self) {
+        ring(&self.bell);
+    }
+
+    pub fn pop(&self) -> Option<Input> {
+        self.queue.lock().as_mut()?.pop_front()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.lock().as_ref().is_none_or(VecDeque::is_empty)
+    }
+
+    /// Drops all input, present and future, and wakes the driver to find that it has stopped.
+    pub fn close(&self) {
+        let unread = self.queue.lock().take();
+        drop(unread);
+        self.ring();
+    }
+}

@@ -1,0 +1,216 @@
+//! Where a request's outcome is left for its caller.
+//!
+//! A request ends when its [`Promise`] is dropped, and the buffers that the engine holds keep the
+//! promise alive. So however the engine ends, by panic included, every waiter is woken, and none
+//! while the engine can still touch its memory.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, OnceLock, mpsc};
+
+use graywire_engine::{Buffers, Done, Request};
+use graywire_wire::Time;
+use parking_lot::{Condvar, Mutex};
+
+use crate::{Error, now};
+
+pub type Callback = Box<dyn FnOnce(Result<Done, Error>) + Send>;
+type Chore = Box<dyn FnOnce() + Send>;
+
+/// The caller's end of a request.
+#[derive(Default)]
+pub struct Slot {
+    outcome: OnceLock<(Result<Done, Error>, Time)>,
+    held: Mutex<Held>,
+    ended: Condvar,
+}
+
+#[derive(Default)]
+struct Held {
+    buffers: Option<Box<dyn Buffers>>,
+    callbacks: Vec<Callback>,
+}
+
+/// The engine's end of a request.
+pub struct Promise {
+    slot: Option<Arc<Slot>>,
+    result: OnceLock<Result<Done, Error>>,
+    desk: Arc<Desk>,
+}
+
+/// The caller's buffers while the engine has them.
+struct Lent {
+    buffers: Option<Box<dyn Buffers>>,
+    promise: Arc<Promise>,
+}
+
+/// What all of a driver's requests share.
+#[derive(Default)]
+pub struct Desk {
+    why_closed: OnceLock<String>,
+    /// To the thread that runs the caller's code, which is started when first needed.
+    chores: OnceLock<mpsc::Sender<Chore>>,
+}
+
+impl Slot {
+    /// A request that never started.
+    pub fn refused(mut request: Request, error: Error) -> Arc<Self> {
+        let slot = Self {
+            outcome: (Err(error), now()).into(),
+            ..Self::default()
+        };
+        slot.held.lock().buffers = buffers_of(&mut request).map(take);
+        Arc::new(slot)
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.outcome.get().is_some()
+    }
+
+    pub fn finished_at(&self) -> Option<Time> {
+        self.outcome.get().map(|&(_, at)| at)
+    }
+
+    pub fn take_buffers(&self) -> Option<Box<dyn Buffers>> {
+        self.outcome
+            .get()
+            .and_then(|_| self.held.lock().buffers.take())
+    }
+
+    /// Blocks, without driving, until the request ends or `until`.
+    pub fn wait(&self, until: Time) -> Option<Result<Done, Error>> {
+        if !self.is_done() {
+            self.ended
+                .wait_while_for(&mut self.held.lock(), |_| !self.is_done(), until - now());
+        }
+        self.result()
+    }
+
+    fn result(&self) -> Option<Result<Done, Error>> {
+        self.outcome.get().map(|(result, _)| result.clone())
+    }
+}
+
+impl Promise {
+    /// Sets the result that the request will end with.
+    pub fn keep(&self, result: Result<Done, Error>) {
+        let _ = self.result.set(result);
+    }
+}
+
+impl Drop for Promise {
+    fn drop(&mut self) {
+        let Some(slot) = self.slot.take() else { return };
+        let result = self
+            .result
+            .take()
+            .unwrap_or_else(|| Err(self.desk.stopped()));
+        let mut held = slot.held.lock();
+        let _ = slot.outcome.set((result.clone(), now()));
+        for callback in held.callbacks.drain(..) {
+            let result = result.clone();
+            self.desk.defer(Box::new(move || callback(result)));
+        }
+        drop(held);
+        slot.ended.notify_all();
+        // Dropping buffers is the caller's code too, and in a binding it may wait for a lock.
+        if let Some(orphan) = Arc::into_inner(slot).and_then(|slot| slot.take_buffers()) {
+            self.desk.defer(Box::new(move || drop(orphan)));
+        }
+    }
+}
+
+impl Buffers for Lent {
+    fn input(&self) -> &[u8] {
+        self.buffers.as_ref().map_or(&[], |buffers| buffers.input())
+    }
+    fn output(&mut self) -> &mut [u8] {
+        self.buffers
+            .as_mut()
+            .map_or(&mut [], |buffers| buffers.output())
+    }
+}
+
+impl Drop for Lent {
+    fn drop(&mut self) {
+        if let Some(slot) = &self.promise.slot {
+            slot.held.lock().buffers = self.buffers.take();
+        }
+    }
+}
+
+impl Desk {
+    /// Makes the two ends of a request, and the request as the engine must be given it.
+    pub fn accept(self: &Arc<Self>, mut request: Request) -> (Arc<Slot>, Arc<Promise>, Request) {
+        let slot = Arc::<Slot>::default();
+        let promise = Arc::new(Promise {
+            slot: Some(slot.clone()),
+            result: OnceLock::new(),
+            desk: self.clone(),
+        });
+        if let Some(buffers) = buffers_of(&mut request) {
+            *buffers = Box::new(Lent {
+                buffers: Some(take(buffers)),
+                promise: promise.clone(),
+            });
+        }
+        (slot, promise, request)
+    }
+
+    pub fn on_done(&self, slot: &Slot, callback: Callback) {
+        let mut held = slot.held.lock();
+        match slot.result() {
+            Some(result) => self.defer(Box::new(move || callback(result))),
+            None => held.callbacks.push(callback),
+        }
+    }
+
+    pub fn close(&self, reason: String) {
+        let _ = self.why_closed.set(reason);
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.why_closed.get().is_some()
+    }
+
+    /// What a request that the engine will never finish ends with.
+    pub fn stopped(&self) -> Error {
+        Error::Stopped(
+            self.why_closed
+                .get()
+                .map_or("its engine broke down", String::as_str)
+                .into(),
+        )
+    }
+
+    fn defer(&self, chore: Chore) {
+        let chores = self.chores.get_or_init(|| {
+            let (chores, queue) = mpsc::channel::<Chore>();
+            let work = move || {
+                queue
+                    .into_iter()
+                    .for_each(|chore| drop(catch_unwind(AssertUnwindSafe(chore))))
+            };
+            if let Err(error) = std::thread::Builder::new()
+                .name("graywire-calls".into())
+                .spawn(work)
+            {
+                tracing::error!(%error, "there is no thread to run callbacks on");
+            }
+            chores
+        });
+        let _ = chores.send(chore);
+    }
+}
+
+fn buffers_of(request: &mut Request) -> Option<&mut Box<dyn Buffers>> {
+    match request {
+        Request::Join => None,
+        Request::Collective(_, buffers)
+        | Request::Send { buffers, .. }
+        | Request::Receive { buffers, .. } => Some(buffers),
+    }
+}
+
+fn take(buffers: &mut Box<dyn Buffers>) -> Box<dyn Buffers> {
+    std::mem::replace(buffers, Box::new(Vec::new()))
+}

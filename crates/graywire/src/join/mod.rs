@@ -1,0 +1,109 @@
+//! How a process takes its place in a job.
+//!
+//! It claims the first free `member/INCARNATION/RANK` in the store's directory, which makes its
+//! incarnation unique and publishes its addresses. In direct mode rank 0 condenses the first
+//! incarnations into a [`roster`]. A later incarnation tells the job where it is through the log,
+//! ahead of anything that its engine writes there.
+
+pub mod home;
+pub mod roster;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use graywire_store::Client;
+use graywire_wire::Rank;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+use crate::error::During;
+use roster::Card;
+
+/// Sets the driver's entries apart from the engine's.
+const ARRIVAL: &[u8] = b"graywire arrival";
+
+/// One of the processes that have held a rank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Process {
+    pub rank: Rank,
+    pub incarnation: u32,
+}
+
+/// Where a process can be reached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contact {
+    pub nic: SocketAddr,
+    pub lifeline_port: u16,
+}
+
+impl Process {
+    pub fn to_bytes(self) -> [u8; 8] {
+        (u64::from(self.incarnation) << 32 | u64::from(self.rank)).to_le_bytes()
+    }
+
+    pub fn from_bytes(bytes: [u8; 8]) -> Self {
+        let word = u64::from_le_bytes(bytes);
+        Self {
+            rank: word as Rank,
+            incarnation: (word >> 32) as u32,
+        }
+    }
+
+    fn entry(self) -> String {
+        format!("member/{}/{}", self.incarnation, self.rank)
+    }
+}
+
+impl Contact {
+    pub fn lifeline(self) -> SocketAddr {
+        SocketAddr::new(self.nic.ip(), self.lifeline_port)
+    }
+}
+
+/// Becomes the next process to hold `rank`.
+pub fn claim(store: &Client, rank: Rank, card: &Card, timeout: Duration) -> Result<Process, Error> {
+    let (value, mut process) = (
+        encode(card)?,
+        Process {
+            rank,
+            incarnation: 0,
+        },
+    );
+    while store
+        .claim(&process.entry(), &value, timeout)
+        .during("claiming a rank")?
+        != value
+    {
+        process.incarnation += 1;
+    }
+    Ok(process)
+}
+
+/// Waits for `process` to have claimed its rank.
+pub fn contact_of(store: &Client, process: Process, timeout: Duration) -> Result<Contact, Error> {
+    let value = store
+        .wait(&process.entry(), timeout)
+        .during(&format!("waiting for rank {}", process.rank))?;
+    Ok(decode::<Card>(&value)?.contact)
+}
+
+/// Tells the job where a replacement is.
+pub fn announce(store: &Client, process: Process, contact: Contact) -> Result<(), Error> {
+    let name = format!("arrival/{}/{}", process.rank, process.incarnation);
+    store.append(name, [ARRIVAL, &encode(&(process, contact))?].concat());
+    Ok(())
+}
+
+/// What [`announce`] wrote, if that is what this entry of the log is.
+pub fn arrival(entry: &[u8]) -> Option<(Process, Contact)> {
+    postcard::from_bytes(entry.strip_prefix(ARRIVAL)?).ok()
+}
+
+fn encode(value: &impl Serialize) -> Result<Vec<u8>, Error> {
+    postcard::to_allocvec(value).during("writing to the store")
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    postcard::from_bytes(bytes).during("reading what another version of Graywire wrote")
+}

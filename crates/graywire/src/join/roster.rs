@@ -1,0 +1,203 @@
+//! Who is where in direct mode, and what the network lets them all do.
+//!
+//! If every rank read every card, 4,096 ranks would read 16 million. Instead rank 0 reads them, and
+//! publishes one entry of some 15 bytes a rank.
+
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
+use std::time::Duration;
+
+use graywire_engine::{Network, Policy};
+use graywire_plan::Layout;
+use graywire_store::Client;
+use graywire_wire::Rank;
+use serde::{Deserialize, Serialize};
+
+use super::{Contact, decode, encode};
+use crate::error::During;
+use crate::net::{self, interface::same_subnet};
+use crate::{Error, Settings};
+
+/// With no word of the real leaves, this many servers in a row are treated as sharing one, which
+/// bounds how many peers a rank has.
+const SERVERS_PER_GROUP: u32 = 32;
+/// A first guess, until the transport has measured.
+const LINK_DELAY: Duration = Duration::from_micros(25);
+/// A socket must hold this many full frames, so that several senders can have some in flight.
+const MIN_QUEUE_FRAMES: usize = 16;
+
+/// What a process says of itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Card {
+    /// Tells this process's claim from any other's.
+    pub nonce: [u8; 16],
+    pub contact: Contact,
+    pub machine: u64,
+    pub server: u64,
+    /// The length of its subnet's prefix, if it was told which interface to use.
+    pub rail_bits: Option<u32>,
+    pub datagram_bytes: usize,
+    pub queue_bytes: usize,
+    pub size: u32,
+    pub policy: Policy,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Roster {
+    seats: Vec<Seat>,
+    pub datagram_bytes: usize,
+    queue_bytes: usize,
+    cross_rail: bool,
+    policy: Policy,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Seat {
+    contact: Contact,
+    machine: u32,
+    server: u32,
+}
+
+/// Stands for this running kernel, and so for its cores.
+pub fn machine() -> u64 {
+    let boot = std::fs::read("/proc/sys/kernel/random/boot_id");
+    let host = || {
+        nix::unistd::gethostname()
+            .unwrap_or_default()
+            .into_encoded_bytes()
+    };
+    digest(&boot.unwrap_or_else(|_| host()))
+}
+
+/// Stands for the processes that can reach each other's abstract sockets and loopback.
+pub fn network_namespace() -> u64 {
+    let namespace = std::fs::metadata("/proc/thread-self/ns/net").map_or(0, |file| file.ino());
+    digest(&[machine().to_le_bytes(), namespace.to_le_bytes()].concat())
+}
+
+/// Stands for the ranks with which this one shares memory.
+pub fn server(settings: &Settings) -> u64 {
+    settings
+        .server
+        .as_ref()
+        .map_or_else(network_namespace, |name| digest(name.as_bytes()))
+}
+
+pub fn digest(bytes: &[u8]) -> u64 {
+    let hash = blake3::hash(bytes);
+    u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
+}
+
+impl Roster {
+    /// Waits for the job's roster, making it if need be, and checks that `card` fits in.
+    pub fn agree(
+        store: &Client,
+        rank: Rank,
+        card: &Card,
+        timeout: Duration,
+    ) -> Result<Self, Error> {
+        let value = if rank == 0 {
+            let entries = store.wait_all("member/0/", card.size as usize, timeout);
+            let mut cards = BTreeMap::new();
+            for (name, value) in entries.during("waiting for the other ranks")? {
+                let rank = name.rsplit('/').next().unwrap_or_default().parse::<Rank>();
+                cards.insert(
+                    rank.during("reading the directory")?,
+                    decode::<Card>(&value)?,
+                );
+            }
+            let cards: Vec<_> = cards.into_values().collect();
+            store.claim("roster", &encode(&Self::of(&cards))?, timeout)
+        } else {
+            store.wait("roster", timeout)
+        };
+        let roster: Result<Self, String> = decode(&value.during("waiting for the other ranks")?)?;
+        roster
+            .and_then(|roster| roster.admit(card))
+            .map_err(Error::Settings)
+    }
+
+    fn of(cards: &[Card]) -> Result<Self, String> {
+        let first = cards.first().ok_or("the job has no ranks")?;
+        if let Some(odd) = cards
+            .iter()
+            .position(|card| (card.size, card.policy) != (first.size, first.policy))
+        {
+            return Err(format!(
+                "ranks 0 and {odd} differ in the job's size or policy"
+            ));
+        }
+        let (mut machines, mut servers) = (BTreeMap::new(), BTreeMap::new());
+        let seats = cards.iter().map(|card| Seat {
+            contact: card.contact,
+            machine: number(&mut machines, card.machine),
+            server: number(&mut servers, card.server),
+        });
+        let least = |of: fn(&Card) -> usize| cards.iter().map(of).min().unwrap_or_default();
+        let queue_bytes = least(|card| card.queue_bytes);
+        // Rails that are separate subnets may have no route between them.
+        let is_near = |card: &Card| {
+            let (a, b) = (card.contact.nic.ip(), first.contact.nic.ip());
+            card.rail_bits.is_none_or(|bits| same_subnet(a, b, bits))
+        };
+        Ok(Self {
+            seats: seats.collect(),
+            datagram_bytes: least(|card| card.datagram_bytes).min(queue_bytes / MIN_QUEUE_FRAMES),
+            queue_bytes,
+            cross_rail: cards.iter().all(is_near),
+            policy: first.policy,
+        })
+    }
+
+    fn admit(self, card: &Card) -> Result<Self, String> {
+        if (self.seats.len(), self.policy) != (card.size as usize, card.policy) {
+            Err("this key's job has another size or policy; every job needs a fresh key".into())
+        } else if self.datagram_bytes > card.datagram_bytes {
+            Err(format!(
+                "the job's datagrams of {} bytes exceed this rank's MTU",
+                self.datagram_bytes
+            ))
+        } else {
+            Ok(self)
+        }
+    }
+
+    pub fn layout(&self) -> Layout {
+        Layout::new(
+            self.seats
+                .iter()
+                .map(|seat| (seat.server, seat.server / SERVERS_PER_GROUP)),
+        )
+    }
+
+    pub fn network(&self) -> Network {
+        Network {
+            fabric: None,
+            rate: None,
+            link_delay: LINK_DELAY,
+            frame_bytes: net::frame_bytes(self.datagram_bytes),
+            queue_bytes: self.queue_bytes,
+            cross_rail: self.cross_rail,
+        }
+    }
+
+    /// Where each rank's first process is.
+    pub fn contacts(&self) -> impl Iterator<Item = Contact> {
+        self.seats.iter().map(|seat| seat.contact)
+    }
+
+    /// How many ranks compete for the cores of `rank`'s machine.
+    pub fn ranks_beside(&self, rank: Rank) -> usize {
+        let machine = self.seats[rank as usize].machine;
+        self.seats
+            .iter()
+            .filter(|seat| seat.machine == machine)
+            .count()
+    }
+}
+
+/// Numbers labels from 0, in the order met.
+fn number(known: &mut BTreeMap<u64, u32>, label: u64) -> u32 {
+    let next = known.len() as u32;
+    *known.entry(label).or_insert(next)
+}

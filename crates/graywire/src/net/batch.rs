@@ -1,0 +1,210 @@
+//! Packs frames into as few trips through the kernel's stack as it can.
+//!
+//! The engine writes frames one after another into an arena, and they are never moved: a *train*
+//! lists the spans that go to one address. A train is one datagram, or with segmentation offload
+//! many of equal size, which the kernel carries as one for as long as it can.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use graywire_wire::datagram::{ENVELOPE_BYTES, Envelope, MAX_BYTES, PREFIX_BYTES};
+
+use super::socket::{Outgoing, Sent, Socket};
+
+/// Enough to share out the cost of a system call, and little enough to stay in cache.
+const ARENA_BYTES: usize = 256 << 10;
+/// Well within the kernel's limit on the pieces of one message.
+const MAX_SPANS: usize = 512;
+/// How far back to look for a train to the same address.
+const OPEN_TRAINS: usize = 32;
+
+struct Train {
+    to: SocketAddr,
+    spans: Vec<Range<usize>>,
+    bytes: usize,
+    datagrams: usize,
+    /// The size of every datagram but the last, once there are two.
+    segment_bytes: usize,
+    last_bytes: usize,
+}
+
+/// Where a frame goes in a train.
+enum Fit {
+    LastDatagram,
+    NewDatagram,
+}
+
+pub struct Batch {
+    /// Frames from the front, and their envelopes from the back.
+    arena: Vec<u8>,
+    trains: Vec<Train>,
+    /// How many trains the kernel has taken.
+    sent: usize,
+    envelope: Envelope,
+    datagram_bytes: usize,
+    frame_room: usize,
+    max_segments: usize,
+}
+
+impl Batch {
+    pub fn new(
+        envelope: Envelope,
+        datagram_bytes: usize,
+        frame_room: usize,
+        max_segments: usize,
+    ) -> Self {
+        let arena = vec![0; ARENA_BYTES + frame_room];
+        Self {
+            arena,
+            trains: Vec::new(),
+            sent: 0,
+            envelope,
+            datagram_bytes,
+            frame_room,
+            max_segments,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.trains.is_empty()
+    }
+
+    /// Takes frames from `poll` until it has none, or returns true if the arena fills first.
+    pub fn fill(
+        &mut self,
+        mut poll: impl FnMut(&mut [u8]) -> Option<(Option<SocketAddr>, usize)>,
+    ) -> bool {
+        let mut free = 0..self.arena.len();
+        while free.len() >= PREFIX_BYTES + self.frame_room + ENVELOPE_BYTES {
+            let (prefix, out) = self.arena[free.start..].split_at_mut(PREFIX_BYTES);
+            let Some((to, length)) = poll(&mut out[..self.frame_room]) else {
+                return false;
+            };
+            prefix.copy_from_slice(&(length as u16).to_le_bytes());
+            let frame = free.start..free.start + PREFIX_BYTES + length;
+            free.start = frame.end;
+            if let Some(to) = to {
+                self.place(to, frame, &mut free);
+            }
+        }
+        true
+    }
+
+    fn place(&mut self, to: SocketAddr, frame: Range<usize>, free: &mut Range<usize>) {
+        let mut recent = self.trains.iter().enumerate().rev().take(OPEN_TRAINS);
+        let latest = recent.find(|(_, train)| train.to == to);
+        let found = latest.and_then(|(index, train)| Some((index, self.fit(train, frame.len())?)));
+        let (index, fit) = found.unwrap_or_else(|| {
+            self.trains.push(Train {
+                to,
+                spans: Vec::new(),
+                bytes: 0,
+                datagrams: 0,
+                segment_bytes: 0,
+                last_bytes: 0,
+            });
+            (self.trains.len() - 1, Fit::NewDatagram)
+        });
+        let train = &mut self.trains[index];
+        if let Fit::NewDatagram = fit {
+            free.end -= ENVELOPE_BYTES;
+            let envelope = free.end..free.end + ENVELOPE_BYTES;
+            self.arena[envelope.clone()].copy_from_slice(&self.envelope.to_bytes());
+            train.segment_bytes = std::mem::take(&mut train.last_bytes);
+            train.datagrams += 1;
+            train.append(envelope);
+        }
+        train.append(frame);
+        self.envelope.frames_before = self.envelope.frames_before.wrapping_add(1);
+    }
+
+    fn fit(&self, train: &Train, bytes: usize) -> Option<Fit> {
+        if train.bytes + ENVELOPE_BYTES + bytes > MAX_BYTES - 20 || train.spans.len() >= MAX_SPANS {
+            return None;
+        }
+        let is_single = train.datagrams == 1;
+        let limit = if is_single {
+            self.datagram_bytes
+        } else {
+            train.segment_bytes
+        };
+        if train.last_bytes + bytes <= limit {
+            return Some(Fit::LastDatagram);
+        }
+        let is_even = is_single || train.last_bytes == train.segment_bytes;
+        let has_room =
+            train.datagrams < self.max_segments && ENVELOPE_BYTES + bytes <= train.last_bytes;
+        (is_even && has_room).then_some(Fit::NewDatagram)
+    }
+
+    /// Hands the kernel all that it will take. What it refuses outright is lost, as on any wire.
+    pub fn send(&mut self, socket: &Socket) {
+        while self.sent < self.trains.len() {
+            let outgoing = self.trains[self.sent..].iter().map(|train| Outgoing {
+                to: train.to,
+                spans: &train.spans,
+                segment_bytes: train.segment_bytes,
+            });
+            match socket.send(&self.arena, outgoing) {
+                Sent::Taken(count) => self.sent += count,
+                Sent::Blocked => return,
+                Sent::Refused => self.sent += 1,
+                Sent::CannotSegment => {
+                    self.max_segments = 1;
+                    self.sent += 1;
+                }
+            }
+        }
+        self.trains.clear();
+        self.sent = 0;
+    }
+}
+
+impl Train {
+    fn append(&mut self, span: Range<usize>) {
+        self.bytes += span.len();
+        self.last_bytes += span.len();
+        match self.spans.last_mut() {
+            Some(last) if last.end == span.start => last.end = span.end,
+            _ => self.spans.push(span),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        /// Cuts the trains as the kernel would, and reads the frames back.
+        #[test]
+        fn every_frame_arrives_in_order_within_the_mtu(
+            frames in prop::collection::vec((0..3_u16, prop_oneof![Just(1400), 1..1400_usize]), 0..150),
+            max_segments in prop_oneof![Just(1), Just(64)],
+        ) {
+            let mut batch = Batch::new(Envelope::default(), 1472, 1454, max_segments);
+            let mut source = frames.iter().zip(0_u8..);
+            batch.fill(|out| {
+                let (&(port, length), number) = source.next()?;
+                out[..length].fill(number);
+                Some((Some(([127, 0, 0, 1], port).into()), length))
+            });
+            let mut arrived = Vec::new();
+            for train in &batch.trains {
+                let bytes: Vec<u8> = train.spans.iter().flat_map(|span| batch.arena[span.clone()].to_vec()).collect();
+                let cut = if train.segment_bytes == 0 { bytes.len() } else { train.segment_bytes };
+                prop_assert!(cut <= 1472 && bytes.len() <= MAX_BYTES && bytes.len().div_ceil(cut) <= max_segments);
+                for datagram in bytes.chunks(cut) {
+                    let opened = Envelope::open(datagram).unwrap().1;
+                    arrived.extend(opened.map(|frame| (train.to.port(), frame.to_vec())));
+                }
+            }
+            let mut sent: Vec<_> = frames.iter().zip(0_u8..).map(|(&(port, length), n)| (port, vec![n; length])).collect();
+            sent.sort_by_key(|frame| frame.0);
+            arrived.sort_by_key(|frame| frame.0);
+            prop_assert!(arrived == sent);
+        }
+    }
+}

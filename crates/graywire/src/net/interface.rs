@@ -1,0 +1,115 @@
+//! Which of the machine's interfaces a rank uses in direct mode.
+
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
+
+use nix::ifaddrs::getifaddrs;
+use nix::net::if_::InterfaceFlags;
+use nix::sys::socket::SockaddrStorage;
+
+use crate::error::During;
+use crate::{Error, Settings};
+
+/// One address of one interface.
+#[derive(Clone, Debug)]
+pub struct Interface {
+    pub name: String,
+    pub address: IpAddr,
+    pub prefix_bits: u32,
+    pub has_carrier: bool,
+}
+
+/// All the addresses that can be bound without a scope, IPv4 first.
+pub fn all() -> Vec<Interface> {
+    let ip = |address: SockaddrStorage| {
+        let v4 = address.as_sockaddr_in().map(|v4| IpAddr::from(v4.ip()));
+        v4.or(address.as_sockaddr_in6().map(|v6| v6.ip().into()))
+    };
+    let described = getifaddrs().into_iter().flatten().filter_map(|entry| {
+        let address = ip(entry.address?)?;
+        let is_scoped = matches!(address, IpAddr::V6(v6) if v6.is_unicast_link_local());
+        (!is_scoped).then_some(Interface {
+            address,
+            prefix_bits: bits(ip(entry.netmask?)?).count_ones(),
+            has_carrier: entry.flags.contains(InterfaceFlags::IFF_RUNNING),
+            name: entry.interface_name,
+        })
+    });
+    let mut interfaces: Vec<_> = described.collect();
+    interfaces.sort_by_key(|interface| interface.address.is_ipv6());
+    interfaces
+}
+
+/// This rank's turn in the settings' list, or else the interface that leads to the master.
+pub fn choose(settings: &Settings) -> Result<Interface, Error> {
+    let turn = settings.local_rank.unwrap_or(settings.rank) as usize;
+    let wanted = match settings.interfaces.len() {
+        0 => route_to_job(settings)?.to_string(),
+        count => settings.interfaces[turn % count].clone(),
+    };
+    let address = wanted.parse::<IpAddr>().ok();
+    let found = all().into_iter().find_map(|interface| match address {
+        // All of 127/8 is the loopback's, though it lists one address.
+        Some(address) if address.is_loopback() && interface.is_near(address) => Some(Interface {
+            address,
+            ..interface
+        }),
+        _ => (interface.name == wanted || Some(interface.address) == address).then_some(interface),
+    });
+    found.ok_or_else(|| Error::Settings(format!("no interface with an address is called {wanted}")))
+}
+
+/// The first address of `host`, IPv4 if it has one.
+pub fn resolve(host: impl ToSocketAddrs + std::fmt::Debug) -> Result<SocketAddr, Error> {
+    let addresses = host
+        .to_socket_addrs()
+        .during(&format!("looking up {host:?}"))?;
+    addresses
+        .min_by_key(SocketAddr::is_ipv6)
+        .ok_or_else(|| Error::Start(format!("{host:?} has no address")))
+}
+
+/// The address from which this machine reaches the master or, if none was named, the store.
+fn route_to_job(settings: &Settings) -> Result<IpAddr, Error> {
+    let mut target = resolve((settings.master.as_str(), 1))?;
+    if let Some(store) = settings
+        .store
+        .as_ref()
+        .filter(|_| target.ip().is_loopback())
+    {
+        let first = store.trim_start_matches("etcd://").split(',').next();
+        target = first.and_then(|host| resolve(host).ok()).unwrap_or(target);
+    }
+    if target.ip().is_loopback() {
+        return Ok(target.ip());
+    }
+    let any: IpAddr = if target.is_ipv4() {
+        [0; 4].into()
+    } else {
+        [0_u16; 8].into()
+    };
+    // Connecting a UDP socket consults the routing table, and sends nothing.
+    let source =
+        UdpSocket::bind((any, 0)).and_then(|probe| probe.connect(target).and(probe.local_addr()));
+    Ok(source
+        .during(&format!("finding a route to {}", target.ip()))?
+        .ip())
+}
+
+impl Interface {
+    /// Whether `other` is on this interface's subnet.
+    pub fn is_near(&self, other: IpAddr) -> bool {
+        same_subnet(self.address, other, self.prefix_bits)
+    }
+}
+
+pub fn same_subnet(a: IpAddr, b: IpAddr, prefix_bits: u32) -> bool {
+    a.is_ipv4() == b.is_ipv4() && (bits(a) ^ bits(b)).leading_zeros() >= prefix_bits
+}
+
+/// An address's bits, from the top of the word.
+fn bits(address: IpAddr) -> u128 {
+    match address {
+        IpAddr::V4(v4) => u128::from(v4.to_bits()) << 96,
+        IpAddr::V6(v6) => v6.to_bits(),
+    }
+}

@@ -1,0 +1,196 @@
+//! The rank's NIC: one UDP socket, and the frames that ride on it.
+//!
+//! On the emulated fabric every datagram goes to the leaf, and a gap in its numbering is the
+//! emulator's doing. In direct mode datagrams go straight to their peers, and a gap may be the very
+//! loss that the detectors look for, so only the kernel's own count of overflows excuses one.
+
+mod batch;
+pub mod interface;
+pub mod socket;
+
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, BorrowedFd};
+
+use graywire_engine::Engine;
+use graywire_wire::datagram::{self, Envelope, Gaps};
+use graywire_wire::frame::MAX_OVERHEAD_BYTES;
+use graywire_wire::{Rank, Time};
+
+use crate::now;
+use batch::Batch;
+use socket::{Intake, Socket};
+
+/// A flood must not keep the engine from its timers for ever.
+const MAX_READS: usize = 256;
+
+/// Where datagrams go.
+pub enum Route {
+    /// To the leaf, by this port.
+    Leaf(SocketAddr, u32),
+    /// To each rank's own address.
+    Direct(Vec<SocketAddr>),
+}
+
+/// What fixes a NIC's datagrams.
+pub struct Wiring {
+    pub route: Route,
+    pub rank: Rank,
+    pub incarnation: u32,
+    pub datagram_bytes: usize,
+    pub frame_bytes: usize,
+}
+
+pub struct Nic {
+    socket: Socket,
+    route: Route,
+    intake: Intake,
+    batch: Batch,
+    gaps: Gaps,
+    overflows: u32,
+    carrier: bool,
+}
+
+/// The largest datagram that needs no fragmenting.
+pub fn datagram_bytes(mtu: usize, address: SocketAddr) -> usize {
+    let headers = if address.is_ipv4() { 28 } else { 48 };
+    mtu.min(u16::MAX.into()).saturating_sub(headers)
+}
+
+/// The payload of a frame that fills a datagram.
+pub fn frame_bytes(datagram_bytes: usize) -> usize {
+    datagram_bytes
+        .saturating_sub(datagram::ENVELOPE_BYTES + datagram::PREFIX_BYTES + MAX_OVERHEAD_BYTES)
+}
+
+impl Nic {
+    pub fn new(socket: Socket, wiring: Wiring) -> Self {
+        let (link, segments) = match wiring.route {
+            Route::Leaf(_, port) => (port, 1),
+            Route::Direct(_) => (wiring.rank, socket.max_segments()),
+        };
+        let envelope = Envelope {
+            link,
+            boot: wiring.incarnation,
+            ..Envelope::default()
+        };
+        let frame_room = wiring.frame_bytes + MAX_OVERHEAD_BYTES;
+        Self {
+            batch: Batch::new(envelope, wiring.datagram_bytes, frame_room, segments),
+            socket,
+            route: wiring.route,
+            intake: Intake::new(),
+            gaps: Gaps::default(),
+            overflows: 0,
+            carrier: true,
+        }
+    }
+
+    /// Learns where a rank's new process listens.
+    pub fn readdress(&mut self, rank: Rank, address: SocketAddr) {
+        if let Route::Direct(addresses) = &mut self.route
+            && let Some(known) = addresses.get_mut(rank as usize)
+        {
+            *known = address;
+        }
+    }
+
+    /// Gives the engine all that the socket holds, and says whether there was anything.
+    ///
+    /// Also returns a time before which everything that arrived has been read. Timers must run by
+    /// that, or a process that lost the CPU would take its own absence for its peers' silence.
+    pub fn receive(&mut self, engine: &mut Engine) -> (Time, bool) {
+        let (mut time, mut any) = (Time::ZERO, false);
+        for _ in 0..MAX_READS {
+            time = now();
+            let is_drained = self.socket.receive(&mut self.intake);
+            for arrival in self.intake.arrivals() {
+                any = true;
+                match self.route {
+                    Route::Leaf(leaf, _) if arrival.is_from(leaf) => {
+                        for datagram in arrival.datagrams() {
+                            from_leaf(&mut self.gaps, &mut self.carrier, engine, time, datagram);
+                        }
+                    }
+                    Route::Leaf(..) => {}
+                    Route::Direct(_) => {
+                        if let Some(overflows) = arrival.overflows.filter(|&n| n != self.overflows)
+                        {
+                            engine.handle_missed(overflows.wrapping_sub(self.overflows));
+                            self.overflows = overflows;
+                        }
+                        arrival
+                            .datagrams()
+                            .for_each(|datagram| from_peer(engine, time, datagram));
+                    }
+                }
+            }
+            if is_drained {
+                break;
+            }
+        }
+        (time, any)
+    }
+
+    /// Sends one batch of the engine's frames, and says whether it has more.
+    pub fn transmit(&mut self, engine: &mut Engine, now: Time) -> bool {
+        let mut more = false;
+        if !self.is_blocked() {
+            more = self.batch.fill(|out| {
+                let (rank, length) = engine.poll_frame(now, out)?;
+                Some((self.route.address_of(rank), length))
+            });
+        }
+        self.batch.send(&self.socket);
+        more
+    }
+
+    /// Whether frames are waiting for room in the kernel.
+    pub fn is_blocked(&self) -> bool {
+        !self.batch.is_empty()
+    }
+}
+
+impl AsFd for Nic {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+impl Route {
+    fn address_of(&self, rank: Rank) -> Option<SocketAddr> {
+        match self {
+            Self::Leaf(leaf, _) => Some(*leaf),
+            Self::Direct(addresses) => addresses.get(rank as usize).copied(),
+        }
+    }
+}
+
+fn from_leaf(gaps: &mut Gaps, carrier: &mut bool, engine: &mut Engine, now: Time, datagram: &[u8]) {
+    let Some((envelope, frames)) = Envelope::open(datagram) else {
+        return;
+    };
+    let Some(missed) = gaps.admit(&envelope, frames.clone().count() as u32) else {
+        return;
+    };
+    if missed > 0 {
+        engine.handle_missed(missed);
+    }
+    if *carrier == envelope.no_carrier {
+        *carrier = !envelope.no_carrier;
+        engine.handle_carrier(now, *carrier);
+    }
+    frames.for_each(|frame| engine.handle_frame(now, frame));
+}
+
+/// Anyone can forge an envelope, so nothing in one is believed.
+fn from_peer(engine: &mut Engine, now: Time, datagram: &[u8]) {
+    let mut frames = Envelope::open(datagram)
+        .into_iter()
+        .flat_map(|(_, frames)| frames)
+        .peekable();
+    if frames.peek().is_none() {
+        // So that it is counted as invalid.
+        engine.handle_frame(now, &[]);
+    }
+    frames.for_each(|frame| engine.handle_frame(now, frame));
+}

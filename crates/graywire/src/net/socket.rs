@@ -1,0 +1,353 @@
+//! A UDP socket that moves many datagrams in each system call.
+//!
+//! The wrappers in common use give all of a call's messages the same segment size, or send only one
+//! message at a time, so the headers are built by hand.
+
+#![allow(unsafe_code)]
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, RawFd};
+use std::ptr;
+
+use nix::errno::Errno;
+use nix::sys::socket::{SockaddrLike, SockaddrStorage, getsockopt, setsockopt, sockopt};
+
+use crate::fork::Unshared;
+
+/// What to ask for each way. The kernel grants at most `net.core.rmem_max` and `wmem_max`.
+const BUFFER_BYTES: usize = 8 << 20;
+const INTAKE_SLOTS: usize = 4;
+const SLOT_BYTES: usize = 1 << 16;
+
+/// Room for two control messages of one integer each, suitably aligned.
+type Control = [u64; 8];
+
+pub struct Socket(Unshared<UdpSocket>);
+
+/// One message: datagrams of `segment_bytes` each, or a single one if that is zero.
+pub struct Outgoing<'a> {
+    pub to: SocketAddr,
+    pub spans: &'a [Range<usize>],
+    pub segment_bytes: usize,
+}
+
+/// What became of a list of messages.
+pub enum Sent {
+    /// The kernel has this many from the front.
+    Taken(usize),
+    /// It has no room now.
+    Blocked,
+    /// It dropped the first: there is no route, say, or a firewall forbids it.
+    Refused,
+    /// It dropped the first, because this path has no segmentation offload.
+    CannotSegment,
+}
+
+/// Room for one call's arrivals.
+pub struct Intake {
+    bytes: Vec<u8>,
+    arrived: Vec<Details>,
+}
+
+struct Details {
+    from: Option<SockaddrStorage>,
+    bytes: usize,
+    segment_bytes: usize,
+    overflows: Option<u32>,
+}
+
+/// Datagrams that came from one sender together.
+pub struct Arrival<'a> {
+    from: Option<&'a SockaddrStorage>,
+    bytes: &'a [u8],
+    segment_bytes: usize,
+    /// How many arrivals have found the socket full, ever.
+    pub overflows: Option<u32>,
+}
+
+impl Socket {
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        Self::new(UdpSocket::bind(address)?)
+    }
+
+    /// Duplicates a socket that the launcher left open.
+    pub fn inherit(number: RawFd) -> io::Result<Self> {
+        // SAFETY: a bad number only makes the call fail, and a new descriptor has no other owner.
+        Self::new(unsafe {
+            UdpSocket::from_raw_fd(Errno::result(libc::fcntl(
+                number,
+                libc::F_DUPFD_CLOEXEC,
+                3,
+            ))?)
+        })
+    }
+
+    fn new(socket: UdpSocket) -> io::Result<Self> {
+        socket.set_nonblocking(true)?;
+        if getsockopt(&socket, sockopt::RcvBuf)? < BUFFER_BYTES {
+            setsockopt(&socket, sockopt::RcvBuf, &BUFFER_BYTES)?;
+        }
+        setsockopt(&socket, sockopt::SndBuf, &BUFFER_BYTES)?;
+        let socket = Self(Unshared::new(socket));
+        // All is well without these, only slower or less well informed.
+        socket.set(libc::SOL_UDP, libc::UDP_GRO, 1);
+        socket.set(libc::SOL_SOCKET, libc::SO_RXQ_OVFL, 1);
+        // If some hop's MTU is less than either end's, fragments are better than nothing.
+        socket.set(
+            libc::IPPROTO_IP,
+            libc::IP_MTU_DISCOVER,
+            libc::IP_PMTUDISC_DONT,
+        );
+        Ok(socket)
+    }
+
+    fn set(&self, level: i32, option: i32, value: i32) -> bool {
+        let (value, length) = (ptr::from_ref(&value).cast(), size_of::<i32>() as _);
+        // SAFETY: the value outlives the call, and is as long as it is said to be.
+        unsafe { libc::setsockopt(self.0.as_raw_fd(), level, option, value, length) == 0 }
+    }
+
+    /// Makes datagrams leave by this interface, even if the routing table prefers another.
+    pub fn leave_by(&self, interface_index: u32) {
+        const IP_UNICAST_IF: i32 = 50;
+        self.set(
+            libc::IPPROTO_IP,
+            IP_UNICAST_IF,
+            interface_index.to_be() as i32,
+        );
+        self.set(
+            libc::IPPROTO_IPV6,
+            libc::IPV6_UNICAST_IF,
+            interface_index.to_be() as i32,
+        );
+    }
+
+    pub fn address(&self) -> io::Result<SocketAddr> {
+        self.0.local_addr()
+    }
+
+    /// How much payload the socket holds. The kernel reports double, to allow for its own overhead.
+    pub fn queue_bytes(&self) -> io::Result<usize> {
+        Ok(getsockopt(&self.0, sockopt::RcvBuf)? / 2)
+    }
+
+    /// How many datagrams one message may be cut into.
+    pub fn max_segments(&self) -> usize {
+        if self.set(libc::SOL_UDP, libc::UDP_SEGMENT, 0) {
+            64
+        } else {
+            1
+        }
+    }
+
+    /// The MTU of the interface of this name.
+    pub fn mtu_of(&self, interface: &str) -> io::Result<usize> {
+        // SAFETY: zeros are a valid request, the name stays terminated, and success sets the field.
+        unsafe {
+            let mut request: libc::ifreq = std::mem::zeroed();
+            for (to, from) in request.ifr_name[..libc::IFNAMSIZ - 1]
+                .iter_mut()
+                .zip(interface.bytes())
+            {
+                *to = from as _;
+            }
+            Errno::result(libc::ioctl(
+                self.0.as_raw_fd(),
+                libc::SIOCGIFMTU as _,
+                &mut request,
+            ))?;
+            Ok(request.ifr_ifru.ifru_mtu as usize)
+        }
+    }
+
+    /// Sends messages whose spans lie in `arena`.
+    pub fn send<'a>(&self, arena: &[u8], messages: impl Iterator<Item = Outgoing<'a>>) -> Sent {
+        let mut pieces = Vec::new();
+        let mut parts: Vec<_> = messages
+            .map(|message| {
+                let first = pieces.len();
+                pieces.extend(
+                    message
+                        .spans
+                        .iter()
+                        .map(|span| io::IoSlice::new(&arena[span.clone()])),
+                );
+                (
+                    SockaddrStorage::from(message.to),
+                    first..pieces.len(),
+                    message.segment_bytes,
+                    Control::default(),
+                )
+            })
+            .collect();
+        let mut headers: Vec<_> = parts
+            .iter_mut()
+            .map(|(to, spans, segment_bytes, control)| {
+                let mut header = header(
+                    to.as_ptr().cast_mut().cast(),
+                    to.len(),
+                    pieces[spans.clone()].as_ptr().cast_mut().cast(),
+                    spans.len(),
+                );
+                if *segment_bytes > 0 {
+                    set_segment_bytes(&mut header.msg_hdr, control, *segment_bytes as u16);
+                }
+                header
+            })
+            .collect();
+        // SAFETY: the headers point into `parts`, `pieces` and `arena`, which outlive the call.
+        let result = unsafe {
+            libc::sendmmsg(
+                self.0.as_raw_fd(),
+                headers.as_mut_ptr(),
+                headers.len() as _,
+                0,
+            )
+        };
+        match Errno::result(result) {
+            Ok(count) => Sent::Taken(count as usize),
+            Err(Errno::EAGAIN | Errno::EINTR) => Sent::Blocked,
+            Err(Errno::EIO | Errno::EINVAL | Errno::EMSGSIZE) if parts[0].2 > 0 => {
+                Sent::CannotSegment
+            }
+            Err(_) => Sent::Refused,
+        }
+    }
+
+    /// Fills `intake` afresh, and says whether that emptied the socket.
+    pub fn receive(&self, intake: &mut Intake) -> bool {
+        let mut senders = [[0_u64; 4]; INTAKE_SLOTS];
+        let mut controls = [Control::default(); INTAKE_SLOTS];
+        let base = intake.bytes.as_mut_ptr();
+        let mut slots: [_; INTAKE_SLOTS] = std::array::from_fn(|n| libc::iovec {
+            iov_base: base.wrapping_add(n * SLOT_BYTES).cast(),
+            iov_len: SLOT_BYTES,
+        });
+        let mut headers: [_; INTAKE_SLOTS] = std::array::from_fn(|n| {
+            let mut header = header(
+                (&raw mut senders[n]).cast(),
+                size_of_val(&senders[n]) as _,
+                &raw mut slots[n],
+                1,
+            );
+            header.msg_hdr.msg_control = (&raw mut controls[n]).cast();
+            header.msg_hdr.msg_controllen = size_of::<Control>() as _;
+            header
+        });
+        // SAFETY: the headers point at distinct buffers of the stated sizes, which outlive the call.
+        let result = unsafe {
+            libc::recvmmsg(
+                self.0.as_raw_fd(),
+                headers.as_mut_ptr(),
+                INTAKE_SLOTS as _,
+                0,
+                ptr::null_mut(),
+            )
+        };
+        let count = usize::try_from(result).unwrap_or(0);
+        intake.arrived.clear();
+        // SAFETY: the kernel has just filled these in, and their buffers are still alive.
+        intake.arrived.extend(
+            headers[..count]
+                .iter()
+                .map(|header| unsafe { details(header) }),
+        );
+        count < INTAKE_SLOTS
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+fn header(
+    name: *mut libc::c_void,
+    name_bytes: u32,
+    pieces: *mut libc::iovec,
+    count: usize,
+) -> libc::mmsghdr {
+    // SAFETY: zeros are a valid header, with no name, pieces or control messages.
+    let mut header: libc::mmsghdr = unsafe { std::mem::zeroed() };
+    header.msg_hdr.msg_name = name;
+    header.msg_hdr.msg_namelen = name_bytes;
+    header.msg_hdr.msg_iov = pieces;
+    header.msg_hdr.msg_iovlen = count as _;
+    header
+}
+
+fn set_segment_bytes(header: &mut libc::msghdr, control: &mut Control, bytes: u16) {
+    header.msg_control = control.as_mut_ptr().cast();
+    // SAFETY: `control` is aligned for a control message, and has room for this one.
+    unsafe {
+        header.msg_controllen = libc::CMSG_SPACE(2) as _;
+        let message = libc::CMSG_FIRSTHDR(header);
+        (*message).cmsg_level = libc::SOL_UDP;
+        (*message).cmsg_type = libc::UDP_SEGMENT;
+        (*message).cmsg_len = libc::CMSG_LEN(2) as _;
+        libc::CMSG_DATA(message)
+            .cast::<u16>()
+            .write_unaligned(bytes);
+    }
+}
+
+/// # Safety
+/// The kernel must have filled `header` in, and what it points at must be alive.
+unsafe fn details(header: &libc::mmsghdr) -> Details {
+    let (bytes, header) = (header.msg_len as usize, &header.msg_hdr);
+    // SAFETY: the kernel's lengths are true, and both kinds of control message hold one integer.
+    unsafe {
+        let from = SockaddrStorage::from_raw(header.msg_name.cast(), Some(header.msg_namelen));
+        let mut details = Details {
+            from,
+            bytes,
+            segment_bytes: bytes,
+            overflows: None,
+        };
+        let mut message = libc::CMSG_FIRSTHDR(header);
+        while !message.is_null() {
+            let value = || libc::CMSG_DATA(message).cast::<u32>().read_unaligned();
+            match ((*message).cmsg_level, (*message).cmsg_type) {
+                (libc::SOL_UDP, libc::UDP_GRO) => details.segment_bytes = value() as usize,
+                (libc::SOL_SOCKET, libc::SO_RXQ_OVFL) => details.overflows = Some(value()),
+                _ => {}
+            }
+            message = libc::CMSG_NXTHDR(header, message);
+        }
+        details
+    }
+}
+
+impl Intake {
+    pub fn new() -> Self {
+        Self {
+            bytes: vec![0; INTAKE_SLOTS * SLOT_BYTES],
+            arrived: Vec::new(),
+        }
+    }
+
+    pub fn arrivals(&self) -> impl Iterator<Item = Arrival<'_>> {
+        self.arrived
+            .iter()
+            .zip(self.bytes.chunks(SLOT_BYTES))
+            .map(|(details, slot)| Arrival {
+                from: details.from.as_ref(),
+                bytes: &slot[..details.bytes],
+                segment_bytes: details.segment_bytes,
+                overflows: details.overflows,
+            })
+    }
+}
+
+impl Arrival<'_> {
+    pub fn is_from(&self, address: SocketAddr) -> bool {
+        self.from == Some(&address.into())
+    }
+
+    pub fn datagrams(&self) -> impl Iterator<Item = &[u8]> {
+        self.bytes.chunks(self.segment_bytes.max(1))
+    }
+}

@@ -1,0 +1,277 @@
+//! The allocator of one rank's file.
+//!
+//! Blocks come in eight sizes to each doubling and are never split or merged: address space is
+//! free, and only touched pages cost memory. A freed block stays *warm*, since a page fault costs
+//! more than filling the page, and the latest freed is reused first, since it is still in cache.
+//! Warm blocks go *cold*, their pages returned, when they lie unused or crowd out other sizes.
+
+#![allow(unsafe_code)]
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::ops::Range;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use graywire_engine::{Block, Heap};
+use nix::sys::resource::{Resource, getrlimit};
+use parking_lot::Mutex;
+
+use super::mapping::Mapping;
+
+/// The start of the file is not the allocator's.
+pub const HEADER_BYTES: usize = 4096;
+/// No two blocks share a cache line, or the pair of lines that processors fetch together.
+const LINE_BYTES: usize = 128;
+/// Blocks smaller than this share pages, and so never go cold.
+const LARGE_BYTES: usize = 16 << 10;
+/// What may stay warm however little is in use.
+const SLACK_BYTES: usize = 4 << 20;
+
+/// A rank's own heap. Clones share it.
+#[derive(Clone)]
+pub struct SharedHeap(Arc<Inner>);
+
+struct Inner {
+    mapping: Mapping,
+    page_bytes: usize,
+    books: Mutex<Books>,
+}
+
+#[derive(Default)]
+struct Books {
+    /// Everything from here on is untouched.
+    frontier: usize,
+    /// The free blocks of each size.
+    sizes: BTreeMap<usize, Free>,
+    /// These three count large blocks only.
+    live_bytes: usize,
+    warm_bytes: usize,
+    peak_bytes: usize,
+    /// How many blocks have been freed, which serves as a clock, and its reading at the last sweep.
+    frees: u64,
+    swept_at: u64,
+}
+
+#[derive(Default)]
+struct Free {
+    /// When each was freed, and its offset; the oldest first.
+    warm: VecDeque<(u64, usize)>,
+    cold: Vec<usize>,
+}
+
+impl SharedHeap {
+    /// A heap small enough that one process can map those of all a server's `ranks`, and a
+    /// descriptor of its file.
+    pub fn create(ranks: usize) -> io::Result<(Self, OwnedFd)> {
+        let (address_space, _) = getrlimit(Resource::RLIMIT_AS)?;
+        let (file_size, _) = getrlimit(Resource::RLIMIT_FSIZE)?;
+        let share = address_space.min(1 << 47) / 4 / ranks as u64;
+        let (mapping, file) = Mapping::create(share.min(file_size).min(1 << 40) as usize)?;
+        let page_bytes = nix::unistd::sysconf(nix::unistd::SysconfVar::PAGE_SIZE)?;
+        let inner = Inner {
+            mapping,
+            page_bytes: page_bytes.map_or(4096, |bytes| bytes as usize),
+            books: Mutex::new(Books {
+                frontier: HEADER_BYTES,
+                ..Books::default()
+            }),
+        };
+        Ok((Self(Arc::new(inner)), file))
+    }
+
+    pub fn mapping(&self) -> &Mapping {
+        &self.0.mapping
+    }
+
+    /// The offset of `bytes` of zeros that are never freed.
+    pub fn reserve(&self, bytes: usize) -> usize {
+        self.0.extend(&mut self.0.books.lock(), bytes, LINE_BYTES)
+    }
+
+    /// Returns the pages of the blocks that have lain unused since the last sweep.
+    pub fn sweep(&self) {
+        let mut books = self.0.books.lock();
+        let before = books.swept_at;
+        while self.0.cool_oldest(&mut books, before) {}
+        books.swept_at = books.frees;
+        books.peak_bytes = books.live_bytes + books.warm_bytes;
+    }
+}
+
+impl Heap for SharedHeap {
+    fn allocate(&self, bytes: usize) -> Box<dyn Block> {
+        let size = self.0.size_for(bytes);
+        let offset = self.0.take(size);
+        Box::new(HeapBlock {
+            heap: self.0.clone(),
+            range: offset..offset + bytes,
+            size,
+        })
+    }
+}
+
+impl Inner {
+    fn size_for(&self, bytes: usize) -> usize {
+        let size = bytes
+            .max(1)
+            .next_multiple_of((bytes.next_power_of_two() / 16).max(LINE_BYTES));
+        size.next_multiple_of(self.alignment(size))
+    }
+
+    fn alignment(&self, size: usize) -> usize {
+        if size < LARGE_BYTES {
+            LINE_BYTES
+        } else {
+            self.page_bytes
+        }
+    }
+
+    fn take(&self, size: usize) -> usize {
+        let books = &mut *self.books.lock();
+        let counted = if size < LARGE_BYTES { 0 } else { size };
+        books.live_bytes += counted;
+        books.peak_bytes = books.peak_bytes.max(books.live_bytes);
+        let free = books.sizes.entry(size).or_default();
+        if let Some((_, offset)) = free.warm.pop_back() {
+            books.warm_bytes -= counted;
+            return offset;
+        }
+        let cold = free.cold.pop();
+        // Without this, a job that moved from one size to another would keep the peak of each.
+        while books.live_bytes + books.warm_bytes > books.peak_bytes * 3 / 2 + SLACK_BYTES
+            && self.cool_oldest(books, u64::MAX)
+        {}
+        cold.unwrap_or_else(|| self.extend(books, size, self.alignment(size)))
+    }
+
+    fn give(&self, offset: usize, size: usize) {
+        let books = &mut *self.books.lock();
+        if size >= LARGE_BYTES {
+            books.live_bytes -= size;
+            books.warm_bytes += size;
+        }
+        books
+            .sizes
+            .entry(size)
+            .or_default()
+            .warm
+            .push_back((books.frees, offset));
+        books.frees += 1;
+    }
+
+    fn extend(&self, books: &mut Books, bytes: usize, alignment: usize) -> usize {
+        let offset = books.frontier.next_multiple_of(alignment);
+        // Like any allocator's, this failure cannot be handled; the driver makes it an error.
+        assert!(
+            self.mapping.covers(offset, bytes),
+            "the shared heap has no room for {bytes} bytes"
+        );
+        books.frontier = offset + bytes;
+        offset
+    }
+
+    /// Makes the oldest warm block cold, if it was freed `before` that count.
+    fn cool_oldest(&self, books: &mut Books, before: u64) -> bool {
+        let large = books.sizes.range_mut(LARGE_BYTES..);
+        let fronts = large.filter_map(|(&size, free)| Some((*free.warm.front()?, size, free)));
+        match fronts.min_by_key(|(front, ..)| *front) {
+            Some(((freed_at, offset), size, free)) if freed_at < before => {
+                free.warm.pop_front();
+                free.cold.push(offset);
+                books.warm_bytes -= size;
+                // SAFETY: the block is free, and the lock keeps it so.
+                unsafe { self.mapping.discard(&(offset..offset + size)) };
+                true
+            }
+            _ => false,
+        }
+    }
+}
+
+struct HeapBlock {
+    heap: Arc<Inner>,
+    range: Range<usize>,
+    size: usize,
+}
+
+impl AsMut<[u8]> for HeapBlock {
+    fn as_mut(&mut self) -> &mut [u8] {
+        // SAFETY: the range is this block's alone, and is lent to nobody until it is frozen.
+        unsafe { self.heap.mapping.write(&self.range) }
+    }
+}
+
+impl AsRef<[u8]> for HeapBlock {
+    fn as_ref(&self) -> &[u8] {
+        // SAFETY: only `as_mut` writes the range, and `&self` excludes that.
+        unsafe { self.heap.mapping.read(&self.range) }
+    }
+}
+
+impl Block for HeapBlock {
+    fn freeze(mut self: Box<Self>, bytes: usize) -> Bytes {
+        self.range.end = self.range.start + bytes.min(self.range.len());
+        Bytes::from_owner(*self)
+    }
+}
+
+impl Drop for HeapBlock {
+    fn drop(&mut self) {
+        self.heap.give(self.range.start, self.size);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+    use std::os::unix::fs::MetadataExt;
+
+    use super::*;
+
+    fn filled(heap: &SharedHeap, bytes: usize, value: u8) -> Bytes {
+        let mut block = heap.allocate(bytes);
+        (*block).as_mut().fill(value);
+        block.freeze(bytes)
+    }
+
+    fn resident_mib(file: &File) -> u64 {
+        (file.metadata().unwrap().blocks() * 512) >> 20
+    }
+
+    #[test]
+    fn live_blocks_survive_their_neighbours_going_cold() {
+        let (heap, _) = SharedHeap::create(1).unwrap();
+        let sizes = (0..200).map(|n| n * n * 7 + n % 3);
+        let mut blocks: Vec<_> = sizes
+            .map(|bytes| filled(&heap, bytes, bytes as u8))
+            .collect();
+        blocks.retain(|block| block.len() % 2 == 0);
+        heap.sweep();
+        heap.sweep();
+        assert!(
+            blocks
+                .iter()
+                .all(|block| block.iter().all(|&byte| byte == block.len() as u8))
+        );
+        drop(heap.allocate(20 << 30));
+    }
+
+    #[test]
+    fn memory_follows_use() {
+        let (heap, file) = SharedHeap::create(1).unwrap();
+        let file = File::from(file);
+        for kib in (64..1024).step_by(40) {
+            let blocks: Vec<_> = (0..(16 << 10) / kib)
+                .map(|_| filled(&heap, kib << 10, 1))
+                .collect();
+            drop(blocks);
+            assert!(resident_mib(&file) <= 32, "each size kept its own peak");
+        }
+        heap.sweep();
+        assert!(resident_mib(&file) >= 15, "blocks in recent use went cold");
+        heap.sweep();
+        assert_eq!(resident_mib(&file), 0);
+    }
+}

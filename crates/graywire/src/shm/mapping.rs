@@ -1,0 +1,118 @@
+//! One rank's file, as mapped by its owner or by a neighbour.
+
+#![allow(unsafe_code)]
+
+use std::fs::File;
+use std::io;
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::ptr::NonNull;
+use std::sync::atomic::AtomicU64;
+
+use nix::fcntl::{FcntlArg, SealFlag, fcntl};
+use nix::sys::memfd::{MFdFlags, memfd_create};
+use nix::sys::mman::{MapFlags, MmapAdvise, ProtFlags, madvise, mmap, munmap};
+
+/// A whole file in memory. Only the pages that have been written cost anything.
+pub struct Mapping {
+    base: NonNull<u8>,
+    bytes: usize,
+}
+
+// SAFETY: the mapping belongs to the process, and is reached only through atomics or through
+// `unsafe` methods whose callers rule out races.
+unsafe impl Send for Mapping {}
+// SAFETY: as above.
+unsafe impl Sync for Mapping {}
+
+impl Mapping {
+    /// Makes a file with no name, maps it for writing, and returns a descriptor for neighbours.
+    pub fn create(bytes: usize) -> io::Result<(Self, OwnedFd)> {
+        let flags = MFdFlags::MFD_CLOEXEC | MFdFlags::MFD_ALLOW_SEALING;
+        let file = File::from(memfd_create(c"graywire", flags)?);
+        file.set_len(bytes as u64)?;
+        // A file that shrank would turn a neighbour's next read into SIGBUS.
+        fcntl(&file, FcntlArg::F_ADD_SEALS(SealFlag::F_SEAL_SHRINK))?;
+        let mapping = Self::map(&file, ProtFlags::PROT_READ | ProtFlags::PROT_WRITE)?;
+        let read_only = File::open(format!("/proc/self/fd/{}", file.as_raw_fd()));
+        Ok((mapping, read_only.unwrap_or(file).into()))
+    }
+
+    /// Maps a neighbour's file for reading.
+    pub fn open(file: OwnedFd) -> io::Result<Self> {
+        Self::map(&file.into(), ProtFlags::PROT_READ)
+    }
+
+    fn map(file: &File, protection: ProtFlags) -> io::Result<Self> {
+        let bytes = usize::try_from(file.metadata()?.len()).map_err(io::Error::other)?;
+        let length = NonZeroUsize::new(bytes).ok_or(io::ErrorKind::InvalidData)?;
+        let flags = MapFlags::MAP_SHARED | MapFlags::MAP_NORESERVE;
+        // SAFETY: the kernel picks an unused address, and the advice changes no contents.
+        let base = unsafe {
+            let base = mmap(None, length, protection, flags, file, 0)?;
+            // A forked child would pin the pages, and a core dump would fill in all the holes.
+            let _ = madvise(base, bytes, MmapAdvise::MADV_DONTFORK);
+            let _ = madvise(base, bytes, MmapAdvise::MADV_DONTDUMP);
+            base.cast()
+        };
+        Ok(Self { base, bytes })
+    }
+
+    /// Whether `bytes` at `offset` lie inside.
+    pub fn covers(&self, offset: usize, bytes: usize) -> bool {
+        offset
+            .checked_add(bytes)
+            .is_some_and(|end| end <= self.bytes)
+    }
+
+    /// Where `slice` begins, if it lies inside.
+    pub fn offset_of(&self, slice: &[u8]) -> Option<usize> {
+        let offset = slice.as_ptr().addr().checked_sub(self.base.addr().get())?;
+        self.covers(offset, slice.len()).then_some(offset)
+    }
+
+    /// The `N` words at `offset`. A neighbour's may only be loaded, and only with relaxed ordering.
+    pub fn words<const N: usize>(&self, offset: usize) -> &[AtomicU64; N] {
+        assert!(offset.is_multiple_of(8) && self.covers(offset, 8 * N));
+        // SAFETY: they are in bounds and aligned, and no block of payload overlaps control words.
+        unsafe { self.base.add(offset).cast().as_ref() }
+    }
+
+    /// # Safety
+    /// `range` must lie inside, and nobody may write it while the result lives.
+    pub unsafe fn read(&self, range: &Range<usize>) -> &[u8] {
+        // SAFETY: the caller vouches for it.
+        unsafe { std::slice::from_raw_parts(self.base.add(range.start).as_ptr(), range.len()) }
+    }
+
+    /// # Safety
+    /// This must be the owner's mapping, and `range` a part of it that only the caller uses.
+    #[allow(clippy::mut_from_ref)]
+    pub unsafe fn write(&self, range: &Range<usize>) -> &mut [u8] {
+        // SAFETY: the caller vouches for it.
+        unsafe { std::slice::from_raw_parts_mut(self.base.add(range.start).as_ptr(), range.len()) }
+    }
+
+    /// Gives whole pages back to the kernel.
+    ///
+    /// # Safety
+    /// As for [`write`](Self::write).
+    pub unsafe fn discard(&self, range: &Range<usize>) {
+        // SAFETY: the caller vouches for it. If the kernel refuses, the pages merely stay.
+        unsafe {
+            let _ = madvise(
+                self.base.add(range.start).cast(),
+                range.len(),
+                MmapAdvise::MADV_REMOVE,
+            );
+        }
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: every view borrows from `self`, so none is left.
+        let _ = unsafe { munmap(self.base.cast(), self.bytes) };
+    }
+}

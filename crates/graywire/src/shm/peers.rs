@@ -1,0 +1,375 @@
+//! Messages between the ranks of a server, and the loans of memory that carry them.
+//!
+//! A message's body stays where it is. Its owner keeps it alive under a loan number until the
+//! borrower returns that number or has *exited*: a process that was merely replaced may be paused
+//! halfway through copying a committed result, so its loans stand.
+
+#![allow(unsafe_code)]
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io::Write;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU64, fence};
+
+use bytes::Bytes;
+use graywire_engine::{Gauges, HEAD_BYTES, Heap, Message};
+use graywire_wire::Rank;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use super::heap::SharedHeap;
+use super::lane::{Descriptor, Lane, WORDS};
+use super::mapping::Mapping;
+use crate::join::Process;
+
+/// The words at the start of every rank's file, each on a cache line of its own.
+#[derive(Clone, Copy)]
+pub enum Header {
+    /// Zero while the rank is running, and otherwise a number that differs for each of its sleeps.
+    Nap = 0,
+    /// The backlog of its NIC.
+    Gauge = 128,
+    /// Set when it leaves the job on purpose.
+    Goodbye = 256,
+}
+
+impl Header {
+    pub fn of(self, mapping: &Mapping) -> &AtomicU64 {
+        &mapping.words::<1>(self as usize)[0]
+    }
+}
+
+/// A descriptor's first word: this, then loan, offset, length and head; or else how many of the
+/// following words are loans being returned.
+const MESSAGE: u64 = u64::MAX;
+
+/// What two ranks need in order to talk, once each has made the other its offer.
+pub struct Link {
+    pub process: Process,
+    pub mapping: Mapping,
+    pub bell: File,
+    pub lane: Lane,
+}
+
+/// The part of a neighbour that lives as long as anything borrowed from it.
+struct Lender {
+    mapping: Mapping,
+    returned: Mutex<Vec<u64>>,
+}
+
+struct Borrowed {
+    lender: Arc<Lender>,
+    range: Range<usize>,
+    loan: u64,
+}
+
+impl AsRef<[u8]> for Borrowed {
+    fn as_ref(&self) -> &[u8] {
+        // SAFETY: `borrow` checked the range, and the lender leaves it alone until the loan returns.
+        unsafe { self.lender.mapping.read(&self.range) }
+    }
+}
+
+impl Drop for Borrowed {
+    fn drop(&mut self) {
+        self.lender.returned.lock().push(self.loan);
+    }
+}
+
+struct Neighbour {
+    process: Process,
+    lender: Arc<Lender>,
+    bell: File,
+    lane: Lane,
+    loans: FxHashMap<u64, Bytes>,
+    next_loan: u64,
+    /// Whether it has been sent a message since the last flush.
+    has_mail: bool,
+    /// Whether anything was taken from it since then, which may have made room in its ring.
+    was_read: bool,
+    /// The sleep that it was last woken from, so that one sleep costs one ring.
+    rung_for: u64,
+}
+
+/// One of the server's other ranks, whichever process holds it.
+#[derive(Default)]
+struct Seat {
+    incarnation: u32,
+    /// Messages for a process that is not connected yet.
+    waiting: VecDeque<Message>,
+}
+
+/// The backlogs of the server's NICs, each read from its owner's file.
+pub struct SharedGauges {
+    heap: SharedHeap,
+    lenders: Mutex<FxHashMap<Rank, Arc<Lender>>>,
+}
+
+impl Gauges for SharedGauges {
+    fn publish(&self, bytes: u64) {
+        let gauge = Header::Gauge.of(self.heap.mapping());
+        // A store would take the line from every reader's cache even if nothing changed.
+        if gauge.load(Relaxed) != bytes {
+            gauge.store(bytes, Relaxed);
+        }
+    }
+
+    fn read(&self, peer: Rank) -> u64 {
+        let lenders = self.lenders.lock();
+        lenders
+            .get(&peer)
+            .map_or(0, |lender| Header::Gauge.of(&lender.mapping).load(Relaxed))
+    }
+}
+
+/// This rank's dealings with the others of its server.
+pub struct Peers {
+    heap: SharedHeap,
+    gauges: Arc<SharedGauges>,
+    seats: FxHashMap<Rank, Seat>,
+    neighbours: Vec<Neighbour>,
+}
+
+impl Peers {
+    pub fn new(heap: SharedHeap) -> Self {
+        let gauges = Arc::new(SharedGauges {
+            heap: heap.clone(),
+            lenders: Mutex::default(),
+        });
+        Self {
+            heap,
+            gauges,
+            seats: FxHashMap::default(),
+            neighbours: Vec::new(),
+        }
+    }
+
+    pub fn gauges(&self) -> Arc<SharedGauges> {
+        self.gauges.clone()
+    }
+
+    /// Learns that a process has taken a rank, so that nothing more goes to its predecessor, and
+    /// says whether it is the latest to have done so.
+    pub fn expect(&mut self, process: Process) -> bool {
+        let seat = self.seats.entry(process.rank).or_default();
+        seat.incarnation = seat.incarnation.max(process.incarnation);
+        seat.incarnation == process.incarnation
+    }
+
+    /// Starts talking to a neighbour, beginning with what was waiting for it.
+    pub fn connect(&mut self, link: Link) {
+        let Link {
+            process,
+            mapping,
+            bell,
+            lane,
+        } = link;
+        self.expect(process);
+        let lender = Arc::new(Lender {
+            mapping,
+            returned: Mutex::default(),
+        });
+        let mut neighbour = Neighbour {
+            process,
+            lender,
+            bell,
+            lane,
+            loans: FxHashMap::default(),
+            next_loan: 0,
+            has_mail: false,
+            was_read: false,
+            rung_for: 0,
+        };
+        let seat = self.seats.entry(process.rank).or_default();
+        if seat.incarnation == process.incarnation {
+            self.gauges
+                .lenders
+                .lock()
+                .insert(process.rank, neighbour.lender.clone());
+            seat.waiting
+                .drain(..)
+                .for_each(|message| neighbour.lend(&self.heap, message));
+        }
+        self.neighbours.push(neighbour);
+    }
+
+    /// Delivers the last words of a neighbour that has exited, reclaims its loans, and says whether
+    /// it said goodbye.
+    pub fn disconnect(&mut self, process: Process, mut deliver: impl FnMut(Rank, Message)) -> bool {
+        let Some(index) = self
+            .neighbours
+            .iter()
+            .position(|other| other.process == process)
+        else {
+            return false;
+        };
+        let mut gone = self.neighbours.remove(index);
+        self.gauges
+            .lenders
+            .lock()
+            .retain(|_, lender| !Arc::ptr_eq(lender, &gone.lender));
+        gone.receive(&self.heap, &mut deliver);
+        Header::Goodbye.of(&gone.lender.mapping).load(Relaxed) != 0
+    }
+
+    /// Queues a message for the next [`flush`](Self::flush).
+    pub fn send(&mut self, rank: Rank, message: Message) {
+        let seat = self.seats.entry(rank).or_default();
+        let process = Process {
+            rank,
+            incarnation: seat.incarnation,
+        };
+        match self
+            .neighbours
+            .iter_mut()
+            .find(|other| other.process == process)
+        {
+            Some(neighbour) => neighbour.lend(&self.heap, message),
+            None => seat.waiting.push_back(message),
+        }
+    }
+
+    /// Delivers every message that has been posted, and says whether there were any.
+    pub fn receive(&mut self, mut deliver: impl FnMut(Rank, Message)) -> bool {
+        let mut any = false;
+        for neighbour in &mut self.neighbours {
+            neighbour.receive(&self.heap, &mut |rank, message| {
+                any = true;
+                deliver(rank, message);
+            });
+        }
+        any
+    }
+
+    /// Posts messages and returned loans, and wakes the sleepers that need to know. Returns alone
+    /// wake nobody: their owner reads them before it next allocates.
+    pub fn flush(&mut self) {
+        for neighbour in &mut self.neighbours {
+            neighbour.flush(self.heap.mapping());
+        }
+    }
+
+    /// Whether a neighbour has posted anything, or made room for what waits.
+    pub fn has_work(&self) -> bool {
+        self.neighbours
+            .iter()
+            .any(|other| other.lane.has_work(&other.lender.mapping))
+    }
+
+    /// Whether every living neighbour could read all that it was sent even if this rank exited now.
+    pub fn is_flushed(&self) -> bool {
+        !self.neighbours.iter().any(|other| other.lane.is_stalled())
+    }
+
+    /// Tells the neighbours that this rank's exit is on purpose.
+    pub fn say_goodbye(&self) {
+        Header::Goodbye.of(self.heap.mapping()).store(1, SeqCst);
+    }
+}
+
+impl Neighbour {
+    fn lend(&mut self, heap: &SharedHeap, message: Message) {
+        let mut descriptor: Descriptor = [0; WORDS];
+        descriptor[0] = MESSAGE;
+        bytemuck::cast_slice_mut(&mut descriptor[4..]).copy_from_slice(&message.head);
+        if !message.body.is_empty() {
+            let (offset, body) = in_own_heap(heap, message.body);
+            descriptor[1..4].copy_from_slice(&[self.next_loan, offset as u64, body.len() as u64]);
+            self.loans.insert(self.next_loan, body);
+            self.next_loan += 1;
+        }
+        self.lane.push(descriptor);
+        self.has_mail = true;
+    }
+
+    fn receive(&mut self, heap: &SharedHeap, deliver: &mut impl FnMut(Rank, Message)) {
+        while let Some(descriptor) = self.lane.take(heap.mapping(), &self.lender.mapping) {
+            self.was_read = true;
+            if descriptor[0] != MESSAGE {
+                for loan in descriptor[1..].iter().take(descriptor[0] as usize) {
+                    self.loans.remove(loan);
+                }
+            } else if let Some(body) = self.borrow(&descriptor) {
+                let mut head = [0; HEAD_BYTES];
+                head.copy_from_slice(bytemuck::cast_slice(&descriptor[4..]));
+                deliver(self.process.rank, Message { head, body });
+            }
+        }
+    }
+
+    fn borrow(&self, descriptor: &Descriptor) -> Option<Bytes> {
+        let (loan, offset, bytes) = (
+            descriptor[1],
+            descriptor[2] as usize,
+            descriptor[3] as usize,
+        );
+        if bytes == 0 {
+            return Some(Bytes::new());
+        }
+        self.lender.mapping.covers(offset, bytes).then(|| {
+            let lender = self.lender.clone();
+            Bytes::from_owner(Borrowed {
+                lender,
+                range: offset..offset + bytes,
+                loan,
+            })
+        })
+    }
+
+    fn flush(&mut self, own: &Mapping) {
+        self.return_loans();
+        let other = &self.lender.mapping;
+        let was_stalled = self.lane.is_stalled();
+        let posted = self.lane.flush(own, other);
+        let has_mail = std::mem::take(&mut self.has_mail);
+        let must_see = posted && (has_mail || was_stalled || self.lane.is_stalled());
+        if !std::mem::take(&mut self.was_read) && !must_see {
+            return;
+        }
+        // A sleeper announces its nap and then looks at its lanes; this writes a lane and then looks
+        // for a nap. With a fence in each, one of the two must see the other.
+        fence(SeqCst);
+        if must_see || self.lane.is_other_stalled(other) {
+            let nap = Header::Nap.of(other).load(Relaxed);
+            if nap != 0 && std::mem::replace(&mut self.rung_for, nap) != nap {
+                ring(&self.bell);
+            }
+        }
+    }
+
+    fn return_loans(&mut self) {
+        let mut returned = self.lender.returned.lock();
+        for loans in returned.chunks(WORDS - 1) {
+            let mut descriptor: Descriptor = [0; WORDS];
+            descriptor[0] = loans.len() as u64;
+            descriptor[1..=loans.len()].copy_from_slice(loans);
+            self.lane.push(descriptor);
+        }
+        returned.clear();
+    }
+}
+
+/// Wakes whoever sleeps on an eventfd.
+pub fn ring(mut bell: &File) {
+    // It could fail only after 2^64 rings.
+    let _ = bell.write(&1_u64.to_ne_bytes());
+}
+
+/// `body` or a copy of it, and its offset. Lending on a borrowed block would make its safety hang on
+/// a third rank's staying alive.
+fn in_own_heap(heap: &SharedHeap, mut body: Bytes) -> (usize, Bytes) {
+    loop {
+        if let Some(offset) = heap.mapping().offset_of(&body) {
+            return (offset, body);
+        }
+        let mut block = heap.allocate(body.len());
+        (*block).as_mut().copy_from_slice(&body);
+        body = block.freeze(body.len());
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,301 @@
+//! An idle TCP connection to a rank of the next server, whose closing tells of an exit.
+//!
+//! ```text
+//! listener -> dialler   nonce
+//! dialler -> listener   nonce, rank, incarnation, proof
+//! listener -> dialler   proof                              now the line is established
+//! either way            one byte, as a goodbye
+//! ```
+//!
+//! Each proof covers both nonces and both processes, so it can be neither replayed nor relayed. Once
+//! an end has sent its proof it never hangs up of its own accord, however long the other is paused,
+//! since that would be taken for its death. And only a FIN or a reset counts: never silence.
+
+use std::io::{self, ErrorKind, Read};
+use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::time::Duration;
+
+use graywire_wire::{Key, Rank, Time};
+use nix::errno::Errno;
+use nix::sys::socket::{self, MsgFlags, SockFlag, SockType, SockaddrStorage};
+
+use crate::driver::{Inbox, Input};
+use crate::fork::Unshared;
+use crate::join::Process;
+use crate::{fresh_key, now};
+
+const NONCE_BYTES: usize = 16;
+const PROOF_BYTES: usize = 8;
+const HELLO_BYTES: usize = NONCE_BYTES + 8 + PROOF_BYTES;
+/// How many callers may be waiting to prove themselves; beyond that the oldest is turned away.
+const MAX_STRANGERS: usize = 64;
+const FIRST_RETRY: Duration = Duration::from_millis(50);
+const LAST_RETRY: Duration = Duration::from_secs(5);
+
+type Nonce = [u8; NONCE_BYTES];
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Dialling(Process),
+    Proving {
+        peer: Process,
+        expected: [u8; PROOF_BYTES],
+    },
+    Challenging(Nonce),
+    Established {
+        peer: Process,
+        goodbye: bool,
+    },
+}
+
+struct Line {
+    socket: Unshared<TcpStream>,
+    stage: Stage,
+    heard: Vec<u8>,
+}
+
+/// Who this end is.
+#[derive(Clone, Copy)]
+struct Credentials {
+    key: Key,
+    own: Process,
+}
+
+pub struct Lifelines {
+    credentials: Credentials,
+    listener: Unshared<TcpListener>,
+    lines: Vec<Line>,
+    buddy: Option<Rank>,
+    /// The buddy's latest process, and its address.
+    target: Option<(Process, SocketAddr)>,
+    dial_at: Time,
+    retry: Duration,
+}
+
+/// Opens the port that takes lifelines.
+pub fn listen(address: IpAddr) -> io::Result<Unshared<TcpListener>> {
+    let listener = TcpListener::bind((address, 0))?;
+    listener.set_nonblocking(true)?;
+    Ok(Unshared::new(listener))
+}
+
+impl Lifelines {
+    pub fn new(
+        key: Key,
+        own: Process,
+        listener: Unshared<TcpListener>,
+        buddy: Option<Rank>,
+    ) -> Self {
+        Self {
+            credentials: Credentials { key, own },
+            listener,
+            lines: Vec::new(),
+            buddy,
+            target: None,
+            dial_at: Time::NEVER,
+            retry: FIRST_RETRY,
+        }
+    }
+
+    pub fn sockets(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
+        self.lines
+            .iter()
+            .map(|line| line.socket.as_fd())
+            .chain([self.listener.as_fd()])
+    }
+
+    /// How long `serve` can wait if no socket is ready.
+    pub fn patience(&self) -> Option<Duration> {
+        (self.dial_at != Time::NEVER).then(|| self.dial_at - now() + Duration::from_millis(1))
+    }
+
+    /// Dials `process` if it is the buddy's newest.
+    pub fn meet(&mut self, process: Process, address: SocketAddr) {
+        if Some(process.rank) == self.buddy && self.target.is_none_or(|(known, _)| known < process)
+        {
+            self.target = Some((process, address));
+            self.retry = FIRST_RETRY;
+            self.dial();
+        }
+    }
+
+    pub fn serve(&mut self, is_ready: &dyn Fn(&dyn AsFd) -> bool, inbox: &Inbox) {
+        for mut line in std::mem::take(&mut self.lines) {
+            let result = if is_ready(&line.socket) {
+                line.hear(self.credentials)
+            } else {
+                Ok(())
+            };
+            match result {
+                Ok(()) => self.lines.push(line),
+                Err(error) => self.hung_up(line.stage, error.kind(), inbox),
+            }
+        }
+        for _ in 0..MAX_STRANGERS {
+            let Ok((socket, _)) = self.listener.accept() else {
+                break;
+            };
+            let _ = self.challenge(socket);
+        }
+        if self.dial_at <= now() {
+            self.dial();
+        }
+    }
+
+    pub fn say_goodbye(&self) {
+        for line in &self.lines {
+            if let Stage::Established { .. } | Stage::Proving { .. } = line.stage {
+                let _ = line.say(&[0]);
+            }
+        }
+    }
+
+    fn hung_up(&mut self, stage: Stage, how: ErrorKind, inbox: &Inbox) {
+        let is_exit = matches!(how, ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset);
+        match stage {
+            Stage::Established { peer, goodbye } if is_exit => {
+                inbox.post(Input::Exit(peer, goodbye))
+            }
+            Stage::Dialling(peer) | Stage::Proving { peer, .. }
+                if self.target.is_some_and(|(known, _)| known == peer) =>
+            {
+                self.dial_later()
+            }
+            _ => {}
+        }
+    }
+
+    fn dial(&mut self) {
+        self.dial_at = Time::NEVER;
+        let Some((process, address)) = self.target else {
+            return;
+        };
+        match connect(address) {
+            Ok(socket) => self.lines.push(Line::new(socket, Stage::Dialling(process))),
+            Err(_) => self.dial_later(),
+        }
+    }
+
+    fn dial_later(&mut self) {
+        self.dial_at = now() + self.retry;
+        self.retry = (2 * self.retry).min(LAST_RETRY);
+    }
+
+    fn challenge(&mut self, socket: TcpStream) -> io::Result<()> {
+        let is_stranger = |line: &Line| matches!(line.stage, Stage::Challenging(_));
+        if self.lines.iter().filter(|line| is_stranger(line)).count() >= MAX_STRANGERS
+            && let Some(oldest) = self.lines.iter().position(is_stranger)
+        {
+            self.lines.remove(oldest);
+        }
+        socket.set_nonblocking(true)?;
+        let nonce = nonce()?;
+        let line = Line::new(socket, Stage::Challenging(nonce));
+        line.say(&nonce)?;
+        self.lines.push(line);
+        Ok(())
+    }
+}
+
+impl Line {
+    fn new(socket: TcpStream, stage: Stage) -> Self {
+        Self {
+            socket: Unshared::new(socket),
+            stage,
+            heard: Vec::new(),
+        }
+    }
+
+    fn say(&self, bytes: &[u8]) -> io::Result<()> {
+        socket::send(self.socket.as_raw_fd(), bytes, MsgFlags::MSG_NOSIGNAL)?;
+        Ok(())
+    }
+
+    /// Reads towards the next thing that the other end should say. An error ends the line.
+    fn hear(&mut self, credentials: Credentials) -> io::Result<()> {
+        let wanted = match self.stage {
+            Stage::Dialling(_) => NONCE_BYTES,
+            Stage::Proving { .. } => PROOF_BYTES,
+            Stage::Challenging(_) => HELLO_BYTES,
+            Stage::Established { .. } => 1,
+        };
+        let mut bytes = [0; HELLO_BYTES];
+        match (&*self.socket).read(&mut bytes[..wanted - self.heard.len()]) {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Ok(count) => self.heard.extend(&bytes[..count]),
+            Err(error)
+                if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
+            Err(error) => return Err(error),
+        }
+        if self.heard.len() == wanted {
+            let heard = std::mem::take(&mut self.heard);
+            self.stage = self.answer(credentials, &heard)?;
+        }
+        Ok(())
+    }
+
+    fn answer(&self, Credentials { key, own }: Credentials, heard: &[u8]) -> io::Result<Stage> {
+        let proofs = |nonces: [&[u8]; 2], dialler: Process, listener: Process| {
+            let parts = [
+                nonces[0],
+                nonces[1],
+                &dialler.to_bytes(),
+                &listener.to_bytes(),
+            ];
+            ["lifeline dialler", "lifeline listener"]
+                .map(|role| key.tag(role, &parts).to_le_bytes())
+        };
+        match self.stage {
+            Stage::Dialling(peer) => {
+                let nonce = nonce()?;
+                let [proof, expected] = proofs([heard, &nonce], own, peer);
+                self.say(&[&nonce[..], &own.to_bytes(), &proof].concat())?;
+                Ok(Stage::Proving { peer, expected })
+            }
+            Stage::Challenging(challenge) => {
+                let (nonce, rest) = heard.split_at(NONCE_BYTES);
+                let (name, proof) = rest.split_first_chunk().ok_or(ErrorKind::InvalidData)?;
+                let peer = Process::from_bytes(*name);
+                let [expected, reply] = proofs([&challenge, nonce], peer, own);
+                if proof != expected {
+                    return Err(ErrorKind::PermissionDenied.into());
+                }
+                // If this fails the dialler has gone, which the next read reports.
+                let _ = self.say(&reply);
+                Ok(Stage::Established {
+                    peer,
+                    goodbye: false,
+                })
+            }
+            Stage::Proving { peer, expected } if heard == expected => Ok(Stage::Established {
+                peer,
+                goodbye: false,
+            }),
+            Stage::Proving { .. } => Err(ErrorKind::PermissionDenied.into()),
+            Stage::Established { peer, .. } => Ok(Stage::Established {
+                peer,
+                goodbye: true,
+            }),
+        }
+    }
+}
+
+fn nonce() -> io::Result<Nonce> {
+    fresh_key().map(|key| key.0).map_err(io::Error::other)
+}
+
+/// Starts connecting. The listener speaks first, so the socket turns readable on success or failure.
+fn connect(address: SocketAddr) -> io::Result<TcpStream> {
+    let family = if address.is_ipv4() {
+        socket::AddressFamily::Inet
+    } else {
+        socket::AddressFamily::Inet6
+    };
+    let flags = SockFlag::SOCK_CLOEXEC | SockFlag::SOCK_NONBLOCK;
+    let socket = socket::socket(family, SockType::Stream, flags, None)?;
+    match socket::connect(socket.as_raw_fd(), &SockaddrStorage::from(address)) {
+        Ok(()) | Err(Errno::EINPROGRESS) => Ok(socket.into()),
+        Err(error) => Err(error.into()),
+    }
+}

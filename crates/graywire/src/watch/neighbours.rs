@@ -1,0 +1,253 @@
+//! How the ranks of a server find each other and exchange their files.
+//!
+//! Each process listens on an abstract Unix socket, which leaves no file behind, under a name that
+//! only holders of the key can work out. It *greets* a neighbour by connecting and sending an offer:
+//! its heap, its bell and its half of a lane. It greets all whom it knows of when it starts, and
+//! anyone who greets it, so whichever of two starts later brings them together with no polling.
+
+#![allow(unsafe_code)]
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, IoSlice, IoSliceMut};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::sync::Arc;
+
+use graywire_wire::{Key, Rank};
+use nix::errno::Errno;
+use nix::sys::socket::{self, ControlMessage, ControlMessageOwned, MsgFlags, sockopt};
+
+use crate::driver::{Inbox, Input};
+use crate::fork::Unshared;
+use crate::join::Process;
+use crate::shm::heap::{HEADER_BYTES, SharedHeap};
+use crate::shm::lane::{HALF_BYTES, Lane};
+use crate::shm::mapping::Mapping;
+use crate::shm::peers::Link;
+
+/// Rank, incarnation, the offset of the sender's half of the lane, and proof of the key.
+type Offer = [u64; 4];
+
+/// Where a process takes greetings. It is opened before anyone is told that the process exists.
+pub struct Door {
+    listener: Unshared<UnixListener>,
+    key: Key,
+    own: Process,
+}
+
+pub struct Neighbours {
+    door: Door,
+    ranks: Vec<Rank>,
+    heap: SharedHeap,
+    heap_file: Unshared<OwnedFd>,
+    bell: Arc<File>,
+    /// The socket by which each was greeted, whose closing it takes for this rank's exit, and the
+    /// offset of this rank's half of their lane.
+    greeted: BTreeMap<Process, (Unshared<UnixStream>, usize)>,
+    /// The sockets by which others greeted this rank, and who, once their offers have been read.
+    callers: Vec<(Unshared<UnixStream>, Option<Process>)>,
+}
+
+fn name(key: &Key, process: Process) -> String {
+    format!("graywire-{:016x}", key.tag("door", &[&process.to_bytes()]))
+}
+
+fn proof(key: &Key, from: Process, to: Process) -> u64 {
+    key.tag("offer", &[&from.to_bytes(), &to.to_bytes()])
+}
+
+/// An abstract socket has no permissions, so each end checks the other's user.
+fn is_same_user(socket: &UnixStream) -> bool {
+    let other = socket::getsockopt(socket, sockopt::PeerCredentials);
+    other.is_ok_and(|other| other.uid() == nix::unistd::geteuid().as_raw())
+}
+
+impl Door {
+    pub fn open(key: Key, own: Process) -> io::Result<Self> {
+        let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(name(&key, own))?)?;
+        listener.set_nonblocking(true)?;
+        Ok(Self {
+            listener: Unshared::new(listener),
+            key,
+            own,
+        })
+    }
+}
+
+impl Neighbours {
+    /// `ranks` are those of this server.
+    pub fn new(
+        door: Door,
+        ranks: &[Rank],
+        heap: SharedHeap,
+        heap_file: OwnedFd,
+        bell: Arc<File>,
+    ) -> Self {
+        Self {
+            ranks: ranks
+                .iter()
+                .copied()
+                .filter(|&rank| rank != door.own.rank)
+                .collect(),
+            door,
+            heap,
+            heap_file: Unshared::new(heap_file),
+            bell,
+            greeted: BTreeMap::new(),
+            callers: Vec::new(),
+        }
+    }
+
+    pub fn sockets(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
+        self.callers
+            .iter()
+            .map(|(socket, _)| socket.as_fd())
+            .chain([self.door.listener.as_fd()])
+    }
+
+    /// Greets each neighbour's first process. The log names the later ones.
+    pub fn greet_all(&mut self) {
+        for rank in self.ranks.clone() {
+            self.greet(Process {
+                rank,
+                incarnation: 0,
+            });
+        }
+    }
+
+    /// Makes this rank's offer to `process` if it is a neighbour and is listening, but only once.
+    /// Returns the offset of this rank's half of their lane.
+    pub fn greet(&mut self, process: Process) -> Option<usize> {
+        if self.ranks.contains(&process.rank) && !self.greeted.contains_key(&process) {
+            let greeting = self.offer(process).ok()?;
+            self.greeted.insert(process, greeting);
+        }
+        self.greeted.get(&process).map(|&(_, half)| half)
+    }
+
+    fn offer(&self, to: Process) -> io::Result<(Unshared<UnixStream>, usize)> {
+        let Door { key, own, .. } = &self.door;
+        let socket = Unshared::new(UnixStream::connect_addr(&SocketAddr::from_abstract_name(
+            name(key, to),
+        )?)?);
+        if !is_same_user(&socket) {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        let half = self.heap.reserve(HALF_BYTES);
+        let offer: Offer = [
+            own.rank.into(),
+            own.incarnation.into(),
+            half as u64,
+            proof(key, *own, to),
+        ];
+        let files = [self.heap_file.as_raw_fd(), self.bell.as_raw_fd()];
+        let (body, rights) = (
+            [IoSlice::new(bytemuck::bytes_of(&offer))],
+            [ControlMessage::ScmRights(&files)],
+        );
+        socket::sendmsg::<()>(
+            socket.as_raw_fd(),
+            &body,
+            &rights,
+            MsgFlags::MSG_NOSIGNAL,
+            None,
+        )?;
+        Ok((socket, half))
+    }
+
+    pub fn serve(&mut self, is_ready: &dyn Fn(&dyn AsFd) -> bool, inbox: &Inbox) {
+        for (socket, mut caller) in std::mem::take(&mut self.callers) {
+            if !is_ready(&socket) || self.hear(&socket, &mut caller, inbox) {
+                self.callers.push((socket, caller));
+            }
+        }
+        while let Ok((socket, _)) = self.door.listener.accept() {
+            if is_same_user(&socket) {
+                self.callers.push((Unshared::new(socket), None));
+            }
+        }
+    }
+
+    /// Reads an offer, or the end of the stream; says whether the socket is still of use.
+    fn hear(&mut self, socket: &UnixStream, caller: &mut Option<Process>, inbox: &Inbox) -> bool {
+        match (read_offer(socket), *caller) {
+            (Ok(Some((offer, files))), None) => {
+                *caller = self.admit(offer, files, inbox);
+                caller.is_some()
+            }
+            (Ok(None) | Err(Errno::ECONNRESET), Some(process)) => {
+                self.greeted.remove(&process);
+                inbox.post(Input::NeighbourExit(process));
+                false
+            }
+            (Err(Errno::EAGAIN | Errno::EINTR), _) | (_, Some(_)) => true,
+            (_, None) => false,
+        }
+    }
+
+    fn admit(&mut self, offer: Offer, files: Vec<OwnedFd>, inbox: &Inbox) -> Option<Process> {
+        let process = Process {
+            rank: offer[0] as Rank,
+            incarnation: offer[1] as u32,
+        };
+        if offer[3] != proof(&self.door.key, process, self.door.own)
+            || !self.ranks.contains(&process.rank)
+        {
+            return None;
+        }
+        match self.link(process, offer[2] as usize, files) {
+            Ok(Some(link)) => inbox.post(Input::Neighbour(link)),
+            // It has exited already, as its socket is about to say.
+            Ok(None) => {}
+            Err(error) => inbox.post(Input::Broken(format!(
+                "mapping rank {}'s memory: {error}",
+                process.rank
+            ))),
+        }
+        Some(process)
+    }
+
+    fn link(
+        &mut self,
+        process: Process,
+        theirs: usize,
+        files: Vec<OwnedFd>,
+    ) -> io::Result<Option<Link>> {
+        let [heap, bell] = files.try_into().map_err(|_| Errno::EMFILE)?;
+        let mapping = Mapping::open(heap)?;
+        if theirs < HEADER_BYTES || !theirs.is_multiple_of(8) || !mapping.covers(theirs, HALF_BYTES)
+        {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        let ours = self.greet(process);
+        Ok(ours.map(|ours| Link {
+            process,
+            mapping,
+            bell: bell.into(),
+            lane: Lane::new(ours, theirs),
+        }))
+    }
+}
+
+/// `None` at the end of the stream. An offer is sent in one piece, and so arrives in one.
+fn read_offer(socket: &UnixStream) -> nix::Result<Option<(Offer, Vec<OwnedFd>)>> {
+    let mut offer = Offer::default();
+    let mut body = [IoSliceMut::new(bytemuck::bytes_of_mut(&mut offer))];
+    let mut space = nix::cmsg_space!([RawFd; 2]);
+    let flags = MsgFlags::MSG_DONTWAIT | MsgFlags::MSG_CMSG_CLOEXEC;
+    let message = socket::recvmsg::<()>(socket.as_raw_fd(), &mut body, Some(&mut space), flags)?;
+    let mut files = Vec::new();
+    for control in message.cmsgs().into_iter().flatten() {
+        if let ControlMessageOwned::ScmRights(numbers) = control {
+            // SAFETY: the kernel has just made these descriptors, and nothing else knows of them.
+            files.extend(
+                numbers
+                    .into_iter()
+                    .map(|number| unsafe { OwnedFd::from_raw_fd(number) }),
+            );
+        }
+    }
+    Ok((message.bytes > 0).then_some((offer, files)))
+}
