@@ -1,0 +1,240 @@
+//! Real processes that die, stall, break down or are pestered.
+
+mod job;
+
+use std::io::Write;
+use std::net::{TcpStream, UdpSocket};
+use std::os::fd::{AsRawFd, RawFd};
+use std::time::Duration;
+
+use graywire::{Cause, Communicator, Error, Event, Op};
+use job::{Job, die, input, pause, step};
+use nix::sys::socket::{SockaddrIn, getsockname};
+
+const ELEMENTS: usize = 100_000;
+
+/// Trains for some steps, in the middle of which the `victims` die once. The deadline is far off, so
+/// an `Exited` or `Restarted` cause shows that nobody waited for it.
+fn outlive(world: &Communicator, victims: &[u32], before_dying: impl Fn()) {
+    let (mut next, mut failures) = (if world.is_replacement() { 3 } else { 0 }, 0);
+    while next < 6 {
+        if next == 3 && victims.contains(&world.rank()) && !world.is_replacement() {
+            // Until the others have certainly been told of step 2.
+            std::thread::sleep(Duration::from_millis(300));
+            before_dying();
+            die();
+        }
+        match step(world, next, ELEMENTS) {
+            Ok(()) => next += 1,
+            Err(Error::Failed {
+                step: 3,
+                committed: 3,
+                cause: Cause::Exited(who) | Cause::Restarted(who),
+            }) => {
+                assert!(victims.contains(&who.rank));
+                failures += 1;
+                assert_eq!(world.recover(), Ok(3));
+            }
+            Err(other) => panic!("{other:?}"),
+        }
+    }
+    assert_eq!(world.is_replacement(), victims.contains(&world.rank()));
+    assert!(world.is_replacement() || failures > 0);
+}
+
+#[test]
+fn a_killed_rank_is_replaced() {
+    Job::of(&[2, 2]).run(|world| outlive(&world, &[3], || ()));
+}
+
+/// One of these ranks serves the store, and whichever it is, it is killed in its turn.
+#[test]
+fn every_rank_is_killed_in_turn() {
+    Job::of(&[1, 1, 1]).run(|world| {
+        let mut next = if world.is_replacement() {
+            world.rank()
+        } else {
+            0
+        };
+        while next < 3 {
+            if next == world.rank() && !world.is_replacement() {
+                std::thread::sleep(Duration::from_millis(300));
+                die();
+            }
+            match step(&world, next.into(), ELEMENTS) {
+                Ok(()) => next += 1,
+                Err(Error::Failed { cause, .. }) => {
+                    assert_eq!(cause.culprit().map(|who| who.rank), Some(next));
+                    world.recover().unwrap();
+                }
+                Err(other) => panic!("{other:?}"),
+            }
+        }
+    });
+}
+
+/// The first exit that the survivors of `world` are told of, with nobody replaced.
+fn exit_of_server_one(world: &Communicator, last_act: impl FnOnce()) {
+    step(world, 0, ELEMENTS).unwrap();
+    if world.layout().server_of(world.rank()) == 1 {
+        std::thread::sleep(Duration::from_millis(300));
+        last_act();
+        die();
+    }
+    let error = step(world, 1, ELEMENTS).unwrap_err();
+    assert!(
+        matches!(error, Error::Failed { step: 1, cause: Cause::Exited(who), .. } if who.server == 1),
+        "{error:?}"
+    );
+    step(&world.shrink(&[1]).unwrap(), 1, ELEMENTS).unwrap();
+}
+
+#[test]
+fn a_job_shrinks_by_a_dead_server() {
+    Job {
+        replaces: false,
+        ..Job::of(&[2, 2, 2])
+    }
+    .run(|world| exit_of_server_one(&world, || ()));
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn a_forked_child_does_not_keep_a_rank_alive() {
+    Job {
+        replaces: false,
+        ..Job::of(&[1, 1, 1])
+    }
+    .run(|world| {
+        let world = world.with_deadline(Duration::from_secs(8));
+        // SAFETY: the child makes only async-signal-safe calls.
+        exit_of_server_one(&world, || unsafe {
+            if libc::fork() == 0 {
+                libc::close(2);
+                libc::sleep(10);
+                libc::_exit(0);
+            }
+        });
+    });
+}
+
+#[test]
+fn a_pause_inside_the_deadline_fails_nothing() {
+    Job {
+        pause: Duration::from_millis(700),
+        ..Job::of(&[2, 2])
+    }
+    .run(|world| {
+        let pending = world.start_all_reduce(input(world.rank(), 0, 2_000_000), Op::Sum);
+        if world.rank() == 1 {
+            pause();
+        }
+        assert!(pending.finish() == (job::sum(world.members(), 0, 2_000_000), Ok(())));
+        step(&world, 1, ELEMENTS).unwrap();
+    });
+}
+
+#[test]
+fn a_pause_past_the_deadline_fails_the_step_everywhere() {
+    Job {
+        pause: Duration::from_secs(4),
+        ..Job::of(&[2, 2])
+    }
+    .run(|world| {
+        step(&world, 0, ELEMENTS).unwrap();
+        if world.rank() == 2 {
+            std::thread::sleep(Duration::from_millis(300));
+            pause();
+        }
+        // If the paused rank serves the store, the others cannot learn the outcome either.
+        match step(&world.with_deadline(Duration::from_secs(2)), 1, ELEMENTS) {
+            Err(
+                Error::Failed {
+                    step: 1,
+                    committed: 1,
+                    ..
+                }
+                | Error::Fenced { step: 1 },
+            ) => {}
+            other => panic!("{other:?}"),
+        }
+        assert_eq!(world.recover(), Ok(1));
+        step(&world, 1, ELEMENTS).unwrap();
+    });
+}
+
+#[test]
+fn a_panic_in_the_engine_is_an_error_for_every_waiter() {
+    Job::of(&[2]).run(|world| {
+        world.barrier().unwrap();
+        if world.rank() == 0 {
+            std::thread::sleep(Duration::from_millis(300));
+            world.observe(|_, event| {
+                assert!(!matches!(event, Event::Called { step: 7, .. }), "planted")
+            });
+            let earlier = world.start_all_reduce(vec![1, 2, 3], Op::Sum);
+            assert!(matches!(world.at_step(7).barrier(), Err(Error::Stopped(_))));
+            assert!(
+                matches!(earlier.finish(), (data, Err(Error::Stopped(_))) if data == [1, 2, 3])
+            );
+            assert!(matches!(world.barrier(), Err(Error::Stopped(why)) if why.contains("planted")));
+        } else {
+            let error = world.receive(&mut [0], Some(0), 0).unwrap_err();
+            assert!(
+                matches!(
+                    error,
+                    Error::Failed {
+                        cause: Cause::Exited(_),
+                        ..
+                    }
+                ),
+                "{error:?}"
+            );
+        }
+    });
+}
+
+/// The addresses of all this process's IPv4 sockets.
+fn own_addresses(beside: RawFd) -> Vec<std::net::SocketAddrV4> {
+    let bound = (3..200)
+        .filter(|&fd| fd != beside)
+        .filter_map(|fd| getsockname::<SockaddrIn>(fd).ok());
+    bound.map(Into::into).collect()
+}
+
+#[test]
+fn strangers_are_counted_and_change_nothing() {
+    Job::of(&[1, 1]).run(|world| {
+        let stranger = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let targets = own_addresses(stranger.as_raw_fd());
+        assert!(targets.iter().all(|target| target.ip().is_loopback()));
+        for round in 0..40_u64 {
+            let mut noise = vec![0; 30 * round as usize];
+            blake3::Hasher::new()
+                .update(&round.to_le_bytes())
+                .finalize_xof()
+                .fill(&mut noise);
+            let no_carrier = graywire_wire::datagram::Envelope {
+                no_carrier: true,
+                ..Default::default()
+            };
+            for &target in &targets {
+                stranger.send_to(&noise, target).unwrap();
+                stranger
+                    .send_to(
+                        &[&no_carrier.to_bytes()[..], &[9, 0], &noise].concat(),
+                        target,
+                    )
+                    .unwrap();
+                let _ = TcpStream::connect(target).and_then(|mut line| line.write_all(&noise));
+            }
+            step(&world, round, 10_000).unwrap();
+        }
+        let snapshot = world.snapshot().unwrap();
+        assert!(snapshot.frames_invalid >= 40, "{snapshot:?}");
+        assert!(
+            snapshot.exited.iter().all(|&rank| rank != world.rank())
+                && snapshot.excluded.is_empty()
+        );
+    });
+}

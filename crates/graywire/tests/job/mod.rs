@@ -1,0 +1,158 @@
+//! Runs a test's body as a job of real processes in direct mode: the test's own program is started
+//! again for each rank, and told to run that test alone.
+
+#![allow(dead_code, reason = "each test program uses a part")]
+
+use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::{Duration, Instant};
+
+use graywire::{Communicator, Settings};
+use nix::sys::signal::{Signal, kill, raise};
+use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
+use nix::unistd::Pid;
+
+const IS_RANK: &str = "GRAYWIRE_TEST_RANK";
+const PATIENCE: Duration = Duration::from_secs(120);
+
+pub struct Job {
+    /// How many ranks each server has.
+    pub servers: &'static [u32],
+    /// Whether a killed rank is started again.
+    pub replaces: bool,
+    /// How long a rank that stops itself stays stopped.
+    pub pause: Duration,
+    pub adjust: fn(&mut Settings),
+}
+
+/// Kills the ranks that are left if the test fails.
+struct Ranks(Vec<(Settings, Child)>);
+
+impl Drop for Ranks {
+    fn drop(&mut self) {
+        self.0.iter_mut().for_each(|(_, child)| drop(child.kill()));
+    }
+}
+
+pub fn die() {
+    raise(Signal::SIGKILL).unwrap();
+}
+
+pub fn pause() {
+    kill(Pid::this(), Signal::SIGSTOP).unwrap();
+}
+
+impl Job {
+    pub fn of(servers: &'static [u32]) -> Self {
+        Self {
+            servers,
+            replaces: true,
+            pause: Duration::ZERO,
+            adjust: |_| {},
+        }
+    }
+
+    /// Passes if `body` returns on every rank that is not killed.
+    pub fn run(self, body: impl FnOnce(Communicator)) {
+        if std::env::var_os(IS_RANK).is_some() {
+            nix::sys::prctl::set_pdeathsig(Signal::SIGKILL).unwrap();
+            return body(Communicator::from_env().unwrap());
+        }
+        let mut ranks = Ranks(self.settings().into_iter().map(spawn).collect());
+        let start = Instant::now();
+        while !ranks.0.is_empty() {
+            assert!(start.elapsed() < PATIENCE, "the job hangs");
+            std::thread::sleep(Duration::from_millis(5));
+            for index in (0..ranks.0.len()).rev() {
+                self.tend(&mut ranks, index);
+            }
+        }
+    }
+
+    fn tend(&self, ranks: &mut Ranks, index: usize) {
+        let pid = Pid::from_raw(ranks.0[index].1.id() as i32);
+        match waitpid(pid, Some(WaitPidFlag::WNOHANG | WaitPidFlag::WUNTRACED)).unwrap() {
+            WaitStatus::StillAlive => {}
+            WaitStatus::Stopped(..) => {
+                std::thread::sleep(self.pause);
+                kill(pid, Signal::SIGCONT).unwrap();
+            }
+            ended => {
+                let (settings, _) = ranks.0.remove(index);
+                match ended {
+                    WaitStatus::Signaled(_, Signal::SIGKILL, _) => {
+                        ranks.0.extend(self.replaces.then(|| spawn(settings)))
+                    }
+                    _ => assert_eq!(ended, WaitStatus::Exited(pid, 0), "rank {}", settings.rank),
+                }
+            }
+        }
+    }
+
+    fn settings(&self) -> Vec<Settings> {
+        static JOBS: AtomicU32 = AtomicU32::new(0);
+        let name = format!(
+            "{}-{}",
+            std::process::id(),
+            JOBS.fetch_add(1, Ordering::Relaxed)
+        );
+        let servers = self.servers.iter().enumerate();
+        let seats = servers.flat_map(|(server, &ranks)| (0..ranks).map(move |_| server));
+        let settings = (0..).zip(seats).map(|(rank, server)| {
+            let mut settings = Settings {
+                job: Some(name.clone()),
+                server: Some(server.to_string()),
+                deadline: Duration::from_secs(60),
+                join_timeout: Duration::from_secs(60),
+                ..Settings::new(rank, self.servers.iter().sum())
+            };
+            (self.adjust)(&mut settings);
+            settings
+        });
+        settings.collect()
+    }
+}
+
+fn spawn(settings: Settings) -> (Settings, Child) {
+    let test = std::thread::current().name().unwrap().to_owned();
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command
+        .args(["--exact", &test, "--nocapture"])
+        .env(IS_RANK, "1")
+        .envs(settings.to_env());
+    (settings, command.stdout(Stdio::null()).spawn().unwrap())
+}
+
+/// What `rank` contributes in `step`. Sums of these are exact in any order.
+pub fn input(rank: u32, step: u64, elements: usize) -> Vec<f32> {
+    let value = |at: u64| (at * 7919 + step * 104_729).wrapping_mul(u64::from(rank) + 3) % 8191;
+    (0..elements as u64).map(|at| value(at) as f32).collect()
+}
+
+pub fn sum(ranks: &[u32], step: u64, elements: usize) -> Vec<f32> {
+    let mut total = vec![0.0; elements];
+    for &rank in ranks {
+        total
+            .iter_mut()
+            .zip(input(rank, step, elements))
+            .for_each(|(sum, value)| *sum += value);
+    }
+    total
+}
+
+/// One checked all-reduce: the sum if it succeeds, and the input intact if it does not.
+pub fn step(group: &Communicator, step: u64, elements: usize) -> Result<(), graywire::Error> {
+    let given = input(group.settings().rank, step, elements);
+    let mut data = given.clone();
+    let result = group.at_step(step).all_reduce(&mut data, graywire::Op::Sum);
+    let expected = if result.is_ok() {
+        sum(group.members(), step, elements)
+    } else {
+        given
+    };
+    assert!(
+        data == expected,
+        "wrong data after {result:?} in step {step}"
+    );
+    result
+}
