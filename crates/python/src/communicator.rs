@@ -1,0 +1,164 @@
+//! Starts requests. Every one returns a handle, which is where the waiting is done.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use graywire::{Call, Collective, Member, Rank, Request, Settings};
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+
+use crate::error::{parse, raise};
+use crate::handle::Handle;
+use crate::memory::{Lent, Memory};
+
+/// One rank's end of a group of ranks.
+#[pyclass(frozen)]
+pub struct Communicator(graywire::Communicator);
+
+/// A collective, as `graywire._calls.Call` describes it.
+#[derive(FromPyObject)]
+struct Described {
+    kind: String,
+    elements: usize,
+    dtype: String,
+    op: String,
+    root: Member,
+    send: Vec<usize>,
+    receive: Vec<usize>,
+    input: Option<Py<Memory>>,
+    output: Option<Py<Memory>>,
+}
+
+#[pymethods]
+impl Communicator {
+    /// Starts this rank's engine from the launcher's `variables`. It has yet to `join`.
+    #[new]
+    fn new(py: Python<'_>, variables: HashMap<String, String>) -> PyResult<Self> {
+        let settings = Settings::from_lookup(|name| variables.get(name).cloned()).map_err(raise)?;
+        py.detach(|| graywire::Communicator::connect(settings))
+            .map(Self)
+            .map_err(raise)
+    }
+
+    #[getter]
+    fn rank(&self) -> Member {
+        self.0.rank()
+    }
+
+    #[getter]
+    fn members(&self) -> Vec<Rank> {
+        self.0.members().to_vec()
+    }
+
+    #[getter]
+    fn servers(&self) -> Vec<u32> {
+        self.0
+            .members()
+            .iter()
+            .map(|&rank| self.0.layout().server_of(rank))
+            .collect()
+    }
+
+    #[getter]
+    fn incarnation(&self) -> u32 {
+        self.0.incarnation()
+    }
+
+    fn join(&self, py: Python<'_>) -> Handle {
+        self.submit(py, Request::Join, None)
+    }
+
+    fn collective(
+        &self,
+        py: Python<'_>,
+        call: Described,
+        step: Option<u64>,
+        deadline: Option<Duration>,
+    ) -> PyResult<Handle> {
+        let collective = match call.kind.as_str() {
+            "barrier" => Collective::Barrier,
+            "all_reduce" => Collective::AllReduce,
+            "reduce" => Collective::Reduce(call.root),
+            "broadcast" => Collective::Broadcast(call.root),
+            "all_gather" => Collective::AllGather,
+            "reduce_scatter" => Collective::ReduceScatter,
+            "gather" => Collective::Gather(call.root),
+            "scatter" => Collective::Scatter(call.root),
+            "all_to_all" => Collective::AllToAll {
+                send: call.send,
+                receive: call.receive,
+            },
+            other => {
+                return Err(PyValueError::new_err(format!(
+                    "there is no collective {other:?}"
+                )));
+            }
+        };
+        let buffers = Lent::new(call.input, call.output)?;
+        let call = Call {
+            collective,
+            elements: call.elements,
+            dtype: parse(&call.dtype)?,
+            op: parse(&call.op)?,
+            sum: self.0.sum(),
+            step,
+        };
+        Ok(self.submit(py, Request::Collective(call, buffers), deadline))
+    }
+
+    fn send(
+        &self,
+        py: Python<'_>,
+        message: Py<Memory>,
+        to: Member,
+        tag: u32,
+        deadline: Option<Duration>,
+    ) -> PyResult<Handle> {
+        let buffers = Lent::new(Some(message), None)?;
+        Ok(self.submit(py, Request::Send { to, tag, buffers }, deadline))
+    }
+
+    fn receive(
+        &self,
+        py: Python<'_>,
+        room: Py<Memory>,
+        from: Option<Member>,
+        tag: u32,
+        deadline: Option<Duration>,
+    ) -> PyResult<Handle> {
+        let buffers = Lent::new(None, Some(room))?;
+        Ok(self.submit(py, Request::Receive { from, tag, buffers }, deadline))
+    }
+
+    fn open(&self, py: Python<'_>, name: &str, members: Vec<Member>) -> PyResult<Self> {
+        py.detach(|| self.0.open(name, &members))
+            .map(Self)
+            .map_err(raise)
+    }
+
+    fn snapshot(&self, py: Python<'_>) -> PyResult<String> {
+        let snapshot = py.detach(|| self.0.snapshot()).map_err(raise)?;
+        serde_json::to_string(&snapshot).map_err(|error| PyValueError::new_err(error.to_string()))
+    }
+
+    fn abandon(&self, py: Python<'_>) {
+        py.detach(|| self.0.abandon());
+    }
+
+    fn close(&self, py: Python<'_>) {
+        py.detach(|| self.0.close());
+    }
+}
+
+impl Communicator {
+    fn submit(&self, py: Python<'_>, request: Request, deadline: Option<Duration>) -> Handle {
+        let handle = py.detach(|| match deadline {
+            Some(deadline) => self.0.submit_within(request, deadline),
+            None => self.0.submit(request),
+        });
+        Handle {
+            handle,
+            communicator: self.0.clone(),
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! The library's errors, as the exceptions of `graywire._errors`.
+
+use graywire::Error;
+use pyo3::exceptions::PyValueError;
+use pyo3::import_exception;
+use pyo3::prelude::*;
+
+import_exception!(graywire._errors, GraywireError);
+import_exception!(graywire._errors, StepFailed);
+import_exception!(graywire._errors, Fenced);
+import_exception!(graywire._errors, Superseded);
+import_exception!(graywire._errors, TimedOut);
+
+pub fn raise(error: Error) -> PyErr {
+    let message = error.to_string();
+    match error {
+        Error::Failed {
+            step,
+            committed,
+            cause,
+        } => {
+            let culprit = cause.culprit();
+            let (rank, server) = (culprit.map(|who| who.rank), culprit.map(|who| who.server));
+            StepFailed::new_err((message, step, committed, rank, server))
+        }
+        Error::Fenced { step } => Fenced::new_err((message, step)),
+        Error::Superseded => Superseded::new_err(message),
+        Error::TimedOut(_) => TimedOut::new_err(message),
+        Error::Invalid(_) | Error::Settings(_) => PyValueError::new_err(message),
+        Error::Start(_) | Error::Stopped(_) => GraywireError::new_err(message),
+    }
+}
+
+/// Reads a name such as `"bf16"` or `"max"`.
+pub fn parse<T: serde::de::DeserializeOwned>(name: &str) -> PyResult<T> {
+    serde_json::from_value(name.into()).map_err(|error| PyValueError::new_err(error.to_string()))
+}

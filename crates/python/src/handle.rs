@@ -1,0 +1,55 @@
+//! Waiting, in a way that other threads and Ctrl-C can live with.
+
+use std::time::{Duration, Instant};
+
+use graywire::Done;
+use pyo3::prelude::*;
+
+use crate::error::raise;
+
+/// How often a waiting thread lets the interpreter run its signal handlers.
+const SIGNAL_PERIOD: Duration = Duration::from_millis(50);
+
+/// A request that is under way.
+#[pyclass(frozen)]
+pub struct Handle {
+    pub handle: graywire::Handle,
+    pub communicator: graywire::Communicator,
+}
+
+#[pymethods]
+impl Handle {
+    /// Whether the request ends within `timeout`. If a signal handler raises, the communicator's calls
+    /// are abandoned first, so that no array changes behind the back of the code that catches it.
+    fn wait(&self, py: Python<'_>, timeout: Option<Duration>) -> PyResult<bool> {
+        let start = Instant::now();
+        while !self.handle.is_done() {
+            let left = timeout.map_or(Duration::MAX, |timeout| {
+                timeout.saturating_sub(start.elapsed())
+            });
+            if left.is_zero() {
+                return Ok(false);
+            }
+            if py
+                .detach(|| self.handle.wait_timeout(left.min(SIGNAL_PERIOD)))
+                .is_none()
+            {
+                py.check_signals()
+                    .inspect_err(|_| py.detach(|| self.communicator.abandon()))?;
+            }
+        }
+        // Unpins the arrays, which a handle that is kept around should not go on holding.
+        drop(self.handle.take_buffers());
+        Ok(true)
+    }
+
+    /// Waits, and gives a receive's sender or a join's count of committed collectives.
+    fn result(&self, py: Python<'_>) -> PyResult<Option<u64>> {
+        self.wait(py, None)?;
+        Ok(match py.detach(|| self.handle.wait()).map_err(raise)? {
+            Done::Joined { committed, .. } => Some(committed),
+            Done::Received(sender) => Some(sender.into()),
+            Done::Finished => None,
+        })
+    }
+}

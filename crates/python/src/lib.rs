@@ -1,0 +1,18 @@
+//! `graywire._native`, the extension module behind the Python package.
+//!
+//! It is kept thin: it pins memory, lets go of the interpreter's lock whenever it may block, and turns
+//! errors into exceptions. What a user sees is in `python/graywire`.
+
+mod communicator;
+mod error;
+mod handle;
+mod memory;
+mod store;
+
+use pyo3::prelude::*;
+
+#[pymodule(name = "_native")]
+mod native {
+    #[pymodule_export]
+    use crate::{communicator::Communicator, handle::Handle, memory::Memory, store::Store};
+}

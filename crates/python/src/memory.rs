@@ -1,0 +1,96 @@
+//! Python's memory, pinned for as long as the engine holds it.
+
+#![allow(unsafe_code)]
+
+use std::ptr::{NonNull, with_exposed_provenance_mut};
+
+use graywire::Buffers;
+use pyo3::buffer::PyUntypedBuffer;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+
+/// Contiguous bytes that stay where they are while this object lives.
+#[pyclass(frozen)]
+pub struct Memory {
+    address: usize,
+    bytes: usize,
+    writable: bool,
+    _export: Option<PyUntypedBuffer>,
+    _owner: Option<Py<PyAny>>,
+}
+
+#[pymethods]
+impl Memory {
+    /// Pins an object of the buffer protocol, whose exporter then refuses to resize or free it.
+    #[new]
+    fn new(array: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let export = PyUntypedBuffer::get(array)?;
+        if !export.is_c_contiguous() {
+            return Err(PyValueError::new_err("the array must be C-contiguous"));
+        }
+        Ok(Self {
+            address: export.buf_ptr().expose_provenance(),
+            bytes: export.len_bytes(),
+            writable: !export.readonly(),
+            _export: Some(export),
+            _owner: None,
+        })
+    }
+
+    /// Takes the caller's word that these bytes live as long as `owner`. Tensors export no buffer.
+    #[staticmethod]
+    fn at(address: usize, bytes: usize, owner: Py<PyAny>) -> PyResult<Self> {
+        if address == 0 && bytes > 0 {
+            return Err(PyValueError::new_err("the tensor has no storage"));
+        }
+        Ok(Self {
+            address,
+            bytes,
+            writable: true,
+            _export: None,
+            _owner: Some(owner),
+        })
+    }
+}
+
+/// One request's memory.
+///
+/// The engine's thread may drop it. Dropping a `Py` there only queues the release for the interpreter,
+/// whereas dropping an export would wait for the interpreter's lock while holding the engine's.
+pub struct Lent {
+    input: Option<Py<Memory>>,
+    output: Option<Py<Memory>>,
+}
+
+impl Lent {
+    pub fn new(input: Option<Py<Memory>>, output: Option<Py<Memory>>) -> PyResult<Box<Self>> {
+        if output.as_ref().is_some_and(|output| !output.get().writable) {
+            return Err(PyValueError::new_err(
+                "the array for the result is read-only",
+            ));
+        }
+        Ok(Box::new(Self { input, output }))
+    }
+}
+
+fn bytes_of(memory: Option<&Py<Memory>>) -> NonNull<[u8]> {
+    let (address, bytes) =
+        memory.map_or((0, 0), |memory| (memory.get().address, memory.get().bytes));
+    match NonNull::new(with_exposed_provenance_mut(address)) {
+        Some(start) => NonNull::slice_from_raw_parts(start, bytes),
+        None => NonNull::slice_from_raw_parts(NonNull::dangling(), 0),
+    }
+}
+
+impl Buffers for Lent {
+    fn input(&self) -> &[u8] {
+        // SAFETY: `self` pins the bytes, and `&self` excludes a live result of `output`. As with any
+        // collective library, the caller must leave an array alone until its call has ended.
+        unsafe { bytes_of(self.input.as_ref()).as_ref() }
+    }
+
+    fn output(&mut self) -> &mut [u8] {
+        // SAFETY: as above; `new` checked that they are writable, and `&mut self` excludes other views.
+        unsafe { bytes_of(self.output.as_ref()).as_mut() }
+    }
+}

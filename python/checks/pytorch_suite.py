@@ -1,0 +1,94 @@
+"""Runs the distributed_test.py that ships in PyTorch's wheel, on Gloo and on Graywire.
+
+It exits with 1 if a test passes on Gloo but not on Graywire, unless EXCUSED gives a reason.
+"""
+
+import argparse
+import collections
+import multiprocessing
+import os
+import subprocess
+import sys
+import tempfile
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+EXCUSED: dict[str, str] = {}
+
+
+def suite() -> type[unittest.TestCase]:
+    """The suite reads its backend from the environment as it is imported, so each needs a process."""
+    from torch.testing._internal import common_distributed
+
+    for feature in ("ddp", "subgroup", "plugin"):
+        common_distributed.DistTestCases.backend_feature[feature].add("graywire")
+    from torch.testing._internal.distributed import distributed_test as tests
+
+    class Suite(tests.TestDistBackend, tests.DistributedTest._DistTestBase):
+        def setUp(self) -> None:
+            super().setUp()
+            # Importing PyTorch afresh in every rank of every test would take most of the time.
+            self._start_processes(multiprocessing.get_context("fork").Process)
+
+    return Suite
+
+
+def run_shard(index: int, count: int, pattern: str, report: str) -> None:
+    case = suite()
+    names = [name for name in unittest.defaultTestLoader.getTestCaseNames(case) if pattern in name]
+    for name in names[index::count]:
+        result = unittest.TestResult()
+        unittest.TestSuite([case(name)]).run(result)
+        for _, trace in result.errors + result.failures:
+            print(f"==== {name}\n{trace}", flush=True)
+        outcome = (
+            "failed" if not result.wasSuccessful() else "skipped" if result.skipped else "passed"
+        )
+        with open(report, "a") as file:
+            print(name, outcome, file=file)
+
+
+def run(backend: str, args: argparse.Namespace) -> dict[str, str]:
+    def shard(index: int) -> list[list[str]]:
+        with tempfile.TemporaryDirectory() as folder, tempfile.NamedTemporaryFile("r") as report:
+            env = {
+                "BACKEND": backend,
+                "WORLD_SIZE": str(args.ranks),
+                "TEMP_DIR": folder,
+                "OMP_NUM_THREADS": "1",
+            }
+            code = f"import pytorch_suite; pytorch_suite.run_shard{index, args.jobs, args.k, report.name}"
+            subprocess.run(
+                [sys.executable, "-c", code],
+                cwd=os.path.dirname(os.path.abspath(__file__)),
+                env=os.environ | env,
+                stdout=sys.stderr,
+                check=True,
+            )
+            return [line.split() for line in report]
+
+    with ThreadPoolExecutor(args.jobs) as pool:
+        return {
+            name: outcome for lines in pool.map(shard, range(args.jobs)) for name, outcome in lines
+        }
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("-k", default="", help="only the tests whose names contain this")
+    parser.add_argument("--ranks", type=int, default=3)
+    parser.add_argument("--jobs", type=int, default=2)
+    args = parser.parse_args()
+    gloo, ours = run("gloo", args), run("graywire", args)
+    print("| Backend | Passed | Failed | Skipped |\n|---|---|---|---|")
+    for backend, outcomes in [("Gloo", gloo), ("Graywire", ours)]:
+        counts = collections.Counter(outcomes.values())
+        print(f"| {backend} | {counts['passed']} | {counts['failed']} | {counts['skipped']} |")
+    print("\n| Test | Gloo | Graywire | Why |\n|---|---|---|---|")
+    for name in sorted(name for name in gloo if gloo[name] != ours[name] or ours[name] == "failed"):
+        print(f"| `{name}` | {gloo[name]} | {ours[name]} | {EXCUSED.get(name, '')} |")
+    return any(gloo[name] == "passed" != ours[name] and name not in EXCUSED for name in gloo)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,30 @@
+"""Collectives that route around gray links and agree on every step's outcome.
+
+    comm = graywire.init()
+    while True:
+        try:
+            comm.all_reduce(gradients)
+            break
+        except graywire.StepFailed:
+            pass  # It failed on every rank, and `gradients` is intact.
+
+For PyTorch, pass ``"graywire"`` to ``init_process_group``; see :mod:`graywire.torch`.
+"""
+
+from graywire._buffer import Buffer
+from graywire._calls import Op
+from graywire._communicator import Communicator, Handle, init
+from graywire._errors import Fenced, GraywireError, StepFailed, Superseded, TimedOut
+
+__all__ = [
+    "Buffer",
+    "Communicator",
+    "Fenced",
+    "GraywireError",
+    "Handle",
+    "Op",
+    "StepFailed",
+    "Superseded",
+    "TimedOut",
+    "init",
+]

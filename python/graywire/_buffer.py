@@ -1,0 +1,56 @@
+"""Arrays, as the engine sees them."""
+
+import sys
+from typing import Any, NamedTuple
+
+from graywire._native import Memory
+
+_NATIVE_ORDER = "@=" + ("<" if sys.byteorder == "little" else ">")
+_FLOATS = {"d": "f64", "f": "f32", "e": "f16", "?": "bool"}
+
+
+class Buffer(NamedTuple):
+    """Contiguous elements, pinned where they are. Calls make one of any array that they are given."""
+
+    memory: Memory
+    elements: int
+    #: As the engine names it. It has no wide unsigned types, and carries those as signed.
+    dtype: str
+    unsigned: bool = False
+
+    @classmethod
+    def of(cls, array: Any) -> "Buffer":
+        """Views a NumPy array or any other object of the buffer protocol, without a copy."""
+        if isinstance(array, Buffer):
+            return array
+        try:
+            view = memoryview(array)
+        except ValueError:
+            # The buffer protocol has no code for it, so NumPy refuses to export it.
+            if array.dtype.name == "bfloat16":
+                return cls.bfloat16(array.view("uint16"))
+            raise
+        code, bits = view.format.lstrip(_NATIVE_ORDER), 8 * view.itemsize
+        unsigned = code in ("H", "I", "L", "Q", "N")
+        if code in _FLOATS:
+            dtype = _FLOATS[code]
+        elif code in ("B", "c"):
+            dtype = "u8"
+        elif unsigned or code in ("b", "h", "i", "l", "q", "n"):
+            dtype = f"i{bits}"
+        else:
+            raise TypeError(f"Graywire cannot carry elements of format {view.format!r}")
+        if not view.c_contiguous:
+            raise ValueError(
+                "the array must be C-contiguous: Graywire works in place, and makes no copy"
+            )
+        flat = view.cast("B") if view.ndim == 0 else view
+        return cls(Memory(flat), view.nbytes // view.itemsize, dtype, unsigned)
+
+    @classmethod
+    def bfloat16(cls, bits: Any) -> "Buffer":
+        """Views an array of 16-bit integers as the bfloat16 values that have those bits."""
+        buffer = cls.of(bits)
+        if buffer.dtype != "i16":
+            raise TypeError("the bits of bfloat16 values must be in 16-bit integers")
+        return cls(buffer.memory, buffer.elements, "bf16")

@@ -1,0 +1,224 @@
+"""A group of ranks that make calls together, and what happens after a call fails."""
+
+import atexit
+import json
+import os
+from collections.abc import Iterable, Mapping, Sequence
+from datetime import timedelta
+from typing import Any, Literal, Self
+
+from graywire import _native
+from graywire._buffer import Buffer
+from graywire._calls import Call, Calls
+from graywire._errors import Fenced, StepFailed, TimedOut
+
+
+def init(
+    *,
+    deadline: float | None = None,
+    sum: Literal["exact", "ordered"] | None = None,
+    variables: Mapping[str, str] | None = None,
+) -> "Communicator":
+    """Joins the job that the launcher's variables describe, once all its ranks have done the same.
+
+    A process that takes over from another returns once the survivors have recovered.
+
+    Args:
+        deadline: The seconds that a call may take, in place of ``GRAYWIRE_DEADLINE``.
+        sum: How floats are added, in place of ``GRAYWIRE_SUM``.
+        variables: Any others to use in place of the environment's.
+    """
+    settings = {**os.environ, **(variables or {})}
+    if deadline is not None:
+        settings["GRAYWIRE_DEADLINE"] = str(deadline)
+    if sum is not None:
+        settings["GRAYWIRE_SUM"] = sum
+    # Bytes that are not text cannot cross into Rust, and no variable of ours has any.
+    world = Communicator(
+        _native.Communicator({k: v for k, v in settings.items() if (k + v).isprintable()})
+    )
+    owner = os.getpid()
+    # A forked child has the engine's memory but not its thread, and must not speak for the rank.
+    atexit.register(lambda: world.close() if os.getpid() == owner else None)
+    world.recover()
+    return world
+
+
+class Handle:
+    """A call that is under way. It goes on, and keeps its arrays alive, if the handle is dropped."""
+
+    def __init__(self, communicator: "Communicator", native: _native.Handle) -> None:
+        self._communicator = communicator
+        self._native = native
+        self._recoveries = communicator._recoveries
+        #: The member whose message a receive took, once :meth:`wait` has returned.
+        self.sender: int | None = None
+
+    def done(self, within: float | None = 0) -> bool:
+        """Whether the call has ended, well or badly, ``within`` so many seconds."""
+        return self._native.wait(None if within is None else timedelta(seconds=within))
+
+    def wait(self, timeout: float | None = None) -> None:
+        """Returns once the call has succeeded, or raises its error.
+
+        After ``timeout`` seconds it raises :class:`TimedOut`, and the call goes on. Ctrl-C abandons
+        the communicator's calls: they end as fenced here, and as failed elsewhere.
+        """
+        if timeout is not None and not self.done(timeout):
+            raise TimedOut(f"the call is still under way after {timeout} s")
+        try:
+            self.sender = self._native.result()
+        except (StepFailed, Fenced) as error:
+            # An old handle's error says nothing about a communicator that has recovered since.
+            if self._recoveries == self._communicator._recoveries:
+                self._communicator._note(error)
+            raise
+
+
+class Starter(Calls[Handle]):
+    """Calls that return at once. They overlap, and commit in the order in which they were made."""
+
+    def __init__(self, communicator: "Communicator", deadline: timedelta | None = None) -> None:
+        self.rank, self.size = communicator.rank, communicator.size
+        self._communicator = communicator
+        self._native = communicator._native
+        self._deadline = deadline
+
+    def within(self, deadline: float) -> "Starter":
+        """The same calls, to end within ``deadline`` seconds instead of the job's usual time."""
+        return Starter(self._communicator, timedelta(seconds=deadline))
+
+    def send(self, array: Any, to: int, tag: int = 0) -> Handle:
+        """Sends ``array`` to one member. It ends once that is copied, not once it is received."""
+        return Handle(
+            self._communicator, self._native.send(Buffer.of(array).memory, to, tag, self._deadline)
+        )
+
+    def receive(self, out: Any, source: int | None = None, tag: int = 0) -> Handle:
+        """Fills ``out`` with the oldest message of this ``tag`` from ``source``, or from anyone."""
+        return Handle(
+            self._communicator,
+            self._native.receive(Buffer.of(out).memory, source, tag, self._deadline),
+        )
+
+    def _make(self, call: Call, step: int | None) -> Handle:
+        return Handle(self._communicator, self._native.collective(call, step, self._deadline))
+
+
+class Communicator(Calls[None]):
+    """One rank's end of a group of ranks. Its calls block; those of :attr:`start` do not.
+
+    A communicator that has failed takes no calls until every member has recovered. Once
+    :class:`StepFailed` has been raised, the next blocking call does that by itself, so a plain retry
+    loop works. After :class:`Fenced` the caller must :meth:`recover`, since it may have missed a step.
+    """
+
+    def __init__(self, native: _native.Communicator) -> None:
+        self._native = native
+        self._recoveries = 0
+        #: Each member's rank in the job.
+        self.members: Sequence[int] = tuple(native.members)
+        self.rank, self.size = native.rank, len(self.members)
+        #: The error that has been raised and not yet recovered from, if there is one.
+        self.failure: StepFailed | Fenced | None = None
+        #: The same calls, returning a :class:`Handle`: ``comm.start.all_reduce(array).wait()``.
+        self.start = Starter(self)
+
+    @property
+    def servers(self) -> Sequence[int]:
+        """Each member's server."""
+        return self._native.servers
+
+    @property
+    def incarnation(self) -> int:
+        """How many processes held this rank before this one."""
+        return self._native.incarnation
+
+    @property
+    def is_replacement(self) -> bool:
+        """Whether this process took over from another, and so must take its state from a peer."""
+        return self.incarnation > 0
+
+    def send(self, array: Any, to: int, tag: int = 0) -> None:
+        """Sends ``array`` to one member. It returns once that is copied, not once it is received."""
+        self._rejoin()
+        self.start.send(array, to, tag).wait()
+
+    def receive(self, out: Any, source: int | None = None, tag: int = 0) -> int:
+        """Fills ``out`` with the oldest message that matches, and returns its sender."""
+        self._rejoin()
+        handle = self.start.receive(out, source, tag)
+        handle.wait()
+        assert handle.sender is not None
+        return handle.sender
+
+    def recover(self) -> int:
+        """Waits until every member, or its replacement, has come back too.
+
+        Returns how many collectives have committed in all, which tells a rank that was fenced whether
+        it missed any.
+        """
+        return self._recovered(self._native.join())
+
+    def subgroup(self, name: str, members: Iterable[int]) -> "Communicator":
+        """The communicator of these ``members``, once they have all asked for it by this ``name``.
+
+        The others need do nothing.
+        """
+        group = Communicator(self._native.open(name, list(members)))
+        group.recover()
+        return group
+
+    def shrink(self, servers: Iterable[int]) -> "Communicator":
+        """A communicator without these ``servers``. Every member that remains must ask for the same."""
+        lost = set(servers)
+        return self.subgroup(
+            "shrunk", (m for m, server in enumerate(self.servers) if server not in lost)
+        )
+
+    def abandon(self) -> None:
+        """Ends the unfinished calls at once: as fenced here, and as failed elsewhere."""
+        self._native.abandon()
+
+    def status(self) -> dict[str, Any]:
+        """The engine's present state: its communicators, its counters and the links that are sick."""
+        return dict(json.loads(self._native.snapshot()))
+
+    def close(self) -> None:
+        """Leaves the job, with all of this process's communicators. The interpreter's exit does too."""
+        self._native.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return f"<graywire.Communicator rank {self.rank} of {self.size}>"
+
+    def _make(self, call: Call, step: int | None) -> None:
+        self._rejoin()
+        self.start._make(call, step).wait()
+
+    def _rejoin(self) -> None:
+        if isinstance(self.failure, StepFailed):
+            self.recover()
+
+    def _note(self, error: StepFailed | Fenced) -> None:
+        # A rank that was fenced stays so, even if it later learns that some other call failed.
+        if not isinstance(self.failure, Fenced):
+            self.failure = error
+
+    def _recovered(self, join: _native.Handle) -> int:
+        committed = join.result()
+        self.failure = None
+        self._recoveries += 1
+        return committed or 0
+
+
+def recover_all(communicators: Sequence[Communicator]) -> None:
+    """Recovers them side by side, since their other members may come to them in any order."""
+    joins = [communicator._native.join() for communicator in communicators]
+    for communicator, join in zip(communicators, joins, strict=True):
+        communicator._recovered(join)

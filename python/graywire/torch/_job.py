@@ -1,0 +1,94 @@
+"""Ties PyTorch's process groups to communicators, which all share the default group's engine."""
+
+import itertools
+import os
+from typing import Any
+
+import torch
+import torch.distributed as dist
+
+import graywire
+from graywire._communicator import recover_all
+from graywire.torch._backend import NAME, GraywireBackend
+from graywire.torch._rendezvous import meet
+
+#: The groups that have not been destroyed, oldest first.
+_backends: list[GraywireBackend] = []
+#: Tells a process's successive default groups apart, as PyTorch's store may outlive them.
+_jobs = itertools.count()
+
+
+def register() -> None:
+    """Makes ``"graywire"`` known to ``torch.distributed``, which calls this when it meets the name."""
+    if NAME not in dist.Backend.backend_capability:
+        dist.Backend.register_backend(NAME, _create, extended_api=True, devices=["cpu"])
+
+
+def init_process_group(**options: Any) -> None:
+    """Like ``dist.init_process_group("graywire")``, but rank 0 can be replaced too.
+
+    PyTorch's own store lives in rank 0, and a new rank 0 would wait there for ranks that never come
+    again. When ``GRAYWIRE_STORE`` names the job's store, this leaves PyTorch's out.
+    """
+    if os.environ.get("GRAYWIRE_STORE"):
+        rank, size = int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"])
+        options = {"store": dist.HashStore(), "rank": rank, "world_size": size, **options}
+    dist.init_process_group(NAME, **options)
+
+
+def communicator(group: dist.ProcessGroup | None = None) -> graywire.Communicator:
+    """The communicator behind ``group``, or behind the default group."""
+    group = group or dist.group.WORLD
+    backend = group._get_backend(torch.device("cpu")) if group else None
+    if not isinstance(backend, GraywireBackend):
+        raise ValueError('the process group was not made with the backend "graywire"')
+    return backend.communicator
+
+
+def recover() -> None:
+    """After a failed step, waits until all the process groups of this rank are whole again.
+
+    Every survivor must call it. A replacement need only make its groups as the first process did.
+    """
+    recover_all([backend.communicator for backend in _live()])
+
+
+def has_failed() -> bool:
+    """Whether any process group has raised an error that calls for :func:`recover`."""
+    return any(backend.communicator.failure for backend in _live())
+
+
+def _live() -> list[GraywireBackend]:
+    _backends[:] = [backend for backend in _backends if not backend.closed]
+    return _backends
+
+
+def _create(group: Any, _options: object) -> GraywireBackend:
+    ranks = group.global_ranks_in_group
+    world = next((backend for backend in _live() if backend.is_default), None)
+    if ranks and world:
+        backend = GraywireBackend(world.communicator.subgroup(group.group_id, ranks), group.timeout)
+    else:
+        backend = _start_job(group, is_default=not ranks)
+    _backends.append(backend)
+    return backend
+
+
+def _start_job(group: Any, is_default: bool) -> GraywireBackend:
+    """Starts an engine: for the default group, or for a subgroup of some other backend's."""
+    rank, size = group.group_rank, group.group_size
+    variables = {"RANK": str(rank), "WORLD_SIZE": str(size)}
+    if not os.environ.get("GRAYWIRE_JOIN_TIMEOUT"):
+        variables["GRAYWIRE_JOIN_TIMEOUT"] = str(group.timeout.total_seconds())
+    lease = None
+    if not (is_default and os.environ.get("GRAYWIRE_STORE")):
+        attempt = os.environ.get("TORCHELASTIC_RESTART_COUNT", "0")
+        prefix = f"graywire/{attempt}/{next(_jobs) if is_default else 'subgroup'}"
+        found, lease = meet(dist.PrefixStore(prefix, group.store), rank, size)
+        variables |= {**found, "GRAYWIRE_FABRIC": ""}
+    world = graywire.init(variables=variables)
+    backend = GraywireBackend(world, group.timeout, is_default=is_default)
+    if lease:
+        backend.resources.enter_context(lease)
+    backend.resources.enter_context(world)
+    return backend

@@ -1,0 +1,100 @@
+"""Tensors as buffers. A contiguous tensor is used where it lies; any other goes through a copy."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from graywire import Buffer, Op
+from graywire._native import Memory
+
+_DTYPES = {
+    torch.float64: "f64",
+    torch.float32: "f32",
+    torch.bfloat16: "bf16",
+    torch.float16: "f16",
+    torch.int64: "i64",
+    torch.int32: "i32",
+    torch.int16: "i16",
+    torch.int8: "i8",
+    torch.uint8: "u8",
+    torch.bool: "bool",
+}
+_OPS: dict[str, Op] = {
+    "SUM": "sum",
+    "AVG": "avg",
+    "PRODUCT": "product",
+    "MIN": "min",
+    "MAX": "max",
+    "BAND": "and",
+    "BOR": "or",
+    "BXOR": "xor",
+}
+
+
+def op_for(options: Any, tensor: Tensor) -> Op:
+    """The reduction that ``options`` asks for, if it can be done on ``tensor``."""
+    name = options.reduceOp.op.name
+    if name not in _OPS:
+        raise ValueError(f"Graywire does not support ReduceOp.{name}")
+    if tensor.dtype not in _DTYPES and not (tensor.is_complex() and name in ("SUM", "AVG")):
+        raise TypeError(f"Graywire cannot apply ReduceOp.{name} to {tensor.dtype}")
+    return _OPS[name]
+
+
+def only(tensors: Sequence[Any]) -> Any:
+    if len(tensors) != 1:
+        raise ValueError(f"Graywire takes one tensor a rank, not {len(tensors)}")
+    return tensors[0]
+
+
+def carried(tensor: Tensor) -> tuple[str, int]:
+    """The type in which a tensor travels, and how many of those make one of its elements."""
+    if tensor.is_complex():
+        return _DTYPES[tensor.dtype.to_real()], 2
+    return (_DTYPES[tensor.dtype], 1) if tensor.dtype in _DTYPES else ("u8", tensor.itemsize)
+
+
+class Flat:
+    """Tensors of one type, end to end in one buffer."""
+
+    def __init__(self, tensors: Sequence[Tensor], *, read: bool) -> None:
+        """With ``read`` the buffer starts with their values; without, it is only room for a result."""
+        if not tensors:
+            raise ValueError("the list of tensors is empty")
+        first = tensors[0]
+        for tensor in tensors:
+            if tensor.layout != torch.strided or tensor.device.type != "cpu" or tensor.is_quantized:
+                raise TypeError(f"Graywire carries only dense CPU tensors, not {tensor.type()}")
+            if tensor.dtype != first.dtype:
+                raise TypeError(
+                    f"the tensors must be of one type, not {first.dtype} and {tensor.dtype}"
+                )
+        self._tensors = tensors
+        self._copy = None
+        if len(tensors) > 1 or not first.is_contiguous() or first.is_conj() or first.is_neg():
+            self._copy = torch.empty(
+                sum(t.numel() for t in tensors), dtype=first.dtype, device="cpu"
+            )
+            if read:
+                for tensor, run in self._runs():
+                    run.copy_(tensor)
+        flat = first if self._copy is None else self._copy
+        dtype, parts = carried(flat)
+        # The storage is what is held, since the tensor may be pointed at another meanwhile.
+        memory = Memory.at(flat.data_ptr(), flat.nbytes, flat.untyped_storage())
+        self.buffer = Buffer(memory, flat.numel() * parts, dtype)
+
+    def write_back(self) -> None:
+        """Puts the buffer's values in the tensors, if they are not there already."""
+        if self._copy is not None:
+            # This may run on any thread, and only in this mode may every kind of tensor be written.
+            with torch.inference_mode():
+                for tensor, run in self._runs():
+                    tensor.copy_(run)
+
+    def _runs(self) -> list[tuple[Tensor, Tensor]]:
+        assert self._copy is not None
+        runs = self._copy.split([tensor.numel() for tensor in self._tensors])
+        return [(t.detach(), run.view(t.shape)) for t, run in zip(self._tensors, runs, strict=True)]

@@ -1,0 +1,94 @@
+"""Runs a function as every rank of a job, each in a process forked from the test's."""
+
+import multiprocessing
+import os
+import signal
+import time
+import traceback
+from collections.abc import Callable, Iterator
+from multiprocessing.connection import Connection
+from typing import Any
+
+import pytest
+
+from graywire._keeper import Keeper
+
+#: Only a hang takes this long.
+PATIENCE_S = 120
+
+fork = multiprocessing.get_context("fork")
+
+
+class Job:
+    """Four ranks on two servers, in direct mode on the loopback."""
+
+    size = 4
+
+    def __init__(self) -> None:
+        key = os.urandom(16).hex()
+        keeper = Keeper.spawn("127.0.0.1", key)
+        self._lease = keeper.lease(key)
+        self._ranks: dict[int, tuple[Any, Connection]] = {}
+        self.variables = {
+            "GRAYWIRE_KEY": key,
+            "GRAYWIRE_STORE": keeper.store,
+            "GRAYWIRE_DEADLINE": "60",
+        }
+
+    def start(self, main: Callable[[], Any], *ranks: int) -> None:
+        for rank in ranks or range(self.size):
+            ours, theirs = fork.Pipe(duplex=False)
+            process = fork.Process(target=self._rank, args=(main, rank, theirs))
+            process.start()
+            theirs.close()
+            self._ranks[rank] = process, ours
+
+    def results(self, *ranks: int) -> list[Any]:
+        results = []
+        for rank in ranks or range(self.size):
+            _, pipe = self._ranks[rank]
+            assert pipe.poll(PATIENCE_S), f"rank {rank} hangs"
+            result, error = pipe.recv()
+            assert error is None, f"rank {rank} raised:\n{error}"
+            results.append(result)
+        return results
+
+    def run(self, main: Callable[[], Any]) -> list[Any]:
+        self.start(main)
+        return self.results()
+
+    def await_death(self, rank: int) -> None:
+        process, _ = self._ranks[rank]
+        process.join(PATIENCE_S)
+        assert process.exitcode == -signal.SIGKILL
+
+    def signal(self, rank: int, number: int) -> None:
+        os.kill(self._ranks[rank][0].pid, number)
+
+    def end(self) -> None:
+        for process, _ in self._ranks.values():
+            process.kill()
+            process.join()
+        self._lease.close()
+
+    def _rank(self, main: Callable[[], Any], rank: int, pipe: Connection) -> None:
+        place = {
+            "RANK": rank,
+            "WORLD_SIZE": self.size,
+            "LOCAL_RANK": rank % 2,
+            "GRAYWIRE_SERVER": rank // 2,
+        }
+        os.environ |= {**self.variables, **{name: str(value) for name, value in place.items()}}
+        try:
+            pipe.send((main(), None))
+        except BaseException:
+            pipe.send((None, traceback.format_exc()))
+        # A forked process runs no exit handlers, so it could not leave the job in good order.
+        time.sleep(PATIENCE_S)
+
+
+@pytest.fixture
+def job() -> Iterator[Job]:
+    job = Job()
+    yield job
+    job.end()

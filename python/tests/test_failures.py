@@ -1,0 +1,149 @@
+"""What each rank sees when a call cannot finish, and how the job goes on."""
+
+import os
+import pickle
+import signal
+import threading
+
+import numpy as np
+import pytest
+from conftest import PATIENCE_S, fork
+
+import graywire
+
+
+def die():
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
+@pytest.mark.parametrize("victim", [0, 3])
+def test_a_plain_retry_loop_outlives_a_killed_rank(job, victim):
+    joined = fork.Barrier(job.size)
+
+    def main():
+        comm = graywire.init()
+        if not comm.is_replacement:
+            joined.wait()
+            if comm.rank == victim:
+                die()
+        data, errors = np.full(1000, comm.rank + 1.0), []
+        while True:
+            try:
+                comm.all_reduce(data, step=812)
+                return set(data), errors
+            except graywire.StepFailed as error:
+                assert (data == comm.rank + 1).all()
+                errors.append((error.step, error.rank, error.server))
+
+    job.start(main)
+    job.await_death(victim)
+    job.start(main, victim)
+    for rank, (values, errors) in enumerate(job.results()):
+        assert values == {10}
+        assert errors == ([] if rank == victim else [(812, victim, victim // 2)])
+
+
+def test_survivors_can_shrink_to_their_servers(job):
+    joined = fork.Barrier(job.size)
+
+    def main():
+        comm = graywire.init()
+        joined.wait()
+        if comm.rank == 1:
+            die()
+        with pytest.raises(graywire.StepFailed) as failure:
+            comm.barrier()
+        if comm.servers[comm.rank] != failure.value.server:
+            smaller = comm.shrink([failure.value.server])
+            smaller.all_reduce(data := np.array([comm.rank]))
+            return smaller.rank, smaller.size, data[0]
+
+    job.start(main)
+    assert job.results(0, 2, 3) == [None, (0, 2, 5), (1, 2, 5)]
+
+
+def test_a_rank_that_calls_differently_is_named_everywhere(job):
+    def main():
+        comm = graywire.init()
+        with pytest.raises(graywire.StepFailed, match=r"rank 2 \(server 1\) called") as failure:
+            comm.all_reduce(np.ones(11 if comm.rank == 2 else 10))
+        comm.barrier()
+        copy = pickle.loads(pickle.dumps(failure.value))
+        return copy.step, copy.committed, copy.rank
+
+    assert job.run(main) == [(0, 0, 2)] * 4
+
+
+def test_an_old_handle_does_not_fail_a_recovered_communicator(job):
+    def main():
+        comm = graywire.init()
+        handles = [comm.start.all_reduce(np.ones(1 + (comm.rank == 0))) for _ in range(2)]
+        for handle in handles:
+            with pytest.raises(graywire.StepFailed):
+                handle.wait()
+            comm.barrier()
+            assert comm.failure is None
+
+    job.run(main)
+
+
+def test_ctrl_c_abandons_the_call_and_the_rank_must_recover_explicitly(job):
+    interrupted = fork.Event()
+
+    def main():
+        comm = graywire.init()
+        data = np.ones(1000)
+        if comm.rank == 1:
+            threading.Timer(0.3, os.kill, [os.getpid(), signal.SIGINT]).start()
+            with pytest.raises(KeyboardInterrupt):
+                comm.all_reduce(data)
+            interrupted.set()
+            for _ in range(2):
+                with pytest.raises((graywire.Fenced, graywire.StepFailed)):
+                    comm.start.all_reduce(data).wait()
+        else:
+            assert interrupted.wait(PATIENCE_S)
+            with pytest.raises(graywire.StepFailed, match=r"rank 1 .* abandoned"):
+                comm.all_reduce(data)
+        assert (data == 1).all()
+        assert comm.recover() == 0
+        comm.all_reduce(data)
+        assert (data == 4).all()
+
+    job.run(main)
+
+
+def test_a_fenced_rank_never_rejoins_by_itself(job):
+    fenced = fork.Event()
+
+    def main():
+        comm = graywire.init()
+        if comm.rank == 0:
+            handle = comm.start.barrier(step=5)
+            comm.abandon()
+            with pytest.raises(graywire.Fenced) as failure:
+                handle.wait()
+            assert failure.value.step == 5
+            with pytest.raises((graywire.Fenced, graywire.StepFailed)):
+                comm.barrier()
+            assert isinstance(comm.failure, graywire.Fenced)
+            fenced.set()
+        assert fenced.wait(PATIENCE_S)
+
+    job.run(main)
+
+
+def test_a_wait_that_times_out_leaves_the_call_running(job):
+    timed_out = fork.Event()
+
+    def main():
+        comm = graywire.init()
+        assert comm.rank == 0 or timed_out.wait(PATIENCE_S)
+        handle = comm.start.barrier()
+        if comm.rank == 0:
+            with pytest.raises(graywire.TimedOut):
+                handle.wait(timeout=0.05)
+            timed_out.set()
+        handle.wait()
+
+    job.run(main)

@@ -1,0 +1,151 @@
+"""The backend. PyTorch's own suite, which python/checks runs, covers the calls more widely."""
+
+import os
+import signal
+
+import pytest
+import torch
+import torch._dynamo  # Optimizers import it, which is slow: this way it is done once, before the forks.
+import torch.distributed as dist
+from conftest import fork
+from torch import nn
+from torch.nn.parallel import DistributedDataParallel
+
+import graywire.torch
+
+
+def init() -> int:
+    torch.set_num_threads(1)
+    graywire.torch.init_process_group()
+    return dist.get_rank()
+
+
+def test_reductions(job):
+    def main():
+        rank, op = init(), dist.ReduceOp
+        for reduction, expected in [
+            (op.SUM, 24), (op.AVG, 6), (op.PRODUCT, 945), (op.MIN, 3), (op.MAX, 9),
+            (op.BAND, 1), (op.BOR, 15), (op.BXOR, 8),
+        ]:  # fmt: skip
+            dist.all_reduce(value := torch.tensor(3 + 2 * rank), reduction)
+            assert value == expected
+        for dtype in [torch.bfloat16, torch.float16, torch.complex64, torch.bool]:
+            dist.all_reduce(value := torch.ones(3, dtype=dtype))
+            assert (value == torch.tensor(4).to(dtype)).all()
+        strided = torch.ones(4, 6)
+        work = dist.all_reduce(strided[:, ::2], async_op=True)
+        assert (work.get_future().wait()[0] == 4).all() and work.is_completed()
+        assert strided[0].tolist() == [4, 1] * 3
+
+    job.run(main)
+
+
+def test_calls_that_gloo_lacks_or_the_suite_skips(job):
+    def main():
+        rank = init()
+        outputs = [torch.empty(rank + peer, 2) for peer in range(4)]
+        dist.all_to_all(
+            outputs, [torch.full((rank + peer, 2), 10.0 * rank + peer) for peer in range(4)]
+        )
+        assert all((output == 10 * peer + rank).all() for peer, output in enumerate(outputs))
+        rows = torch.empty(4 * rank, 3, dtype=torch.complex64)
+        dist.all_to_all_single(rows, torch.full((6, 3), 1j * rank), [rank] * 4, [0, 1, 2, 3])
+        assert rows[:, 0].imag.tolist() == sorted([0, 1, 2, 3] * rank)
+        dist.reduce_scatter(block := torch.empty(2), list(torch.arange(8.0).split(2)))
+        assert block.tolist() == [8 * rank, 8 * rank + 4]
+        dist.all_gather_object(objects := [None] * 4, {"rank": rank})
+        assert objects == [{"rank": peer} for peer in range(4)]
+        pair, _ = dist.new_subgroups_by_enumeration([[0, 2], [1, 3]])
+        dist.all_reduce(value := torch.tensor(rank), group=pair)
+        assert value == 2 + 2 * (rank % 2)
+
+    job.run(main)
+
+
+def test_a_callback_may_wait_for_another_future(job):
+    def main():
+        init()
+
+        def again(future):
+            return dist.all_reduce(future.value()[0], async_op=True).get_future().wait()
+
+        assert (
+            dist.all_reduce(torch.ones(1), async_op=True).get_future().then(again).wait()[0] == 16
+        )
+
+    job.run(main)
+
+
+def test_what_is_unsupported_says_so(job):
+    def main():
+        init()
+        with pytest.raises((TypeError, RuntimeError), match=r"dense CPU|[sS]parse"):
+            dist.all_reduce(torch.eye(2).to_sparse())
+        with pytest.raises(TypeError, match="float8"):
+            dist.all_reduce(torch.zeros(2, dtype=torch.float8_e5m2))
+        with pytest.raises(ValueError, match="one size"):
+            dist.all_gather([torch.empty(n) for n in (1, 2, 3, 2)], torch.empty(2))
+        dist.barrier()
+
+    job.run(main)
+
+
+def test_a_failure_raises_from_wait_from_the_future_and_from_backward(job):
+    def main():
+        rank = init()
+        model = DistributedDataParallel(nn.Linear(4, 4))
+        work = dist.all_reduce(torch.ones(1 + (rank == 3)), async_op=True)
+        with pytest.raises(graywire.StepFailed, match="rank 3"):
+            work.wait()
+        with pytest.raises(RuntimeError, match="rank 3"):
+            work.get_future().wait()
+        graywire.torch.recover()
+        loss = model(torch.ones(4)).sum()
+        if rank == 1:
+            os.kill(os.getpid(), signal.SIGKILL)
+        with pytest.raises(RuntimeError, match=r"failed: rank 1 \(server 0\) exited"):
+            loss.backward()
+
+    job.start(main)
+    job.results(0, 2, 3)
+
+
+def trainer(deaths):
+    """Trains a model with running statistics; each (rank, step) of `deaths` dies in mid-step, once."""
+    died = {death: fork.Event() for death in deaths}
+
+    def main():
+        rank = init()
+        torch.manual_seed(0)
+        model = nn.Sequential(nn.Linear(8, 64), nn.BatchNorm1d(64), nn.Dropout(), nn.Linear(64, 1))
+        optimizer = torch.optim.Adam(model.parameters())
+        schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
+
+        def backward(wrapped, step):
+            torch.manual_seed(4 * step + rank)
+            loss = wrapped(torch.randn(5, 8)).square().mean()
+            if (rank, step) in died and not died[rank, step].is_set():
+                died[rank, step].set()
+                os.kill(os.getpid(), signal.SIGKILL)
+            loss.backward()
+
+        graywire.torch.train(
+            model, optimizer, backward, 8, after_step=lambda _: schedule.step(), also=[schedule]
+        )
+        return [p.tolist() for p in model.parameters()], int(model[1].num_batches_tracked)
+
+    return main
+
+
+def test_training_through_kills_changes_no_bit(job):
+    calm = type(job)()
+    try:
+        expected = calm.run(trainer([]))
+    finally:
+        calm.end()
+    deaths = [(2, 0), (0, 3), (2, 7)]
+    job.start(main := trainer(deaths))
+    for rank, _ in deaths:
+        job.await_death(rank)
+        job.start(main, rank)
+    assert job.results() == expected == expected[:1] * 4
