@@ -43,7 +43,8 @@ def train(backend: str, loss: float, *, hosts: int, nics: int, steps: int, width
             command = host.command(
                 sys.executable, "-m", "torch.distributed.run", f"--master-addr={network.master}",
                 f"--nnodes={hosts}", f"--node-rank={index}", f"--nproc-per-node={nics}",
-                SCRIPT, f"--backend={backend}", f"--steps={steps}", f"--width={width}", f"--timeout={TIMEOUT_S}",
+                SCRIPT, f"--backend={backend}", f"--steps={steps}", f"--width={width}",
+                f"--timeout={TIMEOUT_S}",
             )  # fmt: skip
             launcher = network.enter_context(
                 subprocess.Popen(command, env=env, stdout=writer, stderr=writer)
@@ -65,7 +66,8 @@ def train(backend: str, loss: float, *, hosts: int, nics: int, steps: int, width
 
 def row(runs: list[Run], twins: list[Run]) -> str:
     if not all(run.weights for run in runs):
-        return f"{sum(not run.weights for run in runs)} of {len(runs)} runs died | | {TIMEOUT_S} + {RELOAD_S} |"
+        died = sum(not run.weights for run in runs)
+        return f"{died} of {len(runs)} runs died | | {TIMEOUT_S} + {RELOAD_S} |"
     steps = [seconds for run in runs for seconds in run.seconds]
     twin = statistics.median(sum(run.seconds) for run in twins)
     lost = sorted(sum(run.seconds) - twin for run in runs)
