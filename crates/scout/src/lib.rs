@@ -1,38 +1,32 @@
 //! Judges links from what hosts alone can see.
+//!
+//! A host sees only whole paths, and a path's losses may be the far link's, a queue's, or a stalled
+//! peer's. So each NIC judges just its own link, and only by probes:
+//!
+//! - Any loss that the transport or a patrol notices opens a *trial*, in which three witnesses echo
+//!   probes. The link is gray if all three paths lose some, with no congestion to explain it.
+//! - If nobody echoes at all, a witness is *hailed* through the server's other NICs. The link is dead
+//!   if the witness is running.
+//!
+//! | Module | Mechanism |
+//! |---|---|
+//! | `signal` | The frames |
+//! | `cadence` | Rates and waits |
+//! | `panel`, `witness` | Whom to probe, and what became of each probe |
+//! | `trial` | Gray links |
+//! | `silence`, `hail` | Dead links |
+//! | `court` | Verdicts, holds and return to service |
+//! | `scout` | What to send next |
 
-#![allow(unused_variables)]
+mod cadence;
+mod court;
+mod hail;
+mod panel;
+mod scout;
+mod signal;
+mod silence;
+mod trial;
+mod witness;
 
-use std::sync::Arc;
-
-use graywire_plan::Layout;
-use graywire_transport::{Config, Endpoint};
-use graywire_wire::{Frame, Rank, Time, Verdict};
-
-/// One NIC's detector, for fabrics whose switches say nothing.
-pub struct Scout {}
-
-impl Scout {
-    /// `cross_rail` says whether NICs at different places in their servers can reach each other.
-    pub fn new(config: Config, layout: Arc<Layout>, cross_rail: bool, now: Time) -> Self {
-        Self {}
-    }
-    /// Takes what the transport has seen since the last call.
-    pub fn observe(&mut self, now: Time, transport: &mut Endpoint) {}
-    /// Learns that a NIC is, or is no longer, known to be sick or gone, and so no use as a witness.
-    pub fn set_excluded(&mut self, nic: Rank, excluded: bool) {}
-    /// Takes a `Scout` frame.
-    pub fn handle_frame(&mut self, now: Time, frame: &Frame<'_>) {}
-    /// Writes the next frame and returns its destination and length. Full-size probes are made only
-    /// if the link is `spare`.
-    pub fn poll_frame(&mut self, now: Time, spare: bool, out: &mut [u8]) -> Option<(Rank, usize)> {
-        None
-    }
-    /// The next verdict.
-    pub fn poll_verdict(&mut self) -> Option<Verdict> {
-        None
-    }
-    /// When `poll_frame` next has something to do, if the link stays `spare` or not.
-    pub fn next_wake(&self, spare: bool) -> Time {
-        Time::NEVER
-    }
-}
+pub use hail::HAIL_BYTES;
+pub use scout::Scout;

@@ -4,21 +4,20 @@
 //! with the oldest message is served, so messages finish in about the order queued and a flow whose
 //! window is shut delays nobody. An idle flow is in no list, and costs only its memory.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use graywire_wire::{Frame, Kind, Rank, Time};
 use rustc_hash::FxHashMap;
 
 use crate::ack::Ack;
-use crate::evidence::Dossier;
 use crate::outbox::Letter;
 use crate::receiver::Receiver;
 use crate::segment::Segment;
 use crate::sender::Sender;
 use crate::shares::Shares;
 use crate::signer::{Signer, Stream};
-use crate::{Config, Counters, Event, Evidence, FlowId, Heap, MAX_BODY_BYTES, Message};
+use crate::{Config, Counters, Event, FlowId, Heap, MAX_BODY_BYTES, Message};
 
 /// Set in the order of every bulk message, which puts it after all urgent ones.
 const BULK: u64 = 1 << 63;
@@ -31,11 +30,19 @@ pub(crate) struct Context {
     pub shares: Shares,
     pub events: VecDeque<Event>,
     pub counters: Counters,
-    pub dossier: Dossier,
+    /// Frames lost to or from each peer with no sign of congestion, until a detector takes them.
+    losses: BTreeMap<Rank, u32>,
     streams: u32,
 }
 
 impl Context {
+    pub fn note_loss(&mut self, peer: Rank, frames: u32) {
+        if frames > 0 {
+            let total = self.losses.entry(peer).or_default();
+            *total = total.saturating_add(frames);
+        }
+    }
+
     /// A stream that is later than any that this rank has had.
     pub fn new_stream(&mut self, destination: Rank) -> Stream {
         self.streams += 1;
@@ -116,7 +123,7 @@ impl Endpoint {
                 shares: Shares::new(&config),
                 events: VecDeque::new(),
                 counters: Counters::default(),
-                dossier: Dossier::default(),
+                losses: BTreeMap::new(),
                 streams: 0,
             },
             senders: FxHashMap::default(),
@@ -277,9 +284,10 @@ impl Endpoint {
         self.context.events.pop_front()
     }
 
-    /// The next peer whose traffic has shown signs of trouble since it was last returned.
-    pub fn poll_evidence(&mut self) -> Option<(Rank, Evidence)> {
-        self.context.dossier.take()
+    /// The next peer with which frames were lost, either way, with no sign of congestion, and how many
+    /// since it was last returned. That is grounds for a closer look at the path, never proof.
+    pub fn poll_loss(&mut self) -> Option<(Rank, u32)> {
+        self.context.losses.pop_first()
     }
 
     /// When `poll_frame` next has something to do with this `data`; in the past if it has now.

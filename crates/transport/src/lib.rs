@@ -18,12 +18,10 @@
 //! | `rtt` | Round trips, and when to probe |
 //! | `shares`, `window` | Congestion control: the receiver's half and the sender's |
 //! | `sender`, `receiver` | The two ends of a flow |
-//! | `evidence` | What a detector can learn from the traffic |
 //! | `endpoint` | Whose turn it is |
 
 mod ack;
 mod endpoint;
-mod evidence;
 mod flight;
 mod heap;
 mod outbox;
@@ -42,7 +40,6 @@ use graywire_wire::{Key, Rank, Rate};
 use serde::{Deserialize, Serialize};
 
 pub use endpoint::Endpoint;
-pub use evidence::Evidence;
 pub use heap::{Block, Heap, PrivateHeap};
 
 /// The size of a message's head.

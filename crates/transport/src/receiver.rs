@@ -94,11 +94,7 @@ impl Receiver {
     ) -> bool {
         let skipped = segment.serial.wrapping_sub(self.echo).wrapping_sub(1) as i16;
         if skipped > 0 && !marked && self.marked == 0 {
-            context.dossier.note(
-                self.stream.source,
-                |it| &mut it.lost_inbound,
-                skipped as u32,
-            );
+            context.note_loss(self.stream.source, skipped as u32);
         }
         self.echo = segment.serial;
         self.arrivals = self.arrivals.saturating_add(1);

@@ -138,10 +138,6 @@ impl Sender {
     /// Acts on the deadline.
     pub fn expire(&mut self, context: &mut Context) {
         context.counters.timeouts += 1;
-        let silent = self.progress.unanswered_probes > 0;
-        context
-            .dossier
-            .note(self.id.peer, |it| &mut it.silences, silent.into());
         if self.progress.flight.is_exhausted() {
             self.restart(context);
         } else {
@@ -269,9 +265,7 @@ impl Sender {
         self.window
             .update(now, &context.config, &self.rtt, ack, &news);
         if !self.window.is_congested(now, &self.rtt) {
-            context
-                .dossier
-                .note(self.id.peer, |it| &mut it.lost_outbound, news.lost);
+            context.note_loss(self.id.peer, news.lost);
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Ties frames to the job, the pair of NICs and the stream.
 
 use graywire_wire::{Key, Rank};
+use highway::{HighwayHash, HighwayHasher};
 
 /// The size of a tag.
 pub(crate) const TAG_BYTES: usize = 8;
@@ -24,11 +25,13 @@ impl Stream {
 /// Makes tags with the job's key.
 pub(crate) struct Signer {
     key: Key,
+    payload_key: [u64; 4],
 }
 
 impl Signer {
     pub fn new(key: Key) -> Self {
-        Self { key }
+        let payload_key = [0, 1, 2, 3].map(|word| key.tag("payload key", &[&[word]]));
+        Self { key, payload_key }
     }
 
     /// The number of a stream's first segment. It is as good as random, so a segment of any other
@@ -39,7 +42,12 @@ impl Signer {
 
     /// The tag of a segment's header and of as much payload as is to be covered.
     pub fn segment(&self, stream: Stream, header: &[u8], payload: &[u8]) -> [u8; TAG_BYTES] {
-        let parts = [&stream.to_bytes()[..], header, payload];
+        // SipHash is the quicker to start, and HighwayHash by far the quicker on a payload.
+        let digest = match payload {
+            [] => 0,
+            _ => HighwayHasher::new(highway::Key(self.payload_key)).hash64(payload),
+        };
+        let parts = [&stream.to_bytes()[..], header, &digest.to_le_bytes()];
         self.key.tag("segment", &parts).to_le_bytes()
     }
 

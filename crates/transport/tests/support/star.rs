@@ -144,6 +144,14 @@ impl<H: Host> Star<H> {
         self.schedule(self.now, Stop::Socket, to, frame);
     }
 
+    /// Puts another tenant's frames into the queue toward a host, as far as they fit.
+    pub fn flood(&mut self, to: Rank, frames: usize) {
+        let time_for = |frames| self.links.rate.time_for(frames * self.links.frame_bytes);
+        let free_at = &mut self.ports[to as usize].down_free_at;
+        let full = self.now + time_for(self.links.queue_frames + 8);
+        *free_at = full.min((*free_at).max(self.now) + time_for(frames));
+    }
+
     fn wake(&self, rank: usize) -> Time {
         let host = &self.hosts[rank];
         let spare = host.next_wake(true).max(self.ports[rank].up_free_at);

@@ -1,0 +1,171 @@
+//! Opens trials on suspicion, and turns their outcomes into verdicts that do not flap.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use graywire_detect::{Finding, Standing, Tuning};
+use graywire_transport::Config;
+use graywire_wire::{Judge, Rank, Time, Verdict};
+
+use crate::signal::Size;
+use crate::trial::{Outcome, Trial};
+use crate::witness::Fate;
+
+/// For this long after an acquittal, more losses with the same peer are taken as that peer's.
+const REST: Duration = Duration::from_millis(100);
+/// The most ticks that one round may credit to a hold, so that a pause does not serve it.
+const MOST_CREDITED_TICKS: u32 = 4;
+
+/// What is known of one size of frame.
+#[derive(Default)]
+struct Docket {
+    trial: Option<Trial>,
+    /// The peer whose loss opened the last trial, and until when it is not heard again.
+    accuser: Option<Rank>,
+    rest_until: Time,
+    /// Whether a trial has cleared the link to return.
+    cleared: bool,
+}
+
+/// The judge of this NIC's link.
+pub(crate) struct Court {
+    tuning: Tuning,
+    dockets: [Docket; 2],
+    standing: Standing,
+    credited_until: Time,
+    latest: Verdict,
+    verdicts: VecDeque<Verdict>,
+}
+
+impl Court {
+    pub fn new(config: &Config, tuning: Tuning, now: Time) -> Self {
+        let version = u64::from(config.incarnation) << 32;
+        let latest = Verdict {
+            link: config.rank,
+            judge: Judge::Host,
+            version,
+            sickness: None,
+        };
+        Self {
+            tuning,
+            dockets: Default::default(),
+            standing: Standing::default(),
+            credited_until: now,
+            latest,
+            // An earlier process may have left the link convicted, and only this one can lift that.
+            verdicts: (config.incarnation > 0)
+                .then_some(latest)
+                .into_iter()
+                .collect(),
+        }
+    }
+
+    pub fn is_fit(&self) -> bool {
+        self.standing.is_fit()
+    }
+
+    /// Whether a verdict hangs on the open trials. A link that is out of service is in no hurry until
+    /// its hold is nearly over.
+    pub fn is_urgent(&self) -> bool {
+        Size::BOTH.iter().any(|&size| self.is_trying(size)) && (self.is_fit() || self.is_proving())
+    }
+
+    fn is_proving(&self) -> bool {
+        self.standing.returns_within(self.tuning.proof_ticks)
+    }
+
+    pub fn is_trying(&self, size: Size) -> bool {
+        self.dockets[size as usize].trial.is_some()
+    }
+
+    /// The witnesses of the open trials.
+    pub fn jurors(&self) -> Vec<usize> {
+        let trials = self.dockets.iter().flat_map(|docket| &docket.trial);
+        let mut jurors: Vec<_> = trials.flat_map(Trial::jury).collect();
+        jurors.sort_unstable();
+        jurors.dedup();
+        jurors
+    }
+
+    /// Whether a loss between this NIC and `accuser` would open a trial.
+    pub fn would_hear(&self, now: Time, size: Size, accuser: Rank) -> bool {
+        let docket = &self.dockets[size as usize];
+        docket.trial.is_none() && (docket.accuser != Some(accuser) || now >= docket.rest_until)
+    }
+
+    /// The sizes that must yet be tried before the link can return.
+    pub fn unproven(&self) -> impl Iterator<Item = Size> + use<> {
+        let due = self
+            .dockets
+            .each_ref()
+            .map(|it| self.is_proving() && !it.cleared && it.trial.is_none());
+        Size::BOTH
+            .into_iter()
+            .filter(move |&size| due[size as usize])
+    }
+
+    pub fn open(&mut self, size: Size, accuser: Option<Rank>, jury: &[usize]) {
+        self.dockets[size as usize] = Docket {
+            trial: Some(Trial::new(jury)),
+            accuser,
+            ..Docket::default()
+        };
+    }
+
+    pub fn hear(&mut self, witness: usize, size: Size, fate: Fate) {
+        if let Some(trial) = &mut self.dockets[size as usize].trial {
+            trial.hear(witness, fate);
+        }
+    }
+
+    /// Ends the trials that can be ended, and drops those with a juror who `is_mute`.
+    pub fn deliberate(&mut self, now: Time, is_mute: impl Fn(usize) -> bool) {
+        let proving = self.is_proving();
+        for size in Size::BOTH {
+            let docket = &mut self.dockets[size as usize];
+            docket.trial.take_if(|trial| trial.jury().any(&is_mute));
+            match docket
+                .trial
+                .as_mut()
+                .and_then(|trial| trial.deliberate(self.tuning.gaps_to_convict))
+            {
+                Some(Outcome::Guilty(finding)) => self.convict(finding),
+                Some(Outcome::Innocent) => {
+                    (docket.trial, docket.rest_until, docket.cleared) = (None, now + REST, proving);
+                }
+                None => {}
+            }
+        }
+    }
+
+    /// Takes the link out of service, or starts its hold again.
+    pub fn convict(&mut self, finding: Finding) {
+        self.dockets = Default::default();
+        if self.standing.convict(finding, &self.tuning) {
+            self.announce();
+        }
+    }
+
+    /// Credits the link with the time until `now`, in which it was seen to work.
+    pub fn credit(&mut self, now: Time) {
+        let tick = self.tuning.tick;
+        self.credited_until = self.credited_until.max(now - MOST_CREDITED_TICKS * tick);
+        while self.credited_until + tick <= now {
+            self.credited_until = self.credited_until + tick;
+            let cleared = self.dockets.iter().all(|docket| docket.cleared);
+            if self.standing.credit(cleared, &self.tuning) {
+                self.announce();
+            }
+        }
+    }
+
+    pub fn poll_verdict(&mut self) -> Option<Verdict> {
+        self.verdicts.pop_front()
+    }
+
+    fn announce(&mut self) {
+        self.latest.version += 1;
+        self.latest.sickness = self.standing.sickness();
+        self.verdicts.push_back(self.latest);
+    }
+}

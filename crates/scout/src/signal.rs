@@ -1,0 +1,130 @@
+//! The body of a `Scout` frame.
+//!
+//! ```text
+//! tag:u64  0:u8  incarnation:u32  number:u32  full:u8                          padding...   probe
+//! tag:u64  1:u8  incarnation:u32  number:u32  full:u8  heard:u16  marked:u8    padding...   echo
+//! tag:u64  2:u8  hail:[u8; 24]                                                              hail
+//! ```
+//!
+//! The tag covers both addresses and all but the padding. An echo repeats its probe's incarnation and
+//! number, and counts only while that probe awaits it, so a replay proves nothing.
+
+use bytes::{Buf, BufMut};
+use graywire_wire::frame::{HEADER_BYTES, seal};
+use graywire_wire::{Frame, Key, Kind, Rank};
+
+use crate::HAIL_BYTES;
+
+const TAG_BYTES: usize = 8;
+/// About the length of a frame with no padding.
+pub(crate) const SMALL_BYTES: usize = 32;
+
+/// Real faults may drop frames of one size only, so each size is tried apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Size {
+    Small,
+    Full,
+}
+
+impl Size {
+    pub const BOTH: [Self; 2] = [Self::Small, Self::Full];
+}
+
+/// Asks a witness for an echo of the same size.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Probe {
+    pub incarnation: u32,
+    pub number: u32,
+    pub size: Size,
+}
+
+/// A witness's answer.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Echo {
+    pub probe: Probe,
+    /// How many probes the witness has had from this NIC, wrapping. It tells which way a loss was.
+    pub heard: u16,
+    /// Whether the probe met a long queue.
+    pub marked: bool,
+}
+
+/// What scouts say to each other.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Signal {
+    Probe(Probe),
+    Echo(Echo),
+    Hail([u8; HAIL_BYTES]),
+}
+
+impl Signal {
+    /// Writes the whole frame, with a body of at least `least_bytes`, and returns its length.
+    pub fn write(
+        &self,
+        key: &Key,
+        from: Rank,
+        to: Rank,
+        least_bytes: usize,
+        out: &mut [u8],
+    ) -> usize {
+        let (tag, fields) = out[HEADER_BYTES..].split_at_mut(TAG_BYTES);
+        let length = self.write_fields(fields);
+        tag.copy_from_slice(&tag_of(key, from, to, &fields[..length]));
+        let padded = length.max(least_bytes.saturating_sub(TAG_BYTES));
+        fields[length..padded].fill(0);
+        seal(out, Kind::Scout, from, to, TAG_BYTES + padded)
+    }
+
+    fn write_fields(&self, mut out: &mut [u8]) -> usize {
+        let room = out.len();
+        let mut put_probe = |kind: u8, probe: &Probe| {
+            out.put_u8(kind);
+            out.put_u32_le(probe.incarnation);
+            out.put_u32_le(probe.number);
+            out.put_u8(probe.size as u8);
+        };
+        match self {
+            Self::Probe(probe) => put_probe(0, probe),
+            Self::Echo(echo) => {
+                put_probe(1, &echo.probe);
+                out.put_u16_le(echo.heard);
+                out.put_u8(echo.marked.into());
+            }
+            Self::Hail(hail) => {
+                out.put_u8(2);
+                out.put_slice(hail);
+            }
+        }
+        room - out.len()
+    }
+
+    /// Reads a frame; `None` if it is malformed or forged.
+    pub fn parse(key: &Key, frame: &Frame<'_>) -> Option<Self> {
+        let (tag, fields) = frame.body.split_first_chunk::<TAG_BYTES>()?;
+        let mut rest = fields;
+        let signal = match rest.try_get_u8().ok()? {
+            0 => Self::Probe(read_probe(&mut rest)?),
+            1 => Self::Echo(Echo {
+                probe: read_probe(&mut rest)?,
+                heard: rest.try_get_u16_le().ok()?,
+                marked: rest.try_get_u8().ok()? != 0,
+            }),
+            2 => Self::Hail(rest.split_off(..HAIL_BYTES)?.try_into().ok()?),
+            _ => return None,
+        };
+        let covered = &fields[..fields.len() - rest.len()];
+        (*tag == tag_of(key, frame.source, frame.destination, covered)).then_some(signal)
+    }
+}
+
+fn read_probe(rest: &mut &[u8]) -> Option<Probe> {
+    Some(Probe {
+        incarnation: rest.try_get_u32_le().ok()?,
+        number: rest.try_get_u32_le().ok()?,
+        size: *Size::BOTH.get(usize::from(rest.try_get_u8().ok()?))?,
+    })
+}
+
+fn tag_of(key: &Key, from: Rank, to: Rank, fields: &[u8]) -> [u8; TAG_BYTES] {
+    key.tag("scout", &[&from.to_le_bytes(), &to.to_le_bytes(), fields])
+        .to_le_bytes()
+}

@@ -1,0 +1,76 @@
+//! Decides whether a link that brings no echoes is dead.
+//!
+//! It is dead if a witness was running both before and after a whole *grace* in which probes went to
+//! it and nobody answered any. Two answered hails prove that. Without them, silence convicts nobody,
+//! however long it lasts.
+
+use std::time::Duration;
+
+use graywire_wire::{Rank, Time};
+
+use crate::cadence::Cadence;
+use crate::hail::Hail;
+
+/// The time between rounds of probes and hails when nobody answers.
+const ALARMED_INTERVAL: Duration = Duration::from_millis(4);
+/// After this many rounds, the peers are likely not there, and a heartbeat will do.
+const ALARMED_ROUNDS: usize = 128;
+/// The rounds that a grace must hold, or it may have been this process that was not running.
+const GRACE_ROUNDS: usize = 6;
+
+/// When a witness was first known to be running.
+struct Sighting {
+    witness: Rank,
+    at: Time,
+    round: usize,
+}
+
+/// The time since the last echo.
+#[derive(Default)]
+pub(crate) struct Silence {
+    /// When the first probe after that echo left.
+    since: Option<Time>,
+    rounds: usize,
+    sightings: Vec<Sighting>,
+}
+
+impl Silence {
+    pub fn handle_probe(&mut self, now: Time) {
+        self.since.get_or_insert(now);
+    }
+
+    /// When everybody must be asked, unless an echo comes first.
+    pub fn alarm_at(&self, cadence: &Cadence) -> Time {
+        self.since
+            .map_or(Time::NEVER, |since| since + cadence.patience)
+    }
+
+    pub fn rounds(&self) -> usize {
+        self.rounds
+    }
+
+    /// Counts a round in which everybody is asked, and returns the time until the next.
+    pub fn count_round(&mut self, cadence: &Cadence) -> Duration {
+        self.rounds += 1;
+        match self.rounds {
+            ..ALARMED_ROUNDS => ALARMED_INTERVAL.max(cadence.trial.interval),
+            _ => 4 * cadence.heartbeat,
+        }
+    }
+
+    /// Takes the answer to a hail, and says whether the link is dead.
+    pub fn handle_answer(&mut self, now: Time, hail: &Hail, cadence: &Cadence) -> bool {
+        if hail.sent < self.alarm_at(cadence) {
+            return false;
+        }
+        let Some(first) = self.sightings.iter().find(|it| it.witness == hail.witness) else {
+            self.sightings.push(Sighting {
+                witness: hail.witness,
+                at: now,
+                round: self.rounds,
+            });
+            return false;
+        };
+        hail.sent >= first.at + cadence.grace && self.rounds >= first.round + GRACE_ROUNDS
+    }
+}
