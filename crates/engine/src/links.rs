@@ -59,6 +59,9 @@ impl Links {
     /// Acts on what the NIC has delivered, received and judged.
     pub fn service(&mut self, effects: &mut Effects) {
         self.mail.service(&mut self.nic.transport);
+        if let Some(scout) = &mut self.nic.scout {
+            self.mail.pass_hails(effects.now, scout);
+        }
         let verdicts = self.nic.take_verdicts(effects.now);
         self.learn(verdicts, Origin::Firsthand, effects);
     }

@@ -20,7 +20,7 @@ pub(crate) struct Nic {
     ranks: u32,
     pub transport: Endpoint,
     port: Option<HostPort>,
-    scout: Option<Scout>,
+    pub scout: Option<Scout>,
     pacer: Pacer,
     pub frames_invalid: u64,
     pub frames_missed: u64,
@@ -105,11 +105,17 @@ impl Nic {
         if let Some(port) = &mut self.port {
             port.count_missed(frames);
         }
+        if let Some(scout) = &mut self.scout {
+            scout.handle_overflow();
+        }
     }
 
     pub fn handle_carrier(&mut self, now: Time, up: bool) {
         if let Some(port) = &mut self.port {
             port.handle_carrier(now, up);
+        }
+        if let Some(scout) = self.scout.as_mut().filter(|_| !up) {
+            scout.handle_carrier_loss();
         }
     }
 

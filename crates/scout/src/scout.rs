@@ -39,7 +39,8 @@ pub struct Scout {
     traffic_lost_at: Option<Time>,
     /// How many probes each asker has had echoed.
     heard: BTreeMap<Rank, u16>,
-    probes: VecDeque<(usize, Size)>,
+    /// For each size, the witnesses still to be probed in this round.
+    probes: [VecDeque<usize>; 2],
     answers: VecDeque<(Rank, Signal)>,
     local: VecDeque<(Rank, [u8; HAIL_BYTES])>,
 }
@@ -66,7 +67,7 @@ impl Scout {
             traffic: [0; 2],
             traffic_lost_at: None,
             heard: BTreeMap::new(),
-            probes: VecDeque::new(),
+            probes: Default::default(),
             answers: VecDeque::new(),
             local: VecDeque::new(),
         }
@@ -95,6 +96,11 @@ impl Scout {
     pub fn handle_carrier_loss(&mut self) {
         self.court
             .convict(Finding::dead(Symptom::NoCarrier, Direction::Both));
+    }
+
+    /// Learns that frames reached this host and found no room, which is no fault of the link's.
+    pub fn handle_overflow(&mut self) {
+        self.witnesses.iter_mut().for_each(Witness::excuse);
     }
 
     /// Takes a `Scout` frame.
@@ -170,10 +176,10 @@ impl Scout {
         self.court.poll_verdict()
     }
 
-    /// When `poll_frame` next has something to do. Whether the link is spare makes no difference: a
-    /// full-size probe that finds it busy is skipped, not kept.
-    pub fn next_wake(&self, _spare: bool) -> Time {
-        if self.answers.is_empty() && self.probes.is_empty() {
+    /// When `poll_frame` next has something to do, if the link stays `spare` or not.
+    pub fn next_wake(&self, spare: bool) -> Time {
+        let [small, full] = &self.probes;
+        if self.answers.is_empty() && small.is_empty() && (full.is_empty() || !spare) {
             self.next_round()
         } else {
             Time::ZERO
@@ -189,7 +195,7 @@ impl Scout {
 
     /// Returns the time until the next.
     fn run_round(&mut self, now: Time) -> Duration {
-        self.probes.clear();
+        self.probes.iter_mut().for_each(VecDeque::clear);
         self.weigh(now);
         if now >= self.silence.alarm_at(&self.cadence) {
             self.ask_everybody(now);
@@ -198,8 +204,7 @@ impl Scout {
         if now >= self.beat_at {
             // Each witness in turn, so that one who was mute is heard when it is back.
             self.turn += 1;
-            self.probes
-                .push_back((self.turn % self.witnesses.len(), Size::Small));
+            self.probes[Size::Small as usize].push_back(self.turn % self.witnesses.len());
             self.beat_at = now + self.cadence.heartbeat;
         }
         let Some(pace) = self.choose_pace() else {
@@ -217,7 +222,7 @@ impl Scout {
             } else {
                 Size::Small
             };
-            self.probes.extend(jury.iter().map(|&index| (index, size)));
+            self.probes[size as usize].extend(&jury);
         }
         pace.interval
     }
@@ -289,8 +294,7 @@ impl Scout {
     }
 
     fn ask_everybody(&mut self, now: Time) {
-        self.probes
-            .extend((0..self.witnesses.len()).map(|index| (index, Size::Small)));
+        self.probes[Size::Small as usize].extend(0..self.witnesses.len());
         self.turn += 1;
         let (asker, incarnation) = (self.config.rank, self.config.incarnation);
         let fit = self.witnesses.iter().filter(|it| !it.excluded);
@@ -321,12 +325,14 @@ impl Scout {
     }
 
     fn next_probe(&mut self, now: Time, spare: bool) -> Option<(Rank, Signal)> {
-        let mut queued = std::iter::from_fn(|| self.probes.pop_front());
-        let (index, size) = queued.find(|&(_, size)| spare || size == Size::Small)?;
-        if size == Size::Full {
-            // If every full-size probe is lost, only the answer to this can show it.
-            self.probes.push_front((index, Size::Small));
-        }
+        let [small, full] = &mut self.probes;
+        let (index, size) = match small.pop_front() {
+            Some(index) => (index, Size::Small),
+            None if spare => (full.pop_front()?, Size::Full),
+            None => return None,
+        };
+        // If every full-size probe is lost, only the answer to a small one behind it can show that.
+        small.extend((size == Size::Full).then_some(index));
         let witness = &mut self.witnesses[index];
         let number = witness.send(now, size);
         self.silence.handle_probe(now);

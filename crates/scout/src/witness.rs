@@ -42,6 +42,8 @@ struct Pending {
     sent: Time,
     size: Size,
     answer: Option<Answer>,
+    /// Whether this host dropped frames while the echo was awaited.
+    excused: bool,
 }
 
 /// One NIC that this one probes.
@@ -90,6 +92,7 @@ impl Witness {
             sent: now,
             size,
             answer: None,
+            excused: false,
         });
         self.unanswered += 1;
         self.first_number
@@ -115,6 +118,13 @@ impl Witness {
         true
     }
 
+    /// Takes note that any echo still awaited may have reached this host and found no room.
+    pub fn excuse(&mut self) {
+        self.pending
+            .iter_mut()
+            .for_each(|probe| probe.excused = true);
+    }
+
     /// The fate of the oldest probe, once it is known.
     pub fn settle(&mut self, now: Time, cadence: &Cadence) -> Option<(Size, Fate)> {
         let answered = self.pending.range(..self.pending.len() - self.unanswered);
@@ -128,6 +138,7 @@ impl Witness {
         let deficit = (self.first_number.wrapping_add(ahead + 1) as u16).wrapping_sub(answer.heard);
         let probe = self.pop()?;
         let vouched = !answer.marked
+            && !probe.excused
             && sent - probe.sent <= cadence.vouch_within
             && answer.at - sent <= cadence.vouch_round_trip;
         if ahead == 0 {

@@ -40,7 +40,9 @@ impl Host for Nic {
     }
 
     fn poll_frame(&mut self, now: Time, spare: bool, out: &mut [u8]) -> Option<(Rank, usize)> {
-        let probe = self.scout.poll_frame(now, spare, out);
+        // As in the engine, full-size probes get only the room that payload leaves.
+        let spare_for_probes = spare && self.transport.next_wake(true) > now;
+        let probe = self.scout.poll_frame(now, spare_for_probes, out);
         self.scout_frames += u64::from(probe.is_some());
         probe.or_else(|| self.transport.poll_frame(now, spare, out))
     }
@@ -93,7 +95,9 @@ impl Job {
     fn load(&mut self, rank: usize) {
         let (now, ranks) = (self.star.now, self.star.hosts.len());
         let transport = &mut self.star.hosts[rank].transport;
-        while self.busy && rank % 2 == 0 && transport.backlog_bytes() < 1 << 19 {
+        // Half of each 200 ms is spent computing.
+        let sending = self.busy && now.0 / 100_000_000 % 2 == 1;
+        while sending && rank % 2 == 0 && transport.backlog_bytes() < 1 << 19 {
             for to in (0..ranks).step_by(2).filter(|&to| to != rank) {
                 let message = Message {
                     head: [0; HEAD_BYTES],

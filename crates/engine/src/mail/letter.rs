@@ -1,6 +1,7 @@
 //! What ranks say to each other, and how it fits a message's head.
 
 use bytes::Bytes;
+use graywire_scout::HAIL_BYTES;
 use graywire_transport::{HEAD_BYTES, Message};
 use graywire_wire::Rank;
 use zerocopy::little_endian::{U16, U32, U64};
@@ -89,6 +90,8 @@ pub(crate) enum Errand {
     Carried(u64),
     /// Stop trying to send that letter.
     Recall(u64),
+    /// Give this to your scout.
+    Hail([u8; HAIL_BYTES]),
 }
 
 #[derive(FromBytes, IntoBytes, Immutable)]
@@ -194,11 +197,16 @@ impl Note {
 
 impl From<Errand> for Message {
     fn from(errand: Errand) -> Self {
+        let mut body = Bytes::new();
         let (errand, letter, via, token) = match errand {
             Errand::Deliver(letter) => (0, Some(letter), 0, 0),
             Errand::Carry { letter, via, token } => (1, Some(letter), via, token),
             Errand::Carried(token) => (2, None, 0, token),
             Errand::Recall(token) => (3, None, 0, token),
+            Errand::Hail(hail) => {
+                body = Bytes::copy_from_slice(&hail);
+                (4, None, 0, 0)
+            }
         };
         let mut head = Head {
             errand,
@@ -206,7 +214,6 @@ impl From<Errand> for Message {
             token: token.into(),
             ..Head::new_zeroed()
         };
-        let mut body = Bytes::new();
         if let Some(letter) = letter {
             let (note, small, first, second) = letter.note.pack();
             head = Head {
@@ -255,6 +262,7 @@ impl Errand {
             }),
             2 => Some(Self::Carried(token)),
             3 => Some(Self::Recall(token)),
+            4 => Some(Self::Hail(letter.body[..].try_into().ok()?)),
             _ => None,
         }
     }

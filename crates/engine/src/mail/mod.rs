@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use graywire_plan::Layout;
+use graywire_scout::{HAIL_BYTES, Scout};
 use graywire_transport::{Endpoint, Event, Message};
 use graywire_wire::{Rank, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -37,6 +38,8 @@ pub(crate) struct Mail {
     recalled: FxHashSet<(Rank, u64)>,
     local: VecDeque<(Rank, Message)>,
     received: VecDeque<(Letter, Source)>,
+    /// What peers' scouts have passed to this rank's.
+    hails: Vec<[u8; HAIL_BYTES]>,
     pub bytes_relayed: u64,
 }
 
@@ -61,6 +64,7 @@ impl Mail {
             recalled: FxHashSet::default(),
             local: VecDeque::new(),
             received: VecDeque::new(),
+            hails: Vec::new(),
             bytes_relayed: 0,
         }
     }
@@ -139,6 +143,7 @@ impl Mail {
             }
             Some(Errand::Carried(token)) => drop(self.settle(token)),
             Some(Errand::Recall(token)) => drop(self.recalled.insert((from, token))),
+            Some(Errand::Hail(hail)) => self.hails.push(hail),
             Some(Errand::Deliver(_)) | None => {}
         }
     }
@@ -166,6 +171,16 @@ impl Mail {
             self.withdraw_orphans(nic);
         }
         self.router.publish(nic.backlog_bytes());
+    }
+
+    /// Carries hails between this rank's scout and its peers'.
+    pub fn pass_hails(&mut self, now: Time, scout: &mut Scout) {
+        for hail in self.hails.drain(..) {
+            scout.handle_local(now, hail);
+        }
+        while let Some((peer, hail)) = scout.poll_local() {
+            self.ask(peer, Errand::Hail(hail));
+        }
     }
 
     pub fn poll_received(&mut self) -> Option<(Letter, Source)> {
