@@ -97,7 +97,7 @@ impl Job {
         let transport = &mut self.star.hosts[rank].transport;
         // Half of each 200 ms is spent computing.
         let sending = self.busy && now.0 / 100_000_000 % 2 == 1;
-        while sending && rank % 2 == 0 && transport.backlog_bytes() < 1 << 19 {
+        while sending && rank.is_multiple_of(2) && transport.backlog_bytes() < 1 << 19 {
             for to in (0..ranks).step_by(2).filter(|&to| to != rank) {
                 let message = Message {
                     head: [0; HEAD_BYTES],
