@@ -105,7 +105,8 @@ impl Trial {
         if self.jurors.iter().any(|juror| juror.gaps < each) {
             return None;
         }
-        let loss_ppm = self.score.tick(gaps_to_convict)?;
+        // The tick's number only ages disorder, and witnesses have waited that out already.
+        let loss_ppm = self.score.tick(0, gaps_to_convict)?;
         let direction = match self.gaps {
             [down, up] if down > 4 * up => Direction::Down,
             [down, up] if up > 4 * down => Direction::Up,
