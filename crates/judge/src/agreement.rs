@@ -5,7 +5,7 @@ use std::time::Duration;
 use graywire_engine::settling_margin;
 use graywire_wire::{Rank, Time};
 
-use crate::ledger::{Ledger, Part};
+use crate::ledger::{Ledger, Part, last_call};
 use crate::{Act, CallId, Disturbance, Harm, History, Outcome, Violation};
 
 /// A call must end by its deadline, and agreeing on a failure takes time. So the library gives up a
@@ -164,12 +164,11 @@ impl<'a> Court<'a> {
     /// Whether anything explains the first failed collective of an attempt.
     ///
     /// Trouble in one collective may be settled only after that has committed, and then the next
-    /// one fails. So everything counts that has happened since the attempt before this one began.
+    /// one fails. So everything counts that has happened since all ranks last began an attempt.
     fn has_cause(&self, id: CallId, parts: &[Part<'_>]) -> bool {
-        let before = self.ledger.attempt_before(id);
-        let earlier = before
-            .into_iter()
-            .flat_map(|last| self.ledger.through(last));
+        let attempts = self.ledger.attempts_since_all_called(id);
+        let before = attempts.last().copied();
+        let earlier = attempts.iter().flat_map(|&last| self.ledger.through(last));
         let mut recent = earlier.clone().chain(self.ledger.through(id));
         let from = before.map_or(Time::ZERO, |last| self.ledger.attempt_began(last));
         let failures = parts.iter().filter(|part| part.is_failed());
@@ -178,11 +177,14 @@ impl<'a> Court<'a> {
             || self
                 .during(from, until)
                 .any(|it| matches!(it.harm, Harm::Killed(_)));
-        // Joining again and catching up are calls too, though histories leave them out.
+        // Joining and catching up are calls too, though histories leave them out.
         let errors = earlier.flatten().filter(|part| part.is_failed());
-        let recovering_from = errors.filter_map(Part::returned_at).min();
+        let joining_from = match before {
+            Some(_) => errors.filter_map(Part::returned_at).min(),
+            None => self.during(from, until).map(|it| it.from).min(),
+        };
         lost_a_member
-            || recovering_from.is_some_and(|at| until - at >= patience(parts[0].deadline))
+            || joining_from.is_some_and(|at| until - at + self.slack >= patience(parts[0].deadline))
             || recent.any(|parts| self.timed_out(parts, until))
     }
 
@@ -199,13 +201,7 @@ impl<'a> Court<'a> {
     /// Whether the network was at fault, or stragglers and pauses left too little of `patience`.
     fn was_held_up(&self, parts: &[Part<'_>], from: Time, patience: Duration) -> bool {
         let until = from + patience;
-        let all_called = parts.len() >= parts[0].problem.ranks as usize;
-        let last_call = parts
-            .iter()
-            .map(|part| part.called)
-            .max()
-            .filter(|_| all_called);
-        let mut stalls = vec![(from, last_call.unwrap_or(until))];
+        let mut stalls = vec![(from, last_call(parts).unwrap_or(until))];
         for disturbance in self.during(from, until) {
             match disturbance.harm {
                 Harm::Network | Harm::CutOff(_) => return true,

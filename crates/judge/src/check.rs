@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, last_call};
 use crate::{CallId, History, agreement, exactness};
 
 /// One way in which a history breaks a promise.
@@ -103,4 +103,17 @@ pub fn check(history: &History, slack: Duration) -> Findings {
     }
     findings.disagreed = agreement::check(history, &ledger, slack);
     findings
+}
+
+/// The collectives that were OK on some rank before every rank had made the call. That is wrong for
+/// a barrier, and for an all-reduce even if it is empty.
+pub fn overtakings(history: &History) -> Vec<Violation> {
+    let ledger = Ledger::new(&history.entries);
+    let overtaken = ledger.collectives.iter().filter_map(|(&id, parts)| {
+        let first = parts.iter().filter(|part| part.is_ok()).min_by_key(|part| part.returned_at())?;
+        let is_early = last_call(parts).is_none_or(|at| Some(at) > first.returned_at());
+        let what = format!("OK on rank {} before every rank had made the call", first.rank);
+        is_early.then_some(Violation { id, what })
+    });
+    overtaken.collect()
 }

@@ -123,11 +123,22 @@ impl<'a> Ledger<'a> {
         calls.map(|part| part.called).min().unwrap_or_default()
     }
 
-    pub fn attempt_before(&self, id: CallId) -> Option<CallId> {
+    /// The attempts before `id`'s, latest first, back to one that every rank took part in.
+    pub fn attempts_since_all_called(&self, id: CallId) -> Vec<CallId> {
         let own = (self.attempt_began(id), CallId { index: 0, ..id });
-        self.attempts
-            .range(..own)
-            .next_back()
-            .map(|&(_, last)| last)
+        let mut attempts = Vec::new();
+        for &(_, last) in self.attempts.range(..own).rev() {
+            attempts.push(last);
+            if self.through(last).next().is_some_and(|parts| last_call(parts).is_some()) {
+                break;
+            }
+        }
+        attempts
     }
+}
+
+/// When the last rank made its call, if all did.
+pub(crate) fn last_call(parts: &[Part<'_>]) -> Option<Time> {
+    let all_called = parts.len() >= parts.first()?.problem.ranks as usize;
+    parts.iter().map(|part| part.called).max().filter(|_| all_called)
 }

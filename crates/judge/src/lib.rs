@@ -27,7 +27,7 @@ mod table;
 mod traffic;
 
 pub use case::false_reroutes;
-pub use check::{Findings, Violation, check};
+pub use check::{Findings, Violation, check, overtakings};
 pub use history::{Act, Disturbance, Entry, Harm, History, Line, Outcome};
 pub use problem::{CallId, Inspection, Problem};
 pub use recording::{Observation, Recording, Sample, Steering};

@@ -10,8 +10,9 @@ use std::panic;
 use std::time::Duration;
 
 use graywire_judge::{
-    Disturbance, Entry, Findings, Harm, History, Recording, check, false_reroutes,
+    Disturbance, Entry, Harm, History, Recording, Violation, check, false_reroutes, overtakings,
 };
+use graywire_plan::Collective;
 use graywire_scenario::{Options, Scenario};
 use graywire_wire::Rank;
 use rayon::prelude::*;
@@ -115,7 +116,7 @@ impl Trial {
         tally.strikes = recording.changes.iter().filter(|change| change.on).count() as u64;
 
         let history = recording.history(&scenario);
-        tally.admit(&check(&history, recording.slack))?;
+        tally.admit(&Workload::of(&scenario), &history, recording.slack)?;
         for (index, (workload, entries)) in (1..).zip(beside) {
             let disturbances = history
                 .disturbances
@@ -126,7 +127,7 @@ impl Trial {
                 disturbances: disturbances.collect(),
                 ended: history.ended,
             };
-            let admitted = tally.admit(&check(&history, recording.slack));
+            let admitted = tally.admit(&workload, &history, recording.slack);
             admitted.map_err(|what| format!("communicator {index}, {what}"))?;
         }
         if let Some((index, step)) = stuck {
@@ -172,7 +173,10 @@ fn as_seen_by(members: &[Rank], disturbance: &Disturbance) -> Vec<Disturbance> {
 }
 
 impl Tally {
-    fn admit(&mut self, findings: &Findings) -> Result<(), String> {
+    fn admit(&mut self, workload: &Workload, history: &History, slack: Duration) -> Result<(), String> {
+        let mut findings = check(history, slack);
+        let synchronises = |it: &Violation| matches!(workload.calls[it.id.index as usize].0, Collective::Barrier | Collective::AllReduce);
+        findings.inexact.extend(overtakings(history).into_iter().filter(synchronises));
         self.calls += findings.calls;
         self.failed += findings.failed;
         self.fenced += findings.fenced;
