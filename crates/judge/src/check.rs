@@ -110,9 +110,15 @@ pub fn check(history: &History, slack: Duration) -> Findings {
 pub fn overtakings(history: &History) -> Vec<Violation> {
     let ledger = Ledger::new(&history.entries);
     let overtaken = ledger.collectives.iter().filter_map(|(&id, parts)| {
-        let first = parts.iter().filter(|part| part.is_ok()).min_by_key(|part| part.returned_at())?;
+        let first = parts
+            .iter()
+            .filter(|part| part.is_ok())
+            .min_by_key(|part| part.returned_at())?;
         let is_early = last_call(parts).is_none_or(|at| Some(at) > first.returned_at());
-        let what = format!("OK on rank {} before every rank had made the call", first.rank);
+        let what = format!(
+            "OK on rank {} before every rank had made the call",
+            first.rank
+        );
         is_early.then_some(Violation { id, what })
     });
     overtaken.collect()

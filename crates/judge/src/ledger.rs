@@ -129,7 +129,11 @@ impl<'a> Ledger<'a> {
         let mut attempts = Vec::new();
         for &(_, last) in self.attempts.range(..own).rev() {
             attempts.push(last);
-            if self.through(last).next().is_some_and(|parts| last_call(parts).is_some()) {
+            if self
+                .through(last)
+                .next()
+                .is_some_and(|parts| last_call(parts).is_some())
+            {
                 break;
             }
         }
@@ -140,5 +144,9 @@ impl<'a> Ledger<'a> {
 /// When the last rank made its call, if all did.
 pub(crate) fn last_call(parts: &[Part<'_>]) -> Option<Time> {
     let all_called = parts.len() >= parts.first()?.problem.ranks as usize;
-    parts.iter().map(|part| part.called).max().filter(|_| all_called)
+    parts
+        .iter()
+        .map(|part| part.called)
+        .max()
+        .filter(|_| all_called)
 }

@@ -113,12 +113,17 @@ impl Executor {
         let Some(pending) = self.pending.get_mut((number - self.first) as usize) else {
             return;
         };
-        let tasks = planner.plan(pen.roster.me, &pending.call.shape(pen.roster, number));
+        let call = if pending.call.is_rendezvous() {
+            &Call::RENDEZVOUS
+        } else {
+            &pending.call
+        };
+        let tasks = planner.plan(pen.roster.me, &call.shape(pen.roster, number));
         if tasks.is_empty() {
             self.progress
                 .push_back(Progress::Held(number, pending.stamp));
         }
-        pending.run = Some(Run::new(tasks, pending.call.reduction(pen.roster)));
+        pending.run = Some(Run::new(tasks, call.reduction(pen.roster)));
         self.planned += 1;
         for (from, label, bytes) in self.early.remove(&number).unwrap_or_default() {
             self.handle_piece(from, label, bytes, pen);
@@ -214,6 +219,7 @@ impl Executor {
         let (number, me) = (self.first + index as u64, pen.roster.me);
         let Pending {
             run: Some(run),
+            call,
             stamp,
             buffers,
             ..
@@ -226,7 +232,12 @@ impl Executor {
                 *self.owed.entry(peer).or_default() += piece.bytes.len();
             }
         };
-        let Ok((task, piece)) = run.execute(pace, buffers.input(), &*self.heap, repay) else {
+        let input = if call.is_rendezvous() {
+            &[0]
+        } else {
+            buffers.input()
+        };
+        let Ok((task, piece)) = run.execute(pace, input, &*self.heap, repay) else {
             return self.progress.push_back(Progress::Misfit(number, me));
         };
 

@@ -27,10 +27,12 @@ impl Landing {
         Pending {
             ticket,
             buffers,
+            call,
             run,
             ..
         }: Pending,
     ) {
+        let run = run.filter(|_| !call.is_rendezvous());
         let pieces = run.map(|run| run.kept).unwrap_or_default();
         self.queue.push_back(Committed {
             seq,

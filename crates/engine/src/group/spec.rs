@@ -1,7 +1,7 @@
 //! Checks a call, and derives from it what the planner and the voter need.
 
 use graywire_plan::{Collective, Member, Shape};
-use graywire_sum::Reduction;
+use graywire_sum::{Dtype, Op, Reduction, SumMode};
 use graywire_wire::Key;
 
 use super::roster::Roster;
@@ -31,6 +31,25 @@ impl Call {
         }
         Ok(())
     }
+
+    /// Whether the call has no data, and yet must not succeed before every member has made it.
+    ///
+    /// Votes cannot show that: when an epoch ends without its root, the record rests on the votes of
+    /// some members only. So such a call runs [`Self::RENDEZVOUS`], which nobody can hold early.
+    pub(super) fn is_rendezvous(&self) -> bool {
+        self.collective == Collective::Barrier
+            || self.collective == Collective::AllReduce && self.elements == 0
+    }
+
+    /// An all-reduce of one byte, whose result is thrown away.
+    pub(super) const RENDEZVOUS: Self = Self {
+        collective: Collective::AllReduce,
+        elements: 1,
+        dtype: Dtype::U8,
+        op: Op::Max,
+        sum: SumMode::Ordered,
+        step: None,
+    };
 
     pub(super) fn reduction(&self, roster: &Roster) -> Reduction {
         Reduction {

@@ -63,9 +63,10 @@ fn an_exit_fails_the_step_at_once_and_a_replacement_resumes_it() {
 fn a_root_that_dies_having_told_only_some_leaves_the_step_ok_everywhere() {
     let mut job = Job::new(2, 3);
     job.muted.insert((0, 1));
-    let barrier = || Request::Collective(call(Collective::Barrier, 0), buffers(&[], 0));
+    // It moves no piece, so the commit is all that rank 1 misses.
+    let empty = || Request::Collective(call(Collective::Broadcast(0), 0), buffers(&[], 0));
     let tickets: Vec<_> = (0..6)
-        .map(|rank| job.submit(rank, GroupId::WORLD, barrier()))
+        .map(|rank| job.submit(rank, GroupId::WORLD, empty()))
         .collect();
     assert_eq!(job.wait(tickets[5]).result, Ok(Done::Finished));
     job.kill(0);

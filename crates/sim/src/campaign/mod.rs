@@ -173,10 +173,22 @@ fn as_seen_by(members: &[Rank], disturbance: &Disturbance) -> Vec<Disturbance> {
 }
 
 impl Tally {
-    fn admit(&mut self, workload: &Workload, history: &History, slack: Duration) -> Result<(), String> {
+    fn admit(
+        &mut self,
+        workload: &Workload,
+        history: &History,
+        slack: Duration,
+    ) -> Result<(), String> {
         let mut findings = check(history, slack);
-        let synchronises = |it: &Violation| matches!(workload.calls[it.id.index as usize].0, Collective::Barrier | Collective::AllReduce);
-        findings.inexact.extend(overtakings(history).into_iter().filter(synchronises));
+        let synchronises = |it: &Violation| {
+            matches!(
+                workload.calls[it.id.index as usize].0,
+                Collective::Barrier | Collective::AllReduce
+            )
+        };
+        findings
+            .inexact
+            .extend(overtakings(history).into_iter().filter(synchronises));
         self.calls += findings.calls;
         self.failed += findings.failed;
         self.fenced += findings.fenced;
