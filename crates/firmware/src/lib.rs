@@ -23,7 +23,7 @@ use graywire_link::Config;
 pub const PRIVATE_BYTES: usize = 32_768;
 
 /// Room for datagrams on their way in and out, and for what describes them to the kernel.
-const CARRIER_BYTES: usize = 5 << 20;
+const CARRIER_BYTES: usize = 1 << 20;
 
 /// The size of the shared mapping for a switch whose `config` passes its check.
 pub fn shared_bytes(config: &Config) -> usize {

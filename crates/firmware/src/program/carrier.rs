@@ -8,12 +8,15 @@ use graywire_wire::Time;
 use graywire_wire::datagram::{Envelope, Gaps, MAX_BYTES, PREFIX_BYTES};
 
 use super::memory::Shared;
-use super::socket::{Address, BATCH, Inbox, Outbox};
+use super::socket::{Address, Datagram, INBOX_DATAGRAMS, Inbox, Outbox};
 use super::sys;
 use crate::message::Boot;
 
 /// A datagram can arrive while its batch is being read. A stamp later than this is a clock that was set.
 const MOST_AHEAD: Duration = Duration::from_millis(10);
+
+/// After this many, frames are sent before more are read, so that a flood cannot stop the loop.
+const MOST_DATAGRAMS: usize = 256;
 
 struct Peer {
     address: Address,
@@ -70,7 +73,7 @@ impl Carrier {
             open: None,
         };
         // The socket outlives a switch, and what was sent to a dead one is gone.
-        while carrier.inbox.receive().len() == BATCH {}
+        while carrier.inbox.receive().len() == INBOX_DATAGRAMS {}
         carrier
     }
 
@@ -80,8 +83,8 @@ impl Carrier {
         }
     }
 
-    /// Gives the chassis a batch of what has arrived since `earliest`, each frame at the time when
-    /// the kernel took it in. So it makes no difference how long this process slept.
+    /// Gives the chassis what has arrived since `earliest`, each frame at the time when the kernel
+    /// took it in. So it makes no difference how long this process slept.
     pub(super) fn receive(
         &mut self,
         chassis: &mut Chassis<Shared>,
@@ -89,35 +92,34 @@ impl Carrier {
         now: Time,
     ) -> Intake {
         let wall_ahead_ns = sys::wall_clock_ns().wrapping_sub(now.0);
-        let batch = self.inbox.receive();
-        let (datagrams, mut strangers, mut at) = (batch.len(), 0, now);
-        for datagram in batch {
-            let stamp = datagram
-                .stamp_ns
-                .map(|it| Time(it.wrapping_sub(wall_ahead_ns)));
-            at = stamp
-                .filter(|&it| it < now + MOST_AHEAD)
-                .unwrap_or(now)
-                .max(earliest);
-            let Some((envelope, frames)) = Envelope::open(datagram.bytes) else {
-                strangers += 1;
-                continue;
-            };
-            let peer = self.peers.get_mut(envelope.link as usize);
-            let Some(peer) = peer.filter(|it| it.is(datagram.from)) else {
-                strangers += 1;
-                continue;
-            };
-            if let Some(missed) = peer.gaps.admit(&envelope, frames.clone().count() as u32) {
-                chassis.handle_missed(envelope.link, missed);
-                frames.for_each(|frame| chassis.handle_frame(at, envelope.link, frame));
+        let mut intake = Intake {
+            complete_until: now,
+            datagrams: 0,
+            strangers: 0,
+        };
+        loop {
+            let batch = self.inbox.receive();
+            let (count, mut at) = (batch.len(), now);
+            for datagram in batch {
+                let stamp = datagram
+                    .stamp_ns
+                    .map(|it| Time(it.wrapping_sub(wall_ahead_ns)));
+                at = stamp
+                    .filter(|&it| it < now + MOST_AHEAD)
+                    .unwrap_or(now)
+                    .max(earliest);
+                intake.strangers += u64::from(unpack(self.peers, chassis, at, &datagram).is_none());
             }
-        }
-        let complete_until = if datagrams == BATCH { at.min(now) } else { now };
-        Intake {
-            complete_until,
-            datagrams,
-            strangers,
+            intake.datagrams += count;
+            if count < INBOX_DATAGRAMS || at > now {
+                return intake;
+            }
+            if intake.datagrams >= MOST_DATAGRAMS {
+                return Intake {
+                    complete_until: at,
+                    ..intake
+                };
+            }
         }
     }
 
@@ -151,4 +153,23 @@ impl Carrier {
         self.outbox.append(&peer.envelope.to_bytes());
         self.open = Some(port);
     }
+}
+
+/// `None` if the datagram is no neighbour's.
+fn unpack(
+    peers: &mut [Peer],
+    chassis: &mut Chassis<Shared>,
+    at: Time,
+    datagram: &Datagram<'_>,
+) -> Option<()> {
+    let (envelope, frames) = Envelope::open(datagram.bytes)?;
+    let port = envelope.link;
+    let peer = peers
+        .get_mut(port as usize)
+        .filter(|it| it.is(datagram.from))?;
+    if let Some(missed) = peer.gaps.admit(&envelope, frames.clone().count() as u32) {
+        chassis.handle_missed(port, missed);
+        frames.for_each(|frame| chassis.handle_frame(at, port, frame));
+    }
+    Some(())
 }

@@ -10,8 +10,9 @@ use linux_raw_sys::net::{AF_INET, AF_INET6, cmsghdr, mmsghdr, msghdr};
 use super::memory::Shared;
 use super::sys;
 
-/// Datagrams in a batch.
-pub(super) const BATCH: usize = 64;
+/// Datagrams read at once: few, so that their frames are still cached when they are copied out.
+pub(super) const INBOX_DATAGRAMS: usize = 8;
+const OUTBOX_DATAGRAMS: usize = 64;
 
 /// Room for any datagram. The odd cache line keeps their heads from sharing one cache set.
 const DATAGRAM_ROOM: usize = 65_536 + 64;
@@ -78,12 +79,12 @@ struct Batch {
 }
 
 impl Batch {
-    fn new(shared: &mut Shared, bytes: usize) -> Self {
+    fn new(shared: &mut Shared, datagrams: usize, bytes: usize) -> Self {
         // SAFETY: these are C structures of integers and pointers, for which zeros are valid.
         unsafe {
             Self {
-                headers: shared.slice(BATCH, |_| core::mem::zeroed()),
-                parts: shared.slice(BATCH, |_| core::mem::zeroed()),
+                headers: shared.slice(datagrams, |_| core::mem::zeroed()),
+                parts: shared.slice(datagrams, |_| core::mem::zeroed()),
                 bytes: shared.zeroed(bytes),
             }
         }
@@ -130,8 +131,8 @@ impl Inbox {
     pub(super) fn new(shared: &mut Shared) -> Self {
         sys::ask_for_timestamps();
         Self {
-            batch: Batch::new(shared, BATCH * DATAGRAM_ROOM),
-            filled: BATCH,
+            batch: Batch::new(shared, INBOX_DATAGRAMS, INBOX_DATAGRAMS * DATAGRAM_ROOM),
+            filled: INBOX_DATAGRAMS,
         }
     }
 
@@ -167,7 +168,7 @@ pub(super) struct Outbox {
 impl Outbox {
     pub(super) fn new(shared: &mut Shared) -> Self {
         Self {
-            batch: Batch::new(shared, OUTBOX_BYTES),
+            batch: Batch::new(shared, OUTBOX_DATAGRAMS, OUTBOX_BYTES),
             count: 0,
             open_at: 0,
             end: 0,
@@ -176,7 +177,7 @@ impl Outbox {
 
     /// Begins another datagram.
     pub(super) fn open(&mut self, to: Address) {
-        if self.count == BATCH || self.end + DATAGRAM_ROOM > OUTBOX_BYTES {
+        if self.count == OUTBOX_DATAGRAMS || self.end + DATAGRAM_ROOM > OUTBOX_BYTES {
             self.flush();
         }
         self.close();
