@@ -9,7 +9,7 @@
 pub struct Isa(Level);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Level {
+pub(crate) enum Level {
     Portable,
     #[cfg(target_arch = "x86_64")]
     Avx2,
@@ -44,6 +44,11 @@ impl Isa {
             #[cfg(target_arch = "x86_64")]
             Level::Avx512 => "avx512",
         }
+    }
+
+    #[inline(always)]
+    pub(crate) fn level(self) -> Level {
+        self.0
     }
 
     /// Runs `work`, compiled for this instruction set. Only inlined code is, so `work` and the loops

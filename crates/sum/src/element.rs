@@ -2,6 +2,8 @@
 //!
 //! The 16-bit floats are converted here, without branches, so that loops over them vectorise.
 
+use num_traits::{PrimInt, WrappingSub};
+
 /// A type that buffers hold.
 pub trait Element {
     /// The size of one.
@@ -20,6 +22,13 @@ pub trait Float: Element<Value: Into<f64>> {
     /// Whether it is `f64`, which leaves no bits to spare in the words that sums are kept in.
     const FILLS_WORD: bool = Self::BYTES == 8;
 
+    /// The stored bits of the mantissa.
+    const FRACTION_BITS: u32;
+    /// The unsigned integer of the same size.
+    type Bits: PrimInt + WrappingSub + Into<u64>;
+
+    /// Reads one's bits, less the sign.
+    fn magnitude(bytes: &[u8]) -> Self::Bits;
     /// Rounds `value` once, to nearest even, and writes it.
     fn store_rounded(value: f64, bytes: &mut [u8]);
 }
@@ -154,8 +163,16 @@ fn to_odd_f32(value: f64) -> f32 {
 }
 
 macro_rules! floats {
-    ($($type:ty: $narrow:expr),*) => {$(
+    ($($type:ty: $bits:ty, $fraction_bits:expr, $narrow:expr;)*) => {$(
         impl Float for $type {
+            const FRACTION_BITS: u32 = $fraction_bits;
+            type Bits = $bits;
+
+            #[inline(always)]
+            fn magnitude(bytes: &[u8]) -> $bits {
+                <$bits>::from_le_bytes(array(bytes)) & <$bits>::MAX >> 1
+            }
+
             #[inline(always)]
             fn store_rounded(value: f64, bytes: &mut [u8]) {
                 Self::store($narrow(value), bytes);
@@ -164,4 +181,9 @@ macro_rules! floats {
     )*};
 }
 
-floats!(f64: std::convert::identity, f32: |x| x as f32, Bf16: to_odd_f32, F16: to_odd_f32);
+floats! {
+    f64: u64, 52, std::convert::identity;
+    f32: u32, 23, |value| value as f32;
+    Bf16: u16, 7, to_odd_f32;
+    F16: u16, 10, to_odd_f32;
+}

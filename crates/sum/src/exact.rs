@@ -11,14 +11,14 @@
 use std::marker::PhantomData;
 
 use crate::element::Float;
-use crate::expansion::{BLOCK, Expansion, Layer, counts, two_sum};
-use crate::wide::{Rounding, Wide};
-use crate::{Isa, Malformed, Operand, layer};
+use crate::expansion::{BLOCK, Expansion, Layer};
+use crate::round::round;
+use crate::{Isa, Malformed, Operand, layer, plain};
 
 /// A finite `f64` of 2^960 or more is a *giant*. Giants are scaled down and summed apart, so that no
 /// sum overflows on the way to a result that does not.
 const GIANT: f64 = f64::from_bits((1023 + 960) << 52);
-const GIANT_SCALE: usize = 64;
+pub const GIANT_SCALE: usize = 64;
 const GIANT_FACTOR: f64 = 1.0 / (1u128 << GIANT_SCALE) as f64;
 
 /// Writes the partial if it fits in `out`, and returns its length either way.
@@ -96,29 +96,49 @@ impl<'a, T: Float> Fold<'a, T> {
         self.giants.clear();
         self.isa.run(
             #[inline(always)]
-            || {
-                for input in &mut self.plain {
-                    let bytes = input.split_off(..count * T::BYTES).ok_or(Malformed)?;
-                    self.words.0[count..].fill(0.0);
-                    for (word, bytes) in self.words.0.iter_mut().zip(bytes.chunks_exact(T::BYTES)) {
-                        *word = T::load(bytes).into();
-                    }
+            || self.add_plain(count),
+        );
+        self.isa.run(
+            #[inline(always)]
+            || self.add_encoded(count),
+        )
+    }
+
+    #[inline(always)]
+    fn add_plain(&mut self, count: usize) {
+        for group in self.plain.chunks_mut(plain::GROUP) {
+            if !T::FILLS_WORD && count == BLOCK && plain::sum::<T>(group, &mut self.words) {
+                self.sums.add(0, &mut self.words);
+            } else {
+                for input in &*group {
+                    load::<T>(input, &mut self.words);
                     if T::FILLS_WORD {
                         set_giants_apart(&mut self.words, &mut self.giants);
                     }
                     self.sums.add(0, &mut self.words);
                 }
-                for input in &mut self.encoded {
-                    if add_encoded(input, count, &mut self.words, &mut self.sums)? == 0 {
-                        return Err(Malformed);
-                    }
-                    if T::FILLS_WORD {
-                        add_encoded(input, count, &mut self.words, &mut self.giants)?;
-                    }
+            }
+            for input in group {
+                *input = &input[count * T::BYTES..];
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn add_encoded(&mut self, count: usize) -> Result<(), Malformed> {
+        for input in &mut self.encoded {
+            let expansions = [&mut self.sums, &mut self.giants];
+            for sums in expansions.into_iter().take(1 + usize::from(T::FILLS_WORD)) {
+                for depth in 0..*input.split_off_first().ok_or(Malformed)? {
+                    layer::decode(self.isa, input, count, &mut self.words)?;
+                    // Errors stay out of the top layer, where a +0 would erase the sign of a -0.
+                    sums.add(usize::from(depth > 0), &mut self.words);
                 }
-                Ok(())
-            },
-        )
+            }
+        }
+        (!self.sums.layers().is_empty())
+            .then_some(())
+            .ok_or(Malformed)
     }
 
     fn end(&self) -> Result<(), Malformed> {
@@ -145,21 +165,15 @@ fn set_giants_apart(words: &mut Layer, giants: &mut Expansion) {
     }
 }
 
-/// Adds the layers at the front of `input` to `sums`, and returns how many there were.
+/// Widens the first block of `input`, or what is left of one.
 #[inline(always)]
-fn add_encoded(
-    input: &mut &[u8],
-    count: usize,
-    words: &mut Layer,
-    sums: &mut Expansion,
-) -> Result<u8, Malformed> {
-    let &layers = input.split_off_first().ok_or(Malformed)?;
-    for depth in 0..layers {
-        layer::decode(input, count, words)?;
-        // Errors stay out of the top layer, where a +0 would erase the sign of a -0.
-        sums.add(usize::from(depth > 0), words);
+fn load<T: Float>(input: &[u8], words: &mut Layer) {
+    if input.len() < BLOCK * T::BYTES {
+        *words = Layer::ZERO;
     }
-    Ok(layers)
+    for (word, bytes) in words.0.iter_mut().zip(input.chunks_exact(T::BYTES)) {
+        *word = T::load(bytes).into();
+    }
 }
 
 /// Counts every byte, and keeps those that fit.
@@ -182,7 +196,7 @@ impl Writer<'_> {
             let encode = |room: &mut _| {
                 isa.run(
                     #[inline(always)]
-                    || layer::encode(words, count, room),
+                    || layer::encode(isa, words, count, room),
                 )
             };
             match self
@@ -199,50 +213,5 @@ impl Writer<'_> {
             }
         }
         Ok(())
-    }
-}
-
-/// Rounds one block.
-#[inline(always)]
-fn round<T: Float>(sums: &[Layer], giants: &[Layer], divisor: u32, out: &mut [u8]) {
-    let top = &sums[0].0;
-    let second = &sums.get(1).unwrap_or(&Layer::ZERO).0;
-    for ((&top, &second), out) in top.iter().zip(second).zip(out.chunks_exact_mut(T::BYTES)) {
-        let (sum, error) = two_sum(top, second);
-        let bits = sum.to_bits();
-        let overshot = (bits ^ error.to_bits()) >> 63;
-        let odd = f64::from_bits(bits.wrapping_sub(overshot) | 1);
-        let sum = if !T::FILLS_WORD && counts(error) {
-            odd
-        } else {
-            sum
-        };
-        let sum = if second == 0.0 { top } else { sum };
-        T::store_rounded(sum / f64::from(divisor), out);
-    }
-    let all = (T::FILLS_WORD && divisor > 1) || divisor >= 1 << 26;
-    if !all && sums.len() <= 2 && giants.is_empty() {
-        return;
-    }
-    for (index, out) in out.chunks_exact_mut(T::BYTES).enumerate() {
-        let deep = sums
-            .iter()
-            .skip(2)
-            .chain(giants)
-            .any(|layer| layer.0[index] != 0.0);
-        if top[index].is_finite() && (deep || (all && (top[index] != 0.0 || second[index] != 0.0)))
-        {
-            let mut wide = Wide::ZERO;
-            sums.iter().for_each(|layer| wide.add(layer.0[index], 0));
-            giants
-                .iter()
-                .for_each(|layer| wide.add(layer.0[index], GIANT_SCALE));
-            let rounding = if T::FILLS_WORD {
-                Rounding::NearestEven
-            } else {
-                Rounding::Odd
-            };
-            T::store_rounded(wide.quotient(divisor, rounding), out);
-        }
     }
 }

@@ -18,6 +18,11 @@ pub struct Layer(pub [f64; BLOCK]);
 
 impl Layer {
     pub const ZERO: Self = Self([0.0; BLOCK]);
+
+    #[inline(always)]
+    pub fn bits_mut(&mut self) -> &mut [u64; BLOCK] {
+        bytemuck::cast_mut(&mut self.0)
+    }
 }
 
 /// The rounded sum, and what the rounding lost (Knuth's TwoSum). The loss is NaN if the sum is not
@@ -54,17 +59,26 @@ impl Expansion {
     #[inline(always)]
     pub fn add(&mut self, depth: usize, words: &mut Layer) {
         for layer in self.layers.iter_mut().skip(depth) {
-            let mut lost = false;
+            let mut lost = 0;
             for (sum, word) in layer.0.iter_mut().zip(&mut words.0) {
-                let error;
-                (*sum, error) = two_sum(*sum, *word);
-                *word = if counts(error) { error } else { 0.0 };
-                lost |= counts(error);
+                (*sum, *word) = two_sum(*sum, *word);
+                lost |= word.to_bits();
             }
-            if !lost {
+            if lost << 1 == 0 || !keep_numbers(words) {
                 return;
             }
         }
         self.layers.push(words.clone());
     }
+}
+
+/// Zeroes the NaNs that sums which are not finite leave as errors. Returns whether anything is left.
+#[inline(always)]
+fn keep_numbers(errors: &mut Layer) -> bool {
+    let mut left = 0;
+    for error in &mut errors.0 {
+        *error = if counts(*error) { *error } else { 0.0 };
+        left |= error.to_bits();
+    }
+    left != 0
 }

@@ -2,24 +2,30 @@
 //!
 //! A sum of a few floats needs more bits than one of them, but far fewer than an `f64` has, and how
 //! many differs from element to element. So each word's exponent is narrowed to the range that its
-//! block uses, and the zero bytes at the end of its mantissa are left out.
+//! block uses, and the zero bytes at the end of its mantissa are left out. The block names the four
+//! lengths that suit it best, and each word takes the shortest that holds it.
 //!
 //! ```text
 //! packed:  exponent bits (1..=11): u8 | least exponent - 1: u16 | four lengths: 4 x u4
-//!          | which length each word has: elements x u2 | the words' leading bytes
+//!          | codes, two bits a word, that say which length | the words' leading bytes
 //! sparse:  0: u8 | count: u8 | count x (index: u8, word: f64)
 //! ```
+//!
+//! Of `n` bytes of codes, byte `i` holds those of words `i`, `i + n`, `i + 2n` and `i + 3n`.
 
-use crate::Malformed;
 use crate::expansion::{BLOCK, Layer};
+use crate::shuffle::{self, BODY_BYTES};
+use crate::{Isa, Malformed};
 
-/// The most that [`encode`] writes, with room to store whole vectors at the end.
-pub const MAX_BYTES: usize = HEADER_BYTES + BLOCK / 4 + 8 * BLOCK + 64;
+/// The room that [`encode`] needs.
+pub const MAX_BYTES: usize = HEADER_BYTES + BLOCK / 4 + BODY_BYTES;
 
 const HEADER_BYTES: usize = 5;
 const SPARSE: u8 = 0;
 const ENTRY_BYTES: usize = 9;
 const SIGN: u64 = 1 << 63;
+const MAX_EXPONENT: u16 = 0x7ff;
+const CANONICAL_NAN: u64 = 0x7ff8 << 48;
 
 /// The range of exponents in a block.
 #[derive(Clone, Copy)]
@@ -36,11 +42,11 @@ impl Window {
         let (mut below_least, mut most) = (u64::MAX, 0);
         for word in &words.0 {
             // Zero wraps round, and so does not count as the least.
-            below_least = below_least.min(word.abs().to_bits().wrapping_sub(1));
-            most = most.max(word.abs().to_bits());
+            below_least = below_least.min((word.to_bits() << 1).wrapping_sub(1));
+            most = most.max(word.to_bits() << 1);
         }
-        let base = (below_least.wrapping_add(1) >> 52).saturating_sub(1);
-        let bits = ((most >> 52) - base).max(1).ilog2() + 1;
+        let base = (below_least.wrapping_add(1) >> 53).saturating_sub(1);
+        let bits = ((most >> 53) - base).max(1).ilog2() + 1;
         Self {
             base: base as u16,
             bits: bits as u8,
@@ -48,63 +54,143 @@ impl Window {
     }
 
     #[inline(always)]
-    fn narrow(self, word: f64) -> u64 {
-        let magnitude = word
-            .abs()
-            .to_bits()
-            .saturating_sub(u64::from(self.base) << 52);
-        word.to_bits() & SIGN | magnitude << (11 - self.bits)
+    fn narrow(self, word: u64) -> u64 {
+        let magnitude = (word & !SIGN).saturating_sub(u64::from(self.base) << 52);
+        word & SIGN | magnitude << (11 - self.bits)
     }
 
     #[inline(always)]
-    fn widen(self, narrow: u64) -> f64 {
+    fn widen(self, narrow: u64) -> u64 {
         let magnitude = (narrow & !SIGN) >> (11 - self.bits);
         let base = if magnitude == 0 {
             0
         } else {
             u64::from(self.base) << 52
         };
-        f64::from_bits(narrow & SIGN | magnitude.wrapping_add(base))
+        narrow & SIGN | magnitude.wrapping_add(base)
     }
 }
 
-/// Writes the first `elements` of `words`, whose others are zero, and returns the length.
+/// Whether a word whose nonzero bytes are `occupied` needs more than its leading `length`.
 #[inline(always)]
-pub fn encode(words: &Layer, elements: usize, out: &mut [u8; MAX_BYTES]) -> usize {
-    let window = Window::around(words);
-    let mut narrow = [0; BLOCK];
-    let mut needs = [0; BLOCK];
-    for index in 0..BLOCK {
-        narrow[index] = window.narrow(words.0[index]);
-        needs[index] = 8 - (narrow[index].trailing_zeros() / 8) as u8;
+fn exceeds(occupied: u8, length: u8) -> bool {
+    occupied & 0xffu8.unbounded_shr(length.into()) != 0
+}
+
+/// Four lengths, ascending, and the bytes that the first `elements` words take with them.
+#[inline(always)]
+fn choose_lengths(occupancy: &[u8; BLOCK], elements: usize) -> ([u8; 4], usize) {
+    // Each length that some word needs, and how many do.
+    let (mut classes, mut count) = ([(0, 0); 9], 0);
+    let mut left = elements;
+    for length in 0..=8 {
+        // A whole block's count would not fit the byte that makes counting fast.
+        let tally = |half: &[u8]| {
+            half.iter()
+                .map(|&word| u8::from(exceeds(word, length)))
+                .fold(0, u8::wrapping_add)
+        };
+        let longer = usize::from(tally(&occupancy[..BLOCK / 2]))
+            + usize::from(tally(&occupancy[BLOCK / 2..]));
+        classes[count] = (length, left - longer);
+        count += usize::from(longer < left);
+        left = longer;
+        if left == 0 {
+            break;
+        }
     }
-    let present = needs.iter().filter(|&&need| need > 0).count();
+    while count > 4 {
+        let waste = |&at: &usize| classes[at].1 * usize::from(classes[at + 1].0 - classes[at].0);
+        let cheapest = (0..count - 1).min_by_key(waste).unwrap_or(0);
+        classes[cheapest + 1].1 += classes[cheapest].1;
+        classes.copy_within(cheapest + 1.., cheapest);
+        count -= 1;
+    }
+    let bytes = classes[..count]
+        .iter()
+        .map(|&(length, words)| usize::from(length) * words)
+        .sum();
+    (
+        std::array::from_fn(|code| classes[code.min(count - 1)].0),
+        bytes,
+    )
+}
+
+/// The length of each of the first `elements` words, and zero for the others.
+#[inline(always)]
+fn lengths_of(codes: &[u8; BLOCK / 4], table: [u8; 4], elements: usize) -> [u8; BLOCK] {
+    let mut lengths = [0; BLOCK];
+    for quarter in 0..4 {
+        let (low, high) = (1 << (2 * quarter), 2 << (2 * quarter));
+        let lengths = &mut lengths[quarter * elements.div_ceil(4)..][..BLOCK / 4];
+        for (length, &code) in lengths.iter_mut().zip(codes) {
+            let short = if code & low == 0 { table[0] } else { table[1] };
+            let long = if code & low == 0 { table[2] } else { table[3] };
+            *length = if code & high == 0 { short } else { long };
+        }
+    }
+    if elements < BLOCK {
+        lengths[elements..].fill(0);
+    }
+    lengths
+}
+
+/// Writes the first `elements` of `words`, whose others are +0, and returns the length.
+#[inline(always)]
+pub fn encode(isa: Isa, words: &Layer, elements: usize, out: &mut [u8; MAX_BYTES]) -> usize {
+    let window = Window::around(words);
+    let mut narrow = Layer::ZERO;
+    for (narrow, word) in narrow.bits_mut().iter_mut().zip(&words.0) {
+        *narrow = window.narrow(word.to_bits());
+    }
+    // Which payload a NaN inherits is up to the processor, and the bytes must not be.
+    if window.base + (1 << window.bits) > MAX_EXPONENT {
+        for (narrow, word) in narrow.bits_mut().iter_mut().zip(&words.0) {
+            *narrow = if word.is_nan() {
+                window.narrow(CANONICAL_NAN)
+            } else {
+                *narrow
+            };
+        }
+    }
+    let occupancy = shuffle::occupancy(isa, narrow.bits_mut());
+    let (table, body_bytes) = choose_lengths(&occupancy, elements);
     let stride = elements.div_ceil(4);
-    if present * (ENTRY_BYTES - 3) < stride + 3 {
+    let packed_bytes = HEADER_BYTES + stride + body_bytes;
+    let present = || occupancy.iter().filter(|&&word| word != 0).count();
+    if body_bytes < BLOCK && 2 + present() * ENTRY_BYTES < packed_bytes {
         return encode_sparse(words, out);
     }
-    let lengths = choose_lengths(&needs[..elements]);
-    out[0] = window.bits;
-    out[1..3].copy_from_slice(&window.base.to_le_bytes());
-    out[3..5].copy_from_slice(&[lengths[0] | lengths[1] << 4, lengths[2] | lengths[3] << 4]);
-    out[HEADER_BYTES..][..stride].fill(0);
-    let mut end = HEADER_BYTES + stride;
-    for index in 0..elements {
-        let code = lengths[..3]
-            .iter()
-            .filter(|&&length| needs[index] > length)
-            .count();
-        out[HEADER_BYTES + index / 4] |= (code as u8) << (index % 4 * 2);
-        let kept = narrow[index].unbounded_shr(64 - 8 * u32::from(lengths[code]));
-        out[end..end + 8].copy_from_slice(&kept.to_le_bytes());
-        end += usize::from(lengths[code]);
-    }
-    end
-}
 
-fn choose_lengths(needs: &[u8]) -> [u8; 4] {
-    let most = needs.iter().copied().max().unwrap_or(0);
-    [3, 2, 1, 0].map(|less| most.saturating_sub(less))
+    let mut codes = [0; BLOCK / 4];
+    for quarter in 0..4 {
+        for (code, &word) in codes
+            .iter_mut()
+            .zip(&occupancy[quarter * stride..][..BLOCK / 4])
+        {
+            let beyond = |at: usize| u8::from(exceeds(word, table[at]));
+            *code |= (beyond(0) + beyond(1) + beyond(2)) << (2 * quarter);
+        }
+    }
+    let [base_low, base_high] = window.base.to_le_bytes();
+    let header = [
+        window.bits,
+        base_low,
+        base_high,
+        table[0] | table[1] << 4,
+        table[2] | table[3] << 4,
+    ];
+    out[..HEADER_BYTES].copy_from_slice(&header);
+    out[HEADER_BYTES..][..BLOCK / 4].copy_from_slice(&codes);
+    if let Some(body) = out[HEADER_BYTES + stride..].first_chunk_mut() {
+        shuffle::squeeze(
+            isa,
+            narrow.bits_mut(),
+            &lengths_of(&codes, table, elements),
+            body,
+        );
+    }
+    packed_bytes
 }
 
 fn encode_sparse(words: &Layer, out: &mut [u8; MAX_BYTES]) -> usize {
@@ -123,40 +209,56 @@ fn encode_sparse(words: &Layer, out: &mut [u8; MAX_BYTES]) -> usize {
     end
 }
 
-/// Takes one layer of `elements` words from the front of `input`. The other words become zero.
+/// Takes one layer of `elements` words from the front of `input`. The other words become +0.
 #[inline(always)]
-pub fn decode(input: &mut &[u8], elements: usize, words: &mut Layer) -> Result<(), Malformed> {
-    let &bits = input.split_off_first().ok_or(Malformed)?;
-    words.0.fill(0.0);
-    if bits == SPARSE {
-        let count = usize::from(*input.split_off_first().ok_or(Malformed)?);
-        let entries = input.split_off(..count * ENTRY_BYTES).ok_or(Malformed)?;
-        for &[index, ref word @ ..] in entries.as_chunks::<ENTRY_BYTES>().0 {
-            let slot = words.0[..elements].get_mut(usize::from(index));
-            *slot.ok_or(Malformed)? = f64::from_le_bytes(*word);
-        }
-        return Ok(());
+pub fn decode(
+    isa: Isa,
+    input: &mut &[u8],
+    elements: usize,
+    words: &mut Layer,
+) -> Result<(), Malformed> {
+    if input.first() == Some(&SPARSE) {
+        return decode_sparse(input, elements, words);
     }
-    let header = input.split_off(..HEADER_BYTES - 1).ok_or(Malformed)?;
+    // Vectors read past the layer's end, so near the end of the input they are given a copy.
+    let mut padded;
+    let bytes: &[u8; MAX_BYTES] = match input.first_chunk() {
+        Some(bytes) => bytes,
+        None => {
+            padded = [0; MAX_BYTES];
+            padded[..input.len()].copy_from_slice(input);
+            &padded
+        }
+    };
+    let &[bits, base_low, base_high, short, long, ref rest @ ..] = bytes;
     let window = Window {
-        base: u16::from_le_bytes([header[0], header[1]]),
+        base: u16::from_le_bytes([base_low, base_high]),
         bits,
     };
-    let lengths = [
-        header[2] & 15,
-        header[2] >> 4,
-        header[3] & 15,
-        header[3] >> 4,
-    ];
-    if bits > 11 || lengths.iter().any(|&length| length > 8) {
+    let table = [short & 15, short >> 4, long & 15, long >> 4];
+    if bits > 11 || table.iter().any(|&length| length > 8) {
         return Err(Malformed);
     }
-    let codes = input.split_off(..elements.div_ceil(4)).ok_or(Malformed)?;
-    for (index, word) in words.0[..elements].iter_mut().enumerate() {
-        let length = usize::from(lengths[usize::from(codes[index / 4] >> (index % 4 * 2) & 3)]);
-        let mut bytes = [0; 8];
-        bytes[8 - length..].copy_from_slice(input.split_off(..length).ok_or(Malformed)?);
-        *word = window.widen(u64::from_le_bytes(bytes));
+    let stride = elements.div_ceil(4);
+    let lengths = lengths_of(rest.first_chunk().ok_or(Malformed)?, table, elements);
+    let body = rest[stride..].first_chunk().ok_or(Malformed)?;
+    let body_bytes = shuffle::spread(isa, body, &lengths, words.bits_mut());
+    for word in words.bits_mut() {
+        *word = window.widen(*word);
+    }
+    input
+        .split_off(..HEADER_BYTES + stride + body_bytes)
+        .map(drop)
+        .ok_or(Malformed)
+}
+
+fn decode_sparse(input: &mut &[u8], elements: usize, words: &mut Layer) -> Result<(), Malformed> {
+    let count = usize::from(input.split_off(..2).ok_or(Malformed)?[1]);
+    let entries = input.split_off(..count * ENTRY_BYTES).ok_or(Malformed)?;
+    words.0.fill(0.0);
+    for &[index, ref word @ ..] in entries.as_chunks::<ENTRY_BYTES>().0 {
+        let slot = words.0[..elements].get_mut(usize::from(index));
+        *slot.ok_or(Malformed)? = f64::from_le_bytes(*word);
     }
     Ok(())
 }

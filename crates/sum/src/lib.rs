@@ -25,6 +25,9 @@ mod exact;
 mod expansion;
 mod layer;
 mod native;
+mod plain;
+mod round;
+mod shuffle;
 mod wide;
 
 use serde::{Deserialize, Serialize};

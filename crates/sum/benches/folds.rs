@@ -1,0 +1,70 @@
+//! The folds of an all-reduce, on pieces of 64 KiB. Throughput counts the operands at native size.
+
+mod data;
+
+use std::time::Duration;
+
+use criterion::{Criterion, Throughput};
+use data::{Data, FLOATS, sum};
+use graywire_sum::{Dtype, Isa, Op, Operand, Reduction, SumMode};
+
+const PIECE_BYTES: usize = 64 << 10;
+
+fn folds(criterion: &mut Criterion, isa: Isa, dtype: Dtype, data: Data) {
+    let elements = PIECE_BYTES / dtype.bytes();
+    let inputs: Vec<_> = (0..16)
+        .map(|rank| data.input(dtype, rank, elements))
+        .collect();
+    let partials: Vec<_> = (0..8)
+        .map(|server| data.partial(dtype, 8 * server, 8, elements))
+        .collect();
+    let raw: Vec<_> = inputs.iter().map(|input| Operand::Raw(input)).collect();
+    let partials: Vec<_> = partials
+        .iter()
+        .map(|partial| Operand::Partial(partial))
+        .collect();
+    let (exact, ordered) = (sum(dtype, SumMode::Exact), sum(dtype, SumMode::Ordered));
+    let average = Reduction {
+        op: Op::Avg,
+        ranks: 24,
+        ..exact
+    };
+
+    let mut group = criterion.benchmark_group(format!("{}/{dtype:?}/{data:?}", isa.name()));
+    let mut out = vec![0; 8 * PIECE_BYTES];
+    for (name, how, operands) in [
+        ("ordered-combine-8-raw", ordered, &raw[..8]),
+        ("combine-8-raw", exact, &raw[..8]),
+        ("combine-2-partials", exact, &partials[..2]),
+        ("finish-8-partials", exact, &partials[..]),
+        ("finish-16-raw", exact, &raw[..]),
+        ("average-8-partials", average, &partials[..]),
+    ] {
+        group.throughput(Throughput::BytesDecimal(
+            (operands.len() * PIECE_BYTES) as u64,
+        ));
+        group.bench_function(name, |bencher| match name.contains("combine") {
+            true => bencher.iter(|| how.combine_on(isa, operands, elements, &mut out).unwrap()),
+            false => bencher.iter(|| {
+                how.finish_on(isa, operands, &mut out[..PIECE_BYTES])
+                    .unwrap()
+            }),
+        });
+    }
+}
+
+fn main() {
+    let mut criterion = Criterion::default()
+        .warm_up_time(Duration::from_millis(50))
+        .measurement_time(Duration::from_millis(200))
+        .sample_size(10)
+        .nresamples(2000)
+        .configure_from_args();
+    for isa in Isa::available() {
+        for dtype in FLOATS {
+            for data in [Data::Cauchy, Data::Wide] {
+                folds(&mut criterion, isa, dtype, data);
+            }
+        }
+    }
+}

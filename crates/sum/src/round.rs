@@ -1,0 +1,123 @@
+//! Rounding exact sums, once.
+//!
+//! Nearly every sum lies in one or two words, and is rounded by vector arithmetic. Whatever that
+//! cannot vouch for is done again, an element at a time, with a [`Wide`] integer.
+
+use crate::element::Float;
+use crate::exact::GIANT_SCALE;
+use crate::expansion::{BLOCK, Layer, counts, two_sum};
+use crate::wide::{Rounding, Wide};
+
+/// The divisors for which the vector paths are right. Any halfway point between two `f32`s, times
+/// such a divisor, is an `f64` with bits to spare. So a sum is either exactly that or too far from it
+/// for its rounded quotient to land on the halfway point, and rounding twice does no harm.
+const MAX_QUICK_DIVISOR: u32 = 1 << 26;
+
+/// Writes the sums of a block's layers over `divisor`. There is at least one layer of `sums`.
+#[inline(always)]
+pub fn round<T: Float>(sums: &[Layer], giants: &[Layer], divisor: u32, out: &mut [u8]) {
+    let (top, second) = (&sums[0], sums.get(1).unwrap_or(&Layer::ZERO));
+    let mut doubtful = [divisor > MAX_QUICK_DIVISOR; BLOCK];
+    if sums.len() == 1 && divisor.is_power_of_two() {
+        let factor = 1.0 / f64::from(divisor);
+        store::<T>(out, |at| top.0[at] * factor);
+    } else if !T::FILLS_WORD {
+        store::<T>(out, |at| {
+            add_to_odd(top.0[at], second.0[at]) / f64::from(divisor)
+        });
+    } else if divisor == 1 {
+        store::<T>(out, |at| add(top.0[at], second.0[at]));
+    } else {
+        store::<T>(out, |at| {
+            let (quotient, sure) = divide(top.0[at], second.0[at], f64::from(divisor));
+            doubtful[at] |= !sure;
+            quotient
+        });
+    }
+    for layer in sums.iter().skip(2).chain(giants) {
+        for (doubtful, &word) in doubtful.iter_mut().zip(&layer.0) {
+            *doubtful |= word != 0.0;
+        }
+    }
+    if doubtful.iter().fold(false, |any, &doubtful| any | doubtful) {
+        for (at, out) in out.chunks_exact_mut(T::BYTES).enumerate() {
+            // A top word that is -0, or not finite, is the answer whatever lies below it.
+            if doubtful[at] && top.0[at].is_finite() && top.0[at].to_bits() != (-0f64).to_bits() {
+                round_slowly::<T>(sums, giants, at, divisor, out);
+            }
+        }
+    }
+}
+
+#[inline(always)]
+fn store<T: Float>(out: &mut [u8], mut value: impl FnMut(usize) -> f64) {
+    for (at, out) in (0..BLOCK).zip(out.chunks_exact_mut(T::BYTES)) {
+        T::store_rounded(value(at), out);
+    }
+}
+
+/// Adds an error, whose zero has no sign that matters.
+#[inline(always)]
+fn add(word: f64, error: f64) -> f64 {
+    if error == 0.0 { word } else { word + error }
+}
+
+/// [`add`], rounding as [`Rounding::Odd`] does.
+#[inline(always)]
+fn add_to_odd(word: f64, error: f64) -> f64 {
+    let (sum, lost) = two_sum(word, error);
+    let overshot = (sum.to_bits() ^ lost.to_bits()) >> 63;
+    let odd = f64::from_bits(sum.to_bits().wrapping_sub(overshot) | 1);
+    if counts(lost) { odd } else { add(word, error) }
+}
+
+/// Divides the sum of two words by a whole number, and says whether the result is sure to be right.
+#[inline(always)]
+fn divide(word: f64, error: f64, divisor: f64) -> (f64, bool) {
+    /// Below this, the steps that follow could underflow.
+    const TINY: f64 = f64::from_bits(200 << 52);
+    /// Far more than the relative error of the correction.
+    const SLACK: f64 = 1.0 / (1u64 << 40) as f64;
+
+    let (sum, lost) = two_sum(word, error);
+    let guess = sum / divisor;
+    // Halves of the guess times the divisor are exact, and so is what they leave of the sum.
+    let upper = f64::from_bits(guess.to_bits() & !0 << 26);
+    let remainder = sum - upper * divisor - (guess - upper) * divisor;
+    let correction = (remainder + lost) / divisor;
+    let [under, over] = [
+        guess + correction * (1.0 - SLACK),
+        guess + correction * (1.0 + SLACK),
+    ];
+    // Exact ties are common, and there the correction is exact too.
+    let is_tie = (correction.to_bits() << 12 == 0) & (correction * divisor - remainder == lost);
+    if counts(sum) & sum.is_finite() {
+        (
+            guess + correction,
+            (sum.abs() >= TINY) & ((under == over) | is_tie),
+        )
+    } else {
+        (add(word, error), true)
+    }
+}
+
+#[cold]
+fn round_slowly<T: Float>(
+    sums: &[Layer],
+    giants: &[Layer],
+    at: usize,
+    divisor: u32,
+    out: &mut [u8],
+) {
+    let mut wide = Wide::ZERO;
+    sums.iter().for_each(|layer| wide.add(layer.0[at], 0));
+    giants
+        .iter()
+        .for_each(|layer| wide.add(layer.0[at], GIANT_SCALE));
+    let rounding = if T::FILLS_WORD {
+        Rounding::NearestEven
+    } else {
+        Rounding::Odd
+    };
+    T::store_rounded(wide.quotient(divisor, rounding), out);
+}
