@@ -40,7 +40,9 @@ so the checker may freeze, close and give up at any moment.
 |---|---|---|
 | 3 ranks on 2 servers, 2 overlapping collectives, 2 freezes | 2,824,451 | holds |
 | 2 ranks, 2 epochs, a takeover with the old process still running | 2,981,704 | holds |
-LARGER
+| 4 ranks on 2 servers, 2 overlapping collectives, 2 freezes (`--ignored`; minutes) | 172,491,043 | holds |
+
+Three ranks with three collectives and three freezes was started and not run to its end.
 
 It catches three planted bugs: freezing less than was voted, reporting Failed on a timeout alone, and a
 replacement that votes without being announced.

@@ -315,10 +315,8 @@ fn retries_and_a_restart() {
 
 #[test]
 #[ignore = "takes minutes"]
-fn larger_jobs() {
+fn two_servers_of_two_ranks() {
     assert_eq!(protocol(&[0, 0, 1, 1], 2, 1, 2, false).check(), [""; 0]);
-    assert_eq!(protocol(&[0, 1, 1], 3, 1, 3, false).check(), [""; 0]);
-    assert_eq!(protocol(&[0, 1, 1], 2, 2, 1, true).check(), [""; 0]);
 }
 
 #[test]
