@@ -107,7 +107,10 @@ impl Source {
             }
             Effect::Cross { load, burst_time } => {
                 let burst_time = burst_time.max(times.on_link);
-                self.next_at = self.next_at + times.on_link;
+                // Evenly spaced frames would take each place in a full queue just as it came free,
+                // and lock everyone else out.
+                let gap_ns = times.on_link.as_nanos() as f64 * (0.5 + dice.uniform());
+                self.next_at = self.next_at + Duration::from_nanos((gap_ns + 0.5) as u64);
                 if dice.chance(times.on_link.div_duration_f64(burst_time)) {
                     self.next_at = self.next_at + lull(load, burst_time, dice);
                 }

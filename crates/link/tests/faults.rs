@@ -193,16 +193,18 @@ fn cross_traffic_takes_its_share_and_crowds_out_payload() {
     rig.run(20_000 * MS);
     assert_near(rig.arrivals.len() as f64, 0.3 * 1e6, 0.1);
     assert_eq!(rig.chassis.stats(1).outbound.queue_drops, 0);
-    // Payload has headers that the tenants' frames lack. Were both the same length, each place in
-    // a full queue would come free just as the next paced frame arrived, and only tenants would lose.
+    // A sender at exactly the link's rate would hold a full queue full, and lock the tenants out.
     for number in 0..10_000 {
         rig.chassis
-            .handle_frame(rig.now, 0, &data(1, number, LENGTH + 50));
-        rig.run(FRAME_TIME * 21 / 20);
+            .handle_frame(rig.now, 0, &data(1, number, LENGTH));
+        rig.run(FRAME_TIME * 5 / 4);
     }
     rig.run(100 * MS);
-    assert_eq!(rig.chassis.stats(0).inbound.missed, 0);
-    assert!(rig.numbers().len() < 9_500, "{}", rig.numbers().len());
+    assert!(
+        (7_500..9_800).contains(&rig.numbers().len()),
+        "{}",
+        rig.numbers().len()
+    );
     assert_eq!(rig.chassis.stats(1).outbound.lost, 0);
 }
 

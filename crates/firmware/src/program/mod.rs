@@ -37,6 +37,7 @@ use crate::message::Vitals;
 #[allow(unsafe_code)]
 pub unsafe extern "C" fn start(kernel_stack: *const usize, stack_bottom: *const u64) -> ! {
     let mut switch = MaybeUninit::<Switch>::uninit();
+    let place = &raw mut switch;
     // SAFETY: the caller vouches for both stacks and for the launcher's file. This function never
     // returns, so its local lives as long as the process.
     let (switch, private, (mailbox, shared)) = unsafe {
@@ -45,7 +46,7 @@ pub unsafe extern "C" fn start(kernel_stack: *const usize, stack_bottom: *const 
             memory::unmap_kernel_stack(kernel_stack),
         );
         let shared = need("map its packet buffer", Shared::map());
-        (&mut *&raw mut switch, Private::at(stack_bottom), shared)
+        (&mut *place, Private::at(stack_bottom), shared)
     };
     assemble(switch, private, mailbox, shared).run()
 }
