@@ -1,0 +1,146 @@
+//! One machine's processes during one run, kept as the events in force want them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use graywire::now;
+use graywire_scenario::{Cut, Event, Kind, Process, Scenario};
+use graywire_wire::{Key, Time};
+
+use super::proxy::Proxy;
+use super::ranks::Ranks;
+use super::store::Store;
+use super::switches::Switches;
+use super::{Context, Input, Wanted};
+use crate::Error;
+use crate::protocol::{Cue, Note, Order};
+
+/// How long workers have to finish their checking, once the run has ended.
+const LAST_WORDS: Duration = Duration::from_secs(10);
+
+pub struct Share {
+    scenario: Scenario,
+    key: Key,
+    life: u32,
+    in_force: BTreeMap<u32, Event>,
+    /// Dropped first, so that no rank sees the rest go.
+    ranks: Option<Ranks>,
+    switches: Switches,
+    store: Option<Store>,
+    proxy: Proxy,
+    stop_by: Option<Time>,
+}
+
+impl Share {
+    pub fn start(context: &Context<'_>, scenario: Scenario, key: Key, life: u32) -> Result<Self, Error> {
+        let (setup, placement) = (context.setup, context.placement);
+        let is_host = context.machine == 0 && setup.store.is_none();
+        let address = placement.listening(placement.store());
+        let store = is_host.then(|| Store::start(&setup.program, address, key));
+        let upstream = setup.store.clone().unwrap_or(placement.store().to_string());
+        Ok(Self {
+            store: store.transpose()?,
+            switches: Switches::start(context, &scenario, key, life)?,
+            proxy: Proxy::start(placement.ranks_on(context.machine), &upstream)?,
+            ranks: None,
+            in_force: BTreeMap::new(),
+            stop_by: None,
+            scenario,
+            key,
+            life,
+        })
+    }
+
+    pub fn handle(&mut self, context: &Context<'_>, input: Input) -> Result<(), Error> {
+        match (input, &mut self.ranks) {
+            (Input::Order(_, Order::Change { id, event }), _) => self.change(context, id, event)?,
+            (Input::Order(_, Order::Sample), _) => self.switches.sample(context),
+            (Input::Order(_, Order::End), ranks) => {
+                self.switches.close_books(context);
+                self.stop_by = Some(now() + LAST_WORDS);
+                ranks.iter_mut().for_each(Ranks::stop);
+            }
+            (Input::Order(_, Order::StartRanks), None) => {
+                let ranks = Ranks::new(context, &self.scenario, self.key, self.life, &self.proxy)?;
+                self.ranks = Some(ranks);
+                self.reconcile(context)?;
+            }
+            (Input::Order(_, Order::Cue(mut cue)), Some(ranks)) => {
+                if let Cue::Open { at, .. } = &mut cue {
+                    *at = context.clock.local(*at);
+                }
+                ranks.cue_all(&cue);
+            }
+            (Input::Word(rank, mut word), _) => {
+                if let Some(at) = word.time_mut() {
+                    *at = context.clock.shared(*at);
+                }
+                context.tell(Note::Word(rank, word));
+            }
+            (Input::HungUp(rank, id), Some(ranks)) => ranks.handle_hang_up(rank, id),
+            (Input::Gone(rank, id), Some(ranks)) => ranks.handle_gone(context, rank, id)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn tick(&mut self, context: &Context<'_>) -> Result<(), Error> {
+        match self.stop_by {
+            None => self.switches.watch(context),
+            Some(_) => Ok(()),
+        }
+    }
+
+    fn change(&mut self, context: &Context<'_>, id: u32, event: Option<Event>) -> Result<(), Error> {
+        match event {
+            Some(event) => {
+                let faults = event.faults(&self.scenario.fabric.topology);
+                self.in_force.insert(id, event);
+                self.switches.set_faults(context, id, faults)?;
+            }
+            None => {
+                self.in_force.remove(&id);
+                self.switches.clear_faults(context, id)?;
+            }
+        }
+        self.reconcile(context)
+    }
+
+    fn reconcile(&mut self, context: &Context<'_>) -> Result<(), Error> {
+        let topology = &self.scenario.fabric.topology;
+        let events = || self.in_force.values();
+        let mut wishes = BTreeMap::new();
+        for event in events() {
+            let wanted = if event.kind == Kind::Kill { Wanted::Dead } else { Wanted::Paused };
+            for process in event.processes(topology) {
+                let wish: &mut Wanted = wishes.entry(process).or_default();
+                *wish = wanted.max(*wish);
+            }
+        }
+        let wanted = |process| wishes.get(&process).copied().unwrap_or_default();
+        let cut_of = |rank| events().fold(Cut::default(), |cut, event| cut | event.cut(rank, topology));
+        self.proxy.set_cuts(cut_of);
+        if let Some(store) = &mut self.store {
+            store.set(wanted(Process::Store))?;
+        }
+        self.switches.set(context, |id| wanted(Process::Switch(id)))?;
+        if let Some(ranks) = &mut self.ranks {
+            let straggle = |rank| events().map(|event| event.extra_compute(rank, topology)).sum();
+            ranks.set(context, |rank| (wanted(Process::Rank(rank)), straggle(rank)))?;
+        }
+        Ok(())
+    }
+
+    pub fn has_stopped(&self) -> bool {
+        let is_silent = || self.ranks.as_ref().is_none_or(Ranks::have_stopped);
+        self.stop_by.is_some_and(|by| now() >= by || is_silent())
+    }
+
+    /// Ends every process.
+    pub fn finish(self) -> Note {
+        Note::Down {
+            switch_bytes_max: self.switches.bytes_max,
+            kept_up: self.switches.kept_up,
+        }
+    }
+}

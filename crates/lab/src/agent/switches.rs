@@ -1,0 +1,184 @@
+//! This machine's switches.
+
+use std::collections::BTreeMap;
+use std::net::UdpSocket;
+use std::time::Duration;
+
+use graywire::now;
+use graywire_judge::Sample;
+use graywire_link::{Config, Fault, FaultId, SwitchId};
+use graywire_scenario::Scenario;
+use graywire_switchd::SwitchProcess;
+use graywire_wire::{Key, Time};
+
+use super::{Context, Wanted};
+use crate::Error;
+use crate::protocol::Note;
+
+/// A sender that the kernel held up catches up in a burst, which is no fault of the link's.
+const MAX_LEAD: Duration = Duration::from_millis(50);
+/// A new agent does not know how often its forerunner restarted a switch, so it starts well above.
+const BOOTS_PER_LIFE: u32 = 1 << 10;
+
+pub fn config(scenario: &Scenario, id: SwitchId, incarnation: u32, key: Key) -> Config {
+    scenario.chassis(id, incarnation, key, MAX_LEAD)
+}
+
+pub struct Switches {
+    switches: Vec<Switch>,
+    faults: BTreeMap<FaultId, Vec<Fault>>,
+    datagram_bytes: usize,
+    /// The most private writable memory that the kernel has shown for any.
+    pub bytes_max: u64,
+    pub kept_up: bool,
+}
+
+struct Switch {
+    config: Config,
+    socket: UdpSocket,
+    state: Wanted,
+    process: Option<SwitchProcess>,
+}
+
+impl From<graywire_switchd::Error> for Error {
+    fn from(error: graywire_switchd::Error) -> Self {
+        Self::Broken(error.to_string())
+    }
+}
+
+impl Switches {
+    pub fn start(context: &Context<'_>, scenario: &Scenario, key: Key, life: u32) -> Result<Self, Error> {
+        let placement = context.placement;
+        let switches = placement.switches_on(context.machine).map(|id| {
+            let address = placement.listening(placement.switch(id));
+            let taken = |error| Error::Broken(format!("{id} cannot listen on {address}: {error}"));
+            Ok(Switch {
+                config: config(scenario, id, life * BOOTS_PER_LIFE, key),
+                socket: UdpSocket::bind(address).map_err(taken)?,
+                state: Wanted::Dead,
+                process: None,
+            })
+        });
+        let mut switches = Self {
+            switches: switches.collect::<Result<_, Error>>()?,
+            faults: BTreeMap::new(),
+            datagram_bytes: context.datagram_bytes(),
+            bytes_max: 0,
+            kept_up: true,
+        };
+        switches.set(context, |_| Wanted::Running)?;
+        Ok(switches)
+    }
+
+    pub fn set(&mut self, context: &Context<'_>, wanted: impl Fn(SwitchId) -> Wanted) -> Result<(), Error> {
+        for index in 0..self.switches.len() {
+            let wanted = wanted(self.switches[index].config.id);
+            match (self.switches[index].state, wanted) {
+                (state, _) if state == wanted => continue,
+                (_, Wanted::Dead) => {
+                    self.account(context, index);
+                    self.switches[index].process = None;
+                }
+                (Wanted::Dead, _) => self.boot(context, index)?,
+                _ => {}
+            }
+            let switch = &mut self.switches[index];
+            match (&mut switch.process, std::mem::replace(&mut switch.state, wanted), wanted) {
+                (Some(process), _, Wanted::Paused) => process.pause()?,
+                (Some(process), Wanted::Paused, _) => process.resume()?,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn boot(&mut self, context: &Context<'_>, index: usize) -> Result<(), Error> {
+        let Switch { config, socket, process, .. } = &mut self.switches[index];
+        let neighbours = context.placement.neighbours(config.id);
+        let started = SwitchProcess::spawn(config, socket, &neighbours, self.datagram_bytes)?;
+        *process = Some(started);
+        config.incarnation += 1;
+        for (&id, faults) in &self.faults {
+            self.switches[index].impose(id, faults)?;
+        }
+        Ok(())
+    }
+
+    pub fn set_faults(&mut self, context: &Context<'_>, id: FaultId, faults: Vec<Fault>) -> Result<(), Error> {
+        for switch in self.switches.iter_mut().filter(|switch| switch.bears_any(&faults)) {
+            switch.sample(context);
+            switch.impose(id, &faults)?;
+        }
+        self.faults.insert(id, faults);
+        Ok(())
+    }
+
+    pub fn clear_faults(&mut self, context: &Context<'_>, id: FaultId) -> Result<(), Error> {
+        let faults = self.faults.remove(&id).unwrap_or_default();
+        for switch in self.switches.iter_mut().filter(|switch| switch.bears_any(&faults)) {
+            switch.process.iter_mut().try_for_each(|process| process.clear_fault(id))?;
+            switch.sample(context);
+        }
+        Ok(())
+    }
+
+    pub fn sample(&self, context: &Context<'_>) {
+        self.switches.iter().for_each(|switch| switch.sample(context));
+    }
+
+    /// Fails if a switch has died unbidden.
+    pub fn watch(&mut self, _context: &Context<'_>) -> Result<(), Error> {
+        for switch in &mut self.switches {
+            if switch.process.take_if(|process| !process.is_alive()).is_some() {
+                return Err(Error::Broken(format!("{} exited unbidden", switch.config.id)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the last readings of the run.
+    pub fn close_books(&mut self, context: &Context<'_>) {
+        (0..self.switches.len()).for_each(|index| self.account(context, index));
+    }
+
+    fn account(&mut self, context: &Context<'_>, index: usize) {
+        let switch = &self.switches[index];
+        switch.sample(context);
+        if let Some(process) = &switch.process {
+            self.bytes_max = self.bytes_max.max(process.private_bytes().unwrap_or(0));
+            self.kept_up &= process.stats().kept_up();
+        }
+    }
+}
+
+impl Switch {
+    fn bears(&self, fault: &Fault) -> bool {
+        fault.site.touches(&self.config.topology, self.config.id)
+    }
+
+    fn bears_any(&self, faults: &[Fault]) -> bool {
+        faults.iter().any(|fault| self.bears(fault))
+    }
+
+    fn impose(&mut self, id: FaultId, faults: &[Fault]) -> Result<(), Error> {
+        let own: Vec<_> = faults.iter().filter(|fault| self.bears(fault)).collect();
+        if let Some(process) = &mut self.process {
+            own.iter().try_for_each(|fault| process.set_fault(id, fault))?;
+        }
+        Ok(())
+    }
+
+    fn sample(&self, context: &Context<'_>) {
+        let Some(process) = &self.process else { return };
+        let mut ports = process.stats().ports;
+        let wires = ports.iter_mut().flat_map(|port| [&mut port.inbound, &mut port.outbound]);
+        for wire in wires.filter(|wire| wire.last_data_at > Time::ZERO) {
+            wire.last_data_at = context.clock.shared(wire.last_data_at);
+        }
+        context.tell(Note::Sample(Sample {
+            at: context.clock.shared(now()),
+            switch: self.config.id,
+            ports,
+        }));
+    }
+}

@@ -1,0 +1,349 @@
+//! What is being done to the job, and the record of it.
+//!
+//! Most events are ordered: by the scenario, or by an operator. But machines are also lost, and
+//! processes killed, by others. Those *mishaps* are only observed, and join the scenario's events in
+//! the end so that they are judged alike.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use graywire::{Event as Seen, now};
+use graywire_judge::{Observation, Recording};
+use graywire_scenario::{
+    Change, Event, Kind, Link, Milestone, Scenario, Target, Timeline, When,
+};
+use graywire_wire::{Direction, Rank, Time};
+
+use super::{Progress, Roster};
+use crate::control::{Answer, Request};
+use crate::protocol::{Exit, Note, Order, Word};
+use crate::{Error, Run};
+
+/// How late a busy machine may be in waking a rank, or in applying an event.
+const SLACK: Duration = Duration::from_millis(100);
+/// A machine that is unheard for this long is taken to be cut off.
+const SILENCE: Duration = Duration::from_secs(3);
+/// How long a stuck job waits for a person to end what a person began.
+const HUMAN_PATIENCE: Duration = Duration::from_secs(120);
+/// No repair is worth a longer wait than a reload.
+const RELOAD: Duration = Duration::from_secs(2400);
+
+/// Why a rank may not keep up. The later is the graver.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Absence {
+    #[default]
+    None,
+    CutOff,
+    /// Paused, and it will resume.
+    Paused,
+    /// Dead or on a lost machine, and it may come back.
+    Away,
+    /// The scenario has killed or paused it to the end.
+    ForGood,
+}
+
+struct Mishap {
+    event: Event,
+    from: Time,
+    until: Time,
+}
+
+pub struct Stage<'a> {
+    pub roster: &'a mut Roster,
+    pub scenario: &'a Scenario,
+    pub timeline: Timeline,
+    pub recording: Recording,
+    /// Until then, something that holds the job up may yet end.
+    pub hope_until: Time,
+    show: &'a mut dyn FnMut(Progress),
+    is_twin: bool,
+    nonce: [u8; 16],
+    absences: Vec<Absence>,
+    mishaps: Vec<Mishap>,
+    /// Each lost machine's mishap.
+    lost: BTreeMap<u32, usize>,
+    /// The ranks that exclude each link.
+    excluding: BTreeMap<Rank, BTreeSet<Rank>>,
+}
+
+impl<'a> Stage<'a> {
+    pub fn new(
+        roster: &'a mut Roster,
+        scenario: &'a Scenario,
+        is_twin: bool,
+        show: &'a mut dyn FnMut(Progress),
+    ) -> Result<Self, Error> {
+        Ok(Self {
+            roster,
+            scenario,
+            timeline: Timeline::new(&scenario.events),
+            recording: Recording {
+                launched: now(),
+                started: Time::NEVER,
+                slack: SLACK,
+                machine_kept_up: true,
+                ..Recording::default()
+            },
+            hope_until: Time::ZERO,
+            show,
+            is_twin,
+            nonce: graywire::fresh_key().map_err(std::io::Error::other)?.0,
+            absences: vec![Absence::None; scenario.fabric.topology.ranks() as usize],
+            mishaps: Vec::new(),
+            lost: BTreeMap::new(),
+            excluding: BTreeMap::new(),
+        })
+    }
+
+    /// Tells a machine's agent to begin, and what is already in force.
+    pub fn brief(&self, machine: u32) {
+        let begin = Order::Begin {
+            scenario: Box::new(self.scenario.clone()),
+            nonce: self.nonce,
+            life: self.roster.life(machine),
+        };
+        self.roster.send(machine, begin);
+        for (id, event) in self.timeline.active() {
+            let (id, event) = (id as u32, Some(event.clone()));
+            self.roster.send(machine, Order::Change { id, event });
+        }
+    }
+
+    pub fn show(&mut self, progress: Progress) {
+        (self.show)(progress);
+    }
+
+    pub fn notice(&mut self, text: String) {
+        self.show(Progress::Notice(now() - self.recording.started, text));
+    }
+
+    pub fn has_started(&self) -> bool {
+        self.recording.started < Time::NEVER
+    }
+
+    /// Takes note of a milestone, and applies what is due at once.
+    pub fn reach(&mut self, at: Time, milestone: Milestone) {
+        if milestone == Milestone::Start && !self.has_started() {
+            self.recording.started = at;
+            for request in std::mem::take(&mut self.roster.deferred) {
+                // Its sender has been answered already.
+                let _ = self.handle_request(request);
+            }
+        }
+        self.timeline.handle_milestone(at, milestone);
+        self.apply_changes();
+    }
+
+    pub fn apply_changes(&mut self) {
+        while let Some(Change { event: id, on, .. }) = self.timeline.poll_change(now()) {
+            let (event, at) = (self.timeline.events()[id].clone(), now());
+            let text = format!("{} on {} {}", event.kind.name(), event.name, if on { "begins" } else { "ends" });
+            let is_news = event.is_fault() && (event.pattern.is_empty() || at >= self.timeline.ends_at(id)
+                || !self.recording.changes.iter().any(|change| change.event == id));
+            let event = on.then_some(event);
+            self.roster.broadcast(&Order::Change { id: id as u32, event });
+            self.recording.changes.push(Change { event: id, on, at });
+            self.hope_until = self.hope_until.max(match self.timeline.ends_at(id) {
+                Time::NEVER if id < self.scenario.events.len() => Time::ZERO,
+                Time::NEVER => at + HUMAN_PATIENCE,
+                end => end.min(at + RELOAD),
+            });
+            self.count_absences();
+            if is_news {
+                self.notice(text);
+            }
+        }
+    }
+
+    pub fn absence(&self, rank: Rank) -> Absence {
+        self.absences.get(rank as usize).copied().unwrap_or_default()
+    }
+
+    /// A rank that the scenario has stopped to the end.
+    pub fn gone_for_good(&self) -> Option<usize> {
+        self.absences.iter().position(|&absence| absence == Absence::ForGood)
+    }
+
+    fn count_absences(&mut self) {
+        let topology = &self.scenario.fabric.topology;
+        self.absences.fill(Absence::None);
+        let mut mark = |rank: Rank, absence: Absence| {
+            self.absences[rank as usize] = absence.max(self.absences[rank as usize]);
+        };
+        for (id, event) in self.timeline.active() {
+            let is_endless = self.timeline.ends_at(id) == Time::NEVER && event.pattern.is_empty();
+            let absence = match event.kind {
+                Kind::Partition => Absence::CutOff,
+                Kind::Kill | Kind::Pause if is_endless && id < self.scenario.events.len() => Absence::ForGood,
+                Kind::Pause if !is_endless => Absence::Paused,
+                Kind::Kill | Kind::Pause => Absence::Away,
+                _ => continue,
+            };
+            let ranks = event.targets.iter().flat_map(|target| target.ranks(topology));
+            ranks.for_each(|rank| mark(rank, absence));
+        }
+        for &machine in self.lost.keys() {
+            self.roster.placement.ranks_on(machine).for_each(|rank| mark(rank, Absence::Away));
+        }
+    }
+
+    pub fn handle_note(&mut self, machine: u32, note: Note) -> Result<(), Error> {
+        let kind = self.lost.get(&machine).map(|&mishap| self.mishaps[mishap].event.kind);
+        if kind == Some(Kind::Partition) || kind.is_some() && matches!(note, Note::Up) {
+            self.regain(machine);
+        }
+        match note {
+            Note::Word(_, Word::Did(entry)) => self.recording.entries.push(entry),
+            Note::Word(rank, Word::Saw(at, event)) => self.observe(Observation { rank, at, event }),
+            Note::Exited(rank, at, Exit::Restarting(_) | Exit::Failed(_)) => {
+                self.add_mishap(format!("rank{rank}"), vec![Target::Rank(rank)], Kind::Kill, at - SLACK, at);
+            }
+            Note::Sample(sample) => self.recording.samples.push(sample),
+            Note::Steering(steering) => self.recording.steering.push(steering),
+            Note::Request { ticket, request } => {
+                let answer = self.handle_request(request);
+                self.roster.send(machine, Order::Answer { ticket, answer });
+            }
+            Note::Down { switch_bytes_max, kept_up } => {
+                self.recording.switch_bytes_max = self.recording.switch_bytes_max.max(switch_bytes_max);
+                self.recording.machine_kept_up &= kept_up;
+            }
+            Note::Trouble(what) if self.roster.placement.machines() == 1 => return Err(Error::Broken(what)),
+            Note::Trouble(what) => return Err(Error::Broken(format!("on machine {machine}: {what}"))),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn observe(&mut self, seen: Observation) {
+        if seen.at > self.recording.ended && self.recording.ended > Time::ZERO {
+            return;
+        }
+        if let Seen::Excluded { link } | Seen::Restored { link } = seen.event {
+            let is_out = matches!(seen.event, Seen::Excluded { .. });
+            let ranks = self.excluding.entry(link).or_default();
+            let is_first = if is_out { ranks.is_empty() && ranks.insert(seen.rank) } else { !ranks.is_empty() };
+            if !is_out {
+                ranks.clear();
+            }
+            if is_first {
+                self.roster.broadcast(&Order::Sample);
+                let name = Link::Access(link).name(&self.scenario.fabric.topology);
+                self.notice(format!("{name} {} service", if is_out { "leaves" } else { "returns to" }));
+            }
+        }
+        self.recording.observations.push(seen);
+    }
+
+    fn handle_request(&mut self, request: Request) -> Answer {
+        let Request::Fault { target, kind, keys } = &request;
+        let topology = &self.scenario.fabric.topology;
+        let event = match kind.as_str() {
+            "clear" => Err(Target::parse(target, topology).map_err(|why| format!("target: {why}"))?),
+            _ => Ok(self.scenario.event(target, kind, keys).map_err(|error| error.to_string())?),
+        };
+        let done = format!("{kind} on {target}");
+        if self.is_twin {
+            self.roster.deferred.push(request);
+            return Ok(format!("{done} waits until the fault-free twin has finished"));
+        }
+        let answer = match event {
+            Ok(event) => {
+                self.timeline.add(now(), event);
+                done
+            }
+            Err(targets) => format!("cleared {} events on {target}", self.clear(&targets)),
+        };
+        self.apply_changes();
+        Ok(answer)
+    }
+
+    /// Ends every event that has begun on any part of `targets`, and counts them.
+    fn clear(&mut self, targets: &[Target]) -> usize {
+        let topology = &self.scenario.fabric.topology;
+        // A switch's links are not the switch, but a server's are the server.
+        let parts = |targets: &[Target]| -> BTreeSet<Target> {
+            let each = targets.iter().flat_map(|&target| match target {
+                Target::Rank(_) | Target::Server(_) => target.ranks(topology).map(Link::Access).map(Target::Link).collect(),
+                _ => vec![target],
+            });
+            each.collect()
+        };
+        let (named, at) = (parts(targets), now());
+        let begun: BTreeSet<_> = self.recording.changes.iter().map(|change| change.event).collect();
+        let ended: Vec<_> = (begun.into_iter())
+            .filter(|&id| self.timeline.ends_at(id) > at)
+            .filter(|&id| !parts(&self.timeline.events()[id].targets).is_disjoint(&named))
+            .collect();
+        ended.iter().for_each(|&id| self.timeline.end(at, id));
+        ended.len()
+    }
+
+    pub fn is_lost(&self, machine: u32) -> bool {
+        self.lost.contains_key(&machine)
+    }
+
+    pub fn notice_silence(&mut self) {
+        let is_silent = |&machine: &u32| {
+            machine != 0 && !self.is_lost(machine) && now() - self.roster.heard_at(machine) > SILENCE
+        };
+        for machine in Vec::from_iter(self.roster.present().filter(is_silent)) {
+            self.mark_lost(machine, Kind::Partition, "has fallen silent");
+        }
+    }
+
+    /// A machine's agent has gone, and its processes with it. If it fell silent first, that was why.
+    pub fn lose(&mut self, machine: u32) {
+        match self.lost.get(&machine) {
+            Some(&mishap) => self.mishaps[mishap].event.kind = Kind::Kill,
+            None => self.mark_lost(machine, Kind::Kill, "is lost"),
+        }
+    }
+
+    fn mark_lost(&mut self, machine: u32, kind: Kind, news: &str) {
+        let (targets, from) = (self.roster.placement.targets_on(machine), self.roster.heard_at(machine));
+        self.lost.insert(machine, self.mishaps.len());
+        self.add_mishap(format!("machine{machine}"), targets, kind, from, Time::NEVER);
+        self.hope_until = self.hope_until.max(now() + HUMAN_PATIENCE);
+        self.count_absences();
+        self.notice(format!("machine {machine} {news}"));
+    }
+
+    fn regain(&mut self, machine: u32) {
+        if let Some(mishap) = self.lost.remove(&machine) {
+            self.mishaps[mishap].until = now();
+            self.count_absences();
+            self.notice(format!("machine {machine} is back"));
+        }
+    }
+
+    fn add_mishap(&mut self, name: String, targets: Vec<Target>, kind: Kind, from: Time, until: Time) {
+        let event = Event {
+            at: When::START,
+            lasts: None,
+            pattern: Vec::new(),
+            name,
+            targets,
+            direction: Direction::Both,
+            background: false,
+            kind,
+        };
+        self.mishaps.push(Mishap { event, from, until });
+    }
+
+    pub fn into_run(mut self, failure: Option<String>) -> Run {
+        let mut events = self.timeline.events().to_vec();
+        for Mishap { event, from, until } in self.mishaps {
+            let change = |on, at| Change { event: events.len(), on, at };
+            self.recording.changes.push(change(true, from));
+            self.recording.changes.extend((until < Time::NEVER).then(|| change(false, until)));
+            events.push(event);
+        }
+        self.recording.started = self.recording.started.min(self.recording.ended);
+        Run {
+            scenario: Scenario { events, ..self.scenario.clone() },
+            recording: self.recording,
+            failure,
+        }
+    }
+}
