@@ -38,7 +38,6 @@ pub struct Problem {
     /// How many ranks contribute.
     pub ranks: u32,
     /// Which collective of the run.
-    #[serde(flatten)]
     pub id: CallId,
     /// The elements' type.
     pub dtype: Dtype,

@@ -16,6 +16,7 @@
 mod agent;
 mod barrier;
 mod channel;
+pub mod chaos;
 mod control;
 mod coordinator;
 mod os;
@@ -71,6 +72,13 @@ pub struct Setup {
     pub datagram_bytes: Option<usize>,
 }
 
+impl Setup {
+    /// For the scenario's training loop, on this machine alone.
+    pub fn new(program: Program) -> Self {
+        Self { program, launch: None, cluster: None, store: None, datagram_bytes: None }
+    }
+}
+
 /// A user's command as each rank.
 #[derive(Clone, Debug)]
 pub struct Launch {
@@ -94,14 +102,17 @@ pub struct Cluster {
 }
 
 /// The end of a command, which every machine is given alike.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Farewell {
-    /// The exit status.
-    pub status: u8,
-    /// The report as JSON, if there is one.
-    pub report: Option<String>,
-    /// What went wrong, if there is none.
-    pub complaint: Option<String>,
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Farewell {
+    /// It ran to its end, with this report if it makes one.
+    Done(Option<String>),
+    /// It did not.
+    Failed {
+        /// The exit status.
+        status: u8,
+        /// What went wrong.
+        message: String,
+    },
 }
 
 /// One run of a scenario.

@@ -5,9 +5,9 @@ use std::net::UdpSocket;
 use std::time::Duration;
 
 use graywire::now;
-use graywire_judge::Sample;
+use graywire_judge::{Sample, Steering};
 use graywire_link::{Config, Fault, FaultId, SwitchId};
-use graywire_scenario::Scenario;
+use graywire_scenario::{Link, Scenario};
 use graywire_switchd::SwitchProcess;
 use graywire_wire::{Key, Time};
 
@@ -16,7 +16,7 @@ use crate::Error;
 use crate::protocol::Note;
 
 /// A sender that the kernel held up catches up in a burst, which is no fault of the link's.
-const MAX_LEAD: Duration = Duration::from_millis(50);
+const MAX_LEAD: Duration = Duration::from_millis(20);
 /// A new agent does not know how often its forerunner restarted a switch, so it starts well above.
 const BOOTS_PER_LIFE: u32 = 1 << 10;
 
@@ -67,6 +67,11 @@ impl Switches {
             kept_up: true,
         };
         switches.set(context, |_| Wanted::Running)?;
+        let is_booting = |switch: &Switch| switch.process.as_ref().is_some_and(|it| !it.is_ready());
+        while switches.switches.iter().any(is_booting) {
+            switches.watch(context)?;
+            std::thread::sleep(Duration::from_millis(1));
+        }
         Ok(switches)
     }
 
@@ -126,9 +131,10 @@ impl Switches {
         self.switches.iter().for_each(|switch| switch.sample(context));
     }
 
-    /// Fails if a switch has died unbidden.
-    pub fn watch(&mut self, _context: &Context<'_>) -> Result<(), Error> {
+    /// Passes on what the switches have decided, and fails if one has died unbidden.
+    pub fn watch(&mut self, context: &Context<'_>) -> Result<(), Error> {
         for switch in &mut self.switches {
+            switch.report_steering(context);
             if switch.process.take_if(|process| !process.is_alive()).is_some() {
                 return Err(Error::Broken(format!("{} exited unbidden", switch.config.id)));
             }
@@ -142,7 +148,8 @@ impl Switches {
     }
 
     fn account(&mut self, context: &Context<'_>, index: usize) {
-        let switch = &self.switches[index];
+        let switch = &mut self.switches[index];
+        switch.report_steering(context);
         switch.sample(context);
         if let Some(process) = &switch.process {
             self.bytes_max = self.bytes_max.max(process.private_bytes().unwrap_or(0));
@@ -166,6 +173,16 @@ impl Switch {
             own.iter().try_for_each(|fault| process.set_fault(id, fault))?;
         }
         Ok(())
+    }
+
+    fn report_steering(&mut self, context: &Context<'_>) {
+        while let Some((at, change)) = self.process.as_mut().and_then(SwitchProcess::poll_change) {
+            context.tell(Note::Steering(Steering {
+                at: context.clock.shared(at),
+                link: Link::at(self.config.id, change.port, &self.config.topology),
+                sick: change.sickness.is_some(),
+            }));
+        }
     }
 
     fn sample(&self, context: &Context<'_>) {

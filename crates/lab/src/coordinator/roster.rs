@@ -181,11 +181,9 @@ fn attend(
         }
     };
     if hello.digest != digest || hello.machine >= machines {
-        let complaint = "this machine's scenario, options or version differ from machine 0's";
-        let farewell = Farewell {
+        let farewell = Farewell::Failed {
             status: 2,
-            report: None,
-            complaint: Some(complaint.into()),
+            message: "this machine's scenario, options or version differ from machine 0's".into(),
         };
         writer.send(Order::Farewell(farewell)).ok()?;
         return notes.last().map(drop);

@@ -104,7 +104,7 @@ impl Training {
         if !stage.has_started() {
             self.advanced_at = at;
         } else if !overrun.is_empty() && step < stage.scenario.job.steps {
-            stage.recording.chores.push(overrun);
+            stage.recording.holds.push((overrun.start, overrun.end));
         }
         stage.reach(at, Milestone::Start);
         if step < stage.scenario.job.steps {

@@ -1,0 +1,61 @@
+//! Why a command ended without a verdict.
+
+use std::fmt::Display;
+use std::io;
+use std::path::Path;
+
+#[derive(Debug)]
+pub struct Failure {
+    pub status: u8,
+    pub message: String,
+}
+
+impl Failure {
+    pub fn input(message: impl Display) -> Self {
+        Self {
+            status: 2,
+            message: message.to_string(),
+        }
+    }
+
+    pub fn broken(message: impl Display) -> Self {
+        Self {
+            status: 1,
+            message: message.to_string(),
+        }
+    }
+
+    /// For a file that the command line named.
+    pub fn file<E: Display>(path: &Path) -> impl Fn(E) -> Self {
+        move |error| Self::input(format_args!("{}: {error}", path.display()))
+    }
+
+    /// Prints the message, and gives the exit status.
+    pub fn complain(self) -> u8 {
+        use io::Write;
+        let line = format!("graywire: {}\n", self.message);
+        let _ = io::stderr().write_all(line.as_bytes());
+        self.status
+    }
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Self::broken(error)
+    }
+}
+
+impl From<graywire_scenario::Error> for Failure {
+    fn from(error: graywire_scenario::Error) -> Self {
+        Self::input(error)
+    }
+}
+
+impl From<graywire_lab::Error> for Failure {
+    fn from(error: graywire_lab::Error) -> Self {
+        match error {
+            graywire_lab::Error::Input(_) => Self::input(error),
+            _ => Self::broken(error),
+        }
+    }
+}

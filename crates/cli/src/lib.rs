@@ -1,0 +1,85 @@
+//! The `graywire` command, as a function, so that the Python package can ship it too.
+//!
+//! The exit status is 0 if every promise held, 1 if one broke or the run itself did, and 2 for bad
+//! input, in which case nothing was started.
+
+mod chaos;
+mod check;
+mod failure;
+mod fault;
+mod options;
+mod progress;
+mod run;
+mod sim;
+
+use std::ffi::OsString;
+
+use clap::{Parser, Subcommand};
+use graywire_lab::Program;
+
+use failure::Failure;
+
+/// Collectives that route around gray links, and a laboratory in which to watch them do it.
+#[derive(Parser)]
+#[command(name = "graywire", bin_name = "graywire", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a scenario and its fault-free twin as real processes, and check every result and promise
+    Run(run::Run),
+    /// Do the same in deterministic virtual time
+    Sim(sim::Sim),
+    /// Start a scenario's fabric, and a command of yours as each rank
+    Launch(run::Launch),
+    /// Apply an event to the running fabric, or end one with the kind `clear`
+    Fault(fault::Fault),
+    /// Judge recorded histories against the promises
+    Check(check::Check),
+    /// Kill, pause and partition real processes at random, and judge the histories
+    Chaos(chaos::Chaos),
+    /// Be one of the lab's own processes
+    #[command(hide = true)]
+    Internal { role: String },
+}
+
+/// Runs the command with `args`, the first of which is the program's name, and returns its status.
+pub fn main(args: impl IntoIterator<Item = impl Into<OsString>>) -> u8 {
+    match Program::current() {
+        Ok(program) => main_as(program.0, args),
+        Err(error) => Failure::from(error).complain(),
+    }
+}
+
+/// Like [`main`], where the running executable is not this command. The lab starts its workers by
+/// running `program` with further arguments, so it must lead here: `python -m graywire`, say.
+pub fn main_as(program: Vec<OsString>, args: impl IntoIterator<Item = impl Into<OsString>>) -> u8 {
+    match Cli::try_parse_from(args.into_iter().map(Into::into)) {
+        Ok(cli) => execute(cli.command, Program(program)).unwrap_or_else(Failure::complain),
+        Err(error) => {
+            let _ = error.print();
+            error.exit_code() as u8
+        }
+    }
+}
+
+fn execute(command: Command, program: Program) -> Result<u8, Failure> {
+    match command {
+        Command::Run(run) => run.execute(program),
+        Command::Sim(sim) => sim.execute(),
+        Command::Launch(launch) => launch.execute(program),
+        Command::Fault(fault) => fault.execute(),
+        Command::Check(check) => check.execute(),
+        Command::Chaos(chaos) => chaos.execute(&program),
+        Command::Internal { role } => Ok(graywire_lab::serve(&role).map(|()| 0)?),
+    }
+}
+
+/// Prints a line. Unlike `println!`, it does not mind a reader that has gone.
+fn say(text: impl std::fmt::Display) {
+    use std::io::Write;
+    let _ = writeln!(std::io::stdout(), "{}", text.to_string().trim_end());
+}

@@ -1,0 +1,155 @@
+//! Options that several commands share.
+
+use std::fs::{self, File};
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use clap::Args;
+use graywire_judge::{History, Report};
+use graywire_lab::{Cluster, KEY_VARIABLE, Launch, Program, Setup};
+use graywire_scenario::{Limits, Options, Scenario};
+
+use crate::Failure;
+
+/// Which scenario.
+#[derive(Args)]
+pub struct Source {
+    /// The scenario file
+    file: PathBuf,
+    /// Use this seed in place of the file's
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// Change one key, as in job.transport=selective or event.0.rate=0.05
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+}
+
+impl Source {
+    pub fn load(&self, limits: Option<Limits>) -> Result<Scenario, Failure> {
+        let (seed, set) = (self.seed, self.set.clone());
+        Ok(Scenario::load(&self.file, &Options { seed, set, limits })?)
+    }
+}
+
+/// Where the findings go.
+#[derive(Args)]
+pub struct Output {
+    /// Write the report here, as JSON
+    #[arg(long, value_name = "OUT.json")]
+    report: Option<PathBuf>,
+    /// Write every rank's calls and returns to this directory, for `graywire check`
+    #[arg(long, value_name = "DIR")]
+    history: Option<PathBuf>,
+}
+
+impl Output {
+    /// Refuses a path that would only fail once the run is over.
+    pub fn check(&self) -> Result<(), Failure> {
+        let is_missing = |parent: &Path| parent != Path::new("") && !parent.is_dir();
+        match &self.report {
+            Some(path) if path.is_dir() || path.parent().is_some_and(is_missing) => {
+                Err(Failure::file(path)("--report needs a file in a directory that exists"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn wants_history(&self) -> bool {
+        self.history.is_some()
+    }
+
+    pub fn write_history(&self, history: impl FnOnce() -> History) -> Result<(), Failure> {
+        self.history.as_deref().map_or(Ok(()), |directory| write_history(directory, &history()))
+    }
+
+    /// Shows and writes the report, and gives the exit status that it calls for.
+    pub fn deliver(&self, report: &Report) -> Result<u8, Failure> {
+        crate::say(report);
+        if let Some(path) = &self.report {
+            fs::write(path, report.to_json()).map_err(Failure::file(path))?;
+        }
+        Ok(u8::from(!report.held()))
+    }
+}
+
+pub fn write_history(directory: &Path, history: &History) -> Result<(), Failure> {
+    let write = || {
+        fs::create_dir_all(directory)?;
+        let mut file = BufWriter::new(File::create(directory.join("history.jsonl"))?);
+        history.write(&mut file)?;
+        file.flush()
+    };
+    write().map_err(Failure::file(directory))
+}
+
+/// Where the processes run.
+#[derive(Args)]
+#[command(next_help_heading = "Several machines (run the same command once on each)")]
+pub struct Site {
+    /// Every machine's name or address, in one order on all: a,b,c or @FILE
+    #[arg(long, value_name = "LIST", requires = "machine")]
+    machines: Option<String>,
+    /// This machine's place in that list, from 0. Machine 0 coordinates
+    #[arg(long, value_name = "INDEX", requires = "machines")]
+    machine: Option<u32>,
+    /// The first port to use; a run takes one for each rank and switch, and 8 more
+    #[arg(long, default_value_t = 10_000, requires = "machines")]
+    port: u16,
+    /// A file that holds the machines' shared secret, in place of GRAYWIRE_KEY
+    #[arg(long, value_name = "FILE", requires = "machines")]
+    key_file: Option<PathBuf>,
+    /// Use etcd in place of the embedded store
+    #[arg(long, value_name = "etcd://HOST:PORT,...")]
+    store: Option<String>,
+    /// The largest datagram to send [default: the largest that needs no fragments]
+    #[arg(long, value_name = "BYTES", value_parser = clap::value_parser!(u16).range(576..=65_507))]
+    datagram_bytes: Option<u16>,
+}
+
+impl Site {
+    /// Checks everything that can be checked before a process starts.
+    pub fn prepare(
+        &self,
+        source: &Source,
+        program: Program,
+        launch: Option<Launch>,
+    ) -> Result<(Setup, Scenario), Failure> {
+        let cluster = self.machines.as_deref().map(|list| self.cluster(list)).transpose()?;
+        let mut limits = graywire_lab::limits(cluster.as_ref().map_or(1, |it| it.machines.len() as u32));
+        if launch.is_some() {
+            // The scenario's buckets say nothing of the command's.
+            limits.memory_bytes = u64::MAX;
+        }
+        let setup = Setup {
+            cluster,
+            launch,
+            store: self.store.clone(),
+            datagram_bytes: self.datagram_bytes.map(Into::into),
+            ..Setup::new(program)
+        };
+        Ok((setup, source.load(Some(limits))?))
+    }
+
+    fn cluster(&self, list: &str) -> Result<Cluster, Failure> {
+        let read = |path: &Path| fs::read_to_string(path).map_err(Failure::file(path));
+        let list = match list.strip_prefix('@') {
+            Some(path) => read(path.as_ref())?,
+            None => list.to_owned(),
+        };
+        let names = list.split(|c: char| c == ',' || c.is_whitespace());
+        let secret = match &self.key_file {
+            Some(path) => read(path)?,
+            None => std::env::var(KEY_VARIABLE).unwrap_or_default(),
+        };
+        if secret.trim().is_empty() {
+            let problem = format!("--machines needs one secret on all, in {KEY_VARIABLE} or --key-file");
+            return Err(Failure::input(problem));
+        }
+        Ok(Cluster {
+            machines: names.filter(|name| !name.is_empty()).map(Into::into).collect(),
+            machine: self.machine.unwrap_or(0),
+            port: self.port,
+            key: graywire::derive_key(secret.trim()),
+        })
+    }
+}
