@@ -68,12 +68,22 @@ impl Chaos {
             }
             rounds.into_iter().try_for_each(|(seed, round)| {
                 self.count(&mut tally, seed, &round?, &display)?;
-                display.advance(dealt.load(Relaxed), &format!("{} seeds broken", tally.broken));
+                display.advance(
+                    dealt.load(Relaxed),
+                    &format!("{} seeds broken", tally.broken),
+                );
                 Ok::<_, Failure>(())
             })
         })?;
         drop(display);
-        let Tally { seeds, broken, calls, failed, fenced, elements } = tally;
+        let Tally {
+            seeds,
+            broken,
+            calls,
+            failed,
+            fenced,
+            elements,
+        } = tally;
         crate::say(format_args!(
             "{} strikes on {seeds} jobs: {calls} calls, {failed} failed, {fenced} fenced, \
              {elements} elements checked. {broken} jobs broke a promise or did not finish.",
@@ -82,7 +92,13 @@ impl Chaos {
         Ok(u8::from(broken > 0))
     }
 
-    fn count(&self, tally: &mut Tally, seed: u64, round: &Round, display: &Display) -> Result<(), Failure> {
+    fn count(
+        &self,
+        tally: &mut Tally,
+        seed: u64,
+        round: &Round,
+        display: &Display,
+    ) -> Result<(), Failure> {
         let violations = round.violations();
         tally.seeds += 1;
         tally.broken += u64::from(!violations.is_empty());

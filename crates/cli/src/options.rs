@@ -47,9 +47,9 @@ impl Output {
     pub fn check(&self) -> Result<(), Failure> {
         let is_missing = |parent: &Path| parent != Path::new("") && !parent.is_dir();
         match &self.report {
-            Some(path) if path.is_dir() || path.parent().is_some_and(is_missing) => {
-                Err(Failure::file(path)("--report needs a file in a directory that exists"))
-            }
+            Some(path) if path.is_dir() || path.parent().is_some_and(is_missing) => Err(
+                Failure::file(path)("--report needs a file in a directory that exists"),
+            ),
             _ => Ok(()),
         }
     }
@@ -59,7 +59,9 @@ impl Output {
     }
 
     pub fn write_history(&self, history: impl FnOnce() -> History) -> Result<(), Failure> {
-        self.history.as_deref().map_or(Ok(()), |directory| write_history(directory, &history()))
+        self.history
+            .as_deref()
+            .map_or(Ok(()), |directory| write_history(directory, &history()))
     }
 
     /// Shows and writes the report, and gives the exit status that it calls for.
@@ -114,8 +116,13 @@ impl Site {
         program: Program,
         launch: Option<Launch>,
     ) -> Result<(Setup, Scenario), Failure> {
-        let cluster = self.machines.as_deref().map(|list| self.cluster(list)).transpose()?;
-        let mut limits = graywire_lab::limits(cluster.as_ref().map_or(1, |it| it.machines.len() as u32));
+        let cluster = self
+            .machines
+            .as_deref()
+            .map(|list| self.cluster(list))
+            .transpose()?;
+        let mut limits =
+            graywire_lab::limits(cluster.as_ref().map_or(1, |it| it.machines.len() as u32));
         if launch.is_some() {
             // The scenario's buckets say nothing of the command's.
             limits.memory_bytes = u64::MAX;
@@ -142,11 +149,15 @@ impl Site {
             None => std::env::var(KEY_VARIABLE).unwrap_or_default(),
         };
         if secret.trim().is_empty() {
-            let problem = format!("--machines needs one secret on all, in {KEY_VARIABLE} or --key-file");
+            let problem =
+                format!("--machines needs one secret on all, in {KEY_VARIABLE} or --key-file");
             return Err(Failure::input(problem));
         }
         Ok(Cluster {
-            machines: names.filter(|name| !name.is_empty()).map(Into::into).collect(),
+            machines: names
+                .filter(|name| !name.is_empty())
+                .map(Into::into)
+                .collect(),
             machine: self.machine.unwrap_or(0),
             port: self.port,
             key: graywire::derive_key(secret.trim()),

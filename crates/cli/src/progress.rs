@@ -17,7 +17,11 @@ pub struct Display {
 impl Display {
     /// Counts to `total`; with 0, it only prints notices.
     pub fn new(label: &'static str, total: u64) -> Self {
-        let bar = if total > 0 { ProgressBar::new(total) } else { ProgressBar::hidden() };
+        let bar = if total > 0 {
+            ProgressBar::new(total)
+        } else {
+            ProgressBar::hidden()
+        };
         if let Ok(style) = ProgressStyle::with_template("{prefix:>8} {bar:32} {pos}/{len}  {msg}") {
             bar.set_style(style);
         }
@@ -29,7 +33,10 @@ impl Display {
     pub fn advance(&self, done: u64, remark: &str) {
         let stride = self.total.div_ceil(LINES).max(1);
         if self.bar.is_hidden() && done / stride > self.bar.position() / stride {
-            self.print(&format!("{:>8} {done}/{}  {remark}", self.label, self.total));
+            self.print(&format!(
+                "{:>8} {done}/{}  {remark}",
+                self.label, self.total
+            ));
         }
         self.bar.set_message(remark.to_owned());
         self.bar.set_position(done);
@@ -37,12 +44,16 @@ impl Display {
 
     pub fn print(&self, line: &str) {
         let line = format!("{}\n", line.trim_end());
-        let _ = self.bar.suspend(|| std::io::stderr().write_all(line.as_bytes()));
+        let _ = self
+            .bar
+            .suspend(|| std::io::stderr().write_all(line.as_bytes()));
     }
 
     pub fn show(&self, progress: Progress) {
         match progress {
-            Progress::Steps(done, comm) => self.advance(done.into(), &format!("the last took {comm:.1?}")),
+            Progress::Steps(done, comm) => {
+                self.advance(done.into(), &format!("the last took {comm:.1?}"))
+            }
             Progress::Notice(at, what) => self.print(&format!("{:7.2}s {what}", at.as_secs_f64())),
         }
     }

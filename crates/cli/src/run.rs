@@ -46,21 +46,35 @@ impl Run {
     pub fn execute(self, program: Program) -> Result<u8, Failure> {
         let (setup, scenario) = self.site.prepare(&self.source, program, None)?;
         self.output.check()?;
-        let twin = self.twin.as_deref().map(|path| read_twin(path, &scenario)).transpose()?;
-        let report = take_part(setup, &scenario, |lab| Ok(Some(self.lead(lab, &scenario, twin)?.to_json())))?;
+        let twin = self
+            .twin
+            .as_deref()
+            .map(|path| read_twin(path, &scenario))
+            .transpose()?;
+        let report = take_part(setup, &scenario, |lab| {
+            Ok(Some(self.lead(lab, &scenario, twin)?.to_json()))
+        })?;
         let report = serde_json::from_str(&report.unwrap_or_default()).map_err(Failure::broken)?;
         self.output.deliver(&report)
     }
 
-    fn lead(&self, lab: &mut Lab, scenario: &Scenario, earlier: Option<Twin>) -> Result<Report, Failure> {
+    fn lead(
+        &self,
+        lab: &mut Lab,
+        scenario: &Scenario,
+        earlier: Option<Twin>,
+    ) -> Result<Report, Failure> {
         let twin = match earlier {
             Some(earlier) => Err(earlier),
             None => Ok(run_twin(lab, scenario)?),
         };
         let display = Display::new("scenario", scenario.job.steps.into());
         let run = lab.run(scenario, &mut |progress| display.show(progress))?;
-        run.failure.iter().for_each(|why| display.print(&format!("The job cannot go on: {why}.")));
-        self.output.write_history(|| run.recording.history(&run.scenario))?;
+        run.failure
+            .iter()
+            .for_each(|why| display.print(&format!("The job cannot go on: {why}.")));
+        self.output
+            .write_history(|| run.recording.history(&run.scenario))?;
         Ok(match twin {
             Ok(twin) => Report::new(&run.scenario, &twin.recording, &run.recording),
             Err(earlier) => Report::beside(&run.scenario, earlier, &run.recording),
@@ -72,19 +86,25 @@ fn run_twin(lab: &mut Lab, scenario: &Scenario) -> Result<graywire_lab::Run, Fai
     for _ in 0..TWIN_TRIES {
         let display = Display::new("twin", scenario.job.steps.into());
         let twin = lab.run_twin(scenario, &mut |progress| display.show(progress))?;
-        twin.failure.iter().for_each(|why| display.print(&format!("The twin cannot go on: {why}.")));
+        twin.failure
+            .iter()
+            .for_each(|why| display.print(&format!("The twin cannot go on: {why}.")));
         if twin.scenario == scenario.twin() || twin.failure.is_some() {
             return Ok(twin);
         }
     }
-    Err(Failure::broken("every try at a fault-free twin lost a process or a machine"))
+    Err(Failure::broken(
+        "every try at a fault-free twin lost a process or a machine",
+    ))
 }
 
 fn read_twin(path: &Path, scenario: &Scenario) -> Result<Twin, Failure> {
     let text = std::fs::read_to_string(path).map_err(Failure::file(path))?;
     let report: Report = serde_json::from_str(&text).map_err(Failure::file(path))?;
     match report.simulated || report.twin.fingerprint != Twin::fingerprint(scenario) {
-        true => Err(Failure::file(path)("--twin needs a real run with this fabric, job and conditions")),
+        true => Err(Failure::file(path)(
+            "--twin needs a real run with this fabric, job and conditions",
+        )),
         false => Ok(report.twin),
     }
 }
@@ -99,7 +119,8 @@ impl Launch {
         let display = Display::new("launch", 0);
         take_part(setup, &scenario, |lab| {
             let run = lab.run(&scenario, &mut |progress| display.show(progress))?;
-            run.failure.map_or(Ok(None), |why| Err(Failure::broken(why)))
+            run.failure
+                .map_or(Ok(None), |why| Err(Failure::broken(why)))
         })?;
         Ok(0)
     }
@@ -111,7 +132,11 @@ fn take_part(
     scenario: &Scenario,
     lead: impl FnOnce(&mut Lab) -> Result<Option<String>, Failure>,
 ) -> Result<Option<String>, Failure> {
-    let farewell = match setup.cluster.as_ref().filter(|cluster| cluster.machine != 0) {
+    let farewell = match setup
+        .cluster
+        .as_ref()
+        .filter(|cluster| cluster.machine != 0)
+    {
         Some(cluster) => graywire_lab::follow(&setup, cluster, scenario)?,
         None => {
             let mut lab = Lab::open(setup, scenario)?;

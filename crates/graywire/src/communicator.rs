@@ -58,7 +58,7 @@ impl Communicator {
     /// [`recover`](Self::recover) to the caller, who can thus observe or interrupt it.
     pub fn connect(settings: Settings) -> Result<Self, Error> {
         settings.check()?;
-        Ok(Self {
+        let world = Self {
             group: GroupId::WORLD,
             members: (0..settings.size).collect(),
             member: settings.rank,
@@ -66,7 +66,9 @@ impl Communicator {
             sum: settings.sum,
             step: None,
             process: Arc::new(Process(Driver::start(settings)?)),
-        })
+        };
+        crate::feed::attach(&world);
+        Ok(world)
     }
 
     /// This rank's number in this communicator.

@@ -24,6 +24,7 @@ mod collectives;
 mod communicator;
 mod driver;
 mod error;
+mod feed;
 mod fork;
 mod handle;
 mod join;
@@ -36,6 +37,7 @@ pub use buffers::Element;
 pub use clock::now;
 pub use communicator::Communicator;
 pub use error::Error;
+pub use feed::Feed;
 pub use handle::{Handle, Pending};
 pub use settings::{Attachment, Settings, Socket, derive_key, fresh_key};
 

@@ -37,8 +37,18 @@ impl Report {
         let twin_scenario = scenario.twin();
         let (twin, mut case) = (Case::new(&twin_scenario, twin), Case::new(scenario, run));
         case.compare_with(&twin);
+        let bytes_max = run.switch_bytes_max.max(twin.recording.switch_bytes_max);
+        Self::of(&case, twin.as_twin(), bytes_max)
+    }
 
-        let eras = faults::eras(&case, &twin);
+    /// Judges a `run` of `scenario` by the twin in an earlier report, whose seed may differ.
+    pub fn beside(scenario: &Scenario, twin: Twin, run: &Recording) -> Self {
+        Self::of(&Case::new(scenario, run), twin, run.switch_bytes_max)
+    }
+
+    fn of(case: &Case<'_>, twin: Twin, switch_bytes_max: u64) -> Self {
+        let (scenario, run) = (case.scenario, case.recording);
+        let eras = faults::eras(case, &twin);
         let faults: Vec<_> = eras.iter().map(faults::Era::report).collect();
         let verdicts = eras
             .iter()
@@ -46,7 +56,6 @@ impl Report {
             .filter_map(|(era, fault)| era.verdict(fault));
         let (rerouted, rerouted_why) = sum_up(verdicts.collect());
         let (quiet, quiet_why) = case.quiet(&twin);
-        let switch_bytes_max = run.switch_bytes_max.max(twin.recording.switch_bytes_max);
         let measure = if run.simulated {
             "of state; only real processes have a stack to count"
         } else {
@@ -59,11 +68,11 @@ impl Report {
             seed: scenario.seed,
             simulated: run.simulated,
             floor_ms: scenario.floor_ms(),
-            machine_kept_up: run.machine_kept_up && twin.recording.machine_kept_up,
+            machine_kept_up: run.machine_kept_up && twin.machine_kept_up,
             finished: case.is_finished(),
             startup_ms: millis(run.started - run.launched),
             commit_ms_p50: case.commit_latency().map_or(0.0, millis),
-            twin: twin.as_twin(),
+            twin,
             steps: case.steps(),
             elements_checked: case.findings.elements_checked,
             wrong_elements: case.findings.wrong_elements,
@@ -191,6 +200,9 @@ impl<'a> Case<'a> {
             comm_ms_max: self.timed().map(Attempt::comm).max().map_or(0.0, millis),
             step_ms_p50: self.usual(Attempt::whole).map_or(0.0, millis),
             steps: self.steps(),
+            false_reroutes: self.false_reroutes(),
+            machine_kept_up: self.recording.machine_kept_up,
+            fingerprint: Twin::fingerprint(self.scenario),
         }
     }
 
@@ -211,6 +223,7 @@ impl<'a> Case<'a> {
             comm_ms: millis(attempt.comm()),
             step_ms: millis(attempt.whole()),
             at_ms: self.clock_ms(attempt.submitted),
+            elapsed_ms: millis(attempt.elapsed[1]),
             cause: attempt.cause.clone(),
             nic_bytes: (0..self.scenario.fabric.topology.ranks())
                 .map(|rank| {
@@ -266,9 +279,9 @@ impl<'a> Case<'a> {
     }
 
     /// P4 allows one false reroute for each whole hour.
-    fn quiet(&self, twin: &Self) -> (bool, String) {
+    fn quiet(&self, twin: &Twin) -> (bool, String) {
         let lasted = self.recording.ended - self.recording.started;
-        let (ours, theirs) = (self.false_reroutes(), twin.false_reroutes());
+        let (ours, theirs) = (self.false_reroutes(), twin.false_reroutes);
         let drops: u64 = self.links().iter().map(|link| link.congestion_drops).sum();
         let mut why = format!("{ours} false reroutes in {lasted:.1?}, with {drops} queue drops");
         if theirs > ours {

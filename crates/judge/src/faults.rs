@@ -11,7 +11,7 @@ use crate::attempts::{Attempt, median, millis};
 use crate::case::Case;
 use crate::outages::{Outage, sickened};
 use crate::recording::Spell;
-use crate::{Fault, envelope};
+use crate::{Fault, Twin, envelope};
 
 /// P3's time to leave a link, after which steps count as settled.
 const REROUTE_LIMIT: Duration = Duration::from_millis(200);
@@ -23,7 +23,7 @@ const RELOAD_S: f64 = 2400.0;
 /// One fault, from its onset to the next fault's.
 pub(crate) struct Era<'a> {
     case: &'a Case<'a>,
-    twin: &'a Case<'a>,
+    twin: &'a Twin,
     /// The fault's first spell.
     spell: Spell<'a>,
     /// The end of its last.
@@ -34,7 +34,7 @@ pub(crate) struct Era<'a> {
 }
 
 /// One for each fault that began, in the scenario's order.
-pub(crate) fn eras<'a>(case: &'a Case<'a>, twin: &'a Case<'a>) -> Vec<Era<'a>> {
+pub(crate) fn eras<'a>(case: &'a Case<'a>, twin: &'a Twin) -> Vec<Era<'a>> {
     let mut firsts: Vec<_> = case
         .spells
         .iter()
@@ -87,8 +87,8 @@ impl Era<'_> {
             rerouted_ms: rerouted.map(since_onset),
             frames_to_reroute: rerouted.map(frames_until),
             leaked_ms: self.leaked_at().map(since_onset),
-            settled_comm_ratio: self.settled_ratio(Attempt::comm),
-            settled_step_ratio: self.settled_ratio(Attempt::whole),
+            settled_comm_ratio: self.settled_ratio(Attempt::comm, self.twin.comm_ms_p50),
+            settled_step_ratio: self.settled_ratio(Attempt::whole, self.twin.step_ms_p50),
             bound_comm_ratio: self.bound(),
             seconds_lost: self.seconds_lost(),
         }
@@ -158,14 +158,14 @@ impl Era<'_> {
         leaks.min()
     }
 
-    fn settled_ratio(&self, span: fn(&Attempt) -> Duration) -> Option<f64> {
+    fn settled_ratio(&self, span: fn(&Attempt) -> Duration, usual_ms: f64) -> Option<f64> {
         let is_settled = |attempt: &&Attempt| {
             attempt.is_timed()
                 && attempt.submitted >= self.spell.from + REROUTE_LIMIT
                 && attempt.ended <= self.next_onset
         };
         let settled = median(self.case.attempts.iter().filter(is_settled).map(span))?;
-        Some(settled.div_duration_f64(self.twin.usual(span)?)).filter(|ratio| ratio.is_finite())
+        Some(millis(settled) / usual_ms).filter(|ratio| ratio.is_finite())
     }
 
     /// The faults in force at any time in this era. A healed link stays out for a while, so that
@@ -205,12 +205,8 @@ impl Era<'_> {
                 .rev()
                 .filter(|it| it.ok > 0 && it.ended <= by);
             let lag = done.find_map(|attempt| {
-                let same = self
-                    .twin
-                    .attempts
-                    .iter()
-                    .rfind(|it| it.step == attempt.step)?;
-                Some(millis(attempt.elapsed[1]) - millis(same.elapsed[1]))
+                let same = self.twin.steps.iter().rfind(|it| it.step == attempt.step)?;
+                Some(millis(attempt.elapsed[1]) - same.elapsed_ms)
             });
             lag.unwrap_or(0.0) / 1e3
         };
@@ -238,7 +234,7 @@ impl Era<'_> {
         let Some(bound) = fault.bound_comm_ratio else {
             return Some(Ok(format!("{name} left no clean path to move to")));
         };
-        let timely = case.recording.machine_kept_up && self.twin.recording.machine_kept_up;
+        let timely = case.recording.machine_kept_up && self.twin.machine_kept_up;
         let left = match (fault.rerouted_ms, fault.leaked_ms) {
             (None, _) => return Some(Err(format!("{name} was never routed around"))),
             (_, Some(ms)) => {

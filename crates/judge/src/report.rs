@@ -1,5 +1,6 @@
 //! What a run showed, beside its fault-free twin.
 
+use graywire_scenario::Scenario;
 use serde::{Deserialize, Serialize};
 
 /// The findings of one run, as `--report` writes them. Times count from the start of the job.
@@ -64,6 +65,24 @@ pub struct Twin {
     pub step_ms_p50: f64,
     /// All its steps.
     pub steps: Vec<Step>,
+    /// How often a link left service in it.
+    pub false_reroutes: u64,
+    /// Whether the emulator kept up with its link rates.
+    pub machine_kept_up: bool,
+    /// Its scenario's [`fingerprint`](Self::fingerprint).
+    pub fingerprint: String,
+}
+
+impl Twin {
+    /// The same for all scenarios whose twins differ in nothing but their seeds.
+    pub fn fingerprint(scenario: &Scenario) -> String {
+        let twin = Scenario {
+            seed: 0,
+            ..scenario.twin()
+        };
+        let text = serde_json::to_vec(&twin).unwrap_or_default();
+        format!("{:016x}", twox_hash::XxHash3_64::oneshot(&text))
+    }
 }
 
 /// One attempt at one step.
@@ -85,6 +104,8 @@ pub struct Step {
     pub step_ms: f64,
     /// When the last rank made its first call.
     pub at_ms: f64,
+    /// The job's own time when it ended: the clock, less what the driver spent on checking.
+    pub elapsed_ms: f64,
     /// Why it failed.
     pub cause: Option<String>,
     /// Payload bytes on each rank's link, both ways, from this attempt's submission to the next's.

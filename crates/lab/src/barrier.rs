@@ -51,7 +51,10 @@ impl Position {
     /// After all else in `epoch`: the rank has had an error, and holds up nothing that is left of it.
     pub fn left(epoch: u32) -> Self {
         Self {
-            turn: Turn { epoch, step: u32::MAX },
+            turn: Turn {
+                epoch,
+                step: u32::MAX,
+            },
             gate: Gate::Joined,
         }
     }
@@ -94,12 +97,16 @@ impl Barrier {
     /// The first closed gate that a rank stands at, if every rank that is behind it is `excused`,
     /// which is given the rank, its turn and the gate's.
     pub fn due(&self, excused: impl Fn(Rank, Turn, Turn) -> bool) -> Option<Position> {
-        let present = (0..).zip(&self.positions).filter_map(|(rank, at)| Some((rank, (*at)?)));
+        let present = (0..)
+            .zip(&self.positions)
+            .filter_map(|(rank, at)| Some((rank, (*at)?)));
         let next = (present.clone().map(|(_, at)| at))
             .filter(|&at| at.gate != Gate::Joined && Some(at) > self.opened)
             .min()?;
         let mut behind = present.filter(|&(_, at)| at < next);
-        behind.all(|(rank, at)| excused(rank, at.turn, next.turn)).then_some(next)
+        behind
+            .all(|(rank, at)| excused(rank, at.turn, next.turn))
+            .then_some(next)
     }
 
     pub fn open(&mut self, position: Position) {

@@ -63,7 +63,13 @@ where
     if ours == theirs {
         return Err(invalid("the peer echoed our nonce"));
     }
-    let seal = |nonces| Some(Seal { key, nonces, messages: 0 });
+    let seal = |nonces| {
+        Some(Seal {
+            key,
+            nonces,
+            messages: 0,
+        })
+    };
     let (mut reader, mut writer) = (Reader::new(stream.try_clone()?), Writer::new(stream));
     (reader.seal, writer.seal) = (seal([theirs, ours]), seal([ours, theirs]));
     Ok((reader, writer))
@@ -125,7 +131,11 @@ impl<T: DeserializeOwned> Reader<T> {
 
     pub fn receive(&mut self) -> io::Result<T> {
         let is_stranger = self.seal.as_ref().is_some_and(|seal| seal.messages == 0);
-        let limit = if is_stranger { MAX_GREETING_BYTES } else { MAX_MESSAGE_BYTES };
+        let limit = if is_stranger {
+            MAX_GREETING_BYTES
+        } else {
+            MAX_MESSAGE_BYTES
+        };
         let length = u32::from_le_bytes(self.read_array()?) as usize;
         if length > limit {
             return Err(invalid("a message is too long"));
@@ -170,7 +180,10 @@ mod tests {
         let far = listener.accept()?.0;
         let sender = std::thread::spawn(move || {
             let (_, mut writer) = secure::<(), &str>(&near, sender_key)?;
-            writer.seal.iter_mut().for_each(|seal| seal.messages += skip);
+            writer
+                .seal
+                .iter_mut()
+                .for_each(|seal| seal.messages += skip);
             writer.send("hello")
         });
         let (mut reader, _) = secure::<String, ()>(&far, Key([1; 16]))?;

@@ -60,7 +60,11 @@ impl Endpoint {
         let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(name)?)?;
         let endpoint = Self(listener.try_clone()?);
         std::thread::spawn(move || {
-            for stream in listener.incoming().map_while(Result::ok).filter(is_same_user) {
+            for stream in listener
+                .incoming()
+                .map_while(Result::ok)
+                .filter(is_same_user)
+            {
                 let handle = handle.clone();
                 std::thread::spawn(move || answer(stream, handle));
             }
@@ -107,7 +111,9 @@ pub fn ask(job: Option<&str>, request: Request) -> Result<String, Error> {
 fn choose(wanted: Option<&str>) -> Result<String, Error> {
     let (sockets, prefix) = (std::fs::read("/proc/net/unix")?, prefix());
     let sockets = String::from_utf8_lossy(&sockets);
-    let names = sockets.lines().filter_map(|line| line.split_once(&format!("@{prefix}")));
+    let names = sockets
+        .lines()
+        .filter_map(|line| line.split_once(&format!("@{prefix}")));
     let mut jobs: BTreeMap<&str, &str> = (names.filter_map(|(_, name)| name.split_once('/')))
         .filter(|&(job, pid)| wanted.is_none_or(|wanted| wanted == job || wanted == pid))
         .collect();
@@ -122,9 +128,13 @@ fn choose(wanted: Option<&str>) -> Result<String, Error> {
             "found no such fabric; start one with `graywire run` or `graywire launch`".into(),
         )),
         several => {
-            let listed = several.iter().map(|(job, pid)| format!("{job} (process {pid})"));
+            let listed = several
+                .iter()
+                .map(|(job, pid)| format!("{job} (process {pid})"));
             let listed = listed.collect::<Vec<_>>().join(", ");
-            Err(Error::Input(format!("several fabrics are running; pick one with --job: {listed}")))
+            Err(Error::Input(format!(
+                "several fabrics are running; pick one with --job: {listed}"
+            )))
         }
     }
 }

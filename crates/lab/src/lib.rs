@@ -75,7 +75,13 @@ pub struct Setup {
 impl Setup {
     /// For the scenario's training loop, on this machine alone.
     pub fn new(program: Program) -> Self {
-        Self { program, launch: None, cluster: None, store: None, datagram_bytes: None }
+        Self {
+            program,
+            launch: None,
+            cluster: None,
+            store: None,
+            datagram_bytes: None,
+        }
     }
 }
 
@@ -157,7 +163,8 @@ impl Lab {
         agent::prepare(&setup, scenario, &placement)?;
         if claims.is_empty() {
             let address = placement.listening(placement.coordinator());
-            let taken = |error| Error::Input(format!("--port: cannot listen on {address}: {error}"));
+            let taken =
+                |error| Error::Input(format!("--port: cannot listen on {address}: {error}"));
             claims.push(TcpListener::bind(address).map_err(taken)?);
         }
         let hello = protocol::Hello::new(&setup, scenario, key);
@@ -171,13 +178,27 @@ impl Lab {
     }
 
     /// Starts every process afresh, sees the job through, and stops them.
-    pub fn run(&mut self, scenario: &Scenario, show: &mut dyn FnMut(Progress)) -> Result<Run, Error> {
+    pub fn run(
+        &mut self,
+        scenario: &Scenario,
+        show: &mut dyn FnMut(Progress),
+    ) -> Result<Run, Error> {
         coordinator::run(&mut self.roster, scenario, self.is_launch, false, show)
     }
 
     /// Runs `scenario`'s twin. An operator's faults wait for the next run.
-    pub fn run_twin(&mut self, scenario: &Scenario, show: &mut dyn FnMut(Progress)) -> Result<Run, Error> {
-        coordinator::run(&mut self.roster, &scenario.twin(), self.is_launch, true, show)
+    pub fn run_twin(
+        &mut self,
+        scenario: &Scenario,
+        show: &mut dyn FnMut(Progress),
+    ) -> Result<Run, Error> {
+        coordinator::run(
+            &mut self.roster,
+            &scenario.twin(),
+            self.is_launch,
+            true,
+            show,
+        )
     }
 
     /// Gives every machine the outcome, and lets them go.
@@ -192,7 +213,9 @@ impl Cluster {
     fn placement(&self, scenario: &Scenario) -> Result<Placement, Error> {
         if self.machine as usize >= self.machines.len() {
             let (machine, count) = (self.machine, self.machines.len());
-            return Err(Error::Input(format!("--machine: {machine} is not below {count}")));
+            return Err(Error::Input(format!(
+                "--machine: {machine} is not below {count}"
+            )));
         }
         Placement::across(scenario.fabric.topology, &self.machines, self.port)
     }

@@ -44,7 +44,9 @@ impl Placement {
         };
         let ports = ports_needed(&topology);
         if u16::try_from(u32::from(base) + ports).is_err() {
-            return Err(Error::Input(format!("--port: {ports} ports from {base} do not fit")));
+            return Err(Error::Input(format!(
+                "--port: {ports} ports from {base} do not fit"
+            )));
         }
         Ok(Self {
             topology,
@@ -74,7 +76,9 @@ impl Placement {
                 hosts: vec![Ipv4Addr::LOCALHOST.into()],
                 base: base as u16,
             };
-            (base..base + ports).all(is_free).then_some((placement, claims))
+            (base..base + ports)
+                .all(is_free)
+                .then_some((placement, claims))
         };
         let full = || Error::Input(format!("this machine has no {ports} free ports in a row"));
         (0..blocks).find_map(claim).ok_or_else(full)
@@ -102,7 +106,9 @@ impl Placement {
     /// All that is lost with a machine.
     pub fn targets_on(&self, machine: u32) -> Vec<Target> {
         let switches = self.switches_on(machine).map(Target::Switch);
-        switches.chain(self.servers_on(machine).map(Target::Server)).collect()
+        switches
+            .chain(self.servers_on(machine).map(Target::Server))
+            .collect()
     }
 
     fn machine_of_server(&self, server: u32) -> u32 {
@@ -117,7 +123,9 @@ impl Placement {
             SwitchId::Spine(spine) => (2 * spine + 1) * self.machines() / (2 * topology.spines),
             SwitchId::Leaf(leaf) => {
                 let port = match topology.wiring {
-                    Wiring::Rail => leaf % topology.nics * topology.host_ports(leaf) / topology.nics,
+                    Wiring::Rail => {
+                        leaf % topology.nics * topology.host_ports(leaf) / topology.nics
+                    }
                     Wiring::Packed => 0,
                 };
                 self.machine_of_server(topology.rank_at(leaf, port) / topology.nics)
@@ -200,7 +208,9 @@ mod tests {
     #[test]
     fn everything_has_one_machine_and_a_low_port() {
         for machines in [1, 3, 64, 1000] {
-            let names: Vec<_> = (0..machines).map(|n| format!("10.0.{}.{}", n / 256, n % 256)).collect();
+            let names: Vec<_> = (0..machines)
+                .map(|n| format!("10.0.{}.{}", n / 256, n % 256))
+                .collect();
             let placement = Placement::across(FULL_SIZE, &names, 10_000).unwrap();
             let mut next = 0;
             for machine in 0..machines {

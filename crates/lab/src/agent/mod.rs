@@ -89,7 +89,11 @@ pub fn prepare(setup: &Setup, scenario: &Scenario, placement: &Placement) -> Res
     for id in SwitchId::all(&placement.topology) {
         let bytes = graywire_switchd::check(&switches::config(scenario, id, 0, Key([0; 16])));
         let bytes = bytes.map_err(|misfit| Error::Input(format!("fabric: {misfit}")))?;
-        buffer_bytes += if placement.machine_of_switch(id) == machine { bytes as u64 } else { 0 };
+        buffer_bytes += if placement.machine_of_switch(id) == machine {
+            bytes as u64
+        } else {
+            0
+        };
     }
     if buffer_bytes > crate::os::memory_bytes() {
         return Err(Error::Input(format!(
@@ -101,7 +105,12 @@ pub fn prepare(setup: &Setup, scenario: &Scenario, placement: &Placement) -> Res
 }
 
 /// Serves the coordinator until its farewell. Every process that it started ends with the call.
-pub fn run(setup: &Setup, placement: &Placement, key: Key, hello: Hello) -> Result<Farewell, Error> {
+pub fn run(
+    setup: &Setup,
+    placement: &Placement,
+    key: Key,
+    hello: Hello,
+) -> Result<Farewell, Error> {
     let stream = dial(placement)?;
     let (reader, writer) = channel::secure(&stream, key)?;
     let (inbox, inputs) = mpsc::channel();
@@ -112,7 +121,15 @@ pub fn run(setup: &Setup, placement: &Placement, key: Key, hello: Hello) -> Resu
     })?;
     let (notes, early) = greet(reader, writer, hello, &inbox, placement)?;
     let mut agent = Agent {
-        context: Context { setup, placement, machine: hello.machine, job, inbox, notes, clock: early },
+        context: Context {
+            setup,
+            placement,
+            machine: hello.machine,
+            job,
+            inbox,
+            notes,
+            clock: early,
+        },
         key,
         share: None,
         asking: BTreeMap::new(),
@@ -131,7 +148,11 @@ fn dial(placement: &Placement) -> Result<TcpStream, Error> {
         match TcpStream::connect_timeout(&address, 10 * REDIAL) {
             Ok(stream) => return Ok(stream),
             Err(_) if now() < until => std::thread::sleep(REDIAL),
-            Err(error) => return Err(Error::Broken(format!("no coordinator at {address}: {error}"))),
+            Err(error) => {
+                return Err(Error::Broken(format!(
+                    "no coordinator at {address}: {error}"
+                )));
+            }
         }
     }
 }
@@ -146,7 +167,9 @@ fn greet(
 ) -> Result<(mpsc::Sender<Note>, Clock), Error> {
     let refused = |error| {
         let address = placement.coordinator();
-        Error::Input(format!("the coordinator at {address} hung up; do the keys match? ({error})"))
+        Error::Input(format!(
+            "the coordinator at {address} hung up; do the keys match? ({error})"
+        ))
     };
     let mut clock = Clock::default();
     for _ in 0..FIRST_PINGS {
@@ -161,7 +184,9 @@ fn greet(
     let inbox = inbox.clone();
     std::thread::spawn(move || {
         let orders = reader.map(|order| Input::Order(now(), order));
-        orders.chain([Input::Orphaned]).try_for_each(|input| inbox.send(input).ok())
+        orders
+            .chain([Input::Orphaned])
+            .try_for_each(|input| inbox.send(input).ok())
     });
     Ok((writer.spawn(), clock))
 }
@@ -196,7 +221,11 @@ impl Agent<'_> {
             };
             if now() >= next_tick {
                 next_tick = now() + TICK;
-                done = done.and(self.share.as_mut().map_or(Ok(()), |share| share.tick(&self.context)));
+                done = done.and(
+                    self.share
+                        .as_mut()
+                        .map_or(Ok(()), |share| share.tick(&self.context)),
+                );
             }
             if let Some(share) = self.share.take_if(|share| share.has_stopped()) {
                 self.context.tell(share.finish());
@@ -217,7 +246,17 @@ impl Agent<'_> {
                     context.clock.handle_pong(sent, now, at);
                 }
             }
-            (Input::Order(_, Order::Begin { scenario, nonce, life }), share) => {
+            (
+                Input::Order(
+                    _,
+                    Order::Begin {
+                        scenario,
+                        nonce,
+                        life,
+                    },
+                ),
+                share,
+            ) => {
                 *share = None;
                 let half = |purpose| self.key.tag(purpose, &[&nonce]).to_le_bytes();
                 let halves = [half("lab run, first half"), half("lab run, second half")];

@@ -53,7 +53,13 @@ struct Holder {
 
 impl Ranks {
     /// Starts nothing until [`set`](Self::set) says what is wanted.
-    pub fn new(context: &Context<'_>, scenario: &Scenario, key: Key, life: u32, proxy: &Proxy) -> io::Result<Self> {
+    pub fn new(
+        context: &Context<'_>,
+        scenario: &Scenario,
+        key: Key,
+        life: u32,
+        proxy: &Proxy,
+    ) -> io::Result<Self> {
         let seat = |rank| Seat {
             variables: environment::variables(context, scenario, key, rank, proxy.address(rank)),
             wanted: Wanted::Dead,
@@ -65,18 +71,25 @@ impl Ranks {
         };
         let ranks = context.placement.ranks_on(context.machine);
         let (is_launch, inbox) = (context.setup.launch.is_some(), context.inbox.clone());
-        let relay = move |rank, at, event| drop(inbox.send(Input::Word(rank, Word::Saw(at, event))));
+        let relay =
+            move |rank, at, event| drop(inbox.send(Input::Word(rank, Word::Saw(at, event))));
         Ok(Self {
             scenario: scenario.clone(),
             seats: ranks.map(|rank| (rank, seat(rank))).collect(),
-            reaper: is_launch.then(|| Reaper::spawn(&context.setup.program)).transpose()?,
+            reaper: is_launch
+                .then(|| Reaper::spawn(&context.setup.program))
+                .transpose()?,
             feed: is_launch.then(|| Feed::listen(key, relay)).transpose()?,
             is_stopping: false,
         })
     }
 
     /// `wish` gives each rank's state and extra compute.
-    pub fn set(&mut self, context: &Context<'_>, wish: impl Fn(Rank) -> (Wanted, Duration)) -> io::Result<()> {
+    pub fn set(
+        &mut self,
+        context: &Context<'_>,
+        wish: impl Fn(Rank) -> (Wanted, Duration),
+    ) -> io::Result<()> {
         for (&rank, seat) in &mut self.seats {
             (seat.wanted, seat.straggle) = wish(rank);
             seat.enforce();
@@ -87,8 +100,15 @@ impl Ranks {
 
     /// Starts a process for `rank`, if it should have one and has none.
     fn fill(&mut self, context: &Context<'_>, rank: Rank) -> io::Result<()> {
-        let is_vacant = |seat: &&mut Seat| seat.holder.is_none() && !seat.is_retired && seat.wanted != Wanted::Dead;
-        let Some(seat) = self.seats.get_mut(&rank).filter(is_vacant).filter(|_| !self.is_stopping) else {
+        let is_vacant = |seat: &&mut Seat| {
+            seat.holder.is_none() && !seat.is_retired && seat.wanted != Wanted::Dead
+        };
+        let Some(seat) = self
+            .seats
+            .get_mut(&rank)
+            .filter(is_vacant)
+            .filter(|_| !self.is_stopping)
+        else {
             return Ok(());
         };
         let (mut command, mut line) = (context.setup.program.internal("worker"), None);
@@ -103,13 +123,19 @@ impl Ranks {
         command.envs(seat.variables.iter().cloned());
         command.env("TORCHELASTIC_RESTART_COUNT", seat.starts.to_string());
         let group = Group::spawn(&mut command)?;
-        self.reaper.iter_mut().for_each(|reaper| reaper.toggle(group.id()));
+        self.reaper
+            .iter_mut()
+            .for_each(|reaper| reaper.toggle(group.id()));
         context.tell(Note::Spawned(rank));
         let words = line.as_ref().map(UnixStream::try_clone).transpose()?;
         attend(context, rank, group.id(), words);
         let mut holder = Holder {
             group,
-            cues: line.as_ref().map(UnixStream::try_clone).transpose()?.map(Writer::new),
+            cues: line
+                .as_ref()
+                .map(UnixStream::try_clone)
+                .transpose()?
+                .map(Writer::new),
             told_straggle: Duration::ZERO,
             was_killed: false,
         };
@@ -125,18 +151,25 @@ impl Ranks {
     }
 
     fn holders(&mut self) -> impl Iterator<Item = &mut Holder> {
-        self.seats.values_mut().filter_map(|seat| seat.holder.as_mut())
+        self.seats
+            .values_mut()
+            .filter_map(|seat| seat.holder.as_mut())
     }
 
     pub fn handle_hang_up(&mut self, rank: Rank, id: Pid) {
-        let holder = self.seats.get_mut(&rank).and_then(|seat| seat.holder.as_mut());
+        let holder = self
+            .seats
+            .get_mut(&rank)
+            .and_then(|seat| seat.holder.as_mut());
         if let Some(holder) = holder.filter(|holder| holder.group.id() == id) {
             holder.cues = None;
         }
     }
 
     pub fn handle_gone(&mut self, context: &Context<'_>, rank: Rank, id: Pid) -> io::Result<()> {
-        let Some(seat) = self.seats.get_mut(&rank) else { return Ok(()) };
+        let Some(seat) = self.seats.get_mut(&rank) else {
+            return Ok(());
+        };
         let Some(holder) = seat.holder.take_if(|holder| holder.group.id() == id) else {
             return Ok(());
         };
@@ -168,7 +201,9 @@ impl Ranks {
 
     pub fn have_stopped(&self) -> bool {
         let is_done = |holder: &Holder| self.reaper.is_none() && holder.cues.is_none();
-        self.seats.values().all(|seat| seat.holder.as_ref().is_none_or(is_done))
+        self.seats
+            .values()
+            .all(|seat| seat.holder.as_ref().is_none_or(is_done))
     }
 }
 
@@ -177,7 +212,9 @@ impl Drop for Ranks {
     fn drop(&mut self) {
         for holder in self.seats.values().filter_map(|seat| seat.holder.as_ref()) {
             holder.group.signal(Signal::SIGKILL);
-            self.reaper.iter_mut().for_each(|reaper| reaper.toggle(holder.group.id()));
+            self.reaper
+                .iter_mut()
+                .for_each(|reaper| reaper.toggle(holder.group.id()));
         }
     }
 }

@@ -32,7 +32,12 @@ pub struct Share {
 }
 
 impl Share {
-    pub fn start(context: &Context<'_>, scenario: Scenario, key: Key, life: u32) -> Result<Self, Error> {
+    pub fn start(
+        context: &Context<'_>,
+        scenario: Scenario,
+        key: Key,
+        life: u32,
+    ) -> Result<Self, Error> {
         let (setup, placement) = (context.setup, context.placement);
         let is_host = context.machine == 0 && setup.store.is_none();
         let address = placement.listening(placement.store());
@@ -91,7 +96,12 @@ impl Share {
         }
     }
 
-    fn change(&mut self, context: &Context<'_>, id: u32, event: Option<Event>) -> Result<(), Error> {
+    fn change(
+        &mut self,
+        context: &Context<'_>,
+        id: u32,
+        event: Option<Event>,
+    ) -> Result<(), Error> {
         match event {
             Some(event) => {
                 let faults = event.faults(&self.scenario.fabric.topology);
@@ -111,22 +121,34 @@ impl Share {
         let events = || self.in_force.values();
         let mut wishes = BTreeMap::new();
         for event in events() {
-            let wanted = if event.kind == Kind::Kill { Wanted::Dead } else { Wanted::Paused };
+            let wanted = if event.kind == Kind::Kill {
+                Wanted::Dead
+            } else {
+                Wanted::Paused
+            };
             for process in event.processes(topology) {
                 let wish: &mut Wanted = wishes.entry(process).or_default();
                 *wish = wanted.max(*wish);
             }
         }
         let wanted = |process| wishes.get(&process).copied().unwrap_or_default();
-        let cut_of = |rank| events().fold(Cut::default(), |cut, event| cut | event.cut(rank, topology));
+        let cut_of =
+            |rank| events().fold(Cut::default(), |cut, event| cut | event.cut(rank, topology));
         self.proxy.set_cuts(cut_of);
         if let Some(store) = &mut self.store {
             store.set(wanted(Process::Store))?;
         }
-        self.switches.set(context, |id| wanted(Process::Switch(id)))?;
+        self.switches
+            .set(context, |id| wanted(Process::Switch(id)))?;
         if let Some(ranks) = &mut self.ranks {
-            let straggle = |rank| events().map(|event| event.extra_compute(rank, topology)).sum();
-            ranks.set(context, |rank| (wanted(Process::Rank(rank)), straggle(rank)))?;
+            let straggle = |rank| {
+                events()
+                    .map(|event| event.extra_compute(rank, topology))
+                    .sum()
+            };
+            ranks.set(context, |rank| {
+                (wanted(Process::Rank(rank)), straggle(rank))
+            })?;
         }
         Ok(())
     }

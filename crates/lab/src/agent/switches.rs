@@ -47,7 +47,12 @@ impl From<graywire_switchd::Error> for Error {
 }
 
 impl Switches {
-    pub fn start(context: &Context<'_>, scenario: &Scenario, key: Key, life: u32) -> Result<Self, Error> {
+    pub fn start(
+        context: &Context<'_>,
+        scenario: &Scenario,
+        key: Key,
+        life: u32,
+    ) -> Result<Self, Error> {
         let placement = context.placement;
         let switches = placement.switches_on(context.machine).map(|id| {
             let address = placement.listening(placement.switch(id));
@@ -75,7 +80,11 @@ impl Switches {
         Ok(switches)
     }
 
-    pub fn set(&mut self, context: &Context<'_>, wanted: impl Fn(SwitchId) -> Wanted) -> Result<(), Error> {
+    pub fn set(
+        &mut self,
+        context: &Context<'_>,
+        wanted: impl Fn(SwitchId) -> Wanted,
+    ) -> Result<(), Error> {
         for index in 0..self.switches.len() {
             let wanted = wanted(self.switches[index].config.id);
             match (self.switches[index].state, wanted) {
@@ -88,7 +97,11 @@ impl Switches {
                 _ => {}
             }
             let switch = &mut self.switches[index];
-            match (&mut switch.process, std::mem::replace(&mut switch.state, wanted), wanted) {
+            match (
+                &mut switch.process,
+                std::mem::replace(&mut switch.state, wanted),
+                wanted,
+            ) {
                 (Some(process), _, Wanted::Paused) => process.pause()?,
                 (Some(process), Wanted::Paused, _) => process.resume()?,
                 _ => {}
@@ -98,7 +111,12 @@ impl Switches {
     }
 
     fn boot(&mut self, context: &Context<'_>, index: usize) -> Result<(), Error> {
-        let Switch { config, socket, process, .. } = &mut self.switches[index];
+        let Switch {
+            config,
+            socket,
+            process,
+            ..
+        } = &mut self.switches[index];
         let neighbours = context.placement.neighbours(config.id);
         let started = SwitchProcess::spawn(config, socket, &neighbours, self.datagram_bytes)?;
         *process = Some(started);
@@ -109,8 +127,17 @@ impl Switches {
         Ok(())
     }
 
-    pub fn set_faults(&mut self, context: &Context<'_>, id: FaultId, faults: Vec<Fault>) -> Result<(), Error> {
-        for switch in self.switches.iter_mut().filter(|switch| switch.bears_any(&faults)) {
+    pub fn set_faults(
+        &mut self,
+        context: &Context<'_>,
+        id: FaultId,
+        faults: Vec<Fault>,
+    ) -> Result<(), Error> {
+        for switch in self
+            .switches
+            .iter_mut()
+            .filter(|switch| switch.bears_any(&faults))
+        {
             switch.sample(context);
             switch.impose(id, &faults)?;
         }
@@ -120,23 +147,39 @@ impl Switches {
 
     pub fn clear_faults(&mut self, context: &Context<'_>, id: FaultId) -> Result<(), Error> {
         let faults = self.faults.remove(&id).unwrap_or_default();
-        for switch in self.switches.iter_mut().filter(|switch| switch.bears_any(&faults)) {
-            switch.process.iter_mut().try_for_each(|process| process.clear_fault(id))?;
+        for switch in self
+            .switches
+            .iter_mut()
+            .filter(|switch| switch.bears_any(&faults))
+        {
+            switch
+                .process
+                .iter_mut()
+                .try_for_each(|process| process.clear_fault(id))?;
             switch.sample(context);
         }
         Ok(())
     }
 
     pub fn sample(&self, context: &Context<'_>) {
-        self.switches.iter().for_each(|switch| switch.sample(context));
+        self.switches
+            .iter()
+            .for_each(|switch| switch.sample(context));
     }
 
     /// Passes on what the switches have decided, and fails if one has died unbidden.
     pub fn watch(&mut self, context: &Context<'_>) -> Result<(), Error> {
         for switch in &mut self.switches {
             switch.report_steering(context);
-            if switch.process.take_if(|process| !process.is_alive()).is_some() {
-                return Err(Error::Broken(format!("{} exited unbidden", switch.config.id)));
+            if switch
+                .process
+                .take_if(|process| !process.is_alive())
+                .is_some()
+            {
+                return Err(Error::Broken(format!(
+                    "{} exited unbidden",
+                    switch.config.id
+                )));
             }
         }
         Ok(())
@@ -170,7 +213,8 @@ impl Switch {
     fn impose(&mut self, id: FaultId, faults: &[Fault]) -> Result<(), Error> {
         let own: Vec<_> = faults.iter().filter(|fault| self.bears(fault)).collect();
         if let Some(process) = &mut self.process {
-            own.iter().try_for_each(|fault| process.set_fault(id, fault))?;
+            own.iter()
+                .try_for_each(|fault| process.set_fault(id, fault))?;
         }
         Ok(())
     }
@@ -188,7 +232,9 @@ impl Switch {
     fn sample(&self, context: &Context<'_>) {
         let Some(process) = &self.process else { return };
         let mut ports = process.stats().ports;
-        let wires = ports.iter_mut().flat_map(|port| [&mut port.inbound, &mut port.outbound]);
+        let wires = ports
+            .iter_mut()
+            .flat_map(|port| [&mut port.inbound, &mut port.outbound]);
         for wire in wires.filter(|wire| wire.last_data_at > Time::ZERO) {
             wire.last_data_at = context.clock.shared(wire.last_data_at);
         }

@@ -45,7 +45,9 @@ impl Launched {
     }
 
     fn has_reached(&self, stage: &Stage<'_>, milestone: Milestone) -> bool {
-        let mut present = (0..).zip(&self.seats).filter(|(rank, _)| stage.absence(*rank) < Absence::Paused);
+        let mut present = (0..)
+            .zip(&self.seats)
+            .filter(|(rank, _)| stage.absence(*rank) < Absence::Paused);
         let has_returned = |seat: &Seat, step: u32| seat.returned >= Some(step.into());
         match milestone {
             Milestone::Start | Milestone::Gap(0) => true,
@@ -61,7 +63,11 @@ impl Launched {
             stage.absence(rank) >= Absence::Away || seat.is_replacement && !seat.has_joined
         };
         let mut left = (0..).zip(&self.seats).filter(|(_, seat)| !seat.is_over);
-        match self.seats.iter().any(|seat| seat.is_over && seat.has_joined) {
+        match self
+            .seats
+            .iter()
+            .any(|seat| seat.is_over && seat.has_joined)
+        {
             true => left.all(is_stranded),
             false => left.all(|(rank, _)| stage.absence(rank) == Absence::ForGood),
         }
@@ -75,8 +81,16 @@ impl Job for Launched {
         };
         match *event {
             Seen::Joined { .. } => seat.has_joined = true,
-            Seen::Called { group: GroupId::WORLD, seq, step, .. } => seat.called = Some((step, seq)),
-            Seen::Returned { group: GroupId::WORLD, seq } => {
+            Seen::Called {
+                group: GroupId::WORLD,
+                seq,
+                step,
+                ..
+            } => seat.called = Some((step, seq)),
+            Seen::Returned {
+                group: GroupId::WORLD,
+                seq,
+            } => {
                 let finished = seat.called.filter(|&(_, latest)| latest == seq);
                 seat.returned = finished.map(|(step, _)| step).or(seat.returned);
             }
@@ -91,13 +105,19 @@ impl Job for Launched {
     }
 
     fn handle_exit(&mut self, stage: &mut Stage<'_>, rank: Rank, exit: &Exit) {
-        let Some(seat) = self.seats.get_mut(rank as usize) else { return };
+        let Some(seat) = self.seats.get_mut(rank as usize) else {
+            return;
+        };
         match exit {
             Exit::Clean | Exit::Failed(_) => seat.is_over = true,
-            Exit::Ordered | Exit::Restarting(_) => (seat.is_replacement, seat.has_joined) = (true, false),
+            Exit::Ordered | Exit::Restarting(_) => {
+                (seat.is_replacement, seat.has_joined) = (true, false)
+            }
         }
         match exit {
-            Exit::Restarting(status) => stage.notice(format!("rank {rank} ended ({status}) and restarts")),
+            Exit::Restarting(status) => {
+                stage.notice(format!("rank {rank} ended ({status}) and restarts"))
+            }
             Exit::Failed(status) if self.failure.is_none() => {
                 self.failure = Some((now(), format!("rank {rank} failed ({status})")));
             }
@@ -110,7 +130,8 @@ impl Job for Launched {
         if stage.has_started() || has_joined() || now() - self.began > JOIN_PATIENCE {
             stage.reach(now(), Milestone::Start);
             let awaited = stage.timeline.events().iter().map(|event| event.at.after);
-            let reached = awaited.filter(|&it| stage.timeline.awaits(it) && self.has_reached(stage, it));
+            let reached =
+                awaited.filter(|&it| stage.timeline.awaits(it) && self.has_reached(stage, it));
             for milestone in Vec::from_iter(reached) {
                 stage.reach(now(), milestone);
             }
@@ -120,7 +141,11 @@ impl Job for Launched {
             true => stage.scenario.job.deadline + GRACE,
             false => GRACE / 5,
         };
-        let is_late = self.failure.as_ref().is_some_and(|(at, _)| now() - *at > grace);
-        (is_late || self.is_over(stage)).then(|| self.failure.take().map_or(Ok(()), |(_, why)| Err(why)))
+        let is_late = self
+            .failure
+            .as_ref()
+            .is_some_and(|(at, _)| now() - *at > grace);
+        (is_late || self.is_over(stage))
+            .then(|| self.failure.take().map_or(Ok(()), |(_, why)| Err(why)))
     }
 }

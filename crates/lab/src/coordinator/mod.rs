@@ -69,7 +69,10 @@ pub fn run(
 fn muster(stage: &mut Stage<'_>) -> Result<(), Error> {
     let all = 0..stage.roster.placement.machines();
     let (mut missing, until) = (BTreeSet::from_iter(all), now() + MUSTER);
-    stage.roster.present().for_each(|machine| stage.brief(machine));
+    stage
+        .roster
+        .present()
+        .for_each(|machine| stage.brief(machine));
     while let Some(first) = missing.first().copied() {
         match stage.roster.receive(until).filter(|_| now() < until) {
             Some((machine, Arrival::Joined)) => {
@@ -81,7 +84,9 @@ fn muster(stage: &mut Stage<'_>) -> Result<(), Error> {
             Some((machine, Arrival::Note(note))) => stage.handle_note(machine, note)?,
             None => {
                 let count = missing.len();
-                return Err(Error::Broken(format!("{count} machines never came; the first is {first}")));
+                return Err(Error::Broken(format!(
+                    "{count} machines never came; the first is {first}"
+                )));
             }
         }
     }
@@ -93,7 +98,9 @@ fn perform(stage: &mut Stage<'_>, job: &mut dyn Job) -> Result<Ending, Error> {
     loop {
         let mut until = stage.timeline.next_wake().min(now() + HEARTBEAT);
         for _ in 0..BATCH {
-            let Some((machine, arrival)) = stage.roster.receive(until) else { break };
+            let Some((machine, arrival)) = stage.roster.receive(until) else {
+                break;
+            };
             dispatch(stage, job, machine, arrival)?;
             until = Time::ZERO;
         }
@@ -105,13 +112,20 @@ fn perform(stage: &mut Stage<'_>, job: &mut dyn Job) -> Result<Ending, Error> {
     }
 }
 
-fn dispatch(stage: &mut Stage<'_>, job: &mut dyn Job, machine: u32, arrival: Arrival) -> Result<(), Error> {
+fn dispatch(
+    stage: &mut Stage<'_>,
+    job: &mut dyn Job,
+    machine: u32,
+    arrival: Arrival,
+) -> Result<(), Error> {
     match arrival {
         Arrival::Joined => {
             stage.brief(machine);
             stage.roster.send(machine, Order::StartRanks);
         }
-        Arrival::Left if machine == 0 => return Err(Error::Broken("this machine's agent ended".into())),
+        Arrival::Left if machine == 0 => {
+            return Err(Error::Broken("this machine's agent ended".into()));
+        }
         Arrival::Left => {
             stage.lose(machine);
             for rank in stage.roster.placement.ranks_on(machine) {
@@ -134,7 +148,10 @@ fn dispatch(stage: &mut Stage<'_>, job: &mut dyn Job, machine: u32, arrival: Arr
 /// Stops every process, and takes what the agents still have to say.
 fn bring_down(stage: &mut Stage<'_>) {
     stage.roster.broadcast(&Order::End);
-    let heard = stage.roster.present().filter(|&machine| !stage.is_lost(machine));
+    let heard = stage
+        .roster
+        .present()
+        .filter(|&machine| !stage.is_lost(machine));
     let (mut busy, until) = (BTreeSet::from_iter(heard), now() + CURTAIN);
     while !busy.is_empty() && now() < until {
         match stage.roster.receive(until) {

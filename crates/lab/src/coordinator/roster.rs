@@ -56,12 +56,19 @@ pub struct Roster {
 }
 
 impl Roster {
-    pub fn listen(listener: TcpListener, placement: Placement, key: Key, own: Hello) -> io::Result<Self> {
+    pub fn listen(
+        listener: TcpListener,
+        placement: Placement,
+        key: Key,
+        own: Hello,
+    ) -> io::Result<Self> {
         let (sender, inbox) = mpsc::channel();
         let (accepting, count) = (listener.try_clone()?, placement.machines());
         std::thread::spawn(move || {
             let is_open = |result: &io::Result<_>| {
-                !result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidInput)
+                !result
+                    .as_ref()
+                    .is_err_and(|error| error.kind() == io::ErrorKind::InvalidInput)
             };
             for (number, stream) in (0..).zip(accepting.incoming().take_while(is_open).flatten()) {
                 let sender = sender.clone();
@@ -84,7 +91,8 @@ impl Roster {
     pub fn receive(&mut self, until: Time) -> Option<(u32, Arrival)> {
         loop {
             let held = self.held.take();
-            let (index, number, input) = held.or_else(|| self.inbox.recv_timeout(until - now()).ok())?;
+            let (index, number, input) =
+                held.or_else(|| self.inbox.recv_timeout(until - now()).ok())?;
             let machine = &mut self.machines[index as usize];
             let current = machine.connection.as_ref().map(|(number, _)| *number);
             let arrival = match input {
@@ -131,7 +139,8 @@ impl Roster {
     }
 
     pub fn broadcast(&self, order: &Order) {
-        self.present().for_each(|machine| self.send(machine, order.clone()));
+        self.present()
+            .for_each(|machine| self.send(machine, order.clone()));
     }
 
     /// Sends the farewell, and waits until the agents have hung up.
@@ -150,7 +159,9 @@ impl Roster {
 impl Drop for Roster {
     fn drop(&mut self) {
         stop_accepting(&self.listener);
-        self.machines.iter_mut().for_each(|machine| drop(machine.hang_up()));
+        self.machines
+            .iter_mut()
+            .for_each(|machine| drop(machine.hang_up()));
     }
 }
 

@@ -9,9 +9,7 @@ use std::time::Duration;
 
 use graywire::{Event as Seen, now};
 use graywire_judge::{Observation, Recording};
-use graywire_scenario::{
-    Change, Event, Kind, Link, Milestone, Scenario, Target, Timeline, When,
-};
+use graywire_scenario::{Change, Event, Kind, Link, Milestone, Scenario, Target, Timeline, When};
 use graywire_wire::{Direction, Rank, Time};
 
 use super::{Progress, Roster};
@@ -137,11 +135,25 @@ impl<'a> Stage<'a> {
     pub fn apply_changes(&mut self) {
         while let Some(Change { event: id, on, .. }) = self.timeline.poll_change(now()) {
             let (event, at) = (self.timeline.events()[id].clone(), now());
-            let text = format!("{} on {} {}", event.kind.name(), event.name, if on { "begins" } else { "ends" });
-            let is_news = event.is_fault() && (event.pattern.is_empty() || at >= self.timeline.ends_at(id)
-                || !self.recording.changes.iter().any(|change| change.event == id));
+            let text = format!(
+                "{} on {} {}",
+                event.kind.name(),
+                event.name,
+                if on { "begins" } else { "ends" }
+            );
+            let is_news = event.is_fault()
+                && (event.pattern.is_empty()
+                    || at >= self.timeline.ends_at(id)
+                    || !self
+                        .recording
+                        .changes
+                        .iter()
+                        .any(|change| change.event == id));
             let event = on.then_some(event);
-            self.roster.broadcast(&Order::Change { id: id as u32, event });
+            self.roster.broadcast(&Order::Change {
+                id: id as u32,
+                event,
+            });
             self.recording.changes.push(Change { event: id, on, at });
             self.hope_until = self.hope_until.max(match self.timeline.ends_at(id) {
                 Time::NEVER if id < self.scenario.events.len() => Time::ZERO,
@@ -156,12 +168,17 @@ impl<'a> Stage<'a> {
     }
 
     pub fn absence(&self, rank: Rank) -> Absence {
-        self.absences.get(rank as usize).copied().unwrap_or_default()
+        self.absences
+            .get(rank as usize)
+            .copied()
+            .unwrap_or_default()
     }
 
     /// A rank that the scenario has stopped to the end.
     pub fn gone_for_good(&self) -> Option<usize> {
-        self.absences.iter().position(|&absence| absence == Absence::ForGood)
+        self.absences
+            .iter()
+            .position(|&absence| absence == Absence::ForGood)
     }
 
     fn count_absences(&mut self) {
@@ -174,21 +191,32 @@ impl<'a> Stage<'a> {
             let is_endless = self.timeline.ends_at(id) == Time::NEVER && event.pattern.is_empty();
             let absence = match event.kind {
                 Kind::Partition => Absence::CutOff,
-                Kind::Kill | Kind::Pause if is_endless && id < self.scenario.events.len() => Absence::ForGood,
+                Kind::Kill | Kind::Pause if is_endless && id < self.scenario.events.len() => {
+                    Absence::ForGood
+                }
                 Kind::Pause if !is_endless => Absence::Paused,
                 Kind::Kill | Kind::Pause => Absence::Away,
                 _ => continue,
             };
-            let ranks = event.targets.iter().flat_map(|target| target.ranks(topology));
+            let ranks = event
+                .targets
+                .iter()
+                .flat_map(|target| target.ranks(topology));
             ranks.for_each(|rank| mark(rank, absence));
         }
         for &machine in self.lost.keys() {
-            self.roster.placement.ranks_on(machine).for_each(|rank| mark(rank, Absence::Away));
+            self.roster
+                .placement
+                .ranks_on(machine)
+                .for_each(|rank| mark(rank, Absence::Away));
         }
     }
 
     pub fn handle_note(&mut self, machine: u32, note: Note) -> Result<(), Error> {
-        let kind = self.lost.get(&machine).map(|&mishap| self.mishaps[mishap].event.kind);
+        let kind = self
+            .lost
+            .get(&machine)
+            .map(|&mishap| self.mishaps[mishap].event.kind);
         if kind == Some(Kind::Partition) || kind.is_some() && matches!(note, Note::Up) {
             self.regain(machine);
         }
@@ -196,7 +224,13 @@ impl<'a> Stage<'a> {
             Note::Word(_, Word::Did(entry)) => self.recording.entries.push(entry),
             Note::Word(rank, Word::Saw(at, event)) => self.observe(Observation { rank, at, event }),
             Note::Exited(rank, at, Exit::Restarting(_) | Exit::Failed(_)) => {
-                self.add_mishap(format!("rank{rank}"), vec![Target::Rank(rank)], Kind::Kill, at - SLACK, at);
+                self.add_mishap(
+                    format!("rank{rank}"),
+                    vec![Target::Rank(rank)],
+                    Kind::Kill,
+                    at - SLACK,
+                    at,
+                );
             }
             Note::Sample(sample) => self.recording.samples.push(sample),
             Note::Steering(steering) => self.recording.steering.push(steering),
@@ -204,12 +238,20 @@ impl<'a> Stage<'a> {
                 let answer = self.handle_request(request);
                 self.roster.send(machine, Order::Answer { ticket, answer });
             }
-            Note::Down { switch_bytes_max, kept_up } => {
-                self.recording.switch_bytes_max = self.recording.switch_bytes_max.max(switch_bytes_max);
+            Note::Down {
+                switch_bytes_max,
+                kept_up,
+            } => {
+                self.recording.switch_bytes_max =
+                    self.recording.switch_bytes_max.max(switch_bytes_max);
                 self.recording.machine_kept_up &= kept_up;
             }
-            Note::Trouble(what) if self.roster.placement.machines() == 1 => return Err(Error::Broken(what)),
-            Note::Trouble(what) => return Err(Error::Broken(format!("on machine {machine}: {what}"))),
+            Note::Trouble(what) if self.roster.placement.machines() == 1 => {
+                return Err(Error::Broken(what));
+            }
+            Note::Trouble(what) => {
+                return Err(Error::Broken(format!("on machine {machine}: {what}")));
+            }
             _ => {}
         }
         Ok(())
@@ -222,14 +264,21 @@ impl<'a> Stage<'a> {
         if let Seen::Excluded { link } | Seen::Restored { link } = seen.event {
             let is_out = matches!(seen.event, Seen::Excluded { .. });
             let ranks = self.excluding.entry(link).or_default();
-            let is_first = if is_out { ranks.is_empty() && ranks.insert(seen.rank) } else { !ranks.is_empty() };
+            let is_first = if is_out {
+                ranks.is_empty() && ranks.insert(seen.rank)
+            } else {
+                !ranks.is_empty()
+            };
             if !is_out {
                 ranks.clear();
             }
             if is_first {
                 self.roster.broadcast(&Order::Sample);
                 let name = Link::Access(link).name(&self.scenario.fabric.topology);
-                self.notice(format!("{name} {} service", if is_out { "leaves" } else { "returns to" }));
+                self.notice(format!(
+                    "{name} {} service",
+                    if is_out { "leaves" } else { "returns to" }
+                ));
             }
         }
         self.recording.observations.push(seen);
@@ -239,13 +288,20 @@ impl<'a> Stage<'a> {
         let Request::Fault { target, kind, keys } = &request;
         let topology = &self.scenario.fabric.topology;
         let event = match kind.as_str() {
-            "clear" => Err(Target::parse(target, topology).map_err(|why| format!("target: {why}"))?),
-            _ => Ok(self.scenario.event(target, kind, keys).map_err(|error| error.to_string())?),
+            "clear" => {
+                Err(Target::parse(target, topology).map_err(|why| format!("target: {why}"))?)
+            }
+            _ => Ok(self
+                .scenario
+                .event(target, kind, keys)
+                .map_err(|error| error.to_string())?),
         };
         let done = format!("{kind} on {target}");
         if self.is_twin {
             self.roster.deferred.push(request);
-            return Ok(format!("{done} waits until the fault-free twin has finished"));
+            return Ok(format!(
+                "{done} waits until the fault-free twin has finished"
+            ));
         }
         let answer = match event {
             Ok(event) => {
@@ -264,13 +320,22 @@ impl<'a> Stage<'a> {
         // A switch's links are not the switch, but a server's are the server.
         let parts = |targets: &[Target]| -> BTreeSet<Target> {
             let each = targets.iter().flat_map(|&target| match target {
-                Target::Rank(_) | Target::Server(_) => target.ranks(topology).map(Link::Access).map(Target::Link).collect(),
+                Target::Rank(_) | Target::Server(_) => target
+                    .ranks(topology)
+                    .map(Link::Access)
+                    .map(Target::Link)
+                    .collect(),
                 _ => vec![target],
             });
             each.collect()
         };
         let (named, at) = (parts(targets), now());
-        let begun: BTreeSet<_> = self.recording.changes.iter().map(|change| change.event).collect();
+        let begun: BTreeSet<_> = self
+            .recording
+            .changes
+            .iter()
+            .map(|change| change.event)
+            .collect();
         let ended: Vec<_> = (begun.into_iter())
             .filter(|&id| self.timeline.ends_at(id) > at)
             .filter(|&id| !parts(&self.timeline.events()[id].targets).is_disjoint(&named))
@@ -285,7 +350,9 @@ impl<'a> Stage<'a> {
 
     pub fn notice_silence(&mut self) {
         let is_silent = |&machine: &u32| {
-            machine != 0 && !self.is_lost(machine) && now() - self.roster.heard_at(machine) > SILENCE
+            machine != 0
+                && !self.is_lost(machine)
+                && now() - self.roster.heard_at(machine) > SILENCE
         };
         for machine in Vec::from_iter(self.roster.present().filter(is_silent)) {
             self.mark_lost(machine, Kind::Partition, "has fallen silent");
@@ -301,9 +368,18 @@ impl<'a> Stage<'a> {
     }
 
     fn mark_lost(&mut self, machine: u32, kind: Kind, news: &str) {
-        let (targets, from) = (self.roster.placement.targets_on(machine), self.roster.heard_at(machine));
+        let (targets, from) = (
+            self.roster.placement.targets_on(machine),
+            self.roster.heard_at(machine),
+        );
         self.lost.insert(machine, self.mishaps.len());
-        self.add_mishap(format!("machine{machine}"), targets, kind, from, Time::NEVER);
+        self.add_mishap(
+            format!("machine{machine}"),
+            targets,
+            kind,
+            from,
+            Time::NEVER,
+        );
         self.hope_until = self.hope_until.max(now() + HUMAN_PATIENCE);
         self.count_absences();
         self.notice(format!("machine {machine} {news}"));
@@ -317,7 +393,14 @@ impl<'a> Stage<'a> {
         }
     }
 
-    fn add_mishap(&mut self, name: String, targets: Vec<Target>, kind: Kind, from: Time, until: Time) {
+    fn add_mishap(
+        &mut self,
+        name: String,
+        targets: Vec<Target>,
+        kind: Kind,
+        from: Time,
+        until: Time,
+    ) {
         let event = Event {
             at: When::START,
             lasts: None,
@@ -334,14 +417,23 @@ impl<'a> Stage<'a> {
     pub fn into_run(mut self, failure: Option<String>) -> Run {
         let mut events = self.timeline.events().to_vec();
         for Mishap { event, from, until } in self.mishaps {
-            let change = |on, at| Change { event: events.len(), on, at };
+            let change = |on, at| Change {
+                event: events.len(),
+                on,
+                at,
+            };
             self.recording.changes.push(change(true, from));
-            self.recording.changes.extend((until < Time::NEVER).then(|| change(false, until)));
+            self.recording
+                .changes
+                .extend((until < Time::NEVER).then(|| change(false, until)));
             events.push(event);
         }
         self.recording.started = self.recording.started.min(self.recording.ended);
         Run {
-            scenario: Scenario { events, ..self.scenario.clone() },
+            scenario: Scenario {
+                events,
+                ..self.scenario.clone()
+            },
             recording: self.recording,
             failure,
         }
