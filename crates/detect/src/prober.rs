@@ -93,12 +93,15 @@ impl Prober {
 
     /// Plans the next batch.
     pub fn tick(&mut self, tuning: &Tuning) {
-        let busy = self.full_traffic >= tuning.full_frames;
+        // Taking only half of what traffic left unused lets the traffic win it back.
+        let unused_frames = usize::from(tuning.busy_frames.saturating_sub(self.full_traffic));
+        let room = usize::from(tuning.busy_probes)
+            + unused_frames * tuning.full_bytes / 2 / SMALL_PROBE_BYTES;
         self.full = tuning.full_frames.saturating_sub(self.full_traffic);
         self.small = (tuning.evidence_frames)
             .saturating_sub(self.traffic)
             .saturating_sub(self.full)
-            .min(if busy { tuning.busy_probes } else { u16::MAX });
+            .min(room.try_into().unwrap_or(u16::MAX));
         (self.traffic, self.full_traffic, self.ruler) = (0, 0, true);
     }
 

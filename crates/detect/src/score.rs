@@ -15,10 +15,9 @@ use crate::{Order, Sample};
 /// The most that a healthy link loses.
 pub(crate) const HEALTHY_LOSS: f64 = 1e-5;
 
-/// A lone loss's allowance. At 0.5% the next comes within 200 frames, and at 1e-5 within 100,000.
-const GAP_FRAMES: u32 = 3072;
-/// A run of losses is allowed this much for each of its frames, if that comes to more.
-const RUN_FRAMES: u32 = 1024;
+/// A lost frame's allowance. At 0.5% the next comes within 200 frames, and at 1e-5 within 100,000.
+const FRAMES_PER_LOSS: u32 = 3072;
+/// Or one outage would keep a case open for hours, long enough to collect stray losses.
 const MOST_FRAMES_FOR_A_GAP: u32 = 65_536;
 /// The last of an allowance is spent on full-size probes, or small ones would clear a link that loses
 /// only large frames.
@@ -38,7 +37,7 @@ const LOST_PER_DISORDER: u32 = 4;
 /// A case is the busy period of a queue with random arrivals (losses) and a fixed service time (the
 /// allowance), so its size has the Borel distribution, `P(n) = e^-rn (rn)^(n-1) / n!`.
 pub fn false_alarms_per_loss(gaps: u8) -> f64 {
-    let r = HEALTHY_LOSS * f64::from(GAP_FRAMES + REPORT_EVERY_FRAMES);
+    let r = HEALTHY_LOSS * f64::from(FRAMES_PER_LOSS + REPORT_EVERY_FRAMES);
     let n = f64::from(gaps);
     let first_term = (2..=gaps).fold(1.0, |term, k| term * r * n / f64::from(k));
     first_term / (1.0 - r * core::f64::consts::E)
@@ -150,12 +149,14 @@ impl Score {
             self.frames = leading.min(REPORT_EVERY_FRAMES);
         }
         let gaps = u32::from(sample.gaps);
-        let for_runs = (sample.lost.max(0) as u32).saturating_mul(RUN_FRAMES);
-        let allowed = for_runs.clamp(gaps * GAP_FRAMES, gaps * MOST_FRAMES_FOR_A_GAP);
+        let allowed = (sample.lost.max(0) as u32)
+            .max(gaps)
+            .saturating_mul(FRAMES_PER_LOSS);
+        let allowed = allowed.min(gaps * MOST_FRAMES_FOR_A_GAP);
         self.lost = self.lost.saturating_add_signed(sample.lost);
         self.gaps = (gaps + u32::from(self.gaps)).try_into().unwrap_or(u8::MAX);
         // Frames that turn up after all take their allowance back with them.
-        let earned = (self.lost.saturating_mul(GAP_FRAMES)).saturating_sub(self.frames);
+        let earned = (self.lost.saturating_mul(FRAMES_PER_LOSS)).saturating_sub(self.frames);
         let earned = earned.saturating_add(REPORT_EVERY_FRAMES * self.lost.min(1));
         self.allowance = self.allowance.saturating_add(allowed).min(earned);
     }

@@ -41,6 +41,8 @@ pub struct Tuning {
     pub full_frames: u16,
     /// The most small probes that a busy link carries in a tick.
     pub busy_probes: u16,
+    /// The full-size frames in a tick that make a link busy.
+    pub busy_frames: u16,
     /// Ticks with nothing heard before a link is dead.
     pub silence_ticks: u16,
     /// Ticks with frames but no report before a link is dead: one may wait behind a full queue.
@@ -85,6 +87,7 @@ impl Tuning {
                 each_tick(FULL_FRAMES_PER_S).min(tick_bytes.div_ceil(16 * full_bytes)),
             ),
             busy_probes: narrow(busy_bytes / (SMALL_PROBE_BYTES + 1)),
+            busy_frames: narrow(tick_bytes / 8 * 7 / full_bytes),
             silence_ticks: ticks(silence),
             unreported_ticks: ticks(silence + full_queue),
             lease_ticks: ticks(LEASE.max(silence + tick)),

@@ -1,0 +1,43 @@
+//! Feeds the shipped score with the counts of a healthy link, skipping the frames between losses.
+
+use graywire_detect::{REPORT_EVERY_FRAMES, Sample, Score};
+
+/// How many cases grew to each number of separate losses.
+pub type Reached = [u64; 33];
+
+/// Sends `frames` over a link that loses 1e-5 of them, in runs whose mean length is `run`.
+pub fn cases(frames: u64, run: f64, seed: u64) -> Reached {
+    let mut random = fastrand::Rng::with_seed(seed);
+    let mut exponential = || -(1.0 - random.f64()).ln();
+    let (interval, run_scale) = (
+        u64::from(REPORT_EVERY_FRAMES),
+        -1.0 / (1.0 - 1.0 / run).ln(),
+    );
+    let (mut score, mut reached) = (Score::default(), [0; 33]);
+    // Losses are gathered for the next report, which is sent at frame `report_at`.
+    let (mut at, mut reported_at, mut report_at, mut lost) = (0, 0, 0, 0);
+    while at < frames {
+        at += (exponential() * 1e5 * run) as u64;
+        let length = if run > 1.0 {
+            1 + (exponential() * run_scale) as u64
+        } else {
+            1
+        };
+        for frame in at..at + length {
+            if frame >= report_at {
+                if lost > 0 {
+                    score.add(Sample {
+                        frames: (report_at - reported_at) as u32,
+                        lost,
+                        gaps: 1,
+                    });
+                    reached[usize::from(score.gaps().min(32))] += 1;
+                }
+                (reported_at, report_at, lost) = (report_at, (frame / interval + 1) * interval, 0);
+            }
+            lost += 1;
+        }
+        at += length;
+    }
+    reached
+}
