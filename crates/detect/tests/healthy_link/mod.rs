@@ -23,21 +23,18 @@ pub fn cases(frames: u64, run: f64, seed: u64) -> Reached {
         } else {
             1
         };
-        for frame in at..at + length {
-            if frame >= report_at {
-                if lost > 0 {
-                    score.add(Sample {
-                        frames: (report_at - reported_at) as u32,
-                        lost,
-                        gaps: 1,
-                    });
-                    reached[usize::from(score.gaps().min(32))] += 1;
-                }
-                (reported_at, report_at, lost) = (report_at, (frame / interval + 1) * interval, 0);
-            }
-            lost += 1;
+        if at >= report_at && lost > 0 {
+            score.add(Sample {
+                frames: (report_at - reported_at) as u32,
+                lost,
+                gaps: 1,
+            });
+            reached[usize::from(score.gaps().min(32))] += 1;
+            (reported_at, lost) = (report_at, 0);
         }
-        at += length;
+        (at, lost) = (at + length, lost + length as i32);
+        // A run takes any report in its midst with it.
+        report_at = (at + 1).next_multiple_of(interval);
     }
     reached
 }
