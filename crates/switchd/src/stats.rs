@@ -3,6 +3,9 @@
 use graywire_firmware::mailbox::Mailbox;
 use graywire_link::{PortStats, PortTelemetry};
 
+/// A spine may carry only a few votes in a whole run, and one late wake-up must not condemn it.
+const LEAST_SAMPLE_FRAMES: u64 = 10_000;
+
 /// What a switch's process has done since it started. Times are readings of `CLOCK_MONOTONIC` on the
 /// switch's machine.
 #[derive(Clone, Debug, Default)]
@@ -56,7 +59,7 @@ impl Stats {
     /// Whether the emulator kept up with its link rates: at most one payload frame in 100 was late,
     /// and it lost at most one frame for each 10,000 that it sent.
     pub fn kept_up(&self) -> bool {
-        self.frames_late <= self.frames_sent / 100
+        self.frames_late <= self.frames_sent.max(LEAST_SAMPLE_FRAMES) / 100
             && self.frames_missed <= self.frames_sent / 10_000
     }
 }
