@@ -4,6 +4,8 @@
 
 use num_traits::{PrimInt, WrappingSub};
 
+use crate::Dtype;
+
 /// A type that buffers hold.
 pub trait Element {
     /// The size of one.
@@ -22,6 +24,8 @@ pub trait Float: Element<Value: Into<f64>> {
     /// Whether it is `f64`, which leaves no bits to spare in the words that sums are kept in.
     const FILLS_WORD: bool = Self::BYTES == 8;
 
+    /// Its name at run time.
+    const DTYPE: Dtype;
     /// The stored bits of the mantissa.
     const FRACTION_BITS: u32;
     /// The unsigned integer of the same size.
@@ -163,8 +167,9 @@ fn to_odd_f32(value: f64) -> f32 {
 }
 
 macro_rules! floats {
-    ($($type:ty: $bits:ty, $fraction_bits:expr, $narrow:expr;)*) => {$(
+    ($($type:ty: $dtype:ident, $bits:ty, $fraction_bits:expr, $narrow:expr;)*) => {$(
         impl Float for $type {
+            const DTYPE: Dtype = Dtype::$dtype;
             const FRACTION_BITS: u32 = $fraction_bits;
             type Bits = $bits;
 
@@ -182,8 +187,8 @@ macro_rules! floats {
 }
 
 floats! {
-    f64: u64, 52, std::convert::identity;
-    f32: u32, 23, |value| value as f32;
-    Bf16: u16, 7, to_odd_f32;
-    F16: u16, 10, to_odd_f32;
+    f64: F64, u64, 52, std::convert::identity;
+    f32: F32, u32, 23, |value| value as f32;
+    Bf16: Bf16, u16, 7, to_odd_f32;
+    F16: F16, u16, 10, to_odd_f32;
 }

@@ -13,7 +13,7 @@ use std::marker::PhantomData;
 use crate::element::Float;
 use crate::expansion::{BLOCK, Expansion, Layer};
 use crate::round::round;
-use crate::{Isa, Malformed, Operand, layer, plain};
+use crate::{Isa, Malformed, Operand, kernel, layer};
 
 /// A finite `f64` of 2^960 or more is a *giant*. Giants are scaled down and summed apart, so that no
 /// sum overflows on the way to a result that does not.
@@ -106,16 +106,19 @@ impl<'a, T: Float> Fold<'a, T> {
 
     #[inline(always)]
     fn add_plain(&mut self, count: usize) {
-        for group in self.plain.chunks_mut(plain::GROUP) {
-            if !T::FILLS_WORD && count == BLOCK && plain::sum::<T>(group, &mut self.words) {
-                self.sums.add(0, &mut self.words);
+        for group in self.plain.chunks_mut(kernel::GROUP) {
+            if !T::FILLS_WORD
+                && count == BLOCK
+                && kernel::sum::<T>(self.isa, group, &mut self.words)
+            {
+                self.sums.add(self.isa, 0, &mut self.words);
             } else {
                 for input in &*group {
                     load::<T>(input, &mut self.words);
                     if T::FILLS_WORD {
-                        set_giants_apart(&mut self.words, &mut self.giants);
+                        set_giants_apart(self.isa, &mut self.words, &mut self.giants);
                     }
-                    self.sums.add(0, &mut self.words);
+                    self.sums.add(self.isa, 0, &mut self.words);
                 }
             }
             for input in group {
@@ -132,7 +135,7 @@ impl<'a, T: Float> Fold<'a, T> {
                 for depth in 0..*input.split_off_first().ok_or(Malformed)? {
                     layer::decode(self.isa, input, count, &mut self.words)?;
                     // Errors stay out of the top layer, where a +0 would erase the sign of a -0.
-                    sums.add(usize::from(depth > 0), &mut self.words);
+                    sums.add(self.isa, usize::from(depth > 0), &mut self.words);
                 }
             }
         }
@@ -148,7 +151,7 @@ impl<'a, T: Float> Fold<'a, T> {
 }
 
 #[inline(always)]
-fn set_giants_apart(words: &mut Layer, giants: &mut Expansion) {
+fn set_giants_apart(isa: Isa, words: &mut Layer, giants: &mut Expansion) {
     let is_giant = |word: f64| (word.abs() >= GIANT) & word.is_finite();
     if words
         .0
@@ -161,7 +164,7 @@ fn set_giants_apart(words: &mut Layer, giants: &mut Expansion) {
                 *scaled = std::mem::take(word) * GIANT_FACTOR;
             }
         }
-        giants.add(0, &mut scaled);
+        giants.add(isa, 0, &mut scaled);
     }
 }
 

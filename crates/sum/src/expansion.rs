@@ -8,6 +8,8 @@
 //! The top layer is what plain addition would give, so it alone carries infinities, NaN and the sign
 //! of zero, by IEEE 754's own rules.
 
+use crate::{Isa, kernel};
+
 /// The elements in a block.
 pub const BLOCK: usize = 256;
 
@@ -57,10 +59,15 @@ impl Expansion {
 
     /// Adds `words`, which it uses up, at layer `depth` or the first unused one.
     #[inline(always)]
-    pub fn add(&mut self, depth: usize, words: &mut Layer) {
+    pub fn add(&mut self, isa: Isa, depth: usize, words: &mut Layer) {
         for layer in self.layers.iter_mut().skip(depth) {
+            let done = kernel::add_while_exact(isa, layer, words);
+            if done == BLOCK {
+                return;
+            }
+            words.0[..done].fill(0.0);
             let mut lost = 0;
-            for (sum, word) in layer.0.iter_mut().zip(&mut words.0) {
+            for (sum, word) in layer.0[done..].iter_mut().zip(&mut words.0[done..]) {
                 (*sum, *word) = two_sum(*sum, *word);
                 lost |= word.to_bits();
             }

@@ -14,22 +14,22 @@
 //! Of `n` bytes of codes, byte `i` holds those of words `i`, `i + n`, `i + 2n` and `i + 3n`.
 
 use crate::expansion::{BLOCK, Layer};
-use crate::shuffle::{self, BODY_BYTES};
+use crate::kernel::{self, Body, Bytes, Codes};
 use crate::{Isa, Malformed};
 
 /// The room that [`encode`] needs.
-pub const MAX_BYTES: usize = HEADER_BYTES + BLOCK / 4 + BODY_BYTES;
+pub const MAX_BYTES: usize = HEADER_BYTES + size_of::<Codes>() + size_of::<Body>();
 
 const HEADER_BYTES: usize = 5;
 const SPARSE: u8 = 0;
 const ENTRY_BYTES: usize = 9;
-const SIGN: u64 = 1 << 63;
+pub const SIGN: u64 = 1 << 63;
 const MAX_EXPONENT: u16 = 0x7ff;
 const CANONICAL_NAN: u64 = 0x7ff8 << 48;
 
 /// The range of exponents in a block.
 #[derive(Clone, Copy)]
-struct Window {
+pub struct Window {
     /// Taken from every exponent but that of zero.
     base: u16,
     /// The width of what is left.
@@ -53,45 +53,46 @@ impl Window {
         }
     }
 
+    /// The bits that narrowing saves.
     #[inline(always)]
-    fn narrow(self, word: u64) -> u64 {
-        let magnitude = (word & !SIGN).saturating_sub(u64::from(self.base) << 52);
-        word & SIGN | magnitude << (11 - self.bits)
+    pub fn shift(self) -> u8 {
+        11 - self.bits
+    }
+
+    /// The base, in the place of an exponent.
+    #[inline(always)]
+    pub fn offset(self) -> u64 {
+        u64::from(self.base) << 52
     }
 
     #[inline(always)]
-    fn widen(self, narrow: u64) -> u64 {
-        let magnitude = (narrow & !SIGN) >> (11 - self.bits);
-        let base = if magnitude == 0 {
-            0
-        } else {
-            u64::from(self.base) << 52
-        };
-        narrow & SIGN | magnitude.wrapping_add(base)
+    fn narrow(self, word: u64) -> u64 {
+        let magnitude = (word & !SIGN).saturating_sub(self.offset());
+        word & SIGN | magnitude << self.shift()
+    }
+
+    #[inline(always)]
+    pub fn widen(self, narrow: u64) -> u64 {
+        let magnitude = (narrow & !SIGN) >> self.shift();
+        let base = if magnitude == 0 { 0 } else { self.offset() };
+        (narrow & SIGN | magnitude).wrapping_add(base)
     }
 }
 
-/// Whether a word whose nonzero bytes are `occupied` needs more than its leading `length`.
+/// A bit for each byte of a word that is not among its leading `length`.
 #[inline(always)]
-fn exceeds(occupied: u8, length: u8) -> bool {
-    occupied & 0xffu8.unbounded_shr(length.into()) != 0
+fn dropped_bytes(length: u8) -> u8 {
+    0xffu8.unbounded_shr(length.into())
 }
 
 /// Four lengths, ascending, and the bytes that the first `elements` words take with them.
 #[inline(always)]
-fn choose_lengths(occupancy: &[u8; BLOCK], elements: usize) -> ([u8; 4], usize) {
+fn choose_lengths(isa: Isa, occupancy: &Bytes, elements: usize) -> ([u8; 4], usize) {
     // Each length that some word needs, and how many do.
     let (mut classes, mut count) = ([(0, 0); 9], 0);
     let mut left = elements;
     for length in 0..=8 {
-        // A whole block's count would not fit the byte that makes counting fast.
-        let tally = |half: &[u8]| {
-            half.iter()
-                .map(|&word| u8::from(exceeds(word, length)))
-                .fold(0, u8::wrapping_add)
-        };
-        let longer = usize::from(tally(&occupancy[..BLOCK / 2]))
-            + usize::from(tally(&occupancy[BLOCK / 2..]));
+        let longer = BLOCK - kernel::count_clear(isa, occupancy, dropped_bytes(length));
         classes[count] = (length, left - longer);
         count += usize::from(longer < left);
         left = longer;
@@ -118,17 +119,8 @@ fn choose_lengths(occupancy: &[u8; BLOCK], elements: usize) -> ([u8; 4], usize) 
 
 /// The length of each of the first `elements` words, and zero for the others.
 #[inline(always)]
-fn lengths_of(codes: &[u8; BLOCK / 4], table: [u8; 4], elements: usize) -> [u8; BLOCK] {
-    let mut lengths = [0; BLOCK];
-    for quarter in 0..4 {
-        let (low, high) = (1 << (2 * quarter), 2 << (2 * quarter));
-        let lengths = &mut lengths[quarter * elements.div_ceil(4)..][..BLOCK / 4];
-        for (length, &code) in lengths.iter_mut().zip(codes) {
-            let short = if code & low == 0 { table[0] } else { table[1] };
-            let long = if code & low == 0 { table[2] } else { table[3] };
-            *length = if code & high == 0 { short } else { long };
-        }
-    }
+fn lengths_of(isa: Isa, codes: &Codes, table: [u8; 4], elements: usize) -> Bytes {
+    let mut lengths = kernel::look_up(isa, codes, table, elements.div_ceil(4));
     if elements < BLOCK {
         lengths[elements..].fill(0);
     }
@@ -153,22 +145,23 @@ pub fn encode(isa: Isa, words: &Layer, elements: usize, out: &mut [u8; MAX_BYTES
             };
         }
     }
-    let occupancy = shuffle::occupancy(isa, narrow.bits_mut());
-    let (table, body_bytes) = choose_lengths(&occupancy, elements);
+    let occupancy = kernel::occupancy(isa, narrow.bits_mut());
+    let (table, body_bytes) = choose_lengths(isa, &occupancy, elements);
     let stride = elements.div_ceil(4);
     let packed_bytes = HEADER_BYTES + stride + body_bytes;
-    let present = || occupancy.iter().filter(|&&word| word != 0).count();
-    if body_bytes < BLOCK && 2 + present() * ENTRY_BYTES < packed_bytes {
+    let present = BLOCK - kernel::count_clear(isa, &occupancy, !0);
+    if 2 + present * ENTRY_BYTES < packed_bytes {
         return encode_sparse(words, out);
     }
 
+    let dropped = table.map(dropped_bytes);
     let mut codes = [0; BLOCK / 4];
     for quarter in 0..4 {
         for (code, &word) in codes
             .iter_mut()
             .zip(&occupancy[quarter * stride..][..BLOCK / 4])
         {
-            let beyond = |at: usize| u8::from(exceeds(word, table[at]));
+            let beyond = |at: usize| u8::from(word & dropped[at] != 0);
             *code |= (beyond(0) + beyond(1) + beyond(2)) << (2 * quarter);
         }
     }
@@ -183,10 +176,10 @@ pub fn encode(isa: Isa, words: &Layer, elements: usize, out: &mut [u8; MAX_BYTES
     out[..HEADER_BYTES].copy_from_slice(&header);
     out[HEADER_BYTES..][..BLOCK / 4].copy_from_slice(&codes);
     if let Some(body) = out[HEADER_BYTES + stride..].first_chunk_mut() {
-        shuffle::squeeze(
+        kernel::squeeze(
             isa,
             narrow.bits_mut(),
-            &lengths_of(&codes, table, elements),
+            &lengths_of(isa, &codes, table, elements),
             body,
         );
     }
@@ -240,12 +233,9 @@ pub fn decode(
         return Err(Malformed);
     }
     let stride = elements.div_ceil(4);
-    let lengths = lengths_of(rest.first_chunk().ok_or(Malformed)?, table, elements);
+    let lengths = lengths_of(isa, rest.first_chunk().ok_or(Malformed)?, table, elements);
     let body = rest[stride..].first_chunk().ok_or(Malformed)?;
-    let body_bytes = shuffle::spread(isa, body, &lengths, words.bits_mut());
-    for word in words.bits_mut() {
-        *word = window.widen(*word);
-    }
+    let body_bytes = kernel::spread(isa, body, &lengths, window, words);
     input
         .split_off(..HEADER_BYTES + stride + body_bytes)
         .map(drop)

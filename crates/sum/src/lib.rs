@@ -23,11 +23,12 @@ mod cpu;
 mod element;
 mod exact;
 mod expansion;
+mod kernel;
 mod layer;
 mod native;
-mod plain;
+
 mod round;
-mod shuffle;
+
 mod wide;
 
 use serde::{Deserialize, Serialize};

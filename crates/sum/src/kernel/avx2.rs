@@ -1,0 +1,53 @@
+//! The kernels that AVX2's byte comparisons and shuffles help with.
+
+use std::arch::x86_64::*;
+
+use bytemuck::cast;
+
+pub use super::portable::{add_while_exact, spread, squeeze, sum};
+use super::{Bytes, Codes};
+use crate::expansion::BLOCK;
+
+/// A bit for each byte that is zero.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn zero_bytes(vector: __m256i) -> i32 {
+    _mm256_movemask_epi8(_mm256_cmpeq_epi8(vector, _mm256_setzero_si256()))
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+pub fn occupancy(words: &[u64; BLOCK]) -> Bytes {
+    let mut masks = [0; BLOCK / 4];
+    for (mask, &four) in masks.iter_mut().zip(words.as_chunks::<4>().0) {
+        *mask = !zero_bytes(cast(four));
+    }
+    cast(masks)
+}
+
+#[inline]
+#[target_feature(enable = "avx2,popcnt")]
+pub fn count_clear(bytes: &Bytes, mask: u8) -> usize {
+    let mut count = 0;
+    for &vector in bytes.as_chunks::<32>().0 {
+        count += zero_bytes(_mm256_and_si256(cast(vector), cast([mask; 32]))).count_ones();
+    }
+    count as usize
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+pub fn look_up(codes: &Codes, table: [u8; 4], stride: usize) -> Bytes {
+    let mut codes: [__m256i; 2] = cast(*codes);
+    let mut entries = [0; BLOCK];
+    for quarter in 0..4 {
+        for (half, codes) in codes.iter_mut().enumerate() {
+            let found =
+                _mm256_shuffle_epi8(cast([table; 8]), _mm256_and_si256(*codes, cast([3u8; 32])));
+            entries[quarter * stride + 32 * half..][..32]
+                .copy_from_slice(&cast::<_, [u8; 32]>(found));
+            *codes = _mm256_srli_epi16::<2>(*codes);
+        }
+    }
+    entries
+}

@@ -1,0 +1,64 @@
+//! The loops that a compiler cannot vectorise well by itself, written for each instruction set.
+//!
+//! Each works on one whole block. [`portable`] says what they compute, and the others only do it
+//! faster, or borrow it.
+
+#![allow(unsafe_code)]
+
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+mod portable;
+
+use crate::cpu::{Isa, Level};
+use crate::element::Float;
+use crate::expansion::{BLOCK, Layer};
+use crate::layer::Window;
+
+/// The most operands that [`sum`] takes.
+pub const GROUP: usize = 16;
+
+/// A block's leading bytes, at their longest.
+pub type Body = [u8; 8 * BLOCK];
+/// A byte for each word of a block.
+pub type Bytes = [u8; BLOCK];
+/// Two bits for each word of a block.
+pub type Codes = [u8; BLOCK / 4];
+
+macro_rules! kernels {
+    ($($(#[$doc:meta])* fn $name:ident $(<$t:ident>)? ($($arg:ident: $type:ty),*) -> $result:ty;)*) => {$(
+        $(#[$doc])*
+        #[inline(always)]
+        #[allow(unused_unsafe, reason = "a borrowed kernel is safe to call")]
+        pub fn $name $(<$t: Float>)? (isa: Isa, $($arg: $type),*) -> $result {
+            match isa.level() {
+                Level::Portable => portable::$name $(::<$t>)? ($($arg),*),
+                // SAFETY: an `Isa` is proof that the processor has its instructions.
+                #[cfg(target_arch = "x86_64")]
+                Level::Avx2 => unsafe { avx2::$name $(::<$t>)? ($($arg),*) },
+                // SAFETY: as above.
+                #[cfg(target_arch = "x86_64")]
+                Level::Avx512 => unsafe { avx512::$name $(::<$t>)? ($($arg),*) },
+            }
+        }
+    )*};
+}
+
+kernels! {
+    /// Adds the first blocks of plain `inputs`, of 32 bits or fewer, with no layer for errors.
+    /// Returns true only if every addition, in order, is exact.
+    fn sum<T>(inputs: &[&[u8]], sums: &mut Layer) -> bool;
+    /// Adds some of the first `words` to `sums`, all exactly, and returns how many.
+    fn add_while_exact(sums: &mut Layer, words: &Layer) -> usize;
+    /// For each word, a bit for each of its bytes that is not zero.
+    fn occupancy(words: &[u64; BLOCK]) -> Bytes;
+    /// How many of `bytes` have none of the bits of `mask`.
+    fn count_clear(bytes: &Bytes, mask: u8) -> usize;
+    /// Each word's entry in `table`, when the codes take `stride` bytes.
+    fn look_up(codes: &Codes, table: [u8; 4], stride: usize) -> Bytes;
+    /// Writes the leading `lengths` bytes (at most 8) of each word.
+    fn squeeze(words: &[u64; BLOCK], lengths: &Bytes, body: &mut Body) -> ();
+    /// Undoes [`squeeze`], widens the words, and returns how many bytes they took.
+    fn spread(body: &Body, lengths: &Bytes, window: Window, words: &mut Layer) -> usize;
+}
