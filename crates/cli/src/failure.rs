@@ -59,3 +59,14 @@ impl From<graywire_lab::Error> for Failure {
         }
     }
 }
+
+impl From<graywire_perf::Error> for Failure {
+    fn from(error: graywire_perf::Error) -> Self {
+        use graywire::Error::{Invalid, Settings};
+        use graywire_perf::Error::{Library, Usage};
+        match error {
+            Usage(_) | Library(Settings(_) | Invalid(_)) => Self::input(error),
+            _ => Self::broken(error),
+        }
+    }
+}

@@ -37,6 +37,8 @@ enum Command {
     Launch(run::Launch),
     /// Apply an event to the running fabric, or end one with the kind `clear`
     Fault(fault::Fault),
+    /// Time a collective over a range of sizes, with the flags and columns of nccl-tests
+    Perf(graywire_perf::Args),
     /// Judge recorded histories against the promises
     Check(check::Check),
     /// Kill, pause and partition real processes at random, and judge the histories
@@ -72,6 +74,7 @@ fn execute(command: Command, program: Program) -> Result<u8, Failure> {
         Command::Sim(sim) => sim.execute(),
         Command::Launch(launch) => launch.execute(program),
         Command::Fault(fault) => fault.execute(),
+        Command::Perf(args) => Ok(u8::from(!graywire_perf::run(&args)?)),
         Command::Check(check) => check.execute(),
         Command::Chaos(chaos) => chaos.execute(&program),
         Command::Internal { role } => Ok(graywire_lab::serve(&role).map(|()| 0)?),

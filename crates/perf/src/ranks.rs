@@ -27,6 +27,9 @@ pub fn launch(args: &Args) -> Result<bool, Error> {
         args.servers * args.nics,
         format!("perf-{:?}", graywire::now()),
     );
+    // Under an interpreter, the process's own arguments begin with those that lead to this command.
+    let arguments: Vec<_> = std::env::args_os().skip(1).collect();
+    let program = std::env::args_os().next().unwrap_or_default();
     let mut ranks: Vec<Child> = Vec::new();
     for rank in 0..size {
         let variables = [
@@ -45,13 +48,8 @@ pub fn launch(args: &Args) -> Result<bool, Error> {
                 .map(|(_, value)| value.clone())
                 .or_else(|| std::env::var(name).ok())
         })?;
-        let mut command = Command::new(std::env::current_exe()?);
-        ranks.push(
-            command
-                .args(std::env::args_os().skip(1))
-                .envs(variables)
-                .spawn()?,
-        );
+        let mut command = Command::new(&program);
+        ranks.push(command.args(&arguments).envs(variables).spawn()?);
     }
     ranks
         .iter_mut()
