@@ -1,6 +1,8 @@
 """Runs the distributed_test.py that ships in PyTorch's wheel, on Gloo and on Graywire.
 
-It exits with 1 if a test passes on Gloo but not on Graywire, unless EXCUSED gives a reason.
+Many of its tests skip any backend that they do not know by name, so Graywire is also run in disguise:
+registered as "gloo", in Gloo's place. This exits with 1 if a test passes on Gloo but not then, or fails
+under Graywire's own name, unless EXCUSED gives a reason.
 """
 
 import argparse
@@ -16,10 +18,15 @@ from concurrent.futures import ThreadPoolExecutor
 EXCUSED: dict[str, str] = {}
 
 
-def suite() -> type[unittest.TestCase]:
+def suite(disguised: bool) -> type[unittest.TestCase]:
     """The suite reads its backend from the environment as it is imported, so each needs a process."""
+    import torch.distributed as dist
     from torch.testing._internal import common_distributed
 
+    import graywire.torch  # noqa: F401
+
+    if disguised:
+        dist.Backend._plugins["GLOO"] = dist.Backend._plugins["GRAYWIRE"]
     for feature in ("ddp", "subgroup", "plugin"):
         common_distributed.DistTestCases.backend_feature[feature].add("graywire")
     from torch.testing._internal.distributed import distributed_test as tests
@@ -33,8 +40,8 @@ def suite() -> type[unittest.TestCase]:
     return Suite
 
 
-def run_shard(index: int, count: int, pattern: str, report: str) -> None:
-    case = suite()
+def run_shard(index: int, count: int, pattern: str, report: str, disguised: bool) -> None:
+    case = suite(disguised)
     names = [name for name in unittest.defaultTestLoader.getTestCaseNames(case) if pattern in name]
     for name in names[index::count]:
         result = unittest.TestResult()
@@ -48,7 +55,7 @@ def run_shard(index: int, count: int, pattern: str, report: str) -> None:
             print(name, outcome, file=file)
 
 
-def run(backend: str, args: argparse.Namespace) -> dict[str, str]:
+def run(backend: str, args: argparse.Namespace, disguised: bool = False) -> dict[str, str]:
     def shard(index: int) -> list[list[str]]:
         with tempfile.TemporaryDirectory() as folder, tempfile.NamedTemporaryFile("r") as report:
             env = {
@@ -57,7 +64,7 @@ def run(backend: str, args: argparse.Namespace) -> dict[str, str]:
                 "TEMP_DIR": folder,
                 "OMP_NUM_THREADS": "1",
             }
-            code = f"import pytorch_suite; pytorch_suite.run_shard{index, args.jobs, args.k, report.name}"
+            code = f"import pytorch_suite; pytorch_suite.run_shard{index, args.jobs, args.k, report.name, disguised}"
             subprocess.run(
                 [sys.executable, "-c", code],
                 cwd=os.path.dirname(os.path.abspath(__file__)),
@@ -79,15 +86,16 @@ def main() -> int:
     parser.add_argument("--ranks", type=int, default=3)
     parser.add_argument("--jobs", type=int, default=2)
     args = parser.parse_args()
-    gloo, ours = run("gloo", args), run("graywire", args)
+    gloo, named, disguised = run("gloo", args), run("graywire", args), run("gloo", args, disguised=True)
     print("| Backend | Passed | Failed | Skipped |\n|---|---|---|---|")
-    for backend, outcomes in [("Gloo", gloo), ("Graywire", ours)]:
+    for backend, outcomes in [("Gloo", gloo), ("Graywire", named), ('Graywire as "gloo"', disguised)]:
         counts = collections.Counter(outcomes.values())
         print(f"| {backend} | {counts['passed']} | {counts['failed']} | {counts['skipped']} |")
-    print("\n| Test | Gloo | Graywire | Why |\n|---|---|---|---|")
-    for name in sorted(name for name in gloo if gloo[name] != ours[name] or ours[name] == "failed"):
-        print(f"| `{name}` | {gloo[name]} | {ours[name]} | {EXCUSED.get(name, '')} |")
-    return any(gloo[name] == "passed" != ours[name] and name not in EXCUSED for name in gloo)
+    worse = [name for name in gloo if named[name] == "failed" or gloo[name] == "passed" != disguised[name]]
+    print('\n| Test | Graywire | As "gloo" | Why |\n|---|---|---|---|')
+    for name in sorted(worse):
+        print(f"| `{name}` | {named[name]} | {disguised[name]} | {EXCUSED.get(name, '')} |")
+    return any(name not in EXCUSED for name in worse)
 
 
 if __name__ == "__main__":
