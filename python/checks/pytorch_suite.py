@@ -15,7 +15,15 @@ import tempfile
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
-EXCUSED: dict[str, str] = {}
+_WORDING = "Expects the words of Gloo's error. Graywire's names the missing rank too."
+EXCUSED = {
+    "test_sparse_all_reduce_sum": "Sparse tensors are refused with a `TypeError`.",
+    "test_ddp_logging_data_cpu": 'DDP logs the name of every backend from outside PyTorch as "custom".',
+    "test_barrier_timeout_full_group": _WORDING,
+    "test_monitored_barrier_gloo": _WORDING,
+    "test_monitored_barrier_gloo_subgroup": _WORDING,
+    "test_monitored_barrier_gloo_rank_0_timeout": "Expects Gloo's error for a timeout of zero.",
+}
 
 
 def suite(disguised: bool) -> type[unittest.TestCase]:
@@ -25,11 +33,16 @@ def suite(disguised: bool) -> type[unittest.TestCase]:
 
     import graywire.torch  # noqa: F401
 
-    if disguised:
-        dist.Backend._plugins["GLOO"] = dist.Backend._plugins["GRAYWIRE"]
     for feature in ("ddp", "subgroup", "plugin"):
         common_distributed.DistTestCases.backend_feature[feature].add("graywire")
     from torch.testing._internal.distributed import distributed_test as tests
+
+    if disguised:
+        dist.Backend._plugins["GLOO"] = dist.Backend._plugins["GRAYWIRE"]
+        dist.Backend.backend_type_map["gloo"] = dist.Backend.backend_type_map["graywire"]
+        # For the backends in these lists, tests also look for profiler events such as "gloo:send".
+        tests.PROFILING_SUPPORTED_BACKENDS.remove("gloo")
+        tests.SEND_RECV_PROFILING_SUPPORTED_BACKENDS.remove("gloo")
 
     class Suite(tests.TestDistBackend, tests.DistributedTest._DistTestBase):
         def setUp(self) -> None:

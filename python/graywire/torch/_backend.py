@@ -33,6 +33,7 @@ class GraywireBackend(Backend):
         #: What to close when the group is destroyed.
         self.resources = contextlib.ExitStack()
         self._completer = Completer()
+        self._collectives = 0
         self._starter = communicator.start
         # PyTorch always gives a timeout, so one that the launcher set would otherwise never count.
         if not os.environ.get("GRAYWIRE_DEADLINE"):
@@ -44,6 +45,9 @@ class GraywireBackend(Backend):
     @property
     def options(self) -> Any:
         return Backend.Options(NAME)
+
+    def _get_sequence_number_for_group(self) -> int:
+        return self._collectives
 
     def set_timeout(self, timeout: timedelta) -> None:
         self._starter = self.communicator.start.within(timeout.total_seconds())
@@ -194,6 +198,7 @@ class GraywireBackend(Backend):
         return bool(opts.rootRank == self.communicator.rank)
 
     def _start(self, opts: Any) -> Starter:
+        self._collectives += 1
         seconds = opts.timeout.total_seconds()
         return self._starter.within(seconds) if seconds > 0 else self._starter
 
