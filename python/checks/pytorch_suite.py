@@ -99,12 +99,24 @@ def main() -> int:
     parser.add_argument("--ranks", type=int, default=3)
     parser.add_argument("--jobs", type=int, default=2)
     args = parser.parse_args()
-    gloo, named, disguised = run("gloo", args), run("graywire", args), run("gloo", args, disguised=True)
+    gloo, named, disguised = (
+        run("gloo", args),
+        run("graywire", args),
+        run("gloo", args, disguised=True),
+    )
     print("| Backend | Passed | Failed | Skipped |\n|---|---|---|---|")
-    for backend, outcomes in [("Gloo", gloo), ("Graywire", named), ('Graywire as "gloo"', disguised)]:
+    for backend, outcomes in [
+        ("Gloo", gloo),
+        ("Graywire", named),
+        ('Graywire as "gloo"', disguised),
+    ]:
         counts = collections.Counter(outcomes.values())
         print(f"| {backend} | {counts['passed']} | {counts['failed']} | {counts['skipped']} |")
-    worse = [name for name in gloo if named[name] == "failed" or gloo[name] == "passed" != disguised[name]]
+    worse = [
+        name
+        for name in gloo
+        if named[name] == "failed" or gloo[name] == "passed" != disguised[name]
+    ]
     print('\n| Test | Graywire | As "gloo" | Why |\n|---|---|---|---|')
     for name in sorted(worse):
         print(f"| `{name}` | {named[name]} | {disguised[name]} | {EXCUSED.get(name, '')} |")

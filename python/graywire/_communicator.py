@@ -78,11 +78,19 @@ class Handle:
 class Starter(Calls[Handle]):
     """Calls that return at once. They overlap, and commit in the order in which they were made."""
 
-    def __init__(self, communicator: "Communicator", deadline: timedelta | None = None) -> None:
+    def __init__(
+        self,
+        communicator: "Communicator",
+        deadline: timedelta | None = None,
+        *,
+        awaited: bool = False,
+    ) -> None:
+        """With ``awaited`` the caller will wait at once, so a call is free to block, which is quicker."""
         self.rank, self.size = communicator.rank, communicator.size
         self._communicator = communicator
         self._native = communicator._native
         self._deadline = deadline
+        self._awaited = awaited
 
     def within(self, deadline: float) -> "Starter":
         """The same calls, to end within ``deadline`` seconds instead of the job's usual time."""
@@ -102,7 +110,10 @@ class Starter(Calls[Handle]):
         )
 
     def _make(self, call: Call, step: int | None) -> Handle:
-        return Handle(self._communicator, self._native.collective(call, step, self._deadline))
+        step = self._communicator.step if step is None else step
+        return Handle(
+            self._communicator, self._native.collective(call, step, self._deadline, self._awaited)
+        )
 
 
 class Communicator(Calls[None]):
@@ -121,8 +132,11 @@ class Communicator(Calls[None]):
         self.rank, self.size = native.rank, len(self.members)
         #: The error that has been raised and not yet recovered from, if there is one.
         self.failure: StepFailed | Fenced | None = None
+        #: The label of calls that are given none. Without one, they are counted.
+        self.step: int | None = None
         #: The same calls, returning a :class:`Handle`: ``comm.start.all_reduce(array).wait()``.
         self.start = Starter(self)
+        self._awaited = Starter(self, awaited=True)
 
     @property
     def servers(self) -> Sequence[int]:
@@ -199,7 +213,12 @@ class Communicator(Calls[None]):
 
     def _make(self, call: Call, step: int | None) -> None:
         self._rejoin()
-        self.start._make(call, step).wait()
+        try:
+            self._awaited._make(call, step).wait()
+        except KeyboardInterrupt:
+            # It may have struck between starting the call and waiting for it.
+            self.abandon()
+            raise
 
     def _rejoin(self) -> None:
         if isinstance(self.failure, StepFailed):

@@ -35,7 +35,7 @@ class Keeper(NamedTuple):
         """Starts one on ``host``, an address of this machine. The caller must take a lease soon."""
         # The key goes by pipe, as anyone can read a command line. In a session of its own, the keeper
         # is spared the signals that a launcher sends to this rank's process group.
-        command = [sys.executable, "-m", __name__, host]
+        command = [sys.executable, "-P", "-m", __name__, host]
         with subprocess.Popen(
             command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True
         ) as starter:

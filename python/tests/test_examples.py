@@ -33,3 +33,15 @@ def test_a_transformer_learns_under_plain_torchrun(script):
     weights_in(output, ranks=2)
     losses = [float(loss) for loss in re.findall(r"loss (\S+)", output)]
     assert len(losses) == 30 and losses[-1] < losses[0] * 0.75
+
+
+def launch(scenario: Path, script: str) -> str:
+    return output_of("-m", "graywire", "launch", scenario, "--", sys.executable, EXAMPLES / script)
+
+
+def test_a_gray_link_a_dead_link_and_a_killed_rank_change_no_bit_of_the_weights(tmp_path):
+    faults, calm = EXAMPLES / "faults.toml", tmp_path / "calm.toml"
+    calm.write_text(faults.read_text().split("[[event]]")[0])
+    output = launch(faults, "resilient.py")
+    assert re.search(r"taking the state after 2\d steps", output), output
+    assert weights_in(output, ranks=4) == weights_in(launch(calm, "ddp.py"), ranks=4)

@@ -8,7 +8,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
 use crate::error::{parse, raise};
-use crate::handle::Handle;
+use crate::handle::{Handle, SIGNAL_PERIOD};
 use crate::memory::{Lent, Memory};
 
 /// One rank's end of a group of ranks.
@@ -68,12 +68,15 @@ impl Communicator {
         self.submit(py, Request::Join, None)
     }
 
+    /// If the caller is about to wait, it does the engine's work itself for a while, which saves waking
+    /// the engine's thread and being woken in turn.
     fn collective(
         &self,
         py: Python<'_>,
         call: Described,
         step: Option<u64>,
         deadline: Option<Duration>,
+        blocking: bool,
     ) -> PyResult<Handle> {
         let collective = match call.kind.as_str() {
             "barrier" => Collective::Barrier,
@@ -103,7 +106,17 @@ impl Communicator {
             sum: self.0.sum(),
             step,
         };
-        Ok(self.submit(py, Request::Collective(call, buffers), deadline))
+        let request = Request::Collective(call, buffers);
+        if !blocking {
+            return Ok(self.submit(py, request, deadline));
+        }
+        let communicator =
+            deadline.map_or_else(|| self.0.clone(), |deadline| self.0.with_deadline(deadline));
+        let handle = py.detach(|| communicator.run_for(request, SIGNAL_PERIOD));
+        Ok(Handle {
+            handle,
+            communicator,
+        })
     }
 
     fn send(

@@ -8,7 +8,7 @@ use pyo3::prelude::*;
 use crate::error::raise;
 
 /// How often a waiting thread lets the interpreter run its signal handlers.
-const SIGNAL_PERIOD: Duration = Duration::from_millis(50);
+pub const SIGNAL_PERIOD: Duration = Duration::from_millis(50);
 
 /// A request that is under way.
 #[pyclass(frozen)]

@@ -13,6 +13,16 @@ use pyo3::prelude::*;
 
 #[pymodule(name = "_native")]
 mod native {
+    use std::ffi::OsString;
+
+    use pyo3::prelude::*;
+
     #[pymodule_export]
     use crate::{communicator::Communicator, handle::Handle, memory::Memory, store::Store};
+
+    /// Runs the `graywire` command. `program` is how it may start more of itself.
+    #[pyfunction]
+    fn main(py: Python<'_>, program: Vec<OsString>, args: Vec<OsString>) -> u8 {
+        py.detach(|| graywire_cli::main_as(program, args))
+    }
 }

@@ -3,9 +3,9 @@
 PyTorch finds the backend by itself: ``init_process_group("graywire")`` needs no import of this.
 """
 
-from graywire.torch._job import communicator, init_process_group, recover, register
+from graywire.torch._job import communicator, init_process_group, label, recover, register
 from graywire.torch._training import train
 
-__all__ = ["communicator", "init_process_group", "recover", "register", "train"]
+__all__ = ["communicator", "init_process_group", "label", "recover", "register", "train"]
 
 register()

@@ -34,10 +34,8 @@ class GraywireBackend(Backend):
         self.resources = contextlib.ExitStack()
         self._completer = Completer()
         self._collectives = 0
-        self._starter = communicator.start
         # PyTorch always gives a timeout, so one that the launcher set would otherwise never count.
-        if not os.environ.get("GRAYWIRE_DEADLINE"):
-            self.set_timeout(timeout)
+        self._deadline = None if os.environ.get("GRAYWIRE_DEADLINE") else timeout
 
     def getBackendName(self) -> str:
         return NAME
@@ -50,7 +48,7 @@ class GraywireBackend(Backend):
         return self._collectives
 
     def set_timeout(self, timeout: timedelta) -> None:
-        self._starter = self.communicator.start.within(timeout.total_seconds())
+        self._deadline = timeout
 
     def abort(self) -> None:
         self.communicator.abandon()
@@ -147,13 +145,13 @@ class GraywireBackend(Backend):
         return self._all_to_all(outputs, inputs, receive, send, opts)
 
     def send(self, tensors: Tensors, to: int, tag: int) -> Work:
-        handle = self._starter.send(Flat([only(tensors)], read=True).buffer, to, tag % 2**32)
+        handle = self._messages().send(Flat([only(tensors)], read=True).buffer, to, tag % 2**32)
         return Work([handle], [], tensors, None)
 
     def recv(self, tensors: Tensors, source: int | None, tag: int) -> Work:
         target = Flat([only(tensors)], read=False)
         return Work(
-            [self._starter.receive(target.buffer, source, tag % 2**32)], [target], tensors, None
+            [self._messages().receive(target.buffer, source, tag % 2**32)], [target], tensors, None
         )
 
     def recv_anysource(self, tensors: Tensors, tag: int) -> Work:
@@ -199,8 +197,11 @@ class GraywireBackend(Backend):
 
     def _start(self, opts: Any) -> Starter:
         self._collectives += 1
-        seconds = opts.timeout.total_seconds()
-        return self._starter.within(seconds) if seconds > 0 else self._starter
+        deadline = opts.timeout if opts.timeout > timedelta() else self._deadline
+        return Starter(self.communicator, deadline, awaited=not opts.asyncOp)
+
+    def _messages(self) -> Starter:
+        return Starter(self.communicator, self._deadline)
 
     def _work(self, handle: Handle, target: Flat | None, tensors: Sequence[Tensor]) -> Work:
         return Work([handle], [target] if target else [], tensors, self._completer)

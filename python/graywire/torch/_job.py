@@ -53,6 +53,12 @@ def recover() -> None:
     recover_all([backend.communicator for backend in _live()])
 
 
+def label(step: int | None) -> None:
+    """Has errors and logs speak of the calls that follow, in every group, as this training step."""
+    for backend in _live():
+        backend.communicator.step = step
+
+
 def has_failed() -> bool:
     """Whether any process group has raised an error that calls for :func:`recover`."""
     return any(backend.communicator.failure for backend in _live())

@@ -11,7 +11,7 @@ from torch.nn import Module
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
 
-from graywire.torch._job import communicator, has_failed, recover
+from graywire.torch._job import communicator, has_failed, label, recover
 
 _log = logging.getLogger("graywire")
 
@@ -60,10 +60,12 @@ def train(
         wrapped = None
         buffers = _copy_buffers(model)
         try:
+            label(start)
             done = _catch_up(done, start, [model, optimizer, *also])
             buffers = _copy_buffers(model)
             wrapped = wrap(model)
             while done < steps:
+                label(done)
                 optimizer.zero_grad()
                 backward(wrapped, done)
                 optimizer.step()
@@ -79,6 +81,7 @@ def train(
                 raise
             _log.warning("recovering, after %d steps: %s", done, str(error).splitlines()[0])
         finally:
+            label(None)
             if wrapped is not None:
                 wrapped._remove_autograd_hooks()
         # The forward pass that is to be run again has already moved the running statistics.
