@@ -13,7 +13,7 @@ use super::sys;
 use crate::message::Boot;
 
 /// A datagram can arrive while its batch is being read. A stamp later than this is a clock that was set.
-const MOST_AHEAD: Duration = Duration::from_millis(10);
+const MOST_AHEAD: Duration = Duration::from_millis(100);
 
 /// After this many, frames are sent before more are read, so that a flood cannot stop the loop.
 const MOST_DATAGRAMS: usize = 256;
@@ -91,7 +91,7 @@ impl Carrier {
         earliest: Time,
         now: Time,
     ) -> Intake {
-        let wall_ahead_ns = sys::wall_clock_ns().wrapping_sub(now.0);
+        let wall_ahead_ns = sys::wall_ahead_ns(now);
         let mut intake = Intake {
             complete_until: now,
             datagrams: 0,

@@ -59,6 +59,7 @@ fn assemble(
     mut shared: Shared,
 ) -> &'static mut Rounds {
     let parent = need("tie itself to its launcher", sys::introduce());
+    sys::ask_for_short_slices();
     let cap_enforced = need("cap its memory", memory::cap());
     let Some(boot) = mailbox.boot.read().filter(|it| it.launcher == parent) else {
         fail(&"its launcher is gone");

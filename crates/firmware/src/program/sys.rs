@@ -16,6 +16,9 @@ const STANDARD_ERROR: usize = 2;
 /// The kernel's own default of 50 us is as long as the shortest tick.
 const TIMER_SLACK_NS: usize = 10_000;
 
+/// About one busy round.
+const SLICE_NS: u64 = 300_000;
+
 /// The kernel's error number.
 pub(super) type Errno = u32;
 
@@ -67,9 +70,33 @@ pub(super) fn now() -> Time {
     Time(read_clock(CLOCK_MONOTONIC))
 }
 
-/// The clock by which the kernel stamps datagrams.
-pub(super) fn wall_clock_ns() -> u64 {
-    read_clock(CLOCK_REALTIME)
+/// How far ahead is the wall clock, by which the kernel stamps datagrams. `now` is a fresh reading.
+pub(super) fn wall_ahead_ns(mut now: Time) -> u64 {
+    let mut ahead_ns = 0;
+    // Being descheduled between two readings would move every stamp, so that is looked for.
+    for _ in 0..4 {
+        ahead_ns = read_clock(CLOCK_REALTIME).wrapping_sub(now.0);
+        let before = core::mem::replace(&mut now, self::now());
+        if now - before < Duration::from_micros(20) {
+            break;
+        }
+    }
+    ahead_ns
+}
+
+/// Asks for short turns on a processor. Since Linux 6.12 that gives no more time, but gives it
+/// sooner after a wake-up. Older kernels ignore it.
+pub(super) fn ask_for_short_slices() {
+    const KEEP_POLICY: u64 = 8;
+    // SAFETY: no memory is involved.
+    let Ok(priority) = (unsafe { syscall(__NR_getpriority, [PRIO_PROCESS as usize, 0]) }) else {
+        return;
+    };
+    let nice = (20 - priority as i32) as u32;
+    // A `sched_attr`: size and policy, flags, nice and priority, runtime, deadline, period.
+    let attributes: [u64; 6] = [48, KEEP_POLICY, nice.into(), SLICE_NS, 0, 0];
+    // SAFETY: the kernel reads as many bytes as the first field says.
+    let _ = unsafe { syscall(__NR_sched_setattr, [0, address(&attributes)]) };
 }
 
 pub(super) fn sleep_until(time: Time) {
