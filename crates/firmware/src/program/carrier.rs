@@ -18,6 +18,10 @@ const MOST_AHEAD: Duration = Duration::from_millis(100);
 /// After this many, frames are sent before more are read, so that a flood cannot stop the loop.
 const MOST_DATAGRAMS: usize = 256;
 
+/// A switch that is behind catches up in steps of this, so that its frames in flight stay few and
+/// cached, and its neighbours hear from it meanwhile.
+const LONGEST_STRIDE: Duration = Duration::from_millis(2);
+
 struct Peer {
     address: Address,
     gaps: Gaps,
@@ -114,7 +118,7 @@ impl Carrier {
             if count < INBOX_DATAGRAMS || at > now {
                 return intake;
             }
-            if intake.datagrams >= MOST_DATAGRAMS {
+            if intake.datagrams >= MOST_DATAGRAMS || at - earliest > LONGEST_STRIDE {
                 return Intake {
                     complete_until: at,
                     ..intake
