@@ -1,0 +1,80 @@
+# Carrying emulated links on UDP
+
+**The problem.** `gray-link` has 64 links of 48,000 frames a second each way, and its switches share the machine
+with 64 ranks. The emulator must be cheap, and its own lateness must never look like a fault or like congestion.
+
+Figures are from `cargo run --release -p graywire-switchd --example throughput`: one leaf, 8 hosts at 400 Mbit/s,
+0.37 M frames a second. The machine had 32 cores and a load of 10 to 33 from other work unless stated, so
+differences under 15% are noise.
+
+## Time is a stamp on the frame, not the moment of handling
+
+A wake-up costs about 20 us here, and a frame lasts 21 us, so frames must be handled in batches. But a batch
+handled "now" is a burst that never happened, and it would overflow queues. So each frame is stamped by the kernel
+as it reaches the socket (`SO_TIMESTAMPNS`), its arrival is computed from that, and the chassis takes arrivals in
+order. A test shows that polling after every frame and after every 500 gives the same drops and the same times.
+
+That lets a switch sleep without watching its socket, since nothing can be due sooner than one link delay after it
+arrives. To make that true of uplinks too, their delay is emulated at the receiver. The receiver also spaces frames
+at the link's rate again, or a spine that was 5 ms late would cause queue drops at the leaf.
+
+## The tick
+
+| Tick under heavy load | Share of a core (3 runs) | Mean lateness |
+|---|---|---|
+| 100 us | 48 to 60% | 103 to 213 us |
+| 16 frames (330 us), chosen | 39 to 44% | 244 to 309 us |
+| 48 frames (1 ms) | 32 to 35% | 585 to 927 us |
+
+Each tick also wakes every host once, which the table leaves out. Light traffic gets 4 frames' time, since latency
+is all that a small message has. A frame is never early: running ahead by half a tick would cancel the mean
+lateness, but then a link could beat its own delay.
+
+## What a frame costs
+
+0.8 to 1.3 M frames a core-second, with the machine's load; one switch saturates at 1.3 to 1.7 M frames a second.
+That is about 28 full ports at 400 Mbit/s, so **a packed leaf with 64 such ports cannot keep up**, and its run says so.
+
+In a profile, the kernel's two copies take 18 to 25%, and our two with the cache misses around them 25 to 35%; the
+checksum takes 4 to 6% and the switch's logic 1%. A frame has left the cache by the end of its delay.
+
+| Guess | Result |
+|---|---|
+| Prefetch the next frame in each line | Nothing: 1.35 and 1.44 M frames/s against 1.39 and 1.46. The stalls moved to the prefetch. |
+| Huge pages for the packet buffer | Nothing: 1.15 to 1.32 M a core-second against 1.21 to 1.28. |
+| Read 8 datagrams at a time, not 64 | Within noise (1.44 and 1.70 M frames/s). Kept, as it needs an eighth of the memory. |
+
+Not tried: leaving frames where they were received and sending them by scatter-gather. It would save one copy of
+four at best, and a frame in a long queue would pin a whole datagram.
+
+## The carrier's own losses
+
+Datagrams are numbered by frame, so what a full socket drops is counted as *missed*, never as lost. The count
+travels down the emulated wire with the next frame: given to the switch at once, it would arrive ahead of reports
+that were sent before the gap.
+
+With the stock 212 KB limit on socket buffers, the tick shortens, but a switch that is descheduled for a
+millisecond still overflows: 2 to 5% of frames were missed at 400 Mbit/s and 0.3% at 100, against none with 4 MB.
+Such a run is correct and slow, and is reported as not having kept up. Raise `net.core.rmem_max` for timings.
+
+`kept_up` means that, for every switch, at most 1% of payload frames left more than 5 ms after they were due, and at
+most one was missed in 10,000. The 1% is taken of at least 10,000 frames, as a spine may carry only a few votes.
+
+## A switch that is behind
+
+With the machine's load near 75, leaves in `gray-link` fell 100 to 200 ms behind and went silent for long enough to
+be declared dead. One round read up to 256 datagrams before it sent anything. A switch now catches up in strides of
+2 ms, and asks the scheduler for short slices. With those slices, a leaf at 200 Mbit/s had 367, 0 and 0 frames more
+than 5 ms late in three runs, against 220, 3,306 and 1,618.
+
+## Queues and other tenants
+
+- A queue's depth is its backlog in bytes over a full frame. It first counted frames, but then a batch of 12-byte
+  probes could fill it. Short frames also have short slots in the packet buffer.
+- Cross traffic at 30% of every uplink is millions of frames a second. They take their full time and room, and
+  switches see them at full size, but a 10-byte stub is what is copied and sent.
+- A sender at exactly the link's rate keeps a full tail-drop queue full, and so locks out all others: a paced stream
+  lost none of 10,000 frames to cross traffic. The first two guesses, a shared phase and equal frame lengths, were
+  both wrong. Cross traffic is spaced at random, so that it cannot do the same to payload.
+- A quiet host's NIC sends keepalives for ever, and a quiet switch's for 100 ms. They pass through that direction's
+  faults, so a dead wire is silent at once, a dead switch soon, and a descheduled process not at all.
