@@ -77,7 +77,8 @@ def run(backend: str, args: argparse.Namespace, disguised: bool = False) -> dict
                 "TEMP_DIR": folder,
                 "OMP_NUM_THREADS": "1",
             }
-            code = f"import pytorch_suite; pytorch_suite.run_shard{index, args.jobs, args.k, report.name, disguised}"
+            arguments = index, args.jobs, args.k, report.name, disguised
+            code = f"import pytorch_suite; pytorch_suite.run_shard{arguments}"
             subprocess.run(
                 [sys.executable, "-c", code],
                 cwd=os.path.dirname(os.path.abspath(__file__)),
