@@ -85,7 +85,7 @@ impl Sender {
     }
 
     pub fn push(&mut self, now: Time, config: &Config, letter: Letter) {
-        if self.outbox.oldest().is_none() && now - self.active_at > 2 * self.rtt.smoothed() {
+        if self.outbox.oldest().is_none() && now - self.active_at > 4 * self.rtt.smoothed() {
             self.window.reopen(config);
         }
         self.outbox.push(letter);
@@ -219,7 +219,7 @@ impl Sender {
 
     fn should_ask(&mut self, config: &Config, cut: Cut, reason: Reason) -> bool {
         let window = self.window.bytes();
-        let interval = (window / 4)
+        let interval = (window / 8)
             .max((window / 2).min(4 * config.frame_bytes))
             .min(MAX_UNASKED_FRAMES * config.frame_bytes);
         let unasked = &mut self.progress.unasked_bytes;

@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use graywire_wire::Time;
 
-use crate::Config;
 use crate::ack::Ack;
 use crate::flight::News;
 use crate::rtt::Rtt;
 use crate::shares::Grant;
+use crate::{Config, Recovery};
 
 /// How many senders to allow for before the receiver has said.
 const PRESUMED_SENDERS: u16 = 16;
@@ -22,11 +22,12 @@ const PRESUMED_SENDERS: u16 = 16;
 const GRAIN_BYTES: usize = 1024;
 /// What the throttle regains in each round trip.
 const RECOVERY: f32 = 1.0 / 16.0;
-/// What it loses in a round trip in which every frame is marked.
-const MARK_PENALTY: f32 = 0.25;
+/// What it loses in a round trip in which every frame is marked. It is small because most marks come
+/// from the last hop, whose queue the grants already bound.
+const MARK_PENALTY: f32 = 0.1;
 /// What it loses in a round trip in which a queue overflowed.
 const OVERFLOW_PENALTY: f32 = 0.5;
-/// What it loses for a loss on a network that does not mark, where the cause is unknown.
+/// What it loses for a loss that may or may not have been a queue's.
 const DOUBT_PENALTY: f32 = 0.125;
 
 /// What all senders together may have in flight toward one NIC: the wire, and part of the last queue.
@@ -38,7 +39,7 @@ pub(crate) fn capacity_bytes(config: &Config, round_trip: Duration) -> usize {
 /// of that margin than a port, because it does not drain at all while its owner is descheduled.
 fn queue_allowance_bytes(config: &Config) -> usize {
     match config.rate {
-        Some(_) => config.queue_bytes / 4 * 3,
+        Some(_) => config.queue_bytes / 8 * 7,
         None => config.queue_bytes / 2,
     }
 }
@@ -117,7 +118,7 @@ impl Window {
         }
         if news.lost > 0 && !self.round.punished {
             self.round.punished = true;
-            self.throttle *= 1.0 - self.loss_penalty(now, config, rtt);
+            self.throttle *= 1.0 - loss_penalty(config, self.is_congested(now, rtt), news.lost);
         }
         // No path is much longer than twice the near one; a longer first sample was queueing.
         let capacity = capacity_bytes(config, rtt.least().min(3 * config.round_trip));
@@ -133,12 +134,14 @@ impl Window {
         self.marked_at
             .is_some_and(|at| now - at <= 2 * rtt.smoothed())
     }
+}
 
-    fn loss_penalty(&self, now: Time, config: &Config, rtt: &Rtt) -> f32 {
-        match config.rate {
-            _ if self.is_congested(now, rtt) => OVERFLOW_PENALTY,
-            Some(_) => 0.0,
-            None => DOUBT_PENALTY,
-        }
+fn loss_penalty(config: &Config, congested: bool, lost: u32) -> f32 {
+    // A full queue drops runs of frames. Only selective repeat can see that a loss was alone.
+    let alone = config.recovery == Recovery::Selective && lost == 1;
+    match (congested, config.rate) {
+        (true, _) if !alone => OVERFLOW_PENALTY,
+        (false, Some(_)) => 0.0,
+        _ => DOUBT_PENALTY,
     }
 }
