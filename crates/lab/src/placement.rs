@@ -12,6 +12,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use graywire_link::{Neighbour, SwitchId};
 use graywire_scenario::Target;
@@ -22,6 +23,7 @@ use crate::Error;
 const FIRST_UDP_PORT: u32 = 8;
 /// Where a run on one machine looks for room: above fixed services, below the kernel's own choices.
 const ROAMING_PORTS: Range<u32> = 16_384..32_768;
+const PORT_PATIENCE: Duration = Duration::from_secs(5);
 const BLOCK_PORTS: u32 = 64;
 pub const UDP_HEADER_BYTES: usize = 28;
 
@@ -57,12 +59,13 @@ impl Placement {
 
     /// On loopback, at ports that nobody else has. The listeners are the claim to them, one for
     /// each block of ports: other runs keep clear while those are held. The first is the coordinator's.
+    /// Taking the lowest that fit keeps room for a large run beside small ones.
     pub fn alone(topology: Topology) -> Result<(Self, Vec<TcpListener>), Error> {
         let ports = ports_needed(&topology);
         let blocks = (ROAMING_PORTS.len() as u32).saturating_sub(ports) / BLOCK_PORTS;
         let here = |port: u32| (Ipv4Addr::LOCALHOST, port as u16);
         let claim = |block: u32| {
-            let base = ROAMING_PORTS.start + (block + std::process::id()) % blocks * BLOCK_PORTS;
+            let base = ROAMING_PORTS.start + block * BLOCK_PORTS;
             let firsts = (base..base + ports).step_by(BLOCK_PORTS as usize);
             let claims = firsts.map(|port| TcpListener::bind(here(port)).ok());
             let claims = claims.collect::<Option<Vec<_>>>()?;
@@ -179,6 +182,23 @@ impl Placement {
             true => address,
             false => (Ipv4Addr::UNSPECIFIED, address.port()).into(),
         }
+    }
+
+    /// Waits a little for `machine`'s UDP ports, which a dying forerunner may still hold.
+    pub fn await_ports(&self, machine: u32) -> Result<(), Error> {
+        let until = Instant::now() + PORT_PATIENCE;
+        let switches = self.switches_on(machine).map(|id| self.switch(id));
+        for address in switches.chain(self.ranks_on(machine).map(|rank| self.rank(rank))) {
+            while let Err(error) = UdpSocket::bind(self.listening(address)) {
+                if Instant::now() > until {
+                    return Err(Error::Broken(format!(
+                        "cannot listen on {address}: {error}"
+                    )));
+                }
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        }
+        Ok(())
     }
 
     /// The largest datagram that reaches the next machine unfragmented.

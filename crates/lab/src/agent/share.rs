@@ -39,6 +39,7 @@ impl Share {
         life: u32,
     ) -> Result<Self, Error> {
         let (setup, placement) = (context.setup, context.placement);
+        placement.await_ports(context.machine)?;
         let is_host = context.machine == 0 && setup.store.is_none();
         let address = placement.listening(placement.store());
         let store = is_host.then(|| Store::start(&setup.program, address, key));

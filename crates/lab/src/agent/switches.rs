@@ -56,10 +56,9 @@ impl Switches {
         let placement = context.placement;
         let switches = placement.switches_on(context.machine).map(|id| {
             let address = placement.listening(placement.switch(id));
-            let taken = |error| Error::Broken(format!("{id} cannot listen on {address}: {error}"));
             Ok(Switch {
                 config: config(scenario, id, life * BOOTS_PER_LIFE, key),
-                socket: UdpSocket::bind(address).map_err(taken)?,
+                socket: UdpSocket::bind(address)?,
                 state: Wanted::Dead,
                 process: None,
             })

@@ -232,6 +232,11 @@ impl<'a> Stage<'a> {
                     at,
                 );
             }
+            Note::Spawned(rank) => {
+                for ranks in self.excluding.values_mut() {
+                    ranks.remove(&rank);
+                }
+            }
             Note::Sample(sample) => self.recording.samples.push(sample),
             Note::Steering(steering) => self.recording.steering.push(steering),
             Note::Request { ticket, request } => {
@@ -264,15 +269,12 @@ impl<'a> Stage<'a> {
         if let Seen::Excluded { link } | Seen::Restored { link } = seen.event {
             let is_out = matches!(seen.event, Seen::Excluded { .. });
             let ranks = self.excluding.entry(link).or_default();
-            let is_first = if is_out {
-                ranks.is_empty() && ranks.insert(seen.rank)
-            } else {
-                !ranks.is_empty()
+            let was_used = ranks.is_empty();
+            match is_out {
+                true => ranks.insert(seen.rank),
+                false => ranks.remove(&seen.rank),
             };
-            if !is_out {
-                ranks.clear();
-            }
-            if is_first {
+            if ranks.is_empty() != was_used {
                 self.roster.broadcast(&Order::Sample);
                 let name = Link::Access(link).name(&self.scenario.fabric.topology);
                 self.notice(format!(
