@@ -53,6 +53,36 @@ fn folds(criterion: &mut Criterion, isa: Isa, dtype: Dtype, data: Data) {
     }
 }
 
+/// A server's fold when its inputs are in no cache.
+fn cold(criterion: &mut Criterion, dtype: Dtype) {
+    const PIECES: usize = 1024;
+
+    let elements = PIECE_BYTES / dtype.bytes();
+    let inputs: Vec<_> = (0..8)
+        .map(|rank| Data::Cauchy.input(dtype, rank, elements).repeat(PIECES))
+        .collect();
+    let mut group = criterion.benchmark_group(format!("{}/{dtype:?}/Cold", Isa::best().name()));
+    group.throughput(Throughput::BytesDecimal(8 * PIECE_BYTES as u64));
+    let mut out = vec![0; 8 * PIECE_BYTES];
+    let mut starts = (0..PIECES * PIECE_BYTES).step_by(PIECE_BYTES).cycle();
+    for (name, mode) in [
+        ("ordered-combine-8-raw", SumMode::Ordered),
+        ("combine-8-raw", SumMode::Exact),
+    ] {
+        let mut fold = || {
+            let start = starts.next().unwrap();
+            let operands: Vec<_> = inputs
+                .iter()
+                .map(|input| Operand::Raw(&input[start..][..PIECE_BYTES]))
+                .collect();
+            sum(dtype, mode)
+                .combine(&operands, elements, &mut out)
+                .unwrap()
+        };
+        group.bench_function(name, |bencher| bencher.iter(&mut fold));
+    }
+}
+
 fn main() {
     let mut criterion = Criterion::default()
         .warm_up_time(Duration::from_millis(50))
@@ -60,6 +90,8 @@ fn main() {
         .sample_size(10)
         .nresamples(2000)
         .configure_from_args();
+    cold(&mut criterion, Dtype::Bf16);
+    cold(&mut criterion, Dtype::F32);
     for isa in Isa::available() {
         for dtype in FLOATS {
             for data in [Data::Cauchy, Data::Wide] {

@@ -24,8 +24,6 @@ const HEADER_BYTES: usize = 5;
 const SPARSE: u8 = 0;
 const ENTRY_BYTES: usize = 9;
 pub const SIGN: u64 = 1 << 63;
-const MAX_EXPONENT: u16 = 0x7ff;
-const CANONICAL_NAN: u64 = 0x7ff8 << 48;
 
 /// The range of exponents in a block.
 #[derive(Clone, Copy)]
@@ -90,15 +88,12 @@ fn dropped_bytes(length: u8) -> u8 {
 fn choose_lengths(isa: Isa, occupancy: &Bytes, elements: usize) -> ([u8; 4], usize) {
     // Each length that some word needs, and how many do.
     let (mut classes, mut count) = ([(0, 0); 9], 0);
-    let mut left = elements;
-    for length in 0..=8 {
-        let longer = BLOCK - kernel::count_clear(isa, occupancy, dropped_bytes(length));
-        classes[count] = (length, left - longer);
-        count += usize::from(longer < left);
-        left = longer;
-        if left == 0 {
-            break;
-        }
+    let mut shorter = BLOCK - elements;
+    for length in 0..9 {
+        let within = kernel::count_clear(isa, occupancy, dropped_bytes(length));
+        classes[count] = (length, within - shorter);
+        count += usize::from(within > shorter);
+        shorter = within;
     }
     while count > 4 {
         let waste = |&at: &usize| classes[at].1 * usize::from(classes[at + 1].0 - classes[at].0);
@@ -134,16 +129,6 @@ pub fn encode(isa: Isa, words: &Layer, elements: usize, out: &mut [u8; MAX_BYTES
     let mut narrow = Layer::ZERO;
     for (narrow, word) in narrow.bits_mut().iter_mut().zip(&words.0) {
         *narrow = window.narrow(word.to_bits());
-    }
-    // Which payload a NaN inherits is up to the processor, and the bytes must not be.
-    if window.base + (1 << window.bits) > MAX_EXPONENT {
-        for (narrow, word) in narrow.bits_mut().iter_mut().zip(&words.0) {
-            *narrow = if word.is_nan() {
-                window.narrow(CANONICAL_NAN)
-            } else {
-                *narrow
-            };
-        }
     }
     let occupancy = kernel::occupancy(isa, narrow.bits_mut());
     let (table, body_bytes) = choose_lengths(isa, &occupancy, elements);

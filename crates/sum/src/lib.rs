@@ -147,12 +147,21 @@ impl Reduction {
     }
 
     /// The usual size of a partial over `contributions` ranks, in percent of the native size.
+    /// It assumes heavy tails; normally distributed elements take less.
     pub fn partial_percent(&self, contributions: u32) -> u32 {
         if !self.is_exact_sum() || contributions <= 1 {
             return 100;
         }
-        let extra_bits = 5 + 2 * contributions.ilog2();
-        100 + 100 * extra_bits / (8 * self.dtype.bytes() as u32)
+        // In tenths of a bit. With Cauchy's tails, twice the terms make the largest twice as large and
+        // the smallest half as large. An f16 has no spare exponent bits to pay for the length codes,
+        // and an f64 pays for a second word.
+        let (fixed, per_doubling) = match self.dtype {
+            Dtype::F16 => (55, 17),
+            Dtype::F64 => (50, 26),
+            _ => (15, 21),
+        };
+        let extra = fixed + per_doubling * ((contributions - 1).ilog2() + 1);
+        100 + 10 * extra / (8 * self.dtype.bytes() as u32)
     }
 
     /// Folds `operands`, in order, into a partial at the start of `out`, and returns its length.
@@ -171,7 +180,7 @@ impl Reduction {
         self.finish_on(Isa::best(), operands, out)
     }
 
-    /// [`combine`](Self::combine) on a chosen instruction set. All of them write the same bytes.
+    /// [`combine`](Self::combine) on a chosen instruction set. Each reads what any other wrote.
     pub fn combine_on(
         &self,
         isa: Isa,
@@ -199,7 +208,7 @@ impl Reduction {
         Ok(native_bytes)
     }
 
-    /// [`finish`](Self::finish) on a chosen instruction set. All of them write the same bytes.
+    /// [`finish`](Self::finish) on a chosen instruction set. All of them give the same result.
     pub fn finish_on(
         &self,
         isa: Isa,

@@ -171,7 +171,7 @@ proptest! {
         let cut = &sound[..rng.random_range(0..sound.len() - 1)];
         let mut out = inputs[0].clone();
         for isa in Isa::available() {
-            prop_assert_eq!(&combine(&how, isa, &operands, elements), &sound);
+            prop_assert!(how.finish_on(isa, &[Operand::Partial(&sound)], &mut out).is_ok());
             let twice = [Operand::Partial(&damaged), operands[0], Operand::Partial(&damaged)];
             let _ = how.combine_on(isa, &twice, elements, &mut out);
             let _ = how.finish_on(isa, &twice, &mut out);
@@ -194,6 +194,28 @@ fn the_largest_job_is_exact() {
         columns.push(vec![format.infinity() - 1; RANKS]);
         check(format, None, &columns, RANKS, &tree);
         check(format, Some(RANKS as u32), &columns, RANKS, &[]);
+    }
+}
+
+/// The largest terms that there can be, beside one whose last bit is ever further below theirs.
+/// Another fold then cancels them, so that the loss of that bit would show.
+#[test]
+fn no_shortcut_is_taken_one_bit_too_far() {
+    for format in FORMATS {
+        let one = 1 << format.fraction_bits;
+        let large = (format.infinity() / 2).max(30 * one) | (one - 1);
+        for count in [2, 3, 4, 8, 16, 17] {
+            for gap in 0..(large / one).min(60) {
+                let small = large - gap * one;
+                let terms = [
+                    vec![small],
+                    vec![large; count - 1],
+                    vec![large | format.sign(); count - 1],
+                ]
+                .concat();
+                check(format, None, &vec![terms; 256], 2 * count - 1, &[count]);
+            }
+        }
     }
 }
 

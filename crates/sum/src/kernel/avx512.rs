@@ -28,6 +28,13 @@ fn read<V: Pod>(bytes: &[u8], offset: usize) -> V {
     pod_read_unaligned(&bytes[offset..offset + size_of::<V>()])
 }
 
+/// Asks for part of the next block, so that it comes from memory while this one is being encoded.
+#[inline]
+#[target_feature(enable = "sse")]
+fn prefetch(bytes: &[u8], offset: usize) {
+    _mm_prefetch::<_MM_HINT_T0>(bytes.as_ptr().wrapping_add(offset).cast());
+}
+
 #[inline(always)]
 fn tiles(layer: &mut Layer) -> &mut [Tile; BLOCK / TILE] {
     bytemuck::cast_mut(&mut layer.0)
@@ -57,7 +64,11 @@ pub fn sum<T: Float>(inputs: &[&[u8]], sums: &mut Layer) -> bool {
         let mut up = [_mm512_set1_pd(-0.0); TILE / 8];
         let mut down = up;
         for input in inputs {
-            let bytes = &input[index * TILE * T::BYTES..][..TILE * T::BYTES];
+            let start = index * TILE * T::BYTES;
+            for line in 0..T::BYTES / 2 {
+                prefetch(input, start + BLOCK * T::BYTES + 64 * line);
+            }
+            let bytes = &input[start..][..TILE * T::BYTES];
             for at in 0..TILE / 8 {
                 let words = widen::<T>(bytes, 8 * at);
                 up[at] = _mm512_add_round_pd::<UP>(up[at], words);
@@ -100,6 +111,7 @@ fn sum_bf16(inputs: &[&[u8]], sums: &mut Layer) -> u8 {
         let mut up = [_mm512_set1_ps(-0.0); 2];
         let mut down = up;
         for input in inputs {
+            prefetch(input, 2 * (BLOCK + TILE * index));
             let pairs = read(input, 2 * TILE * index);
             let even = _mm512_slli_epi32::<16>(pairs);
             let odd = _mm512_and_si512(pairs, _mm512_set1_epi32(!0xffff));
