@@ -203,10 +203,10 @@ fn the_largest_job_is_exact() {
 fn no_shortcut_is_taken_one_bit_too_far() {
     for format in FORMATS {
         let one = 1 << format.fraction_bits;
-        let large = (format.infinity() / 2).max(30 * one) | (one - 1);
+        let large = (format.infinity() / 2).max(30 * one) | (one - 2);
         for count in [2, 3, 4, 8, 16, 17] {
             for gap in 0..(large / one).min(60) {
-                let small = large - gap * one;
+                let small = large - gap * one + 1;
                 let terms = [
                     vec![small],
                     vec![large; count - 1],
@@ -215,6 +215,43 @@ fn no_shortcut_is_taken_one_bit_too_far() {
                 .concat();
                 check(format, None, &vec![terms; 256], 2 * count - 1, &[count]);
             }
+        }
+    }
+}
+
+/// Averages that are halfway between two floats, or a crumb away from it, at every scale.
+#[test]
+fn an_average_is_rounded_once() {
+    let rng = &mut SmallRng::seed_from_u64(3);
+    for format in FORMATS {
+        let (one, precision) = (
+            1u64 << format.fraction_bits,
+            u64::from(format.fraction_bits) + 1,
+        );
+        for divisor in [2, 3, 6, 7, 24] {
+            let mut column = || {
+                let most = if rng.random() {
+                    format.infinity()
+                } else {
+                    format.infinity().min(70 * one)
+                };
+                let anchor = rng.random_range(0..most);
+                // The power of two that is `by` binades below the anchor, subnormal or not.
+                let below = |by: u64| match by.checked_sub(anchor / one) {
+                    None => anchor / one * one - by * one,
+                    Some(beyond) => one.unbounded_shr(beyond as u32 + 1),
+                };
+                let crumb = below(rng.random_range(precision..4 * precision))
+                    | (format.sign() * rng.random_range(0..2));
+                [
+                    vec![anchor; divisor],
+                    vec![below(precision); divisor],
+                    vec![crumb],
+                ]
+                .concat()
+            };
+            let columns: Vec<_> = (0..2000).map(|_| column()).collect();
+            check(format, Some(divisor as u32), &columns, 2 * divisor + 1, &[]);
         }
     }
 }
