@@ -116,6 +116,12 @@ impl Network {
         bytes.min(MAX_WINDOW_BYTES) + 4 * self.piece_bytes()
     }
 
+    /// How many bytes of results to hold back. Without pacing the processor is the limit, and they are
+    /// best sent while they are still in its cache.
+    pub(crate) fn reserve_bytes(&self) -> usize {
+        self.rate.map_or(0, |_| self.window_bytes())
+    }
+
     /// How many bytes a rank may have staged for one peer.
     pub(crate) fn staging_bytes(&self) -> usize {
         (4 * self.piece_bytes())

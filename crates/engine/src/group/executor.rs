@@ -10,11 +10,12 @@ use graywire_transport::Heap;
 use graywire_wire::Time;
 use rustc_hash::FxHashMap;
 
+use super::reserve::Reserve;
 use super::roster::Pen;
 use super::run::{Arrival, Piece, Run};
 use crate::mail::{Label, Note};
 use crate::outcome::Stamp;
-use crate::{Buffers, Call, Ticket};
+use crate::{Buffers, Call, Network, Ticket};
 
 /// A call whose outcome is not known yet.
 pub(super) struct Pending {
@@ -59,14 +60,16 @@ pub(super) struct Executor {
     staged: FxHashMap<Member, usize>,
     /// Bytes of each local peer's that have been used and not yet credited.
     owed: BTreeMap<Member, usize>,
+    reserve: Reserve,
     progress: VecDeque<Progress>,
 }
 
 impl Executor {
-    pub fn new(heap: Arc<dyn Heap>, staging_bytes: usize) -> Self {
+    pub fn new(heap: Arc<dyn Heap>, network: &Network) -> Self {
         Self {
             heap,
-            staging_bytes,
+            staging_bytes: network.staging_bytes(),
+            reserve: Reserve::new(network.reserve_bytes()),
             first: 1,
             pending: VecDeque::new(),
             planned: 1,
@@ -182,8 +185,10 @@ impl Executor {
         // Folding what has arrived frees memory and feeding keeps the link busy; staging can wait.
         const PRIORITY: [Pace; 3] = [Pace::Free, Pace::Feed, Pace::Stage];
         while allowance.work_bytes > 0 {
+            self.reserve.send_excess(&mut allowance.network_bytes, pen);
             let ready = |pace| Some((self.find_ready(pace, allowance)?, pace));
             let Some((index, pace)) = PRIORITY.into_iter().find_map(ready) else {
+                self.reserve.send_any(&mut allowance.network_bytes, pen);
                 break;
             };
             self.execute(index, pace, allowance, pen);
@@ -261,6 +266,10 @@ impl Executor {
             if staged {
                 *self.staged.entry(to).or_default() += length;
             } else if !pen.roster.is_local(to) {
+                if pace == Pace::Free && !piece.partial {
+                    self.reserve.push(to, label, piece.bytes.clone());
+                    continue;
+                }
                 allowance.network_bytes = allowance.network_bytes.saturating_sub(length);
             }
             pen.send(to, Note::Piece(label), piece.bytes.clone());

@@ -4,7 +4,7 @@
 //!
 //! | Part | Concern |
 //! |---|---|
-//! | [`executor`], [`run`] | Moving and folding a collective's pieces |
+//! | [`executor`], [`run`], [`reserve`] | Moving and folding a collective's pieces |
 //! | [`replan`] | Which plan a collective runs |
 //! | [`crate::outcome`] | Whether it committed |
 //! | [`settlement`], [`timing`] | When to end an epoch |
@@ -18,6 +18,7 @@ mod inbox;
 mod landing;
 mod replan;
 mod requests;
+mod reserve;
 mod roll_call;
 mod roster;
 mod run;
@@ -46,14 +47,14 @@ use crate::effects::Effects;
 use crate::entry::{Complaint, Entry, Motion};
 use crate::mail::{Letter, Note};
 use crate::outcome::{Fact, Output, Participant, Record, Standing, Tree};
-use crate::{Cause, Config, Event, GroupSnapshot};
+use crate::{Cause, Config, Event, GroupSnapshot, Network};
 
 /// What every epoch is built from.
 struct Kit {
     heap: Arc<dyn Heap>,
     key: Key,
     options: Options,
-    staging_bytes: usize,
+    network: Network,
 }
 
 /// Everything that is thrown away when an epoch ends.
@@ -71,7 +72,7 @@ impl Epoch {
         Self {
             number: participant.ledger().epoch(),
             first_seq: participant.ledger().earlier_collectives(),
-            executor: Executor::new(Arc::clone(&kit.heap), kit.staging_bytes),
+            executor: Executor::new(Arc::clone(&kit.heap), &kit.network),
             replan: Replan::new(Arc::clone(&roster.layout), kit.options),
             settlement: Settlement::default(),
         }
@@ -112,7 +113,7 @@ impl Group {
             heap,
             key: config.key,
             options,
-            staging_bytes: config.network.staging_bytes(),
+            network: config.network,
         };
         let tree = Tree::new(&roster.layout, roster.me);
         let participant = Participant::new(roster.me, config.incarnation, roster.size(), tree);

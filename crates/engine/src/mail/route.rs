@@ -100,24 +100,9 @@ impl Router {
             let is_ahead = |out| out != self.rank && self.gauges.read(out) < backlog / 4;
             self.pick(rails().filter(|path| is_ahead(path.out)), health)
         } else {
-            // Changing only the sick end leaves the healthy server's NICs evenly loaded.
-            let one_end = rails().flat_map(|path| {
-                [
-                    Path {
-                        out: path.out,
-                        ..home
-                    },
-                    Path {
-                        into: path.into,
-                        ..home
-                    },
-                ]
-            });
-            let spread = self.cross_rail && self.detour == Detour::Spread;
+            // A whole rail is the shortest way round, and its flows are already up to speed.
             let any_pair = rails().flat_map(|a| rails().map(move |b| Path { into: b.into, ..a }));
-            (self.pick(one_end.filter(|_| spread), health))
-                .or_else(|| self.pick(rails(), health))
-                .or_else(|| self.pick(any_pair, health))
+            (self.pick(rails(), health)).or_else(|| self.pick(any_pair, health))
         };
         let Some(path) = diverted else { return home };
         for (nic, usual) in [(path.out, home.out), (path.into, home.into)] {
