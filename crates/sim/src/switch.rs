@@ -87,9 +87,7 @@ impl Switch {
         });
         while let Some(change) = chassis.poll_change() {
             self.steering.push(Steering {
-                at: chassis
-                    .telemetry(change.port)
-                    .map_or(end, |port| port.since),
+                at: end,
                 link: Link::at(self.id, change.port, &setup.scenario.fabric.topology),
                 sick: change.sickness.is_some(),
             });
