@@ -3,6 +3,7 @@
 //! The exit status is 0 if every promise held, 1 if one broke or the run itself did, and 2 for bad
 //! input, in which case nothing was started.
 
+mod campaign;
 mod chaos;
 mod check;
 mod failure;
@@ -43,6 +44,8 @@ enum Command {
     Check(check::Check),
     /// Kill, pause and partition real processes at random, and judge the histories
     Chaos(chaos::Chaos),
+    /// Simulate many small jobs under random faults, and judge each
+    Campaign(campaign::Campaign),
     /// Be one of the lab's own processes
     #[command(hide = true)]
     Internal { role: String },
@@ -77,6 +80,7 @@ fn execute(command: Command, program: Program) -> Result<u8, Failure> {
         Command::Perf(args) => Ok(u8::from(!graywire_perf::run(&args)?)),
         Command::Check(check) => check.execute(),
         Command::Chaos(chaos) => chaos.execute(&program),
+        Command::Campaign(campaign) => campaign.execute(),
         Command::Internal { role } => Ok(graywire_lab::serve(&role).map(|()| 0)?),
     }
 }

@@ -88,7 +88,7 @@ impl<'a> Court<'a> {
             let is_calm = !history
                 .disturbances
                 .iter()
-                .any(|it| it.overlaps(from, until));
+                .any(|it| it.harm != Harm::StoreOut && it.overlaps(from, until));
             (is_calm && parts.iter().all(Part::is_ok)).then(|| until - from)
         });
         Self {

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use graywire_engine::Event as Seen;
 use graywire_scenario::{Kind, Link};
-use graywire_wire::{Time, frame::MAX_OVERHEAD_BYTES};
+use graywire_wire::Time;
 
 use crate::attempts::{Attempt, median, millis};
 use crate::case::Case;
 use crate::outages::{Outage, sickened};
-use crate::recording::Spell;
+use crate::recording::{Spell, queue_time};
 use crate::{Fault, Twin, envelope};
 
 /// P3's time to leave a link, after which steps count as settled.
@@ -141,12 +141,7 @@ impl Era<'_> {
     /// When payload entered a link although every sender had excluded it and the fabric had drained.
     fn leaked_at(&self) -> Option<Time> {
         let fabric = &self.case.scenario.fabric;
-        let queue_bytes = fabric.queue_frames as usize * (fabric.frame_bytes + MAX_OVERHEAD_BYTES);
-        let hop = fabric.link_delay
-            + fabric
-                .nic_rate
-                .min(fabric.uplink_rate)
-                .time_for(queue_bytes);
+        let hop = fabric.link_delay + queue_time(fabric);
         let drained = 4 * hop + self.case.recording.slack;
         let leaks = self.links.iter().filter_map(|&link| {
             let outage = self.outage(link)?;
@@ -168,8 +163,7 @@ impl Era<'_> {
         Some(millis(settled) / usual_ms).filter(|ratio| ratio.is_finite())
     }
 
-    /// The faults in force at any time in this era. A healed link stays out for a while, so that
-    /// includes those whose links had not yet returned.
+    /// The faults in force at any time in this era.
     fn company(&self) -> impl Iterator<Item = &Spell<'_>> {
         let until = self.next_onset - Duration::from_nanos(1);
         (self.case.spells.iter())

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use graywire_link::{PortStats, SwitchId};
-use graywire_scenario::{Change, Event, Kind, Link, Process, Scenario};
+use graywire_scenario::{Change, Event, Fabric, Kind, Link, Process, Scenario};
+use graywire_wire::frame::MAX_OVERHEAD_BYTES;
 use graywire_wire::{Rank, Time, Topology};
 use serde::{Deserialize, Serialize};
 
@@ -95,7 +96,10 @@ impl Recording {
     pub fn history(&self, scenario: &Scenario) -> History {
         let disturbances = self.spells(scenario).into_iter().flat_map(|spell| {
             let harms = harms(spell.event, &scenario.fabric.topology);
-            let Spell { from, until, .. } = spell;
+            let (from, until) = (
+                spell.from,
+                spell.until + lingering(spell.event, &scenario.fabric),
+            );
             harms
                 .into_iter()
                 .map(move |harm| Disturbance { from, until, harm })
@@ -140,6 +144,21 @@ impl Recording {
         }
         spells
     }
+}
+
+/// How long frames that an event has touched can stay in the way after it has ended.
+fn lingering(event: &Event, fabric: &Fabric) -> Duration {
+    match event.kind {
+        Kind::Delay { by } | Kind::Reorder { by, .. } => by,
+        Kind::Slow { fraction } => queue_time(fabric).div_f64(fraction),
+        _ => Duration::ZERO,
+    }
+}
+
+/// How long the slowest link takes to empty a full queue.
+pub(crate) fn queue_time(fabric: &Fabric) -> Duration {
+    let bytes = fabric.queue_frames as usize * (fabric.frame_bytes + MAX_OVERHEAD_BYTES);
+    fabric.nic_rate.min(fabric.uplink_rate).time_for(bytes)
 }
 
 fn harms(event: &Event, topology: &Topology) -> Vec<Harm> {

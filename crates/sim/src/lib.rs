@@ -4,6 +4,7 @@
 //! modelled, and computing takes no time. A scenario and its seed decide everything that happens,
 //! however many threads share the work.
 
+mod audit;
 mod batch;
 pub mod campaign;
 mod host;
@@ -21,6 +22,7 @@ use graywire_judge::{Recording, Report};
 use graywire_link::Misfit;
 use graywire_scenario::Scenario;
 
+pub use audit::{Loss, audit_losses};
 use setup::Setup;
 use world::World;
 

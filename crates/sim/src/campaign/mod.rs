@@ -13,7 +13,7 @@ use graywire_judge::{
     Disturbance, Entry, Harm, History, Recording, Violation, check, false_reroutes, overtakings,
 };
 use graywire_plan::Collective;
-use graywire_scenario::{Options, Scenario};
+use graywire_scenario::{Detection, Link, Options, Scenario};
 use graywire_wire::Rank;
 use rayon::prelude::*;
 
@@ -41,6 +41,8 @@ pub struct Tally {
     pub fenced: u64,
     /// Elements of all-reduces that were compared with the oracle.
     pub elements_checked: u64,
+    /// Seeds in which hosts, with no help from switches, blamed an access link for a fault further up.
+    pub misplaced: u64,
     /// Each seed that broke a promise, with how, in order.
     pub violations: Vec<(u64, String)>,
 }
@@ -136,6 +138,10 @@ impl Trial {
             ));
         }
         match false_reroutes(&scenario, &recording).first() {
+            Some(_) if confounds_hosts(&scenario) => {
+                tally.misplaced += 1;
+                Ok(())
+            }
             Some(reroute) => Err(format!(
                 "healthy {} was taken out at {} ms",
                 reroute.link, reroute.at_ms
@@ -143,6 +149,18 @@ impl Trial {
             None => Ok(()),
         }
     }
+}
+
+/// Whether hosts alone judge the links, and a fault lies above their leaves. All their evidence may
+/// then cross it, and look just like a fault of their own link.
+fn confounds_hosts(scenario: &Scenario) -> bool {
+    let topology = &scenario.fabric.topology;
+    let faults = scenario.events.iter().filter(|event| event.is_fault());
+    let mut links = faults
+        .flat_map(|event| &event.targets)
+        .flat_map(|target| target.links(topology));
+    scenario.job.detection == Detection::Host
+        && links.any(|link| matches!(link, Link::Uplink { .. }))
 }
 
 /// A disturbance in the numbering of a communicator's `members`. Other ranks are only its couriers.
@@ -157,7 +175,7 @@ fn as_seen_by(members: &[Rank], disturbance: &Disturbance) -> Vec<Disturbance> {
         .map(|(member, _)| member)
         .collect();
     let outside = (inside.len() < ranks.len()).then_some(Harm::Network);
-    let inside = (!inside.is_empty()).then(|| match disturbance.harm {
+    let inside = (!inside.is_empty()).then_some(match disturbance.harm {
         Harm::Killed(_) => Harm::Killed(inside),
         Harm::Paused(_) => Harm::Paused(inside),
         _ => Harm::CutOff(inside),
@@ -207,6 +225,7 @@ impl Tally {
         self.failed += other.failed;
         self.fenced += other.fenced;
         self.elements_checked += other.elements_checked;
+        self.misplaced += other.misplaced;
         self.violations.extend(other.violations);
         self
     }
@@ -235,6 +254,13 @@ impl fmt::Display for Tally {
             f,
             "{calls} calls, of which {failed} failed and {fenced} were fenced; {elements_checked} elements checked"
         )?;
+        if self.misplaced > 0 {
+            writeln!(
+                f,
+                "in {} seeds, hosts judging alone blamed an access link for a fault further up",
+                self.misplaced
+            )?;
+        }
         writeln!(f, "{} seeds broke a promise", self.violations.len())
     }
 }

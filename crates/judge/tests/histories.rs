@@ -1,0 +1,266 @@
+//! The checker passes good histories, and finds each kind of fault that is planted in one.
+
+use std::time::Duration;
+
+use graywire_judge::{
+    Act, CallId, Disturbance, Entry, Findings, Harm, History, Outcome, Problem, check, overtakings,
+};
+use graywire_sum::{Dtype, SumMode};
+use graywire_wire::{Rank, Time};
+
+const RANKS: u32 = 3;
+const DEADLINE_MS: u64 = 1000;
+
+fn at(ms: u64) -> Time {
+    Time(ms * 1_000_000)
+}
+
+fn problem(step: u64) -> Problem {
+    let id = CallId {
+        step,
+        attempt: 0,
+        index: 0,
+    };
+    Problem {
+        seed: 1,
+        ranks: RANKS,
+        id,
+        dtype: Dtype::F32,
+        elements: 30,
+        sum: SumMode::Exact,
+    }
+}
+
+fn right() -> Vec<u8> {
+    problem(1).expected(0..30).unwrap()
+}
+
+fn failed() -> Outcome {
+    Outcome::Failed {
+        step: 1,
+        cause: "trouble".into(),
+    }
+}
+
+/// A history in which step 0 took 10 ms, and all ranks called step 1 at 100 ms.
+struct Story(History);
+
+impl Story {
+    fn new() -> Self {
+        let mut story = Self(History {
+            ended: at(5000),
+            ..History::default()
+        });
+        let (first, deadline) = (problem(0), Duration::from_millis(DEADLINE_MS));
+        let result = first.expected(0..30).unwrap();
+        for rank in 0..RANKS {
+            story.note(
+                rank,
+                0,
+                Act::Called {
+                    problem: first,
+                    deadline,
+                },
+            );
+            story.note(
+                rank,
+                10,
+                Act::Returned {
+                    id: first.id,
+                    outcome: Outcome::Ok,
+                },
+            );
+            story.note(rank, 10, Act::after(&first, rank, &Outcome::Ok, &result));
+            story.note(
+                rank,
+                100,
+                Act::Called {
+                    problem: problem(1),
+                    deadline,
+                },
+            );
+        }
+        story
+    }
+
+    fn note(&mut self, rank: Rank, ms: u64, act: Act) {
+        self.0.entries.push(Entry {
+            rank,
+            incarnation: 0,
+            at: at(ms),
+            act,
+        });
+    }
+
+    fn returns(mut self, ranks: &[Rank], ms: u64, outcome: Outcome, buffer: Option<&[u8]>) -> Self {
+        let problem = problem(1);
+        for &rank in ranks {
+            let mut input = vec![0; problem.bytes()];
+            problem.fill(rank, &mut input);
+            self.note(
+                rank,
+                ms,
+                Act::after(&problem, rank, &outcome, buffer.unwrap_or(&input)),
+            );
+            self.note(
+                rank,
+                ms,
+                Act::Returned {
+                    id: problem.id,
+                    outcome: outcome.clone(),
+                },
+            );
+        }
+        self
+    }
+
+    fn ok(self, ranks: &[Rank], ms: u64) -> Self {
+        self.returns(ranks, ms, Outcome::Ok, Some(&right()))
+    }
+
+    fn errs(self, ranks: &[Rank], ms: u64, outcome: Outcome) -> Self {
+        self.returns(ranks, ms, outcome, None)
+    }
+
+    fn with(mut self, harm: Harm, from_ms: u64, until_ms: u64) -> Self {
+        self.0.disturbances.push(Disturbance {
+            from: at(from_ms),
+            until: at(until_ms),
+            harm,
+        });
+        self
+    }
+
+    fn findings(&self) -> Findings {
+        check(&self.0, Duration::ZERO)
+    }
+
+    #[track_caller]
+    fn holds(&self) {
+        assert!(self.findings().held(), "{:?}", self.findings());
+    }
+
+    #[track_caller]
+    fn breaks(&self, phrase: &str) {
+        let findings = self.findings();
+        let mut violations = findings.inexact.iter().chain(&findings.disagreed);
+        assert!(
+            violations.any(|it| it.what.contains(phrase)),
+            "{findings:?}"
+        );
+    }
+}
+
+fn rank_2_dies() -> Story {
+    Story::new().with(Harm::Killed(vec![2]), 105, 300)
+}
+
+#[test]
+fn a_good_history_holds_and_survives_its_file() {
+    let story = Story::new()
+        .ok(&[0, 1, 2], 110)
+        .with(Harm::StoreOut, 50, 60);
+    story.holds();
+    assert_eq!(story.findings().elements_checked, 2 * 3 * 30);
+    let (mut file, mut read) = (Vec::new(), History::default());
+    story.0.write(&mut file).unwrap();
+    read.read(&file[..]).unwrap();
+    assert_eq!(read, story.0);
+    assert!(
+        read.read(&b"{}"[..])
+            .unwrap_err()
+            .to_string()
+            .starts_with("line 1")
+    );
+}
+
+#[test]
+fn a_wrong_element_is_found_in_any_slice_on_any_rank() {
+    let mut wrong = right();
+    wrong[4 * 25] ^= 1;
+    Story::new()
+        .returns(&[0, 1, 2], 110, Outcome::Ok, Some(&wrong))
+        .breaks("rank 2 found 1 wrong");
+    Story::new()
+        .ok(&[0, 2], 110)
+        .returns(&[1], 110, Outcome::Ok, Some(&wrong))
+        .breaks("different bits");
+    rank_2_dies().ok(&[0, 1], 110).holds();
+    rank_2_dies()
+        .returns(&[0, 1], 110, Outcome::Ok, Some(&wrong))
+        .breaks("did not check");
+}
+
+#[test]
+fn a_failure_is_everyones_names_its_step_and_spares_the_input() {
+    rank_2_dies().errs(&[0, 1], 120, failed()).holds();
+    rank_2_dies()
+        .ok(&[0], 110)
+        .errs(&[1], 120, failed())
+        .breaks("OK on rank 0 but failed on rank 1");
+    let other = Outcome::Failed {
+        step: 2,
+        cause: String::new(),
+    };
+    rank_2_dies()
+        .errs(&[0], 120, failed())
+        .errs(&[1], 120, other)
+        .breaks("named step 2");
+    rank_2_dies()
+        .returns(&[0, 1], 120, failed(), Some(&right()))
+        .breaks("input changed");
+}
+
+#[test]
+fn only_a_pause_excuses_a_late_return() {
+    let late = |ms| Story::new().ok(&[0, 1], 110).ok(&[2], ms);
+    late(1100).holds();
+    late(1101).breaks("with a deadline");
+    late(1500).with(Harm::Paused(vec![2]), 105, 1500).holds();
+    late(1501)
+        .with(Harm::Paused(vec![2]), 105, 1500)
+        .breaks("with a deadline");
+    late(1500)
+        .with(Harm::Paused(vec![1]), 105, 1500)
+        .breaks("with a deadline");
+    Story::new().ok(&[0, 1], 110).breaks("never returned");
+}
+
+#[test]
+fn only_a_rank_that_lost_touch_may_be_fenced() {
+    let fenced = || {
+        Story::new()
+            .ok(&[0, 1], 110)
+            .errs(&[2], 1090, Outcome::Fenced { step: 1 })
+    };
+    fenced().with(Harm::CutOff(vec![2]), 105, 2000).holds();
+    fenced().with(Harm::StoreOut, 105, 2000).holds();
+    fenced()
+        .with(Harm::CutOff(vec![1]), 105, 2000)
+        .breaks("was fenced");
+    fenced().with(Harm::Network, 105, 2000).breaks("was fenced");
+}
+
+#[test]
+fn a_failure_needs_a_cause() {
+    let fails = |ms| Story::new().errs(&[0, 1, 2], ms, failed());
+    fails(1000).breaks("explains");
+    fails(1000).with(Harm::StoreOut, 0, 2000).breaks("explains");
+    fails(1000)
+        .with(Harm::Paused(vec![1]), 105, 500)
+        .breaks("explains");
+    fails(1000).with(Harm::Paused(vec![1]), 105, 990).holds();
+    fails(1000).with(Harm::Network, 105, 990).holds();
+    fails(300).with(Harm::Network, 105, 990).breaks("explains");
+}
+
+#[test]
+fn nobody_may_finish_before_all_have_begun() {
+    let mut story = Story::new().ok(&[0, 1], 110);
+    assert_eq!(overtakings(&story.0), []);
+    story
+        .0
+        .entries
+        .retain(|entry| (entry.rank, entry.at) != (2, at(100)));
+    assert_eq!(overtakings(&story.0).len(), 1);
+}

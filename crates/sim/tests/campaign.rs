@@ -1,0 +1,22 @@
+//! As many seeds of the campaign as the machine has time for.
+
+use graywire_sim::campaign;
+
+#[test]
+fn random_faults_break_no_promise() {
+    let cores = std::thread::available_parallelism().map_or(2, usize::from) as u64;
+    let tally = campaign::run(0..(250 * cores).clamp(2000, 4000), &|_| {});
+    assert!(tally.violations.is_empty(), "{tally}");
+    // A campaign in which nothing went wrong would show nothing.
+    assert!(
+        tally.failed > tally.seeds && tally.fenced > tally.seeds / 20,
+        "{tally}"
+    );
+}
+
+#[test]
+fn a_seed_tells_the_same_story_every_time() {
+    for seed in 0..40 {
+        assert_eq!(campaign::story(seed), campaign::story(seed), "seed {seed}");
+    }
+}

@@ -1,0 +1,146 @@
+//! The published scenarios, cut down to a few steps of small buckets on fewer servers.
+
+use std::path::Path;
+
+use graywire_judge::Report;
+use graywire_scenario::{Options, Scenario};
+
+const SMALL: &str = r#"job.buckets=["f32[65536]", "bf16[300007]"]"#;
+
+fn load(name: &str, set: &[&str]) -> Scenario {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
+    let set = [SMALL, "job.compute=60ms"]
+        .iter()
+        .chain(set)
+        .map(|&it| it.to_owned())
+        .collect();
+    Scenario::load(
+        &path,
+        &Options {
+            set,
+            ..Options::default()
+        },
+    )
+    .unwrap()
+}
+
+fn report(name: &str, set: &[&str]) -> Report {
+    graywire_sim::report(&load(name, set)).unwrap()
+}
+
+fn assert_right_and_quiet(report: &Report) {
+    let promises = report.promises;
+    assert!(
+        report.finished && promises.exact && promises.agreed && promises.quiet,
+        "{report}"
+    );
+    assert!(report.elements_checked > 0);
+}
+
+const EARLY_GRAY_LINK: [&str; 3] = ["fabric.servers=6", "job.steps=8", "event.0.at=step 2 + 2ms"];
+
+#[test]
+fn a_gray_link_is_left_in_time() {
+    let report = report("gray-link", &EARLY_GRAY_LINK);
+    assert_right_and_quiet(&report);
+    let fault = &report.faults[0];
+    assert!(
+        fault.frames_dropped > 0 && fault.leaked_ms.is_none(),
+        "{fault:?}"
+    );
+    assert!(
+        fault.detected_ms <= fault.rerouted_ms && fault.rerouted_ms.unwrap() < 200.0,
+        "{fault:?}"
+    );
+    assert_eq!(report.reroutes.len(), 1);
+    assert_eq!(report.reroutes[0].link, "s5.n3");
+}
+
+#[test]
+fn without_detection_the_third_promise_breaks() {
+    let report = report(
+        "gray-link",
+        &[&EARLY_GRAY_LINK[..], &["job.detection=off"]].concat(),
+    );
+    assert_right_and_quiet(&report);
+    assert!(
+        !report.promises.rerouted && report.faults[0].rerouted_ms.is_none(),
+        "{report}"
+    );
+}
+
+#[test]
+fn a_seed_replays_a_run_on_any_number_of_threads() {
+    let scenario = load(
+        "gray-link",
+        &[&EARLY_GRAY_LINK[..], &["job.steps=4"]].concat(),
+    );
+    let on = |threads, scenario: &Scenario| {
+        let pool = rayon::ThreadPoolBuilder::new()
+            .num_threads(threads)
+            .build()
+            .unwrap();
+        pool.install(|| graywire_sim::run(scenario).unwrap())
+    };
+    let alone = on(1, &scenario);
+    assert!(alone == on(4, &scenario));
+    assert!(
+        alone
+            != on(
+                4,
+                &Scenario {
+                    seed: 99,
+                    ..scenario
+                }
+            )
+    );
+}
+
+#[test]
+fn a_killed_rank_and_a_partition_each_cost_a_retry() {
+    let early = [
+        "fabric.servers=5",
+        "job.steps=5",
+        "event.0.at=step 1 + 2ms",
+        "event.1.at=step 3 + 2ms",
+    ];
+    let brief = [
+        "job.deadline=500ms",
+        "event.0.for=200ms",
+        "event.1.for=700ms",
+    ];
+    let report = report("killed-rank", &[&early[..], &brief].concat());
+    assert_right_and_quiet(&report);
+    let errors = report.steps.iter().filter(|step| step.ok == 0);
+    let errors: Vec<_> = errors
+        .map(|step| (step.step, step.failed, step.fenced))
+        .collect();
+    assert_eq!(errors, [(1, 39, 0), (3, 32, 8)], "{report}");
+    assert!(report.faults[0].seconds_lost < 0.4, "{report}");
+}
+
+#[test]
+fn a_job_that_cannot_go_on_is_charged_its_reload() {
+    let text = "[fabric]\nservers = 2\nnics = 2\n[job]\nsteps = 4\ndeadline = \"200ms\"\n\
+                [[event]]\nat = \"step 2\"\ntarget = \"rank3\"\nkind = \"kill\"";
+    let report =
+        graywire_sim::report(&Scenario::parse(text, &Options::default()).unwrap()).unwrap();
+    assert!(!report.finished && report.promises.agreed, "{report}");
+    assert!(report.faults[0].seconds_lost >= 2400.0, "{report}");
+}
+
+#[test]
+fn under_congestion_switches_count_exactly_the_loss_that_was_injected() {
+    let scenario = load("congestion", &["job.steps=12"]);
+    let (recording, losses) = graywire_sim::audit_losses(&scenario).unwrap();
+    let report = Report::new(&scenario, &recording, &recording);
+    assert_right_and_quiet(&report);
+    assert!(
+        report.congestion_drops > 1000 && report.reroutes.is_empty(),
+        "{report}"
+    );
+    assert!(losses.iter().flat_map(|loss| loss.injected).sum::<u64>() > 10);
+    for loss in losses {
+        assert_eq!(loss.counted, loss.injected, "{:?}", loss.link);
+    }
+}
