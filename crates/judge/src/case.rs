@@ -254,7 +254,11 @@ impl<'a> Case<'a> {
     }
 
     fn is_false(&self, outage: &Outage) -> bool {
-        outage.is_false(&self.scenario.fabric.topology, &self.spells)
+        outage.is_false(
+            &self.scenario.fabric.topology,
+            &self.spells,
+            self.recording.slack,
+        )
     }
 
     fn false_reroutes(&self) -> u64 {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use graywire_engine::Event as Seen;
 use graywire_scenario::{Event, Kind, Link, SwitchId, Target};
-use graywire_wire::{Rank, Time, Topology};
+use graywire_wire::{Judge, Rank, Time, Topology};
 
 use crate::recording::Spell;
 use crate::{Disturbance, Harm, Recording};
@@ -19,6 +19,9 @@ const AFTERMATH: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Outage {
     pub link: Link,
+    /// When the verdict behind it was given. A server with no clean link goes on over sick ones, so
+    /// that may be long before.
+    pub judged: Time,
     /// When the first sender excluded it.
     pub from: Time,
     /// When the last did.
@@ -53,6 +56,7 @@ pub(crate) fn list(
             disturbances,
         ));
     }
+    date_verdicts(&mut outages, recording);
     outages.extend(of_uplinks(recording));
     outages.sort_by_key(|outage| (outage.from, outage.link));
     outages
@@ -76,6 +80,7 @@ fn of_access_link(
                 excluding.clear();
                 outages.push(Outage {
                     link,
+                    judged: at,
                     from: at,
                     everywhere: None,
                     until: None,
@@ -100,6 +105,25 @@ fn of_access_link(
     outages
 }
 
+fn date_verdicts(outages: &mut [Outage], recording: &Recording) {
+    let mut first_heard = BTreeMap::new();
+    for seen in &recording.observations {
+        if let Seen::Verdict { verdict, .. } = seen.event
+            && verdict.sickness.is_some()
+        {
+            let key = (Link::Access(verdict.link), verdict.judge, verdict.version);
+            let at = first_heard.entry(key).or_insert(seen.at);
+            *at = seen.at.min(*at);
+        }
+    }
+    for outage in outages {
+        let own = first_heard
+            .range((outage.link, Judge::Switch, 0)..=(outage.link, Judge::Operator, u64::MAX));
+        let latest = own.map(|(_, &at)| at).filter(|&at| at <= outage.from).max();
+        outage.judged = latest.unwrap_or(outage.from);
+    }
+}
+
 fn absent_at(at: Time, disturbances: &[Disturbance]) -> BTreeSet<Rank> {
     let in_force = disturbances.iter().filter(|it| it.overlaps(at, at));
     let lists = in_force.filter_map(|it| match &it.harm {
@@ -122,6 +146,7 @@ fn of_uplinks(recording: &Recording) -> Vec<Outage> {
         match (open, turn.sick) {
             (None, true) => outages.push(Outage {
                 link: turn.link,
+                judged: turn.at,
                 from: turn.at,
                 everywhere: Some(turn.at),
                 until: None,
@@ -156,10 +181,10 @@ pub(crate) fn sickened(event: &Event, topology: &Topology) -> BTreeSet<Link> {
 
 impl Outage {
     /// Whether the link was healthy, and so were its leaf and at least one way up from there.
-    pub fn is_false(&self, topology: &Topology, spells: &[Spell<'_>]) -> bool {
+    pub fn is_false(&self, topology: &Topology, spells: &[Spell<'_>], slack: Duration) -> bool {
         let recent = spells
             .iter()
-            .filter(|spell| spell.overlaps(self.from - AFTERMATH, self.from));
+            .filter(|spell| spell.overlaps(self.judged - AFTERMATH, self.from + slack));
         let sick: BTreeSet<_> = recent
             .flat_map(|spell| sickened(spell.event, topology))
             .collect();

@@ -3,6 +3,7 @@
 mod draw;
 mod story;
 
+use std::collections::BTreeSet;
 use std::error::Error;
 use std::fmt;
 use std::ops::Range;
@@ -41,7 +42,7 @@ pub struct Tally {
     pub fenced: u64,
     /// Elements of all-reduces that were compared with the oracle.
     pub elements_checked: u64,
-    /// Seeds in which hosts, with no help from switches, blamed an access link for a fault further up.
+    /// Seeds in which hosts, with no help from switches, blamed an access link for a fault elsewhere.
     pub misplaced: u64,
     /// Each seed that broke a promise, with how, in order.
     pub violations: Vec<(u64, String)>,
@@ -151,16 +152,17 @@ impl Trial {
     }
 }
 
-/// Whether hosts alone judge the links, and a fault lies above their leaves. All their evidence may
-/// then cross it, and look just like a fault of their own link.
+/// Whether hosts alone judge the links, and all of some host's evidence may cross a fault that is
+/// not on its own link: one above the leaves, or one on every other server's every link.
 fn confounds_hosts(scenario: &Scenario) -> bool {
     let topology = &scenario.fabric.topology;
     let faults = scenario.events.iter().filter(|event| event.is_fault());
-    let mut links = faults
-        .flat_map(|event| &event.targets)
-        .flat_map(|target| target.links(topology));
-    scenario.job.detection == Detection::Host
-        && links.any(|link| matches!(link, Link::Uplink { .. }))
+    let targets = faults.flat_map(|event| &event.targets);
+    let sick: BTreeSet<_> = targets.flat_map(|target| target.links(topology)).collect();
+    let clean = (0..topology.ranks()).filter(|&rank| !sick.contains(&Link::Access(rank)));
+    let servers_with_clean_link: BTreeSet<_> = clean.map(|rank| rank / topology.nics).collect();
+    let is_above = sick.iter().any(|link| matches!(link, Link::Uplink { .. }));
+    scenario.job.detection == Detection::Host && (is_above || servers_with_clean_link.len() == 1)
 }
 
 /// A disturbance in the numbering of a communicator's `members`. Other ranks are only its couriers.
@@ -257,7 +259,7 @@ impl fmt::Display for Tally {
         if self.misplaced > 0 {
             writeln!(
                 f,
-                "in {} seeds, hosts judging alone blamed an access link for a fault further up",
+                "in {} seeds, hosts judging alone blamed an access link for a fault elsewhere",
                 self.misplaced
             )?;
         }
