@@ -1,6 +1,6 @@
 //! Leave service at once; return slowly.
 //!
-//! A link that has been found sick must then stay clean for a *hold*, which is four times as long after
+//! A link that has been found sick must then stay clean for a *hold*, which is some four times as long after
 //! each relapse. So a link that flaps stays out, and one that fails only under real traffic costs the
 //! job ever less. Relapses are forgiven one by one while the link serves.
 
@@ -10,7 +10,8 @@ use graywire_wire::{Direction, Sickness, Symptom};
 
 use crate::Tuning;
 
-const HOLDS_S: [u8; 5] = [1, 4, 16, 64, 255];
+/// The third is short enough that a link returns within 20 s even if a third of its ticks go unseen.
+const HOLDS_S: [u8; 5] = [1, 4, 12, 60, 255];
 const FORGIVE_AFTER: Duration = Duration::from_secs(60);
 const ALL_PPM: u32 = 1_000_000;
 

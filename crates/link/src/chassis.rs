@@ -42,6 +42,10 @@ pub struct Chassis<M: Memory> {
     clock: Time,
     timers_not_before: Time,
     keepalives_at: Time,
+    /// When the switch last woke from a pause, and when it has worked off what came during it. That
+    /// payload was sent earlier, so the record must not show it as new.
+    resumed_at: Time,
+    stale_until: Time,
     faults_set: u64,
 }
 
@@ -72,6 +76,8 @@ impl<M: Memory> Chassis<M> {
             clock: now,
             timers_not_before: now,
             keepalives_at: if watched { now } else { Time::NEVER },
+            resumed_at: Time::ZERO,
+            stale_until: Time::ZERO,
             faults_set: 0,
         }
     }
@@ -83,7 +89,8 @@ impl<M: Memory> Chassis<M> {
         };
         it.last_heard_at = now;
         let wire = &mut it.inbound;
-        wire.stats.offer(now, frame);
+        let stale = now <= self.resumed_at && self.resumed_at > Time::ZERO;
+        wire.stats.offer((!stale).then_some(now), frame);
         if it.to_host && wire.backlog(now) > self.config.max_lead {
             if !wire.hazards.takes_capacity() {
                 return self.handle_missed(port, 1);
@@ -101,6 +108,10 @@ impl<M: Memory> Chassis<M> {
             wire.push(&mut self.pool, now, slot);
         } else {
             wire.relay(&mut self.pool, now, slot);
+        }
+        if stale {
+            let due = now + wire.backlog(now) + self.config.link_delay;
+            self.stale_until = self.stale_until.max(due);
         }
         if wire.next_due() != first_due {
             self.inputs.set(port, it.next_input());
@@ -156,6 +167,7 @@ impl<M: Memory> Chassis<M> {
 
     /// Wakes from a pause: the switch finds that it is `now`, and does not live the time between.
     pub fn resume(&mut self, now: Time) {
+        (self.resumed_at, self.stale_until) = (now, self.stale_until.max(now));
         self.clock = self.clock.max(now);
     }
 
@@ -291,7 +303,7 @@ impl<M: Memory> Chassis<M> {
         };
         let queued = it.outbound.queued(self.clock);
         let (frame, stats) = (self.pool.frame_mut(slot), &mut it.outbound.stats);
-        stats.offer(self.clock, frame);
+        stats.offer(Some(self.clock).filter(|&it| it > self.stale_until), frame);
         if !it.inside.is_empty() && it.inside.fate(frame.len()).lost {
             stats.lost_inside += 1;
         } else if self.switch.egress(self.clock, port, frame, queued) {

@@ -43,11 +43,12 @@ pub struct WireStats {
 }
 
 impl WireStats {
-    pub(crate) fn offer(&mut self, now: Time, frame: &[u8]) {
+    /// `at` is `None` for a frame that has lain in a paused switch.
+    pub(crate) fn offer(&mut self, at: Option<Time>, frame: &[u8]) {
         if Kind::of(frame) == Some(Kind::Data) {
             self.data_frames += 1;
             self.data_bytes += frame.len() as u64;
-            self.last_data_at = now;
+            self.last_data_at = at.unwrap_or(self.last_data_at);
         }
     }
 }
