@@ -46,6 +46,7 @@ impl Nic {
             round_trip: network.link_delay * 4,
             queue_bytes: network.queue_bytes,
             authenticate_data: policy.authenticate_data,
+            repath: policy.detection == Detection::Host,
         };
         let port = match (policy.detection, network.fabric, network.rate) {
             (Detection::Switch, Some(topology), Some(rate)) => {

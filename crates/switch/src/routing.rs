@@ -31,7 +31,7 @@ impl Switch {
         // A leaf's hosts take its spines in turn, so traffic between two leaves balances exactly. Where
         // the hosts do not divide evenly, each pair of groups starts its turn at a different spine.
         let groups = topology.group_of_leaf(own) + topology.group_of_leaf(leaf);
-        let turn = place + groups * self.host_ports;
+        let turn = place + groups * self.host_ports + u32::from(frame.path);
         let spine = turn.checked_rem(topology.spines)?;
         let spine = match cost(&self.uplinks()[spine as usize], leaf) {
             0 => spine,

@@ -39,6 +39,7 @@ fn measure(frame_bytes: usize, authenticate_data: bool) -> Duration {
             round_trip: Duration::from_micros(100),
             queue_bytes: 1 << 20,
             authenticate_data,
+            repath: false,
         };
         Endpoint::new(config, Arc::new(PrivateHeap))
     });

@@ -9,7 +9,7 @@
 //! it still expects is a NAK.
 
 use bytes::{Buf, BufMut};
-use graywire_wire::frame::{HEADER_BYTES, seal};
+use graywire_wire::frame::{HEADER_BYTES, seal_on_path};
 use graywire_wire::{Kind, Rank};
 
 use crate::Config;
@@ -44,7 +44,13 @@ pub(crate) struct Ack<'a> {
 
 impl<'a> Ack<'a> {
     /// Writes the whole frame, and returns its destination and length.
-    pub fn write(&self, signer: &Signer, stream: Stream, out: &mut [u8]) -> (Rank, usize) {
+    pub fn write(
+        &self,
+        signer: &Signer,
+        stream: Stream,
+        path: u8,
+        out: &mut [u8],
+    ) -> (Rank, usize) {
         let body = &mut out[HEADER_BYTES..];
         let room = body.len();
         let mut rest = &mut *body;
@@ -62,7 +68,14 @@ impl<'a> Ack<'a> {
         let to = stream.source;
         (
             to,
-            seal(out, Kind::Ack, stream.destination, to, length + TAG_BYTES),
+            seal_on_path(
+                out,
+                Kind::Ack,
+                path,
+                stream.destination,
+                to,
+                length + TAG_BYTES,
+            ),
         )
     }
 

@@ -37,10 +37,8 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn note_loss(&mut self, peer: Rank, frames: u32) {
-        if frames > 0 {
-            let total = self.losses.entry(peer).or_default();
-            *total = total.saturating_add(frames);
-        }
+        let total = self.losses.entry(peer).or_default();
+        *total = total.saturating_add(frames);
     }
 
     /// A stream that is later than any that this rank has had.
@@ -229,7 +227,7 @@ impl Endpoint {
         if receiver.stream() != stream {
             receiver.follow(context, stream);
         }
-        if receiver.handle(now, context, segment, frame.congested) {
+        if receiver.handle(now, context, segment, frame) {
             self.acks_due.push_back(id);
         }
         Some(())

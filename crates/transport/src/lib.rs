@@ -17,6 +17,7 @@
 //! | `flight` | Finds the lost ones, under either [`Recovery`] |
 //! | `rtt` | Round trips, and when to probe |
 //! | `shares`, `window` | Congestion control: the receiver's half and the sender's |
+//! | `path` | Leaving a sick spine |
 //! | `sender`, `receiver` | The two ends of a flow |
 //! | `endpoint` | Whose turn it is |
 
@@ -25,6 +26,7 @@ mod endpoint;
 mod flight;
 mod heap;
 mod outbox;
+mod path;
 mod receiver;
 mod rtt;
 mod segment;
@@ -88,6 +90,8 @@ pub struct Config {
     pub queue_bytes: usize,
     /// Whether bodies are authenticated too, and not just checksummed.
     pub authenticate_data: bool,
+    /// Whether a flow in trouble tries other spines, because the switches will not move it.
+    pub repath: bool,
 }
 
 /// Something that the layer above must act on.

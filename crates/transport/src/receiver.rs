@@ -6,14 +6,14 @@
 
 use std::collections::VecDeque;
 
-use graywire_wire::{Rank, Time};
+use graywire_wire::{Frame, Rank, Time};
 
 use crate::ack::{Ack, MAX_HELD_BYTES, span_segments};
 use crate::endpoint::Context;
 use crate::segment::{Opening, Segment};
 use crate::shares::{Claim, Grant};
 use crate::signer::Stream;
-use crate::{Block, Event, HEAD_BYTES, Message, Recovery};
+use crate::{Block, Event, HEAD_BYTES, Message, Recovery, path};
 
 /// Urgent flows are not counted, and each may have this fraction of the path.
 const URGENT_SHARES: u16 = 8;
@@ -42,6 +42,8 @@ pub(crate) struct Receiver {
     early: VecDeque<Option<Early>>,
     /// The serial of the latest frame.
     echo: u16,
+    /// The path that it took.
+    path: u8,
     /// Frames since the last acknowledgement, and how many of them were marked.
     arrivals: u32,
     marked: u32,
@@ -58,6 +60,7 @@ impl Receiver {
             assembly: None,
             early: VecDeque::new(),
             echo: u16::MAX,
+            path: 0,
             arrivals: 0,
             marked: 0,
             claim: Claim::default(),
@@ -90,13 +93,14 @@ impl Receiver {
         now: Time,
         context: &mut Context,
         segment: &Segment<'_>,
-        marked: bool,
+        frame: &Frame<'_>,
     ) -> bool {
+        let marked = frame.congested;
         let skipped = segment.serial.wrapping_sub(self.echo).wrapping_sub(1) as i16;
         if skipped > 0 && !marked && self.marked == 0 {
             context.note_loss(self.stream.source, skipped as u32);
         }
-        self.echo = segment.serial;
+        (self.echo, self.path) = (segment.serial, frame.path);
         self.arrivals = self.arrivals.saturating_add(1);
         self.marked = self.marked.saturating_add(marked.into());
         if !self.urgent {
@@ -213,6 +217,6 @@ impl Receiver {
             held: &held[..self.early.len().div_ceil(8)],
         };
         (self.arrivals, self.marked, self.ack_due) = (0, 0, false);
-        ack.write(&context.signer, self.stream, out)
+        ack.write(&context.signer, self.stream, path::reverse(self.path), out)
     }
 }

@@ -9,7 +9,7 @@
 //! ```
 
 use bytes::{Buf, BufMut};
-use graywire_wire::frame::{HEADER_BYTES, seal};
+use graywire_wire::frame::{HEADER_BYTES, seal_on_path};
 use graywire_wire::{Kind, Rank};
 
 use crate::signer::{Signer, Stream, TAG_BYTES};
@@ -63,6 +63,7 @@ impl<'a> Segment<'a> {
         config: &Config,
         signer: &Signer,
         stream: Stream,
+        path: u8,
         out: &mut [u8],
     ) -> (Rank, usize) {
         let body = &mut out[HEADER_BYTES..];
@@ -75,7 +76,10 @@ impl<'a> Segment<'a> {
         body[length..][..self.payload.len()].copy_from_slice(self.payload);
         length += self.payload.len();
         let to = stream.destination;
-        (to, seal(out, Kind::Data, stream.source, to, length))
+        (
+            to,
+            seal_on_path(out, Kind::Data, path, stream.source, to, length),
+        )
     }
 
     fn write_header(&self, mut out: &mut [u8]) -> usize {

@@ -9,6 +9,7 @@ use crate::ack::{Ack, span_segments};
 use crate::endpoint::Context;
 use crate::flight::Flight;
 use crate::outbox::{Cut, Letter, Outbox};
+use crate::path::Path;
 use crate::rtt::Rtt;
 use crate::segment::Segment;
 use crate::signer::Stream;
@@ -62,6 +63,7 @@ pub(crate) struct Sender {
     progress: Progress,
     window: Window,
     rtt: Rtt,
+    path: Path,
     /// When a frame was last sent or usefully answered.
     active_at: Time,
     probe_due: bool,
@@ -75,6 +77,7 @@ impl Sender {
             progress: Progress::new(context, id.peer),
             window: Window::new(&context.config),
             rtt: Rtt::new(&context.config),
+            path: Path::default(),
             active_at: Time::ZERO,
             probe_due: false,
         }
@@ -190,7 +193,17 @@ impl Sender {
             Reason::New => context.counters.bytes_sent += u64::from(cut.bytes),
             Reason::Repair | Reason::Probe => context.counters.frames_resent += u64::from(!bare),
         }
-        Some(segment.write(config, &context.signer, *stream, out))
+        let probes = if reason == Reason::Probe {
+            *unanswered_probes
+        } else {
+            0
+        };
+        let path = if config.repath {
+            self.path.choose(now, probes)
+        } else {
+            0
+        };
+        Some(segment.write(config, &context.signer, *stream, path, out))
     }
 
     fn choose(&mut self, config: &Config) -> Option<(u64, Reason)> {
@@ -264,7 +277,8 @@ impl Sender {
         self.progress.unanswered_probes = 0;
         self.window
             .update(now, &context.config, &self.rtt, ack, &news);
-        if !self.window.is_congested(now, &self.rtt) {
+        if news.lost > 0 && !self.window.is_congested(now, &self.rtt) {
+            self.path.handle_loss(now, self.rtt.smoothed());
             context.note_loss(self.id.peer, news.lost);
         }
     }

@@ -3,6 +3,8 @@
 //! ```text
 //! kind:u8  flags:u8  source:u16  destination:u16  body...  crc32c:u32      (little endian)
 //! ```
+//!
+//! The lowest bit of the flags is the congestion mark, and the other seven are the path.
 
 use crate::Rank;
 use crate::crc::crc32c;
@@ -60,6 +62,8 @@ pub struct Frame<'a> {
     pub kind: Kind,
     /// Whether a switch on the way found its queue long.
     pub congested: bool,
+    /// How many spines past its usual one the sender asks a leaf to go.
+    pub path: u8,
     /// The NIC that sent it. Meaningless in frames that cross one link only.
     pub source: Rank,
     /// The NIC that it is for. Meaningless in frames that cross one link only.
@@ -77,6 +81,7 @@ impl<'a> Frame<'a> {
         (crc32c(covered) == u32::from_le_bytes(*check)).then_some(Self {
             kind: Kind::of(header)?,
             congested: header[1] & CONGESTED != 0,
+            path: header[1] >> 1,
             source: u16::from_le_bytes([header[2], header[3]]).into(),
             destination: u16::from_le_bytes([header[4], header[5]]).into(),
             body,
@@ -108,7 +113,19 @@ pub fn seal(
     destination: Rank,
     body_bytes: usize,
 ) -> usize {
-    out[..2].copy_from_slice(&[kind as u8, 0]);
+    seal_on_path(out, kind, 0, source, destination, body_bytes)
+}
+
+/// As [`seal`], for a frame that asks for another spine. Only the low seven bits of `path` count.
+pub fn seal_on_path(
+    out: &mut [u8],
+    kind: Kind,
+    path: u8,
+    source: Rank,
+    destination: Rank,
+    body_bytes: usize,
+) -> usize {
+    out[..2].copy_from_slice(&[kind as u8, path << 1]);
     out[2..4].copy_from_slice(&(source as u16).to_le_bytes());
     out[4..6].copy_from_slice(&(destination as u16).to_le_bytes());
     let length = HEADER_BYTES + body_bytes + TRAILER_BYTES;

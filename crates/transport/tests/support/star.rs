@@ -46,6 +46,7 @@ impl Links {
             round_trip: 4 * (self.delay + self.rate.time_for(self.frame_bytes / 2)),
             queue_bytes: self.queue_frames * self.frame_bytes,
             authenticate_data: false,
+            repath: true,
         }
     }
 }

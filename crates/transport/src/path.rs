@@ -1,0 +1,59 @@
+//! Moves a flow off a sick uplink or spine, where no switch will.
+//!
+//! A host cannot see which spine its frames cross, but it can ask for another: the leaf adds the
+//! frame's path number to its choice, as a real one would hash in a flow label. So a flow that keeps
+//! losing frames, or gets no answers, tries the next path until one is clean.
+
+use std::time::Duration;
+
+use graywire_wire::Time;
+
+/// Two losses within this many transmissions are no longer a healthy path's bad luck.
+const CLOSE_FRAMES: u32 = 2048;
+/// How many probes may go unanswered on one path before another is tried.
+const PATIENT_PROBES: u32 = 2;
+/// The leaves' own choice balances the spines exactly, so a flow goes back to it after this long.
+const AWAY: Duration = Duration::from_secs(10);
+
+/// The path that acknowledgements take when data takes `path`. It changes half as often, so that
+/// successive paths try every pairing even of two spines.
+pub(crate) fn reverse(path: u8) -> u8 {
+    path / 2
+}
+
+/// One flow's choice of path.
+#[derive(Default)]
+pub(crate) struct Path {
+    number: u8,
+    moved_at: Time,
+    /// For how many more transmissions a loss would be the second in a row.
+    wary_frames: u32,
+}
+
+impl Path {
+    /// The path for a transmission. If that is a probe, `unanswered_probes` counts it and those before.
+    pub fn choose(&mut self, now: Time, unanswered_probes: u32) -> u8 {
+        self.wary_frames = self.wary_frames.saturating_sub(1);
+        if unanswered_probes > PATIENT_PROBES {
+            self.step(now);
+        } else if now - self.moved_at > AWAY {
+            self.number = 0;
+        }
+        self.number
+    }
+
+    /// Takes a loss that congestion does not explain.
+    pub fn handle_loss(&mut self, now: Time, round_trip: Duration) {
+        // Just after a move, what seems lost was sent by the old path, or only overtaken.
+        if now - self.moved_at < 2 * round_trip {
+            return;
+        }
+        if std::mem::replace(&mut self.wary_frames, CLOSE_FRAMES) > 0 {
+            self.step(now);
+        }
+    }
+
+    fn step(&mut self, now: Time) {
+        (self.number, self.moved_at) = (self.number.wrapping_add(1), now);
+    }
+}
