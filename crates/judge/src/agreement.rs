@@ -170,7 +170,8 @@ impl<'a> Court<'a> {
         let before = attempts.last().copied();
         let earlier = attempts.iter().flat_map(|&last| self.ledger.through(last));
         let mut recent = earlier.clone().chain(self.ledger.through(id));
-        let from = before.map_or(Time::ZERO, |last| self.ledger.attempt_began(last));
+        let whole = before.filter(|&last| self.ledger.was_begun_by_all(last));
+        let from = whole.map_or(Time::ZERO, |last| self.ledger.attempt_began(last));
         let failures = parts.iter().filter(|part| part.is_failed());
         let until = failures.filter_map(Part::returned_at).min().unwrap_or(from);
         let lost_a_member = recent.clone().flatten().any(Part::is_fenced)

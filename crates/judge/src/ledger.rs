@@ -123,17 +123,19 @@ impl<'a> Ledger<'a> {
         calls.map(|part| part.called).min().unwrap_or_default()
     }
 
+    pub fn was_begun_by_all(&self, id: CallId) -> bool {
+        self.through(id)
+            .next()
+            .is_some_and(|parts| last_call(parts).is_some())
+    }
+
     /// The attempts before `id`'s, latest first, back to one that every rank took part in.
     pub fn attempts_since_all_called(&self, id: CallId) -> Vec<CallId> {
         let own = (self.attempt_began(id), CallId { index: 0, ..id });
         let mut attempts = Vec::new();
         for &(_, last) in self.attempts.range(..own).rev() {
             attempts.push(last);
-            if self
-                .through(last)
-                .next()
-                .is_some_and(|parts| last_call(parts).is_some())
-            {
+            if self.was_begun_by_all(last) {
                 break;
             }
         }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use crate::Config;
 
 /// Probes never slow beyond this or two timeouts, so a flow resumes soon after a partition heals.
-const MAX_BACKOFF: Duration = Duration::from_millis(100);
+/// The wait comes on top of the outage, and at 100 ms it failed steps that had time to spare.
+const MAX_BACKOFF: Duration = Duration::from_millis(20);
 /// The most that is allowed for a peer's scheduling, however steady its round trips have been.
 const MAX_SLACK: Duration = Duration::from_millis(1);
 /// A sample may exceed the estimate by this factor or [`MAX_BACKOFF`], whichever is more. One pause
