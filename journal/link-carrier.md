@@ -67,6 +67,18 @@ be declared dead. One round read up to 256 datagrams before it sent anything. A 
 2 ms, and asks the scheduler for short slices. With those slices, a leaf at 200 Mbit/s had 367, 0 and 0 frames more
 than 5 ms late in three runs, against 220, 3,306 and 1,618.
 
+That did not save `sick-switch`, where a leaf serves 24 of 192 ranks and the scheduler gave it the share of one. A
+switch cannot raise its own priority without privilege, so the launcher lowers the ranks' (nice 10). Alternating runs,
+at a load of 100 to 200:
+
+| Ranks' priority | Payload frames late | Mean lateness | Frames missed |
+|---|---|---|---|
+| Unchanged | 46%, 41% | 14.4, 9.9 ms | 904,590 and 20,402 |
+| Lowered | 4.6%, 1.4% | 1.5, 0.9 ms | none |
+
+The steps were no faster for it. So `kept_up` speaks for the emulator only: ranks that are short of processor time
+show in the twin's distance from the bandwidth floor.
+
 ## Queues and other tenants
 
 - A queue's depth is its backlog in bytes over a full frame. It first counted frames, but then a batch of 12-byte

@@ -27,6 +27,18 @@ pub fn die_with_parent(command: &mut Command) {
     unsafe { command.pre_exec(arrange) };
 }
 
+/// Lowers the child's priority. One leaf does the work of many NICs, and with no more than one rank's
+/// share of a busy machine it would starve them all.
+pub fn give_way_to_switches(command: &mut Command) {
+    let lower = || {
+        // SAFETY: the call touches no memory. If it is refused, the child keeps its priority.
+        unsafe { libc::nice(10) };
+        Ok(())
+    };
+    // SAFETY: the closure makes system calls, and neither allocates nor takes a lock.
+    unsafe { command.pre_exec(lower) };
+}
+
 /// Makes Ctrl-C fatal, whatever a shell or an embedding interpreter chose. Nothing needs tidying:
 /// children die with us, and no file has a name.
 pub fn die_on_interrupt() {

@@ -122,6 +122,7 @@ impl Ranks {
         }
         command.envs(seat.variables.iter().cloned());
         command.env("TORCHELASTIC_RESTART_COUNT", seat.starts.to_string());
+        crate::os::give_way_to_switches(&mut command);
         let group = Group::spawn(&mut command)?;
         self.reaper
             .iter_mut()
