@@ -39,7 +39,8 @@ pub struct Server {
 
 impl Server {
     /// Listens on `address`. Each write is synced to `file` before anyone learns of it, and what the
-    /// file already holds is served again. If the file cannot be written, the server stops.
+    /// file already holds is served again. If the file cannot be written, the server stops. Syncing the
+    /// directory that holds a new file is left to whoever made it.
     ///
     /// Every client takes a descriptor, so this raises the process's soft limit on them to the hard.
     pub fn start(address: SocketAddr, key: Key, file: File) -> Result<Self, Error> {

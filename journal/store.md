@@ -1,0 +1,74 @@
+# The store
+
+## The problem
+
+Ranks need a log that all read in one order, to settle failures, and a directory, to find each other.
+It is used rarely but then by thousands at once, just when something is broken, and the time that a rank
+cannot read it counts toward being fenced. It must be etcd on a cluster and need no setting up on one
+machine.
+
+## One mechanism
+
+Both are a map whose keys are written once, in a remembered order. Every request is then safe to
+repeat, so the client has no failure handling but "do it again on a new connection", and all of that is
+shared by the two backends (`session.rs`). A backend is ping, put-if-absent and watch.
+
+## Talking to etcd
+
+| Option | Verdict |
+|---|---|
+| `etcd-client` | Generates code at build time, which needs `protoc` |
+| tonic with hand-declared messages | Its channel owns dialling and reconnection, the part that we most need to control |
+| The JSON gateway | Makes etcd translate every event for every watcher |
+| `h2` and `prost`, with hand-declared messages | Chosen: one short file of gRPC, one of messages |
+
+These were judged by reading; only the last was built. It has no TLS and no etcd login.
+
+A watch starts at the present and the past is read after it, because etcd serves watches that start in
+the past from a loop that runs every 100 ms. That also makes compaction harmless. A write is repeated
+after 500 ms, because one forwarded to a leader that has just died gets no answer for seconds.
+
+## Noticing a dead connection without causing a stampede
+
+A short timeout finds a black hole quickly, but when the store is merely slow it makes 4,096 clients
+throw away the work it has done. So a quiet connection is *raced*, not dropped: after a ping has gone
+unanswered for 100 ms a second connection is dialled, and whichever answers first is kept. Only a lost
+SYN is repeated eagerly; a connection that was accepted is waited for, since a busy or paused store will
+answer on it.
+
+We wanted an idle client to be silent. But an idle client is exactly one that is waiting to hear of a
+failure, and cannot tell a quiet log from a dead member. Pings therefore slow from 100 ms after a request
+to about one a second. That costs 0.03 to 0.04% of a core (for the embedded store, its server's share
+included).
+
+## Trust
+
+Names and values carry tags under the job's key, so etcd need not be trusted with them. The name's tag
+is part of the key, so a stranger cannot take a name first. One who can *delete* from etcd can still make
+late readers miss an entry; only keeping strangers away from etcd prevents that. An entry that has been
+overwritten stops its reader's log for good: skipping it would let two ranks fold different logs.
+
+For the same reason a client refuses an embedded store that comes back without its file.
+
+## Figures
+
+`cargo bench -p graywire-store -- 1024 3000`: all clients in one process, on loopback, on 32 otherwise
+quiet cores. Each time runs until the last client has read; median, with the worst in brackets. (3,000
+was the most tried: one process holding both ends runs out of descriptors before 4,096.)
+
+| | Embedded, 1,024 | Embedded, 3,000 | etcd x 3, 1,024 | etcd x 3, 3,000 |
+|---|---|---|---|---|
+| Connect all and read one entry | 369 ms | 522 ms | 125 ms | 1.6 s |
+| One append | 22 (29) ms | 73 (97) ms | 6 (8) ms | 12 (16) ms |
+| 64 appends at once | 50 (74) ms | 152 (198) ms | 63 (73) ms | 487 (533) ms |
+| One append after the server or leader restarts | 70 (76) ms | 227 (246) ms | 1.6 (1.8) s | 2.6 (8.6) s |
+
+- We expected the embedded store to beat etcd on one append. It does not: its one thread takes about
+  22 us a client, while etcd uses every core. It wins on bursts, since entries share a sync and a message.
+- etcd's cost grows as entries times watchers, so the protocol above must keep the log short, and a large
+  job should not have every rank `wait_all` for every other.
+- Losing etcd's leader costs its election, 1 to 2 s by default. We did not find why one of three runs at
+  3,000 clients took 8.6 s.
+- An append into a connection that has become a black hole is read back in 204 to 220 ms.
+- With nftables dropping all of the store's packets for 2 to 4 s, 100 clients had all caught up within
+  31 ms (embedded) and 56 ms (etcd) of the command that lifted it returning.
