@@ -22,7 +22,7 @@ shared by the two backends (`session.rs`). A backend is ping, put-if-absent and 
 | The JSON gateway | Makes etcd translate every event for every watcher |
 | `h2` and `prost`, with hand-declared messages | Chosen: one short file of gRPC, one of messages |
 
-These were judged by reading; only the last was built. It has no TLS and no etcd login.
+Only the last was built; the others were not measured. It has no TLS and no etcd login.
 
 A watch starts at the present and the past is read after it, because etcd serves watches that start in
 the past from a loop that runs every 100 ms. That also makes compaction harmless. A write is repeated
