@@ -137,10 +137,12 @@ impl Cues {
     }
 
     /// Sleeps out the compute gap that began at `ready`, which has opened. A rank that the others
-    /// have left behind has no gap left.
+    /// have left behind has no gap left. Extra compute that has been added to a gap stays in it.
     pub fn compute(&self, ready: Position, jitter: Duration) -> Result<(), Stopped> {
+        let mut extra = Duration::ZERO;
         while let Some((_, end)) = self.opened.get().filter(|(opened, _)| *opened == ready) {
-            if !self.listen(end + jitter + self.straggle.get())? {
+            extra = extra.max(self.straggle.get());
+            if !self.listen(end + jitter + extra)? {
                 break;
             }
         }
