@@ -70,6 +70,8 @@ pub(crate) struct Cadence {
     pub probation: Pace,
     /// For a link under suspicion.
     pub trial: Pace,
+    /// For a link that has lost one of its trial's probes too.
+    pub pursuit: Pace,
     /// The most probes that may go to a witness after the last that it answered.
     pub most_unanswered: usize,
     /// An echo vouches for the queues that a probe met if its own probe left at most this much later,
@@ -99,6 +101,7 @@ impl Cadence {
             patrol: None,
             probation: single(tuning.tick),
             trial: single(Duration::from_micros(100)),
+            pursuit: single(Duration::from_micros(100)),
             most_unanswered: 32,
             vouch_within: 2 * tuning.tick,
             vouch_round_trip: 2 * MS + 2 * config.round_trip,
@@ -116,7 +119,8 @@ impl Cadence {
             patrol: Some(patrol),
             probation: patrol,
             trial: Pace::budgeted(rate, &tuning, MS, 48_000, [8, 4]),
-            most_unanswered: 512,
+            pursuit: Pace::budgeted(rate, &tuning, MS, 144_000, [8, 4]),
+            most_unanswered: 1024,
             // A queue that was full is still long enough to mark for most of the time it takes to drain.
             vouch_within: queue / 2,
             vouch_round_trip: Duration::MAX,

@@ -78,6 +78,14 @@ impl Court {
         self.dockets[size as usize].trial.is_some()
     }
 
+    /// Whether a trial has lost a probe of its own.
+    pub fn has_lead(&self) -> bool {
+        self.dockets
+            .iter()
+            .flat_map(|docket| &docket.trial)
+            .any(Trial::has_lead)
+    }
+
     /// The witnesses of the open trials.
     pub fn jurors(&self) -> Vec<usize> {
         let trials = self.dockets.iter().flat_map(|docket| &docket.trial);

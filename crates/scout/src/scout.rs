@@ -235,7 +235,11 @@ impl Scout {
                 interval,
                 small,
                 full,
-            } = self.cadence.trial;
+            } = if self.court.has_lead() {
+                self.cadence.pursuit
+            } else {
+                self.cadence.trial
+            };
             let tried = |size, count| if self.court.is_trying(size) { count } else { 0 };
             Some(Pace {
                 interval,

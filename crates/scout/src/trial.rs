@@ -64,6 +64,11 @@ impl Trial {
         self.jurors.iter().map(|juror| juror.witness)
     }
 
+    /// Whether any of its own probes has been lost.
+    pub fn has_lead(&self) -> bool {
+        self.gaps != [0; 2]
+    }
+
     /// Weighs one probe.
     pub fn hear(&mut self, witness: usize, fate: Fate) {
         let Some(juror) = self

@@ -144,3 +144,27 @@ fn under_congestion_switches_count_exactly_the_loss_that_was_injected() {
         assert_eq!(loss.counted, loss.injected, "{:?}", loss.link);
     }
 }
+
+/// A dead link needs the scouts' hails to cross the server, and a dead uplink needs flows to move.
+#[test]
+fn hosts_alone_get_around_a_dead_link_and_a_dead_uplink() {
+    for (target, removed) in [("s2.n1", &["s2.n1"][..]), ("leaf1-spine0", &[])] {
+        let target = format!("event.0.target={target}");
+        let set = [
+            "job.detection=host",
+            "job.steps=5",
+            "event.0.at=step 2 + 2ms",
+            &target,
+        ];
+        let no_second_fault = [
+            "event.1.at=0s",
+            "event.1.rate=1e-9",
+            "event.1.background=true",
+        ];
+        let report = report("dead-link", &[&set[..], &no_second_fault].concat());
+        assert_right_and_quiet(&report);
+        let links: Vec<_> = report.reroutes.iter().map(|it| &it.link).collect();
+        assert_eq!(links, removed);
+        assert!(report.faults[0].frames_dropped > 0, "{report}");
+    }
+}
