@@ -38,6 +38,10 @@ That is about 28 full ports at 400 Mbit/s, so **a packed leaf with 64 such ports
 In a profile, the kernel's two copies take 18 to 25%, and our two with the cache misses around them 25 to 35%; the
 checksum takes 4 to 6% and the switch's logic 1%. A frame has left the cache by the end of its delay.
 
+Under `graywire run` on a loaded machine, the switches of `gray-link` took about a quarter of all processor time. In
+`congestion` each leaf took 13% of a core and each spine 26 to 31%. In `sick-switch`, waking hosts and being woken
+was 30% of the switches' time, as much as all of the copying.
+
 | Guess | Result |
 |---|---|
 | Prefetch the next frame in each line | Nothing: 1.35 and 1.44 M frames/s against 1.39 and 1.46. The stalls moved to the prefetch. |

@@ -13,8 +13,11 @@ const SOURCES: [&str; 5] = ["firmware", "link", "switch", "detect", "wire"];
 fn main() {
     let out = PathBuf::from(variable("OUT_DIR"));
     let crates = Path::new(&variable("CARGO_MANIFEST_DIR")).join("..");
+    let watch = |path: &str| println!("cargo::rerun-if-changed={}", crates.join(path).display());
+    watch("firmware/layout.ld");
     for source in SOURCES {
-        println!("cargo::rerun-if-changed={}", crates.join(source).display());
+        watch(&format!("{source}/src"));
+        watch(&format!("{source}/Cargo.toml"));
     }
     let program = if variable("TARGET") == TARGET {
         build(&crates.join("firmware"), &out.join("target"))

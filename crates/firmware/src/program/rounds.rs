@@ -41,8 +41,7 @@ impl Rounds {
             // The clock is read first, so that a reading after a pause always comes with its order.
             let now = sys::now();
             self.take_orders();
-            let payload_before = self.vitals.data_frames;
-            let heard = self.exchange(now);
+            let (heard, payload) = self.exchange(now);
             if now >= measure_at {
                 measure_at = now + MEASURE_STACK_EVERY;
                 self.vitals.high_water_bytes = self.private.high_water_bytes();
@@ -54,7 +53,7 @@ impl Rounds {
             if self.reached < now {
                 continue;
             }
-            let payload = self.vitals.data_frames - payload_before;
+
             match self
                 .pace
                 .rest(now, self.chassis.next_wake(), heard, payload)
@@ -80,9 +79,9 @@ impl Rounds {
         }
     }
 
-    /// Returns whether any datagram came.
+    /// Returns whether any datagram came, and how many frames of anyone's payload left.
     #[inline(never)]
-    fn exchange(&mut self, now: Time) -> bool {
+    fn exchange(&mut self, now: Time) -> (bool, u64) {
         let excused = now < self.excused_until;
         let missed_before = excused.then(|| self.missed());
         if excused {
@@ -100,10 +99,13 @@ impl Rounds {
         }
 
         let (carrier, vitals) = (&mut self.carrier, &mut self.vitals);
+        let mut payload = 0;
         self.chassis.drain(self.reached, |delivery| {
             carrier.send(delivery.port, delivery.frame);
             vitals.frames_sent += 1;
-            if Kind::of(delivery.frame) == Some(Kind::Data) && !excused {
+            let kind = Kind::of(delivery.frame);
+            payload += u64::from(matches!(kind, Some(Kind::Data | Kind::Background)));
+            if kind == Some(Kind::Data) && !excused {
                 let lag_ns = now.0.saturating_sub(delivery.at.0);
                 vitals.data_frames += 1;
                 vitals.frames_late += u64::from(lag_ns > LATE_AFTER.as_nanos() as u64);
@@ -116,7 +118,7 @@ impl Rounds {
             // If the launcher does not read them, the ports' reports still show the present state.
             self.mailbox.changes.push(&(now, change));
         }
-        intake.datagrams > 0
+        (intake.datagrams > 0, payload)
     }
 
     #[inline(never)]
