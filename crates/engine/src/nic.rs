@@ -152,6 +152,7 @@ impl Nic {
             })
             .or_else(|| room.then(|| self.poll_detector(now, true, out))?)?;
         self.pacer.charge(now, frame.1);
+        self.transport.set_link_free_at(self.pacer.free_at);
         Some(frame)
     }
 

@@ -45,7 +45,7 @@ impl Switch {
             it.queue_drops = it.queue_drops.wrapping_add(1);
             return false;
         }
-        if queued_frames >= self.config.queue_frames.div_ceil(4) {
+        if queued_frames >= self.config.queue_frames.div_ceil(2) {
             frame::mark_congested(frame);
         }
         it.end.count_sent(frame.len(), tuning);

@@ -1,7 +1,7 @@
 //! The body of an `Ack` frame.
 //!
 //! ```text
-//! urgent:u8  incarnation:u32  expected:u64  echo:u16  share:u16  senders:u16  marked:u8  held...  tag:u64
+//! urgent:u8  incarnation:u32  expected:u64  echo:u16  arrived:u32  share:u16  senders:u16  marked:u8  held...  tag:u64
 //! ```
 //!
 //! Each acknowledgement states all that the receiver knows, so losing one costs nothing once the next
@@ -35,6 +35,8 @@ pub(crate) struct Ack<'a> {
     pub expected: u64,
     /// The serial of the frame that arrived last.
     pub echo: u16,
+    /// When it did, by the receiver's clock.
+    pub arrived: u32,
     pub grant: Grant,
     /// The share of frames since the last acknowledgement that met a long queue, out of 255.
     pub marked: u8,
@@ -58,6 +60,7 @@ impl<'a> Ack<'a> {
         rest.put_u32_le(self.incarnation);
         rest.put_u64_le(self.expected);
         rest.put_u16_le(self.echo);
+        rest.put_u32_le(self.arrived);
         rest.put_u16_le(self.grant.share);
         rest.put_u16_le(self.grant.senders);
         rest.put_u8(self.marked);
@@ -87,6 +90,7 @@ impl<'a> Ack<'a> {
             incarnation: rest.try_get_u32_le().ok()?,
             expected: rest.try_get_u64_le().ok()?,
             echo: rest.try_get_u16_le().ok()?,
+            arrived: rest.try_get_u32_le().ok()?,
             grant: Grant {
                 share: rest.try_get_u16_le().ok()?,
                 senders: rest.try_get_u16_le().ok()?,

@@ -30,6 +30,7 @@ pub(crate) struct Context {
     pub shares: Shares,
     pub events: VecDeque<Event>,
     pub counters: Counters,
+    pub link_free_at: Time,
     /// Frames lost to or from each peer with no sign of congestion, until a detector takes them.
     losses: BTreeMap<Rank, u32>,
     streams: u32,
@@ -121,6 +122,7 @@ impl Endpoint {
                 shares: Shares::new(&config),
                 events: VecDeque::new(),
                 counters: Counters::default(),
+                link_free_at: Time::ZERO,
                 losses: BTreeMap::new(),
                 streams: 0,
             },
@@ -275,6 +277,11 @@ impl Endpoint {
         let result = act(&mut flow.sender, &mut self.context);
         self.agenda.refile(&self.context.config, id, flow);
         Some(result)
+    }
+
+    /// Learns when the frames written so far will have left, in a NIC that runs ahead of its wire.
+    pub fn set_link_free_at(&mut self, time: Time) {
+        self.context.link_free_at = time;
     }
 
     /// The next thing to act on.

@@ -39,6 +39,7 @@ struct Entry {
 struct Transmission {
     place: u64,
     at: Time,
+    departs: Time,
 }
 
 /// What one acknowledgement revealed.
@@ -48,6 +49,8 @@ pub(crate) struct News {
     pub delivered: usize,
     /// When the echoed frame was sent, unless this echo is old.
     pub echoed: Option<Time>,
+    /// When it left the NIC.
+    pub departed: Time,
     /// Segments found missing. Go-back-N learns of one for each rewind.
     pub lost: u32,
 }
@@ -100,9 +103,13 @@ impl Flight {
     }
 
     /// Records a transmission of the segment at `place`, and returns its cut and serial.
-    pub fn transmit(&mut self, now: Time, place: u64) -> (Cut, u16) {
+    pub fn transmit(&mut self, now: Time, departs: Time, place: u64) -> (Cut, u16) {
         let serial = self.first_serial + self.log.len() as u64;
-        self.log.push_back(Transmission { place, at: now });
+        self.log.push_back(Transmission {
+            place,
+            at: now,
+            departs,
+        });
         let index = (place - self.first_place) as usize;
         self.set_state(index, State::Flying(serial));
         self.prune_repairs();
@@ -132,7 +139,7 @@ impl Flight {
         }
         let echoed = usize::from(ack.echo.wrapping_sub(self.first_serial as u16));
         if let Some(transmission) = self.log.get(echoed) {
-            news.echoed = Some(transmission.at);
+            (news.echoed, news.departed) = (Some(transmission.at), transmission.departs);
             for _ in 0..=echoed {
                 news.lost += u32::from(self.retire_transmission(recovery));
             }

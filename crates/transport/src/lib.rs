@@ -15,7 +15,7 @@
 //! | `segment`, `ack`, `signer` | The two frames, and how they are authenticated |
 //! | `outbox` | Cuts messages into segments |
 //! | `flight` | Finds the lost ones, under either [`Recovery`] |
-//! | `rtt` | Round trips, and when to probe |
+//! | `rtt`, `pipe` | Round trips: when to probe, and how much fills the path |
 //! | `shares`, `window` | Congestion control: the receiver's half and the sender's |
 //! | `path` | Leaving a sick spine |
 //! | `sender`, `receiver` | The two ends of a flow |
@@ -27,6 +27,7 @@ mod flight;
 mod heap;
 mod outbox;
 mod path;
+mod pipe;
 mod receiver;
 mod rtt;
 mod segment;

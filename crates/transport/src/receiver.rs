@@ -13,7 +13,7 @@ use crate::endpoint::Context;
 use crate::segment::{Opening, Segment};
 use crate::shares::{Claim, Grant};
 use crate::signer::Stream;
-use crate::{Block, Event, HEAD_BYTES, Message, Recovery, path};
+use crate::{Block, Event, HEAD_BYTES, Message, Recovery, path, pipe};
 
 /// Urgent flows are not counted, and each may have this fraction of the path.
 const URGENT_SHARES: u16 = 8;
@@ -44,6 +44,7 @@ pub(crate) struct Receiver {
     echo: u16,
     /// The path that it took.
     path: u8,
+    arrived_at: Time,
     /// Frames since the last acknowledgement, and how many of them were marked.
     arrivals: u32,
     marked: u32,
@@ -61,6 +62,7 @@ impl Receiver {
             early: VecDeque::new(),
             echo: u16::MAX,
             path: 0,
+            arrived_at: Time::ZERO,
             arrivals: 0,
             marked: 0,
             claim: Claim::default(),
@@ -101,6 +103,7 @@ impl Receiver {
             context.note_loss(self.stream.source, skipped as u32);
         }
         (self.echo, self.path) = (segment.serial, frame.path);
+        self.arrived_at = now;
         self.arrivals = self.arrivals.saturating_add(1);
         self.marked = self.marked.saturating_add(marked.into());
         if !self.urgent {
@@ -208,6 +211,7 @@ impl Receiver {
             incarnation: context.config.incarnation,
             expected: self.expected,
             echo: self.echo,
+            arrived: pipe::stamp(self.arrived_at),
             grant: if self.urgent {
                 Grant::even(URGENT_SHARES)
             } else {

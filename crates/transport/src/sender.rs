@@ -157,7 +157,10 @@ impl Sender {
     ) -> Option<(Rank, usize)> {
         let config = &context.config;
         let (place, reason) = self.choose(config)?;
-        let (cut, serial) = self.progress.flight.transmit(now, place);
+        let (cut, serial) =
+            self.progress
+                .flight
+                .transmit(now, now.max(context.link_free_at), place);
         self.active_at = now;
         let ask = self.should_ask(config, cut, reason);
         let Progress {

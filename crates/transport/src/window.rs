@@ -12,6 +12,7 @@ use graywire_wire::Time;
 
 use crate::ack::Ack;
 use crate::flight::News;
+use crate::pipe::Pipe;
 use crate::rtt::Rtt;
 use crate::shares::Grant;
 use crate::{Config, Recovery};
@@ -39,7 +40,7 @@ pub(crate) fn capacity_bytes(config: &Config, round_trip: Duration) -> usize {
 /// of that margin than a port, because it does not drain at all while its owner is descheduled.
 fn queue_allowance_bytes(config: &Config) -> usize {
     match config.rate {
-        Some(_) => config.queue_bytes / 8 * 7,
+        Some(_) => config.queue_bytes / 8 * 5,
         None => config.queue_bytes / 2,
     }
 }
@@ -66,6 +67,7 @@ pub(crate) struct Window {
     senders: u16,
     throttle: f32,
     round: Round,
+    pipe: Pipe,
     marked_at: Option<Time>,
 }
 
@@ -77,6 +79,7 @@ impl Window {
             senders: PRESUMED_SENDERS,
             throttle: 1.0,
             round: Round::default(),
+            pipe: Pipe::default(),
             marked_at: None,
         };
         window.reopen(config);
@@ -120,8 +123,17 @@ impl Window {
             self.round.punished = true;
             self.throttle *= 1.0 - loss_penalty(config, self.is_congested(now, rtt), news.lost);
         }
-        // No path is much longer than twice the near one; a longer first sample was queueing.
-        let capacity = capacity_bytes(config, rtt.least().min(3 * config.round_trip));
+        if let Some(sent) = news.echoed {
+            self.pipe
+                .sample(now, now - sent, news.departed, ack.arrived);
+        }
+        // No path is much longer than twice the near one; a longer first sample was queueing. And the
+        // way back holds about one queue: any longer wait was a process that was not running.
+        let queue_time = config
+            .rate
+            .map_or(Duration::ZERO, |rate| rate.time_for(config.queue_bytes));
+        let longest = rtt.least().min(3 * config.round_trip) + queue_time;
+        let capacity = capacity_bytes(config, self.pipe.length().min(longest));
         let part = |grant: Grant| capacity * usize::from(grant.share) / usize::from(u16::MAX);
         self.senders = ack.grant.senders;
         self.even_bytes = part(Grant::even(self.senders));

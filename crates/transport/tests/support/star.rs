@@ -218,7 +218,7 @@ impl<H: Host> Star<H> {
             self.queue_drops += 1;
             return;
         }
-        if managed && queued_frames >= queue_frames / 4 {
+        if managed && queued_frames >= queue_frames / 2 {
             mark_congested(&mut frame);
         }
         port.down_free_at = port.down_free_at.max(self.now) + rate.time_for(frame.len());
