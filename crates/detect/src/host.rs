@@ -2,17 +2,14 @@
 
 use core::time::Duration;
 
-use graywire_wire::{
-    Direction, Frame, Judge, Key, Kind, Rank, Rate, Symptom, Time, Topology, Verdict,
-};
+use graywire_wire::{Frame, Judge, Key, Kind, Rank, Rate, Time, Topology, Verdict};
 
+use crate::lease::Lease;
 use crate::notice::{self, Entry, Place};
-use crate::{Finding, LinkEnd, Room, Seal, Standing, Tuning};
+use crate::{LinkEnd, Room, Seal, Tuning};
 
 /// A leaf has at most this many ports, so this many of its verdicts can wait to be polled.
 const INBOX: usize = 128;
-/// How long a leaf may take to be heard for the first time.
-const START_UP: Duration = Duration::from_secs(1);
 
 /// How far ahead of the wire a burst of probes may run.
 const PROBE_LEAD: Duration = Duration::from_millis(2);
@@ -69,16 +66,6 @@ pub struct HostPort {
     lease: Lease,
 }
 
-#[derive(Debug, Default)]
-struct Lease {
-    standing: Standing,
-    quiet_ticks: u16,
-    no_carrier: bool,
-    /// Changes of mind made, and how many of them have been polled.
-    changes: u32,
-    polled: u32,
-}
-
 impl HostPort {
     /// A port that has seen nothing yet.
     pub fn new(config: HostPortConfig, now: Time) -> Self {
@@ -125,17 +112,14 @@ impl HostPort {
 
     /// Takes the PHY's word on the carrier.
     pub fn handle_carrier(&mut self, _now: Time, up: bool) {
-        self.lease.no_carrier = !up;
-        if !up {
-            self.convict(Finding::dead(Symptom::NoCarrier, Direction::Both));
-        }
+        self.lease.handle_carrier(up, &self.tuning);
     }
 
     /// Counts any valid frame that arrived, and acts on those that are meant for this layer.
     #[inline]
     pub fn handle_frame(&mut self, now: Time, frame: &Frame<'_>) {
         if !frame.is_keepalive() {
-            self.lease.quiet_ticks = 0;
+            self.lease.renew(self.end.has_heard());
         }
         self.end.count_received(frame);
         match frame.kind {
@@ -172,13 +156,12 @@ impl HostPort {
     /// The next verdict: the leaf's on any of its links, or this host's on a leaf that fell silent.
     pub fn poll_verdict(&mut self) -> Option<Verdict> {
         let version = |boot: u32, change: u32| u64::from(boot) << 32 | u64::from(change);
-        if self.lease.polled != self.lease.changes {
-            self.lease.polled = self.lease.changes;
+        if let Some((change, sickness)) = self.lease.poll_change() {
             return Some(Verdict {
                 link: self.config.rank,
                 judge: Judge::Host,
-                version: version(self.config.incarnation, self.lease.changes),
-                sickness: self.lease.standing.sickness(),
+                version: version(self.config.incarnation, change),
+                sickness,
             });
         }
         let port = self.unpolled.trailing_zeros();
@@ -208,22 +191,7 @@ impl HostPort {
         // Late, so that it is the leaf's report and not the timer that normally starts a tick.
         (self.last_tick, self.next_tick) = (now, now + self.tuning.tick * 5 / 4);
         self.end.tick(&self.tuning);
-        let lease_ticks = if self.end.has_heard() {
-            self.tuning.lease_ticks * 4 / 5
-        } else {
-            self.tuning.ticks_in(START_UP)
-        };
-        let heard = self.lease.quiet_ticks == 0 && !self.lease.no_carrier;
-        if self.lease.quiet_ticks >= lease_ticks {
-            self.convict(Finding::dead(Symptom::Silent, Direction::Down));
-        } else if heard && self.lease.standing.credit(true, &self.tuning) {
-            self.lease.changes += 1;
-        }
-        self.lease.quiet_ticks = self.lease.quiet_ticks.saturating_add(1);
-    }
-
-    fn convict(&mut self, finding: Finding) {
-        self.lease.changes += u32::from(self.lease.standing.convict(finding, &self.tuning));
+        self.lease.tick(self.end.has_heard(), &self.tuning);
     }
 
     fn handle_report(&mut self, now: Time, frame: &Frame<'_>) {
@@ -236,7 +204,7 @@ impl HostPort {
         };
         // An earlier holder of this rank may have left a verdict standing.
         if heard.restarted && self.config.incarnation > 0 {
-            self.lease.changes = self.lease.changes.max(1);
+            self.lease.speak_up();
         }
         // Ticking on the leaf's report saves a wake-up at each end.
         if now - self.last_tick >= self.tuning.tick * 7 / 8 {

@@ -22,6 +22,7 @@
 
 mod end;
 mod host;
+mod lease;
 mod ledger;
 pub mod notice;
 mod pace;

@@ -91,7 +91,9 @@ impl<M: Memory> Chassis<M> {
         let wire = &mut it.inbound;
         let stale = now <= self.resumed_at && self.resumed_at > Time::ZERO;
         wire.stats.offer((!stale).then_some(now), frame);
-        if it.to_host && wire.backlog(now) > self.config.max_lead {
+        // As in a switch, a report may join a queue that other tenants have filled.
+        let is_exempt = || Kind::of(frame) == Some(Kind::Report) && wire.hazards.takes_capacity();
+        if it.to_host && wire.backlog(now) > self.config.max_lead && !is_exempt() {
             if !wire.hazards.takes_capacity() {
                 return self.handle_missed(port, 1);
             }

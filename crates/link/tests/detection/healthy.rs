@@ -168,3 +168,67 @@ fn switches_may_start_seconds_apart() {
     }
     assert_eq!(rig.changes, []);
 }
+
+#[test]
+fn a_descheduled_switch_has_healthy_links() {
+    for id in [SwitchId::Leaf(1), SwitchId::Spine(0)] {
+        let mut rig = Rig::new(fabric(0));
+        rig.load(4, 0.1);
+        for stall in [20, 45, 70, 120] {
+            rig.stall_switch(id, ms(stall));
+            rig.run(ms(100));
+        }
+        assert_eq!((rig.removals(), rig.blamed()), (0, vec![]));
+    }
+}
+
+#[test]
+fn a_leaf_that_has_been_stalling_gets_a_longer_lease_for_a_while() {
+    let mut rig = Rig::new(pair(0));
+    for stall in [90, 200] {
+        rig.stall_switch(SwitchId::Leaf(0), ms(stall));
+        rig.run(ms(100));
+    }
+    rig.run(ms(20_000));
+    assert_eq!(rig.blamed(), []);
+    rig.kill_switch(SwitchId::Leaf(0));
+    rig.run(ms(160));
+    assert_eq!(rig.blamed(), [0, 1]);
+}
+
+#[test]
+fn other_tenants_may_swamp_a_link() {
+    let incast = |senders, frames, every| Effect::Incast {
+        senders,
+        frames,
+        every: ms(every),
+    };
+    let cross = |load, burst| Effect::Cross {
+        load,
+        burst_time: ms(burst),
+    };
+    for effect in [
+        incast(64, 256, 100),
+        incast(4, 8000, 500),
+        incast(64, 8000, 500),
+        cross(0.9, 100),
+        cross(1.0, 4),
+    ] {
+        for (site, load) in [
+            (Site::Access(0), 0.0),
+            (Site::Access(0), 1.0),
+            (Site::AllUplinks, 0.3),
+        ] {
+            let mut rig = Rig::new(fabric(0));
+            rig.hosts[0].flow = (load > 0.0).then_some((4, load));
+            rig.hosts[4].flow = (load > 0.0).then_some((0, load));
+            rig.inject(site, Both, effect);
+            rig.run(ms(700));
+            assert_eq!(
+                (&rig.changes, rig.blamed()),
+                (&vec![], vec![]),
+                "{effect:?} on {site:?} at load {load}"
+            );
+        }
+    }
+}

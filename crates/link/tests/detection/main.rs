@@ -4,4 +4,5 @@ mod access;
 mod healthy;
 mod restarts;
 mod rig;
+mod shapes;
 mod switches;

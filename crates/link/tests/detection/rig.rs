@@ -83,6 +83,7 @@ pub struct Rig {
     /// Each link that a switch took out of service or returned.
     pub changes: Vec<(Time, SwitchId, u32, Option<Sickness>)>,
     switches: Vec<(Config, Option<Chassis<Heap>>)>,
+    stalled: Option<SwitchId>,
     scratch: Vec<u8>,
 }
 
@@ -119,6 +120,7 @@ impl Rig {
             heard: Vec::new(),
             changes: Vec::new(),
             switches: switches.collect(),
+            stalled: None,
             scratch: vec![0; config.longest_frame()],
         }
     }
@@ -157,6 +159,15 @@ impl Rig {
     pub fn kill_switch(&mut self, id: SwitchId) {
         let index = self.index(id);
         self.switches[index].1 = None;
+    }
+
+    /// Deschedules a switch's process, which then replays the time that it missed.
+    pub fn stall_switch(&mut self, id: SwitchId, span: Duration) {
+        self.stalled = Some(id);
+        self.run(span);
+        let now = self.now;
+        self.switch(id).handle_stall(now);
+        self.stalled = None;
     }
 
     pub fn switch(&mut self, id: SwitchId) -> &mut Chassis<Heap> {
@@ -249,7 +260,7 @@ impl Rig {
 
     fn run_switch(&mut self, index: usize) {
         let id = self.switches[index].0.id;
-        let Some(mut chassis) = self.switches[index].1.take() else {
+        let Some(mut chassis) = self.switches[index].1.take_if(|_| self.stalled != Some(id)) else {
             return;
         };
         while let Some(delivery) = chassis.poll_frame(self.now) {

@@ -1,0 +1,84 @@
+//! A host's own verdict on its link, for when the leaf is dead and cannot give one.
+//!
+//! The lease runs out if the leaf is silent for too long. On an overloaded machine a live leaf is
+//! silent too, and to leave it would only add to the load. So a silence that ends just in time lengthens
+//! the lease for a while: a leaf that has been stalling is given longer than one that has not.
+
+use core::time::Duration;
+
+use graywire_wire::{Direction, Sickness, Symptom};
+
+use crate::{Finding, Standing, Tuning};
+
+/// The longest lease, which a leaf also has to be heard for the first time.
+const LONGEST: Duration = Duration::from_secs(1);
+/// The lease is at least this many times the longest recent stall.
+const STALL_MARGIN: u16 = 3;
+/// A stall is remembered as one tick shorter after each this many.
+const FORGET_TICKS: u8 = 128;
+
+#[derive(Debug, Default)]
+pub(crate) struct Lease {
+    standing: Standing,
+    quiet_ticks: u16,
+    stall_ticks: u16,
+    age_ticks: u8,
+    no_carrier: bool,
+    /// Changes of mind made, and how many of them have been polled.
+    changes: u32,
+    polled: u32,
+}
+
+impl Lease {
+    /// A frame has come from the leaf.
+    #[inline]
+    pub fn renew(&mut self, met_before: bool) {
+        let quiet_ticks = core::mem::take(&mut self.quiet_ticks);
+        if quiet_ticks > self.stall_ticks && met_before && self.standing.is_fit() {
+            self.stall_ticks = quiet_ticks;
+        }
+    }
+
+    pub fn handle_carrier(&mut self, up: bool, tuning: &Tuning) {
+        self.no_carrier = !up;
+        if !up {
+            self.convict(Finding::dead(Symptom::NoCarrier, Direction::Both), tuning);
+        }
+    }
+
+    /// Gives a verdict even if nothing has changed, to replace one that an earlier process left.
+    pub fn speak_up(&mut self) {
+        self.changes = self.changes.max(1);
+    }
+
+    /// Ends a tick. While the leaf is silent, a host's ticks are a quarter longer than the leaf's.
+    pub fn tick(&mut self, met_before: bool, tuning: &Tuning) {
+        let usual = tuning.lease_ticks - tuning.lease_ticks.div_ceil(5);
+        let wanted = if met_before {
+            self.stall_ticks.saturating_mul(STALL_MARGIN)
+        } else {
+            u16::MAX
+        };
+        let heard = self.quiet_ticks == 0 && !self.no_carrier;
+        if self.quiet_ticks >= wanted.min(tuning.ticks_in(LONGEST)).max(usual) {
+            self.convict(Finding::dead(Symptom::Silent, Direction::Down), tuning);
+        } else if heard && self.standing.credit(true, tuning) {
+            self.changes += 1;
+        }
+        self.quiet_ticks = self.quiet_ticks.saturating_add(1);
+        self.age_ticks = (self.age_ticks + 1) % FORGET_TICKS;
+        self.stall_ticks = self
+            .stall_ticks
+            .saturating_sub((self.age_ticks == 0).into());
+    }
+
+    /// The latest change of mind and its number, if it has not been polled.
+    pub fn poll_change(&mut self) -> Option<(u32, Option<Sickness>)> {
+        let polled = core::mem::replace(&mut self.polled, self.changes);
+        (polled != self.changes).then(|| (self.changes, self.standing.sickness()))
+    }
+
+    fn convict(&mut self, finding: Finding, tuning: &Tuning) {
+        self.changes += u32::from(self.standing.convict(finding, tuning));
+    }
+}
