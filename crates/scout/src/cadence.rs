@@ -66,7 +66,7 @@ pub(crate) struct Cadence {
     pub heartbeat: Duration,
     /// For a link with no traffic to learn from, if it can be afforded.
     pub patrol: Option<Pace>,
-    /// For a link that is out of service.
+    /// For a link that is out of service, or whose trial can learn little for now.
     pub probation: Pace,
     /// For a link under suspicion.
     pub trial: Pace,
@@ -121,9 +121,9 @@ impl Cadence {
             trial: Pace::budgeted(rate, &tuning, MS, 48_000, [8, 4]),
             pursuit: Pace::budgeted(rate, &tuning, MS, 144_000, [8, 4]),
             most_unanswered: 1024,
-            // A queue that was full is still long enough to mark for most of the time it takes to drain.
-            vouch_within: queue / 2,
-            vouch_round_trip: Duration::MAX,
+            // A queue that was full goes on marking until half of it has drained.
+            vouch_within: queue / 3,
+            vouch_round_trip: 2 * (unpaced.vouch_round_trip + queue),
             patience: unpaced.patience + queue,
             grace: unpaced.grace + queue,
             ..unpaced

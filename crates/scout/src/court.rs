@@ -67,7 +67,11 @@ impl Court {
     /// Whether a verdict hangs on the open trials. A link that is out of service is in no hurry until
     /// its hold is nearly over.
     pub fn is_urgent(&self) -> bool {
-        Size::BOTH.iter().any(|&size| self.is_trying(size)) && (self.is_fit() || self.is_proving())
+        self.trials().any(|trial| !trial.is_blind()) && (self.is_fit() || self.is_proving())
+    }
+
+    fn trials(&self) -> impl Iterator<Item = &Trial> {
+        self.dockets.iter().flat_map(|docket| &docket.trial)
     }
 
     fn is_proving(&self) -> bool {
@@ -80,16 +84,12 @@ impl Court {
 
     /// Whether a trial has lost a probe of its own.
     pub fn has_lead(&self) -> bool {
-        self.dockets
-            .iter()
-            .flat_map(|docket| &docket.trial)
-            .any(Trial::has_lead)
+        self.trials().any(Trial::has_lead)
     }
 
     /// The witnesses of the open trials.
     pub fn jurors(&self) -> Vec<usize> {
-        let trials = self.dockets.iter().flat_map(|docket| &docket.trial);
-        let mut jurors: Vec<_> = trials.flat_map(Trial::jury).collect();
+        let mut jurors: Vec<_> = self.trials().flat_map(Trial::jury).collect();
         jurors.sort_unstable();
         jurors.dedup();
         jurors

@@ -14,7 +14,7 @@
 //! | `cadence` | Rates and waits |
 //! | `panel`, `witness` | Whom to probe, and what became of each probe |
 //! | `trial` | Gray links |
-//! | `silence`, `hail` | Dead links |
+//! | `silence`, `hail`, `stalls` | Dead links |
 //! | `court` | Verdicts, holds and return to service |
 //! | `scout` | What to send next |
 
@@ -25,6 +25,7 @@ mod panel;
 mod scout;
 mod signal;
 mod silence;
+mod stalls;
 mod trial;
 mod witness;
 

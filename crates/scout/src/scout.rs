@@ -121,8 +121,8 @@ impl Scout {
             }
             Some(Signal::Echo(echo)) if echo.probe.incarnation == self.config.incarnation => {
                 let witness = self.witnesses.iter_mut().find(|it| it.rank == frame.source);
-                if witness.is_some_and(|it| it.hear(now, &echo, frame.congested)) {
-                    self.silence = Silence::default();
+                if let Some(took) = witness.and_then(|it| it.hear(now, &echo, frame.congested)) {
+                    self.silence.handle_echo(now, took);
                     self.court.credit(now);
                 }
             }
@@ -149,6 +149,7 @@ impl Scout {
     /// if the link is `spare`.
     pub fn poll_frame(&mut self, now: Time, spare: bool, out: &mut [u8]) -> Option<(Rank, usize)> {
         if now >= self.next_round() {
+            self.silence.stalls.note(now, now - self.next_round());
             self.round_at = now + self.run_round(now);
         }
         let (to, signal) = self
@@ -246,7 +247,7 @@ impl Scout {
                 small: tried(Size::Small, small),
                 full: tried(Size::Full, full),
             })
-        } else if self.court.is_fit() {
+        } else if self.court.is_fit() && self.court.jurors().is_empty() {
             self.cadence
                 .patrol
                 .filter(|pace| traffic_frames < (pace.small * panel::JURY) as u64)

@@ -10,6 +10,7 @@ use graywire_wire::{Rank, Time};
 
 use crate::cadence::Cadence;
 use crate::hail::Hail;
+use crate::stalls::Stalls;
 
 /// The time between rounds of probes and hails when nobody answers.
 const ALARMED_INTERVAL: Duration = Duration::from_millis(4);
@@ -17,6 +18,8 @@ const ALARMED_INTERVAL: Duration = Duration::from_millis(4);
 const ALARMED_ROUNDS: usize = 128;
 /// The rounds that a grace must hold, or it may have been this process that was not running.
 const GRACE_ROUNDS: usize = 6;
+/// A grace also lasts this many times the worst recent stall.
+const GRACE_STALLS: u32 = 4;
 
 /// When a witness was first known to be running.
 struct Sighting {
@@ -32,11 +35,21 @@ pub(crate) struct Silence {
     since: Option<Time>,
     rounds: usize,
     sightings: Vec<Sighting>,
+    pub stalls: Stalls,
 }
 
 impl Silence {
     pub fn handle_probe(&mut self, now: Time) {
         self.since.get_or_insert(now);
+    }
+
+    /// Ends the silence, with an echo that took `round_trip`.
+    pub fn handle_echo(&mut self, now: Time, round_trip: Duration) {
+        if let Some(since) = self.since.take() {
+            self.stalls.note(now, round_trip.min(now - since));
+        }
+        self.rounds = 0;
+        self.sightings.clear();
     }
 
     /// When everybody must be asked, unless an echo comes first.
@@ -63,6 +76,7 @@ impl Silence {
         if hail.sent < self.alarm_at(cadence) {
             return false;
         }
+        self.stalls.note(now, now - hail.sent);
         let Some(first) = self.sightings.iter().find(|it| it.witness == hail.witness) else {
             self.sightings.push(Sighting {
                 witness: hail.witness,
@@ -71,6 +85,7 @@ impl Silence {
             });
             return false;
         };
-        hail.sent >= first.at + cadence.grace && self.rounds >= first.round + GRACE_ROUNDS
+        let grace = cadence.grace.max(GRACE_STALLS * self.stalls.worst(now));
+        hail.sent >= first.at + grace && self.rounds >= first.round + GRACE_ROUNDS
     }
 }

@@ -17,6 +17,11 @@ const LOSS_DEBIT: i64 = 1024;
 /// The separate losses that the jurors other than the worst must show between them, in equal parts.
 /// The worst may be sick itself; healthy ones reach this in fewer than one trial in 10,000.
 const CORROBORATION: u32 = 4;
+/// A trial is blind once its doubtful probes outnumber its useful ones by this many. Probing hard then
+/// would only add to the congestion or the overload that blinds it.
+const BLINDING_DOUBT: u32 = 256;
+/// Doubt is capped, so that a few useful probes restore its sight.
+const MOST_DOUBT: u32 = BLINDING_DOUBT + 16;
 
 /// How a trial ended.
 pub(crate) enum Outcome {
@@ -36,6 +41,7 @@ pub(crate) struct Trial {
     score: Score,
     /// Separate losses toward the host, and away from it.
     gaps: [u32; 2],
+    doubt: u32,
 }
 
 impl Trial {
@@ -57,6 +63,7 @@ impl Trial {
             jurors: jurors.collect(),
             score,
             gaps: [0; 2],
+            doubt: 0,
         }
     }
 
@@ -69,6 +76,10 @@ impl Trial {
         self.gaps != [0; 2]
     }
 
+    pub fn is_blind(&self) -> bool {
+        self.doubt >= BLINDING_DOUBT
+    }
+
     /// Weighs one probe.
     pub fn hear(&mut self, witness: usize, fate: Fate) {
         let Some(juror) = self
@@ -77,6 +88,10 @@ impl Trial {
             .find(|juror| juror.witness == witness)
         else {
             return;
+        };
+        self.doubt = match fate {
+            Fate::Doubtful => (self.doubt + 1).min(MOST_DOUBT),
+            _ => self.doubt.saturating_sub(1),
         };
         match fate {
             Fate::Doubtful => {}

@@ -5,6 +5,7 @@
 //! and met no long queue, so no queue can have been full just before it.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use graywire_wire::{Rank, Time};
 
@@ -99,23 +100,21 @@ impl Witness {
             .wrapping_add(self.pending.len() as u32 - 1)
     }
 
-    /// Records an echo, and says whether it was awaited.
-    pub fn hear(&mut self, now: Time, echo: &Echo, marked: bool) -> bool {
+    /// Records an echo, and returns its round trip if it was awaited.
+    pub fn hear(&mut self, now: Time, echo: &Echo, marked: bool) -> Option<Duration> {
         let index = echo.probe.number.wrapping_sub(self.first_number) as usize;
-        let Some(Pending {
-            answer: answer @ None,
-            ..
-        }) = self.pending.get_mut(index)
-        else {
-            return false;
-        };
-        *answer = Some(Answer {
+        let probe = self
+            .pending
+            .get_mut(index)
+            .filter(|it| it.answer.is_none())?;
+        let round_trip = now - probe.sent;
+        probe.answer = Some(Answer {
             at: now,
             heard: echo.heard,
             marked: marked || echo.marked,
         });
         self.unanswered = self.unanswered.min(self.pending.len() - 1 - index);
-        true
+        Some(round_trip)
     }
 
     /// Takes note that any echo still awaited may have reached this host and found no room.
