@@ -146,14 +146,9 @@ impl Era<'_> {
         let leaks = self.links.iter().filter_map(|&link| {
             let outage = self.outage(link)?;
             let until = outage.until.unwrap_or(Time::NEVER);
-            let from = outage.everywhere? + drained;
-            let between = |from, until| self.case.traffic.payload_between(link, from, until);
-            match self.spell.event.kind {
-                // A switch that wakes forwards what it was holding, which no sender can take back.
-                Kind::Pause => between(from, until.min(self.spell.until))
-                    .or(between(from.max(self.over + drained), until)),
-                _ => between(from, until),
-            }
+            self.case
+                .traffic
+                .payload_between(link, outage.everywhere? + drained, until)
         });
         leaks.min()
     }
