@@ -67,7 +67,9 @@ impl Chaos {
                 });
             }
             rounds.into_iter().try_for_each(|(seed, round)| {
-                self.count(&mut tally, seed, &round?, &display)?;
+                let round =
+                    round.map_err(|error| Failure::broken(format!("seed {seed}: {error}")))?;
+                self.count(&mut tally, seed, &round, &display)?;
                 display.advance(
                     dealt.load(Relaxed),
                     &format!("{} seeds broken", tally.broken),

@@ -14,6 +14,8 @@ use crate::progress::Display;
 
 /// A twin that a lost machine has spoilt is run again, this often at most.
 const TWIN_TRIES: usize = 3;
+/// What a socket needs to ride out a descheduled reader at the shipped scenarios' rates.
+const SOCKET_BYTES: u64 = 4 << 20;
 
 #[derive(Args)]
 pub struct Run {
@@ -52,9 +54,16 @@ impl Run {
             .map(|path| read_twin(path, &scenario))
             .transpose()?;
         let report = take_part(setup, &scenario, |lab| {
-            Ok(Some(self.lead(lab, &scenario, twin)?.to_json()))
+            let report = self.lead(lab, &scenario, twin)?;
+            serde_json::to_string(&report)
+                .map(Some)
+                .map_err(Failure::broken)
         })?;
-        let report = serde_json::from_str(&report.unwrap_or_default()).map_err(Failure::broken)?;
+        let report: Report =
+            serde_json::from_str(&report.unwrap_or_default()).map_err(Failure::broken)?;
+        if !report.machine_kept_up {
+            advise_on_sockets();
+        }
         self.output.deliver(&report)
     }
 
@@ -96,6 +105,20 @@ fn run_twin(lab: &mut Lab, scenario: &Scenario) -> Result<graywire_lab::Run, Fai
     Err(Failure::broken(
         "every try at a fault-free twin lost a process or a machine",
     ))
+}
+
+/// The one cause of falling behind that a setting cures.
+fn advise_on_sockets() {
+    let limit = std::fs::read_to_string("/proc/sys/net/core/rmem_max").unwrap_or_default();
+    if limit
+        .trim()
+        .parse()
+        .is_ok_and(|bytes: u64| bytes < SOCKET_BYTES)
+    {
+        let advice =
+            format!("Larger socket buffers may help: sysctl -w net.core.rmem_max={SOCKET_BYTES}");
+        Display::new("", 0).print(&advice);
+    }
 }
 
 fn read_twin(path: &Path, scenario: &Scenario) -> Result<Twin, Failure> {

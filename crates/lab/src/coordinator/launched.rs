@@ -145,7 +145,10 @@ impl Job for Launched {
             .failure
             .as_ref()
             .is_some_and(|(at, _)| now() - *at > grace);
-        (is_late || self.is_over(stage))
-            .then(|| self.failure.take().map_or(Ok(()), |(_, why)| Err(why)))
+        (is_late || self.is_over(stage)).then(|| {
+            self.failure
+                .take()
+                .map_or(Ending::Finished, |(_, why)| Ending::Failed(why))
+        })
     }
 }

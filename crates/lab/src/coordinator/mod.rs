@@ -36,8 +36,14 @@ pub enum Progress {
     Notice(Duration, String),
 }
 
-/// How a job ended: finished, or not and why.
-type Ending = Result<(), String>;
+/// How a job ended.
+enum Ending {
+    Finished,
+    /// It could not go on, which the faults may explain: that is for the judge to say.
+    Failed(String),
+    /// Graywire's own processes crashed or never got going, which nothing excuses.
+    Broken(String),
+}
 
 /// Follows one kind of job by what its ranks say, and tells the stage of its milestones.
 trait Job {
@@ -62,7 +68,11 @@ pub fn run(
     let ending = muster(&mut stage).and_then(|()| perform(&mut stage, job.as_mut()));
     stage.recording.ended = now();
     bring_down(&mut stage);
-    Ok(stage.into_run(ending?.err()))
+    match ending? {
+        Ending::Finished => Ok(stage.into_run(None)),
+        Ending::Failed(why) => Ok(stage.into_run(Some(why))),
+        Ending::Broken(why) => Err(Error::Broken(why)),
+    }
 }
 
 /// Waits until every machine's switches run, so that no rank ever meets half a fabric.

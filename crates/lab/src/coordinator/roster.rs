@@ -2,7 +2,8 @@
 
 use std::io;
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use graywire::now;
@@ -10,12 +11,14 @@ use graywire_wire::{Key, Time};
 
 use crate::control::{Request, stop_accepting};
 use crate::placement::Placement;
-use crate::protocol::{Hello, Note, Order};
+use crate::protocol::{HEARTBEAT, Hello, Note, Order};
 use crate::{Farewell, channel};
 
 /// How long a caller has to show that it holds the key.
 const GREETING: Duration = Duration::from_secs(20);
-/// How long the agents have to take the report.
+/// A machine that is unheard for this long is taken to be cut off.
+const SILENCE: Duration = Duration::from_secs(3);
+/// How long the next agent may take over the report.
 const PARTING: Duration = Duration::from_secs(30);
 
 /// What happened on one machine's connection.
@@ -35,6 +38,8 @@ enum Input {
 struct Connection {
     orders: mpsc::Sender<Order>,
     stream: TcpStream,
+    /// When its reader last had a ping, however far behind the coordinator may be.
+    heard_ns: Arc<AtomicU64>,
 }
 
 #[derive(Default)]
@@ -42,7 +47,7 @@ struct Machine {
     /// With its number, so that what is left of an earlier one can be told apart.
     connection: Option<(u64, Connection)>,
     lives: u32,
-    heard_at: Time,
+    heard_ns: Arc<AtomicU64>,
 }
 
 pub struct Roster {
@@ -101,15 +106,13 @@ impl Roster {
                     machine.hang_up()
                 }
                 Input::Joined(connection) => {
-                    (machine.connection, machine.heard_at) = (Some((number, connection)), now());
+                    machine.heard_ns = connection.heard_ns.clone();
+                    machine.connection = Some((number, connection));
                     machine.lives += 1;
                     Arrival::Joined
                 }
                 _ if current != Some(number) => continue,
-                Input::Note(note) => {
-                    machine.heard_at = now();
-                    Arrival::Note(note)
-                }
+                Input::Note(note) => Arrival::Note(note),
                 Input::Closed => machine.hang_up(),
             };
             return Some((index, arrival));
@@ -123,7 +126,12 @@ impl Roster {
     }
 
     pub fn heard_at(&self, machine: u32) -> Time {
-        self.machines[machine as usize].heard_at
+        Time(self.machines[machine as usize].heard_ns.load(Relaxed))
+    }
+
+    /// Machine 0's agent shares the coordinator's process, so it cannot be cut off.
+    pub fn is_silent(&self, machine: u32) -> bool {
+        machine != 0 && now() - self.heard_at(machine) > SILENCE
     }
 
     /// How many agents `machine` had before its present one.
@@ -147,10 +155,12 @@ impl Roster {
     pub fn dismiss(mut self, farewell: &Farewell) {
         let order = Order::Farewell(farewell.clone());
         self.broadcast(&order);
-        let until = now() + PARTING;
-        while self.present().next().is_some() && now() < until {
-            if let Some((machine, Arrival::Joined)) = self.receive(until) {
-                self.send(machine, order.clone());
+        let mut until = now() + PARTING;
+        while self.present().any(|machine| !self.is_silent(machine)) && now() < until {
+            match self.receive(now() + HEARTBEAT) {
+                Some((machine, Arrival::Joined)) => self.send(machine, order.clone()),
+                Some((_, Arrival::Left)) => until = now() + PARTING,
+                _ => {}
             }
         }
     }
@@ -201,14 +211,17 @@ fn attend(
     }
     stream.set_read_timeout(None).ok()?;
     let orders = writer.spawn();
+    let heard_ns = Arc::new(AtomicU64::new(now().0));
     let post = |input| inbox.send((hello.machine, number, input)).ok();
     post(Input::Joined(Connection {
         orders: orders.clone(),
         stream: stream.try_clone().ok()?,
+        heard_ns: heard_ns.clone(),
     }))?;
     for note in notes {
         if let Note::Ping(sent) = note {
             let _ = orders.send(pong(sent));
+            heard_ns.store(now().0, Relaxed);
         }
         post(Input::Note(note))?;
     }

@@ -19,8 +19,6 @@ use crate::{Error, Run};
 
 /// How late a busy machine may be in waking a rank, or in applying an event.
 const SLACK: Duration = Duration::from_millis(100);
-/// A machine that is unheard for this long is taken to be cut off.
-const SILENCE: Duration = Duration::from_secs(3);
 /// How long a stuck job waits for a person to end what a person began.
 const HUMAN_PATIENCE: Duration = Duration::from_secs(120);
 /// No repair is worth a longer wait than a reload.
@@ -217,7 +215,8 @@ impl<'a> Stage<'a> {
             .lost
             .get(&machine)
             .map(|&mishap| self.mishaps[mishap].event.kind);
-        if kind == Some(Kind::Partition) || kind.is_some() && matches!(note, Note::Up) {
+        let is_heard = kind == Some(Kind::Partition) && !self.roster.is_silent(machine);
+        if is_heard || kind.is_some() && matches!(note, Note::Up) {
             self.regain(machine);
         }
         match note {
@@ -351,11 +350,7 @@ impl<'a> Stage<'a> {
     }
 
     pub fn notice_silence(&mut self) {
-        let is_silent = |&machine: &u32| {
-            machine != 0
-                && !self.is_lost(machine)
-                && now() - self.roster.heard_at(machine) > SILENCE
-        };
+        let is_silent = |&machine: &u32| !self.is_lost(machine) && self.roster.is_silent(machine);
         for machine in Vec::from_iter(self.roster.present().filter(is_silent)) {
             self.mark_lost(machine, Kind::Partition, "has fallen silent");
         }

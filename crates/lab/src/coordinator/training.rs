@@ -16,7 +16,7 @@ use crate::barrier::{Barrier, Gate, Position, Turn};
 use crate::protocol::{Cue, Exit, Order, Word};
 
 /// How long the ranks may take to start and join.
-const START_PATIENCE: Duration = Duration::from_secs(180);
+const START_PATIENCE: Duration = Duration::from_secs(120);
 /// How long one round of chores may take.
 const CHORE_PATIENCE: Duration = Duration::from_secs(600);
 /// A job is stuck once it has had the time to fail this many attempts in a row, and this much more.
@@ -135,10 +135,9 @@ impl Training {
                 _ => Duration::ZERO,
             });
         let gap = job.compute + job.jitter + straggles.sum::<Duration>();
-        let patience = match self.barrier.opened().map(|opened| opened.gate) {
-            None => START_PATIENCE,
-            Some(Gate::Quiet) => CHORE_PATIENCE,
-            Some(_) => {
+        let patience = match self.barrier.opened()?.gate {
+            Gate::Quiet => CHORE_PATIENCE,
+            _ => {
                 let scalars = job.deadline.saturating_mul(job.scalars.len() as u32);
                 ATTEMPTS * (gap + job.deadline) + scalars + RECOVERY_PATIENCE
             }
@@ -187,9 +186,14 @@ impl Job for Training {
         while let Some(position) = self.due(stage) {
             self.open(stage, position);
             if position.gate == Gate::Ready && position.turn.step >= stage.scenario.job.steps {
-                return Some(Ok(()));
+                return Some(Ending::Finished);
             }
         }
-        self.crash.take().or_else(|| self.stuck(stage)).map(Err)
+        if !stage.has_started() && now() - self.advanced_at > START_PATIENCE {
+            self.crash = Some(format!(
+                "the ranks were not ready after {START_PATIENCE:?}; is the machine overloaded?"
+            ));
+        }
+        (self.crash.take().map(Ending::Broken)).or_else(|| self.stuck(stage).map(Ending::Failed))
     }
 }
