@@ -24,7 +24,8 @@ pub struct Ticket(pub u64);
 
 /// The caller's memory, which the engine holds from a request until its completion.
 ///
-/// Input and output may overlap: the output is written only after the call has committed.
+/// Input and output may overlap: the output is written only after the call has committed. The input
+/// must stay at one address, since other ranks of the server may read it there.
 pub trait Buffers: Any + Send {
     /// What this rank contributes.
     fn input(&self) -> &[u8];

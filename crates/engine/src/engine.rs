@@ -11,7 +11,8 @@ use crate::group::{Allowance, Group, Roster};
 use crate::links::{Links, Origin};
 use crate::mail::Letter;
 use crate::{
-    Append, Completion, Config, Detour, Error, Event, Gauges, GroupId, Request, Snapshot, Ticket,
+    Append, Completion, Config, Detour, Error, Event, GroupId, Neighbours, Request, Snapshot,
+    Ticket,
 };
 
 /// What one turn may copy or fold for each communicator, so that the NIC is never left for long.
@@ -27,6 +28,7 @@ const GOODBYE_GRACE: Duration = Duration::from_millis(200);
 pub struct Engine {
     config: Config,
     heap: Arc<dyn Heap>,
+    neighbours: Arc<dyn Neighbours>,
     links: Links,
     groups: BTreeMap<GroupId, Group>,
     /// Letters for communicators that other members have opened first.
@@ -44,7 +46,12 @@ pub struct Engine {
 
 impl Engine {
     /// An engine that knows nothing yet. The driver must feed it the log from the first entry.
-    pub fn new(config: Config, heap: Arc<dyn Heap>, gauges: Arc<dyn Gauges>, now: Time) -> Self {
+    pub fn new(
+        config: Config,
+        heap: Arc<dyn Heap>,
+        neighbours: Arc<dyn Neighbours>,
+        now: Time,
+    ) -> Self {
         let Config {
             rank, incarnation, ..
         } = config;
@@ -52,6 +59,7 @@ impl Engine {
             Roster::world(&config.layout, rank),
             &config,
             Arc::clone(&heap),
+            Arc::clone(&neighbours),
         );
         let mut effects = Effects {
             now,
@@ -61,9 +69,10 @@ impl Engine {
             .entries
             .extend((incarnation > 0).then_some(Entry::Replaced { rank, incarnation }));
         Self {
-            links: Links::new(&config, Arc::clone(&heap), gauges, now),
+            links: Links::new(&config, Arc::clone(&heap), Arc::clone(&neighbours), now),
             config,
             heap,
+            neighbours,
             groups: BTreeMap::from([(GroupId::WORLD, world)]),
             unopened: Vec::new(),
             log: Vec::new(),
@@ -91,6 +100,7 @@ impl Engine {
                 roster.map_err(Error::Invalid)?,
                 &self.config,
                 Arc::clone(&self.heap),
+                Arc::clone(&self.neighbours),
             );
             for entry in &self.log {
                 group.handle_entry(entry, &mut self.effects);

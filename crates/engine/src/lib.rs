@@ -21,6 +21,7 @@ mod group;
 mod health;
 mod links;
 mod mail;
+mod neighbours;
 mod nic;
 pub mod outcome;
 
@@ -31,4 +32,4 @@ pub use entry::Append;
 pub use event::{Event, GroupSnapshot, Snapshot};
 pub use graywire_transport::{Block, HEAD_BYTES, Heap, Message, PrivateHeap};
 pub use group::settling_margin;
-pub use mail::Gauges;
+pub use neighbours::Neighbours;

@@ -12,7 +12,7 @@ use crate::entry::encode;
 use crate::health::Health;
 use crate::mail::{Letter, Mail, Note, Source};
 use crate::nic::Nic;
-use crate::{Config, Event, Gauges, GroupId, gossip};
+use crate::{Config, Event, GroupId, Neighbours, gossip};
 
 /// Where verdicts came from, which decides who has to be told.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,12 +33,17 @@ pub(crate) struct Links {
 }
 
 impl Links {
-    pub fn new(config: &Config, heap: Arc<dyn Heap>, gauges: Arc<dyn Gauges>, now: Time) -> Self {
+    pub fn new(
+        config: &Config,
+        heap: Arc<dyn Heap>,
+        neighbours: Arc<dyn Neighbours>,
+        now: Time,
+    ) -> Self {
         Self {
             rank: config.rank,
             layout: Arc::clone(&config.layout),
             nic: Nic::new(config, heap, now),
-            mail: Mail::new(config, gauges),
+            mail: Mail::new(config, neighbours),
             health: Health::new(Arc::clone(&config.layout)),
             changed: false,
         }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use graywire_engine::{Append, Block, Completion, Engine, Gauges, GroupId, Heap, Message};
+use graywire_engine::{Append, Block, Completion, Engine, GroupId, Heap, Message, Neighbours};
 use graywire_judge::{Entry, Observation};
 use graywire_scenario::Milestone;
 use graywire_wire::frame::MAX_OVERHEAD_BYTES;
@@ -63,7 +63,7 @@ pub(crate) struct Host {
     pub to_leaf: Batch,
     /// The histories of earlier processes, by workload.
     entries: Vec<Vec<Entry>>,
-    gauges: Arc<dyn Gauges>,
+    gauges: Arc<dyn Neighbours>,
     process: Option<Process>,
 }
 
@@ -77,7 +77,12 @@ impl Heap for DirtyHeap {
 }
 
 impl Host {
-    pub fn new(setup: &Setup, rank: Rank, gauges: Arc<dyn Gauges>, output: &mut Output) -> Self {
+    pub fn new(
+        setup: &Setup,
+        rank: Rank,
+        gauges: Arc<dyn Neighbours>,
+        output: &mut Output,
+    ) -> Self {
         let mut host = Self {
             rank,
             incarnation: 0,

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use fastrand::Rng;
-use graywire_engine::Gauges;
+use graywire_engine::Neighbours;
 use graywire_wire::{Rank, Time};
 
 use crate::host::{Host, Input, Output};
@@ -31,12 +31,12 @@ struct Backlogs {
     all: Arc<[AtomicU64]>,
 }
 
-impl Gauges for Backlogs {
-    fn publish(&self, bytes: u64) {
+impl Neighbours for Backlogs {
+    fn publish_backlog(&self, bytes: u64) {
         self.all[self.own].store(bytes, Ordering::Relaxed);
     }
 
-    fn read(&self, peer: Rank) -> u64 {
+    fn backlog_of(&self, peer: Rank) -> u64 {
         self.all[peer as usize % self.all.len()].load(Ordering::Relaxed)
     }
 }

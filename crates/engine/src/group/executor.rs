@@ -1,21 +1,22 @@
 //! Runs one epoch's collectives side by side, and bounds what they have in flight.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use graywire_plan::{Action, Input, Member, Pace, Planner};
-use graywire_transport::Heap;
 use graywire_wire::Time;
 use rustc_hash::FxHashMap;
 
+use super::Kit;
+use super::offer::{LEAST_OFFERED_BYTES, Lease};
 use super::reserve::Reserve;
-use super::roster::Pen;
-use super::run::{Arrival, Piece, Run};
+use super::roster::{Pen, Roster};
+use super::run::{Arrival, Halt, Piece, Run};
+use crate::entry::encode;
 use crate::mail::{Label, Note};
 use crate::outcome::Stamp;
-use crate::{Buffers, Call, Network, Ticket};
+use crate::{Buffers, Call, Ticket};
 
 /// A call whose outcome is not known yet.
 pub(super) struct Pending {
@@ -24,11 +25,11 @@ pub(super) struct Pending {
     pub stamp: Stamp,
     /// The label for errors.
     pub step: u64,
-    pub buffers: Box<dyn Buffers>,
     pub called_at: Time,
     pub deadline: Duration,
-    /// `None` until it has been planned.
+    /// `None` until it has been planned. It comes before the buffers, so that its lease ends first.
     pub run: Option<Run>,
+    pub buffers: Box<dyn Buffers>,
 }
 
 /// What the outcome protocol must hear of.
@@ -47,7 +48,7 @@ pub(crate) struct Allowance {
 }
 
 pub(super) struct Executor {
-    heap: Arc<dyn Heap>,
+    kit: Kit,
     staging_bytes: usize,
     /// The number of the first of `pending`.
     first: u64,
@@ -55,19 +56,26 @@ pub(super) struct Executor {
     /// The numbers below this have been planned.
     planned: u64,
     /// Pieces of collectives that this member has not planned yet.
-    early: BTreeMap<u64, Vec<(Member, Label, Bytes)>>,
+    early: BTreeMap<u64, Vec<(Member, Note, Bytes)>>,
     /// Bytes staged for each local peer and not yet credited.
     staged: FxHashMap<Member, usize>,
     /// Bytes of each local peer's that have been used and not yet credited.
     owed: BTreeMap<Member, usize>,
+    /// The local peers that take offers.
+    readers: BTreeSet<Member>,
+    /// Where offered slices are fetched to.
+    scratch: Vec<u8>,
     reserve: Reserve,
     progress: VecDeque<Progress>,
 }
 
 impl Executor {
-    pub fn new(heap: Arc<dyn Heap>, network: &Network) -> Self {
+    pub fn new(kit: Kit) -> Self {
+        let network = kit.network;
         Self {
-            heap,
+            kit,
+            readers: BTreeSet::new(),
+            scratch: Vec::new(),
             staging_bytes: network.staging_bytes(),
             reserve: Reserve::new(network.reserve_bytes()),
             first: 1,
@@ -122,53 +130,95 @@ impl Executor {
             &pending.call
         };
         let tasks = planner.plan(pen.roster.me, &call.shape(pen.roster, number));
-        if tasks.is_empty() {
+        let run = pending
+            .run
+            .insert(Run::new(tasks, call.reduction(pen.roster)));
+        let (input, signature) = (pending.buffers.input(), pending.stamp.signature);
+        if !self.readers.is_empty()
+            && input.len() >= LEAST_OFFERED_BYTES
+            && self.kit.neighbours.is_readable(input)
+        {
+            let name = (pen.roster.id, pen.epoch, number, pen.roster.me);
+            let lease = Lease::new(self.kit.key.tag("lease", &[&encode(&name)]));
+            for (peer, offer) in run.offer(input, lease, &self.readers) {
+                pen.send(
+                    peer,
+                    Note::Offer { number, signature },
+                    encode(&offer).into(),
+                );
+            }
+        }
+        if run.is_finished() {
             self.progress
                 .push_back(Progress::Held(number, pending.stamp));
         }
-        pending.run = Some(Run::new(tasks, call.reduction(pen.roster)));
         self.planned += 1;
-        for (from, label, bytes) in self.early.remove(&number).unwrap_or_default() {
-            self.handle_piece(from, label, bytes, pen);
+        for (from, note, body) in self.early.remove(&number).unwrap_or_default() {
+            self.handle_data(from, note, body, pen);
         }
     }
 
-    pub fn handle_piece(&mut self, from: Member, label: Label, bytes: Bytes, pen: &mut Pen<'_>) {
-        if label.number >= self.planned {
+    /// Takes a piece or an offer.
+    pub fn handle_data(&mut self, from: Member, note: Note, body: Bytes, pen: &mut Pen<'_>) {
+        let (Note::Piece(Label {
+            number, signature, ..
+        })
+        | Note::Offer { number, signature }) = note
+        else {
+            return;
+        };
+        if number >= self.planned {
             return self
                 .early
-                .entry(label.number)
+                .entry(number)
                 .or_default()
-                .push((from, label, bytes));
+                .push((from, note, body));
         }
-        let index = label.number.checked_sub(self.first);
+        let index = number.checked_sub(self.first);
         let arrival = match index.and_then(|index| self.pending.get_mut(index as usize)) {
             Some(Pending {
                 stamp,
                 run: Some(run),
                 ..
-            }) if stamp.signature == label.signature => {
-                let staged_by = label.staged.then_some(from);
-                run.accept(
+            }) if stamp.signature == signature => match note {
+                Note::Piece(Label {
+                    tag,
+                    partial,
+                    staged,
+                    ..
+                }) => run.accept(
                     from,
-                    label.tag,
+                    tag,
                     Piece {
-                        bytes,
-                        partial: label.partial,
-                        staged_by,
+                        bytes: body,
+                        partial,
+                        staged_by: staged.then_some(from),
                     },
-                )
-            }
+                ),
+                _ => run.accept_offer(from, pen.roster.rank_of(from), &body),
+            },
             Some(_) => Arrival::Foreign,
             None => Arrival::Duplicate,
         };
         match arrival {
             Arrival::Accepted => {}
             Arrival::Duplicate => pen.effects.stale_letters += 1,
-            Arrival::Foreign => self
-                .progress
-                .push_back(Progress::Misfit(label.number, from)),
+            Arrival::Foreign => self.progress.push_back(Progress::Misfit(number, from)),
         }
+    }
+
+    /// Tells the local peers whose memory this rank can read that they need not stage for it.
+    pub fn announce_reading(&self, pen: &mut Pen<'_>) {
+        let Roster { layout, me, .. } = pen.roster;
+        for &peer in layout.members_of(layout.server_of(*me)) {
+            if peer != *me && self.kit.neighbours.can_read(pen.roster.rank_of(peer)) {
+                pen.say(peer, Note::Reader);
+            }
+        }
+    }
+
+    pub fn handle_reader(&mut self, from: Member) {
+        self.readers.insert(from);
     }
 
     pub fn handle_credit(&mut self, from: Member, bytes: u64) {
@@ -242,8 +292,11 @@ impl Executor {
         } else {
             buffers.input()
         };
-        let Ok((task, piece)) = run.execute(pace, input, &*self.heap, repay) else {
-            return self.progress.push_back(Progress::Misfit(number, me));
+        let (task, piece) = match run.execute(pace, input, &self.kit, &mut self.scratch, repay) {
+            Ok(done) => done,
+            Err(Halt::Malformed) => return self.progress.push_back(Progress::Misfit(number, me)),
+            // Its owner has died or given up, and either will end the epoch.
+            Err(Halt::Withdrawn) => return,
         };
 
         let length = piece.bytes.len();

@@ -4,7 +4,7 @@
 //!
 //! | Part | Concern |
 //! |---|---|
-//! | [`executor`], [`run`], [`reserve`] | Moving and folding a collective's pieces |
+//! | [`executor`], [`run`], [`offer`], [`reserve`] | Moving and folding a collective's pieces |
 //! | [`replan`] | Which plan a collective runs |
 //! | [`crate::outcome`] | Whether it committed |
 //! | [`settlement`], [`timing`] | When to end an epoch |
@@ -16,6 +16,7 @@ mod blame;
 mod executor;
 mod inbox;
 mod landing;
+mod offer;
 mod replan;
 mod requests;
 mod reserve;
@@ -47,11 +48,13 @@ use crate::effects::Effects;
 use crate::entry::{Complaint, Entry, Motion};
 use crate::mail::{Letter, Note};
 use crate::outcome::{Fact, Output, Participant, Record, Standing, Tree};
-use crate::{Cause, Config, Event, GroupSnapshot, Network};
+use crate::{Cause, Config, Event, GroupSnapshot, Neighbours, Network};
 
 /// What every epoch is built from.
+#[derive(Clone)]
 struct Kit {
     heap: Arc<dyn Heap>,
+    neighbours: Arc<dyn Neighbours>,
     key: Key,
     options: Options,
     network: Network,
@@ -72,7 +75,7 @@ impl Epoch {
         Self {
             number: participant.ledger().epoch(),
             first_seq: participant.ledger().earlier_collectives(),
-            executor: Executor::new(Arc::clone(&kit.heap), &kit.network),
+            executor: Executor::new(kit.clone()),
             replan: Replan::new(Arc::clone(&roster.layout), kit.options),
             settlement: Settlement::default(),
         }
@@ -104,13 +107,19 @@ pub(crate) struct Group {
 }
 
 impl Group {
-    pub fn new(roster: Roster, config: &Config, heap: Arc<dyn Heap>) -> Self {
+    pub fn new(
+        roster: Roster,
+        config: &Config,
+        heap: Arc<dyn Heap>,
+        neighbours: Arc<dyn Neighbours>,
+    ) -> Self {
         let options = Options {
             schedule: config.policy.schedule,
             piece_bytes: config.network.piece_bytes(),
         };
         let kit = Kit {
             heap,
+            neighbours,
             key: config.key,
             options,
             network: config.network,
@@ -172,7 +181,10 @@ impl Group {
             effects,
         };
         match letter.note {
-            Note::Piece(label) => executor.handle_piece(from, label, letter.body, pen),
+            Note::Piece(_) | Note::Offer { .. } => {
+                executor.handle_data(from, letter.note, letter.body, pen)
+            }
+            Note::Reader => executor.handle_reader(from),
             Note::Credit(bytes) => executor.handle_credit(from, bytes),
             Note::Ballot(ballot) => self.participant.handle_ballot(from, letter.epoch, ballot),
             Note::Answer(called) => settlement.roll_call.handle_answer(from, called),

@@ -110,6 +110,12 @@ impl Group {
 
     pub(super) fn finish_joining(&mut self, effects: &mut Effects) {
         self.next_step = self.epoch.first_seq;
+        let pen = &mut Pen {
+            roster: &self.roster,
+            epoch: self.epoch.number,
+            effects,
+        };
+        self.epoch.executor.announce_reading(pen);
         self.inbox.join_epoch(self.epoch.number);
         effects.report(Event::Joined {
             group: self.roster.id,

@@ -1,13 +1,17 @@
 //! One collective's dataflow graph, in progress at one member.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use graywire_plan::{Action, Input, Member, Pace, Task};
 use graywire_sum::{Malformed, Operand, Reduction};
 use graywire_transport::Heap;
+use graywire_wire::Rank;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+
+use super::Kit;
+use super::offer::{LEAST_OFFERED_BYTES, Lease, Offer, Offered};
 
 /// A task's product.
 #[derive(Clone)]
@@ -29,7 +33,7 @@ impl Piece {
 }
 
 /// What became of a piece that arrived.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Arrival {
     Accepted,
     Duplicate,
@@ -37,9 +41,23 @@ pub(super) enum Arrival {
     Foreign,
 }
 
+/// Why a task could not run. Its collective will never finish here.
+pub(super) enum Halt {
+    Malformed,
+    /// A peer no longer stands by the input that it offered.
+    Withdrawn,
+}
+
+impl From<Malformed> for Halt {
+    fn from(_: Malformed) -> Self {
+        Self::Malformed
+    }
+}
+
 enum Slot {
     Awaited,
     Filled(Piece),
+    Offered(Offered),
     Used,
 }
 
@@ -53,6 +71,7 @@ pub(super) struct Run {
     /// For each pace, the tasks that come next: all the paced ones in order, and the free that are ready.
     queues: [VecDeque<usize>; 3],
     unfinished: usize,
+    lease: Option<Lease>,
     /// The result so far, by byte offset in the output.
     pub kept: Vec<(usize, Bytes)>,
 }
@@ -80,6 +99,7 @@ impl Run {
             slots,
             missing,
             queues,
+            lease: None,
             kept: Vec::new(),
         }
     }
@@ -88,7 +108,71 @@ impl Run {
         self.unfinished == 0
     }
 
+    /// Finishes at once the tasks that would stage for `readers`, by making them offers.
+    pub fn offer(
+        &mut self,
+        input: &[u8],
+        lease: Lease,
+        readers: &BTreeSet<Member>,
+    ) -> BTreeMap<Member, Offer> {
+        let (guard, element_bytes) = (
+            self.lease.insert(lease).guard(),
+            self.reduction.dtype.bytes(),
+        );
+        let mut offers = BTreeMap::new();
+        self.queues[Pace::Stage as usize].retain(|&index| {
+            let task = &self.tasks[index];
+            let ([Input::Own(first)], [peer]) = (task.inputs.as_slice(), task.to.as_slice()) else {
+                return true;
+            };
+            let bytes = task.elements * element_bytes;
+            if bytes < LEAST_OFFERED_BYTES || !readers.contains(peer) || task.keep.is_some() {
+                return true;
+            }
+            let address = input[first * element_bytes..][..bytes].as_ptr() as u64;
+            let offer = offers.entry(*peer).or_insert(Offer {
+                guard,
+                slices: Vec::new(),
+            });
+            offer.slices.push((task.tag, address, bytes));
+            self.unfinished -= 1;
+            false
+        });
+        offers
+    }
+
     pub fn accept(&mut self, from: Member, tag: u32, piece: Piece) -> Arrival {
+        let plain_bytes = (!piece.partial).then_some(piece.bytes.len());
+        self.fill(from, tag, plain_bytes, Slot::Filled(piece))
+    }
+
+    pub fn accept_offer(&mut self, from: Member, owner: Rank, body: &[u8]) -> Arrival {
+        let Ok(Offer { guard, slices }) = postcard::from_bytes(body) else {
+            return Arrival::Foreign;
+        };
+        let arrivals = slices.into_iter().map(|(tag, address, bytes)| {
+            self.fill(
+                from,
+                tag,
+                Some(bytes),
+                Slot::Offered(Offered {
+                    owner,
+                    address,
+                    guard,
+                }),
+            )
+        });
+        arrivals.max().unwrap_or(Arrival::Foreign)
+    }
+
+    /// `plain_bytes` is the length of the contents, unless they are a partial sum.
+    fn fill(
+        &mut self,
+        from: Member,
+        tag: u32,
+        plain_bytes: Option<usize>,
+        contents: Slot,
+    ) -> Arrival {
         let Some((index, slot)) = self.slots.get_mut(&(from, tag)) else {
             return Arrival::Foreign;
         };
@@ -96,14 +180,14 @@ impl Run {
         if !matches!(slot, Slot::Awaited) {
             return Arrival::Duplicate;
         }
-        let fits = match piece.partial {
-            true => task.keep.is_none() || task.action != Action::Copy,
-            false => piece.bytes.len() == task.elements * self.reduction.dtype.bytes(),
+        let fits = match plain_bytes {
+            None => task.keep.is_none() || task.action != Action::Copy,
+            Some(bytes) => bytes == task.elements * self.reduction.dtype.bytes(),
         };
         if !fits {
             return Arrival::Foreign;
         }
-        *slot = Slot::Filled(piece);
+        *slot = contents;
         self.missing[*index] -= 1;
         if self.missing[*index] == 0 && task.pace == Pace::Free {
             self.queues[Pace::Free as usize].push_back(*index);
@@ -122,22 +206,48 @@ impl Run {
         &mut self,
         pace: Pace,
         input: &[u8],
-        heap: &dyn Heap,
+        kit: &Kit,
+        scratch: &mut Vec<u8>,
         mut used: impl FnMut(&Piece),
-    ) -> Result<(&Task, Piece), Malformed> {
+    ) -> Result<(&Task, Piece), Halt> {
         let task = &self.tasks[self.queues[pace as usize].pop_front().ok_or(Malformed)?];
         let element_bytes = self.reduction.dtype.bytes();
-        let operands = task.inputs.iter().map(|source| match *source {
-            Input::Own(first) => input
-                .get(first * element_bytes..(first + task.elements) * element_bytes)
-                .map(Operand::Raw),
-            Input::Piece { from, tag } => match self.slots.get(&(from, tag)) {
-                Some((_, Slot::Filled(piece))) => Some(piece.operand()),
-                _ => None,
-            },
-        });
-        let operands: SmallVec<[_; 16]> = operands.collect::<Option<_>>().ok_or(Malformed)?;
-        let mut product = make(task, &operands, &self.reduction, heap)?;
+        let bytes = task.elements * element_bytes;
+        scratch.resize(scratch.len().max(task.inputs.len() * bytes), 0);
+        let operands = task
+            .inputs
+            .iter()
+            .zip(scratch.chunks_mut(bytes))
+            .map(|(source, room)| {
+                let (from, tag) = match *source {
+                    Input::Own(first) => {
+                        let own = input
+                            .get(first * element_bytes..)
+                            .and_then(|rest| rest.get(..bytes));
+                        return own.map(Operand::Raw).ok_or(Halt::Malformed);
+                    }
+                    Input::Piece { from, tag } => (from, tag),
+                };
+                match self.slots.get(&(from, tag)) {
+                    Some((_, Slot::Filled(piece))) => Ok(piece.operand()),
+                    Some((_, Slot::Offered(slice))) => slice
+                        .fetch(&*kit.neighbours, room)
+                        .then_some(Operand::Raw(room))
+                        .ok_or(Halt::Withdrawn),
+                    _ => Err(Halt::Malformed),
+                }
+            });
+        let operands: SmallVec<[_; 16]> = operands.collect::<Result<_, _>>()?;
+        let is_passed_on = |source: &Input| match *source {
+            Input::Piece { from, tag } => {
+                matches!(self.slots.get(&(from, tag)), Some((_, Slot::Filled(_))))
+            }
+            Input::Own(_) => false,
+        };
+        let mut product = match task.action {
+            Action::Copy if task.inputs.iter().all(is_passed_on) => None,
+            _ => Some(make(task, &operands, &self.reduction, &*kit.heap)?),
+        };
         drop(operands);
 
         for source in &task.inputs {
@@ -166,21 +276,21 @@ impl Run {
     }
 }
 
-/// The task's new bytes and whether they are a partial, or `None` if it passes on a piece as it is.
+/// The task's new bytes, and whether they are a partial.
 fn make(
     task: &Task,
     operands: &[Operand<'_>],
     reduction: &Reduction,
     heap: &dyn Heap,
-) -> Result<Option<(Bytes, bool)>, Malformed> {
+) -> Result<(Bytes, bool), Malformed> {
     let native_bytes = task.elements * reduction.dtype.bytes();
-    match (task.action, task.inputs.as_slice(), operands) {
-        (Action::Copy, [Input::Own(_)], [Operand::Raw(own)]) => Ok(Some((share(own, heap), false))),
-        (Action::Copy, ..) => Ok(None),
+    match (task.action, operands) {
+        (Action::Copy, [Operand::Raw(plain)]) => Ok((share(plain, heap), false)),
+        (Action::Copy, _) => Err(Malformed),
         (Action::Finish, ..) => {
             let mut block = heap.allocate(native_bytes);
             reduction.finish(operands, (*block).as_mut())?;
-            Ok(Some((block.freeze(native_bytes), false)))
+            Ok((block.freeze(native_bytes), false))
         }
         (Action::Combine, ..) => {
             // A second try costs a whole fold, so leave room for data that is wider than usual.
@@ -191,7 +301,7 @@ fn make(
                 let mut block = heap.allocate(room);
                 let length = reduction.combine(operands, task.elements, (*block).as_mut())?;
                 if length <= room {
-                    return Ok(Some((block.freeze(length), true)));
+                    return Ok((block.freeze(length), true));
                 }
                 room = length;
             }

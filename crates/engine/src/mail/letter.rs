@@ -26,6 +26,13 @@ pub(crate) struct Letter {
 pub(crate) enum Note {
     /// The body is a task's piece.
     Piece(Label),
+    /// The sender can read the receiver's memory, and so takes offers.
+    Reader,
+    /// The body says where this call's staged pieces lie in the sender's memory.
+    Offer {
+        number: u64,
+        signature: u64,
+    },
     /// The receiver may stage this many more bytes.
     Credit(u64),
     Ballot(Ballot),
@@ -144,6 +151,8 @@ impl Note {
                 total_bytes,
             ),
             Self::Verdicts => (9, 0, 0, 0),
+            Self::Reader => (13, 0, 0, 0),
+            Self::Offer { number, signature } => (14, 0, number, signature),
             Self::Piece(label) => {
                 let flags = (u8::from(label.partial) * PARTIAL) | (u8::from(label.staged) * STAGED);
                 (PIECE | flags, label.tag, label.number, label.signature)
@@ -183,6 +192,11 @@ impl Note {
                 total_bytes: second,
             }),
             9 => Self::Verdicts,
+            13 => Self::Reader,
+            14 => Self::Offer {
+                number: first,
+                signature: second,
+            },
             _ if code & !(PARTIAL | STAGED) == PIECE => Self::Piece(Label {
                 number: first,
                 signature: second,

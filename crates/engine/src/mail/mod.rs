@@ -19,10 +19,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::letter::Errand;
 pub(crate) use self::letter::{Fragment, Label, Letter, Note, Round};
-pub use self::route::Gauges;
 use self::route::{Path, Router};
 use crate::health::Health;
-use crate::{Config, GroupId};
+use crate::{Config, GroupId, Neighbours};
 
 pub(crate) struct Mail {
     rank: Rank,
@@ -51,11 +50,11 @@ pub(crate) enum Source {
 }
 
 impl Mail {
-    pub fn new(config: &Config, gauges: Arc<dyn Gauges>) -> Self {
+    pub fn new(config: &Config, neighbours: Arc<dyn Neighbours>) -> Self {
         Self {
             rank: config.rank,
             layout: Arc::clone(&config.layout),
-            router: Router::new(config, gauges),
+            router: Router::new(config, neighbours),
             // A courier may still answer this rank's previous process.
             next_token: u64::from(config.incarnation) << 44,
             unacknowledged: FxHashMap::default(),

@@ -7,15 +7,7 @@ use graywire_wire::Rank;
 use rustc_hash::FxHashMap;
 
 use crate::health::Health;
-use crate::{Config, Detour, Striping};
-
-/// How long the queues of a server's NICs are. Readings may be stale; they only steer.
-pub trait Gauges: Send + Sync {
-    /// Publishes this NIC's backlog.
-    fn publish(&self, bytes: u64);
-    /// The backlog that a rank of this server last published.
-    fn read(&self, peer: Rank) -> u64;
-}
+use crate::{Config, Detour, Neighbours, Striping};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Path {
@@ -32,7 +24,7 @@ impl Path {
 pub(super) struct Router {
     rank: Rank,
     layout: Arc<Layout>,
-    gauges: Arc<dyn Gauges>,
+    neighbours: Arc<dyn Neighbours>,
     cross_rail: bool,
     detour: Detour,
     /// The backlog beyond which this NIC sheds work, unless striping is static.
@@ -42,12 +34,12 @@ pub(super) struct Router {
 }
 
 impl Router {
-    pub fn new(config: &Config, gauges: Arc<dyn Gauges>) -> Self {
+    pub fn new(config: &Config, neighbours: Arc<dyn Neighbours>) -> Self {
         let dynamic = config.policy.striping == Striping::Dynamic;
         Self {
             rank: config.rank,
             layout: Arc::clone(&config.layout),
-            gauges,
+            neighbours,
             cross_rail: config.network.cross_rail,
             detour: config.policy.detour,
             // An unpaced NIC waits on the processor, and a peer's would do no better.
@@ -58,7 +50,7 @@ impl Router {
     }
 
     pub fn publish(&self, backlog_bytes: usize) {
-        self.gauges.publish(backlog_bytes as u64);
+        self.neighbours.publish_backlog(backlog_bytes as u64);
     }
 
     /// Forgets past shares, which would send everything to a NIC that has just returned.
@@ -97,7 +89,7 @@ impl Router {
             if self.shed_bytes.is_none_or(|limit| backlog < limit) {
                 return home;
             }
-            let is_ahead = |out| out != self.rank && self.gauges.read(out) < backlog / 4;
+            let is_ahead = |out| out != self.rank && self.neighbours.backlog_of(out) < backlog / 4;
             self.pick(rails().filter(|path| is_ahead(path.out)), health)
         } else {
             // A whole rail is the shortest way round, and its flows are already up to speed.

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use graywire_engine::{Done, Error, GroupId, Request, Ticket, settling_margin};
+use graywire_engine::{Done, Error, Event, GroupId, Request, Ticket, settling_margin};
 use graywire_plan::Collective;
 use graywire_wire::Rank;
 
@@ -165,6 +165,31 @@ fn a_rank_that_gives_up_is_fenced_and_the_rest_fail() {
         "step 0 failed: rank 3 (server 1) abandoned the step",
     );
     assert_recovers(&mut job);
+}
+
+#[test]
+fn input_that_was_handed_back_is_never_folded() {
+    for gives_up in [false, true] {
+        let mut job = Job::new(1, 2);
+        job.store_is_down = true;
+        job.run_for(Duration::from_millis(1));
+        job.all_reduce(1, 100 * N);
+        job.run_for(Duration::from_millis(1));
+        job.set_paused(1, true);
+        job.all_reduce(0, 100 * N);
+        job.run_for(Duration::from_millis(1));
+        if gives_up {
+            let now = job.now;
+            job.engine(0).abandon(now, GroupId::WORLD);
+        }
+        job.set_paused(1, false);
+        job.run_for(Duration::from_millis(10));
+        let holds = job
+            .events
+            .iter()
+            .any(|seen| matches!(seen, (1, Event::Held { .. })));
+        assert_eq!(holds, !gives_up);
+    }
 }
 
 #[test]

@@ -3,6 +3,8 @@
 
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,12 +17,25 @@ pub const DEADLINE: Duration = Duration::from_secs(2);
 const WIRE: Duration = Duration::from_micros(100);
 const STORE: Duration = Duration::from_millis(2);
 
-struct NoGauges;
+/// All ranks are in this process, so they read each other as a debugger would.
+struct SameProcess(Option<File>);
 
-impl Gauges for NoGauges {
-    fn publish(&self, _: u64) {}
-    fn read(&self, _: Rank) -> u64 {
+impl Neighbours for SameProcess {
+    fn publish_backlog(&self, _: u64) {}
+    fn backlog_of(&self, _: Rank) -> u64 {
         0
+    }
+    fn can_read(&self, _: Rank) -> bool {
+        self.0.is_some()
+    }
+    fn is_readable(&self, _: &[u8]) -> bool {
+        true
+    }
+    fn read(&self, _: Rank, address: u64, out: &mut [u8], guard: u64) -> Option<u64> {
+        let (memory, mut word) = (self.0.as_ref()?, [0; 8]);
+        memory.read_exact_at(out, address).ok()?;
+        memory.read_exact_at(&mut word, guard).ok()?;
+        Some(u64::from_ne_bytes(word))
     }
 }
 
@@ -45,6 +60,8 @@ pub struct Job {
     log: Vec<(Time, Append)>,
     /// Writes asked of the store, repeats included.
     pub appends: usize,
+    /// Loses every write to the store.
+    pub store_is_down: bool,
     /// Links that lose everything.
     pub dead_links: BTreeSet<Rank>,
     /// Loses the messages within a server, from and to these ranks.
@@ -120,6 +137,7 @@ impl Job {
             incarnations: vec![0; (servers * nics) as usize],
             log: Vec::new(),
             appends: 0,
+            store_is_down: false,
             dead_links: BTreeSet::new(),
             muted: BTreeSet::new(),
             events: Vec::new(),
@@ -142,7 +160,14 @@ impl Job {
             incarnation,
             ..self.config.clone()
         };
-        let engine = Engine::new(config, Arc::new(PrivateHeap), Arc::new(NoGauges), self.now);
+        // Only some ranks can read their peers, so that offers and staging are mixed.
+        let memory = (rank % 64 == 1).then(|| File::open("/proc/self/mem").unwrap());
+        let engine = Engine::new(
+            config,
+            Arc::new(PrivateHeap),
+            Arc::new(SameProcess(memory)),
+            self.now,
+        );
         let inbox = VecDeque::new();
         self.processes[rank as usize] = Some(Process {
             engine,
@@ -287,7 +312,7 @@ impl Job {
         }
         while let Some(append) = engine.poll_append() {
             self.appends += 1;
-            if self.log.iter().all(|(_, entry)| entry.key != append.key) {
+            if !self.store_is_down && self.log.iter().all(|(_, entry)| entry.key != append.key) {
                 self.log.push((now + STORE, append));
             }
         }

@@ -297,7 +297,7 @@ impl Member {
             policy: settings.policy,
             network,
         };
-        let engine = Engine::new(config, Arc::new(heap.clone()), peers.gauges(), now());
+        let engine = Engine::new(config, Arc::new(heap.clone()), peers.outlook(), now());
         let (log, size) = (Log::new(rank, &layout), settings.size);
         let parts = Parts {
             engine,

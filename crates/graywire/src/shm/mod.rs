@@ -11,3 +11,4 @@ pub mod heap;
 pub mod lane;
 pub mod mapping;
 pub mod peers;
+pub mod reach;

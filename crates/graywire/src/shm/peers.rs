@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, fence};
 
 use bytes::Bytes;
-use graywire_engine::{Gauges, HEAD_BYTES, Heap, Message};
+use graywire_engine::{HEAD_BYTES, Heap, Message, Neighbours};
 use graywire_wire::Rank;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -23,6 +23,7 @@ use rustc_hash::FxHashMap;
 use super::heap::SharedHeap;
 use super::lane::{Descriptor, Lane, WORDS};
 use super::mapping::Mapping;
+use super::reach::Reach;
 use crate::join::Process;
 
 /// The words at the start of every rank's file, each on a cache line of its own.
@@ -52,11 +53,13 @@ pub struct Link {
     pub mapping: Mapping,
     pub bell: File,
     pub lane: Lane,
+    pub reach: Option<Reach>,
 }
 
 /// The part of a neighbour that lives as long as anything borrowed from it.
 struct Lender {
     mapping: Mapping,
+    reach: Option<Reach>,
     returned: Mutex<Vec<u64>>,
 }
 
@@ -102,14 +105,14 @@ struct Seat {
     waiting: VecDeque<Message>,
 }
 
-/// The backlogs of the server's NICs, each read from its owner's file.
-pub struct SharedGauges {
+/// What the engine may see of its neighbours: their backlogs, from their files, and their inputs.
+pub struct Outlook {
     heap: SharedHeap,
     lenders: Mutex<FxHashMap<Rank, Arc<Lender>>>,
 }
 
-impl Gauges for SharedGauges {
-    fn publish(&self, bytes: u64) {
+impl Neighbours for Outlook {
+    fn publish_backlog(&self, bytes: u64) {
         let gauge = Header::Gauge.of(self.heap.mapping());
         // A store would take the line from every reader's cache even if nothing changed.
         if gauge.load(Relaxed) != bytes {
@@ -117,38 +120,56 @@ impl Gauges for SharedGauges {
         }
     }
 
-    fn read(&self, peer: Rank) -> u64 {
+    fn backlog_of(&self, peer: Rank) -> u64 {
         let lenders = self.lenders.lock();
         lenders
             .get(&peer)
             .map_or(0, |lender| Header::Gauge.of(&lender.mapping).load(Relaxed))
+    }
+
+    fn can_read(&self, peer: Rank) -> bool {
+        self.reach(peer).is_some()
+    }
+
+    fn is_readable(&self, memory: &[u8]) -> bool {
+        Reach::is_readable(memory)
+    }
+
+    fn read(&self, peer: Rank, address: u64, out: &mut [u8], guard: u64) -> Option<u64> {
+        self.reach(peer)?.read(address, out, guard)
+    }
+}
+
+impl Outlook {
+    fn reach(&self, peer: Rank) -> Option<Reach> {
+        self.lenders.lock().get(&peer)?.reach
     }
 }
 
 /// This rank's dealings with the others of its server.
 pub struct Peers {
     heap: SharedHeap,
-    gauges: Arc<SharedGauges>,
+    outlook: Arc<Outlook>,
     seats: FxHashMap<Rank, Seat>,
     neighbours: Vec<Neighbour>,
 }
 
 impl Peers {
     pub fn new(heap: SharedHeap) -> Self {
-        let gauges = Arc::new(SharedGauges {
+        let outlook = Arc::new(Outlook {
             heap: heap.clone(),
             lenders: Mutex::default(),
         });
         Self {
             heap,
-            gauges,
+            outlook,
             seats: FxHashMap::default(),
             neighbours: Vec::new(),
         }
     }
 
-    pub fn gauges(&self) -> Arc<SharedGauges> {
-        self.gauges.clone()
+    pub fn outlook(&self) -> Arc<Outlook> {
+        self.outlook.clone()
     }
 
     /// Learns that a process has taken a rank, so that nothing more goes to its predecessor, and
@@ -166,10 +187,12 @@ impl Peers {
             mapping,
             bell,
             lane,
+            reach,
         } = link;
         self.expect(process);
         let lender = Arc::new(Lender {
             mapping,
+            reach,
             returned: Mutex::default(),
         });
         let mut neighbour = Neighbour {
@@ -185,7 +208,7 @@ impl Peers {
         };
         let seat = self.seats.entry(process.rank).or_default();
         if seat.incarnation == process.incarnation {
-            self.gauges
+            self.outlook
                 .lenders
                 .lock()
                 .insert(process.rank, neighbour.lender.clone());
@@ -207,7 +230,7 @@ impl Peers {
             return false;
         };
         let mut gone = self.neighbours.remove(index);
-        self.gauges
+        self.outlook
             .lenders
             .lock()
             .retain(|_, lender| !Arc::ptr_eq(lender, &gone.lender));

@@ -26,9 +26,11 @@ use crate::shm::heap::{HEADER_BYTES, SharedHeap};
 use crate::shm::lane::{HALF_BYTES, Lane};
 use crate::shm::mapping::Mapping;
 use crate::shm::peers::Link;
+use crate::shm::reach::{self, Reach};
 
-/// Rank, incarnation, the offset of the sender's half of the lane, and proof of the key.
-type Offer = [u64; 4];
+/// Rank, incarnation, the offset of the sender's half of the lane, proof of the key, and the address of
+/// its landmark.
+type Offer = [u64; 5];
 
 /// Where a process takes greetings. It is opened before anyone is told that the process exists.
 pub struct Door {
@@ -141,6 +143,7 @@ impl Neighbours {
             own.incarnation.into(),
             half as u64,
             proof(key, *own, to),
+            reach::admit_siblings(),
         ];
         let files = [self.heap_file.as_raw_fd(), self.bell.as_raw_fd()];
         let (body, rights) = (
@@ -174,7 +177,7 @@ impl Neighbours {
     fn hear(&mut self, socket: &UnixStream, caller: &mut Option<Process>, inbox: &Inbox) -> bool {
         match (read_offer(socket), *caller) {
             (Ok(Some((offer, files))), None) => {
-                *caller = self.admit(offer, files, inbox);
+                *caller = self.admit(socket, offer, files, inbox);
                 caller.is_some()
             }
             (Ok(None) | Err(Errno::ECONNRESET), Some(process)) => {
@@ -187,7 +190,13 @@ impl Neighbours {
         }
     }
 
-    fn admit(&mut self, offer: Offer, files: Vec<OwnedFd>, inbox: &Inbox) -> Option<Process> {
+    fn admit(
+        &mut self,
+        socket: &UnixStream,
+        offer: Offer,
+        files: Vec<OwnedFd>,
+        inbox: &Inbox,
+    ) -> Option<Process> {
         let process = Process {
             rank: offer[0] as Rank,
             incarnation: offer[1] as u32,
@@ -197,7 +206,9 @@ impl Neighbours {
         {
             return None;
         }
-        match self.link(process, offer[2] as usize, files) {
+        let caller = socket::getsockopt(socket, sockopt::PeerCredentials).ok()?;
+        let reach = Reach::probe(caller.pid(), offer[4]);
+        match self.link(process, offer[2] as usize, files, reach) {
             Ok(Some(link)) => inbox.post(Input::Neighbour(link)),
             // It has exited already, as its socket is about to say.
             Ok(None) => {}
@@ -214,6 +225,7 @@ impl Neighbours {
         process: Process,
         theirs: usize,
         files: Vec<OwnedFd>,
+        reach: Option<Reach>,
     ) -> io::Result<Option<Link>> {
         let [heap, bell] = files.try_into().map_err(|_| Errno::EMFILE)?;
         let mapping = Mapping::open(heap)?;
@@ -227,6 +239,7 @@ impl Neighbours {
             mapping,
             bell: bell.into(),
             lane: Lane::new(ours, theirs),
+            reach,
         }))
     }
 }

@@ -25,6 +25,7 @@ fn connect(a: &mut End, b: &mut End) {
         mapping: Mapping::open(to.file.try_clone().unwrap()).unwrap(),
         bell: File::create("/dev/null").unwrap(),
         lane: Lane::new(ours, theirs),
+        reach: None,
     };
     a.peers.connect(link(b, halves[0], halves[1]));
     b.peers.connect(link(a, halves[1], halves[0]));
