@@ -51,7 +51,7 @@ The bound is for independent loss. With runs of 5 the tail falls a little more s
 ### How fast
 
 `cargo run --release -p graywire-link --example detection_times -- 500`: virtual time, 1 KB frames, 1 ms of delay, half the seeds in each
-direction, from onset until another host of the leaf has the verdict. Telling every rank added 4 to 7 ms in whole simulated jobs.
+direction, from onset until another host of the leaf has the verdict. Telling every rank of a sick link added 4 to 7 ms in whole simulated jobs.
 
 | Mbit/s | Fault | Link | Median ms | 99% | Worst | Over 200 ms |
 |--:|---|---|--:|--:|--:|--:|
@@ -136,20 +136,22 @@ keep frames queued after the time that sending them would take, or never once de
 
 ## Returning
 
-Holds are 1, 4, 12, 60 and 255 s, and any further conviction starts the hold again. The last 200 ms or more of a hold are a load test with full-size frames, so a link
+Holds are 1, 4, 12, 60 and 255 s, and any further conviction starts the hold again. The end of a hold, 0.2 to 2 s by the rate, is a load test with full-size frames, so a link
 that fails only under load, or only for large frames, or that is slow, convicts itself without being given traffic. A link that fails only when it truly serves
 is tried four times in its first minute.
 
 ## Wrong guesses
 
-- **That a count of frames is enough to tell late from lost.** A burst of probes on a link that reorders 1% by 5 ms looks like fifteen separate
+- **That a count of frames is enough to tell late from lost.** A burst of probes on a link that reorders 1% by 5 ms looks like many separate
   losses, and convicted it before the frames turned up. A verdict now waits for a report sent a tick later, which costs every verdict about 20 ms. Then a
-  *report* that was itself overtaken looked like 60 frames too many followed by 60 lost; and then, when the reordering stopped, the margin that it had
+  *report* that was itself overtaken looked like dozens of frames too many and then as many lost; and then, when the reordering stopped, the margin that it had
   earned faded while its phantom losses stayed. Each has a few lines in `score.rs`. Frames more than about 8 ms late can still be taken for lost.
 - **That a run should earn less for each frame than a lone loss** (1,024 against 3,072). A short run then let the case close before the next. With one
   allowance for all, runs of 10 on a full link were late in 22 of 200 trials, down from 31, and the rule is simpler.
 - **That long runs would raise false alarms.** The first sampled run showed 407 in 18 minutes for runs of 50, because a run that straddled a report counted twice. The
   sampler was wrong: a report is a frame, and a run that straddles it takes it. The worry stands for a fault that drops runs of large frames only, and for the crossbar.
+- **That both ends of an uplink always agree**, since they see the same counts. A restarted spine has forgotten, and used links that leaves still held out. Leaves
+  now tell it.
 - **That a link is either idle or busy.** Capping probes at 2% whenever there was traffic starved slow links that were far from full. They now also take half
   of what the last tick left unused.
 

@@ -18,7 +18,8 @@ pub(crate) const TALLIED: u16 = 2;
 pub(crate) const TRAINS: u16 = 4;
 
 /// What a report carries for the layer above, as state that every report repeats: from a host, how far
-/// it has read the notices; from a spine, the leaves that it cannot reach.
+/// it has read the notices; from a spine, the leaves that it cannot reach; from a leaf, whether it holds
+/// the link out of service.
 pub type Rider = [u8; 16];
 
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]

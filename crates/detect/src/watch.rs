@@ -7,7 +7,7 @@ use crate::pace::Pace;
 use crate::silence::Silence;
 use crate::{Finding, Heard, LinkEnd, Order, Score, Standing, Tuning};
 
-/// Enough to keep any link that the ordinary quota does not fill at full load for a good part of a tick.
+/// The load test: back-to-back full-size frames, ordered afresh with every report.
 const PROOF: Order = Order {
     small: 0,
     full: 512,

@@ -130,7 +130,7 @@ impl Switch {
         }
         self.judge_self(now);
         if matches!(self.config.role, Role::Spine(_)) {
-            self.rider = self.unreachable().to_bytes();
+            self.unreachable = self.find_unreachable();
         }
         self.turns.ready = PortSet::first(self.port_count);
     }
@@ -149,7 +149,10 @@ impl Switch {
         };
         let tuning = self.tuning(port);
         let length = self.write_notice(port, out).or_else(|| {
-            let (own, seal) = ((self.config.boot, &self.rider), self.config.seal(port));
+            let (own, seal) = (
+                (self.config.boot, &self.rider(port)),
+                self.config.seal(port),
+            );
             (self.ports[port as usize].end).poll_frame(room, own, &seal, &tuning, out)
         })?;
         (self.ports[port as usize].watch).handle_departure(now, length, queued, &tuning);

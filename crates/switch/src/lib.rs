@@ -28,7 +28,7 @@ mod telemetry;
 use core::mem::MaybeUninit;
 use core::time::Duration;
 
-use graywire_detect::{Rider, Tuning};
+use graywire_detect::Tuning;
 use graywire_wire::{Direction, Sickness, Time};
 
 pub use config::{Config, Detection, Role};
@@ -69,8 +69,8 @@ pub struct Switch {
     /// The links that are out of service, and those whose leaving or return is yet to be polled.
     sick: PortSet,
     unpolled: PortSet,
-    /// What its reports carry.
-    rider: Rider,
+    /// The leaves that a spine cannot be trusted to reach.
+    unreachable: PortSet,
     ports: [Port; MAX_PORTS],
 }
 
@@ -111,7 +111,7 @@ impl Switch {
                 changes: 0,
                 sick: PortSet::default(),
                 unpolled: PortSet::default(),
-                rider: Rider::default(),
+                unreachable: PortSet::first(config.ports()),
             });
             for port in 0..MAX_PORTS {
                 let to_host = port < config.host_ports() as usize;

@@ -12,7 +12,7 @@ use crate::notices::Reader;
 pub(crate) enum Neighbour {
     Host(Reader),
     Switch {
-        /// The leaves that it cannot reach, if it is a spine.
+        /// From a spine, the leaves that it cannot reach. From a leaf, not zero if it holds this link out.
         unreachable: Rider,
         /// Whether its port has ever shown life, as it does before its software has started.
         powered: bool,

@@ -3,6 +3,7 @@
 //! All frames between two hosts take the same spine while the fabric's health stays the same, since a
 //! go-back-N receiver takes reordering for loss.
 
+use graywire_detect::Rider;
 use graywire_wire::{Frame, Rank};
 
 use crate::port::{Neighbour, Port};
@@ -60,21 +61,32 @@ impl Switch {
         best.nth(choice).unwrap_or(usual)
     }
 
+    /// What the reports on `port` carry. A leaf tells a spine whether it holds their link out of
+    /// service, which the spine may not have seen for itself, or may have forgotten in a restart.
+    pub(crate) fn rider(&self, port: u32) -> Rider {
+        let is_held_out =
+            port >= self.host_ports && !self.ports[port as usize].watch.standing().is_fit();
+        match self.config.role {
+            Role::Leaf(_) => PortSet::first(is_held_out.into()).to_bytes(),
+            Role::Spine(_) => self.unreachable.to_bytes(),
+        }
+    }
+
     /// What a spine tells every leaf: the leaves that it cannot be trusted to reach.
-    pub(crate) fn unreachable(&self) -> PortSet {
+    pub(crate) fn find_unreachable(&self) -> PortSet {
         if self.crossbar.sickness().is_some() {
             return PortSet::first(self.port_count);
         }
         let mut leaves = PortSet::default();
         for (leaf, port) in (0..).zip(self.uplinks()) {
-            leaves.set(leaf, !port.is_usable());
+            leaves.set(leaf, !port.is_usable() || !port.unreachable().is_empty());
         }
         leaves
     }
 }
 
 impl Port {
-    /// The leaves that the spine on this port last said it cannot reach.
+    /// What the switch on this port last said it cannot reach.
     pub(crate) fn unreachable(&self) -> PortSet {
         match self.neighbour {
             Neighbour::Switch { unreachable, .. } => PortSet::from_bytes(unreachable),

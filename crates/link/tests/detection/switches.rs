@@ -143,3 +143,15 @@ fn the_hosts_of_a_dead_leaf_leave_it_and_return_with_it() {
     rig.heard.clear();
     is_steered_around(&mut rig);
 }
+
+#[test]
+fn a_restarted_spine_learns_which_uplinks_the_leaves_hold_out() {
+    let mut rig = busy();
+    rig.inject(UPLINK, Down, Effect::loss(0.05));
+    rig.run(ms(100));
+    rig.heal();
+    rig.start_switch(Spine(0));
+    rig.run(ms(500));
+    assert_eq!(rig.switch(Spine(0)).stats(1).outbound.data_frames, 0);
+    assert!(rig.switch(Spine(0)).stats(0).outbound.data_frames > 0);
+}
