@@ -99,20 +99,33 @@ const PIECE_TIME: Duration = Duration::from_micros(650);
 /// Beyond this a piece no longer stays in the cache between its copies.
 const MAX_PIECE_BYTES: usize = 256 << 10;
 const MAX_WINDOW_BYTES: usize = 4 << 20;
+/// Without pacing the limit is memory's speed, so all that is in flight should fit in the cache.
+const UNPACED_PIECE_BYTES: usize = 128 << 10;
+const UNPACED_WINDOW_BYTES: usize = 1 << 20;
+/// A call this small is one piece.
+const ROOTED_BYTES: usize = 8 << 10;
 
 impl Network {
     /// The size of piece to aim for.
     pub(crate) fn piece_bytes(&self) -> usize {
-        let bytes = self
-            .rate
-            .map_or(usize::MAX, |rate| rate.bytes_in(PIECE_TIME));
-        bytes.max(8 * self.frame_bytes).min(MAX_PIECE_BYTES)
+        match self.rate {
+            Some(rate) => rate
+                .bytes_in(PIECE_TIME)
+                .max(8 * self.frame_bytes)
+                .min(MAX_PIECE_BYTES),
+            None => {
+                UNPACED_PIECE_BYTES
+                    - UNPACED_PIECE_BYTES % self.frame_bytes.clamp(1, UNPACED_PIECE_BYTES)
+            }
+        }
     }
 
     /// How many unacknowledged bytes keep a NIC busy, even by the longest path.
     pub(crate) fn window_bytes(&self) -> usize {
         let span = self.link_delay * 8 + SCHEDULING_SLACK;
-        let bytes = self.rate.map_or(usize::MAX, |rate| rate.bytes_in(span));
+        let bytes = self
+            .rate
+            .map_or(UNPACED_WINDOW_BYTES, |rate| rate.bytes_in(span));
         bytes.min(MAX_WINDOW_BYTES) + 4 * self.piece_bytes()
     }
 
@@ -124,8 +137,18 @@ impl Network {
 
     /// How many bytes a rank may have staged for one peer.
     pub(crate) fn staging_bytes(&self) -> usize {
-        (4 * self.piece_bytes())
-            .max(self.window_bytes() / 4)
-            .min(1 << 20)
+        match self.rate {
+            Some(_) => (4 * self.piece_bytes())
+                .max(self.window_bytes() / 4)
+                .min(1 << 20),
+            // Two pieces, with room for their being a little short.
+            None => self.piece_bytes() * 3 / 2,
+        }
+    }
+
+    /// Calls smaller than this do not take turns among owners, and so fall to the root of the votes.
+    /// Where each datagram costs, their acknowledgements then travel with the votes and the commit.
+    pub(crate) fn rooted_bytes(&self) -> usize {
+        self.rate.map_or(ROOTED_BYTES, |_| 0)
     }
 }

@@ -6,14 +6,52 @@
 #![allow(unsafe_code)]
 
 use std::ops::Deref;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::sync::Once;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-/// A bit for each descriptor. The handler may take no lock, and allocate nothing.
-static UNSHARED: [AtomicU64; 1024] = [const { AtomicU64::new(0) }; 1024];
+use nix::errno::Errno;
+use nix::sys::socket::{SockaddrStorage, getsockname};
+
+/// Descriptors are handed out lowest first, so this many unused ones in a row are the end.
+const GAP: RawFd = 1024;
+
+static DESCRIPTORS: Marks = Marks::new();
+static PORTS: Marks = Marks::new();
 static DEPTH: AtomicU32 = AtomicU32::new(0);
+
+/// A set of small numbers. The handler may take no lock, and allocate nothing.
+struct Marks([AtomicU64; 1024]);
+
+impl Marks {
+    const fn new() -> Self {
+        Self([const { AtomicU64::new(0) }; 1024])
+    }
+
+    fn set(&self, number: usize, is_marked: bool) {
+        let Some(word) = self.0.get(number / 64) else {
+            return;
+        };
+        let bit = 1 << (number % 64);
+        if is_marked {
+            word.fetch_or(bit, Relaxed);
+        } else {
+            word.fetch_and(!bit, Relaxed);
+        }
+    }
+
+    /// Clears the marks, and lists those that were set.
+    fn drain(&self) -> impl Iterator<Item = usize> {
+        let words = self.0.iter().map(|word| word.swap(0, Relaxed)).enumerate();
+        let bits = |(index, word)| {
+            (0..64)
+                .filter(move |bit| word >> bit & 1_u64 != 0)
+                .map(move |bit| index * 64 + bit)
+        };
+        words.filter(|&(_, word)| word != 0).flat_map(bits)
+    }
+}
 
 /// How many forks lie behind this process. What was made at another depth is an ancestor's.
 pub fn depth() -> u32 {
@@ -25,17 +63,50 @@ pub fn depth() -> u32 {
 
 extern "C" fn in_child() {
     DEPTH.fetch_add(1, Relaxed);
+    for port in PORTS.drain() {
+        let (mut number, mut last_open) = (0, 0);
+        while number < last_open + GAP {
+            let bound = getsockname::<SockaddrStorage>(number);
+            last_open = if bound == Err(Errno::EBADF) {
+                last_open
+            } else {
+                number
+            };
+            if bound.ok().and_then(port_of) == Some(port as u16) {
+                DESCRIPTORS.set(number as usize, true);
+            }
+            number += 1;
+        }
+    }
     // SAFETY: the path is a C string. Each number stays open, so its owner can still close it.
     unsafe {
         let null = libc::open(c"/dev/null".as_ptr(), libc::O_RDWR | libc::O_CLOEXEC);
-        for (first, word) in (0..).step_by(64).zip(&UNSHARED) {
-            let mut bits = word.swap(0, Relaxed);
-            while bits != 0 {
-                libc::dup3(null, first + bits.trailing_zeros() as i32, libc::O_CLOEXEC);
-                bits &= bits - 1;
-            }
+        for number in DESCRIPTORS.drain() {
+            libc::dup3(null, number as RawFd, libc::O_CLOEXEC);
         }
         libc::close(null);
+    }
+}
+
+fn port_of(address: SockaddrStorage) -> Option<u16> {
+    let v4 = address.as_sockaddr_in().map(|v4| v4.port());
+    v4.or(address.as_sockaddr_in6().map(|v6| v6.port()))
+}
+
+/// Keeps from children every socket on a server's port: its listener, and all that it has accepted.
+pub struct UnsharedPort(u16);
+
+impl UnsharedPort {
+    pub fn new(port: u16) -> Self {
+        depth();
+        PORTS.set(port.into(), true);
+        Self(port)
+    }
+}
+
+impl Drop for UnsharedPort {
+    fn drop(&mut self) {
+        PORTS.set(self.0.into(), false);
     }
 }
 
@@ -45,22 +116,14 @@ pub struct Unshared<T: AsFd>(T);
 impl<T: AsFd> Unshared<T> {
     pub fn new(owner: T) -> Self {
         depth();
-        let unshared = Self(owner);
-        unshared.mark(|word, bit| word.fetch_or(bit, Relaxed));
-        unshared
-    }
-
-    fn mark(&self, change: impl FnOnce(&AtomicU64, u64) -> u64) {
-        let number = self.0.as_fd().as_raw_fd() as usize;
-        if let Some(word) = UNSHARED.get(number / 64) {
-            change(word, 1 << (number % 64));
-        }
+        DESCRIPTORS.set(owner.as_fd().as_raw_fd() as usize, true);
+        Self(owner)
     }
 }
 
 impl<T: AsFd> Drop for Unshared<T> {
     fn drop(&mut self) {
-        self.mark(|word, bit| word.fetch_and(!bit, Relaxed));
+        DESCRIPTORS.set(self.0.as_fd().as_raw_fd() as usize, false);
     }
 }
 

@@ -103,6 +103,7 @@ fn a_job_shrinks_by_a_dead_server() {
 fn a_forked_child_does_not_keep_a_rank_alive() {
     Job {
         replaces: false,
+        first: Some(1),
         ..Job::of(&[1, 1, 1])
     }
     .run(|world| {

@@ -83,10 +83,9 @@ impl<T: Number> Tables<T> {
     pub fn fill(&self, rank: u32, call: usize, input: &mut [T]) {
         let (tail, head) = self.inputs.split_at(start(Source::Rank(rank), call, 0));
         for period in input.chunks_mut(PERIOD) {
-            period
-                .iter_mut()
-                .zip(head.iter().chain(tail))
-                .for_each(|(to, from)| *to = *from);
+            let (first, second) = period.split_at_mut(head.len().min(period.len()));
+            first.copy_from_slice(&head[..first.len()]);
+            second.copy_from_slice(&tail[..second.len()]);
         }
     }
 

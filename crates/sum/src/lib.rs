@@ -28,6 +28,7 @@ mod layer;
 mod native;
 
 mod round;
+mod stream;
 
 mod wide;
 
@@ -35,6 +36,7 @@ use serde::{Deserialize, Serialize};
 
 pub use cpu::Isa;
 use element::{Bf16, F16};
+pub use stream::copy_past_cache;
 
 /// An element's type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -11,13 +11,14 @@ use graywire_wire::{Frame, Kind, Rank, Time};
 use rustc_hash::FxHashMap;
 
 use crate::ack::Ack;
+use crate::held::Held;
 use crate::outbox::Letter;
-use crate::receiver::Receiver;
+use crate::receiver::{Answer, Receiver};
 use crate::segment::Segment;
 use crate::sender::Sender;
 use crate::shares::Shares;
 use crate::signer::{Signer, Stream};
-use crate::{Config, Counters, Event, FlowId, Heap, MAX_BODY_BYTES, Message};
+use crate::{Config, Counters, Event, FlowId, HEAD_BYTES, Heap, MAX_BODY_BYTES, Message};
 
 /// Set in the order of every bulk message, which puts it after all urgent ones.
 const BULK: u64 = 1 << 63;
@@ -27,6 +28,7 @@ pub(crate) struct Context {
     pub config: Config,
     pub signer: Signer,
     pub heap: Arc<dyn Heap>,
+    pub is_lasting: fn(&[u8; HEAD_BYTES]) -> bool,
     pub shares: Shares,
     pub events: VecDeque<Event>,
     pub counters: Counters,
@@ -75,7 +77,7 @@ impl Agenda {
     fn refile(&mut self, config: &Config, id: FlowId, flow: &mut Filed) {
         let turn = flow.sender.turn(config);
         let deadline = if turn.is_none() {
-            flow.sender.deadline()
+            flow.sender.deadline(config)
         } else {
             None
         };
@@ -108,6 +110,7 @@ pub struct Endpoint {
     receivers: FxHashMap<FlowId, Box<Receiver>>,
     agenda: Agenda,
     acks_due: VecDeque<FlowId>,
+    held: Held,
     queued: u64,
 }
 
@@ -119,6 +122,7 @@ impl Endpoint {
                 config,
                 signer: Signer::new(config.key),
                 heap,
+                is_lasting: |_| false,
                 shares: Shares::new(&config),
                 events: VecDeque::new(),
                 counters: Counters::default(),
@@ -130,8 +134,15 @@ impl Endpoint {
             receivers: FxHashMap::default(),
             agenda: Agenda::default(),
             acks_due: VecDeque::new(),
+            held: Held::default(),
             queued: 0,
         }
+    }
+
+    /// Has the bodies whose heads pass `test` assembled in [lasting](Heap::allocate_lasting) blocks.
+    pub fn lasting_if(mut self, test: fn(&[u8; HEAD_BYTES]) -> bool) -> Self {
+        self.context.is_lasting = test;
+        self
     }
 
     /// Queues `message`, to be retried until it is delivered or withdrawn. An `urgent` one goes ahead
@@ -229,8 +240,10 @@ impl Endpoint {
         if receiver.stream() != stream {
             receiver.follow(context, stream);
         }
-        if receiver.handle(now, context, segment, frame) {
-            self.acks_due.push_back(id);
+        match receiver.handle(now, context, segment, frame) {
+            Answer::Nothing => {}
+            Answer::Soon => self.held.hold(now, id),
+            Answer::Now => self.acks_due.push_back(id),
         }
         Some(())
     }
@@ -253,7 +266,8 @@ impl Endpoint {
     ///
     /// `out` must hold `frame_bytes + MAX_OVERHEAD_BYTES`.
     pub fn poll_frame(&mut self, now: Time, data: bool, out: &mut [u8]) -> Option<(Rank, usize)> {
-        if let Some(id) = self.acks_due.pop_front() {
+        if let Some(id) = self.acks_due.pop_front().or_else(|| self.held.overdue(now)) {
+            self.held.release(id);
             return Some(self.receivers.get_mut(&id)?.write_ack(&self.context, out));
         }
         if !data {
@@ -265,6 +279,7 @@ impl Endpoint {
             self.with_sender(id, Sender::expire)?;
         }
         let &(_, id) = self.agenda.ready.first()?;
+        self.acks_due.extend(self.held.release_for(id.peer));
         self.with_sender(id, |sender, context| sender.poll(now, context, out))?
     }
 
@@ -301,7 +316,8 @@ impl Endpoint {
             return Time::ZERO;
         }
         let deadline = self.agenda.waiting.first().filter(|_| data);
-        deadline.map_or(Time::NEVER, |&(deadline, _)| deadline)
+        let deadline = deadline.map_or(Time::NEVER, |&(deadline, _)| deadline);
+        deadline.min(self.held.next_wake())
     }
 
     /// Bytes queued and not yet sent once.

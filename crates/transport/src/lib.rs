@@ -25,6 +25,7 @@ mod ack;
 mod endpoint;
 mod flight;
 mod heap;
+mod held;
 mod outbox;
 mod path;
 mod pipe;

@@ -10,9 +10,11 @@ use graywire_wire::{Frame, Rank, Time};
 
 use crate::ack::{Ack, MAX_HELD_BYTES, span_segments};
 use crate::endpoint::Context;
+use crate::held::may_hold;
 use crate::segment::{Opening, Segment};
 use crate::shares::{Claim, Grant};
 use crate::signer::Stream;
+use crate::window::grain_bytes;
 use crate::{Block, Event, HEAD_BYTES, Message, Recovery, path, pipe};
 
 /// Urgent flows are not counted, and each may have this fraction of the path.
@@ -32,6 +34,13 @@ struct Early {
     payload: Vec<u8>,
 }
 
+/// Whether a segment calls for an acknowledgement, beyond any that is already due.
+pub(crate) enum Answer {
+    Nothing,
+    Soon,
+    Now,
+}
+
 /// One stream from one peer.
 pub(crate) struct Receiver {
     stream: Stream,
@@ -48,6 +57,8 @@ pub(crate) struct Receiver {
     /// Frames since the last acknowledgement, and how many of them were marked.
     arrivals: u32,
     marked: u32,
+    /// The weight of the messages completed since then.
+    unanswered_bytes: usize,
     claim: Claim,
     ack_due: bool,
 }
@@ -65,6 +76,7 @@ impl Receiver {
             arrived_at: Time::ZERO,
             arrivals: 0,
             marked: 0,
+            unanswered_bytes: 0,
             claim: Claim::default(),
             ack_due: false,
         }
@@ -89,14 +101,14 @@ impl Receiver {
         distance <= span_segments(&context.config) as u64
     }
 
-    /// Takes a segment of this stream, and says whether an acknowledgement has just become due.
+    /// Takes a segment of this stream, and says what that calls for.
     pub fn handle(
         &mut self,
         now: Time,
         context: &mut Context,
         segment: &Segment<'_>,
         frame: &Frame<'_>,
-    ) -> bool {
+    ) -> Answer {
         let marked = frame.congested;
         let skipped = segment.serial.wrapping_sub(self.echo).wrapping_sub(1) as i16;
         if skipped > 0 && !marked && self.marked == 0 {
@@ -111,10 +123,22 @@ impl Receiver {
                 .shares
                 .count(now, &mut self.claim, segment.payload.len(), segment.hungry);
         }
-        if !segment.bare && !self.accept(context, segment) {
-            context.counters.frames_discarded += 1;
+        let is_new = !segment.bare && self.accept(context, segment);
+        context.counters.frames_discarded += u64::from(!segment.bare && !is_new);
+
+        let is_routine = is_new
+            && skipped == 0
+            && self.early.is_empty()
+            && self.assembly.is_none()
+            && !segment.hungry;
+        if self.ack_due || !segment.ask && skipped <= 0 {
+            Answer::Nothing
+        } else if is_routine && may_hold(&context.config, self.unanswered_bytes) {
+            Answer::Soon
+        } else {
+            self.ack_due = true;
+            Answer::Now
         }
-        (segment.ask || skipped > 0) && !std::mem::replace(&mut self.ack_due, true)
     }
 
     fn accept(&mut self, context: &mut Context, segment: &Segment<'_>) -> bool {
@@ -155,7 +179,7 @@ impl Receiver {
             _ => return false,
         }
         if let Some(it) = &mut self.assembly {
-            (*it.block).as_mut()[it.filled_bytes..][..payload.len()].copy_from_slice(payload);
+            it.block.write(it.filled_bytes, payload);
             it.filled_bytes += payload.len();
         }
         if let Some(it) = self.assembly.take_if(|it| it.filled_bytes == it.body_bytes) {
@@ -183,7 +207,11 @@ impl Receiver {
                 },
             );
         } else {
-            let block = context.heap.allocate(body_bytes);
+            let block = if (context.is_lasting)(&head) {
+                context.heap.allocate_lasting(body_bytes)
+            } else {
+                context.heap.allocate(body_bytes)
+            };
             self.assembly = Some(Assembly {
                 head,
                 block,
@@ -193,7 +221,8 @@ impl Receiver {
         }
     }
 
-    fn deliver(&self, context: &mut Context, message: Message) {
+    fn deliver(&mut self, context: &mut Context, message: Message) {
+        self.unanswered_bytes += message.body.len().max(grain_bytes(&context.config));
         context.counters.bytes_received += message.body.len() as u64;
         context
             .events
@@ -221,6 +250,7 @@ impl Receiver {
             held: &held[..self.early.len().div_ceil(8)],
         };
         (self.arrivals, self.marked, self.ack_due) = (0, 0, false);
+        self.unanswered_bytes = 0;
         ack.write(&context.signer, self.stream, path::reverse(self.path), out)
     }
 }

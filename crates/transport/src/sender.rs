@@ -1,13 +1,14 @@
 //! The sending end of a flow.
 //!
 //! The sender decides when it needs an acknowledgement, and asks: at the end of each message and a
-//! few times a window. The receiver therefore needs no timer, and no answer is ever held back.
+//! few times a window. No answer that it is waiting for is ever held back.
 
 use graywire_wire::{Rank, Time};
 
 use crate::ack::{Ack, span_segments};
 use crate::endpoint::Context;
 use crate::flight::Flight;
+use crate::held::{HOLD, may_hold};
 use crate::outbox::{Cut, Letter, Outbox};
 use crate::path::Path;
 use crate::rtt::Rtt;
@@ -67,6 +68,8 @@ pub(crate) struct Sender {
     /// When a frame was last sent or usefully answered.
     active_at: Time,
     probe_due: bool,
+    /// The size of the last message queued.
+    latest_bytes: usize,
 }
 
 impl Sender {
@@ -80,6 +83,7 @@ impl Sender {
             path: Path::default(),
             active_at: Time::ZERO,
             probe_due: false,
+            latest_bytes: 0,
         }
     }
 
@@ -91,6 +95,7 @@ impl Sender {
         if self.outbox.oldest().is_none() && now - self.active_at > 4 * self.rtt.smoothed() {
             self.window.reopen(config);
         }
+        self.latest_bytes = letter.message.body.len();
         self.outbox.push(letter);
     }
 
@@ -133,9 +138,18 @@ impl Sender {
     }
 
     /// When to probe, if nothing is sent or heard before then.
-    pub fn deadline(&self) -> Option<Time> {
-        let waiting = self.progress.flight.flying_bytes() > 0;
-        waiting.then(|| self.active_at + self.rtt.timeout(self.progress.unanswered_probes))
+    pub fn deadline(&self, config: &Config) -> Option<Time> {
+        let Progress {
+            flight,
+            unanswered_probes,
+            ..
+        } = &self.progress;
+        let mut timeout = self.rtt.timeout(*unanswered_probes);
+        if *unanswered_probes == 0 && may_hold(config, flight.flying_bytes().max(self.latest_bytes))
+        {
+            timeout += HOLD;
+        }
+        (flight.flying_bytes() > 0).then(|| self.active_at + timeout)
     }
 
     /// Acts on the deadline.

@@ -9,6 +9,7 @@ use graywire_wire::Time;
 use rustc_hash::FxHashMap;
 
 use super::Kit;
+use super::landing::UNCACHED_BYTES;
 use super::offer::{LEAST_OFFERED_BYTES, Lease};
 use super::reserve::Reserve;
 use super::roster::{Pen, Roster};
@@ -50,6 +51,7 @@ pub(crate) struct Allowance {
 pub(super) struct Executor {
     kit: Kit,
     staging_bytes: usize,
+    rooted_bytes: usize,
     /// The number of the first of `pending`.
     first: u64,
     pending: VecDeque<Pending>,
@@ -77,6 +79,7 @@ impl Executor {
             readers: BTreeSet::new(),
             scratch: Vec::new(),
             staging_bytes: network.staging_bytes(),
+            rooted_bytes: network.rooted_bytes(),
             reserve: Reserve::new(network.reserve_bytes()),
             first: 1,
             pending: VecDeque::new(),
@@ -129,7 +132,9 @@ impl Executor {
         } else {
             &pending.call
         };
-        let tasks = planner.plan(pen.roster.me, &call.shape(pen.roster, number));
+        let is_rooted = call.elements * call.dtype.bytes() < self.rooted_bytes;
+        let turn = if is_rooted { 0 } else { number };
+        let tasks = planner.plan(pen.roster.me, &call.shape(pen.roster, turn));
         let run = pending
             .run
             .insert(Run::new(tasks, call.reduction(pen.roster)));
@@ -314,6 +319,7 @@ impl Executor {
             tag,
             partial: piece.partial,
             staged,
+            lasting: task.keep.is_some() && call.elements * call.dtype.bytes() >= UNCACHED_BYTES,
         };
         for &to in task.to.iter().filter(|&&to| to != me) {
             if staged {

@@ -3,10 +3,14 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use graywire_sum::copy_past_cache;
 
 use super::executor::Pending;
 use crate::effects::Effects;
 use crate::{Buffers, Done, Event, GroupId, Ticket};
+
+/// A result this large would not stay in a core's share of the cache anyway.
+pub(super) const UNCACHED_BYTES: usize = 4 << 20;
 
 struct Committed {
     seq: u64,
@@ -53,7 +57,11 @@ impl Landing {
             while bytes > 0
                 && let Some((offset, piece)) = call.pieces.pop()
             {
-                output[offset..][..piece.len()].copy_from_slice(&piece);
+                if output.len() >= UNCACHED_BYTES {
+                    copy_past_cache(&mut output[offset..], &piece);
+                } else {
+                    output[offset..][..piece.len()].copy_from_slice(&piece);
+                }
                 bytes = bytes.saturating_sub(piece.len());
             }
             if !call.pieces.is_empty() {

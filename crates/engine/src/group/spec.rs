@@ -60,7 +60,7 @@ impl Call {
         }
     }
 
-    pub(super) fn shape(&self, roster: &Roster, number: u64) -> Shape {
+    pub(super) fn shape(&self, roster: &Roster, turn: u64) -> Shape {
         let reduction = self.reduction(roster);
         let per_server = roster.size().div_ceil(roster.layout.servers());
         Shape {
@@ -73,7 +73,7 @@ impl Call {
                 100
             },
             fixed_order: self.reduces() && reduction.needs_fixed_order(),
-            turn: number as u32,
+            turn: turn as u32,
         }
     }
 

@@ -82,7 +82,7 @@ impl Core {
     }
 
     /// All input, then a bounded amount of work, then all output.
-    pub fn turn(&mut self, inbox: &Inbox) -> Turn {
+    pub fn turn(&mut self, inbox: &Inbox, is_caller: bool) -> Turn {
         if std::mem::take(&mut self.is_napping) {
             Header::Nap.of(self.parts.heap.mapping()).store(0, Relaxed);
         }
@@ -108,7 +108,7 @@ impl Core {
             peers.send(rank, message);
         }
         peers.flush();
-        let has_frames = nic.transmit(engine, at);
+        let has_frames = nic.transmit(engine, at, is_caller);
         while let Some(append) = engine.poll_append() {
             store.append(append.key, append.value);
         }

@@ -192,7 +192,7 @@ impl Driver {
             bed.forget();
         }
         while !self.is_wanted.load(SeqCst) {
-            let turn = self.with_core(|core| core.turn(&self.inbox))?;
+            let turn = self.with_core(|core| core.turn(&self.inbox, false))?;
             if turn.wake > turn.at && self.with_core(Core::announce_nap)? {
                 bed.set_alarm(turn.wake);
                 break;
@@ -224,7 +224,7 @@ impl Driver {
     fn drive(&self, bed: &mut Bed, slot: &Slot, until: Time) -> Result<Time, Error> {
         let mut busy_at = now();
         loop {
-            let turn = self.with_core(|core| core.turn(&self.inbox))?;
+            let turn = self.with_core(|core| core.turn(&self.inbox, true))?;
             if slot.is_done() || turn.at >= until {
                 return Ok(turn.wake);
             }
@@ -252,7 +252,7 @@ impl Driver {
                 bed.set_alarm_by(wake);
                 return Ok(true);
             }
-            wake = self.with_core(|core| core.turn(&self.inbox))?.wake;
+            wake = self.with_core(|core| core.turn(&self.inbox, false))?.wake;
         }
         Ok(false)
     }

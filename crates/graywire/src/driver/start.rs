@@ -28,8 +28,9 @@ use crate::watch::neighbours::{Door, Neighbours};
 use crate::watch::{Carrier, Watch, Watched};
 use crate::{Attachment, Error, Settings, fresh_key, now, settings};
 
-/// Longer than the gaps within a small collective, and short beside any real wait.
-const SPIN: Duration = Duration::from_micros(200);
+/// Longer than the gaps within a collective, and short beside any real wait. It must be ample: to
+/// wake a sleeper costs the sender time, which lengthens the gaps, so that more ranks fall asleep.
+const SPIN: Duration = Duration::from_millis(2);
 
 /// A rank's sockets, and what it tells the job about them.
 struct Ports {
@@ -46,7 +47,8 @@ struct Map {
     network: Network,
     route: Route,
     datagram_bytes: usize,
-    spin: Duration,
+    /// How many of the machine's cores this rank may keep busy while it waits.
+    cores: usize,
 }
 
 /// A process that holds its rank, and has no engine yet.
@@ -197,7 +199,7 @@ impl Map {
             route: Route::Leaf(attachment.leaf, attachment.port),
             datagram_bytes: card.datagram_bytes,
             // The emulator needs the cores more, and its links take milliseconds.
-            spin: Duration::ZERO,
+            cores: 0,
         })
     }
 
@@ -209,11 +211,7 @@ impl Map {
             network: roster.network(),
             route: Route::Direct(addresses),
             datagram_bytes: roster.datagram_bytes,
-            spin: if roster.ranks_beside(rank) <= cores {
-                SPIN
-            } else {
-                Duration::ZERO
-            },
+            cores: cores / roster.ranks_beside(rank),
         }
     }
 }
@@ -250,7 +248,7 @@ impl Member {
             network,
             route,
             datagram_bytes,
-            spin,
+            cores,
         } = map;
         let (key, Process { rank, incarnation }) = (home.key, own);
         let local_ranks = layout.members_of(layout.server_of(rank));
@@ -285,6 +283,7 @@ impl Member {
                 incarnation,
                 datagram_bytes,
                 frame_bytes,
+                has_spare_core: cores > 1,
             },
         );
         let (bed, standby) = sleep::furnish(&nic, &*inbox.bell).during("setting up epoll")?;
@@ -323,7 +322,7 @@ impl Member {
             standby,
             inbox,
             desk: Arc::default(),
-            spin,
+            spin: if cores > 0 { SPIN } else { Duration::ZERO },
             fork_depth: fork::depth(),
         })
     }

@@ -11,8 +11,7 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::thread::JoinHandle;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use graywire_store::{Client, Server};
@@ -21,12 +20,11 @@ use parking_lot::Mutex;
 
 use super::roster::{digest, network_namespace};
 use crate::error::During;
-use crate::fork::Unshared;
+use crate::fork::{Unshared, UnsharedPort};
 use crate::net::interface::resolve;
 use crate::{Error, Settings, fresh_key};
 
-/// How often a rank looks whether the store has lost its server.
-const TAKEOVER_POLL: Duration = Duration::from_millis(100);
+const TAKEOVER_RETRY: Duration = Duration::from_millis(20);
 /// How long the master's last rank keeps the store up for those elsewhere.
 const LINGER: Duration = Duration::from_secs(1);
 
@@ -47,8 +45,11 @@ pub struct Home {
 struct Lodging {
     directory: PathBuf,
     presence: Unshared<File>,
-    host: Option<(mpsc::Sender<()>, JoinHandle<()>)>,
+    _post: Arc<Post>,
 }
+
+/// Where this rank keeps the store's server, if it comes to run it.
+type Post = OnceLock<Serving>;
 
 impl Home {
     pub fn find(settings: &Settings) -> Result<Self, Error> {
@@ -89,21 +90,20 @@ impl Home {
             .create(&directory)?;
         let presence = Unshared::new(open(&directory.join("key"))?);
         let log = directory.join("log");
-        let mut serving = None;
+        let post = Arc::<Post>::default();
         if presence.try_lock().is_ok() {
+            let lock = lock(&log)?;
             // The job may live on at other machines, which must find their log as they left it.
             if !is_spread {
-                open(&log)?.set_len(0)?;
+                lock.set_len(0)?;
             }
             let key = settings
                 .key
                 .map_or_else(fresh_key, Ok)
                 .map_err(io::Error::other)?;
             if settings.store.is_none() {
-                serving = serve(&log, address, key)?;
-                address = serving
-                    .as_ref()
-                    .map_or(address, |(server, _)| server.address());
+                let serving = Serving::start(lock, &log, address, key)?;
+                address = post.get_or_init(|| serving).server.address();
             }
             presence.write_all_at(&[&key.0[..], &address.port().to_le_bytes()].concat(), 0)?;
         }
@@ -112,11 +112,9 @@ impl Home {
         presence.read_exact_at(&mut key.0, 0)?;
         presence.read_exact_at(&mut port, 16)?;
         address.set_port(u16::from_le_bytes(port));
-        let host = settings
-            .store
-            .is_none()
-            .then(|| host(log, address, key, serving))
-            .transpose()?;
+        if settings.store.is_none() && post.get().is_none() {
+            stand_by(&post, log, address, key)?;
+        }
         let store = settings
             .store
             .clone()
@@ -128,7 +126,7 @@ impl Home {
             lodging: Some(Lodging {
                 directory,
                 presence,
-                host,
+                _post: post,
             }),
         })
     }
@@ -145,15 +143,6 @@ impl Home {
             && (!self.is_spread || store.wait_all("left/", size as usize, LINGER).is_ok())
         {
             let _ = fs::remove_dir_all(&lodging.directory);
-        }
-    }
-}
-
-impl Drop for Lodging {
-    fn drop(&mut self) {
-        if let Some((stop, thread)) = self.host.take() {
-            drop(stop);
-            let _ = thread.join();
         }
     }
 }
@@ -177,7 +166,7 @@ fn enter_root() -> io::Result<(PathBuf, Unshared<File>)> {
             root.display()
         )));
     }
-    gate.lock()?;
+    patiently(|| gate.lock())?;
     Ok((root, gate))
 }
 
@@ -212,37 +201,58 @@ fn open(path: &Path) -> io::Result<File> {
 }
 
 /// A server, and the lock that entitles it to the log.
-type Serving = (Server, Unshared<File>);
-
-/// Serves the store unless another rank does.
-fn serve(log: &Path, address: SocketAddr, key: Key) -> io::Result<Option<Serving>> {
-    let lock = Unshared::new(open(log)?);
-    if lock.try_lock().is_err() {
-        return Ok(None);
-    }
-    let server = Server::start(address, key, open(log)?);
-    let server =
-        server.map_err(|error| io::Error::other(format!("serving on {address}: {error}")))?;
-    Ok(Some((server, lock)))
+struct Serving {
+    server: Server,
+    _port: UnsharedPort,
+    _lock: Unshared<File>,
 }
 
-/// Serves, or stands by to, until the sender is dropped.
-fn host(
-    log: PathBuf,
-    address: SocketAddr,
-    key: Key,
-    mut serving: Option<Serving>,
-) -> io::Result<(mpsc::Sender<()>, JoinHandle<()>)> {
-    let (stop, stopped) = mpsc::channel();
-    let thread = std::thread::Builder::new()
-        .name("graywire-host".into())
-        .spawn(move || {
-            while serving.is_none()
-                && stopped.recv_timeout(TAKEOVER_POLL) == Err(RecvTimeoutError::Timeout)
-            {
-                serving = serve(&log, address, key).ok().flatten();
+impl Serving {
+    fn start(lock: Unshared<File>, log: &Path, address: SocketAddr, key: Key) -> io::Result<Self> {
+        // Opened afresh, since a copy of the locked descriptor would hold the lock in a child.
+        let server = Server::start(address, key, open(log)?)
+            .map_err(|error| io::Error::other(format!("serving on {address}: {error}")))?;
+        Ok(Self {
+            _port: UnsharedPort::new(server.address().port()),
+            server,
+            _lock: lock,
+        })
+    }
+}
+
+/// Waits until nobody else serves the log.
+fn lock(log: &Path) -> io::Result<Unshared<File>> {
+    let file = Unshared::new(open(log)?);
+    patiently(|| file.lock()).map(|()| file)
+}
+
+fn patiently(lock: impl Fn() -> io::Result<()>) -> io::Result<()> {
+    loop {
+        match lock() {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            result => return result,
+        }
+    }
+}
+
+/// Takes over when the present server ends. A wait for a lock cannot be called off, so if this rank
+/// leaves first, the thread stays until then and merely passes the lock on.
+fn stand_by(post: &Arc<Post>, log: PathBuf, address: SocketAddr, key: Key) -> io::Result<()> {
+    let post = Arc::downgrade(post);
+    let take_over = move || {
+        // The lock may come free a moment before the dead server's port does.
+        while post.strong_count() > 0
+            && let Ok(lock) = lock(&log)
+            && let Some(post) = post.upgrade()
+        {
+            match Serving::start(lock, &log, address, key) {
+                Ok(serving) => return drop(post.set(serving)),
+                Err(_) => std::thread::sleep(TAKEOVER_RETRY),
             }
-            let _ = stopped.recv();
-        })?;
-    Ok((stop, thread))
+        }
+    };
+    std::thread::Builder::new()
+        .name("graywire-heir".into())
+        .spawn(take_over)
+        .map(drop)
 }

@@ -22,6 +22,8 @@ pub struct Job {
     pub replaces: bool,
     /// How long a rank that stops itself stays stopped.
     pub pause: Duration,
+    /// A rank that starts ahead of the rest, and so serves the store.
+    pub first: Option<usize>,
     pub adjust: fn(&mut Settings),
 }
 
@@ -48,6 +50,7 @@ impl Job {
             servers,
             replaces: true,
             pause: Duration::ZERO,
+            first: None,
             adjust: |_| {},
         }
     }
@@ -58,7 +61,12 @@ impl Job {
             nix::sys::prctl::set_pdeathsig(Signal::SIGKILL).unwrap();
             return body(Communicator::from_env().unwrap());
         }
-        let mut ranks = Ranks(self.settings().into_iter().map(spawn).collect());
+        let (mut ranks, mut settings) = (Ranks(Vec::new()), self.settings());
+        if let Some(first) = self.first {
+            ranks.0.push(spawn(settings.remove(first)));
+            std::thread::sleep(Duration::from_millis(500));
+        }
+        ranks.0.extend(settings.into_iter().map(spawn));
         let start = Instant::now();
         while !ranks.0.is_empty() {
             assert!(start.elapsed() < PATIENCE, "the job hangs");

@@ -7,6 +7,7 @@
 use core::arch::x86_64::*;
 
 cpufeatures::new!(narrow, "sse4.2", "pclmulqdq");
+cpufeatures::new!(medium, "sse4.2", "pclmulqdq", "avx2", "vpclmulqdq");
 cpufeatures::new!(wide, "sse4.2", "pclmulqdq", "avx512f", "vpclmulqdq");
 
 /// `None` if this processor lacks the instructions.
@@ -15,6 +16,9 @@ pub(super) fn crc32c(bytes: &[u8]) -> Option<u32> {
     if bytes.len() >= 256 && wide::get() {
         // SAFETY: the processor has every feature that the function enables.
         Some(!unsafe { by_256_bytes(!0, bytes) })
+    } else if bytes.len() >= 256 && medium::get() {
+        // SAFETY: as above.
+        Some(!unsafe { by_128_bytes(!0, bytes) })
     } else if narrow::get() {
         // SAFETY: as above.
         Some(!unsafe { by_64_bytes(!0, bytes) })
@@ -84,6 +88,39 @@ fn by_256_bytes(crc: u32, bytes: &[u8]) -> u32 {
     finish(lanes, tail)
 }
 
+#[target_feature(enable = "avx2,vpclmulqdq")]
+fn fold_pair(lanes: __m256i, by: __m128i, onto: __m256i) -> __m256i {
+    let by = _mm256_broadcastsi128_si256(by);
+    let low = _mm256_clmulepi64_epi128::<0x00>(lanes, by);
+    let high = _mm256_clmulepi64_epi128::<0x11>(lanes, by);
+    _mm256_xor_si256(_mm256_xor_si256(low, onto), high)
+}
+
+#[target_feature(enable = "sse4.2,pclmulqdq,avx2,vpclmulqdq")]
+fn by_128_bytes(crc: u32, bytes: &[u8]) -> u32 {
+    let ([first, blocks @ ..], tail) = bytes.as_chunks::<128>() else {
+        return by_64_bytes(crc, bytes);
+    };
+    // SAFETY: both types are 128 bytes, and any bits are valid in either.
+    let load = |block: &[u8; 128]| unsafe { core::mem::transmute::<_, [__m256i; 4]>(*block) };
+    let [mut a, mut b, mut c, mut d] = load(first);
+    a = _mm256_xor_si256(a, _mm256_zextsi128_si256(_mm_cvtsi32_si128(crc as i32)));
+    for block in blocks {
+        let (next, by) = (load(block), forward::<128>());
+        (a, b) = (fold_pair(a, by, next[0]), fold_pair(b, by, next[1]));
+        (c, d) = (fold_pair(c, by, next[2]), fold_pair(d, by, next[3]));
+    }
+    let sums = [
+        fold_pair(a, forward::<64>(), c),
+        fold_pair(b, forward::<64>(), d),
+    ];
+    // SAFETY: both types are 64 bytes, and any bits are valid in either.
+    finish(
+        unsafe { core::mem::transmute::<[__m256i; 2], [__m128i; 4]>(sums) },
+        tail,
+    )
+}
+
 #[target_feature(enable = "sse4.2,pclmulqdq")]
 fn by_64_bytes(crc: u32, bytes: &[u8]) -> u32 {
     match bytes.split_first_chunk() {
@@ -130,4 +167,14 @@ fn by_words(crc: u32, bytes: &[u8]) -> u32 {
         _mm_crc32_u64(crc, u64::from_le_bytes(*word))
     });
     (tail.iter()).fold(crc as u32, |crc, &byte| _mm_crc32_u8(crc, byte))
+}
+
+/// The dispatch reaches only one width on any one processor, so each is tried by name.
+#[test]
+fn the_middle_width_agrees_with_the_instruction() {
+    let bytes: [u8; 1100] = core::array::from_fn(|at| ((at * at * 2_654_435_761) >> 13) as u8);
+    for end in (0..bytes.len()).filter(|_| medium::get()) {
+        // SAFETY: the processor has every feature that the functions enable.
+        unsafe { assert_eq!(by_128_bytes(!0, &bytes[..end]), by_words(!0, &bytes[..end])) };
+    }
 }
