@@ -8,8 +8,10 @@ mod chaos;
 mod check;
 mod failure;
 mod fault;
+mod operate;
 mod options;
 mod progress;
+mod render;
 mod run;
 mod sim;
 
@@ -38,6 +40,16 @@ enum Command {
     Launch(run::Launch),
     /// Apply an event to the running fabric, or end one with the kind `clear`
     Fault(fault::Fault),
+    /// Show a running job, its problems first
+    Status(operate::Show),
+    /// Take a link out of service without stopping the job
+    Drain(operate::Drain),
+    /// Let a drained link return
+    Undrain(operate::Drain),
+    /// Print a running job's metrics, or serve them to Prometheus
+    Metrics(operate::Metrics),
+    /// Merge ranks' flight records into a trace for Perfetto
+    Trace(operate::Trace),
     /// Time a collective over a range of sizes, with the flags and columns of nccl-tests
     Perf(graywire_perf::Args),
     /// Judge recorded histories against the promises
@@ -46,6 +58,8 @@ enum Command {
     Chaos(chaos::Chaos),
     /// Simulate many small jobs under random faults, and judge each
     Campaign(campaign::Campaign),
+    /// Show an earlier report again, or draw it as a page or a chart
+    Render(render::Render),
     /// Be one of the lab's own processes
     #[command(hide = true)]
     Internal { role: String },
@@ -77,10 +91,16 @@ fn execute(command: Command, program: Program) -> Result<u8, Failure> {
         Command::Sim(sim) => sim.execute(),
         Command::Launch(launch) => launch.execute(program),
         Command::Fault(fault) => fault.execute(),
+        Command::Status(show) => show.execute(),
+        Command::Drain(drain) => drain.execute(true),
+        Command::Undrain(drain) => drain.execute(false),
+        Command::Metrics(metrics) => metrics.execute(),
+        Command::Trace(trace) => trace.execute(),
         Command::Perf(args) => Ok(u8::from(!graywire_perf::run(&args)?)),
         Command::Check(check) => check.execute(),
         Command::Chaos(chaos) => chaos.execute(&program),
         Command::Campaign(campaign) => campaign.execute(),
+        Command::Render(render) => render.execute(),
         Command::Internal { role } => Ok(graywire_lab::serve(&role).map(|()| 0)?),
     }
 }

@@ -5,6 +5,7 @@ use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use clap::Args;
+use graywire_console::page;
 use graywire_judge::{History, Report};
 use graywire_lab::{Cluster, KEY_VARIABLE, Launch, Program, Setup};
 use graywire_scenario::{Limits, Options, Scenario};
@@ -40,18 +41,47 @@ pub struct Output {
     /// Write every rank's calls and returns to this directory, for `graywire check`
     #[arg(long, value_name = "DIR")]
     history: Option<PathBuf>,
+    #[command(flatten)]
+    pictures: Pictures,
+}
+
+/// The report, for the eye.
+#[derive(Args)]
+pub struct Pictures {
+    /// Write the report here, as a self-contained page
+    #[arg(long, value_name = "OUT.html")]
+    html: Option<PathBuf>,
+    /// Write that page's chart of step times here
+    #[arg(long, value_name = "OUT.svg")]
+    svg: Option<PathBuf>,
+}
+
+impl Pictures {
+    pub fn write(&self, report: &Report) -> Result<(), Failure> {
+        if let Some(path) = &self.html {
+            fs::write(path, page::html(report)).map_err(Failure::file(path))?;
+        }
+        if let Some(path) = &self.svg {
+            fs::write(path, page::svg(report)).map_err(Failure::file(path))?;
+        }
+        Ok(())
+    }
 }
 
 impl Output {
     /// Refuses a path that would only fail once the run is over.
     pub fn check(&self) -> Result<(), Failure> {
         let is_missing = |parent: &Path| parent != Path::new("") && !parent.is_dir();
-        match &self.report {
-            Some(path) if path.is_dir() || path.parent().is_some_and(is_missing) => Err(
-                Failure::file(path)("--report needs a file in a directory that exists"),
-            ),
-            _ => Ok(()),
+        let Pictures { html, svg } = &self.pictures;
+        for (option, path) in [("--report", &self.report), ("--html", html), ("--svg", svg)] {
+            if let Some(path) = path
+                && (path.is_dir() || path.parent().is_some_and(is_missing))
+            {
+                let problem = format!("{option} needs a file in a directory that exists");
+                return Err(Failure::file(path)(problem));
+            }
         }
+        Ok(())
     }
 
     pub fn wants_history(&self) -> bool {
@@ -70,6 +100,7 @@ impl Output {
         if let Some(path) = &self.report {
             fs::write(path, report.to_json()).map_err(Failure::file(path))?;
         }
+        self.pictures.write(report)?;
         Ok(u8::from(!report.held()))
     }
 }

@@ -11,8 +11,8 @@ use crate::group::{Allowance, Group, Roster};
 use crate::links::{Links, Origin};
 use crate::mail::Letter;
 use crate::{
-    Append, Completion, Config, Detour, Error, Event, GroupId, Neighbours, Request, Snapshot,
-    Ticket,
+    Append, Completion, Config, Culprit, Detour, Error, Event, GroupId, Neighbours, Request,
+    Snapshot, Ticket,
 };
 
 /// What one turn may copy or fold for each communicator, so that the NIC is never left for long.
@@ -341,6 +341,27 @@ impl Engine {
             frames_missed: nic.frames_missed,
             messages_stale: self.effects.stale_letters,
         }
+    }
+
+    /// Whether `rank`'s process has ended, and no other has taken its place.
+    pub fn has_exited(&self, rank: Rank) -> bool {
+        self.links.health.exited().contains(&rank)
+    }
+
+    /// Whether this rank should be the one to tell people of a communicator's news: it is the lowest
+    /// member that runs, and as far from the `culprit` as any.
+    pub fn speaks_for(&self, group: GroupId, culprit: Option<Culprit>) -> bool {
+        let nearness = |&rank: &Rank| {
+            culprit.map(|it| {
+                (
+                    it.server == self.config.layout.server_of(rank),
+                    it.rank == rank,
+                )
+            })
+        };
+        let members = self.groups.get(&group).into_iter().flat_map(Group::ranks);
+        let running = members.filter(|&rank| !self.has_exited(rank));
+        running.min_by_key(nearness) == Some(self.config.rank)
     }
 
     fn is_superseded(&self) -> bool {

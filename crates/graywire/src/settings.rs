@@ -13,6 +13,8 @@
 //! | `GRAYWIRE_SUM` | `exact` or `ordered` |
 //! | `GRAYWIRE_SCHEDULE`, `_STRIPING`, `_TRANSPORT`, `_DETECTION`, `_DETOUR`, `_AUTHENTICATE_DATA` | The fields of [`Policy`] |
 //! | `GRAYWIRE_MTU` | The largest packet to send, if less than the interface's |
+//! | `GRAYWIRE_LOG` | `text`, `json` or `off`: the lines on standard error for verdicts, re-plans and failures |
+//! | `GRAYWIRE_FLIGHTS` | The directory for flight records, or `off` |
 //! | `GRAYWIRE_FABRIC` | An [`Attachment`], as JSON. Without it the job runs in direct mode |
 
 use std::net::SocketAddr;

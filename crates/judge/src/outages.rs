@@ -28,6 +28,8 @@ pub(crate) struct Outage {
     pub everywhere: Option<Time>,
     /// When the first used it again.
     pub until: Option<Time>,
+    /// Whether an operator asked for it.
+    pub is_drain: bool,
 }
 
 /// In the order of their beginnings.
@@ -84,6 +86,7 @@ fn of_access_link(
                     from: at,
                     everywhere: None,
                     until: None,
+                    is_drain: false,
                 });
             }
             (Some(outage), false) => outage.until = outage.until.or(Some(at)),
@@ -119,8 +122,12 @@ fn date_verdicts(outages: &mut [Outage], recording: &Recording) {
     for outage in outages {
         let own = first_heard
             .range((outage.link, Judge::Switch, 0)..=(outage.link, Judge::Operator, u64::MAX));
-        let latest = own.map(|(_, &at)| at).filter(|&at| at <= outage.from).max();
-        outage.judged = latest.unwrap_or(outage.from);
+        let latest = own
+            .map(|(&(_, judge, _), &at)| (at, judge))
+            .filter(|&(at, _)| at <= outage.from)
+            .max();
+        outage.judged = latest.map_or(outage.from, |(at, _)| at);
+        outage.is_drain = latest.is_some_and(|(_, judge)| judge == Judge::Operator);
     }
 }
 
@@ -150,6 +157,7 @@ fn of_uplinks(recording: &Recording) -> Vec<Outage> {
                 from: turn.at,
                 everywhere: Some(turn.at),
                 until: None,
+                is_drain: false,
             }),
             (Some(outage), false) => outage.until = Some(turn.at),
             _ => {}
@@ -194,6 +202,6 @@ impl Outage {
             .into_iter();
         let has_way_up =
             links.any(|link| matches!(link, Link::Uplink { .. }) && !sick.contains(&link));
-        !sick.contains(&self.link) && (has_way_up || topology.spines == 0)
+        !self.is_drain && !sick.contains(&self.link) && (has_way_up || topology.spines == 0)
     }
 }

@@ -19,6 +19,7 @@ mod channel;
 pub mod chaos;
 mod control;
 mod coordinator;
+pub mod monitor;
 mod os;
 mod placement;
 mod process;

@@ -272,6 +272,10 @@ impl Group {
             .fold(settle.min(self.inbox.next_wake()), Time::min)
     }
 
+    pub fn ranks(&self) -> impl Iterator<Item = graywire_wire::Rank> {
+        (0..self.roster.size()).map(|member| self.roster.rank_of(member))
+    }
+
     pub fn snapshot(&self) -> GroupSnapshot {
         let executor = &self.epoch.executor;
         let oldest = executor.pending().next();

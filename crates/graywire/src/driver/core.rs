@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::fence;
 use std::time::Duration;
 
-use graywire_engine::{Engine, Event, Ticket};
+use graywire_engine::{Engine, Error, Event, Ticket};
 use graywire_store::Client;
 use graywire_wire::Time;
 use rustc_hash::FxHashMap;
@@ -13,6 +13,8 @@ use rustc_hash::FxHashMap;
 use super::inbox::{Inbox, Input};
 use super::log::Log;
 use super::slot::Promise;
+use crate::control::Endpoint;
+use crate::flight::Recorder;
 use crate::join::Process;
 use crate::join::home::Home;
 use crate::net::Nic;
@@ -40,6 +42,8 @@ pub struct Parts {
     pub store: Arc<Client>,
     pub home: Home,
     pub log: Log,
+    pub recorder: Recorder,
+    pub _control: Endpoint,
     pub own: Process,
     pub size: u32,
 }
@@ -75,6 +79,16 @@ impl Core {
 
     pub fn engine(&mut self) -> &mut Engine {
         &mut self.parts.engine
+    }
+
+    pub fn recorder(&self) -> &Recorder {
+        &self.parts.recorder
+    }
+
+    /// Leaves word of a panic, before the stop.
+    pub fn break_down(&mut self, reason: &str) {
+        self.parts.log.breakdown(reason);
+        self.parts.recorder.save();
     }
 
     pub fn observe(&mut self, observer: Observer) {
@@ -179,7 +193,6 @@ impl Core {
             nic,
             peers,
             watch,
-            log,
             own,
             ..
         } = &mut self.parts;
@@ -199,7 +212,6 @@ impl Core {
             Input::Arrival(process, contact) => {
                 if peers.expect(process) {
                     nic.readdress(process.rank, contact.nic);
-                    log.present(process.rank, true);
                 }
                 watch.meet(process, contact.lifeline());
             }
@@ -209,7 +221,6 @@ impl Core {
                     engine.handle_local(now, rank, message)
                 });
                 engine.handle_exit(now, process.rank, process.incarnation, clean);
-                log.present(process.rank, !peers.expect(process));
             }
             Input::Exit(process, clean) => {
                 engine.handle_exit(now, process.rank, process.incarnation, clean)
@@ -222,15 +233,26 @@ impl Core {
 
     /// Events go first, so that a caller who has its result can count on having been shown them.
     fn report(&mut self) {
-        let Parts { engine, log, .. } = &mut self.parts;
+        let Parts {
+            engine,
+            log,
+            recorder,
+            ..
+        } = &mut self.parts;
         while let Some((time, event)) = engine.poll_event() {
-            log.write(&event);
+            log.write(&event, engine);
             self.observers
                 .iter_mut()
                 .for_each(|observer| observer(time, &event));
+            recorder.note(time, event);
         }
         while let Some(completion) = engine.poll_completion() {
             if let Some(promise) = self.promises.remove(&completion.ticket) {
+                if let Err(Error::Failed { step, cause, .. }) = &completion.result
+                    && log.fail(*step, cause, engine)
+                {
+                    recorder.save();
+                }
                 promise.keep(completion.result.map_err(Into::into));
             }
         }

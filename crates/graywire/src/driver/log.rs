@@ -1,65 +1,172 @@
-//! One line for each verdict, re-plan and failure: from the rank that saw it first-hand, or from one
-//! rank of each server, and never from all 4,096.
+//! One line for each verdict, re-plan and failure, from one rank and never from all 4,096.
+//!
+//! A verdict is told by a rank of the link's own server, and a communicator's news by its lowest
+//! member that is not to blame. Lines go to `tracing` if the program has a subscriber, and otherwise
+//! to standard error. `GRAYWIRE_LOG` may be `text` (logfmt), `json` or `off`.
 
 use std::collections::BTreeMap;
+use std::io::Write;
+use std::sync::Arc;
 
-use graywire_engine::Event;
+use graywire_engine::{Cause, Engine, Event, GroupId};
 use graywire_plan::Layout;
-use graywire_wire::Rank;
+use graywire_wire::{Rank, Verdict};
+use serde_json::{Value, json};
+use tracing::Level;
+
+type Fields = Vec<(&'static str, Value)>;
 
 pub struct Log {
     rank: Rank,
-    server: u32,
-    /// Whether each lower rank of this server is alive. The lowest that is speaks for the server.
-    elders: BTreeMap<Rank, bool>,
+    layout: Arc<Layout>,
+    style: String,
+    /// Epochs that have ended without yet failing a call here. When a job ends, the first exit ends
+    /// its last epoch, and that is no failure.
+    unfelt: BTreeMap<GroupId, (u32, Cause)>,
 }
 
 impl Log {
-    pub fn new(rank: Rank, layout: &Layout) -> Self {
-        let server = layout.server_of(rank);
-        let elders = layout
-            .members_of(server)
-            .iter()
-            .filter(|&&other| other < rank);
+    pub fn new(rank: Rank, layout: Arc<Layout>) -> Self {
+        let style = std::env::var("GRAYWIRE_LOG").unwrap_or_default();
         Self {
             rank,
-            server,
-            elders: elders.map(|&other| (other, true)).collect(),
+            layout,
+            style,
+            unfelt: BTreeMap::new(),
         }
     }
 
-    pub fn present(&mut self, rank: Rank, is_alive: bool) {
-        self.elders
-            .entry(rank)
-            .and_modify(|known| *known = is_alive);
-    }
-
-    pub fn write(&self, event: &Event) {
-        let Self { rank, server, .. } = *self;
-        let speaks = || !self.elders.values().any(|&is_alive| is_alive);
-        match event {
-            Event::Verdict {
-                verdict,
-                firsthand: true,
-            } => tracing::warn!(rank, server, ?verdict, "verdict"),
-            Event::Replanned { group, seq, weak } if speaks() => {
-                tracing::info!(rank, server, group = group.0, seq, ?weak, "re-planned");
+    pub fn write(&mut self, event: &Event, engine: &Engine) {
+        let is_first_of = |server| {
+            let mut running = self.layout.members_of(server).iter().copied();
+            running.find(|&rank| !engine.has_exited(rank)) == Some(self.rank)
+        };
+        match *event {
+            Event::Verdict { verdict, .. } if is_first_of(self.layout.server_of(verdict.link)) => {
+                let level = verdict.sickness.map_or(Level::INFO, |_| Level::WARN);
+                self.say(level, "verdict", self.describe(verdict));
+            }
+            Event::NoCleanPath { server } if is_first_of(server) => {
+                self.say(
+                    Level::WARN,
+                    "no-clean-link",
+                    vec![("server", json!(server))],
+                );
+            }
+            Event::Replanned {
+                group,
+                seq,
+                ref weak,
+            } if engine.speaks_for(group, None) => {
+                let each = weak
+                    .iter()
+                    .take(16)
+                    .map(|it| format!("s{}:{}%", it.server, it.permille / 10));
+                let fields = vec![
+                    ("group", json!(group.0)),
+                    ("seq", json!(seq)),
+                    ("weak_servers", json!(weak.len())),
+                    ("bandwidth", json!(each.collect::<Vec<_>>().join(","))),
+                ];
+                self.say(Level::INFO, "re-plan", fields);
             }
             Event::Failed {
                 group,
                 epoch,
-                committed,
-                cause,
-            } if speaks() => {
-                tracing::error!(rank, server, group = group.0, epoch, committed, %cause, "step failed");
+                ref cause,
+                ..
+            } => {
+                self.unfelt.insert(group, (epoch, cause.clone()));
             }
+            Event::Joined { group, .. } => drop(self.unfelt.remove(&group)),
             Event::Fenced { group, epoch } => {
-                tracing::error!(rank, server, group = group.0, epoch, "fenced")
-            }
-            Event::NoCleanPath { server: weak } if *weak == server && speaks() => {
-                tracing::warn!(rank, server, "no clean link is left; using the least sick");
+                let fields = vec![("group", json!(group.0)), ("epoch", json!(epoch))];
+                self.say(Level::ERROR, "fenced", fields);
             }
             _ => {}
         }
     }
+
+    /// Learns that a call has failed, and says whether it is the first to do so in its epoch.
+    pub fn fail(&mut self, step: u64, cause: &Cause, engine: &Engine) -> bool {
+        let Some((group, (epoch, _))) = self.unfelt.extract_if(.., |_, it| it.1 == *cause).next()
+        else {
+            return false;
+        };
+        if engine.speaks_for(group, cause.culprit()) {
+            let fields = vec![
+                ("step", json!(step)),
+                ("cause", json!(cause.to_string())),
+                ("group", json!(group.0)),
+                ("epoch", json!(epoch)),
+            ];
+            self.say(Level::ERROR, "failure", fields);
+        }
+        true
+    }
+
+    pub fn breakdown(&self, reason: &str) {
+        self.say(Level::ERROR, "breakdown", vec![("cause", json!(reason))]);
+    }
+
+    fn describe(
+        &self,
+        Verdict {
+            link,
+            judge,
+            sickness,
+            ..
+        }: Verdict,
+    ) -> Fields {
+        let name = format!(
+            "s{}.n{}",
+            self.layout.server_of(link),
+            self.layout.place_of(link)
+        );
+        let mut fields = vec![("link", json!(name)), ("judge", json!(judge))];
+        match sickness {
+            None => fields.push(("state", json!("fit"))),
+            Some(sickness) => fields.extend([
+                ("state", json!(sickness.symptom)),
+                ("direction", json!(sickness.direction)),
+                ("loss", json!(f64::from(sickness.loss_ppm) / 1e6)),
+                ("hold_ms", json!(sickness.hold_ms)),
+            ]),
+        }
+        fields
+    }
+
+    fn say(&self, level: Level, event: &str, mut fields: Fields) {
+        fields.insert(0, ("event", json!(event)));
+        fields.push(("rank", json!(self.rank)));
+        if self.style.is_empty() && tracing::dispatcher::has_been_set() {
+            return match level {
+                Level::ERROR => tracing::error!("{}", logfmt(&fields)),
+                Level::WARN => tracing::warn!("{}", logfmt(&fields)),
+                _ => tracing::info!("{}", logfmt(&fields)),
+            };
+        }
+        let (time, level) = (
+            format!("{:.3}", jiff::Timestamp::now()),
+            level.as_str().to_lowercase(),
+        );
+        fields.splice(..0, [("time", json!(time)), ("level", json!(level))]);
+        let line = match self.style.as_str() {
+            "off" => return,
+            "json" => format!("{}\n", Value::from_iter(fields)),
+            _ => format!("graywire {}\n", logfmt(&fields)),
+        };
+        // One write, so that ranks which share a terminal do not mix their lines.
+        let _ = std::io::stderr().write_all(line.as_bytes());
+    }
+}
+
+fn logfmt(fields: &Fields) -> String {
+    let pair = |(name, value): &(&str, Value)| match value.as_str() {
+        Some(word) if !word.is_empty() && !word.contains([' ', '"', '\n']) => {
+            format!("{name}={word}")
+        }
+        _ => format!("{name}={value}"),
+    };
+    fields.iter().map(pair).collect::<Vec<_>>().join(" ")
 }

@@ -20,13 +20,14 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use graywire_engine::{Done, Engine, GroupId, Request};
+use graywire_engine::{Done, Engine, GroupId, Request, Snapshot};
 use graywire_plan::Layout;
 use graywire_wire::Time;
 use parking_lot::Mutex;
 
 use self::core::{Core, Observer};
-use crate::{Error, Settings, fork, now};
+use crate::control::Tally;
+use crate::{Error, Flight, Settings, fork, now};
 pub use inbox::{Inbox, Input, new_bell};
 use sleep::{Bed, Standby};
 pub use slot::Slot;
@@ -115,6 +116,14 @@ impl Driver {
         self.with_core(|core| look(core.engine()))
     }
 
+    pub fn vitals(&self) -> Result<(Snapshot, Tally), Error> {
+        self.with_core(|core| (core.engine().snapshot(), core.recorder().tally.clone()))
+    }
+
+    pub fn flight(&self) -> Result<Flight, Error> {
+        self.with_core(|core| core.recorder().flight())
+    }
+
     pub fn observe(&self, observer: Observer) {
         // A stopped engine has no more events.
         let _ = self.with_core(|core| core.observe(observer));
@@ -159,10 +168,10 @@ impl Driver {
         let mut guard = self.core.lock();
         let core = guard.as_mut().ok_or_else(|| self.desk.stopped())?;
         catch_unwind(AssertUnwindSafe(|| work(core))).map_err(|panic| {
-            let core = guard.take();
+            let mut core = guard.take();
             drop(guard);
             let reason = format!("its engine broke down: {}", message_of(&*panic));
-            tracing::error!(rank = self.identity.settings.rank, "{reason}");
+            core.iter_mut().for_each(|core| core.break_down(&reason));
             self.stop(core, reason, false);
             self.desk.stopped()
         })

@@ -13,7 +13,9 @@ use parking_lot::Mutex;
 use super::core::{Core, Parts};
 use super::log::Log;
 use super::{Driver, Identity, Inbox, Input, sleep};
+use crate::control::{self, Endpoint, Post, rank::Seat};
 use crate::error::During;
+use crate::flight::Recorder;
 use crate::fork::{self, Unshared};
 use crate::join::home::Home;
 use crate::join::roster::{self, Card, Roster};
@@ -66,8 +68,16 @@ impl Driver {
         if settings.fabric.is_none() && settings.policy.detection == Detection::Switch {
             settings.policy.detection = Detection::Host;
         }
-        let ports = Ports::open(&settings)?;
-        let member = Member::claim(settings, &ports.card)?;
+        let (ports, post) = Ports::open(&settings)?;
+        let (member, seat) = (Member::claim(settings, &ports.card)?, Seat::default());
+        let interface = ports.interface.as_ref().map(|own| own.name.clone());
+        let control = control::rank::open(
+            post,
+            &member.settings,
+            &member.home,
+            interface,
+            seat.clone(),
+        )?;
         let (
             store,
             Settings {
@@ -86,7 +96,8 @@ impl Driver {
             }
         };
         let buddy = buddy_of(rank, &map.layout);
-        let driver = Arc::new(member.assemble(ports, map)?);
+        let driver = Arc::new(member.assemble(ports, map, control)?);
+        seat.get_or_init(|| Arc::downgrade(&driver));
         let serving = driver.clone();
         let thread = std::thread::Builder::new().name("graywire".into());
         thread
@@ -111,7 +122,7 @@ impl Driver {
 }
 
 impl Ports {
-    fn open(settings: &Settings) -> Result<Self, Error> {
+    fn open(settings: &Settings) -> Result<(Self, Post), Error> {
         let interface = settings
             .fabric
             .is_none()
@@ -140,9 +151,11 @@ impl Ports {
             .during("listening for lifelines")?
             .port();
         let rail = interface.as_ref().filter(|_| settings.interfaces.len() > 1);
+        let post = Post::bind(nic.ip(), &settings.master).during("listening for an operator")?;
         let card = Card {
             nonce: fresh_key()?.0,
             contact: Contact { nic, lifeline_port },
+            control: post.address(),
             machine: roster::machine(),
             server: roster::server(settings),
             rail_bits: rail.map(|interface| interface.prefix_bits),
@@ -151,12 +164,15 @@ impl Ports {
             size: settings.size,
             policy: settings.policy,
         };
-        Ok(Self {
-            socket,
-            lifelines,
-            interface,
-            card,
-        })
+        Ok((
+            Self {
+                socket,
+                lifelines,
+                interface,
+                card,
+            },
+            post,
+        ))
     }
 
     /// Keeps a rail's traffic on its own interface, unless this host poses as several servers, whose
@@ -234,7 +250,7 @@ impl Member {
         })
     }
 
-    fn assemble(self, ports: Ports, map: Map) -> Result<Driver, Error> {
+    fn assemble(self, ports: Ports, map: Map, control: Endpoint) -> Result<Driver, Error> {
         let Self {
             settings,
             own,
@@ -297,7 +313,8 @@ impl Member {
             network,
         };
         let engine = Engine::new(config, Arc::new(heap.clone()), peers.outlook(), now());
-        let (log, size) = (Log::new(rank, &layout), settings.size);
+        let (log, size) = (Log::new(rank, layout.clone()), settings.size);
+        let recorder = Recorder::new(&settings, key, own, layout.server_of(rank));
         let parts = Parts {
             engine,
             nic,
@@ -307,6 +324,8 @@ impl Member {
             store,
             home,
             log,
+            recorder,
+            _control: control,
             own,
             size,
         };

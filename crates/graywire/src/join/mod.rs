@@ -8,6 +8,7 @@
 pub mod home;
 pub mod roster;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -86,6 +87,27 @@ pub fn contact_of(store: &Client, process: Process, timeout: Duration) -> Result
         .wait(&process.entry(), timeout)
         .during(&format!("waiting for rank {}", process.rank))?;
     Ok(decode::<Card>(&value)?.contact)
+}
+
+/// Where the latest process of each rank answers an operator.
+pub fn control_addresses(
+    store: &Client,
+    timeout: Duration,
+) -> Result<BTreeMap<Rank, SocketAddr>, graywire_store::Error> {
+    let entries = store.wait_all("member/", 1, timeout)?;
+    let read = |(name, value): &(String, Vec<u8>)| {
+        let (incarnation, rank) = name.strip_prefix("member/")?.split_once('/')?;
+        let process = Process {
+            rank: rank.parse().ok()?,
+            incarnation: incarnation.parse().ok()?,
+        };
+        Some((process, decode::<Card>(value).ok()?.control))
+    };
+    let processes: BTreeMap<_, _> = entries.iter().filter_map(read).collect();
+    Ok(processes
+        .into_iter()
+        .map(|(process, address)| (process.rank, address))
+        .collect())
 }
 
 /// Tells the job where a replacement is.

@@ -4,6 +4,7 @@
 //! publishes one entry of some 15 bytes a rank.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
@@ -32,6 +33,8 @@ pub struct Card {
     /// Tells this process's claim from any other's.
     pub nonce: [u8; 16],
     pub contact: Contact,
+    /// Where it answers an operator.
+    pub control: SocketAddr,
     pub machine: u64,
     pub server: u64,
     /// The length of its subnet's prefix, if it was told which interface to use.

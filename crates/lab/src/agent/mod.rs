@@ -21,6 +21,7 @@ use nix::unistd::Pid;
 
 use crate::channel::{self, Reader, Writer};
 use crate::control::{Answer, Endpoint, Request};
+use crate::monitor::Readings;
 use crate::placement::Placement;
 use crate::protocol::{HEARTBEAT, Hello, Note, Order, Word};
 use crate::{Error, Farewell, Setup};
@@ -54,6 +55,8 @@ enum Input {
     /// This process has ended.
     Gone(Rank, Pid),
     Request(Request, mpsc::Sender<Answer>),
+    /// An operator wants the switches' telemetry.
+    Read(mpsc::Sender<Readings>),
 }
 
 /// What every part of an agent may use.

@@ -84,6 +84,13 @@ impl Ranks {
         })
     }
 
+    /// Adds a variable to every rank's environment.
+    pub fn export(&mut self, name: &str, value: &str) {
+        for seat in self.seats.values_mut() {
+            seat.variables.push((name.into(), value.into()));
+        }
+    }
+
     /// `wish` gives each rank's state and extra compute.
     pub fn set(
         &mut self,

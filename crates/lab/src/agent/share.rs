@@ -1,8 +1,11 @@
 //! One machine's processes during one run, kept as the events in force want them.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::mpsc;
 use std::time::Duration;
 
+use graywire::control::{Endpoint, MONITOR_VARIABLE, Post, Question};
 use graywire::now;
 use graywire_scenario::{Cut, Event, Kind, Process, Scenario};
 use graywire_wire::{Key, Time};
@@ -18,6 +21,9 @@ use crate::protocol::{Cue, Note, Order};
 /// How long workers have to finish their checking, once the run has ended.
 const LAST_WORDS: Duration = Duration::from_secs(10);
 
+/// An operator asks again if the agent is too busy to answer within this.
+const READ_PATIENCE: Duration = Duration::from_millis(200);
+
 pub struct Share {
     scenario: Scenario,
     key: Key,
@@ -28,6 +34,7 @@ pub struct Share {
     switches: Switches,
     store: Option<Store>,
     proxy: Proxy,
+    monitor: (SocketAddr, Endpoint),
     stop_by: Option<Time>,
 }
 
@@ -47,6 +54,7 @@ impl Share {
         Ok(Self {
             store: store.transpose()?,
             switches: Switches::start(context, &scenario, key, life)?,
+            monitor: open_monitor(context, key, upstream.clone())?,
             proxy: Proxy::start(placement.ranks_on(context.machine), &upstream)?,
             ranks: None,
             in_force: BTreeMap::new(),
@@ -61,13 +69,18 @@ impl Share {
         match (input, &mut self.ranks) {
             (Input::Order(_, Order::Change { id, event }), _) => self.change(context, id, event)?,
             (Input::Order(_, Order::Sample), _) => self.switches.sample(context),
+            (Input::Read(reply), _) => {
+                drop(reply.send(self.switches.read(self.scenario.fabric.topology)))
+            }
             (Input::Order(_, Order::End), ranks) => {
                 self.switches.close_books(context);
                 self.stop_by = Some(now() + LAST_WORDS);
                 ranks.iter_mut().for_each(Ranks::stop);
             }
             (Input::Order(_, Order::StartRanks), None) => {
-                let ranks = Ranks::new(context, &self.scenario, self.key, self.life, &self.proxy)?;
+                let mut ranks =
+                    Ranks::new(context, &self.scenario, self.key, self.life, &self.proxy)?;
+                ranks.export(MONITOR_VARIABLE, &self.monitor.0.to_string());
                 self.ranks = Some(ranks);
                 self.reconcile(context)?;
             }
@@ -166,4 +179,28 @@ impl Share {
             kept_up: self.switches.kept_up,
         }
     }
+}
+
+/// Lets an operator read this machine's switches, and find the job even if no rank here answers.
+fn open_monitor(
+    context: &Context<'_>,
+    key: Key,
+    store: String,
+) -> Result<(SocketAddr, Endpoint), Error> {
+    let (master, inbox) = (context.placement.master(), context.inbox.clone());
+    let post = Post::bind(
+        context.placement.listening(master).ip(),
+        &master.ip().to_string(),
+    )?;
+    let answer = move |question| {
+        let (reply, readings) = mpsc::channel();
+        inbox
+            .send((question == Question::Switches).then_some(Input::Read(reply))?)
+            .ok()?;
+        postcard::to_stdvec(&readings.recv_timeout(READ_PATIENCE).ok()?).ok()
+    };
+    Ok((
+        post.address(),
+        post.open(Some(&context.job), None, key, store, answer)?,
+    ))
 }

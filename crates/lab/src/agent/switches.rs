@@ -9,10 +9,11 @@ use graywire_judge::{Sample, Steering};
 use graywire_link::{Config, Fault, FaultId, SwitchId};
 use graywire_scenario::{Link, Scenario};
 use graywire_switchd::SwitchProcess;
-use graywire_wire::{Key, Time};
+use graywire_wire::{Key, Time, Topology};
 
 use super::{Context, Wanted};
 use crate::Error;
+use crate::monitor::Readings;
 use crate::protocol::Note;
 
 /// A sender that the kernel held up catches up in a burst, which is no fault of the link's.
@@ -164,6 +165,25 @@ impl Switches {
         self.switches
             .iter()
             .for_each(|switch| switch.sample(context));
+    }
+
+    pub fn read(&self, topology: Topology) -> Readings {
+        let read = |switch: &Switch| {
+            let running = switch
+                .process
+                .as_ref()
+                .filter(|_| switch.state == Wanted::Running);
+            (
+                switch.config.id,
+                running.map(|it| it.stats().telemetry).unwrap_or_default(),
+            )
+        };
+        let switches = self.switches.iter().map(read).collect();
+        Readings {
+            topology,
+            now: now(),
+            switches,
+        }
     }
 
     /// Passes on what the switches have decided, and fails if one has died unbidden.

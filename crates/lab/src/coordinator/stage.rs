@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use graywire::{Event as Seen, now};
-use graywire_judge::{Observation, Recording};
+use graywire_judge::{Observation, Recording, Steering};
 use graywire_scenario::{Change, Event, Kind, Link, Milestone, Scenario, Target, Timeline, When};
 use graywire_wire::{Direction, Rank, Time};
 
@@ -237,7 +237,7 @@ impl<'a> Stage<'a> {
                 }
             }
             Note::Sample(sample) => self.recording.samples.push(sample),
-            Note::Steering(steering) => self.recording.steering.push(steering),
+            Note::Steering(steering) => self.steer(steering),
             Note::Request { ticket, request } => {
                 let answer = self.handle_request(request);
                 self.roster.send(machine, Order::Answer { ticket, answer });
@@ -259,6 +259,23 @@ impl<'a> Stage<'a> {
             _ => {}
         }
         Ok(())
+    }
+
+    /// No host hears of an uplink's verdict, so none logs it. Both its ends may speak.
+    fn steer(&mut self, turn: Steering) {
+        let last = self
+            .recording
+            .steering
+            .iter()
+            .rfind(|it| it.link == turn.link);
+        if matches!(turn.link, Link::Uplink { .. }) && last.is_some_and(|it| it.sick) != turn.sick {
+            let name = turn.link.name(&self.scenario.fabric.topology);
+            self.notice(format!(
+                "{name} {} service",
+                if turn.sick { "leaves" } else { "returns to" }
+            ));
+        }
+        self.recording.steering.push(turn);
     }
 
     fn observe(&mut self, seen: Observation) {

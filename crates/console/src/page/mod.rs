@@ -1,0 +1,237 @@
+//! A run's report as one page that needs no network and no other file.
+
+mod chart;
+mod map;
+
+use graywire_judge::{Fault, Report, Reroute};
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+
+use crate::words::{count, number, span};
+
+/// A longer table says no more, and the JSON report has every row.
+const MAX_ROWS: usize = 24;
+const PROMISES: [&str; 5] = [
+    "A completed all-reduce is the exact sum",
+    "A step has one outcome on every rank, by its deadline",
+    "A gray link is left within 200 ms, and then costs at most 15%",
+    "Healthy links stay in service, however congested",
+    "A switch stays within 32 KB",
+];
+
+/// The chart at the top of the page, as a file of its own.
+pub fn svg(report: &Report) -> String {
+    chart::draw(report).into_string() + "\n"
+}
+
+/// The whole page.
+pub fn html(report: &Report) -> String {
+    let page = html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                link rel="icon" href="data:,";
+                title { "Graywire: " (headline(report)) }
+                style { (PreEscaped(include_str!("page.css"))) }
+            }
+            body {
+                (header(report))
+                section { h2 { "Step time against the fault-free twin" } (chart::draw(report)) }
+                section { h2 { "The five promises" } (promises(report)) }
+                section { h2 { "Load and health of every NIC" } (map::draw(report)) }
+                (faults(report))
+                (reroutes(report))
+                (failures(report))
+            }
+        }
+    };
+    page.into_string()
+}
+
+fn headline(report: &Report) -> String {
+    let promises = report.promises.named();
+    match promises.iter().filter(|(_, held)| !**held).count() {
+        0 if report.finished => "All five promises held".into(),
+        0 => "All five promises held, but the job did not finish".into(),
+        broken => format!("{} broke", count(broken, "promise")),
+    }
+}
+
+fn servers(report: &Report) -> u32 {
+    report.ranks / report.nics.max(1)
+}
+
+fn setting(report: &Report) -> String {
+    let driver = match report.simulated {
+        true => "simulated in virtual time",
+        false => "real processes on an emulated fabric",
+    };
+    let (ranks, servers) = (number(report.ranks.into()), servers(report));
+    format!(
+        "{ranks} ranks ({servers} servers × {} NICs), {driver}",
+        report.nics
+    )
+}
+
+fn header(report: &Report) -> Markup {
+    let worst =
+        |of: fn(&Fault) -> Option<f64>| report.faults.iter().filter_map(of).reduce(f64::max);
+    let lost_s = report
+        .faults
+        .iter()
+        .fold(0.0, |sum, fault| sum + fault.seconds_lost);
+    let figures = [
+        (Some(span(lost_s * 1e3)), "training time lost".into()),
+        (
+            worst(|it| it.rerouted_ms).map(span),
+            "slowest reroute".into(),
+        ),
+        (
+            worst(|it| it.settled_comm_ratio).map(ratio),
+            "settled communication time".into(),
+        ),
+        (Some(number(report.false_reroutes)), "false reroutes".into()),
+        (
+            Some(number(report.wrong_elements)),
+            format!("wrong of {} elements", number(report.elements_checked)),
+        ),
+    ];
+    html! {
+        header {
+            p.quiet { b { "Graywire" } " · " (setting(report)) " · seed " (report.seed) }
+            h1.bad[!report.held()] { (headline(report)) }
+            @if !report.machine_kept_up {
+                p.warning { "The machine fell behind the emulated link rates, so these times and ratios are no evidence." }
+            }
+            div.figures {
+                @for (value, label) in figures {
+                    @if let Some(value) = value { div { b { (value) } span { (label) } } }
+                }
+            }
+        }
+    }
+}
+
+fn promises(report: &Report) -> Markup {
+    let rows = report
+        .promises
+        .named()
+        .into_iter()
+        .zip(report.evidence.named())
+        .zip(PROMISES);
+    html! {
+        table.promises {
+            @for (index, (((name, &held), (_, evidence)), words)) in (1..).zip(rows) {
+                tr {
+                    td { span.badge.broke[!held] { (if held { "held" } else { "broke" }) } }
+                    td { b { "P" (index) " " (name) } br; span.quiet { (words) } }
+                    td { (evidence) }
+                }
+            }
+        }
+    }
+}
+
+fn faults(report: &Report) -> Markup {
+    let heads = [
+        "Target",
+        "Fault",
+        "Onset",
+        "Frames dropped",
+        "Verdict after",
+        "Rerouted after",
+        "Settled",
+        "Best possible",
+        "Time lost",
+    ];
+    let or_dash = |text: Option<String>| text.unwrap_or("–".into());
+    let row = |fault: &Fault| {
+        [
+            fault.target.clone(),
+            fault.kind.clone(),
+            span(fault.at_ms),
+            number(fault.frames_dropped),
+            or_dash(fault.detected_ms.map(span)),
+            or_dash(fault.rerouted_ms.map(span)),
+            or_dash(fault.settled_comm_ratio.map(ratio)),
+            or_dash(fault.bound_comm_ratio.map(ratio)),
+            span(fault.seconds_lost * 1e3),
+        ]
+    };
+    table("Faults", heads, report.faults.iter().map(row).collect())
+}
+
+fn reroutes(report: &Report) -> Markup {
+    let mut all: Vec<_> = report
+        .reroutes
+        .iter()
+        .chain(&report.uplink_reroutes)
+        .collect();
+    all.sort_by_key(|reroute| !reroute.is_false);
+    let row = |reroute: &Reroute| {
+        [
+            reroute.link.clone(),
+            span(reroute.at_ms),
+            reroute
+                .returned_at_ms
+                .map_or("not in this run".into(), span),
+            (if reroute.is_false {
+                "no: it was healthy"
+            } else {
+                "yes"
+            })
+            .into(),
+        ]
+    };
+    let heads = ["Link", "Left service", "Returned", "Deserved"];
+    table("Reroutes", heads, all.into_iter().map(row).collect())
+}
+
+fn failures(report: &Report) -> Markup {
+    let failed = report
+        .steps
+        .iter()
+        .filter(|step| step.failed + step.fenced > 0);
+    let rows = failed.map(|step| {
+        [
+            step.step.to_string(),
+            step.attempt.to_string(),
+            span(step.comm_ms),
+            number(step.failed.into()),
+            number(step.fenced.into()),
+            step.cause.clone().unwrap_or_default(),
+        ]
+    });
+    let heads = [
+        "Step",
+        "Attempt",
+        "Ended after",
+        "Ranks failed",
+        "Ranks fenced",
+        "Cause",
+    ];
+    table("Failed steps", heads, rows.collect())
+}
+
+/// Nothing, if there are no rows.
+fn table<const N: usize>(title: &str, heads: [&str; N], rows: Vec<[String; N]>) -> Markup {
+    html! {
+        @if !rows.is_empty() {
+            section {
+                h2 { (title) }
+                table {
+                    tr { @for head in heads { th { (head) } } }
+                    @for row in rows.iter().take(MAX_ROWS) { tr { @for cell in row { td { (cell) } } } }
+                }
+                @if rows.len() > MAX_ROWS {
+                    p.quiet { "The JSON report has " (rows.len() - MAX_ROWS) " more." }
+                }
+            }
+        }
+    }
+}
+
+fn ratio(value: f64) -> String {
+    format!("{value:.3}×")
+}

@@ -1,0 +1,287 @@
+//! The asking end.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{Error, ErrorKind};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::os::fd::AsFd;
+use std::time::{Duration, Instant};
+
+use graywire_store::Client;
+use graywire_wire::{Key, Rank};
+use nix::poll::{PollFd, PollFlags, poll};
+use nix::sys::socket::{setsockopt, sockopt};
+use serde::de::DeserializeOwned;
+
+use super::Question;
+use super::door::{self, Door, job_name};
+use super::packet::{ANSWER, MAX_BYTES, Packet, QUESTION};
+use crate::{fresh_key, join};
+
+/// How long a question goes unanswered before it is asked again.
+const RETRY: Duration = Duration::from_millis(200);
+const DOOR_PATIENCE: Duration = Duration::from_millis(500);
+const STORE_PATIENCE: Duration = Duration::from_millis(400);
+/// Any one welcome will do, but some of a machine's processes may be stopped.
+const MAX_KNOCKS: usize = 64;
+const QUEUE_BYTES: usize = 4 << 20;
+
+/// A running job, from the outside.
+#[derive(Clone, Debug)]
+pub struct Job {
+    /// What `--job` calls it.
+    pub name: String,
+    /// Where each rank that could be found listens.
+    pub ranks: BTreeMap<Rank, SocketAddr>,
+    /// Where this machine's monitors of switches listen.
+    pub monitors: BTreeSet<SocketAddr>,
+    /// Why the ranks on other machines could not be found, if they could not.
+    pub store_trouble: Option<String>,
+    key: Key,
+}
+
+/// An answer, which was given at some time between `asked` and `heard`.
+#[derive(Clone, Debug)]
+pub struct Reply<T> {
+    /// What was said.
+    pub answer: T,
+    /// When the question left.
+    pub asked: Instant,
+    /// When the answer arrived.
+    pub heard: Instant,
+}
+
+/// One sending of a question.
+struct Query {
+    to: SocketAddr,
+    asked: Instant,
+    parts: BTreeMap<u16, Vec<u8>>,
+}
+
+impl Job {
+    /// One of this user's jobs that has a process on this machine.
+    ///
+    /// `wanted` is its name, or the id of one of its processes. Without that there must be only one
+    /// job, or only one that runs in the current directory.
+    pub fn find(wanted: Option<&str>) -> Result<Self, Error> {
+        let (name, doors) = choose(Door::all()?, wanted)?;
+        let (key, store) = enter(&doors).ok_or_else(|| {
+            let pids: Vec<_> = doors.iter().take(8).map(|door| door.pid).collect();
+            Error::new(
+                ErrorKind::TimedOut,
+                format!("no process of job {name} on this machine answers: {pids:?}"),
+            )
+        })?;
+        let mut job = Self::new(name, key);
+        if doors.iter().any(|door| !door.address.ip().is_loopback()) {
+            job.store_trouble = job.consult(&store).err().map(|error| error.to_string());
+        }
+        for Door { rank, address, .. } in doors {
+            match rank {
+                Some(rank) => drop(job.ranks.insert(rank, address)),
+                None => drop(job.monitors.insert(address)),
+            }
+        }
+        Ok(job)
+    }
+
+    /// The job with this store and key, from any machine that can reach its ranks.
+    pub fn at(store: &str, key: Key) -> Result<Self, Error> {
+        let mut job = Self::new(job_name(None, key), key);
+        job.consult(store).map(|()| job)
+    }
+
+    fn new(name: String, key: Key) -> Self {
+        Self {
+            name,
+            ranks: BTreeMap::new(),
+            monitors: BTreeSet::new(),
+            store_trouble: None,
+            key,
+        }
+    }
+
+    fn consult(&mut self, store: &str) -> Result<(), Error> {
+        let client = Client::connect(store, self.key, Box::new(drop)).map_err(Error::other)?;
+        self.ranks = join::control_addresses(&client, STORE_PATIENCE)
+            .map_err(|error| Error::other(format!("no job with this key at {store}: {error}")))?;
+        Ok(())
+    }
+
+    /// Asks all of `whom` at once, and returns the answers that come within `patience`.
+    pub fn ask<T: DeserializeOwned>(
+        &self,
+        whom: &[SocketAddr],
+        question: Question,
+        patience: Duration,
+    ) -> Result<BTreeMap<SocketAddr, Reply<T>>, Error> {
+        let whom = BTreeSet::from_iter(whom.iter().copied());
+        let mut round = Round::new(self.key, whom.iter().any(SocketAddr::is_ipv6))?;
+        let body = postcard::to_allocvec(&question).map_err(Error::other)?;
+        let until = Instant::now() + patience;
+        while round.replies.len() < whom.len() && Instant::now() < until {
+            for &to in &whom {
+                round.send(to, &body);
+                // Thousands of answers would overflow the socket if they were left until the end.
+                round.receive();
+            }
+            let retry_at = until.min(Instant::now() + RETRY);
+            while round.replies.len() < whom.len() && Instant::now() < retry_at {
+                let _ = poll(
+                    &mut [PollFd::new(round.socket.as_fd(), PollFlags::POLLIN)],
+                    10_u8,
+                );
+                round.receive();
+            }
+        }
+        Ok(round.replies)
+    }
+}
+
+/// One question, to many.
+struct Round<T> {
+    key: Key,
+    socket: UdpSocket,
+    /// A query's nonce is this plus its index.
+    first_nonce: u64,
+    queries: Vec<Query>,
+    replies: BTreeMap<SocketAddr, Reply<T>>,
+}
+
+impl<T: DeserializeOwned> Round<T> {
+    fn new(key: Key, is_ipv6: bool) -> Result<Self, Error> {
+        let any: IpAddr = match is_ipv6 {
+            true => Ipv6Addr::UNSPECIFIED.into(),
+            false => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        let socket = UdpSocket::bind((any, 0))?;
+        socket.set_nonblocking(true)?;
+        setsockopt(&socket, sockopt::RcvBuf, &QUEUE_BYTES)?;
+        let first_nonce = fresh_key().map_err(Error::other)?.tag("nonce", &[]);
+        Ok(Self {
+            key,
+            socket,
+            first_nonce,
+            queries: Vec::new(),
+            replies: BTreeMap::new(),
+        })
+    }
+
+    fn send(&mut self, to: SocketAddr, body: &[u8]) {
+        if !self.replies.contains_key(&to) {
+            let nonce = self.first_nonce.wrapping_add(self.queries.len() as u64);
+            self.queries.push(Query {
+                to,
+                asked: Instant::now(),
+                parts: BTreeMap::new(),
+            });
+            let packet = Packet {
+                nonce,
+                part: 0,
+                parts: 1,
+                body,
+            };
+            // An unreachable rank is a silent one.
+            let _ = self.socket.send_to(&packet.seal(self.key, QUESTION), to);
+        }
+    }
+
+    fn receive(&mut self) {
+        let mut datagram = [0; MAX_BYTES];
+        while let Ok(length) = self.socket.recv(&mut datagram) {
+            self.take(&datagram[..length]);
+        }
+    }
+
+    fn take(&mut self, datagram: &[u8]) -> Option<()> {
+        let packet = Packet::open(datagram, self.key, ANSWER)?;
+        let index = usize::try_from(packet.nonce.wrapping_sub(self.first_nonce)).ok()?;
+        let Query { to, asked, parts } = self.queries.get_mut(index)?;
+        parts.insert(packet.part, packet.body.into());
+        if parts.len() == usize::from(packet.parts) {
+            let bytes: Vec<u8> = std::mem::take(parts).into_values().flatten().collect();
+            let answer = postcard::from_bytes(&bytes).ok()?;
+            self.replies.insert(
+                *to,
+                Reply {
+                    answer,
+                    asked: *asked,
+                    heard: Instant::now(),
+                },
+            );
+        }
+        Some(())
+    }
+}
+
+fn choose(doors: Vec<Door>, wanted: Option<&str>) -> Result<(String, Vec<Door>), Error> {
+    let mut jobs: BTreeMap<String, Vec<Door>> = BTreeMap::new();
+    for door in doors {
+        jobs.entry(door.job.clone()).or_default().push(door);
+    }
+    if let Some(wanted) = wanted {
+        jobs.retain(|name, doors| {
+            name == wanted || doors.iter().any(|it| it.pid.to_string() == wanted)
+        });
+    }
+    let directory_of = |pid: &str| std::fs::read_link(format!("/proc/{pid}/cwd")).ok();
+    let is_here = |doors: &[Door]| directory_of(&doors[0].pid.to_string()) == directory_of("self");
+    if jobs.values().any(|doors| is_here(doors)) {
+        jobs.retain(|_, doors| is_here(doors));
+    }
+    if jobs.len() > 1 {
+        let each = jobs
+            .iter()
+            .map(|(name, doors)| format!("{name} (process {})", doors[0].pid));
+        let listed = each.collect::<Vec<_>>().join(", ");
+        return Err(Error::new(
+            ErrorKind::InvalidInput,
+            format!("several jobs are running; pick one with --job: {listed}"),
+        ));
+    }
+    let missing =
+        "found no such job of yours on this machine; for one elsewhere, give --store and its key";
+    jobs.pop_first()
+        .ok_or(Error::new(ErrorKind::NotFound, missing))
+}
+
+/// The first welcome from any of the doors.
+fn enter(doors: &[Door]) -> Option<(Key, String)> {
+    let spread = doors
+        .iter()
+        .step_by(doors.len().div_ceil(MAX_KNOCKS).max(1));
+    let streams: Vec<_> = spread.filter_map(|door| door.knock().ok()).collect();
+    let until = Instant::now() + DOOR_PATIENCE;
+    let welcome = |stream| door::welcome(stream, Duration::from_millis(1));
+    let turns = streams
+        .iter()
+        .cycle()
+        .take_while(|_| Instant::now() < until);
+    turns.filter_map(welcome).next()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::control::Post;
+
+    #[test]
+    fn a_long_answer_arrives_whole_and_only_for_the_key() {
+        let (key, long) = (fresh_key().unwrap(), vec![7_u8; 20_000]);
+        let post = Post::bind(Ipv4Addr::LOCALHOST.into(), "").unwrap();
+        let (whom, answer) = ([post.address()], postcard::to_allocvec(&long).ok());
+        let _endpoint = post.open(None, Some(3), key, "store".into(), move |_| answer.clone());
+
+        let job = Job::find(Some(&job_name(None, key))).unwrap();
+        assert_eq!(job.ranks, BTreeMap::from([(3, whom[0])]));
+        let replies = job.ask::<Vec<u8>>(&whom, Question::Vitals, Duration::from_secs(60));
+        assert_eq!(replies.unwrap()[&whom[0]].answer, long);
+
+        let stranger = Job::new(job.name, Key([0; 16]));
+        assert!(
+            stranger
+                .ask::<Vec<u8>>(&whom, Question::Vitals, RETRY)
+                .unwrap()
+                .is_empty()
+        );
+    }
+}

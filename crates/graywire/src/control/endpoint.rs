@@ -1,0 +1,133 @@
+//! The answering end.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::os::fd::AsFd;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::time::Duration;
+
+use graywire_wire::{Key, Rank};
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+
+use super::Question;
+use super::door::{Door, job_name};
+use super::packet::{ANSWER, MAX_BYTES, PART_BYTES, Packet, QUESTION};
+use crate::fork::Unshared;
+
+/// The rest after each question, which bounds what a flood of them can take from the job.
+const REST: Duration = Duration::from_millis(1);
+
+/// A bound socket that does not answer yet.
+pub struct Post {
+    socket: Unshared<UdpSocket>,
+    address: SocketAddr,
+}
+
+/// Answers on a thread of its own, until it is dropped.
+pub struct Endpoint {
+    /// The thread watches the other end.
+    _presence: Unshared<UnixStream>,
+}
+
+struct Clerk<F> {
+    socket: Unshared<UdpSocket>,
+    door: Unshared<UnixListener>,
+    owner: Unshared<UnixStream>,
+    key: Key,
+    store: String,
+    answer: F,
+}
+
+impl Post {
+    /// Binds a free port on `ip`, or if that is unspecified, on the address that leads to `master`.
+    pub fn bind(mut ip: IpAddr, master: &str) -> io::Result<Self> {
+        if ip.is_unspecified() {
+            let scout = UdpSocket::bind((ip, 0))?;
+            scout.connect((master, 9))?;
+            ip = scout.local_addr()?.ip();
+        }
+        let socket = Unshared::new(UdpSocket::bind((ip, 0))?);
+        socket.set_nonblocking(true)?;
+        Ok(Self {
+            address: socket.local_addr()?,
+            socket,
+        })
+    }
+
+    /// Where questions must be sent.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Starts to answer for `rank`, or with `None` for a machine's switches. `answer` gives its answer
+    /// encoded by postcard, or `None` to say nothing.
+    pub fn open(
+        self,
+        job: Option<&str>,
+        rank: Option<Rank>,
+        key: Key,
+        store: String,
+        answer: impl FnMut(Question) -> Option<Vec<u8>> + Send + 'static,
+    ) -> io::Result<Endpoint> {
+        let Self { socket, address } = self;
+        let door = Door {
+            job: job_name(job, key),
+            pid: std::process::id(),
+            rank,
+            address,
+        };
+        let (presence, owner) = UnixStream::pair()?;
+        let (door, owner) = (Unshared::new(door.listen()?), Unshared::new(owner));
+        let mut clerk = Clerk {
+            socket,
+            door,
+            owner,
+            key,
+            store,
+            answer,
+        };
+        let thread = std::thread::Builder::new().name("graywire-control".into());
+        thread.spawn(move || while clerk.serve() {})?;
+        Ok(Endpoint {
+            _presence: Unshared::new(presence),
+        })
+    }
+}
+
+impl<F: FnMut(Question) -> Option<Vec<u8>>> Clerk<F> {
+    /// Waits for something to do and does it. `false` once the endpoint has been dropped.
+    fn serve(&mut self) -> bool {
+        let sources = [self.owner.as_fd(), self.door.as_fd(), self.socket.as_fd()];
+        let mut sources = sources.map(|source| PollFd::new(source, PollFlags::POLLIN));
+        let _ = poll(&mut sources, PollTimeout::NONE);
+        if sources[0].any() == Some(true) {
+            return false;
+        }
+        let _ = Door::admit(&self.door, self.key, &self.store);
+        self.reply();
+        std::thread::sleep(REST);
+        true
+    }
+
+    fn reply(&mut self) -> Option<()> {
+        let mut datagram = [0; MAX_BYTES];
+        let (length, from) = self.socket.recv_from(&mut datagram).ok()?;
+        let Packet { nonce, body, .. } = Packet::open(&datagram[..length], self.key, QUESTION)?;
+        let answer = (self.answer)(postcard::from_bytes(body).ok()?)?;
+        let parts = u16::try_from(answer.len().div_ceil(PART_BYTES).max(1)).ok()?;
+        let mut bodies = answer.chunks(PART_BYTES);
+        for part in 0..parts {
+            let packet = Packet {
+                nonce,
+                part,
+                parts,
+                body: bodies.next().unwrap_or_default(),
+            };
+            // The operator asks again for an answer that does not arrive whole.
+            self.socket
+                .send_to(&packet.seal(self.key, ANSWER), from)
+                .ok()?;
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,112 @@
+//! How an operator finds a running job and questions it.
+//!
+//! Every rank has an [`Endpoint`]: one thread that sleeps until it is asked. No rank is in charge and
+//! nothing travels by the job's own links, so whichever ranks are alive answer, however stuck the job
+//! is, and a rank that does not answer has thereby said something too.
+//!
+//! ```text
+//! operator --door (Unix, same user)--> any local rank      the job's key and store
+//! operator --------------------------> store               where the other machines' ranks listen
+//! operator --UDP, under the key------> every rank          a Question, and its Answer
+//! ```
+
+mod client;
+mod door;
+mod endpoint;
+mod packet;
+pub(crate) mod rank;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use graywire_engine::{Cause, Snapshot};
+use graywire_wire::{Rank, Time, Topology, Verdict};
+use serde::{Deserialize, Serialize};
+
+pub use client::{Job, Reply};
+pub use endpoint::{Endpoint, Post};
+
+/// Tells a rank the address of its machine's [`Question::Switches`] endpoint.
+pub const MONITOR_VARIABLE: &str = "GRAYWIRE_MONITOR";
+
+/// What an operator may ask. To ask again changes nothing, so neither does a replay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Question {
+    /// Answered with [`Vitals`].
+    Vitals,
+    /// Answered with an [`Overview`].
+    Overview,
+    /// Answered by the emulated fabric's monitors, with their switches' telemetry.
+    Switches,
+    /// Takes an access link out of service, or ends that. Answered with `()`.
+    Drain {
+        /// The link, by the rank at its host end.
+        link: Rank,
+        /// Whether it is to be out of service.
+        drained: bool,
+        /// Of two orders for one link, the greater stands.
+        version: u64,
+    },
+    /// Has the rank write its flight record now. Answered with the path, or why there is none.
+    Record,
+}
+
+/// What one rank says of itself. Its size does not grow with the job's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Vitals {
+    /// Who speaks.
+    pub rank: Rank,
+    /// How many ranks its job has.
+    pub size: u32,
+    /// Its machine's name.
+    pub host: String,
+    /// Its process's id there.
+    pub pid: u32,
+    /// Its NIC's interface, in direct mode.
+    pub interface: Option<String>,
+    /// Who knows about its machine's emulated switches.
+    pub monitor: Option<SocketAddr>,
+    /// Its clock, on which the snapshot's times are.
+    pub now: Time,
+    /// Its engine's state, less the lists of links and ranks. `None` while it waits for the job to
+    /// gather.
+    pub snapshot: Option<Snapshot>,
+    /// What it has been through.
+    pub tally: Tally,
+}
+
+/// Running totals of one rank's events.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    /// Collectives that returned a result.
+    pub collectives: u64,
+    /// The time for which at least one was under way.
+    pub busy: Duration,
+    /// Epochs that failed.
+    pub failures: u64,
+    /// Times that it gave up on learning an outcome.
+    pub fencings: u64,
+    /// Re-plans.
+    pub replans: u64,
+    /// Times that its own link left service.
+    pub reroutes: u64,
+    /// When the last failure was, and why.
+    pub last_failure: Option<(Time, Cause)>,
+}
+
+/// What one rank believes of the whole job.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Overview {
+    /// Each rank's server.
+    pub servers: Vec<u32>,
+    /// The fabric, if its switches are Graywire's.
+    pub topology: Option<Topology>,
+    /// The verdicts that hold a link sick, each with how long ago the sickness began.
+    pub sick: Vec<(Verdict, Duration)>,
+    /// The links that it avoids.
+    pub excluded: Vec<Rank>,
+    /// The ranks that have exited and not been replaced.
+    pub exited: Vec<Rank>,
+    /// Whether a sick link's traffic goes to all its server's other NICs, and not just the next.
+    pub spreads: bool,
+}

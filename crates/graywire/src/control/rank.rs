@@ -1,0 +1,114 @@
+//! What a rank answers.
+
+use std::sync::{Arc, OnceLock, Weak};
+
+use graywire_engine::{Detour, Snapshot};
+
+use super::{Endpoint, MONITOR_VARIABLE, Overview, Post, Question, Tally, Vitals};
+use crate::driver::Driver;
+use crate::error::During;
+use crate::join::home::Home;
+use crate::{Error, Settings, now};
+
+/// The driver, once there is one. A rank answers before that, so that a job which never gathers
+/// shows who is missing.
+pub type Seat = Arc<OnceLock<Weak<Driver>>>;
+
+pub fn open(
+    post: Post,
+    settings: &Settings,
+    home: &Home,
+    interface: Option<String>,
+    seat: Seat,
+) -> Result<Endpoint, Error> {
+    let host = nix::unistd::gethostname().unwrap_or_default();
+    let own = Vitals {
+        rank: settings.rank,
+        size: settings.size,
+        host: host.to_string_lossy().into(),
+        pid: std::process::id(),
+        interface,
+        monitor: std::env::var(MONITOR_VARIABLE)
+            .ok()
+            .and_then(|text| text.parse().ok()),
+        now: now(),
+        snapshot: None,
+        tally: Tally::default(),
+    };
+    let answer = move |question| match (seat.get(), question) {
+        (Some(driver), _) => answer(&*driver.upgrade()?, &own, question),
+        (None, Question::Vitals) => postcard::to_allocvec(&own).ok(),
+        (None, _) => None,
+    };
+    let (job, rank) = (settings.job.as_deref(), Some(settings.rank));
+    post.open(job, rank, home.key, home.store.clone(), answer)
+        .during("listening for an operator")
+}
+
+/// The engine is held only for as long as it takes to copy its state.
+fn answer(driver: &Driver, own: &Vitals, question: Question) -> Option<Vec<u8>> {
+    match question {
+        Question::Vitals => {
+            let (snapshot, tally) = driver.vitals().ok()?;
+            let (sick, excluded, exited) = Default::default();
+            let snapshot = Some(Snapshot {
+                sick,
+                excluded,
+                exited,
+                ..snapshot
+            });
+            postcard::to_allocvec(&Vitals {
+                now: now(),
+                snapshot,
+                tally,
+                ..own.clone()
+            })
+            .ok()
+        }
+        Question::Overview => postcard::to_allocvec(&overview(driver)?).ok(),
+        Question::Drain {
+            link,
+            drained,
+            version,
+        } => {
+            driver
+                .command(|engine, now| engine.drain(now, link, drained, version))
+                .ok()?;
+            Some(Vec::new())
+        }
+        Question::Record => {
+            let path = driver
+                .flight()
+                .ok()?
+                .write()
+                .map_err(|error| error.to_string());
+            postcard::to_allocvec(&path.map(|path| path.display().to_string())).ok()
+        }
+        Question::Switches => None,
+    }
+}
+
+fn overview(driver: &Driver) -> Option<Overview> {
+    let Snapshot {
+        sick,
+        excluded,
+        exited,
+        ..
+    } = driver.inspect(|engine| engine.snapshot()).ok()?;
+    let (layout, settings) = (&driver.identity().layout, &driver.identity().settings);
+    Some(Overview {
+        servers: (0..layout.size())
+            .map(|rank| layout.server_of(rank))
+            .collect(),
+        topology: settings
+            .fabric
+            .and_then(|attachment| attachment.network.fabric),
+        sick: sick
+            .into_iter()
+            .map(|(verdict, since)| (verdict, now() - since))
+            .collect(),
+        excluded,
+        exited,
+        spreads: settings.policy.detour == Detour::Spread,
+    })
+}

@@ -1,0 +1,151 @@
+//! The flight recorder: a rank's last events, written to a file when a step fails.
+//!
+//! A process has one file, which each failure replaces, so both memory and disk are bounded.
+
+use std::collections::VecDeque;
+use std::fs::{self, DirBuilder};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::thread::JoinHandle;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use graywire_engine::Event;
+use graywire_wire::{Key, Rank, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::control::Tally;
+use crate::join::{Process, home};
+use crate::{Settings, now};
+
+const DIRECTORY_VARIABLE: &str = "GRAYWIRE_FLIGHTS";
+/// A collective makes three events.
+const MAX_EVENTS: usize = 2048;
+
+/// One process's flight record, as its file holds it in JSON.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Flight {
+    /// Whose it is.
+    pub rank: Rank,
+    /// How many processes held the rank before.
+    pub incarnation: u32,
+    /// The rank's server.
+    pub server: u32,
+    /// What to add to an event's time to have the time since 1970.
+    pub clock_offset: Duration,
+    /// When it was taken.
+    pub taken: Time,
+    /// The oldest first.
+    pub events: VecDeque<(Time, Event)>,
+    #[serde(skip)]
+    job: u32,
+}
+
+impl Flight {
+    /// Replaces this process's file, and returns its path.
+    pub(crate) fn write(&self) -> io::Result<PathBuf> {
+        let directory = match std::env::var_os(DIRECTORY_VARIABLE) {
+            Some(given) => PathBuf::from(given),
+            None => home::private_root()?.join(format!("flights-{:08x}", self.job)),
+        };
+        DirBuilder::new()
+            .mode(0o700)
+            .recursive(true)
+            .create(&directory)?;
+        let path = directory.join(format!("rank{}.{}.json", self.rank, self.incarnation));
+        let draft = path.with_extension(format!("{}.draft", self.taken.0));
+        fs::write(&draft, serde_json::to_vec(self)?)?;
+        fs::rename(draft, &path).map(|()| path)
+    }
+}
+
+pub(crate) struct Recorder {
+    flight: Flight,
+    pub tally: Tally,
+    /// Collectives under way, and since when there have been any.
+    open: (u32, Time),
+    writes_on_failure: bool,
+    writer: Option<JoinHandle<()>>,
+}
+
+impl Recorder {
+    pub fn new(settings: &Settings, key: Key, own: Process, server: u32) -> Self {
+        // The lab fails steps on purpose, and records every event itself.
+        let by_default = settings.fabric.is_none();
+        let directory = std::env::var_os(DIRECTORY_VARIABLE);
+        Self {
+            flight: Flight {
+                rank: own.rank,
+                incarnation: own.incarnation,
+                server,
+                clock_offset: Duration::ZERO,
+                taken: Time::ZERO,
+                events: VecDeque::with_capacity(MAX_EVENTS),
+                job: key.tag("job name", &[]) as u32,
+            },
+            tally: Tally::default(),
+            open: (0, Time::ZERO),
+            writes_on_failure: directory.map_or(by_default, |given| given != "off"),
+            writer: None,
+        }
+    }
+
+    pub fn note(&mut self, at: Time, event: Event) {
+        self.count(at, &event);
+        let is_fenced = matches!(event, Event::Fenced { .. });
+        if self.flight.events.len() == MAX_EVENTS {
+            self.flight.events.pop_front();
+        }
+        self.flight.events.push_back((at, event));
+        if is_fenced {
+            self.save();
+        }
+    }
+
+    pub fn flight(&self) -> Flight {
+        let (wall, taken) = (SystemTime::now().duration_since(UNIX_EPOCH), now());
+        let clock_offset = wall.unwrap_or_default().saturating_sub(taken - Time::ZERO);
+        Flight {
+            clock_offset,
+            taken,
+            ..self.flight.clone()
+        }
+    }
+
+    /// Writes on another thread, since a slow disk must not make the engine miss a deadline.
+    pub fn save(&mut self) {
+        if self.writes_on_failure && self.writer.as_ref().is_none_or(JoinHandle::is_finished) {
+            let (flight, thread) = (self.flight(), std::thread::Builder::new());
+            self.writer = thread.spawn(move || drop(flight.write())).ok();
+        }
+    }
+
+    fn count(&mut self, at: Time, event: &Event) {
+        let (tally, (open, since)) = (&mut self.tally, self.open);
+        let still_open = match event {
+            Event::Called { .. } => open + 1,
+            Event::Returned { .. } => open.saturating_sub(1),
+            Event::Failed { .. } | Event::Fenced { .. } => 0,
+            _ => open,
+        };
+        tally.busy += if open > 0 { at - since } else { Duration::ZERO };
+        self.open = (still_open, at);
+        match event {
+            Event::Returned { .. } => tally.collectives += 1,
+            Event::Replanned { .. } => tally.replans += 1,
+            Event::Fenced { .. } => tally.fencings += 1,
+            Event::Excluded { link } if *link == self.flight.rank => tally.reroutes += 1,
+            Event::Failed { cause, .. } => {
+                tally.failures += 1;
+                tally.last_failure = Some((at, cause.clone()));
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Drop for Recorder {
+    fn drop(&mut self) {
+        let _ = self.writer.take().map(JoinHandle::join);
+    }
+}
