@@ -147,23 +147,11 @@ impl Home {
     }
 }
 
-<<<<<<< HEAD
-=======
-impl Drop for Lodging {
-    fn drop(&mut self) {
-        if let Some((stop, thread)) = self.host.take() {
-            drop(stop);
-            let _ = thread.join();
-        }
-    }
-}
-
 /// The user's directory, which is checked to be private.
 pub fn private_root() -> io::Result<PathBuf> {
     Ok(enter_root()?.0)
 }
 
->>>>>>> 19f763a (Let an operator see a running job, drain a link, and draw a report as a page)
 /// The user's directory, and a lock that lets one rank at a time set up or clear up in it.
 fn enter_root() -> io::Result<(PathBuf, Unshared<File>)> {
     let user = nix::unistd::geteuid().as_raw();
