@@ -2,11 +2,12 @@
 //!
 //! It carries its own colours and fonts, so that it looks the same as a file of its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use graywire_judge::{Report, Step};
 use maud::{Markup, html};
 
+use super::has_failed;
 use crate::words::{count, span};
 
 const WIDTH: f64 = 1000.0;
@@ -17,9 +18,12 @@ const ROW: f64 = 17.0;
 /// Marks that find no room for a label in this many rows go without.
 const MAX_ROWS: usize = 6;
 /// About the width of a letter in a label.
-const LETTER: f64 = 6.6;
+const LETTER: f64 = 7.2;
 /// A step that is slower than this many times the twin's is drawn off the scale, with its time.
 const MAX_RATIO: f64 = 3.0;
+
+/// If more steps than this failed or are off the scale, only the worst has its time beside it.
+const MAX_CAPTIONS: usize = 5;
 
 const INK: &str = "#1c2430";
 const GRAY: &str = "#667085";
@@ -151,7 +155,7 @@ fn marks(report: &Report) -> Vec<Mark> {
         }
     }
     // A switch's links come and go together, and get one mark.
-    let mut turns: BTreeMap<_, (f64, Vec<&str>)> = BTreeMap::new();
+    let mut turns: BTreeMap<_, (f64, BTreeSet<&str>)> = BTreeMap::new();
     for reroute in report.reroutes.iter().chain(&report.uplink_reroutes) {
         let left = reroute
             .is_false
@@ -159,11 +163,13 @@ fn marks(report: &Report) -> Vec<Mark> {
         let back = reroute.returned_at_ms.map(|ms| (ms, GREEN, "return"));
         for (ms, colour, what) in left.into_iter().chain(back) {
             let turn = turns.entry(((ms / 250.0) as u64, colour, what));
-            turn.or_insert((ms, Vec::new())).1.push(&reroute.link);
+            turn.or_insert((ms, BTreeSet::new()))
+                .1
+                .insert(&reroute.link);
         }
     }
     for ((_, colour, what), (ms, links)) in turns {
-        match links[..] {
+        match Vec::from_iter(&links)[..] {
             [link] => add(ms, colour, format!("{what} of {link}")),
             _ => add(
                 ms,
@@ -223,10 +229,12 @@ impl Panel<'_> {
             .iter()
             .map(|it| (it.step, value(it)))
             .collect();
-        let line = |of: &dyn Fn(&Step) -> Option<f64>| -> String {
+        let line = |steps: &[Step], of: &dyn Fn(&Step) -> Option<f64>| -> String {
             let point = |step: &Step| Some(format!("{},{} ", x(step.at_ms), y(of(step)?)));
-            report.steps.iter().filter_map(point).collect()
+            steps.iter().filter_map(point).collect()
         };
+        let is_notable = |step: &Step| has_failed(step) || value(step) > scale_ms;
+        let notable = report.steps.iter().filter(|step| is_notable(step)).count();
         let radius = (200.0 / report.steps.len() as f64).clamp(1.0, 3.5);
         html! {
             (haloed(LEFT, top - 9.0, "start", INK, self.title))
@@ -238,19 +246,22 @@ impl Panel<'_> {
                 path d={ "M" (LEFT) " " (y(ms)) "H" (RIGHT) } stroke=(GRAY) opacity=(if ms == 0.0 { 0.7 } else { 0.15 }) {}
                 text x=(LEFT - 8.0) y=(y(ms) + 4.0) text-anchor="end" { (round(ms)) " ms" }
             }
-            polyline points=(line(&|step| twin.get(&step.step).copied())) fill="none"
+            polyline points=(line(&report.steps, &|step| twin.get(&step.step).copied())) fill="none"
                 stroke=(GRAY) stroke-width="1.5" stroke-dasharray="4 3" {}
-            polyline points=(line(&|step| Some(value(step)))) fill="none" stroke=(BLUE)
-                stroke-width="2" stroke-linejoin="round" {}
+            @for steps in report.steps.split(has_failed) {
+                polyline points=(line(steps, &|step| Some(value(step)))) fill="none" stroke=(BLUE)
+                    stroke-width="2" stroke-linejoin="round" {}
+            }
             @for step in &report.steps {
-                @let (ms, failed) = (value(step), step.failed + step.fenced > 0);
+                @let (ms, failed) = (value(step), has_failed(step));
                 @let colour = if failed { RED } else { BLUE };
                 @let words = if failed { format!("failed after {}", span(ms)) } else { span(ms) };
                 circle cx=(x(step.at_ms)) cy=(y(ms)) r=(if failed { 4.5 } else { radius }) fill=(colour) {
                     title { "step " (step.step) ": " (words) }
                 }
-                @if (failed && self.limit.is_some()) || (ms == worst_ms && ms > scale_ms) {
-                    (haloed(x(step.at_ms) - 9.0, y(ms) + 12.0, "end", colour, &words))
+                @if ms == worst_ms && ms > scale_ms || is_notable(step) && notable <= MAX_CAPTIONS {
+                    @let (shift, anchor) = if x(step.at_ms) < 220.0 || !failed && x(step.at_ms) < RIGHT - 60.0 { (9.0, "start") } else { (-9.0, "end") };
+                    (haloed(x(step.at_ms) + shift, y(ms) + 4.0, anchor, colour, &words))
                 }
             }
         }

@@ -19,7 +19,7 @@ const picture = (height, parts) => `<svg viewBox="0 0 ${WIDTH} ${height}">${part
 
 function cell(x, y, width, height, name, load, isOut) {
   const ink = isOut || load > 118 ? "#fff" : "#1c2430";
-  const words = width < 34 || height < 14 ? "" :
+  const words = width < 44 || height < 14 ? "" :
     `<text x="${x + width / 2}" y="${y + height / 2 + 3.5}" text-anchor="middle" style="fill:${ink}">${isOut ? "out" : load + "%"}</text>`;
   return `<g><title>${name}: ${load}%${isOut ? ", out of service" : ""}</title>
     <rect x="${x}" y="${y}" width="${width - 1}" height="${height - 1}" fill="${isOut ? RED : shade(load)}"/>${words}</g>`;

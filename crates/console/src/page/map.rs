@@ -1,6 +1,6 @@
 //! The data behind the map of NICs, which `map.js` draws.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use graywire_judge::{Report, Step};
 use maud::{Markup, PreEscaped, html};
@@ -12,7 +12,7 @@ const MAX_COLUMNS: usize = 80;
 pub fn draw(report: &Report) -> Markup {
     html! {
         p.quiet {
-            "Payload through each NIC in one step, as a share of the average in the twin. "
+            "Payload through each NIC in one step, as a share of a busy NIC's in the twin. "
             span.ramp { "0%" i {} "200%" }
             span.key { i.out {} "out of service" }
         }
@@ -34,7 +34,13 @@ fn data(report: &Report) -> String {
         .map(|rank| (format!("s{}.n{}", rank / nics, rank % nics), rank))
         .collect();
     let twin = report.twin.steps.iter().flat_map(|step| &step.nic_bytes);
-    let usual_bytes = twin.clone().sum::<u64>() as f64 / twin.count().max(1) as f64;
+    // Weighted by load, since a small collective leaves most NICs idle.
+    let moment = |power| {
+        twin.clone()
+            .map(|&bytes| (bytes as f64).powi(power))
+            .sum::<f64>()
+    };
+    let usual_bytes = moment(2) / moment(1).max(1.0);
     let column = |steps: &[Step]| {
         let (first, last) = (&steps[0], &steps[steps.len() - 1]);
         let percent = |rank: u32| {
@@ -51,9 +57,9 @@ fn data(report: &Report) -> String {
         json!({
             "step": first.step,
             "seconds": first.at_ms.round() / 1e3,
-            "failed": steps.iter().any(|step| step.failed + step.fenced > 0),
+            "failed": steps.iter().any(super::has_failed),
             "load": Vec::from_iter((0..ranks).map(percent)),
-            "out": Vec::from_iter(out.filter_map(|reroute| by_name.get(&reroute.link))),
+            "out": BTreeSet::from_iter(out.filter_map(|reroute| by_name.get(&reroute.link))),
         })
     };
     let stride = report.steps.len().div_ceil(MAX_COLUMNS).max(1);

@@ -3,7 +3,7 @@
 mod chart;
 mod map;
 
-use graywire_judge::{Fault, Report, Reroute};
+use graywire_judge::{Fault, Report, Reroute, Step};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use crate::words::{count, number, span};
@@ -56,6 +56,10 @@ fn headline(report: &Report) -> String {
         0 => "All five promises held, but the job did not finish".into(),
         broken => format!("{} broke", count(broken, "promise")),
     }
+}
+
+fn has_failed(step: &Step) -> bool {
+    step.failed + step.fenced > 0
 }
 
 fn servers(report: &Report) -> u32 {
@@ -189,10 +193,7 @@ fn reroutes(report: &Report) -> Markup {
 }
 
 fn failures(report: &Report) -> Markup {
-    let failed = report
-        .steps
-        .iter()
-        .filter(|step| step.failed + step.fenced > 0);
+    let failed = report.steps.iter().filter(|step| has_failed(step));
     let rows = failed.map(|step| {
         [
             step.step.to_string(),

@@ -1,0 +1,90 @@
+# promtool test rules monitoring/alerts.test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a late rank pages only once the wait is long
+    interval: 1m
+    input_series:
+      - { series: 'graywire_rank_trouble{rank="7", server="0", state="late"}', values: 1x5 }
+      - { series: graywire_waiting_seconds, values: 1 1 1 1 45 }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: GraywireRankHoldsJobUp }
+      - eval_time: 4m
+        alertname: GraywireRankHoldsJobUp
+        exp_alerts:
+          - exp_labels: { severity: page, rank: "7", server: "0", state: late }
+            exp_annotations: { summary: Rank 7 on server 0 is late }
+
+  - name: one failure is no alert, and a series is
+    interval: 1m
+    input_series:
+      - { series: graywire_failures_total, values: 0x10 1x10 2 3 4 5 }
+    alert_rule_test:
+      - { eval_time: 15m, alertname: GraywireStepsKeepFailing }
+      - eval_time: 25m
+        alertname: GraywireStepsKeepFailing
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "Steps keep failing; `graywire status` gives the last cause" }
+
+  - name: only a server's last link pages
+    interval: 1m
+    input_series:
+      - { series: 'graywire_server_clean_links{server="1"}', values: 1x5 }
+      - { series: 'graywire_server_clean_links{server="2"}', values: 0x5 }
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: GraywireServerHasNoCleanLink
+        exp_alerts:
+          - exp_labels: { severity: page, server: "2" }
+            exp_annotations: { summary: "Server 2 has no clean link, and sets the job's pace" }
+
+  - name: a switch is one alert, a drain is none until forgotten, and a new symptom is the same one
+    interval: 1m
+    input_series:
+      - { series: 'graywire_switch_sick{switch="leaf2"}', values: 1x5 }
+      - { series: 'graywire_link_sick{link="s0.n2", drained="false", part_of="leaf2"}', values: 1x5 }
+      - { series: 'graywire_link_sick{link="s1.n0", drained="true"}', values: 1x300 }
+      - { series: 'graywire_link_sick{link="s5.n3", drained="false", symptom="lossy"}', values: 1 1 stale }
+      - { series: 'graywire_link_sick{link="s5.n3", drained="false", symptom="silent"}', values: _ _ 1 1 }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: GraywireLinkSick }
+      - eval_time: 2m
+        alertname: GraywireLinkSick
+        exp_alerts:
+          - exp_labels: { severity: ticket, link: s5.n3 }
+            exp_annotations: { summary: Link s5.n3 is sick }
+      - eval_time: 2m
+        alertname: GraywireSwitchSick
+        exp_alerts:
+          - exp_labels: { severity: page, switch: leaf2 }
+            exp_annotations: { summary: Switch leaf2 is sick as a whole }
+      - { eval_time: 3h, alertname: GraywireDrainForgotten }
+      - eval_time: 4h
+        alertname: GraywireDrainForgotten
+        exp_alerts:
+          - exp_labels: { severity: ticket, link: s1.n0 }
+            exp_annotations: { summary: Link s1.n0 is still drained }
+
+  - name: one reroute is not flapping
+    interval: 1m
+    input_series:
+      - { series: 'graywire_nic_reroutes_total{link="s0.n0"}', values: 0x30 1x30 }
+      - { series: 'graywire_nic_reroutes_total{link="s0.n1"}', values: 0x30 1 2 3 4x30 }
+    alert_rule_test:
+      - eval_time: 1h
+        alertname: GraywireLinkFlaps
+        exp_alerts:
+          - exp_labels: { severity: ticket, link: s0.n1 }
+            exp_annotations: { summary: Link s0.n1 keeps leaving service }
+
+  - name: the gap between two jobs is no alert
+    interval: 1m
+    input_series:
+      - { series: graywire_job_found, values: 1 0x4 1 0x15 }
+    alert_rule_test:
+      - { eval_time: 12m, alertname: GraywireJobNotSeen }
+      - eval_time: 20m
+        alertname: GraywireJobNotSeen
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: "The exporter is down, or finds no job" }

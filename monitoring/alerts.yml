@@ -1,0 +1,60 @@
+# `page` is for a job that is stopped or about to be. `ticket` is for a repair that can wait until
+# morning, because the job has routed around it. docs/runbook.md says what to do about each.
+groups:
+  - name: graywire
+    rules:
+      - alert: GraywireRankHoldsJobUp
+        # The wait is the library's own measure, so ranks that are briefly late at every step, or
+        # that end before the others, never match.
+        expr: graywire_rank_trouble and on (instance) graywire_waiting_seconds > 30
+        labels: { severity: page }
+        annotations:
+          summary: "Rank {{ $labels.rank }} on server {{ $labels.server }} is {{ $labels.state }}"
+
+      - alert: GraywireStepsKeepFailing
+        expr: increase(graywire_failures_total[10m]) >= 3
+        labels: { severity: page }
+        annotations:
+          summary: "Steps keep failing; `graywire status` gives the last cause"
+
+      - alert: GraywireServerHasNoCleanLink
+        expr: graywire_server_clean_links == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Server {{ $labels.server }} has no clean link, and sets the job's pace"
+
+      - alert: GraywireSwitchSick
+        expr: graywire_switch_sick
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Switch {{ $labels.switch }} is sick as a whole"
+
+      - alert: GraywireLinkSick
+        # The symptom may change without the link getting any better.
+        expr: max without (symptom, direction, drained, part_of) (graywire_link_sick{drained="false", part_of=""})
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Link {{ $labels.link }} is sick"
+
+      - alert: GraywireLinkFlaps
+        expr: increase(graywire_nic_reroutes_total[1h]) >= 3
+        labels: { severity: ticket }
+        annotations:
+          summary: "Link {{ $labels.link }} keeps leaving service"
+
+      - alert: GraywireDrainForgotten
+        expr: max without (symptom, direction, drained, part_of) (graywire_link_sick{drained="true"})
+        for: 4h
+        labels: { severity: ticket }
+        annotations:
+          summary: "Link {{ $labels.link }} is still drained"
+
+      - alert: GraywireJobNotSeen
+        expr: graywire_job_found == 0 or up{job="graywire"} == 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The exporter is down, or finds no job"
