@@ -14,6 +14,9 @@ use graywire_wire::Time;
 
 /// How long the quickest passage is remembered. Clocks drift apart by microseconds in this time.
 const MEMORY: Duration = Duration::from_secs(2);
+/// On a slow link one burst may keep the queue long for much more than that, so it is also remembered
+/// for this many round trips.
+const MEMORY_ROUND_TRIPS: u32 = 128;
 
 /// A clock reading as an acknowledgement carries it: wrapping, in units of 64 ns.
 pub(crate) fn stamp(time: Time) -> u32 {
@@ -24,8 +27,10 @@ pub(crate) fn stamp(time: Time) -> u32 {
 pub(crate) struct Pipe {
     /// The quickest passage in this period and in the last, with the clocks' difference in it.
     quickest: Option<[u32; 2]>,
-    period_ends: Time,
+    period_began: Time,
     length: Duration,
+    /// The smoothed round trip, queues included.
+    usual: Duration,
 }
 
 impl Pipe {
@@ -33,10 +38,11 @@ impl Pipe {
     pub fn sample(&mut self, now: Time, round_trip: Duration, departed: Time, arrived: u32) {
         let passage = arrived.wrapping_sub(stamp(departed));
         let excess = |over: u32| (passage.wrapping_sub(over) as i32).max(0);
+        self.usual = (7 * self.usual + round_trip) / 8;
         let is_first = self.quickest.is_none();
         let [present, past] = self.quickest.get_or_insert([passage; 2]);
-        if now >= self.period_ends {
-            (*present, *past, self.period_ends) = (passage, *present, now + MEMORY);
+        if now - self.period_began >= MEMORY.max(MEMORY_ROUND_TRIPS * self.usual) {
+            (*present, *past, self.period_began) = (passage, *present, now);
         } else if excess(*present) == 0 {
             *present = passage;
         }
