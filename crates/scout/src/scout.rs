@@ -216,6 +216,11 @@ impl Scout {
             jury = self.jury(now);
         }
         jury.retain(|&index| self.witnesses[index].unanswered() < self.cadence.most_unanswered);
+        // A batch for a witness that is behind would prove nothing, and add to what holds it up.
+        let behind = jury.extract_if(.., |&mut index| {
+            self.witnesses[index].is_behind(now, &self.cadence)
+        });
+        self.probes[Size::Small as usize].extend(behind);
         // Every full-size probe brings a small one with it.
         for step in 0..pace.small.max(pace.full) {
             let size = if step < pace.full {

@@ -80,8 +80,17 @@ impl Witness {
 
     /// Whether it has owed an answer for longer than any running process would.
     pub fn is_mute(&self, now: Time, cadence: &Cadence) -> bool {
+        self.owed_for(now) > 2 * cadence.grace
+    }
+
+    /// Whether its echoes now take too long to vouch for anything.
+    pub fn is_behind(&self, now: Time, cadence: &Cadence) -> bool {
+        self.owed_for(now) > cadence.vouch_round_trip
+    }
+
+    fn owed_for(&self, now: Time) -> Duration {
         let oldest = self.pending.get(self.pending.len() - self.unanswered);
-        oldest.is_some_and(|probe| now - probe.sent > 2 * cadence.grace)
+        oldest.map_or(Duration::ZERO, |probe| now - probe.sent)
     }
 
     /// Records a probe, and returns its number.
