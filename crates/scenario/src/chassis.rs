@@ -3,15 +3,20 @@
 use std::time::Duration;
 
 use graywire_link::{Config, Effect, Fault, Site, SwitchId};
+use graywire_wire::frame::MAX_OVERHEAD_BYTES;
 use graywire_wire::{Key, Topology};
 
 use crate::{Detection, Event, Kind, Link, Scenario, Target};
+
+/// A NIC runs a few frames ahead of its link, however long those take on a slow one.
+const LEAST_LEAD_FRAMES: usize = 16;
 
 impl Scenario {
     /// The dimensions of one switch. `max_lead` is how far the driver's own timing may let a
     /// sender run ahead of its link.
     pub fn chassis(&self, id: SwitchId, incarnation: u32, key: Key, max_lead: Duration) -> Config {
         let fabric = &self.fabric;
+        let frame_bytes = fabric.frame_bytes + MAX_OVERHEAD_BYTES;
         Config {
             id,
             incarnation,
@@ -27,7 +32,7 @@ impl Scenario {
                 Detection::Naive => graywire_link::Detection::Naive,
                 Detection::Host | Detection::Off => graywire_link::Detection::Off,
             },
-            max_lead,
+            max_lead: max_lead.max(fabric.nic_rate.time_for(LEAST_LEAD_FRAMES * frame_bytes)),
             seed: self.seed,
         }
     }
