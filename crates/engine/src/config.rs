@@ -90,6 +90,8 @@ pub struct Network {
     pub queue_bytes: usize,
     /// Whether NICs at different places in their servers can be relied on to reach each other.
     pub cross_rail: bool,
+    /// 1, except in a scale model, where each byte stands for this many and limits shrink to suit.
+    pub scale: usize,
 }
 
 /// What a process may lose to the scheduler without its link running dry.
@@ -107,12 +109,12 @@ const ROOTED_BYTES: usize = 8 << 10;
 
 impl Network {
     /// The size of piece to aim for.
-    pub(crate) fn piece_bytes(&self) -> usize {
+    pub fn piece_bytes(&self) -> usize {
         match self.rate {
             Some(rate) => rate
                 .bytes_in(PIECE_TIME)
                 .max(8 * self.frame_bytes)
-                .min(MAX_PIECE_BYTES),
+                .min(MAX_PIECE_BYTES / self.scale),
             None => {
                 UNPACED_PIECE_BYTES
                     - UNPACED_PIECE_BYTES % self.frame_bytes.clamp(1, UNPACED_PIECE_BYTES)
@@ -126,7 +128,7 @@ impl Network {
         let bytes = self
             .rate
             .map_or(UNPACED_WINDOW_BYTES, |rate| rate.bytes_in(span));
-        bytes.min(MAX_WINDOW_BYTES) + 4 * self.piece_bytes()
+        bytes.min(MAX_WINDOW_BYTES / self.scale) + 4 * self.piece_bytes()
     }
 
     /// How many bytes of results to hold back. Without pacing the processor is the limit, and they are
@@ -140,7 +142,7 @@ impl Network {
         match self.rate {
             Some(_) => (4 * self.piece_bytes())
                 .max(self.window_bytes() / 4)
-                .min(1 << 20),
+                .min((1 << 20) / self.scale),
             // Two pieces, with room for their being a little short.
             None => self.piece_bytes() * 3 / 2,
         }

@@ -67,6 +67,7 @@ impl Report {
             nics: scenario.fabric.topology.nics,
             seed: scenario.seed,
             simulated: run.simulated,
+            scale: scenario.scale,
             floor_ms: scenario.floor_ms(),
             machine_kept_up: run.machine_kept_up && twin.machine_kept_up,
             finished: case.is_finished(),

@@ -41,7 +41,7 @@ pub(crate) fn check(parts: &[Part<'_>], findings: &mut Findings) {
             }
         }
         let mut digest = 0u64;
-        for rank in 0..problem.ranks {
+        for rank in problem.checkers() {
             let seen = inspections.get(&rank).map(|found| found.slice_digest);
             match seen.or_else(|| problem.expected_digest(rank)) {
                 Some(slice) => digest = digest.wrapping_add(slice),

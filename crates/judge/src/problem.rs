@@ -1,7 +1,7 @@
 //! One all-reduce: its inputs, and the inspection of its result.
 //!
 //! Checking a whole result means making every rank's input again, so the work is shared. The result
-//! is cut into one slice a rank. Each rank compares its own slice with the oracle, and digests the
+//! is cut into slices, one a rank at most. Each rank compares its own with the oracle, and digests the
 //! whole. If all the digests are equal, every rank's every element has been checked.
 //!
 //! The whole's digest is the sum of its slices' digests. So when a rank dies before it has checked
@@ -17,6 +17,9 @@ use twox_hash::XxHash3_64;
 use crate::format::Format;
 use crate::input::{self, Stream};
 use crate::oracle::{self, BLOCK, Tolerance, Totals};
+
+/// Making every rank's input again is slow for fewer elements than this.
+const LEAST_SLICE: usize = 512;
 
 /// Names a collective alike on all ranks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -91,7 +94,7 @@ impl Problem {
     /// If `result` is shorter than [`bytes`](Self::bytes).
     pub fn inspect(&self, rank: Rank, result: &[u8]) -> Inspection {
         let part = |rank| &result[self.byte_range(self.slice(rank))];
-        let digests = (0..self.ranks).map(|rank| digest(rank, part(rank)));
+        let digests = self.checkers().map(|rank| digest(rank, part(rank)));
         Inspection {
             digest: digests.fold(0, u64::wrapping_add),
             slice_digest: digest(rank, part(rank)),
@@ -101,6 +104,9 @@ impl Problem {
 
     /// How many elements of `part`, which is the result from element `first` on, are wrong.
     pub fn count_wrong(&self, first: usize, part: &[u8]) -> u64 {
+        if part.is_empty() {
+            return 0;
+        }
         let streams = self.streams();
         let width = self.dtype.bytes();
         let tolerance = self.tolerance();
@@ -141,10 +147,29 @@ impl Problem {
         Some(result)
     }
 
+    /// The ranks that have a slice to check. A small result has few, and they take turns.
+    pub(crate) fn checkers(&self) -> impl Iterator<Item = Rank> {
+        (0..self.slices())
+            .map(|slice| ((self.first_checker() + slice) % u64::from(self.ranks)) as Rank)
+    }
+
     /// The elements that `rank` checks.
     pub(crate) fn slice(&self, rank: Rank) -> Range<usize> {
-        let edge = |rank: Rank| self.elements as u128 * u128::from(rank) / u128::from(self.ranks);
-        edge(rank) as usize..edge(rank + 1) as usize
+        let ranks = u64::from(self.ranks);
+        let slice = (u64::from(rank) + ranks - self.first_checker()) % ranks;
+        let length = self.elements.div_ceil(self.slices() as usize) as u64;
+        let edge = |slice: u64| self.elements.min(slice.saturating_mul(length) as usize);
+        edge(slice)..edge(slice + 1)
+    }
+
+    fn slices(&self) -> u64 {
+        (self.elements / LEAST_SLICE)
+            .min(self.ranks as usize)
+            .max(1) as u64
+    }
+
+    fn first_checker(&self) -> u64 {
+        u64::from(self.id.index) * self.slices() % u64::from(self.ranks)
     }
 
     /// The digest that `rank`'s slice must have, if only one is right.

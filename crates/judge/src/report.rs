@@ -1,6 +1,6 @@
 //! What a run showed, beside its fault-free twin.
 
-use graywire_scenario::Scenario;
+use graywire_scenario::{Scale, Scenario};
 use serde::{Deserialize, Serialize};
 
 /// The findings of one run, as `--report` writes them. Times count from the start of the job.
@@ -14,6 +14,9 @@ pub struct Report {
     pub seed: u64,
     /// Whether time was virtual.
     pub simulated: bool,
+    /// How far the run was scaled down. Counts of bytes, frames and elements are the model's own.
+    #[serde(default)]
+    pub scale: Scale,
     /// The least time in which the NICs could carry one step.
     pub floor_ms: f64,
     /// If false, the emulator fell behind its link rates, and times and ratios are no evidence.

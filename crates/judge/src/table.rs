@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use graywire_scenario::Scale;
+
 use crate::Report;
 
 impl fmt::Display for Report {
@@ -25,6 +27,9 @@ impl fmt::Display for Report {
             self.twin.comm_ms_p50,
             self.floor_ms,
         )?;
+        if self.scale != Scale::FULL {
+            writeln!(f, "This was {}.", self.scale)?;
+        }
         if !self.finished {
             writeln!(f, "The job could not go on to its last step.")?;
         }

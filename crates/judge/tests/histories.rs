@@ -9,6 +9,7 @@ use graywire_sum::{Dtype, SumMode};
 use graywire_wire::{Rank, Time};
 
 const RANKS: u32 = 3;
+const ELEMENTS: usize = 3000;
 const DEADLINE_MS: u64 = 1000;
 
 fn at(ms: u64) -> Time {
@@ -26,13 +27,13 @@ fn problem(step: u64) -> Problem {
         ranks: RANKS,
         id,
         dtype: Dtype::F32,
-        elements: 30,
+        elements: ELEMENTS,
         sum: SumMode::Exact,
     }
 }
 
 fn right() -> Vec<u8> {
-    problem(1).expected(0..30).unwrap()
+    problem(1).expected(0..ELEMENTS).unwrap()
 }
 
 fn failed() -> Outcome {
@@ -52,7 +53,7 @@ impl Story {
             ..History::default()
         });
         let (first, deadline) = (problem(0), Duration::from_millis(DEADLINE_MS));
-        let result = first.expected(0..30).unwrap();
+        let result = first.expected(0..ELEMENTS).unwrap();
         for rank in 0..RANKS {
             story.note(
                 rank,
@@ -161,7 +162,7 @@ fn a_good_history_holds_and_survives_its_file() {
         .ok(&[0, 1, 2], 110)
         .with(Harm::StoreOut, 50, 60);
     story.holds();
-    assert_eq!(story.findings().elements_checked, 2 * 3 * 30);
+    assert_eq!(story.findings().elements_checked, 2 * 3 * ELEMENTS as u64);
     let (mut file, mut read) = (Vec::new(), History::default());
     story.0.write(&mut file).unwrap();
     read.read(&file[..]).unwrap();
@@ -177,7 +178,7 @@ fn a_good_history_holds_and_survives_its_file() {
 #[test]
 fn a_wrong_element_is_found_in_any_slice_on_any_rank() {
     let mut wrong = right();
-    wrong[4 * 25] ^= 1;
+    wrong[4 * 2500] ^= 1;
     Story::new()
         .returns(&[0, 1, 2], 110, Outcome::Ok, Some(&wrong))
         .breaks("rank 2 found 1 wrong");

@@ -9,6 +9,7 @@ mod document;
 mod event;
 mod fabric;
 mod job;
+mod model;
 mod reach;
 mod target;
 mod timeline;
@@ -25,6 +26,7 @@ pub use event::{Event, Kind, Milestone, When};
 pub use fabric::Fabric;
 pub use graywire_link::SwitchId;
 pub use job::{Detection, Job, Tensor, UNTIMED_STEPS};
+pub use model::Scale;
 pub use reach::{Cut, Process};
 pub use target::{Link, Target};
 pub use timeline::{Change, Timeline};
@@ -41,6 +43,9 @@ pub struct Scenario {
     pub job: Job,
     /// What happens to them.
     pub events: Vec<Event>,
+    /// What it stands for, if it is a [model](Self::scale_model) of something larger.
+    #[serde(default)]
+    pub scale: Scale,
 }
 
 /// What the command line adds to a file.
@@ -95,6 +100,7 @@ impl Scenario {
             events: events.collect::<Result<_, _>>()?,
             fabric,
             job,
+            scale: Scale::FULL,
         })
     }
 
@@ -137,6 +143,7 @@ impl Scenario {
             frame_bytes: fabric.frame_bytes,
             queue_bytes: fabric.frame_bytes * fabric.queue_frames as usize,
             cross_rail: true,
+            scale: self.scale.pieces as usize,
         }
     }
 

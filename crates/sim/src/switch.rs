@@ -13,6 +13,9 @@ use crate::setup::Setup;
 
 /// How far ahead of its link a host may run, as for real processes.
 const MAX_LEAD: Duration = Duration::from_millis(20);
+/// From this many ranks on, one frame stands for each batch of idle probes, or they would be most of
+/// the work. The wire still loses them one by one.
+const TRAIN_RANKS: u32 = 256;
 
 pub(crate) struct Port {
     pub neighbour: Neighbour,
@@ -59,7 +62,10 @@ impl Switch {
         let config = setup
             .scenario
             .chassis(self.id, self.incarnation, setup.key, MAX_LEAD);
-        self.chassis = Some(Chassis::new(&config, now)?);
+        let chassis = self.chassis.insert(Chassis::new(&config, now)?);
+        if config.topology.ranks() >= TRAIN_RANKS {
+            chassis.send_trains();
+        }
         self.incarnation += 1;
         self.ports.iter_mut().for_each(|port| port.inbound.clear());
         Ok(())

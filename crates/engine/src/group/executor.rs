@@ -134,7 +134,10 @@ impl Executor {
         };
         let is_rooted = call.elements * call.dtype.bytes() < self.rooted_bytes;
         let turn = if is_rooted { 0 } else { number };
-        let tasks = planner.plan(pen.roster.me, &call.shape(pen.roster, turn));
+        let mut shape = call.shape(pen.roster, turn);
+        // A scale model runs the plan of what it stands for.
+        shape.element_bytes *= self.kit.network.scale;
+        let tasks = planner.plan(pen.roster.me, &shape);
         let run = pending
             .run
             .insert(Run::new(tasks, call.reduction(pen.roster)));

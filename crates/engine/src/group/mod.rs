@@ -115,7 +115,7 @@ impl Group {
     ) -> Self {
         let options = Options {
             schedule: config.policy.schedule,
-            piece_bytes: config.network.piece_bytes(),
+            piece_bytes: config.network.piece_bytes() * config.network.scale,
         };
         let kit = Kit {
             heap,
