@@ -150,7 +150,7 @@ impl Recording {
 fn lingering(event: &Event, fabric: &Fabric) -> Duration {
     match event.kind {
         Kind::Delay { by } | Kind::Reorder { by, .. } => by,
-        Kind::Slow { fraction } => queue_time(fabric).div_f64(fraction),
+        Kind::Slow { .. } => queue_time(fabric),
         _ => Duration::ZERO,
     }
 }

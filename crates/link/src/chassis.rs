@@ -379,8 +379,9 @@ impl<M: Memory> Chassis<M> {
     /// Brings a port into line with its faults.
     fn settle(&mut self, now: Time, port: u32) {
         let it = &mut self.ports[port as usize];
-        it.inbound.retune();
-        it.outbound.retune();
+        it.inbound.retune(&mut self.pool, now);
+        it.outbound.retune(&mut self.pool, now);
+        self.outputs.set(port, it.outbound.next_due());
         self.inputs.set(port, it.next_input());
         let carrier = it.outbound.hazards.carrier();
         if core::mem::replace(&mut it.carrier, carrier) != carrier {

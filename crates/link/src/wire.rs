@@ -58,11 +58,31 @@ impl Wire {
             overtaken: Line::EMPTY,
             hazards: Hazards::default(),
         };
-        wire.retune();
+        wire.set_speed();
         wire
     }
 
-    pub(crate) fn retune(&mut self) {
+    /// Follows a change of speed, at which the frames that are still queued will leave too.
+    pub(crate) fn retune<M: Memory>(&mut self, pool: &mut Pool<M>, now: Time) {
+        let before = self.fractions_per_byte;
+        self.set_speed();
+        if self.fractions_per_byte == before {
+            return;
+        }
+        let stretch = self.fractions_per_byte as f64 / before as f64;
+        let retime = |at: Time, from: Time| {
+            at.min(from) + Duration::from_nanos(((at - from).as_nanos() as f64 * stretch) as u64)
+        };
+        self.free_at = retime(self.free_at, now);
+        let mut line = core::mem::replace(&mut self.line, Line::EMPTY);
+        while let due = line.first_due()
+            && let Some(slot) = line.pop(pool)
+        {
+            self.line.push(pool, slot, retime(due, now + self.delay));
+        }
+    }
+
+    fn set_speed(&mut self) {
         let ns_per_byte = 8e9 / (self.rate.0 as f64 * self.hazards.fraction());
         self.fractions_per_byte = (ns_per_byte * f64::from(1 << FRACTION_BITS)) as u64;
         self.full_frame_ns = ((ns_per_byte * self.full_frame_bytes as f64) as u64).max(1);

@@ -11,7 +11,8 @@ use std::panic;
 use std::time::Duration;
 
 use graywire_judge::{
-    Disturbance, Entry, Harm, History, Recording, Violation, check, false_reroutes, overtakings,
+    Disturbance, Entry, Harm, History, Recording, Reroute, Violation, check, false_reroutes,
+    overtakings,
 };
 use graywire_plan::Collective;
 use graywire_scenario::{Detection, Link, Options, Scenario};
@@ -138,11 +139,12 @@ impl Trial {
                 "communicator {index} never got past step {step}, though all faults had ended"
             ));
         }
-        match false_reroutes(&scenario, &recording).first() {
-            Some(_) if confounds_hosts(&scenario) => {
-                tally.misplaced += 1;
-                Ok(())
-            }
+        let reroutes = false_reroutes(&scenario, &recording);
+        let (misplaced, baseless): (Vec<_>, _) = reroutes
+            .into_iter()
+            .partition(|it| confounds_hosts(&scenario, it));
+        tally.misplaced = u64::from(!misplaced.is_empty());
+        match baseless.first() {
             Some(reroute) => Err(format!(
                 "healthy {} was taken out at {} ms",
                 reroute.link, reroute.at_ms
@@ -152,17 +154,22 @@ impl Trial {
     }
 }
 
-/// Whether hosts alone judge the links, and all of some host's evidence may cross a fault that is
-/// not on its own link: one above the leaves, or one on every other server's every link.
-fn confounds_hosts(scenario: &Scenario) -> bool {
+/// Whether hosts alone judged `reroute`'s link, and all their evidence may have crossed a fault that
+/// is not on it: one above the leaves, or one on every other link of its rail.
+fn confounds_hosts(scenario: &Scenario, reroute: &Reroute) -> bool {
     let topology = &scenario.fabric.topology;
     let faults = scenario.events.iter().filter(|event| event.is_fault());
     let targets = faults.flat_map(|event| &event.targets);
     let sick: BTreeSet<_> = targets.flat_map(|target| target.links(topology)).collect();
-    let clean = (0..topology.ranks()).filter(|&rank| !sick.contains(&Link::Access(rank)));
-    let servers_with_clean_link: BTreeSet<_> = clean.map(|rank| rank / topology.nics).collect();
     let is_above = sick.iter().any(|link| matches!(link, Link::Uplink { .. }));
-    scenario.job.detection == Detection::Host && (is_above || servers_with_clean_link.len() == 1)
+    let blamed =
+        (0..topology.ranks()).find(|&rank| Link::Access(rank).name(topology) == reroute.link);
+    let has_no_witness = blamed.is_some_and(|blamed| {
+        let rail = (blamed % topology.nics..topology.ranks()).step_by(topology.nics as usize);
+        rail.filter(|&rank| rank != blamed)
+            .all(|rank| sick.contains(&Link::Access(rank)))
+    });
+    scenario.job.detection == Detection::Host && (is_above || has_no_witness)
 }
 
 /// A disturbance in the numbering of a communicator's `members`. Other ranks are only its couriers.
