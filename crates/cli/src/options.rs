@@ -84,10 +84,6 @@ impl Output {
         Ok(())
     }
 
-    pub fn wants_history(&self) -> bool {
-        self.history.is_some()
-    }
-
     pub fn write_history(&self, history: impl FnOnce() -> History) -> Result<(), Failure> {
         self.history
             .as_deref()

@@ -1,7 +1,6 @@
 //! `graywire sim`.
 
 use clap::Args;
-use graywire_judge::Report;
 
 use crate::Failure;
 use crate::options::{Output, Source};
@@ -13,22 +12,25 @@ pub struct Sim {
     source: Source,
     #[command(flatten)]
     output: Output,
+    /// Simulate a scale model, with buffers and link rates divided by this. By default that is done
+    /// only where a step is over 16 GiB on all ranks together
+    #[arg(long, value_name = "FACTOR", value_parser = clap::value_parser!(u32).range(1..))]
+    scale: Option<u32>,
 }
 
 impl Sim {
     pub fn execute(self) -> Result<u8, Failure> {
         let scenario = self.source.load(None)?;
+        let scenario = match self.scale {
+            Some(factor) => scenario.scale_model(factor),
+            None => graywire_sim::fit(&scenario),
+        };
         self.output.check()?;
         let display = Display::new("scenario", scenario.job.steps.into());
         let progress = |done| display.advance(done, "");
-        let report = if self.output.wants_history() {
-            let twin = graywire_sim::run(&scenario.twin()).map_err(Failure::input)?;
-            let run = graywire_sim::run_watched(&scenario, &progress).map_err(Failure::input)?;
-            self.output.write_history(|| run.history(&scenario))?;
-            Report::new(&scenario, &twin, &run)
-        } else {
-            graywire_sim::report_watched(&scenario, &progress).map_err(Failure::input)?
-        };
+        let (report, run) =
+            graywire_sim::report_watched(&scenario, &progress).map_err(Failure::input)?;
+        self.output.write_history(|| run.history(&scenario))?;
         drop(display);
         self.output.deliver(&report)
     }

@@ -199,8 +199,10 @@ impl Era<'_> {
                 .rev()
                 .filter(|it| it.ok > 0 && it.ended <= by);
             let lag = done.find_map(|attempt| {
-                let same = self.twin.steps.iter().rfind(|it| it.step == attempt.step)?;
-                Some(millis(attempt.elapsed[1]) - same.elapsed_ms)
+                // A twin that was cut short is taken to go on at its usual pace.
+                let last = self.twin.steps.iter().rfind(|it| it.step <= attempt.step)?;
+                let beyond_ms = (attempt.step - last.step) as f64 * self.twin.step_ms_p50;
+                Some(millis(attempt.elapsed[1]) - last.elapsed_ms - beyond_ms)
             });
             lag.unwrap_or(0.0) / 1e3
         };

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Fabric, Job, Kind, Scenario, Tensor};
 
 /// No model aims for smaller pieces than this.
-const LEAST_PIECE_BYTES: usize = 4096;
+const LEAST_PIECE_BYTES: usize = 2048;
 /// Nor has it smaller frames, unless the original does.
 const LEAST_FRAME_BYTES: usize = 1024;
 

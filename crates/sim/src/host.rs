@@ -63,7 +63,7 @@ pub(crate) struct Host {
     pub to_leaf: Batch,
     /// The histories of earlier processes, by workload.
     entries: Vec<Vec<Entry>>,
-    gauges: Arc<dyn Neighbours>,
+    neighbours: Arc<dyn Neighbours>,
     process: Option<Process>,
 }
 
@@ -80,7 +80,7 @@ impl Host {
     pub fn new(
         setup: &Setup,
         rank: Rank,
-        gauges: Arc<dyn Neighbours>,
+        neighbours: Arc<dyn Neighbours>,
         output: &mut Output,
     ) -> Self {
         let mut host = Self {
@@ -92,7 +92,7 @@ impl Host {
             from_leaf: Batch::default(),
             to_leaf: Batch::default(),
             entries: vec![Vec::new(); setup.workloads.len()],
-            gauges,
+            neighbours,
             process: None,
         };
         host.boot(setup, Time::ZERO, output);
@@ -101,7 +101,7 @@ impl Host {
 
     pub fn boot(&mut self, setup: &Setup, now: Time, output: &mut Output) {
         let config = setup.engine(self.rank, self.incarnation);
-        let mut engine = Engine::new(config, Arc::new(DirtyHeap), self.gauges.clone(), now);
+        let mut engine = Engine::new(config, Arc::new(DirtyHeap), self.neighbours.clone(), now);
         engine.handle_carrier(now, self.carrier);
         let mut workers = Vec::new();
         for (index, workload) in setup.workloads.iter().enumerate() {

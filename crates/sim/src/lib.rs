@@ -9,26 +9,26 @@ mod batch;
 pub mod campaign;
 mod host;
 mod luck;
+mod room;
 mod server;
 mod setup;
 mod store;
 mod strike;
 mod switch;
+mod view;
 mod worker;
 mod workload;
 mod world;
 
 use graywire_judge::{Recording, Report};
 use graywire_link::Misfit;
-use graywire_scenario::Scenario;
+use graywire_scenario::{Scenario, UNTIMED_STEPS};
 
 pub use audit::{Loss, audit_losses};
+use room::check_memory;
+pub use room::fit;
 use setup::Setup;
 use world::World;
-
-/// A rank's buffers, and its share of the pieces in flight, in halves of one step's bytes.
-const HALF_STEPS_PER_RANK: u64 = 3;
-const ENGINE_BYTES: u64 = 1 << 20;
 
 /// Why a scenario cannot be simulated.
 #[derive(Debug, thiserror::Error)]
@@ -39,7 +39,7 @@ pub enum Error {
     /// This machine has none.
     #[error(
         "simulating every byte of job.buckets on fabric.servers x fabric.nics ranks needs about \
-         {} GiB of memory, and {} GiB are free", .needed_bytes >> 30, .free_bytes >> 30
+         {} GiB of memory, and {} GiB are free; a scale model (--scale) needs less", .needed_bytes >> 30, .free_bytes >> 30
     )]
     Memory {
         /// What the simulation would take.
@@ -64,45 +64,30 @@ pub fn run_watched(scenario: &Scenario, progress: &dyn Fn(u64)) -> Result<Record
 
 /// Simulates `scenario` and its twin, side by side if both fit, and judges them.
 pub fn report(scenario: &Scenario) -> Result<Report, Error> {
-    report_watched(scenario, &|_| {})
+    report_watched(scenario, &|_| {}).map(|(report, _)| report)
 }
 
-/// As [`report`], telling `progress` how many of the scenario's steps are done.
+/// As [`report`], telling `progress` how many of the scenario's steps are done, and with its recording.
 pub fn report_watched(
     scenario: &Scenario,
     progress: &(dyn Fn(u64) + Sync),
-) -> Result<Report, Error> {
-    let twin = scenario.twin();
+) -> Result<(Report, Recording), Error> {
+    let mut twin = scenario.twin();
     if twin == *scenario {
         let run = run_watched(scenario, progress)?;
-        return Ok(Report::new(scenario, &run, &run));
+        return Ok((Report::new(scenario, &run, &run), run));
+    }
+    let is_large = room::is_large(scenario);
+    if is_large {
+        // In virtual time one fault-free step is much like the next.
+        twin.job.steps = twin.job.steps.min(2 * UNTIMED_STEPS);
     }
     let (run_twin, run_scenario) = (|| run(&twin), || run_watched(scenario, progress));
-    let (twin, run) = match check_memory(scenario, 2) {
-        Ok(()) => rayon::join(run_twin, run_scenario),
-        Err(_) => (run_twin(), run_scenario()),
+    let (twin, run) = if is_large || check_memory(scenario, 2).is_err() {
+        (run_twin(), run_scenario())
+    } else {
+        rayon::join(run_twin, run_scenario)
     };
-    Ok(Report::new(scenario, &twin?, &run?))
-}
-
-fn check_memory(scenario: &Scenario, runs: u64) -> Result<(), Error> {
-    let rank_bytes =
-        (scenario.job.step_bytes() / 2).saturating_mul(HALF_STEPS_PER_RANK) + ENGINE_BYTES;
-    let needed_bytes =
-        rank_bytes.saturating_mul(runs * u64::from(scenario.fabric.topology.ranks()));
-    match free_bytes() {
-        Some(free_bytes) if needed_bytes > free_bytes => Err(Error::Memory {
-            needed_bytes,
-            free_bytes,
-        }),
-        _ => Ok(()),
-    }
-}
-
-fn free_bytes() -> Option<u64> {
-    let table = std::fs::read_to_string("/proc/meminfo").ok()?;
-    let line = table
-        .lines()
-        .find_map(|line| line.strip_prefix("MemAvailable:"))?;
-    Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
+    let run = run?;
+    Ok((Report::new(scenario, &twin?, &run), run))
 }

@@ -1,16 +1,16 @@
 //! The ranks that share memory, run in the order of their wake-ups.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use fastrand::Rng;
-use graywire_engine::Neighbours;
-use graywire_wire::{Rank, Time};
+use graywire_wire::Time;
 
 use crate::host::{Host, Input, Output};
 use crate::luck;
 use crate::setup::Setup;
+use crate::view::View;
 
 /// How long a message takes between two ranks of a server, at least and at most.
 const LOCAL_LATENCY: [Duration; 2] = [Duration::from_micros(1), Duration::from_micros(10)];
@@ -25,33 +25,18 @@ pub(crate) struct Server {
     rng: Rng,
 }
 
-/// One rank's view of its server's backlogs. A server runs on one thread at a time.
-struct Backlogs {
-    own: usize,
-    all: Arc<[AtomicU64]>,
-}
-
-impl Neighbours for Backlogs {
-    fn publish_backlog(&self, bytes: u64) {
-        self.all[self.own].store(bytes, Ordering::Relaxed);
-    }
-
-    fn backlog_of(&self, peer: Rank) -> u64 {
-        self.all[peer as usize % self.all.len()].load(Ordering::Relaxed)
-    }
-}
-
 impl Server {
     pub fn new(setup: &Setup, index: u32) -> Self {
         let nics = setup.scenario.fabric.topology.nics;
-        let all: Arc<[AtomicU64]> = (0..nics).map(|_| AtomicU64::new(0)).collect();
+        let backlogs: Arc<[AtomicU64]> = (0..nics).map(|_| AtomicU64::new(0)).collect();
         let mut output = Output::default();
         let host = |nic: u32| {
-            let gauges = Arc::new(Backlogs {
+            let view = Arc::new(View {
                 own: nic as usize,
-                all: all.clone(),
+                backlogs: backlogs.clone(),
+                memory: setup.memory.clone(),
             });
-            Host::new(setup, index * nics + nic, gauges, &mut output)
+            Host::new(setup, index * nics + nic, view, &mut output)
         };
         Self {
             hosts: (0..nics).map(host).collect(),

@@ -1,6 +1,7 @@
 //! What all parts of one simulation share. It changes only between rounds.
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +33,8 @@ pub(crate) struct Setup {
     pub round: Duration,
     /// The steps whose first return an event still waits for.
     pub awaited_returns: BTreeSet<u32>,
+    /// The simulator's own memory, if ranks read each other's inputs in place instead of staging them.
+    pub memory: Option<Arc<File>>,
     layout: Arc<Layout>,
 }
 
@@ -58,6 +61,7 @@ impl Setup {
                 .clamp(Duration::from_nanos(1), LONGEST_NAP),
             round: fabric.link_delay.clamp(SHORTEST_ROUND, LONGEST_ROUND),
             awaited_returns: returns.collect(),
+            memory: None,
             layout: Arc::new(fabric.layout()),
         }
     }

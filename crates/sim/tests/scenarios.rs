@@ -168,3 +168,27 @@ fn hosts_alone_get_around_a_dead_link_and_a_dead_uplink() {
         assert!(report.faults[0].frames_dropped > 0, "{report}");
     }
 }
+
+#[test]
+fn a_scale_model_takes_about_as_long_as_its_original() {
+    let buckets = r#"job.buckets=["8 x f32[500000]"]"#;
+    let original = load(
+        "floor",
+        &[buckets, "fabric.servers=4", "fabric.nics=2", "job.steps=3"],
+    );
+    let comm_ms = |scenario: &Scenario| graywire_sim::report(scenario).unwrap().twin.comm_ms_p50;
+    let ratio = comm_ms(&original.scale_model(16)) / comm_ms(&original);
+    assert!((0.98..1.15).contains(&ratio), "{ratio}");
+}
+
+#[test]
+fn what_does_not_fit_is_scaled_down_or_refused() {
+    let huge = load("corvane", &[r#"job.buckets=["76 x bf16[13107200]"]"#]);
+    assert!(matches!(
+        graywire_sim::run(&huge),
+        Err(graywire_sim::Error::Memory { .. })
+    ));
+    let model = graywire_sim::fit(&huge);
+    assert!(model.job.step_bytes() * 4096 <= 4 << 30);
+    assert!((model.floor_ms() / huge.floor_ms() - 1.0).abs() < 1e-3);
+}

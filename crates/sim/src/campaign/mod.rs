@@ -6,8 +6,10 @@ mod story;
 use std::collections::BTreeSet;
 use std::error::Error;
 use std::fmt;
+use std::fs::File;
 use std::ops::Range;
 use std::panic;
+use std::sync::Arc;
 use std::time::Duration;
 
 use graywire_judge::{
@@ -96,7 +98,11 @@ impl Trial {
     fn run(seed: u64) -> Result<Self, Box<dyn Error>> {
         let scenario = Scenario::parse(&scenario(seed), &Options::default())?;
         let beside = draw::side_workloads(&scenario);
-        let mut world = World::new(Setup::new(&scenario, &beside))?;
+        let mut setup = Setup::new(&scenario, &beside);
+        if seed % 2 == 1 {
+            setup.memory = File::open("/proc/self/mem").ok().map(Arc::new);
+        }
+        let mut world = World::new(setup)?;
         world.run(&|_| {})?;
         let stuck = world.stuck();
         let (recording, histories) = world.finish();

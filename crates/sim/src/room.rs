@@ -1,0 +1,55 @@
+//! Whether a scenario fits, and what to do if it does not.
+
+use graywire_scenario::Scenario;
+
+use crate::Error;
+
+/// A step over all ranks is simulated byte for byte up to this size. It does not depend on the
+/// machine, so that a seed means the same run everywhere.
+const MOST_STEP_BYTES: u64 = 16 << 30;
+/// The size that a larger one is scaled down to.
+const MODEL_STEP_BYTES: u64 = 4 << 30;
+/// An engine's plans, flows and frames.
+const RANK_BYTES: u64 = 5 << 19;
+/// From this many ranks on, two runs at once are no faster than one after the other.
+const LARGE_RANKS: u32 = 1024;
+
+/// `scenario` itself, or a scale model of it if it is too large to simulate byte for byte.
+pub fn fit(scenario: &Scenario) -> Scenario {
+    let bytes = scenario
+        .job
+        .step_bytes()
+        .saturating_mul(scenario.fabric.topology.ranks().into());
+    if bytes <= MOST_STEP_BYTES {
+        return scenario.clone();
+    }
+    let factor = bytes.div_ceil(MODEL_STEP_BYTES).next_power_of_two();
+    scenario.scale_model(factor.try_into().unwrap_or(u32::MAX))
+}
+
+pub(crate) fn is_large(scenario: &Scenario) -> bool {
+    scenario.fabric.topology.ranks() >= LARGE_RANKS
+}
+
+/// Refuses to start `runs` at once if the machine would run out of memory.
+pub(crate) fn check_memory(scenario: &Scenario, runs: u64) -> Result<(), Error> {
+    // Pieces in flight and results not yet copied out add about half to the buffers.
+    let rank_bytes = scenario.job.step_bytes() / 2 * 3 + RANK_BYTES;
+    let needed_bytes =
+        rank_bytes.saturating_mul(runs * u64::from(scenario.fabric.topology.ranks()));
+    match free_bytes() {
+        Some(free_bytes) if needed_bytes > free_bytes => Err(Error::Memory {
+            needed_bytes,
+            free_bytes,
+        }),
+        _ => Ok(()),
+    }
+}
+
+fn free_bytes() -> Option<u64> {
+    let table = std::fs::read_to_string("/proc/meminfo").ok()?;
+    let line = table
+        .lines()
+        .find_map(|line| line.strip_prefix("MemAvailable:"))?;
+    Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
+}

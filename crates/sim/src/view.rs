@@ -1,0 +1,43 @@
+//! What one rank can see of the others in its server, which runs on one thread at a time.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use graywire_engine::Neighbours;
+use graywire_wire::Rank;
+
+pub(crate) struct View {
+    /// This rank's place in its server.
+    pub own: usize,
+    pub backlogs: Arc<[AtomicU64]>,
+    /// The simulator's own memory, if ranks may read each other's inputs in place.
+    pub memory: Option<Arc<File>>,
+}
+
+impl Neighbours for View {
+    fn publish_backlog(&self, bytes: u64) {
+        self.backlogs[self.own].store(bytes, Ordering::Relaxed);
+    }
+
+    fn backlog_of(&self, peer: Rank) -> u64 {
+        self.backlogs[peer as usize % self.backlogs.len()].load(Ordering::Relaxed)
+    }
+
+    fn can_read(&self, _: Rank) -> bool {
+        self.memory.is_some()
+    }
+
+    fn is_readable(&self, _: &[u8]) -> bool {
+        true
+    }
+
+    /// The address may be stale, as between real processes, so the kernel does the reading.
+    fn read(&self, _: Rank, address: u64, out: &mut [u8], guard: u64) -> Option<u64> {
+        let mut word = [0; 8];
+        let fetch = |out, at| self.memory.as_ref()?.read_exact_at(out, at).ok();
+        fetch(out, address).and_then(|()| fetch(&mut word, guard))?;
+        Some(u64::from_ne_bytes(word))
+    }
+}
