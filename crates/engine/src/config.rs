@@ -96,8 +96,9 @@ pub struct Network {
 
 /// What a process may lose to the scheduler without its link running dry.
 const SCHEDULING_SLACK: Duration = Duration::from_millis(8);
-/// A piece is stored whole before it is folded or passed on, so each hop costs about this.
-const PIECE_TIME: Duration = Duration::from_micros(650);
+/// A piece is stored whole before it is folded or passed on, so each hop costs about this. Half as
+/// much gains 1% on the wire, and costs more than that in processor time.
+const PIECE_TIME: Duration = Duration::from_micros(1300);
 /// Beyond this a piece no longer stays in the cache between its copies.
 const MAX_PIECE_BYTES: usize = 256 << 10;
 const MAX_WINDOW_BYTES: usize = 4 << 20;

@@ -317,6 +317,21 @@ impl Engine {
             .fold(nic, Time::min)
     }
 
+    /// How long input may go unread at no cost, because the link has plenty to send anyway. A driver
+    /// that then takes input in batches saves most of its wake-ups, as a NIC's does by moderating
+    /// interrupts.
+    pub fn patience(&self) -> Duration {
+        let is_busy = self
+            .links
+            .mail
+            .exceeds(2 * self.config.network.piece_bytes());
+        if is_busy {
+            self.links.nic.batch_interval()
+        } else {
+            Duration::ZERO
+        }
+    }
+
     /// Whether all that this rank sent has arrived, so that it may exit without delaying anyone.
     pub fn is_drained(&self) -> bool {
         self.is_superseded() || self.effects.letters.is_empty() && self.links.mail.is_drained()

@@ -172,6 +172,13 @@ impl Nic {
         wake(false).min(wake(true).max(self.pacer.refill_at()))
     }
 
+    /// How long a busy link can go unattended; zero without pacing.
+    pub fn batch_interval(&self) -> Duration {
+        self.pacer
+            .rate
+            .map_or(Duration::ZERO, |_| (self.pacer.lead / 2).min(LEAD / 2))
+    }
+
     fn poll_detector(&mut self, now: Time, spare: bool, out: &mut [u8]) -> Option<(Rank, usize)> {
         match (&mut self.port, &mut self.scout) {
             (Some(port), _) => Some((self.rank, port.poll_frame(now, spare, out)?)),

@@ -198,6 +198,13 @@ impl Mail {
         self.unacknowledged_bytes.get(&group).copied().unwrap_or(0)
     }
 
+    /// Whether more than `bytes` of any communicator's letters are unacknowledged.
+    pub fn exceeds(&self, bytes: usize) -> bool {
+        self.unacknowledged_bytes
+            .values()
+            .any(|&waiting| waiting > bytes)
+    }
+
     /// Whether nothing that a communicator needs depends on this process any more.
     pub fn is_drained(&self) -> bool {
         self.local.is_empty()

@@ -63,6 +63,8 @@ pub struct Turn {
     pub had_input: bool,
     /// When the next is due if no input comes.
     pub wake: Time,
+    /// Until when input can wait, if it need not be read as it comes.
+    pub doze: Option<Time>,
 }
 
 impl Core {
@@ -127,10 +129,13 @@ impl Core {
             store.append(append.key, append.value);
         }
         self.report();
+        let wake = self.next_wake(at, has_frames);
+        let patience = self.parts.engine.patience();
         Turn {
+            doze: (wake > at && !patience.is_zero()).then(|| wake.min(at + patience)),
             at,
             had_input: had_inbox || had_frames || had_mail,
-            wake: self.next_wake(at, has_frames),
+            wake,
         }
     }
 

@@ -202,7 +202,9 @@ impl Driver {
         }
         while !self.is_wanted.load(SeqCst) {
             let turn = self.with_core(|core| core.turn(&self.inbox, false))?;
-            if turn.wake > turn.at && self.with_core(Core::announce_nap)? {
+            if let Some(until) = turn.doze {
+                std::thread::sleep(until - now());
+            } else if turn.wake > turn.at && self.with_core(Core::announce_nap)? {
                 bed.set_alarm(turn.wake);
                 break;
             }
@@ -243,7 +245,9 @@ impl Driver {
             if turn.wake <= turn.at {
                 continue;
             }
-            if turn.at - busy_at < self.spin {
+            if let Some(end) = turn.doze {
+                std::thread::sleep(end.min(until) - now());
+            } else if turn.at - busy_at < self.spin {
                 std::thread::yield_now();
             } else if self.with_core(Core::announce_nap)? {
                 bed.set_alarm_by(turn.wake.min(until));
