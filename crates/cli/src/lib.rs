@@ -14,6 +14,7 @@ mod progress;
 mod render;
 mod run;
 mod sim;
+mod study;
 
 use std::ffi::OsString;
 
@@ -36,6 +37,10 @@ enum Command {
     Run(run::Run),
     /// Do the same in deterministic virtual time
     Sim(sim::Sim),
+    /// Run a scenario over many seeds, and sum up what its faults cost
+    Sweep(study::Sweep),
+    /// Compare transports and detectors over many faults, in tables and plots
+    Compare(study::Compare),
     /// Start a scenario's fabric, and a command of yours as each rank
     Launch(run::Launch),
     /// Apply an event to the running fabric, or end one with the kind `clear`
@@ -89,6 +94,8 @@ fn execute(command: Command, program: Program) -> Result<u8, Failure> {
     match command {
         Command::Run(run) => run.execute(program),
         Command::Sim(sim) => sim.execute(),
+        Command::Sweep(sweep) => sweep.execute(program),
+        Command::Compare(compare) => compare.execute(program),
         Command::Launch(launch) => launch.execute(program),
         Command::Fault(fault) => fault.execute(),
         Command::Status(show) => show.execute(),
