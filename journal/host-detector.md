@@ -69,7 +69,10 @@ is behind gets one probe a round.
 
 With the first two of those changes, a run at a load near 260 still made one false reroute, in its twin;
 it has not been seen again and its cause is not known. Two more runs near 200 made none, and two were
-stopped unfinished after 120 s.
+stopped unfinished after 120 s. With all three, a run near 80 made none, and one near 170 convicted no link
+but missed the 5 s deadline in three steps. A run with `detection=off` missed it twice at that load, so those
+stalls are not the scout's. They are unexplained: two later runs that logged any flow busy for over a
+second met no stall and logged nothing.
 
 ## Limits
 
@@ -77,6 +80,7 @@ stopped unfinished after 120 s.
   get only spare room. Loss of 0.5% in runs of 10 took 470 ms (sim, one seed).
 - In direct mode, probes go singly because a kernel loses a datagram whole, so 0.5% takes about 160 ms
   (model). An idle NIC sends only 40 heartbeats a second, and finds a gray link once there is traffic.
+  A whole idle rank then takes 0.63 to 0.78% of a core (8 ranks on loopback, at a load of 150).
 - An ordinary switch does not mark. Its queue drops are excused only if the next echo is slow, so
   sustained congestion on the last hop with short queues can convict a link.
 - With two servers on one rail, either end of a sick path may be blamed, or both. A server that is alone
