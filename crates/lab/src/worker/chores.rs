@@ -9,7 +9,7 @@ use memmap2::{Advice, MmapMut};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// On a machine with no idle core at all, chores would otherwise never end.
-const PATIENCE: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Duration::from_millis(500);
 
 /// One tensor's memory, which serves for every step.
 pub struct Buffer {

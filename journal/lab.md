@@ -1,0 +1,82 @@
+# The lab: running the fabric as real processes
+
+Figures here are from a 32-core machine that other work kept at a load of 60 to 250. Counts and CPU times
+mean something; wall-clock times are upper bounds. Where an option has no number, it was not built.
+
+## Checking without disturbing what is timed
+
+**The problem.** A step of `gray-link` is 32 MB on each of 64 ranks. Making 2 GB of fresh input and checking
+2 GB of results is about a fifth of the run's CPU time (profile at `baseline`), in a burst, and an emulator
+that is short of CPU is slow. A rank that finishes first and starts checking would slow the last.
+
+| Option | |
+|---|---|
+| Check after the run | Needs 48 GB of results, or gives up on checking every element |
+| Check whenever a rank is done | The first ranks' checking lands in the last ranks' communication |
+| A barrier in the library | It is a collective: it fails when a rank dies, and hides a straggler |
+| **A barrier in the lab** | Chosen. It knows who is dead, paused or cut off, and does not wait for them |
+
+Ranks meet when all calls have returned, and again when the chores are done. The chores share the compute
+gap, and what they take beyond it is recorded as a *hold* and left out of `step_ms` and `seconds_lost`. A gap
+that an event is timed from does not share: it follows the chores, so an idle link is as idle as the file says.
+
+The barrier's one subtlety is a replacement process. It cannot join until the survivors have run into the
+death, so they must not wait for it; but once it has joined they must. A rank's position therefore counts
+the epoch first, a failed rank stands at the end of its old one, and a new process has no position at all.
+
+**What it flatters.** A timed outage that overlaps a hold costs that much less in the report than it would
+in life. On a machine that keeps up, holds are near zero.
+
+**A wrong guess.** Chores run under `SCHED_IDLE`, so that a waking switch preempts them at once. On a machine
+with no idle core they then hardly run, so the rank's own thread joins in after a while. That was first 2 s;
+with 512 ranks on the loaded machine, 15 s then saw two steps of about 2 s each. It is now 0.5 s.
+
+## One design for one machine and a thousand
+
+One machine is the case of one agent, over the same authenticated TCP, so every test exercises the cluster's code.
+
+- **Addresses are arithmetic.** A port for each rank and switch, counted from a base, needs no exchange at
+  start-up, and a restarted process or agent is found where it was. Sockets inherited from the launcher would
+  avoid any race for ports, but do not survive a command that closes its descriptors.
+- **Alone, a run claims blocks of ports** by holding a listener on each. It first began its search at a random
+  block; a test then found no 4,264 ports in a row beside a few scattered small runs. It now takes the lowest.
+- **Agents get states, not commands**: "this event is in force". A restarted agent is simply told the present
+  state, overlapping kills and pauses compose, and there is no message that could start a stranger's program.
+- **Machine 0 is not replaceable.** Its record would have to be replicated, which buys the library nothing.
+
+512 ranks under 16 agents on loopback, with etcd and `detection = "off"`, started in 0.74 s, survived a killed
+rank, and gave all 16 the same report. It has not been run between real machines.
+
+## Leaving nothing behind
+
+A handler cannot tidy up after `SIGKILL`, so there is nothing to tidy. Children get a parent-death signal, which
+kills stopped processes too. That does not reach grandchildren, so `launch` adds a reaper that kills its process
+groups when a pipe closes. The store's file has no name. The control socket is abstract, found through
+`/proc/net/unix`, and the kernel vouches for the user at both ends.
+
+## Slow links were losing frames in the emulator
+
+At 1 Mbit/s even 32 ranks reported `machine_kept_up: false`. It was not the machine. A NIC runs at least four frames
+ahead of its link, and a chassis refused frames more than 20 ms ahead, which is under five frames there. The
+limit is now at least 16 frames, and the same run keeps up.
+
+## What an idle fabric costs
+
+With switch detection, 64 idle ranks at 10 Mbit/s and their 12 switches used 2.7 cores under load, against 0.4
+with detection off: 24,000 wake-ups a second in the ranks, and the probes themselves. That, not payload, is what
+limits the ranks on one machine. Letting a switch on slow links sleep 3 ms in place of 1 saved 17% of a run's
+CPU time, but made its frames late enough to fail `machine_kept_up`, so it was dropped.
+
+512 ranks want about 17 cores. Given 8 by their neighbours, leaves were starved past their leases, hosts left
+them, the detours added load, and the job did not finish. No answer was wrong, and the report said that the
+machine had not kept up.
+
+## Chaos
+
+`graywire chaos` draws small jobs with cross traffic and background loss, and about 25 strikes each. Three in eight
+wait for `return N`, where the first rank to get its result is held until the strike has landed; five in twelve hit
+rank 0 or its server; and one in four is followed by another, timed to land in the recovery.
+
+| Commit | Seeds | Strikes | Calls | Failed | Fenced | Violations, or jobs unfinished |
+|---|---|---|---|---|---|---|
+| `2f04475` | 0 to 52 | 1,315 | 52,661 | 11,730 | 772 | 0 |
