@@ -27,9 +27,11 @@ the epoch first, a failed rank stands at the end of its old one, and a new proce
 **What it flatters.** A timed outage that overlaps a hold costs that much less in the report than it would
 in life. On a machine that keeps up, holds are near zero.
 
-**A wrong guess.** Chores run under `SCHED_IDLE`, so that a waking switch preempts them at once. On a machine
-with no idle core they then hardly run, so the rank's own thread joins in after a while. That was first 2 s;
-with 512 ranks on the loaded machine, 15 s then saw two steps of about 2 s each. It is now 0.5 s.
+**A wrong guess.** Chores first ran under `SCHED_IDLE`, so that a waking switch would preempt them at once, with
+the rank's own thread joining in after 2 s. On a machine with no idle core such a thread hardly runs, and cannot be
+given its priority back. With 512 ranks, 15 s saw two steps of about 2 s each, and three runs never got
+as far as their first step. The order is now by weight alone: switches, ranks at nice 10, chores at 15.
+The one run since did start. The cost to a quiet machine's timings has not been measured.
 
 ## One design for one machine and a thousand
 
@@ -67,9 +69,9 @@ with detection off: 24,000 wake-ups a second in the ranks, and the probes themse
 limits the ranks on one machine. Letting a switch on slow links sleep 3 ms in place of 1 saved 17% of a run's
 CPU time, but made its frames late enough to fail `machine_kept_up`, so it was dropped.
 
-512 ranks want about 17 cores. Given 8 by their neighbours, leaves were starved past their leases, hosts left
-them, the detours added load, and the job did not finish. No answer was wrong, and the report said that the
-machine had not kept up.
+**512 ranks with switch detection have not yet finished on one machine.** They used 17 cores while steps were
+succeeding. Whenever their neighbours left them fewer, leaves were starved past their leases, hosts left them, and
+steps timed out. `scenarios/512-ranks.toml` needs a quiet machine, or several; in the simulator its step takes 694 ms.
 
 ## Chaos
 

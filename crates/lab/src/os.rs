@@ -46,11 +46,11 @@ pub fn die_on_interrupt() {
     let _ = unsafe { signal(Signal::SIGINT, SigHandler::SigDfl) };
 }
 
-/// From now on the calling thread runs only on a core that nothing else wants.
-pub fn yield_to_all() {
-    // SAFETY: all zeroes is a valid `sched_param`, which the call only reads. If it is refused,
-    // the thread keeps its priority.
-    unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) };
+/// Gives the calling thread about a third of the weight that it had. Not `SCHED_IDLE`: on a full
+/// machine such a thread starves for seconds, with whatever locks it holds.
+pub fn give_way_to_engines() {
+    // SAFETY: the call touches no memory. If it is refused, the thread keeps its priority.
+    unsafe { libc::nice(5) };
 }
 
 /// Each rank costs its agent a few descriptors, and the usual soft limit is 1,024.

@@ -1,15 +1,11 @@
 //! The work around the timed path: making inputs, and checking results.
 
 use std::io;
-use std::sync::{Mutex, PoisonError, mpsc};
-use std::time::Duration;
 
 use graywire::Buffers;
 use memmap2::{Advice, MmapMut};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// On a machine with no idle core at all, chores would otherwise never end.
-const PATIENCE: Duration = Duration::from_millis(500);
 
 /// One tensor's memory, which serves for every step.
 pub struct Buffer {
@@ -41,19 +37,12 @@ impl Buffers for Buffer {
     }
 }
 
-/// Does `chore` to each item, on cores that no switch or engine wants.
-pub fn quietly<T: Send>(items: impl Iterator<Item = T> + Send, chore: impl Fn(T) + Sync) {
-    let items = Mutex::new(items);
-    let next = || items.lock().unwrap_or_else(PoisonError::into_inner).next();
-    let work = || std::iter::from_fn(next).for_each(&chore);
-    let (working, finished) = mpsc::channel::<()>();
+/// Does `chores` on a thread that gives way to switches and engines.
+pub fn quietly(chores: impl FnOnce() + Send) {
     std::thread::scope(|scope| {
         scope.spawn(|| {
-            crate::os::yield_to_all();
-            work();
-            drop(working);
+            crate::os::give_way_to_engines();
+            chores();
         });
-        let _ = finished.recv_timeout(PATIENCE);
-        work();
     });
 }

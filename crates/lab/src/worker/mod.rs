@@ -168,7 +168,7 @@ impl Worker {
     /// Checks what the last calls left in the buffers, and then fills them for the `next` turn.
     fn do_chores(&self, slots: &mut [Slot], next: Option<Turn>) {
         let rank = self.world.rank();
-        quietly(slots.iter_mut(), |slot| {
+        let chore = |slot: &mut Slot| {
             let Some(buffer) = &mut slot.buffer else {
                 return;
             };
@@ -180,7 +180,8 @@ impl Worker {
                 (slot.problem.id.step, slot.problem.id.attempt) = (turn.step.into(), turn.epoch);
                 slot.problem.fill(rank, buffer.output());
             }
-        });
+        };
+        quietly(|| slots.iter_mut().for_each(chore));
     }
 
     fn jitter(&self, turn: Turn) -> Duration {
