@@ -214,12 +214,14 @@ impl<T: DeserializeOwned> Round<T> {
 }
 
 fn choose(doors: Vec<Door>, wanted: Option<&str>) -> Result<(String, Vec<Door>), Error> {
-    let mut jobs: BTreeMap<String, Vec<Door>> = BTreeMap::new();
+    let mut jobs: BTreeMap<_, Vec<Door>> = BTreeMap::new();
     for door in doors {
-        jobs.entry(door.job.clone()).or_default().push(door);
+        jobs.entry((door.job.clone(), door.mark))
+            .or_default()
+            .push(door);
     }
     if let Some(wanted) = wanted {
-        jobs.retain(|name, doors| {
+        jobs.retain(|(name, _), doors| {
             name == wanted || doors.iter().any(|it| it.pid.to_string() == wanted)
         });
     }
@@ -231,7 +233,7 @@ fn choose(doors: Vec<Door>, wanted: Option<&str>) -> Result<(String, Vec<Door>),
     if jobs.len() > 1 {
         let each = jobs
             .iter()
-            .map(|(name, doors)| format!("{name} (process {})", doors[0].pid));
+            .map(|((name, _), doors)| format!("{name} (process {})", doors[0].pid));
         let listed = each.collect::<Vec<_>>().join(", ");
         return Err(Error::new(
             ErrorKind::InvalidInput,
@@ -241,6 +243,7 @@ fn choose(doors: Vec<Door>, wanted: Option<&str>) -> Result<(String, Vec<Door>),
     let missing =
         "found no such job of yours on this machine; for one elsewhere, give --store and its key";
     jobs.pop_first()
+        .map(|((name, _), doors)| (name, doors))
         .ok_or(Error::new(ErrorKind::NotFound, missing))
 }
 

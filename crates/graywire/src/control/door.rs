@@ -14,11 +14,13 @@ use nix::sys::socket::{self, AddressFamily, SockFlag, SockType, UnixAddr, getsoc
 use nix::unistd::geteuid;
 
 /// A socket's name has room for 107 bytes.
-const MAX_NAME_LETTERS: usize = 20;
+const MAX_NAME_LETTERS: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Door {
     pub job: String,
+    /// Tells apart jobs of one name, such as the steps of a Slurm job.
+    pub mark: u16,
     pub pid: u32,
     /// `None` for a monitor of switches.
     pub rank: Option<Rank>,
@@ -36,7 +38,7 @@ pub fn job_name(given: Option<&str>, key: Key) -> String {
 }
 
 fn prefix() -> String {
-    format!("graywire-job/{}/", geteuid())
+    format!("gw-job/{}/", geteuid())
 }
 
 fn is_same_user(stream: &UnixStream) -> bool {
@@ -51,6 +53,7 @@ impl Door {
             let mut fields = line.split_once(&prefix)?.1.split('/');
             Some(Self {
                 job: fields.next()?.into(),
+                mark: fields.next()?.parse().ok()?,
                 pid: fields.next()?.parse().ok()?,
                 rank: fields.next()?.parse().ok(),
                 address: fields.next()?.parse().ok()?,
@@ -67,10 +70,14 @@ impl Door {
 
     fn name(&self) -> String {
         let Self {
-            job, pid, address, ..
+            job,
+            mark,
+            pid,
+            address,
+            ..
         } = self;
-        let rank = self.rank.map_or("switches".into(), |rank| rank.to_string());
-        format!("{}{job}/{pid}/{rank}/{address}", prefix())
+        let rank = self.rank.map_or("-".into(), |rank| rank.to_string());
+        format!("{}{job}/{mark}/{pid}/{rank}/{address}", prefix())
     }
 
     pub fn listen(&self) -> io::Result<UnixListener> {

@@ -72,6 +72,7 @@ impl Post {
         let Self { socket, address } = self;
         let door = Door {
             job: job_name(job, key),
+            mark: key.tag("job mark", &[]) as u16,
             pid: std::process::id(),
             rank,
             address,
