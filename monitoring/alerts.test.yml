@@ -14,6 +14,18 @@ tests:
           - exp_labels: { severity: page, rank: "7", server: "0", state: late }
             exp_annotations: { summary: Rank 7 on server 0 is late }
 
+  - name: a rank that is soon replaced is no alert
+    interval: 1m
+    input_series:
+      - { series: 'graywire_rank_trouble{rank="1", state="exited"}', values: 1 1 stale }
+      - { series: 'graywire_rank_trouble{rank="2", state="exited"}', values: 1x6 }
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: GraywireRankNotReplaced
+        exp_alerts:
+          - exp_labels: { severity: page, rank: "2", state: exited }
+            exp_annotations: { summary: "Rank 2 exited, and nothing has taken its place" }
+
   - name: one failure is no alert, and a series is
     interval: 1m
     input_series:

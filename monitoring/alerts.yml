@@ -11,6 +11,13 @@ groups:
         annotations:
           summary: "Rank {{ $labels.rank }} on server {{ $labels.server }} is {{ $labels.state }}"
 
+      - alert: GraywireRankNotReplaced
+        expr: graywire_rank_trouble{state="exited"}
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Rank {{ $labels.rank }} exited, and nothing has taken its place"
+
       - alert: GraywireStepsKeepFailing
         expr: increase(graywire_failures_total[10m]) >= 3
         labels: { severity: page }

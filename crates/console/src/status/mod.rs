@@ -14,6 +14,9 @@ use crate::Survey;
 pub(crate) use links::{SickLink, SickSwitch};
 pub use text::Text;
 
+/// A call that has waited this long is worth a word.
+const LONG_WAIT_MS: u64 = 1000;
+
 /// A running job, as `graywire status --json` prints it. The runbook explains each field.
 #[derive(Clone, Debug, Serialize)]
 pub struct Status {
@@ -46,7 +49,7 @@ pub enum Health {
     Starting,
     /// Nothing is wrong.
     Healthy,
-    /// It goes on, with some link or switch out of service.
+    /// It goes on, with some link or switch out of service, or some rank out of sight.
     Degraded,
     /// Some rank holds it up.
     Blocked,
@@ -98,6 +101,11 @@ impl Status {
             _ if culprits.iter().any(|ranks| !ranks.is_empty()) => Health::Blocked,
             (false, 0) => Health::Starting,
             (false, _) => Health::Recovering,
+            // Ranks that could not be located may be well, unless the others have long been waiting.
+            _ if !status.missing.is_empty() && status.waiting_ms >= Some(LONG_WAIT_MS) => {
+                Health::Blocked
+            }
+            _ if !status.missing.is_empty() => Health::Degraded,
             _ if status.sick_links.len() + status.sick_switches.len() > 0 => Health::Degraded,
             _ => Health::Healthy,
         };

@@ -6,7 +6,7 @@ use graywire_wire::{Direction, Symptom};
 
 use super::links::Ailment;
 use super::ranks::Who;
-use super::{Health, SickLink, SickSwitch, Status};
+use super::{Health, LONG_WAIT_MS, SickLink, SickSwitch, Status};
 use crate::words::{count, number, some, span};
 
 const MAX_PROBLEMS: usize = 10;
@@ -39,7 +39,7 @@ impl Status {
             .max()
             .unwrap_or(0);
         let missing = match &self.store_trouble {
-            Some(trouble) => format!("could not be located ({trouble})"),
+            Some(_) => "could not be located, since the store does not answer".into(),
             None => "not started, or gone".into(),
         };
         let ranks = [
@@ -65,7 +65,7 @@ impl Status {
         let step = self.step.map_or("before its first step".into(), |step| {
             format!("at step {step}")
         });
-        let wait = self.waiting_ms.filter(|&ms| ms >= 1000);
+        let wait = self.waiting_ms.filter(|&ms| ms >= LONG_WAIT_MS);
         let wait = wait.map_or(String::new(), |ms| {
             format!(", waiting for {}", span(ms as f64))
         });

@@ -103,7 +103,7 @@ impl Job {
     fn consult(&mut self, store: &str) -> Result<(), Error> {
         let client = Client::connect(store, self.key, Box::new(drop)).map_err(Error::other)?;
         self.ranks = join::control_addresses(&client, STORE_PATIENCE)
-            .map_err(|error| Error::other(format!("no job with this key at {store}: {error}")))?;
+            .map_err(|error| Error::other(format!("cannot read the job's directory: {error}")))?;
         Ok(())
     }
 

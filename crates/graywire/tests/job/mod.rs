@@ -126,6 +126,7 @@ fn spawn(settings: Settings) -> (Settings, Child) {
     let mut command = Command::new(std::env::current_exe().unwrap());
     command
         .args(["--exact", &test, "--nocapture"])
+        .env("GRAYWIRE_FLIGHTS", "off")
         .env(IS_RANK, "1")
         .envs(settings.to_env());
     (settings, command.stdout(Stdio::null()).spawn().unwrap())
