@@ -180,11 +180,10 @@ fn a_direct_job_names_who_is_late_and_who_died_and_leaves_a_trace() {
     let mut job = Watched::direct();
     std::fs::write(job.bench.path("hold2"), "").unwrap();
     job.until("rank 2 is late", |it| is_only(&it["late"], 2));
-    assert!(job.tell("trace -o stuck.json").contains("merged 3"));
-    assert_eq!(
-        job.bench.read("stuck.json").matches("(unfinished)").count(),
-        2
-    );
+    eventually("the trace shows the other two waiting", || {
+        job.tell("trace -o stuck.json").contains("merged 3")
+            && job.bench.read("stuck.json").matches("(unfinished)").count() == 2
+    });
 
     std::fs::remove_dir_all(job.bench.path("flights")).unwrap();
     drop(job.processes.remove(0));

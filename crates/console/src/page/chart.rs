@@ -59,7 +59,7 @@ pub fn draw(report: &Report) -> Markup {
         * 1.02;
     let x = move |ms: f64| round(LEFT + (RIGHT - LEFT) * ms / end_ms);
     let rows = label_rows(&marks, x);
-    let top = LABELS_TOP + ROW * rows.iter().flatten().max().map_or(0, |row| row + 1) as f64 + 22.0;
+    let top = LABELS_TOP + ROW * rows.iter().flatten().max().map_or(0, |row| row + 1) as f64 + 34.0;
     let comm = Panel {
         report,
         title: "Communication time",
@@ -74,13 +74,13 @@ pub fn draw(report: &Report) -> Markup {
         value: |step| step.step_ms,
         usual_ms: report.twin.step_ms_p50,
         limit: None,
-        top: top + comm.height + 40.0,
+        top: top + comm.height + 52.0,
         height: 90.0,
         ..comm
     };
     let bottom = whole.top + whole.height;
     html! {
-        svg xmlns="http://www.w3.org/2000/svg" viewBox={ "0 0 " (WIDTH) " " (bottom + 34.0) } role="img"
+        svg xmlns="http://www.w3.org/2000/svg" viewBox={ "0 0 " (WIDTH) " " (bottom + 44.0) } role="img"
             font-family="system-ui, Helvetica, Arial, sans-serif" font-size="12" fill=(GRAY) {
             title { "Step time against the fault-free twin" }
             rect width="100%" height="100%" fill="#fff" {}
@@ -100,6 +100,11 @@ pub fn draw(report: &Report) -> Markup {
             }
             (comm.draw(x))
             (whole.draw(x))
+            @if !report.machine_kept_up {
+                text x=(RIGHT) y=(bottom + 37.0) text-anchor="end" fill=(AMBER) {
+                    "the machine fell behind the emulated link rates"
+                }
+            }
             @for ms in ticks(end_ms, 8.0) {
                 text x=(x(ms)) y=(bottom + 18.0) text-anchor="middle" { (round(ms) / 1e3) " s" }
             }
@@ -233,11 +238,12 @@ impl Panel<'_> {
             let point = |step: &Step| Some(format!("{},{} ", x(step.at_ms), y(of(step)?)));
             steps.iter().filter_map(point).collect()
         };
-        let is_notable = |step: &Step| has_failed(step) || value(step) > scale_ms;
+        let is_notable =
+            |step: &Step| has_failed(step) && self.limit.is_some() || value(step) > scale_ms;
         let notable = report.steps.iter().filter(|step| is_notable(step)).count();
         let radius = (200.0 / report.steps.len() as f64).clamp(1.0, 3.5);
         html! {
-            (haloed(LEFT, top - 9.0, "start", INK, self.title))
+            (haloed(LEFT, top - 22.0, "start", INK, self.title))
             @if let Some(limit) = self.limit {
                 rect x=(LEFT) y=(y(usual_ms * limit)) width=(RIGHT - LEFT)
                     height=(round(y(usual_ms) - y(usual_ms * limit))) fill=(GREEN) opacity="0.12" {}
@@ -260,8 +266,7 @@ impl Panel<'_> {
                     title { "step " (step.step) ": " (words) }
                 }
                 @if ms == worst_ms && ms > scale_ms || is_notable(step) && notable <= MAX_CAPTIONS {
-                    @let (shift, anchor) = if x(step.at_ms) < 220.0 || !failed && x(step.at_ms) < RIGHT - 60.0 { (9.0, "start") } else { (-9.0, "end") };
-                    (haloed(x(step.at_ms) + shift, y(ms) + 4.0, anchor, colour, &words))
+                    (haloed(x(step.at_ms).clamp(LEFT, RIGHT - 40.0), y(ms) - 8.0, "middle", colour, &words))
                 }
             }
         }

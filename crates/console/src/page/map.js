@@ -26,7 +26,7 @@ function cell(x, y, width, height, name, load, isOut) {
 }
 
 function drawGrid({ load, out }) {
-  const across = Math.min(servers, 128), width = Math.min((WIDTH - LEFT - 20) / across, 120);
+  const across = Math.min(servers, 128), width = (WIDTH - LEFT - 20) / across;
   const height = Math.min(width, 22), band = nics * height + 24, parts = [], isOut = new Set(out);
   const place = rank => {
     const server = Math.floor(rank / nics);
@@ -49,7 +49,7 @@ function drawGrid({ load, out }) {
 // The NICs of the first servers to lose a link, and then one row for the average of all the others.
 function stripRows() {
   const troubled = [...new Set(columns.flatMap(column => column.out).map(rank => Math.floor(rank / nics)))];
-  const shown = troubled.length ? troubled.slice(0, Math.max(1, MAX_TROUBLED_ROWS / nics)) : [0];
+  const shown = troubled.length ? troubled.slice(0, Math.max(1, MAX_TROUBLED_ROWS / nics)).sort((a, b) => a - b) : [0];
   const ranks = shown.flatMap(server => range(nics).map(nic => server * nics + nic));
   const rest = range(servers * nics).filter(rank => !ranks.includes(rank));
   return [...ranks.map(rank => [nameOf(rank), [rank]]), ["the rest", rest]].filter(row => row[1].length);
