@@ -79,7 +79,7 @@ def row(runs: list[Run], twins: list[Run]) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    for name, default in [("hosts", 3), ("nics", 2), ("steps", 55), ("width", 256), ("repeats", 3)]:
+    for name, default in [("hosts", 3), ("nics", 2), ("steps", 30), ("width", 256), ("repeats", 3)]:
         parser.add_argument(f"--{name}", type=int, default=default)
     size = vars(parser.parse_args())
     if not namespaces.available():
