@@ -147,3 +147,13 @@ def test_a_wait_that_times_out_leaves_the_call_running(job):
         handle.wait()
 
     job.run(main)
+
+
+def test_ctrl_c_ends_the_wait_for_ranks_that_never_start(job):
+    def main():
+        threading.Timer(0.3, os.kill, [os.getpid(), signal.SIGINT]).start()
+        with pytest.raises(KeyboardInterrupt):
+            graywire.init()
+
+    job.start(main, 0)
+    job.results(0)

@@ -7,7 +7,7 @@ import pytest
 import torch
 import torch._dynamo  # Optimizers import it, which is slow: this way it is done once, before the forks.
 import torch.distributed as dist
-from conftest import fork
+from conftest import PATIENCE_S, fork
 from torch import nn
 from torch.nn.parallel import DistributedDataParallel
 
@@ -149,3 +149,62 @@ def test_training_through_kills_changes_no_bit(job):
         job.await_death(rank)
         job.start(main, rank)
     assert job.results() == expected == expected[:1] * 4
+
+
+def test_a_rank_paused_past_the_deadline_catches_up(job):
+    job.variables["GRAYWIRE_DEADLINE"] = "3"
+    paused, failed = fork.Event(), fork.Event()
+
+    def main():
+        rank = init()
+        model = nn.Linear(4, 1)
+        optimizer, steps = torch.optim.SGD(model.parameters(), 0.1, momentum=0.9), []
+
+        def backward(wrapped, step):
+            loss = wrapped(torch.full((4,), 1.0 + rank)).square().sum()
+            work = dist.barrier(async_op=True)
+            if (rank, step) == (3, 2) and not paused.is_set():
+                paused.set()
+                os.kill(os.getpid(), signal.SIGSTOP)
+            try:
+                work.wait()
+                loss.backward()
+            except RuntimeError:
+                failed.set()
+                raise
+
+        graywire.torch.train(model, optimizer, backward, 5, after_step=steps.append)
+        return model.weight.tolist(), steps
+
+    job.start(main)
+    assert failed.wait(PATIENCE_S)
+    job.signal(3, signal.SIGCONT)
+    results = job.results()
+    assert results == [(results[0][0], [0, 1, 2, 3, 4])] * 4
+
+
+def test_with_only_pytorchs_store_groups_come_and_go_and_outlive_rank_0(job, tmp_path):
+    job.variables = {}
+
+    def main():
+        rank = int(os.environ["RANK"])
+        for life, backend in enumerate(["gloo", "graywire", "graywire"]):
+            if life:
+                dist.destroy_process_group()
+            dist.init_process_group(backend, f"file://{tmp_path}/{life}", rank=rank, world_size=4)
+            group = dist.new_group([1, 2, 3], backend="graywire")
+            if rank:
+                dist.all_reduce(value := torch.tensor(rank), group=group)
+                assert value == 6
+            dist.barrier()
+        if rank == 0:
+            dist.recv(torch.empty(1), 1)
+            os.kill(os.getpid(), signal.SIGKILL)
+        dist.barrier(group)
+        if rank == 1:
+            dist.send(torch.empty(1), 0)
+        with pytest.raises(graywire.StepFailed, match=r"rank 0 .* exited"):
+            dist.barrier()
+
+    job.start(main)
+    job.results(1, 2, 3)

@@ -8,7 +8,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
 use crate::error::{parse, raise};
-use crate::handle::{Handle, SIGNAL_PERIOD};
+use crate::handle::{Handle, SIGNAL_PERIOD, interruptibly};
 use crate::memory::{Lent, Memory};
 
 /// One rank's end of a group of ranks.
@@ -35,7 +35,7 @@ impl Communicator {
     #[new]
     fn new(py: Python<'_>, variables: HashMap<String, String>) -> PyResult<Self> {
         let settings = Settings::from_lookup(|name| variables.get(name).cloned()).map_err(raise)?;
-        py.detach(|| graywire::Communicator::connect(settings))
+        interruptibly(py, || graywire::Communicator::connect(settings))?
             .map(Self)
             .map_err(raise)
     }

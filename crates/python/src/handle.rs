@@ -1,14 +1,33 @@
 //! Waiting, in a way that other threads and Ctrl-C can live with.
 
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use graywire::Done;
 use pyo3::prelude::*;
 
-use crate::error::raise;
+use crate::error::{GraywireError, raise};
 
 /// How often a waiting thread lets the interpreter run its signal handlers.
 pub const SIGNAL_PERIOD: Duration = Duration::from_millis(50);
+
+/// Runs `work`, which knows nothing of signals, on a thread that is left to finish alone if one comes.
+pub fn interruptibly<T: Send + 'static>(
+    py: Python<'_>,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> PyResult<T> {
+    let (sender, receiver) = mpsc::channel();
+    std::thread::Builder::new().spawn(move || drop(sender.send(work())))?;
+    py.detach(move || {
+        loop {
+            match receiver.recv_timeout(SIGNAL_PERIOD) {
+                Ok(value) => return Ok(value),
+                Err(mpsc::RecvTimeoutError::Timeout) => Python::attach(|py| py.check_signals())?,
+                Err(_) => return Err(GraywireError::new_err("the starting thread panicked")),
+            }
+        }
+    })
+}
 
 /// A request that is under way.
 #[pyclass(frozen)]

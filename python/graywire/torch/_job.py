@@ -1,5 +1,6 @@
 """Ties PyTorch's process groups to communicators, which all share the default group's engine."""
 
+import atexit
 import itertools
 import os
 from typing import Any
@@ -22,6 +23,9 @@ def register() -> None:
     """Makes ``"graywire"`` known to ``torch.distributed``, which calls this when it meets the name."""
     if NAME not in dist.Backend.backend_capability:
         dist.Backend.register_backend(NAME, _create, extended_api=True, devices=["cpu"])
+        atexit.register(_leave)
+        # A forked child, such as a data loader's, is no member of its parent's groups.
+        os.register_at_fork(after_in_child=_disown)
 
 
 def init_process_group(**options: Any) -> None:
@@ -67,6 +71,17 @@ def has_failed() -> bool:
 def _live() -> list[GraywireBackend]:
     _backends[:] = [backend for backend in _backends if not backend.closed]
     return _backends
+
+
+def _leave() -> None:
+    """The oldest goes first: it closes the engine, which ends the waits of the others' threads."""
+    for backend in _live():
+        backend.shutdown()
+
+
+def _disown() -> None:
+    for backend in _backends:
+        backend.closed = True
 
 
 def _create(group: Any, _options: object) -> GraywireBackend:

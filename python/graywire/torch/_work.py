@@ -1,6 +1,5 @@
 """Calls that are under way, as PyTorch's works and futures."""
 
-import atexit
 import queue
 import threading
 from collections.abc import Callable, Iterable, Sequence
@@ -29,7 +28,6 @@ class Completer:
         self._lock = threading.Lock()
         self._queues: dict[int, queue.SimpleQueue[Callable[[], None] | None]] = {}
         self._threads: list[threading.Thread] = []
-        atexit.register(self.stop)
 
     def add(self, complete: Callable[[], None]) -> None:
         depth = getattr(_nesting, "depth", 0) + 1
@@ -43,7 +41,6 @@ class Completer:
 
     def stop(self) -> None:
         """Ends the threads. One that is inside PyTorch when the interpreter exits aborts the process."""
-        atexit.unregister(self.stop)
         with self._lock:
             queues, threads, self._queues, self._threads = self._queues, self._threads, {}, []
         for jobs in queues.values():
