@@ -172,7 +172,9 @@ class Communicator(Calls[None]):
         Returns how many collectives have committed in all, which tells a rank that was fenced whether
         it missed any.
         """
-        return self._recovered(self._native.join())
+        committed = self._native.join().result()
+        self._mark_recovered()
+        return committed or 0
 
     def subgroup(self, name: str, members: Iterable[int]) -> "Communicator":
         """The communicator of these ``members``, once they have all asked for it by this ``name``.
@@ -229,15 +231,6 @@ class Communicator(Calls[None]):
         if not isinstance(self.failure, Fenced):
             self.failure = error
 
-    def _recovered(self, join: _native.Handle) -> int:
-        committed = join.result()
+    def _mark_recovered(self) -> None:
         self.failure = None
         self._recoveries += 1
-        return committed or 0
-
-
-def recover_all(communicators: Sequence[Communicator]) -> None:
-    """Recovers them side by side, since their other members may come to them in any order."""
-    joins = [communicator._native.join() for communicator in communicators]
-    for communicator, join in zip(communicators, joins, strict=True):
-        communicator._recovered(join)

@@ -17,6 +17,7 @@ class Communicator:
     members: list[int]
     servers: list[int]
     incarnation: int
+    join_timeout: timedelta
     def __init__(self, variables: dict[str, str]) -> None: ...
     def join(self) -> Handle: ...
     def collective(

@@ -1,13 +1,15 @@
 """The backend. PyTorch's own suite, which python/checks runs, covers the calls more widely."""
 
 import os
+import random
 import signal
+import time
 
 import pytest
 import torch
 import torch._dynamo  # Optimizers import it, which is slow: this way it is done once, before the forks.
 import torch.distributed as dist
-from conftest import PATIENCE_S, fork
+from conftest import PATIENCE_S, Job, fork
 from torch import nn
 from torch.nn.parallel import DistributedDataParallel
 
@@ -110,6 +112,14 @@ def test_a_failure_raises_from_wait_from_the_future_and_from_backward(job):
     job.results(0, 2, 3)
 
 
+def undisturbed(main):
+    job = Job()
+    try:
+        return job.run(main)
+    finally:
+        job.end()
+
+
 def trainer(deaths):
     """Trains a model with running statistics; each (rank, step) of `deaths` dies in mid-step, once."""
     died = {death: fork.Event() for death in deaths}
@@ -138,17 +148,55 @@ def trainer(deaths):
 
 
 def test_training_through_kills_changes_no_bit(job):
-    calm = type(job)()
-    try:
-        expected = calm.run(trainer([]))
-    finally:
-        calm.end()
+    expected = undisturbed(trainer([]))
     deaths = [(2, 0), (0, 3), (2, 7)]
     job.start(main := trainer(deaths))
     for rank, _ in deaths:
         job.await_death(rank)
         job.start(main, rank)
     assert job.results() == expected == expected[:1] * 4
+
+
+def test_kills_during_recovery_with_overlapping_groups_change_no_bit(job):
+    progress, killing = fork.RawArray("i", 4), fork.Event()
+
+    def main():
+        rank = init()
+        pair, _ = dist.new_subgroups_by_enumeration([[0, 2], [1, 3]])
+        torch.manual_seed(0)
+        model = nn.Sequential(nn.Linear(8, 300), nn.Tanh(), nn.Linear(300, 1))
+
+        def backward(wrapped, step):
+            torch.manual_seed(4 * step + rank)
+            dist.all_reduce(batch := torch.randn(5, 8), group=pair)
+            (wrapped(batch) - 1).square().mean().backward()
+
+        def after_step(step):
+            progress[rank] = step
+            time.sleep(0.02 if killing.is_set() else 0)
+
+        graywire.torch.train(
+            model, torch.optim.Adam(model.parameters()), backward, 120, after_step=after_step
+        )
+        return [p.tolist() for p in model.parameters()]
+
+    expected = undisturbed(main)
+    progress[:], chance = [0] * 4, random.Random(0)
+    killing.set()
+    job.start(main)
+    while (step := max(progress)) < 60:
+        give_up = time.monotonic() + PATIENCE_S
+        while min(progress) <= step + 1:
+            assert time.monotonic() < give_up, "the job did not recover"
+            time.sleep(0.01)
+        # One rank is spared each time, since somebody must keep the state.
+        for victim in chance.choices(chance.sample(range(4), 3), k=3):
+            job.signal(victim, signal.SIGKILL)
+            job.await_death(victim)
+            job.start(main, victim)
+            time.sleep(chance.random() * 0.05)
+    killing.clear()
+    assert job.results() == expected
 
 
 def test_a_rank_paused_past_the_deadline_catches_up(job):

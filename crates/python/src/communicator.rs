@@ -64,6 +64,11 @@ impl Communicator {
         self.0.incarnation()
     }
 
+    #[getter]
+    fn join_timeout(&self) -> Duration {
+        self.0.settings().join_timeout
+    }
+
     fn join(&self, py: Python<'_>) -> Handle {
         self.submit(py, Request::Join, None)
     }

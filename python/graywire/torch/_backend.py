@@ -33,7 +33,8 @@ class GraywireBackend(Backend):
         #: What to close when the group is destroyed.
         self.resources = contextlib.ExitStack()
         self._completer = Completer()
-        self._collectives = 0
+        #: How many have been called.
+        self.collectives = 0
         # PyTorch always gives a timeout, so one that the launcher set would otherwise never count.
         self._deadline = None if os.environ.get("GRAYWIRE_DEADLINE") else timeout
 
@@ -45,7 +46,7 @@ class GraywireBackend(Backend):
         return Backend.Options(NAME)
 
     def _get_sequence_number_for_group(self) -> int:
-        return self._collectives
+        return self.collectives
 
     def set_timeout(self, timeout: timedelta) -> None:
         self._deadline = timeout
@@ -196,7 +197,7 @@ class GraywireBackend(Backend):
         return bool(opts.rootRank == self.communicator.rank)
 
     def _start(self, opts: Any) -> Starter:
-        self._collectives += 1
+        self.collectives += 1
         deadline = opts.timeout if opts.timeout > timedelta() else self._deadline
         return Starter(self.communicator, deadline, awaited=not opts.asyncOp)
 

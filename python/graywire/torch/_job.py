@@ -9,7 +9,7 @@ import torch
 import torch.distributed as dist
 
 import graywire
-from graywire._communicator import recover_all
+from graywire._recovery import open_subgroup, recover_all
 from graywire.torch._backend import NAME, GraywireBackend
 from graywire.torch._rendezvous import meet
 
@@ -52,7 +52,8 @@ def communicator(group: dist.ProcessGroup | None = None) -> graywire.Communicato
 def recover() -> None:
     """After a failed step, waits until all the process groups of this rank are whole again.
 
-    Every survivor must call it. A replacement need only make its groups as the first process did.
+    Every survivor must call it, and so must a replacement, once it has made its groups as the first
+    process did. Calls that are still under way in other groups are abandoned.
     """
     recover_all([backend.communicator for backend in _live()])
 
@@ -88,7 +89,9 @@ def _create(group: Any, _options: object) -> GraywireBackend:
     ranks = group.global_ranks_in_group
     world = next((backend for backend in _live() if backend.is_default), None)
     if ranks and world:
-        backend = GraywireBackend(world.communicator.subgroup(group.group_id, ranks), group.timeout)
+        unused = [backend.communicator for backend in _live() if not backend.collectives]
+        members = open_subgroup(world.communicator, group.group_id, ranks, unused)
+        backend = GraywireBackend(members, group.timeout)
     else:
         backend = _start_job(group, is_default=not ranks)
     _backends.append(backend)

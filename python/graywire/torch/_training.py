@@ -57,10 +57,11 @@ def train(
     done = _EMPTY if communicator().is_replacement else start
     retries = 0
     while True:
+        label(start)
+        recover()
         wrapped = None
         buffers = _copy_buffers(model)
         try:
-            label(start)
             done = _catch_up(done, start, [model, optimizer, *also])
             buffers = _copy_buffers(model)
             wrapped = wrap(model)
@@ -87,7 +88,6 @@ def train(
         # The forward pass that is to be run again has already moved the running statistics.
         for name, value in buffers.items():
             model.get_buffer(name).detach().copy_(value)
-        recover()
 
 
 def _copy_buffers(model: Module) -> dict[str, torch.Tensor]:
