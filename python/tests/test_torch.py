@@ -158,7 +158,8 @@ def test_training_through_kills_changes_no_bit(job):
 
 
 def test_kills_during_recovery_with_overlapping_groups_change_no_bit(job):
-    progress, killing = fork.RawArray("i", 4), fork.Event()
+    # These have no locks, which a killed rank could leave held.
+    progress, killing = fork.RawArray("i", 4), fork.RawValue("b", False)
 
     def main():
         rank = init()
@@ -173,7 +174,7 @@ def test_kills_during_recovery_with_overlapping_groups_change_no_bit(job):
 
         def after_step(step):
             progress[rank] = step
-            time.sleep(0.02 if killing.is_set() else 0)
+            time.sleep(0.02 if killing.value else 0)
 
         graywire.torch.train(
             model, torch.optim.Adam(model.parameters()), backward, 120, after_step=after_step
@@ -182,7 +183,7 @@ def test_kills_during_recovery_with_overlapping_groups_change_no_bit(job):
 
     expected = undisturbed(main)
     progress[:], chance = [0] * 4, random.Random(0)
-    killing.set()
+    killing.value = True
     job.start(main)
     while (step := max(progress)) < 60:
         give_up = time.monotonic() + PATIENCE_S
@@ -195,7 +196,7 @@ def test_kills_during_recovery_with_overlapping_groups_change_no_bit(job):
             job.await_death(victim)
             job.start(main, victim)
             time.sleep(chance.random() * 0.05)
-    killing.clear()
+    killing.value = False
     assert job.results() == expected
 
 

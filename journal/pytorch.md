@@ -1,0 +1,55 @@
+# The Python package and the PyTorch backend
+
+**The problem.** Nobody will rewrite a training script for a collective library, so changing the backend's
+name must be all it takes. And a failure that Python swallows is a wrong answer. Results are in
+[docs/pytorch.md](../docs/pytorch.md).
+
+## What kind of backend
+
+| Option | For | Against |
+|---|---|---|
+| C++ extension | No interpreter lock on the path | Built against one PyTorch release, whose headers every user then needs |
+| Python `ProcessGroup` subclass | Works on old releases | Replaces the group, and so bypasses the dispatcher and what hangs on it |
+| **Python `Backend` subclass** | Sits where Gloo does; FSDP2 and DTensor ran unchanged | Needs a recent PyTorch; no profiler spans |
+
+Only the last was built. The extension module knows nothing of PyTorch, so one abi3 wheel serves with or
+without it. Tensors are lent by address, with their storage held: `Tensor.numpy()` would mark the storage as
+never to be resized, and FSDP frees memory by resizing.
+
+## Failures must not vanish
+
+- An exception given to a future by `set_exception` is only a value to C++, and DDP would take it for a result.
+  So each future is made by `then`, whose callback raises. Tests check `wait()`, the future, and DDP's backward.
+- Callbacks run in order on one thread, so that calls made from them are in the same order on all ranks. A
+  callback that waits for another future would then wait for itself: there is a thread for each depth of nesting.
+- After `StepFailed` a blocking NumPy call rejoins by itself, since every rank saw the same failure and will retry
+  the same call. After `Fenced` it must not, as the rank may be a step behind. Nor does PyTorch's backend, where
+  the call that follows a failure is often the rest of the same backward pass.
+
+## Recovery of several groups: the first design deadlocked
+
+It joined all of a rank's groups side by side, once. That passed the tests with one death at a time. A soak that
+killed up to three of four ranks in quick succession hung in both of its seeds, after 18 kills and after 2. A
+survivor had rejoined the world and was waiting for a peer in a subgroup; the peer died again; its replacement
+waited for the survivor in the world.
+
+Thinking that through showed something worse, which no test had hit. A group that has *not* failed may hold a
+call from one rank that its peer, having failed elsewhere, never made. The retry's call would be paired with it.
+
+Now a recovering rank abandons all its groups, keeps rejoining every one while it waits for any, and ends with a
+barrier. The same soak then passed 8 seeds and 609 kills, with weights bit-identical to a calm run's. A shorter
+form is in the tests.
+
+## Where the store lives
+
+Inside rank 0 it dies with rank 0, just when the survivors need it to agree on what happened. The library's own
+answer, in which the ranks of the master's machine take over from one another, needs a known port next to
+`MASTER_PORT`, and PyTorch's `file://` and `tcp://` rendezvous set no such variable. So rank 0 starts a small
+process on free ports, which lives while any rank holds a connection to it.
+
+## PyTorch's suite
+
+Under its own name Graywire passed 65 tests and failed 1, which looked like success until we counted: 24 more that
+Gloo passes had been *skipped* by name. Registered in Gloo's place it first failed 60. Most were searches for
+profiler events named `gloo:*`. Several were a crash in DDP, which went away once the group's backend type no longer
+claimed to be Gloo's. One was a real gap, the sequence number. Six remain, and are listed.
