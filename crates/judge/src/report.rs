@@ -77,12 +77,10 @@ pub struct Twin {
 }
 
 impl Twin {
-    /// The same for all scenarios whose twins differ in nothing but their seeds.
+    /// The same for all scenarios whose twins differ in nothing but their seeds and lengths.
     pub fn fingerprint(scenario: &Scenario) -> String {
-        let twin = Scenario {
-            seed: 0,
-            ..scenario.twin()
-        };
+        let mut twin = scenario.twin();
+        (twin.seed, twin.job.steps) = (0, 0);
         let text = serde_json::to_vec(&twin).unwrap_or_default();
         format!("{:016x}", twox_hash::XxHash3_64::oneshot(&text))
     }
