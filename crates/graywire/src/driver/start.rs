@@ -154,7 +154,11 @@ impl Ports {
         let post = Post::bind(nic.ip(), &settings.master).during("listening for an operator")?;
         let card = Card {
             nonce: fresh_key()?.0,
-            contact: Contact { nic, lifeline_port },
+            // A socket that listens on every interface is found by the one that reaches the master.
+            contact: Contact {
+                nic: SocketAddr::new(post.address().ip(), nic.port()),
+                lifeline_port,
+            },
             control: post.address(),
             machine: roster::machine(),
             server: roster::server(settings),
