@@ -82,3 +82,16 @@ rank 0 or its server; and one in four is followed by another, timed to land in t
 | Commit | Seeds | Strikes | Calls | Failed | Fenced | Violations, or jobs unfinished |
 |---|---|---|---|---|---|---|
 | `2f04475` | 0 to 52 | 1,315 | 52,661 | 11,730 | 772 | 0 |
+
+A second campaign, from seed 0 at `def55ad`, **did not pass**. No result was wrong in the violations that it showed, but:
+
+- Seeds 32, 33 and 34 ran side by side, and in the same six seconds calls in all three returned up to 4.1 s after they were
+  made, with a deadline of 1 s. Three unrelated jobs stalling together points at the machine, and ranks at nice 10 lose to
+  any other load. That is an inference: the cause was not seen.
+- In seed 42 `leaf0` died, with no message, and that ended the campaign. Seven more runs of the seed did not repeat it.
+  The error now gives the exit status.
+- Three of those seven broke a promise. In the one whose history was kept, a healthy rank was fenced: the record of a
+  failure came 966 ms into a deadline of 1 s, where about 840 ms is usual, and ranks fence at 975 ms. So 135 ms of delay in the
+  store or the scheduler is enough to break P2's letter at that deadline.
+
+These are open.

@@ -152,6 +152,11 @@ impl SwitchProcess {
         matches!(self.child.try_wait(), Ok(None))
     }
 
+    /// How the process ended, if it has.
+    pub fn exit_status(&mut self) -> Option<std::process::ExitStatus> {
+        self.child.try_wait().ok()?
+    }
+
     /// Whether the process has capped its memory and begun to forward.
     pub fn is_ready(&self) -> bool {
         self.mailbox.vitals.read().is_some()

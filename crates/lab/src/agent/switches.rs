@@ -190,15 +190,10 @@ impl Switches {
     pub fn watch(&mut self, context: &Context<'_>) -> Result<(), Error> {
         for switch in &mut self.switches {
             switch.report_steering(context);
-            if switch
-                .process
-                .take_if(|process| !process.is_alive())
-                .is_some()
-            {
-                return Err(Error::Broken(format!(
-                    "{} exited unbidden",
-                    switch.config.id
-                )));
+            if let Some(status) = switch.process.as_mut().and_then(SwitchProcess::exit_status) {
+                switch.process = None;
+                let id = switch.config.id;
+                return Err(Error::Broken(format!("{id} exited unbidden ({status})")));
             }
         }
         Ok(())
