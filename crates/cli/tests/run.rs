@@ -48,7 +48,7 @@ fn a_dead_link_is_left_and_the_twin_and_history_serve_again() {
 
     std::fs::rename(bench.path("r.json"), bench.path("first.json")).unwrap();
     assert_eq!(bench.run("--seed 5 --twin first.json").twin, report.twin);
-    let other = bench.output("run s.toml --set job.steps=7 --twin first.json");
+    let other = bench.output("run s.toml --set job.compute=21ms --twin first.json");
     assert_eq!(other.status.code(), Some(2));
 }
 
