@@ -114,7 +114,7 @@ impl Network {
         match self.rate {
             Some(rate) => rate
                 .bytes_in(PIECE_TIME)
-                .max(8 * self.frame_bytes)
+                .max(8 * self.frame_bytes / self.scale)
                 .min(MAX_PIECE_BYTES / self.scale),
             None => {
                 UNPACED_PIECE_BYTES

@@ -66,7 +66,7 @@ impl Scenario {
         let bytes = factor.max(1);
         let scale = Scale {
             bytes,
-            pieces: most.clamp(1, bytes),
+            pieces: most.next_power_of_two().min(bytes),
         };
         let fabric = self.fabric.shrink(scale);
         let mut events = self.events.clone();

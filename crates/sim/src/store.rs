@@ -16,6 +16,9 @@ use crate::luck;
 /// How long a write takes to be synced, and how long word of it takes to reach a rank.
 const LATENCY: [Duration; 2] = [Duration::from_micros(100), Duration::from_millis(2)];
 
+/// How long after its sender's death a write that was already on its way may still be made.
+const AFTERLIFE: Duration = Duration::from_millis(50);
+
 /// One process's connection.
 #[derive(Debug)]
 struct Session {
@@ -34,6 +37,8 @@ pub(crate) struct Store {
     log: Vec<Arc<[u8]>>,
     keys: BTreeSet<String>,
     sessions: Vec<Session>,
+    /// Writes that outlived their processes, each with when it is made.
+    orphans: Vec<(Time, Append)>,
     wake: Time,
     rng: Rng,
 }
@@ -51,6 +56,7 @@ impl Store {
             log: Vec::new(),
             keys: BTreeSet::new(),
             sessions: (0..ranks).map(session).collect(),
+            orphans: Vec::new(),
             wake: Time::NEVER,
             rng: luck::stream(seed, "store", &[]),
         }
@@ -67,10 +73,16 @@ impl Store {
         self.schedule(now, rank as usize);
     }
 
-    /// Forgets a process, with all that it had yet to write. Its successor reads from the start.
+    /// Forgets a process. What it had yet to write dies with it, except perhaps the one write that
+    /// had left already, which may even come after its successor's. That reads from the start.
     pub fn disconnect(&mut self, now: Time, rank: Rank) {
         let session = &mut self.sessions[rank as usize];
-        session.unwritten.clear();
+        let first = std::mem::take(&mut session.unwritten).pop_front();
+        if let Some(append) = first.filter(|_| !session.cut.to_store && self.rng.bool()) {
+            let at = now + luck::between(&mut self.rng, LATENCY[0], AFTERLIFE);
+            self.orphans.push((at, append));
+            self.wake = self.wake.min(at);
+        }
         session.read = 0;
         self.schedule(now, rank as usize);
     }
@@ -84,7 +96,7 @@ impl Store {
         if self.wake > now {
             return;
         }
-        let mut writes = Vec::new();
+        let mut writes: Vec<_> = self.orphans.extract_if(.., |(at, _)| *at <= now).collect();
         for (rank, session) in (0..).zip(&mut self.sessions) {
             if session.reads_at <= now {
                 self.log[session.read..]
@@ -103,7 +115,12 @@ impl Store {
                 self.log.push(value.into());
             }
         }
-        self.wake = Time::NEVER;
+        self.wake = self
+            .orphans
+            .iter()
+            .map(|&(at, _)| at)
+            .min()
+            .unwrap_or(Time::NEVER);
         (0..self.sessions.len()).for_each(|rank| self.schedule(now, rank));
     }
 
