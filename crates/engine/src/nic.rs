@@ -8,7 +8,6 @@ use graywire_scout::Scout;
 use graywire_transport::{Endpoint, Heap};
 use graywire_wire::{Frame, Kind, Rank, Rate, Time, Verdict};
 
-use crate::mail::is_lasting;
 use crate::{Config, Detection};
 
 /// How far ahead of the wire a NIC runs, so that the link stays busy while its process sleeps.
@@ -76,7 +75,7 @@ impl Nic {
         Self {
             rank,
             ranks: config.layout.size(),
-            transport: Endpoint::new(transport, heap).lasting_if(is_lasting),
+            transport: Endpoint::new(transport, heap),
             port,
             scout,
             pacer: Pacer::new(network.rate, network.frame_bytes),

@@ -13,7 +13,9 @@ pub fn copy_past_cache(to: &mut [u8], from: &[u8]) {
     to.copy_from_slice(from);
     #[cfg(target_arch = "x86_64")]
     {
-        use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_sfence, _mm_stream_si128};
+        use std::arch::x86_64::{
+            __m128i, _MM_HINT_T1, _mm_loadu_si128, _mm_prefetch, _mm_sfence, _mm_stream_si128,
+        };
 
         let head = to.as_ptr().align_offset(64).min(to.len());
         to[..head].copy_from_slice(&from[..head]);
@@ -28,6 +30,8 @@ pub fn copy_past_cache(to: &mut [u8], from: &[u8]) {
                     line.as_mut_ptr().cast::<__m128i>(),
                     source.as_ptr().cast::<__m128i>(),
                 );
+                // The hardware's own prefetching stops at the end of each page.
+                _mm_prefetch::<_MM_HINT_T1>(source.wrapping_byte_add(4096).cast());
                 for part in 0..4 {
                     _mm_stream_si128(line.add(part), _mm_loadu_si128(source.add(part)));
                 }

@@ -18,7 +18,7 @@ use crate::segment::Segment;
 use crate::sender::Sender;
 use crate::shares::Shares;
 use crate::signer::{Signer, Stream};
-use crate::{Config, Counters, Event, FlowId, HEAD_BYTES, Heap, MAX_BODY_BYTES, Message};
+use crate::{Config, Counters, Event, FlowId, Heap, MAX_BODY_BYTES, Message};
 
 /// Set in the order of every bulk message, which puts it after all urgent ones.
 const BULK: u64 = 1 << 63;
@@ -28,7 +28,6 @@ pub(crate) struct Context {
     pub config: Config,
     pub signer: Signer,
     pub heap: Arc<dyn Heap>,
-    pub is_lasting: fn(&[u8; HEAD_BYTES]) -> bool,
     pub shares: Shares,
     pub events: VecDeque<Event>,
     pub counters: Counters,
@@ -122,7 +121,6 @@ impl Endpoint {
                 config,
                 signer: Signer::new(config.key),
                 heap,
-                is_lasting: |_| false,
                 shares: Shares::new(&config),
                 events: VecDeque::new(),
                 counters: Counters::default(),
@@ -137,12 +135,6 @@ impl Endpoint {
             held: Held::default(),
             queued: 0,
         }
-    }
-
-    /// Has the bodies whose heads pass `test` assembled in [lasting](Heap::allocate_lasting) blocks.
-    pub fn lasting_if(mut self, test: fn(&[u8; HEAD_BYTES]) -> bool) -> Self {
-        self.context.is_lasting = test;
-        self
     }
 
     /// Queues `message`, to be retried until it is delivered or withdrawn. An `urgent` one goes ahead

@@ -4,18 +4,10 @@ use bytes::Bytes;
 pub trait Heap: Send + Sync {
     /// A block of exactly `bytes`, with any contents.
     fn allocate(&self, bytes: usize) -> Box<dyn Block>;
-    /// The same, for what will not be read for so long that it is best kept out of the cache.
-    fn allocate_lasting(&self, bytes: usize) -> Box<dyn Block> {
-        self.allocate(bytes)
-    }
 }
 
 /// Memory that is still being written.
 pub trait Block: AsMut<[u8]> + Send {
-    /// Copies `bytes` to `offset`.
-    fn write(&mut self, offset: usize, bytes: &[u8]) {
-        self.as_mut()[offset..][..bytes.len()].copy_from_slice(bytes);
-    }
     /// Makes the first `bytes` shareable. The memory is freed when the last clone is dropped.
     fn freeze(self: Box<Self>, bytes: usize) -> Bytes;
 }

@@ -179,7 +179,7 @@ impl Receiver {
             _ => return false,
         }
         if let Some(it) = &mut self.assembly {
-            it.block.write(it.filled_bytes, payload);
+            (*it.block).as_mut()[it.filled_bytes..][..payload.len()].copy_from_slice(payload);
             it.filled_bytes += payload.len();
         }
         if let Some(it) = self.assembly.take_if(|it| it.filled_bytes == it.body_bytes) {
@@ -207,11 +207,7 @@ impl Receiver {
                 },
             );
         } else {
-            let block = if (context.is_lasting)(&head) {
-                context.heap.allocate_lasting(body_bytes)
-            } else {
-                context.heap.allocate(body_bytes)
-            };
+            let block = context.heap.allocate(body_bytes);
             self.assembly = Some(Assembly {
                 head,
                 block,

@@ -9,7 +9,6 @@ use graywire_wire::Time;
 use rustc_hash::FxHashMap;
 
 use super::Kit;
-use super::landing::UNCACHED_BYTES;
 use super::offer::{LEAST_OFFERED_BYTES, Lease};
 use super::reserve::Reserve;
 use super::roster::{Pen, Roster};
@@ -322,7 +321,6 @@ impl Executor {
             tag,
             partial: piece.partial,
             staged,
-            lasting: task.keep.is_some() && call.elements * call.dtype.bytes() >= UNCACHED_BYTES,
         };
         for &to in task.to.iter().filter(|&&to| to != me) {
             if staged {

@@ -10,7 +10,7 @@ use crate::effects::Effects;
 use crate::{Buffers, Done, Event, GroupId, Ticket};
 
 /// A result this large would not stay in a core's share of the cache anyway.
-pub(super) const UNCACHED_BYTES: usize = 2 << 20;
+const UNCACHED_BYTES: usize = 2 << 20;
 
 struct Committed {
     seq: u64,

@@ -60,8 +60,6 @@ pub(crate) struct Label {
     pub partial: bool,
     /// The sender wants credit back for it.
     pub staged: bool,
-    /// It is part of a result too large for the cache, and will lie unread until the commit.
-    pub lasting: bool,
 }
 
 /// The three waves of a re-plan.
@@ -122,13 +120,6 @@ struct Head {
 const PIECE: u8 = 0x10;
 const PARTIAL: u8 = 1;
 const STAGED: u8 = 2;
-const LASTING: u8 = 4;
-
-/// Whether a message is a piece whose [`Label`] says that it is lasting.
-pub(crate) fn is_lasting(head: &[u8; HEAD_BYTES]) -> bool {
-    let head: Head = zerocopy::transmute!(*head);
-    head.note & (PIECE | LASTING) == PIECE | LASTING
-}
 
 impl Note {
     /// Whether it goes ahead of payload.
@@ -163,9 +154,7 @@ impl Note {
             Self::Reader => (13, 0, 0, 0),
             Self::Offer { number, signature } => (14, 0, number, signature),
             Self::Piece(label) => {
-                let flags = (u8::from(label.partial) * PARTIAL)
-                    | (u8::from(label.staged) * STAGED)
-                    | (u8::from(label.lasting) * LASTING);
+                let flags = (u8::from(label.partial) * PARTIAL) | (u8::from(label.staged) * STAGED);
                 (PIECE | flags, label.tag, label.number, label.signature)
             }
         }
@@ -208,13 +197,12 @@ impl Note {
                 number: first,
                 signature: second,
             },
-            _ if code & !(PARTIAL | STAGED | LASTING) == PIECE => Self::Piece(Label {
+            _ if code & !(PARTIAL | STAGED) == PIECE => Self::Piece(Label {
                 number: first,
                 signature: second,
                 tag: small,
                 partial: code & PARTIAL != 0,
                 staged: code & STAGED != 0,
-                lasting: code & LASTING != 0,
             }),
             _ => return None,
         })

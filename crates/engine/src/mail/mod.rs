@@ -18,7 +18,7 @@ use graywire_wire::{Rank, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::letter::Errand;
-pub(crate) use self::letter::{Fragment, Label, Letter, Note, Round, is_lasting};
+pub(crate) use self::letter::{Fragment, Label, Letter, Note, Round};
 use self::route::{Path, Router};
 use crate::health::Health;
 use crate::{Config, GroupId, Neighbours};

@@ -98,7 +98,7 @@ impl Core {
     }
 
     /// All input, then a bounded amount of work, then all output.
-    pub fn turn(&mut self, inbox: &Inbox, is_caller: bool) -> Turn {
+    pub fn turn(&mut self, inbox: &Inbox) -> Turn {
         if std::mem::take(&mut self.is_napping) {
             Header::Nap.of(self.parts.heap.mapping()).store(0, Relaxed);
         }
@@ -124,7 +124,7 @@ impl Core {
             peers.send(rank, message);
         }
         peers.flush();
-        let has_frames = nic.transmit(engine, at, is_caller);
+        let has_frames = nic.transmit(engine, at);
         while let Some(append) = engine.poll_append() {
             store.append(append.key, append.value);
         }
@@ -159,6 +159,10 @@ impl Core {
             any = true;
         }
         any
+    }
+
+    pub fn has_requests(&self) -> bool {
+        !self.promises.is_empty()
     }
 
     /// Whether this rank may exit without delaying anyone.

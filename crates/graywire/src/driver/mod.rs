@@ -16,8 +16,6 @@ mod start;
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use graywire_engine::{Done, Engine, GroupId, Request, Snapshot};
@@ -37,6 +35,10 @@ use slot::{Callback, Desk};
 const LINGER: Duration = Duration::from_secs(1);
 /// How many turns a caller whose call has ended will take to spare the thread from waking.
 const PARTING_TURNS: usize = 3;
+/// A call that follows the last this closely is likely to be followed as closely itself.
+const BRISK_GAP: Duration = Duration::from_micros(50);
+/// How long a caller polls before it starts offering its core to other processes.
+const GREED: Duration = Duration::from_micros(100);
 
 /// What a process learned in joining.
 pub struct Identity {
@@ -50,8 +52,6 @@ pub struct Driver {
     /// `None` once stopped. It is locked for one turn at a time, and never while sleeping.
     core: Mutex<Option<Core>>,
     wheel: Mutex<Bed>,
-    /// Whether a caller has the wheel, or is about to.
-    is_wanted: AtomicBool,
     standby: Standby,
     inbox: Arc<Inbox>,
     desk: Arc<Desk>,
@@ -69,6 +69,7 @@ impl Driver {
     pub fn submit(&self, group: GroupId, request: Request, deadline: Duration) -> Arc<Slot> {
         let slot = self.enqueue(group, request, deadline);
         self.inbox.ring();
+        self.standby.rouse();
         slot
     }
 
@@ -83,6 +84,7 @@ impl Driver {
         let slot = self.enqueue(group, request, deadline);
         if !self.try_drive(&slot, until) {
             self.inbox.ring();
+            self.standby.rouse();
             slot.wait(until);
         }
         slot
@@ -187,7 +189,7 @@ impl Driver {
     /// The engine's thread.
     fn serve(&self) {
         loop {
-            if self.take_shift().is_err() || self.desk.is_closed() {
+            if self.standby.rouse() && self.take_shift().is_err() || self.desk.is_closed() {
                 return;
             }
             self.standby.wait();
@@ -197,11 +199,11 @@ impl Driver {
     /// Drives until there is nothing to do, or a caller wants to.
     fn take_shift(&self) -> Result<(), Error> {
         let mut bed = self.wheel.lock();
-        if !self.is_wanted.load(SeqCst) {
+        if self.standby.is_threads_duty() {
             bed.forget();
         }
-        while !self.is_wanted.load(SeqCst) {
-            let turn = self.with_core(|core| core.turn(&self.inbox, false))?;
+        while self.standby.is_threads_duty() {
+            let turn = self.with_core(|core| core.turn(&self.inbox))?;
             if let Some(until) = turn.doze {
                 std::thread::sleep(until - now());
             } else if turn.wake > turn.at && self.with_core(Core::announce_nap)? {
@@ -214,28 +216,31 @@ impl Driver {
 
     /// Drives until the request ends or `until`, unless another caller is driving.
     fn try_drive(&self, slot: &Slot, until: Time) -> bool {
-        if slot.is_done() || self.is_wanted.swap(true, SeqCst) {
+        if slot.is_done() || !self.standby.claim() {
             return false;
         }
-        self.standby.mute();
         let mut bed = self.wheel.lock();
-        let drove = self
-            .drive(&mut bed, slot, until)
-            .and_then(|wake| self.hand_back(&mut bed, wake));
+        let is_brisk = !self.spin.is_zero() && now() - bed.left_at < BRISK_GAP;
+        let drove = self.drive(&mut bed, slot, until);
+        bed.left_at = now();
+        if is_brisk && self.with_core(|core| !core.has_requests()) == Ok(true) {
+            self.standby.park(&mut bed);
+            return true;
+        }
+        let may_sleep = drove.and_then(|wake| self.hand_back(&mut bed, wake));
         drop(bed);
-        self.standby.unmute();
-        self.is_wanted.store(false, SeqCst);
-        if drove != Ok(true) {
+        self.standby.release();
+        if may_sleep != Ok(true) {
             self.inbox.ring();
         }
-        drove.is_ok()
+        may_sleep.is_ok()
     }
 
     /// Returns when the engine next wants a turn.
     fn drive(&self, bed: &mut Bed, slot: &Slot, until: Time) -> Result<Time, Error> {
         let mut busy_at = now();
         loop {
-            let turn = self.with_core(|core| core.turn(&self.inbox, true))?;
+            let turn = self.with_core(|core| core.turn(&self.inbox))?;
             if slot.is_done() || turn.at >= until {
                 return Ok(turn.wake);
             }
@@ -247,6 +252,8 @@ impl Driver {
             }
             if let Some(end) = turn.doze {
                 std::thread::sleep(end.min(until) - now());
+            } else if turn.at - busy_at < self.spin.min(GREED) {
+                std::hint::spin_loop();
             } else if turn.at - busy_at < self.spin {
                 std::thread::yield_now();
             } else if self.with_core(Core::announce_nap)? {
@@ -265,7 +272,7 @@ impl Driver {
                 bed.set_alarm_by(wake);
                 return Ok(true);
             }
-            wake = self.with_core(|core| core.turn(&self.inbox, false))?.wake;
+            wake = self.with_core(|core| core.turn(&self.inbox))?.wake;
         }
         Ok(false)
     }

@@ -3,24 +3,46 @@
 //! One epoll set, the [`Bed`], holds all that can wake a driver: the socket, the bell and an alarm.
 //! The thread waits on a second set, the [`Standby`], which holds only the first. A caller mutes that
 //! one entry, and so takes over every source of wake-ups without causing one.
+//!
+//! A caller that makes calls in quick succession *parks* between them instead of handing back: its
+//! peers' next messages would otherwise wake the thread in every gap, to no purpose. A reminder
+//! wakes the thread if the next call does not come.
 
 use std::os::fd::{AsFd, OwnedFd};
+use std::time::Duration;
 
 use graywire_wire::Time;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
+use parking_lot::Mutex;
 
 use crate::now;
+
+/// The longest that the engine goes unattended when the next call does not come.
+const PARKING: Duration = Duration::from_millis(2);
 
 pub struct Bed {
     sources: Epoll,
     alarm: TimerFd,
     set_for: Time,
+    /// When a caller last left the wheel.
+    pub left_at: Time,
+    reminder_at: Time,
 }
 
 pub struct Standby {
     outer: Epoll,
     bed: OwnedFd,
+    reminder: TimerFd,
+    duty: Mutex<Duty>,
+}
+
+/// Who is to drive. The bed is muted unless it is the thread.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Duty {
+    Thread,
+    Caller,
+    Parked,
 }
 
 pub fn furnish(socket: impl AsFd, bell: impl AsFd) -> std::io::Result<(Bed, Standby)> {
@@ -34,7 +56,10 @@ pub fn furnish(socket: impl AsFd, bell: impl AsFd) -> std::io::Result<(Bed, Stan
     let standby = Standby {
         outer: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?,
         bed: sources.0.try_clone()?,
+        reminder: TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::TFD_CLOEXEC)?,
+        duty: Mutex::new(Duty::Thread),
     };
+    standby.outer.add(&standby.reminder, edges)?;
     standby
         .outer
         .add(&standby.bed, EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
@@ -43,6 +68,8 @@ pub fn furnish(socket: impl AsFd, bell: impl AsFd) -> std::io::Result<(Bed, Stan
             sources,
             alarm,
             set_for: Time::NEVER,
+            left_at: Time::ZERO,
+            reminder_at: Time::ZERO,
         },
         standby,
     ))
@@ -54,10 +81,7 @@ impl Bed {
     pub fn set_alarm(&mut self, at: Time) {
         if at != self.set_for || at <= now() {
             self.set_for = at;
-            let expiration = Expiration::OneShot((at.max(Time(1)) - Time::ZERO).into());
-            let _ = self
-                .alarm
-                .set(expiration, TimerSetTimeFlags::TFD_TIMER_ABSTIME);
+            set_timer(&self.alarm, at);
         }
     }
 
@@ -90,13 +114,56 @@ impl Standby {
             .wait(&mut [EpollEvent::empty()], EpollTimeout::NONE);
     }
 
-    pub fn mute(&self) {
-        let _ = self.outer.modify(&self.bed, &mut EpollEvent::empty());
+    /// Makes it a caller's duty to drive, unless it is another's already.
+    pub fn claim(&self) -> bool {
+        self.assign(&mut self.duty.lock(), Duty::Caller) != Duty::Caller
     }
 
-    pub fn unmute(&self) {
-        let _ = self
-            .outer
-            .modify(&self.bed, &mut EpollEvent::new(EpollFlags::EPOLLIN, 0));
+    /// Ends a caller's claim.
+    pub fn release(&self) {
+        self.assign(&mut self.duty.lock(), Duty::Thread);
     }
+
+    /// Ends a caller's claim, but leaves the thread asleep for up to [`PARKING`]. To set a timer
+    /// costs microseconds in a virtual machine, so the last one is kept while half of it is left.
+    pub fn park(&self, bed: &mut Bed) {
+        self.assign(&mut self.duty.lock(), Duty::Parked);
+        let now = now();
+        if bed.reminder_at - now < PARKING / 2 {
+            bed.reminder_at = now + PARKING;
+            set_timer(&self.reminder, bed.reminder_at);
+        }
+    }
+
+    /// Cuts a parking short, and says whether the thread is on duty.
+    pub fn rouse(&self) -> bool {
+        let mut duty = self.duty.lock();
+        if *duty == Duty::Parked {
+            self.assign(&mut duty, Duty::Thread);
+        }
+        *duty == Duty::Thread
+    }
+
+    pub fn is_threads_duty(&self) -> bool {
+        *self.duty.lock() == Duty::Thread
+    }
+
+    /// Returns whose duty it was.
+    fn assign(&self, duty: &mut Duty, to: Duty) -> Duty {
+        if (*duty == Duty::Thread) != (to == Duty::Thread) {
+            let heard = if to == Duty::Thread {
+                EpollFlags::EPOLLIN
+            } else {
+                EpollFlags::empty()
+            };
+            let _ = self.outer.modify(&self.bed, &mut EpollEvent::new(heard, 0));
+        }
+        std::mem::replace(duty, to)
+    }
+}
+
+fn set_timer(timer: &TimerFd, at: Time) {
+    // Zero would disarm it.
+    let expiration = Expiration::OneShot((at.max(Time(1)) - Time::ZERO).into());
+    let _ = timer.set(expiration, TimerSetTimeFlags::TFD_TIMER_ABSTIME);
 }

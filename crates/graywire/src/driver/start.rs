@@ -49,8 +49,7 @@ struct Map {
     network: Network,
     route: Route,
     datagram_bytes: usize,
-    /// How many of the machine's cores this rank may keep busy while it waits.
-    cores: usize,
+    spin: Duration,
 }
 
 /// A process that holds its rank, and has no engine yet.
@@ -219,7 +218,7 @@ impl Map {
             route: Route::Leaf(attachment.leaf, attachment.port),
             datagram_bytes: card.datagram_bytes,
             // The emulator needs the cores more, and its links take milliseconds.
-            cores: 0,
+            spin: Duration::ZERO,
         })
     }
 
@@ -231,7 +230,11 @@ impl Map {
             network: roster.network(),
             route: Route::Direct(addresses),
             datagram_bytes: roster.datagram_bytes,
-            cores: cores / roster.ranks_beside(rank),
+            spin: if roster.ranks_beside(rank) <= cores {
+                SPIN
+            } else {
+                Duration::ZERO
+            },
         }
     }
 }
@@ -268,7 +271,7 @@ impl Member {
             network,
             route,
             datagram_bytes,
-            cores,
+            spin,
         } = map;
         let (key, Process { rank, incarnation }) = (home.key, own);
         let local_ranks = layout.members_of(layout.server_of(rank));
@@ -303,7 +306,6 @@ impl Member {
                 incarnation,
                 datagram_bytes,
                 frame_bytes,
-                has_spare_core: cores > 1,
             },
         );
         let (bed, standby) = sleep::furnish(&nic, &*inbox.bell).during("setting up epoll")?;
@@ -341,11 +343,10 @@ impl Member {
             },
             core: Mutex::new(Some(Core::new(parts))),
             wheel: Mutex::new(bed),
-            is_wanted: false.into(),
             standby,
             inbox,
             desk: Arc::default(),
-            spin: if cores > 0 { SPIN } else { Duration::ZERO },
+            spin,
             fork_depth: fork::depth(),
         })
     }

@@ -69,10 +69,6 @@ impl Batch {
         self.trains.is_empty()
     }
 
-    pub fn bytes(&self) -> usize {
-        self.trains.iter().map(|train| train.bytes).sum()
-    }
-
     /// Takes frames from `poll` until it has none, or returns true if the arena fills first.
     pub fn fill(
         &mut self,
@@ -141,8 +137,8 @@ impl Batch {
         (is_even && has_room).then_some(Fit::NewDatagram)
     }
 
-    /// Hands the kernel all that it will take, and says whether that was all. What it refuses outright is lost, as on any wire.
-    pub fn send(&mut self, socket: &Socket) -> bool {
+    /// Hands the kernel all that it will take. What it refuses outright is lost, as on any wire.
+    pub fn send(&mut self, socket: &Socket) {
         while self.sent < self.trains.len() {
             let outgoing = self.trains[self.sent..].iter().map(|train| Outgoing {
                 to: train.to,
@@ -151,7 +147,7 @@ impl Batch {
             });
             match socket.send(&self.arena, outgoing) {
                 Sent::Taken(count) => self.sent += count,
-                Sent::Blocked => return false,
+                Sent::Blocked => return,
                 Sent::Refused => self.sent += 1,
                 Sent::CannotSegment => {
                     self.max_segments = 1;
@@ -161,7 +157,6 @@ impl Batch {
         }
         self.trains.clear();
         self.sent = 0;
-        true
     }
 }
 

@@ -6,12 +6,10 @@
 
 mod batch;
 pub mod interface;
-mod pump;
 pub mod socket;
 
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::Arc;
 
 use graywire_engine::Engine;
 use graywire_wire::datagram::{self, Envelope, Gaps};
@@ -20,15 +18,10 @@ use graywire_wire::{Rank, Time};
 
 use crate::now;
 use batch::Batch;
-use pump::Pump;
 use socket::{Intake, Socket};
 
 /// A flood must not keep the engine from its timers for ever.
 const MAX_READS: usize = 256;
-/// How far the engine may run ahead of the pump.
-const PUMPED_BATCHES: usize = 3;
-/// A smaller batch is sent sooner than it could be handed over.
-const MIN_PUMPED_BYTES: usize = 100 << 10;
 
 /// Where datagrams go.
 pub enum Route {
@@ -45,13 +38,10 @@ pub struct Wiring {
     pub incarnation: u32,
     pub datagram_bytes: usize,
     pub frame_bytes: usize,
-    /// Whether the machine has two cores for each rank.
-    pub has_spare_core: bool,
 }
 
 pub struct Nic {
-    socket: Arc<Socket>,
-    pump: Option<Pump>,
+    socket: Socket,
     route: Route,
     intake: Intake,
     batch: Batch,
@@ -84,17 +74,8 @@ impl Nic {
             ..Envelope::default()
         };
         let frame_room = wiring.frame_bytes + MAX_OVERHEAD_BYTES;
-        let batch = || Batch::new(envelope, wiring.datagram_bytes, frame_room, segments);
-        let socket = Arc::new(socket);
-        let pump = || {
-            Pump::start(
-                socket.clone(),
-                (0..PUMPED_BATCHES).map(|_| batch()).collect(),
-            )
-        };
         Self {
-            batch: batch(),
-            pump: wiring.has_spare_core.then(pump).and_then(Result::ok),
+            batch: Batch::new(envelope, wiring.datagram_bytes, frame_room, segments),
             socket,
             route: wiring.route,
             intake: Intake::new(),
@@ -151,7 +132,7 @@ impl Nic {
     }
 
     /// Sends one batch of the engine's frames, and says whether it has more.
-    pub fn transmit(&mut self, engine: &mut Engine, now: Time, may_pump: bool) -> bool {
+    pub fn transmit(&mut self, engine: &mut Engine, now: Time) -> bool {
         let mut more = false;
         if !self.is_blocked() {
             more = self.batch.fill(|out| {
@@ -159,15 +140,7 @@ impl Nic {
                 Some((self.route.address_of(rank), length))
             });
         }
-        let is_worth_it = may_pump && self.batch.bytes() >= MIN_PUMPED_BYTES;
-        if !self.batch.is_empty()
-            && let Some(pump) = &mut self.pump
-            && (!pump.is_idle() || is_worth_it)
-        {
-            pump.exchange(&mut self.batch);
-        } else {
-            self.batch.send(&self.socket);
-        }
+        self.batch.send(&self.socket);
         more
     }
 

@@ -15,7 +15,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use graywire_engine::{Block, Heap};
-use graywire_sum::copy_past_cache;
 use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
 
@@ -29,11 +28,6 @@ const LINE_BYTES: usize = 128;
 const LARGE_BYTES: usize = 16 << 10;
 /// What may stay warm however little is in use.
 const SLACK_BYTES: usize = 4 << 20;
-
-/// The latest blocks freed, up to this much, may be in the cache, where lasting ones do not belong.
-const CACHED_BYTES: usize = 4 << 20;
-/// A copy past the cache ends with a fence, which a shorter one would not repay.
-const STREAMED_BYTES: usize = 4 << 10;
 
 /// A rank's own heap. Clones share it.
 #[derive(Clone)]
@@ -104,28 +98,17 @@ impl SharedHeap {
         books.swept_at = books.frees;
         books.peak_bytes = books.live_bytes + books.warm_bytes;
     }
-
-    fn block(&self, bytes: usize, is_lasting: bool) -> Box<HeapBlock> {
-        let size = self.0.size_for(bytes);
-        let offset = self
-            .0
-            .take(size, if is_lasting { CACHED_BYTES / size } else { 0 });
-        Box::new(HeapBlock {
-            heap: self.0.clone(),
-            range: offset..offset + bytes,
-            size,
-            is_lasting,
-        })
-    }
 }
 
 impl Heap for SharedHeap {
     fn allocate(&self, bytes: usize) -> Box<dyn Block> {
-        self.block(bytes, false)
-    }
-
-    fn allocate_lasting(&self, bytes: usize) -> Box<dyn Block> {
-        self.block(bytes, true)
+        let size = self.0.size_for(bytes);
+        let offset = self.0.take(size);
+        Box::new(HeapBlock {
+            heap: self.0.clone(),
+            range: offset..offset + bytes,
+            size,
+        })
     }
 }
 
@@ -145,14 +128,13 @@ impl Inner {
         }
     }
 
-    /// Passes over up to `spare` of the latest freed.
-    fn take(&self, size: usize, spare: usize) -> usize {
+    fn take(&self, size: usize) -> usize {
         let books = &mut *self.books.lock();
         let counted = if size < LARGE_BYTES { 0 } else { size };
         books.live_bytes += counted;
         books.peak_bytes = books.peak_bytes.max(books.live_bytes);
         let free = books.sizes.entry(size).or_default();
-        if let Some((_, offset)) = free.warm.remove(free.warm.len().saturating_sub(spare + 1)) {
+        if let Some((_, offset)) = free.warm.pop_back() {
             books.warm_bytes -= counted;
             return offset;
         }
@@ -212,7 +194,6 @@ struct HeapBlock {
     heap: Arc<Inner>,
     range: Range<usize>,
     size: usize,
-    is_lasting: bool,
 }
 
 impl AsMut<[u8]> for HeapBlock {
@@ -230,14 +211,6 @@ impl AsRef<[u8]> for HeapBlock {
 }
 
 impl Block for HeapBlock {
-    fn write(&mut self, offset: usize, bytes: &[u8]) {
-        if self.is_lasting && bytes.len() >= STREAMED_BYTES {
-            copy_past_cache(&mut self.as_mut()[offset..], bytes);
-        } else {
-            self.as_mut()[offset..][..bytes.len()].copy_from_slice(bytes);
-        }
-    }
-
     fn freeze(mut self: Box<Self>, bytes: usize) -> Bytes {
         self.range.end = self.range.start + bytes.min(self.range.len());
         Bytes::from_owner(*self)
