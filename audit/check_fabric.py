@@ -1,0 +1,90 @@
+"""The checks of links and switches: P3, P4, P5, and what listens."""
+
+import statistics
+
+from record import Record
+from verdict import Verdict
+
+REROUTE_S, SLOWDOWN, SWITCH_BYTES = 0.2, 1.15, 32_768
+STARVED_S = 0.1
+
+
+def check(record: Record, collectives: dict, faults: list[dict], verdict: Verdict) -> None:
+    memory(record, verdict)
+    for line in record.of("listening"):
+        local = line["address"].startswith(("127.", "[::1]"))
+        verdict.judge("nothing listens beyond loopback", local, line["address"])
+    for line in record.of("stranger"):
+        verdict.judge("a stranger cannot join", not line["joined"], str(line))
+    for line in record.of("junk"):
+        verdict.counts["junk and replayed datagrams"] += line["sent"]
+    if record.job.get("steady"):
+        gray = [fault for fault in faults if "link" in fault]
+        for fault in gray:
+            reroute(record, fault, verdict)
+            slowdown(record, collectives, fault, verdict)
+        needless_reroutes(record, gray, faults, verdict)
+
+
+def memory(record: Record, verdict: Verdict) -> None:
+    shared: dict[int, int] = {}
+    for line in record.of("switch"):
+        capped = line["limit"] is not None and line["limit"] <= SWITCH_BYTES
+        fixed = shared.setdefault(line["pid"], line["shared"]) == line["shared"]
+        verdict.judge("P5 a switch is within 32 KB", capped and fixed and line["private"] <= SWITCH_BYTES, str(line))
+        verdict.figures["switch private bytes"].append(line["private"])
+        verdict.figures["switch shared bytes"].append(line["shared"])
+    if record.job.get("emulated"):
+        verdict.judge("the record is sound", bool(shared), "no switch was measured")
+
+
+def reroute(record: Record, fault: dict, verdict: Verdict) -> None:
+    """From when the fault is surely in force until the last rank says that it has left the link."""
+    left: dict[int, float] = {}
+    for line in record.of("excluded"):
+        if fault["link"] in line["links"] and fault["at"] <= line["at"] <= fault["until"]:
+            left.setdefault(line["rank"], line["at"])
+    last = max(left.values()) if len(left) == record.job["size"] else float("inf")
+    took_s = last - fault["struck"]
+    verdict.figures[f"rerouted, ms ({fault['name']})"].append(took_s * 1e3)
+    if fault["promised"]:
+        stalled = verdict.stalled_s(fault["at"], min(last, fault["until"])) >= took_s - REROUTE_S
+        story = f"{fault['name']} on link {fault['link']}: {took_s * 1e3:.0f} ms"
+        verdict.judge("P3 rerouted in 200 ms", took_s <= REROUTE_S, story, stalled)
+
+
+def slowdown(record: Record, collectives: dict, fault: dict, verdict: Verdict) -> None:
+    """The median communication time from 200 ms after the onset, over that before the first fault."""
+    spans = [
+        (max(call["began"] for call in calls), max(call["at"] for call in calls))
+        for calls in collectives.values()
+        if "spec" in calls[0] and all(call["outcome"] == "ok" for call in calls)
+    ]
+    first = min(line["at"] for line in record.of("fault"))
+    clean = [(start, end) for start, end in sorted(spans)[2:] if end < first]
+    gray = [(start, end) for start, end in spans if start > fault["struck"] + REROUTE_S and end < fault["until"]]
+    if not record.job.get("timed"):
+        return
+    if not clean or not gray:
+        return verdict.judge("P3 then within 15%", False, f"no step during {fault['name']}")
+    before, after = (statistics.median(end - start for start, end in each) for each in (clean, gray))
+    stalled_s = statistics.median(verdict.stalled_s(*span) for span in gray)
+    story = f"{fault['name']}: {before * 1e3:.0f} ms, then {after * 1e3:.0f} ms over {len(gray)} steps"
+    verdict.judge("P3 then within 15%", after <= before * SLOWDOWN, story, after - stalled_s <= before * SLOWDOWN)
+    verdict.figures["communication time over the fault-free"].append(after / before)
+    verdict.figures["fault-free communication, ms"].append(before * 1e3)
+
+
+def needless_reroutes(record: Record, gray: list[dict], faults: list[dict], verdict: Verdict) -> None:
+    """Counts the links that any rank left although nothing had been done to them."""
+    found: dict[int, float] = {}
+    end = min((line["at"] for line in record.of("end")), default=float("inf"))
+    for line in record.of("excluded"):
+        for link in line["links"]:
+            if line["at"] < end and not any(f["link"] == link and f["at"] <= line["at"] for f in gray):
+                found[link] = min(found.get(link, end), line["at"])
+    unexplained = [link for link, at in found.items() if verdict.stalled_s(at - 0.5, at) < STARVED_S]
+    verdict.counts["healthy links left"] += len(found)
+    junk = any(fault["kind"] == "junk" for fault in faults)
+    check, most = ("a stranger takes no link out", 0) if junk else ("P4 at most one needless reroute", 1)
+    verdict.judge(check, len(found) <= most, f"links {found}", len(unexplained) <= most)

@@ -1,0 +1,218 @@
+"""One rank. It makes calls on the public API for ever, and writes down all that it sends and gets.
+
+Each step begins with a roll call, an all-gather of a fresh random number from every rank. The step's
+inputs and its name in the record come from those numbers, so the checker pairs calls across ranks,
+attempts and restarts without trusting Graywire's own numbering.
+"""
+
+import dataclasses
+import json
+import os
+import random
+import signal
+import sys
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+import workload
+from record import Writer, now
+from workload import Call
+
+import graywire
+
+NUMPY = {"f64": "f8", "f32": "f4", "f16": "f2", "i64": "i8", "i32": "i4"}
+ABSENT, OPENING, OPEN = range(3)
+
+
+def outcome_of(action: Callable[[], object]) -> dict:
+    try:
+        action()
+    except graywire.StepFailed as error:
+        return {"outcome": "failed", "step": error.step, "blame": error.rank, "text": str(error)}
+    except graywire.Fenced as error:
+        return {"outcome": "fenced", "step": error.step, "text": str(error)}
+    return {"outcome": "ok"}
+
+
+def begin(comm: graywire.Communicator, call: Call, buffers: tuple, step: int) -> Callable[[], None]:
+    """Starts the call, and returns what waits for it."""
+    array, out = (
+        graywire.Buffer.bfloat16(bits) if call.dtype == "bf16" else bits.view(NUMPY[call.dtype])
+        for bits in buffers
+    )
+    arguments = {
+        "all_reduce": (array, call.op),
+        "reduce": (array, call.root, call.op),
+        "reduce_scatter": (array, out, call.op),
+        "broadcast": (array, call.root),
+        "gather": (array, out, call.root),
+        "scatter": (array, out, call.root),
+        "barrier": (),
+    }.get(call.kind, (array, out))
+    return getattr(comm.start, call.kind)(*arguments, step=step).wait
+
+
+class Client:
+    def __init__(self, folder: Path):
+        self.folder, self.job = folder, json.loads((folder / "job.json").read_text())
+        self.rank = int(os.environ["RANK"])
+        self.log = Writer(folder, f"rank-{self.rank}", self.job.get("durable", False))
+        self.log.write("start", pid=os.getpid())
+        self.step = self.calls = self.epoch = 0
+        self.subgroup = {"state": ABSENT, "name": 0}
+        self.given_back: list[tuple[int, tuple]] = []
+
+    def run(self) -> None:
+        self.comm = graywire.init(deadline=self.job["deadline_s"], sum=self.job["sum"])
+        self.joined()
+        if self.job.get("steady"):
+            threading.Thread(target=self.watch_links, daemon=True).start()
+        while True:
+            while (self.folder / "idle").exists():
+                time.sleep(0.01)
+            roll = self.roll_call()
+            if roll is not None and roll[:, 2].any():
+                self.log.write("end", status=self.comm.status())
+                return self.comm.close()
+            if roll is None or not self.take_step(roll):
+                self.recover()
+            for number, buffers in self.given_back:
+                self.log.write("recheck", call=number, after=workload.digest(buffers))
+            self.given_back.clear()
+
+    def joined(self) -> None:
+        self.epoch = self.comm.status()["groups"][0]["epoch"]
+        self.log.write("joined", epoch=self.epoch, size=self.comm.size, servers=self.comm.servers)
+
+    def recover(self) -> None:
+        while True:
+            try:
+                self.comm.recover()
+                return self.joined()
+            except (graywire.TimedOut, graywire.StepFailed, graywire.Fenced) as error:
+                self.log.write("unrecovered", text=repr(error))
+
+    def watch_links(self) -> None:
+        known: list[int] = []
+        while True:
+            excluded = self.comm.status()["excluded"]
+            if excluded != known:
+                self.log.write("excluded", links=(known := excluded))
+            time.sleep(0.004)
+
+    def announce(self, **fields: object) -> int:
+        self.calls += 1
+        self.log.write("call", call=self.calls, epoch=self.epoch, **fields)
+        return self.calls
+
+    def roll_call(self) -> np.ndarray | None:
+        stop, nonce = (self.folder / "stop").exists(), random.SystemRandom().getrandbits(62)
+        mine = np.array([nonce, self.step, stop, self.subgroup["state"], self.subgroup["name"]], np.int64)
+        roll = np.zeros((self.job["size"], len(mine)), np.int64)
+        number = self.announce(nonce=nonce, before=workload.digest((mine, roll)))
+        began = now()
+        outcome = outcome_of(lambda: self.comm.all_gather(mine, roll))
+        seen = {"after": workload.digest((mine, roll)), "nonces": roll[:, 0].tolist()}
+        self.log.write("return", call=number, began=began, at=now(), **outcome, **seen)
+        return roll if outcome["outcome"] == "ok" else None
+
+    def tend_subgroup(self, roll: np.ndarray) -> bool:
+        """Says whether all have the subgroup. It is opened aside, lest a lost member hold us up."""
+        states, names = roll[:, 3], roll[:, 4]
+        if states.min() != ABSENT and len(set(names)) == 1:
+            return states.min() == OPEN
+        self.subgroup = subgroup = {"state": OPENING, "name": int(roll[0, 0])}
+        members = workload.subgroup_members(self.job["size"])
+
+        def open_it() -> None:
+            try:
+                if self.rank in members:
+                    subgroup["comm"] = self.comm.subgroup(str(subgroup["name"]), members)
+                subgroup["state"] = OPEN
+            except graywire.GraywireError:
+                subgroup["state"] = ABSENT
+
+        threading.Thread(target=open_it, daemon=True).start()
+        return False
+
+    def take_order(self) -> dict:
+        """The misbehaviour, if any, that the harness wants of this rank in this step."""
+        path = self.folder / f"order-{self.rank}"
+        if not path.exists():
+            return {"kind": None}
+        order = json.loads(path.read_text())
+        path.unlink()
+        return order
+
+    def misbehave(self, order: dict, moment: str) -> None:
+        if order.get("when") != moment:
+            return
+        time.sleep(order.get("after_s", 0))
+        self.log.write("fault", ranks=[self.rank], until=now() + order.get("for_s", 0), **order)
+        if order["kind"] == "kill":
+            os.kill(os.getpid(), signal.SIGKILL)
+        elif order["kind"] == "straggle":
+            time.sleep(order["for_s"])
+        elif order["kind"] == "abandon":
+            self.comm.abandon()
+
+    def take_step(self, roll: np.ndarray) -> bool:
+        """Returns whether the world communicator is still good."""
+        self.step, token = int(roll[:, 1].max()), workload.digest((roll[:, 0].copy(),))
+        with_subgroup = not self.job.get("steady") and self.tend_subgroup(roll)
+        calls = workload.batch(self.job, self.step, token, with_subgroup)
+        calls, order = [call for call in calls if self.rank in call.members], self.take_order()
+        labels = [self.step + (order.get("in") == "step")] + [self.step] * (len(calls) - 1)
+        changes = {"size": {"elements": calls[0].elements + 1}, "type": {"dtype": "i32"}, "op": {"op": "max"}}
+        calls[0] = dataclasses.replace(calls[0], **changes.get(order.get("in"), {}))
+        buffers = [workload.Data(call).before(call.members.index(self.rank)) for call in calls]
+        numbers = [
+            self.announce(key=f"{token}/{index}", spec=vars(call), label=label, before=workload.digest(held))
+            for index, (call, label, held) in enumerate(zip(calls, labels, buffers, strict=True))
+        ]
+        time.sleep(self.job["gap_s"])
+        self.misbehave({**order, "key": f"{token}/0"}, "before")
+        ends = self.overlap(calls, buffers, labels, order)
+        good = True
+        for call, number, held, end in zip(calls, numbers, buffers, ends, strict=True):
+            self.log.write("return", call=number, after=workload.digest(held), **end)
+            if end["outcome"] != "ok":
+                self.given_back.append((number, held))
+                self.subgroup = {"state": ABSENT, "name": 0}
+                good &= call.group != "world"
+        self.step += good
+        return good
+
+    def overlap(self, calls: list[Call], buffers: list, labels: list[int], order: dict) -> list[dict]:
+        waits, ends = [], []
+        for call, held, label in zip(calls, buffers, labels, strict=True):
+            comm = self.comm if call.group == "world" else self.subgroup["comm"]
+            waits.append((now(), begin(comm, call, held, label)))
+        self.misbehave(order, "started")
+        for index, (began, wait) in enumerate(waits):
+            ends.append({**outcome_of(wait), "began": began, "at": now()})
+            if index == 0 and order.get("when") == "returned":
+                # The others may not have heard of this commit yet, so it must be on record first.
+                first = self.calls - len(calls) + 1
+                self.log.write("return", call=first, after=workload.digest(buffers[0]), **ends[0])
+                self.misbehave(order, "returned")
+        return ends
+
+
+def main() -> None:
+    client = Client(Path(sys.argv[1]))
+    try:
+        client.run()
+    except graywire.Superseded:
+        client.log.write("superseded")
+    except Exception as error:
+        client.log.write("crash", text=repr(error))
+        raise
+    os._exit(0)  # Threads may still be waiting for a subgroup.
+
+
+if __name__ == "__main__":
+    main()

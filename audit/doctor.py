@@ -1,0 +1,170 @@
+"""Shows that the audit can fail: it plants one lie at a time in a true record, and expects the alarm.
+
+The oracle is tried too, against fractions, by a method that has nothing in common with its own.
+"""
+
+import bisect
+import copy
+from collections.abc import Callable
+from fractions import Fraction
+
+import check
+import numpy as np
+import oracle
+import workload
+from record import Record
+from verdict import Verdict
+
+STEPS_KEPT = 40
+
+
+def find(record: Record, outcome: str, kind: str = "all_reduce") -> tuple[dict, dict]:
+    """A call of this kind that had this outcome on every rank, and its return."""
+    for calls in check.pair_calls(record).values():
+        spec = calls[0].get("spec", {})
+        if spec.get("kind") == kind and spec["elements"] and all(c["outcome"] == outcome for c in calls):
+            ends = (e for e in record.of("return") if (e["life"], e["call"]) == (calls[0]["life"], calls[0]["call"]))
+            return calls[0], next(ends)
+    raise LookupError
+
+
+def wrong_result(record: Record, spoil: Callable[[workload.Data, np.ndarray], None]) -> None:
+    call, end = find(record, "ok")
+    if record.job["sum"] != "exact":
+        raise LookupError
+    data = workload.Data(workload.Call(**call["spec"]))
+    array, out = data.after(0)
+    spoil(data, array)
+    end["after"] = workload.digest((array, out))
+
+
+def flip_last_bit(_: workload.Data, array: np.ndarray) -> None:
+    array[-1] ^= 1
+
+
+def add_one_twice(data: workload.Data, array: np.ndarray) -> None:
+    sums = [oracle.float_sum("f32", [*column, column[0]]) for column in data.table.T.tolist()]
+    array[:] = np.array(sums, data.word)[data.columns]
+
+
+def change(outcome: str, **fields: object) -> Callable[[Record], None]:
+    return lambda record: find(record, outcome)[1].update(fields)
+
+
+def vary_ordered_bits(record: Record) -> None:
+    if record.job["sum"] != "ordered":
+        raise LookupError
+    for end in record.of("return")[:200]:
+        end["after"] = "0"
+
+
+def shift(event: str, field: str, by: float) -> Callable[[Record], None]:
+    def lie(record: Record) -> None:
+        record.of(event)[0]
+        for line in record.of(event):
+            line[field] += by
+
+    return lie
+
+
+def delay_errors(record: Record) -> None:
+    if not check.check(record).judged["an exit is told in 500 ms"]:
+        raise LookupError
+    for end in record.of("return"):
+        end["at"] += 0.6 * (end["outcome"] != "ok")
+
+
+def blame_another(record: Record) -> None:
+    if not check.check(record).judged["a mismatch fails all, and is named"]:
+        raise LookupError
+    for end in record.of("return"):
+        end["blame"] = -1
+
+
+def forget_faults(record: Record) -> None:
+    find(record, "failed")
+    record.of("fault").clear()
+
+
+def slow_gray_steps(record: Record) -> None:
+    if not record.job.get("timed"):
+        raise LookupError
+    first = min(line["at"] for line in record.of("fault"))
+    for end in record.of("return"):
+        end["at"] += 0.3 * (end["at"] - end["began"]) * (end["began"] > first)
+
+
+def leave_links(record: Record) -> None:
+    if not record.job.get("steady") or record.of("junk"):
+        raise LookupError
+    record.of("excluded").append({"links": [98, 99], "rank": 0, "at": record.of("joined")[0]["at"]})
+
+
+def delay_reroutes(record: Record) -> None:
+    if not record.job.get("steady") or not any(fault.get("promised") for fault in record.of("fault")):
+        raise LookupError
+    shift("excluded", "at", 0.21)(record)
+
+
+LIES: list[tuple[str, Callable[[Record], object]]] = [
+    ("P1 exact all-reduce", lambda record: wrong_result(record, flip_last_bit)),
+    ("P1 exact all-reduce", lambda record: wrong_result(record, add_one_twice)),
+    ("P1 ordered bits never vary", vary_ordered_bits),
+    ("P2 never OK here and Failed there", change("ok", outcome="failed", step=0, blame=0, text="")),
+    ("P2 never OK here and Failed there", change("failed", outcome="ok")),
+    ("P2 same step and cause", change("failed", step=-1)),
+    ("P2 buffers intact after an error", change("failed", after="0")),
+    ("P2 by the deadline", change("ok", began=0)),
+    ("P2 OK only once all have called", change("ok", at=0)),
+    ("P2 fenced only if cut off", change("ok", outcome="fenced", step=0)),
+    ("P2 no failure without cause", forget_faults),
+    ("a mismatch fails all, and is named", blame_another),
+    ("an exit is told in 500 ms", delay_errors),
+    ("the job recovers", lambda record: record.of("end").pop()),
+    ("P3 rerouted in 200 ms", delay_reroutes),
+    ("P3 then within 15%", slow_gray_steps),
+    ("P4 at most one needless reroute", leave_links),
+    ("P5 a switch is within 32 KB", shift("switch", "private", 4096)),
+]
+
+
+def abridge(record: Record) -> Record:
+    """Keeps the first steps and those that failed, and no stall that could excuse a lie."""
+    short = Record(record.job, {event: lines for event, lines in record.lines.items() if event != "stall"})
+    if not record.job.get("steady"):
+        collectives = list(check.pair_calls(record).values())
+        kept = collectives[:STEPS_KEPT] + [c for c in collectives if any(one["outcome"] != "ok" for one in c)]
+        wanted = {(call["life"], call["call"]) for calls in kept for call in calls}
+        for event in ("call", "return"):
+            short.lines[event] = [line for line in record.of(event) if (line["life"], line["call"]) in wanted]
+    return short
+
+
+def examine(records: list[Record], verdict: Verdict) -> None:
+    """A lie counts as caught only if the check finds something that it did not find in the truth."""
+    truths = sorted(map(abridge, records), key=lambda record: len(record.of("call")))
+    for alarm, lie in LIES:
+        for truth in truths:
+            doctored = Record(truth.job, {e: list(map(copy.copy, lines)) for e, lines in truth.lines.items()})
+            try:
+                lie(doctored)
+            except LookupError:
+                continue  # This record has nothing of the kind to lie about.
+            new = set(check.check(doctored).broken[alarm]) - set(check.check(truth).broken[alarm])
+            verdict.judge("the checker catches a doctored record", bool(new), alarm)
+            break
+    try_oracle(verdict)
+
+
+def try_oracle(verdict: Verdict) -> None:
+    """Every f16 can be listed, so the nearest to a fraction can be looked up."""
+    values = [Fraction(float(value)) for value in np.arange(0x7C00, dtype="u2").view("f2")] + [Fraction(65536)]
+    for seed in range(10):
+        for column in workload.hard_floats("f16", "mixed", 5, np.random.default_rng(seed)).T.astype("u2"):
+            addends = column.view("f2")
+            if not np.isfinite(addends).all() or not (total := sum(Fraction(float(x)) for x in addends)):
+                continue
+            above = min(bisect.bisect_left(values, abs(total)), 0x7C00)
+            nearest = min(above - 1, above, key=lambda bits: (abs(values[bits] - abs(total)), bits % 2))
+            right = oracle.float_sum("f16", column.tolist()) == nearest | 0x8000 * (total < 0)
+            verdict.judge("the oracle agrees with fractions", right, str(column))
