@@ -36,9 +36,16 @@ def pair_calls(record: Record) -> dict[str, list[dict]]:
     }
     collectives = defaultdict(list)
     for line in record.of("call"):
-        call = {"outcome": None, **line, "announced": line["at"], **ends.get((line["life"], line["call"]), {})}
+        call = {
+            "outcome": None,
+            **line,
+            "announced": line["at"],
+            **ends.get((line["life"], line["call"]), {}),
+        }
         key = call.get("key") or f"roll call {heard.get(call['nonce'], call['epoch'])}"
-        collectives[key].append(call | {"key": key, "group": call.get("spec", {}).get("group", "world")})
+        collectives[key].append(
+            call | {"key": key, "group": call.get("spec", {}).get("group", "world")}
+        )
     return collectives
 
 
@@ -61,6 +68,15 @@ class Checker:
             {"until": healed.get(line.get("fault"), float("inf")), "ranks": [], **line}
             for line in record.of("fault")
         ]
+        if not self.job.get("durable"):  # A trial that is given up ends by killing every rank.
+            everyone = {
+                "kind": "kill",
+                "store": True,
+                "ranks": range(self.job["size"]),
+                "until": float("inf"),
+            }
+            gave_up = any(not line["recovered"] for line in record.of("awaited"))
+            self.faults += [line | everyone for line in record.of("over") if gave_up]
 
     def run(self) -> Verdict:
         for calls in self.collectives.values():
@@ -76,7 +92,9 @@ class Checker:
         self.recovery()
         if self.job.get("faults_known", True):
             self.exits()
-        self.verdict.counts.update(f"fault: {fault.get('name', fault['kind'])}" for fault in self.faults)
+        self.verdict.counts.update(
+            f"fault: {fault.get('name', fault['kind'])}" for fault in self.faults
+        )
         check_fabric.check(self.record, self.collectives, self.faults, self.verdict)
         return self.verdict
 
@@ -91,19 +109,31 @@ class Checker:
             sent = {call["rank"]: call["nonce"] for call in calls}
             for call in done:
                 right = all(call["nonces"][rank] == nonce for rank, nonce in sent.items())
-                self.verdict.judge("P1 other collectives", right and call["key"] == f"roll call {call['nonces']}", name(call))
+                self.verdict.judge(
+                    "P1 other collectives",
+                    right and call["key"] == f"roll call {call['nonces']}",
+                    name(call),
+                )
             return
         spec = workload.Call(**done[0]["spec"] | {"members": tuple(done[0]["spec"]["members"])})
         data = workload.Data(spec)
         if workload.digest(data.before(spec.members.index(done[0]["rank"]))) != done[0]["before"]:
-            self.verdict.judge("the record is sound", False, f"cannot remake the input of {name(done[0])}")
-        by_order = self.job["sum"] == "ordered" and "reduce" in spec.kind and spec.dtype in oracle.FLOATS
+            self.verdict.judge(
+                "the record is sound", False, f"cannot remake the input of {name(done[0])}"
+            )
+        by_order = (
+            self.job["sum"] == "ordered" and "reduce" in spec.kind and spec.dtype in oracle.FLOATS
+        )
         everywhere = workload.digest(data.after(0)) if spec.kind == "all_reduce" else None
         for call in done:
             place = spec.members.index(call["rank"])
             if by_order and spec.flavour != "tame":
-                bits = self.ordered_bits.setdefault((spec, 0 if everywhere else place), call["after"])
-                self.verdict.judge("P1 ordered bits never vary", bits == call["after"], f"{name(call)} {spec}")
+                bits = self.ordered_bits.setdefault(
+                    (spec, 0 if everywhere else place), call["after"]
+                )
+                self.verdict.judge(
+                    "P1 ordered bits never vary", bits == call["after"], f"{name(call)} {spec}"
+                )
                 continue
             right = call["after"] == (everywhere or workload.digest(data.after(place)))
             check = "P1 exact all-reduce" if everywhere else "P1 other collectives"
@@ -115,20 +145,32 @@ class Checker:
         self.verdict.counts.update(f"calls {call['outcome'] or 'cut short'}" for call in calls)
         story = "; ".join(map(name, done[:1] + failed[:1]))
         self.verdict.judge("P2 never OK here and Failed there", not (done and failed), story)
+        labels = {call.get("label") for call in calls}
         if failed:
             told = {(call["step"], call["blame"], call["text"]) for call in failed}
-            self.verdict.judge("P2 same step and cause", len(told) == 1, f"{name(failed[0])} {told}")
-        labels = {call.get("label") for call in calls}
+            if len(labels) > 1:  # The ranks disagree on the step itself, and each is told its own.
+                told = {(blame, text.partition(":")[2]) for _, blame, text in told}
+            self.verdict.judge(
+                "P2 same step and cause", len(told) == 1, f"{name(failed[0])} {told}"
+            )
         for call in failed + having("fenced", calls):
-            self.verdict.judge("P2 buffers intact after an error", call["after"] == call["before"], name(call))
+            self.verdict.judge(
+                "P2 buffers intact after an error", call["after"] == call["before"], name(call)
+            )
             if labels != {None}:
-                self.verdict.judge("P2 the error has the call's step", call["step"] in labels, name(call))
-        if done and not self.job.get("durable"):  # Elsewhere, clocks differ and a power loss takes lines.
+                self.verdict.judge(
+                    "P2 the error has the call's step", call["step"] == call["label"], name(call)
+                )
+        if done and not self.job.get(
+            "durable"
+        ):  # Elsewhere, clocks differ and a power loss takes lines.
             size = len(done[0]["spec"]["members"]) if "spec" in done[0] else self.job["size"]
             last = max(call.get("began", call["announced"]) for call in calls)
             whole = len({call["rank"] for call in calls}) == size == len(calls)
             first = min(call["at"] for call in done)
-            self.verdict.judge("P2 OK only once all have called", whole and first > last - 1e-3, story)
+            self.verdict.judge(
+                "P2 OK only once all have called", whole and first > last - 1e-3, story
+            )
 
     def deadline(self, call: dict) -> None:
         due = call["began"] + self.deadline_s
@@ -136,8 +178,12 @@ class Checker:
             if fault["kind"] == "pause" and call["rank"] in fault["ranks"]:
                 due = max(due, fault["until"] + 0.1)  # "As soon as it runs again."
         late_s = call["at"] - due - WAKE_S
-        stalled = late_s > 0 and self.verdict.stalled_s(due - 0.25, call["at"], call["life"]) >= late_s
-        self.verdict.judge("P2 by the deadline", late_s <= 0, f"{late_s:.3f} s late: {name(call)}", stalled)
+        stalled = (
+            late_s > 0 and self.verdict.stalled_s(due - 0.25, call["at"], call["life"]) >= late_s
+        )
+        self.verdict.judge(
+            "P2 by the deadline", late_s <= 0, f"{late_s:.3f} s late: {name(call)}", stalled
+        )
 
     def is_grave(self, fault: dict) -> bool:
         """Whether the promises let this fault, alone, fail a step."""
@@ -155,31 +201,58 @@ class Checker:
         grave = [fault for fault in faults if self.is_grave(fault)]
         stalled_s = self.verdict.stalled_s(since + self.deadline_s, until)
         story = f"{name(errors[0])} during {[fault.get('name', fault['kind']) for fault in faults]}"
-        self.verdict.judge("P2 no failure without cause", bool(grave), story, stalled_s > self.deadline_s / 4)
+        self.verdict.judge(
+            "P2 no failure without cause", bool(grave), story, stalled_s > self.deadline_s / 4
+        )
         store_down = any(fault["kind"] == "store" or fault.get("store") for fault in faults)
         for call in having("fenced", calls):
             own = [fault for fault in faults if call["rank"] in fault["ranks"]]
             cut = any(fault["kind"] in ("pause", "partition", "abandon") for fault in own)
-            stalled = stalled_s > ROOT_LOST_S
-            self.verdict.judge("P2 fenced only if cut off", cut or store_down, f"{name(call)}; {story}", stalled)
+            stalled = stalled_s > ROOT_LOST_S or self.store_was_slow(call["at"])
+            self.verdict.judge(
+                "P2 fenced only if cut off", cut or store_down, f"{name(call)}; {story}", stalled
+            )
         if grave and not store_down:
             culprits = {rank for fault in grave for rank in fault["ranks"]}
+            # A rank that a fault held up in another communicator has truly not made this call.
+            prompt = {
+                c["rank"] for c in calls if c.get("began", until) < since + 1.5 * self.deadline_s
+            }
             for call in having("failed", calls)[:1]:
+                if "had not made the call" in call["text"] and call["blame"] not in prompt:
+                    continue
                 named = call["blame"] in culprits and f"rank {call['blame']}" in call["text"]
                 stalled = stalled_s > ROOT_LOST_S
-                self.verdict.judge("P2 the error names the culprit", named, f"{story}, of {culprits}", stalled)
+                self.verdict.judge(
+                    "P2 the error names the culprit", named, f"{story}, of {culprits}", stalled
+                )
+
+    def store_was_slow(self, at: float) -> bool:
+        """Whether a write of the audit's own was held up in the margin that ended then."""
+        since = at - margin_s(self.deadline_s)
+        return any(
+            line["since"] < at and line["at"] > since for line in self.record.of("slow store")
+        )
 
     def order(self) -> None:
         """After an error, nothing on that communicator succeeds before a join, or touches a buffer."""
-        calls = {(call["life"], call["call"]): call for each in self.collectives.values() for call in each}
+        calls = {
+            (call["life"], call["call"]): call
+            for each in self.collectives.values()
+            for call in each
+        }
         for (life, number), call in calls.items():
             earlier = calls.get((life, number - 1))
             if earlier and "spec" in earlier and "spec" in call and earlier["outcome"] == "failed":
                 same = earlier["group"] == call["group"]
-                self.verdict.judge("P2 commits are in order", not same or call["outcome"] != "ok", name(call))
+                self.verdict.judge(
+                    "P2 commits are in order", not same or call["outcome"] != "ok", name(call)
+                )
         for line in self.record.of("recheck"):
             call = calls[line["life"], line["call"]]
-            self.verdict.judge("P2 buffers intact after an error", line["after"] == call["before"], name(call))
+            self.verdict.judge(
+                "P2 buffers intact after an error", line["after"] == call["before"], name(call)
+            )
 
     def mismatches(self) -> None:
         for fault in self.faults:
@@ -189,41 +262,82 @@ class Checker:
                 right = told == {("failed", fault["ranks"][0]): self.job["size"]}
                 story = f"{fault['in']} on {fault['ranks']}: {dict(told)} {name(calls[0])}"
                 stalled = self.verdict.stalled_s(fault["at"], calls[0]["at"]) > ROOT_LOST_S
-                self.verdict.judge("a mismatch fails all, and is named", right, story, stalled and not having("ok", calls))
+                self.verdict.judge(
+                    "a mismatch fails all, and is named",
+                    right,
+                    story,
+                    stalled and not having("ok", calls),
+                )
 
     def exits(self) -> None:
         """Every survivor's first error comes within 500 ms of an exit, or of its own next call."""
-        errors = [c for calls in self.collectives.values() for c in calls if c["outcome"] in ("failed", "fenced")]
+        errors = [
+            c
+            for calls in self.collectives.values()
+            for c in calls
+            if c["outcome"] in ("failed", "fenced")
+        ]
         for fault in self.faults:
             at = fault["at"]
-            others = [other for other in self.during(at - self.deadline_s / 4, at + 0.5) if other is not fault]
-            if fault["kind"] != "kill" or fault.get("store") or any(o["kind"] != "junk" for o in others):
+            others = [
+                other
+                for other in self.during(at - self.deadline_s / 4, at + 0.5)
+                if other is not fault
+            ]
+            if (
+                fault["kind"] != "kill"
+                or fault.get("store")
+                or any(o["kind"] != "junk" for o in others)
+            ):
                 continue
             for rank in set(range(self.job["size"])) - set(fault["ranks"]):
+                joins = [
+                    j["at"] for j in self.record.of("joined") if j["rank"] == rank and j["at"] < at
+                ]
+                if not joins or any(
+                    c["rank"] == rank and max(joins) < c["at"] <= at for c in errors
+                ):
+                    continue  # It is already waiting to recover, and has no call to fail.
                 mine = [call for call in errors if call["rank"] == rank and call["at"] > at]
                 if not mine:
-                    self.verdict.judge("an exit is told in 500 ms", False, f"rank {rank} never heard of {fault}")
+                    self.verdict.judge(
+                        "an exit is told in 500 ms", False, f"rank {rank} never heard of {fault}"
+                    )
                     continue
                 call = min(mine, key=lambda call: call["at"])
                 took_s = call["at"] - max(fault.get("struck", at), call["began"])
                 stalled = self.verdict.stalled_s(at, call["at"]) >= took_s - EXIT_NOTICE_S
-                story = f"{took_s:.3f} s after {fault.get('name')} of {fault['ranks']}: {name(call)}"
-                self.verdict.judge("an exit is told in 500 ms", took_s <= EXIT_NOTICE_S, story, stalled)
+                story = (
+                    f"{took_s:.3f} s after {fault.get('name')} of {fault['ranks']}: {name(call)}"
+                )
+                self.verdict.judge(
+                    "an exit is told in 500 ms", took_s <= EXIT_NOTICE_S, story, stalled
+                )
                 self.verdict.figures["exit told, ms"].append(took_s * 1e3)
 
     def recovery(self) -> None:
         for line in self.record.of("awaited"):
-            self.verdict.judge("the job recovers", line["recovered"], f"stuck after {line['after']}")
+            self.verdict.judge(
+                "the job recovers", line["recovered"], f"stuck after {line['after']}"
+            )
         ended = {line["rank"] for line in self.record.of("end")}
-        self.verdict.judge("the job recovers", len(ended) == self.job["size"], f"only {ended} ended")
+        self.verdict.judge(
+            "the job recovers", len(ended) == self.job["size"], f"only {ended} ended"
+        )
         for line in self.record.of("crash"):
-            self.verdict.judge("no error but the documented ones", False, f"{line['life']}: {line['text']}")
+            self.verdict.judge(
+                "no error but the documented ones", False, f"{line['life']}: {line['text']}"
+            )
         for line in self.record.of("joined"):
-            self.verdict.judge("membership never changes", line["size"] == self.job["size"], str(line))
+            self.verdict.judge(
+                "membership never changes", line["size"] == self.job["size"], str(line)
+            )
         for rank, starts in Counter(line["rank"] for line in self.record.of("start")).items():
             kills = sum(fault["kind"] == "kill" and rank in fault["ranks"] for fault in self.faults)
             if self.job.get("faults_known", True):
-                self.verdict.judge("survivors keep running", starts <= kills + 1, f"rank {rank}: {starts} lives")
+                self.verdict.judge(
+                    "survivors keep running", starts <= kills + 1, f"rank {rank}: {starts} lives"
+                )
         worked = self.verdict.counts["elements checked"] > 0
         self.verdict.judge("the record is sound", worked, "no result was checked")
 

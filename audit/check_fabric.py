@@ -31,7 +31,11 @@ def memory(record: Record, verdict: Verdict) -> None:
     for line in record.of("switch"):
         capped = line["limit"] is not None and line["limit"] <= SWITCH_BYTES
         fixed = shared.setdefault(line["pid"], line["shared"]) == line["shared"]
-        verdict.judge("P5 a switch is within 32 KB", capped and fixed and line["private"] <= SWITCH_BYTES, str(line))
+        verdict.judge(
+            "P5 a switch is within 32 KB",
+            capped and fixed and line["private"] <= SWITCH_BYTES,
+            str(line),
+        )
         verdict.figures["switch private bytes"].append(line["private"])
         verdict.figures["switch shared bytes"].append(line["shared"])
     if record.job.get("emulated"):
@@ -62,29 +66,50 @@ def slowdown(record: Record, collectives: dict, fault: dict, verdict: Verdict) -
     ]
     first = min(line["at"] for line in record.of("fault"))
     clean = [(start, end) for start, end in sorted(spans)[2:] if end < first]
-    gray = [(start, end) for start, end in spans if start > fault["struck"] + REROUTE_S and end < fault["until"]]
+    gray = [
+        (start, end)
+        for start, end in spans
+        if start > fault["struck"] + REROUTE_S and end < fault["until"]
+    ]
     if not record.job.get("timed"):
         return
     if not clean or not gray:
         return verdict.judge("P3 then within 15%", False, f"no step during {fault['name']}")
-    before, after = (statistics.median(end - start for start, end in each) for each in (clean, gray))
+    before, after = (
+        statistics.median(end - start for start, end in each) for each in (clean, gray)
+    )
     stalled_s = statistics.median(verdict.stalled_s(*span) for span in gray)
-    story = f"{fault['name']}: {before * 1e3:.0f} ms, then {after * 1e3:.0f} ms over {len(gray)} steps"
-    verdict.judge("P3 then within 15%", after <= before * SLOWDOWN, story, after - stalled_s <= before * SLOWDOWN)
+    story = (
+        f"{fault['name']}: {before * 1e3:.0f} ms, then {after * 1e3:.0f} ms over {len(gray)} steps"
+    )
+    verdict.judge(
+        "P3 then within 15%",
+        after <= before * SLOWDOWN,
+        story,
+        after - stalled_s <= before * SLOWDOWN,
+    )
     verdict.figures["communication time over the fault-free"].append(after / before)
     verdict.figures["fault-free communication, ms"].append(before * 1e3)
 
 
-def needless_reroutes(record: Record, gray: list[dict], faults: list[dict], verdict: Verdict) -> None:
+def needless_reroutes(
+    record: Record, gray: list[dict], faults: list[dict], verdict: Verdict
+) -> None:
     """Counts the links that any rank left although nothing had been done to them."""
     found: dict[int, float] = {}
     end = min((line["at"] for line in record.of("end")), default=float("inf"))
     for line in record.of("excluded"):
         for link in line["links"]:
-            if line["at"] < end and not any(f["link"] == link and f["at"] <= line["at"] for f in gray):
+            if line["at"] < end and not any(
+                f["link"] == link and f["at"] <= line["at"] for f in gray
+            ):
                 found[link] = min(found.get(link, end), line["at"])
-    unexplained = [link for link, at in found.items() if verdict.stalled_s(at - 0.5, at) < STARVED_S]
+    unexplained = [
+        link for link, at in found.items() if verdict.stalled_s(at - 0.5, at) < STARVED_S
+    ]
     verdict.counts["healthy links left"] += len(found)
     junk = any(fault["kind"] == "junk" for fault in faults)
-    check, most = ("a stranger takes no link out", 0) if junk else ("P4 at most one needless reroute", 1)
+    check, most = (
+        ("a stranger takes no link out", 0) if junk else ("P4 at most one needless reroute", 1)
+    )
     verdict.judge(check, len(found) <= most, f"links {found}", len(unexplained) <= most)

@@ -110,7 +110,9 @@ class Client:
 
     def roll_call(self) -> np.ndarray | None:
         stop, nonce = (self.folder / "stop").exists(), random.SystemRandom().getrandbits(62)
-        mine = np.array([nonce, self.step, stop, self.subgroup["state"], self.subgroup["name"]], np.int64)
+        mine = np.array(
+            [nonce, self.step, stop, self.subgroup["state"], self.subgroup["name"]], np.int64
+        )
         roll = np.zeros((self.job["size"], len(mine)), np.int64)
         number = self.announce(nonce=nonce, before=workload.digest((mine, roll)))
         began = now()
@@ -166,11 +168,17 @@ class Client:
         calls = workload.batch(self.job, self.step, token, with_subgroup)
         calls, order = [call for call in calls if self.rank in call.members], self.take_order()
         labels = [self.step + (order.get("in") == "step")] + [self.step] * (len(calls) - 1)
-        changes = {"size": {"elements": calls[0].elements + 1}, "type": {"dtype": "i32"}, "op": {"op": "max"}}
+        changes = {
+            "size": {"elements": calls[0].elements + 1},
+            "type": {"dtype": "i32"},
+            "op": {"op": "max"},
+        }
         calls[0] = dataclasses.replace(calls[0], **changes.get(order.get("in"), {}))
         buffers = [workload.Data(call).before(call.members.index(self.rank)) for call in calls]
         numbers = [
-            self.announce(key=f"{token}/{index}", spec=vars(call), label=label, before=workload.digest(held))
+            self.announce(
+                key=f"{token}/{index}", spec=vars(call), label=label, before=workload.digest(held)
+            )
             for index, (call, label, held) in enumerate(zip(calls, labels, buffers, strict=True))
         ]
         time.sleep(self.job["gap_s"])
@@ -186,7 +194,9 @@ class Client:
         self.step += good
         return good
 
-    def overlap(self, calls: list[Call], buffers: list, labels: list[int], order: dict) -> list[dict]:
+    def overlap(
+        self, calls: list[Call], buffers: list, labels: list[int], order: dict
+    ) -> list[dict]:
         waits, ends = [], []
         for call, held, label in zip(calls, buffers, labels, strict=True):
             comm = self.comm if call.group == "world" else self.subgroup["comm"]

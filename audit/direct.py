@@ -3,6 +3,8 @@
 Faults are the audit's own: signals, and nftables rules in the router.
 """
 
+import contextlib
+import http.client
 import json
 import os
 import secrets
@@ -10,6 +12,7 @@ import signal
 import subprocess
 import sys
 import time
+import urllib.request
 from functools import partial
 from pathlib import Path
 
@@ -18,6 +21,7 @@ from record import now
 from stranger import Stranger
 
 ROUTER = "10.0.0.1"
+SLOW_WRITE_S = 0.1  # Settling takes two writes, within a margin of 250 ms.
 
 
 def shell(script: str, inside: int | None = None) -> None:
@@ -41,6 +45,16 @@ class Etcd:
         self.peers = [f"http://{host}:{port + 3 + member}" for member in range(3)]
         self.members = [self.start(member) for member in range(3)]
         harness.wait(lambda: self.leader() is not None, "the start of etcd")
+        harness.every(0.05, self.time_a_write)
+
+    def time_a_write(self) -> None:
+        since, body = now(), b'{"key": "YXVkaXQ=", "value": ""}'
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+                f"http://{self.clients[0]}/v3/kv/put", body, timeout=1
+            ).close()
+        if now() - since > SLOW_WRITE_S:
+            self.harness.log.write("slow store", since=since)
 
     def start(self, member: int) -> subprocess.Popen:
         data = self.harness.folder / f"etcd{member}"
@@ -49,7 +63,9 @@ class Etcd:
     def leader(self) -> int | None:
         for member, client in enumerate(self.clients):
             command = ["etcdctl", "--endpoints", client, "endpoint", "status", "-w", "json"]
-            for reply in json.loads(subprocess.run(command, capture_output=True).stdout or "[]") or []:
+            for reply in (
+                json.loads(subprocess.run(command, capture_output=True).stdout or "[]") or []
+            ):
                 if reply["Status"].get("leader") == reply["Status"]["header"]["member_id"]:
                     return member
         return None
@@ -58,7 +74,9 @@ class Etcd:
 class Ranks:
     """Starts ranks as a supervisor would, and starts again any that dies."""
 
-    def __init__(self, harness: Harness, nics: int, variables: dict[str, str], prefixes: dict[int, list[str]]):
+    def __init__(
+        self, harness: Harness, nics: int, variables: dict[str, str], prefixes: dict[int, list[str]]
+    ):
         self.harness, self.nics, self.variables, self.prefixes = harness, nics, variables, prefixes
         self.processes = {rank: self.start(rank) for rank in prefixes}
         self.held: set[int] = set()
@@ -81,7 +99,9 @@ class Ranks:
         for rank in ranks:
             self.processes[rank].send_signal(number)
 
-    def strike(self, kind: str, ranks: list[int], for_s: float, name: str, **fields: object) -> None:
+    def strike(
+        self, kind: str, ranks: list[int], for_s: float, name: str, **fields: object
+    ) -> None:
         self.held |= set(ranks)
         begin = partial(self.signal, ranks, signal.SIGKILL if kind == "kill" else signal.SIGSTOP)
         with self.harness.fault(kind, f"{kind} {name}", begin, ranks=ranks, **fields):
@@ -112,7 +132,10 @@ class Cluster:
             "GRAYWIRE_KEY": secrets.token_hex(16),
             "GRAYWIRE_INTERFACES": ",".join(f"n{nic}" for nic in range(self.nics)),
         }
-        prefixes = {r: ["nsenter", "-n", "-t", str(hosts[r // self.nics])] for r in range(harness.job["size"])}
+        prefixes = {
+            r: ["nsenter", "-n", "-t", str(hosts[r // self.nics])]
+            for r in range(harness.job["size"])
+        }
         self.ranks = Ranks(harness, self.nics, variables, prefixes)
 
     def add_server(self, server: int) -> int:
@@ -131,9 +154,21 @@ class Cluster:
             shell(script, inside=host)
         return host
 
-    def drop(self, kind: str, name: str, ports: str, ways: str, loss: float, for_s: float, **fields: object) -> None:
+    def drop(
+        self,
+        kind: str,
+        name: str,
+        ports: str,
+        ways: str,
+        loss: float,
+        for_s: float,
+        **fields: object,
+    ) -> None:
         chance = f"numgen random mod 1000 lt {round(loss * 1000)}" if loss < 1 else ""
-        rules = "".join(f'add rule ip audit {way} {way[0]}ifname "{ports}" {chance} drop\n' for way in ways.split())
+        rules = "".join(
+            f'add rule ip audit {way} {way[0]}ifname "{ports}" {chance} drop\n'
+            for way in ways.split()
+        )
         strike = partial(subprocess.run, ["nft", "-f", "-"], input=rules, text=True, check=True)
         with self.harness.fault(kind, name, strike, **fields):
             time.sleep(for_s)
@@ -142,7 +177,9 @@ class Cluster:
     def on_link(self, loss: float, ways: str) -> None:
         link = self.harness.victim()
         port, name = f"s{link // self.nics}n{link % self.nics}", f"direct {loss:.1%} {ways}"
-        self.drop("link", name, port, ways, loss, self.deadline_s * 1.1, link=link, promised=loss == 1)
+        self.drop(
+            "link", name, port, ways, loss, self.deadline_s * 1.1, link=link, promised=loss == 1
+        )
 
     def server(self) -> tuple[int, list[int]]:
         server = self.harness.victim() // self.nics
@@ -150,7 +187,15 @@ class Cluster:
 
     def partition(self, ways: str, deadlines: float) -> None:
         server, ranks = self.server()
-        self.drop("partition", f"partition {ways}", f"s{server}n*", ways, 1, deadlines * self.deadline_s, ranks=ranks)
+        self.drop(
+            "partition",
+            f"partition {ways}",
+            f"s{server}n*",
+            ways,
+            1,
+            deadlines * self.deadline_s,
+            ranks=ranks,
+        )
 
     def on_rank(self, kind: str, deadlines: float) -> None:
         self.ranks.strike(kind, [self.harness.victim()], deadlines * self.deadline_s, "rank")
@@ -172,12 +217,18 @@ class Cluster:
         """Gives a paused rank's place to a spare, and then wakes it."""
         rank = self.harness.victim()
         old = self.ranks.processes[rank]
-        with self.harness.fault("pause", "pause rank", partial(old.send_signal, signal.SIGSTOP), ranks=[rank]):
-            self.harness.log.write("fault", kind="kill", name="spare", ranks=[rank], until=now() + 1)
+        with self.harness.fault(
+            "pause", "pause rank", partial(old.send_signal, signal.SIGSTOP), ranks=[rank]
+        ):
+            self.harness.log.write(
+                "fault", kind="kill", name="spare", ranks=[rank], until=now() + 1
+            )
             self.ranks.processes[rank] = self.ranks.start(rank)
             self.harness.await_progress("a spare for a paused rank")
             old.send_signal(signal.SIGCONT)
-        self.harness.wait(lambda: old.poll() is not None, "a spare: the old process was never superseded")
+        self.harness.wait(
+            lambda: old.poll() is not None, "a spare: the old process was never superseded"
+        )
 
     def intrude(self) -> None:
         """A process with the wrong key tries to take a rank's place."""
@@ -196,7 +247,10 @@ def processes(harness: Harness, share: float, **variables: str) -> None:
     episodes = [partial(harness.strike_in_step, "kill", when) for when in ("started", "returned")]
     episodes += [partial(cluster.on_rank, "pause", length) for length in (0.4, 0.9, 1.3)]
     episodes += [partial(cluster.on_rank, "kill", 0.3), partial(cluster.on_server, "kill", 0.4)]
-    episodes += [partial(cluster.on_server, "pause", 1.3), partial(cluster.partition, "in out", 0.3)]
+    episodes += [
+        partial(cluster.on_server, "pause", 1.3),
+        partial(cluster.partition, "in out", 0.3),
+    ]
     episodes += [partial(cluster.partition, ways, 1.3) for ways in ("in", "out", "in out")]
     episodes += [partial(cluster.kill_leader, with_rank) for with_rank in (False, True)]
     episodes += [partial(stranger.flood, how) for how in ("replay", "junk")]
@@ -223,12 +277,16 @@ def storm(harness: Harness, share: float) -> None:
     harness.await_progress("the start", 60)
     draw, until = harness.random, now() + 45 * share
     while now() < until:
-        cluster.on_rank(draw.choice(["kill", "pause"]), draw.choice([0, 0.05, 0.3, draw.uniform(0.7, 1.1)]))
+        cluster.on_rank(
+            draw.choice(["kill", "pause"]), draw.choice([0, 0.05, 0.3, draw.uniform(0.7, 1.1)])
+        )
         if draw.random() < 0.2:
             cluster.partition(draw.choice(["in", "out", "in out"]), draw.uniform(0.6, 1.1))
         if draw.random() < 0.1:
             member = draw.choice(cluster.etcd.members)
-            with harness.fault("store", "pause an etcd member", partial(member.send_signal, signal.SIGSTOP)):
+            with harness.fault(
+                "store", "pause an etcd member", partial(member.send_signal, signal.SIGSTOP)
+            ):
                 cluster.on_rank("kill", 0.6)
                 member.send_signal(signal.SIGCONT)
                 time.sleep(2.5)

@@ -5,6 +5,7 @@ The oracle is tried too, against fractions, by a method that has nothing in comm
 
 import bisect
 import copy
+import functools
 from collections.abc import Callable
 from fractions import Fraction
 
@@ -22,8 +23,16 @@ def find(record: Record, outcome: str, kind: str = "all_reduce") -> tuple[dict, 
     """A call of this kind that had this outcome on every rank, and its return."""
     for calls in check.pair_calls(record).values():
         spec = calls[0].get("spec", {})
-        if spec.get("kind") == kind and spec["elements"] and all(c["outcome"] == outcome for c in calls):
-            ends = (e for e in record.of("return") if (e["life"], e["call"]) == (calls[0]["life"], calls[0]["call"]))
+        if (
+            spec.get("kind") == kind
+            and spec["elements"]
+            and all(c["outcome"] == outcome for c in calls)
+        ):
+            ends = (
+                e
+                for e in record.of("return")
+                if (e["life"], e["call"]) == (calls[0]["life"], calls[0]["call"])
+            )
             return calls[0], next(ends)
     raise LookupError
 
@@ -47,7 +56,7 @@ def add_one_twice(data: workload.Data, array: np.ndarray) -> None:
     array[:] = np.array(sums, data.word)[data.columns]
 
 
-def change(outcome: str, **fields: object) -> Callable[[Record], None]:
+def change(outcome: str, /, **fields: object) -> Callable[[Record], None]:
     return lambda record: find(record, outcome)[1].update(fields)
 
 
@@ -68,14 +77,15 @@ def shift(event: str, field: str, by: float) -> Callable[[Record], None]:
 
 
 def delay_errors(record: Record) -> None:
-    if not check.check(record).judged["an exit is told in 500 ms"]:
+    kills = any(fault["kind"] == "kill" for fault in record.of("fault"))
+    if not kills or not check.check(record).judged["an exit is told in 500 ms"]:
         raise LookupError
     for end in record.of("return"):
         end["at"] += 0.6 * (end["outcome"] != "ok")
 
 
 def blame_another(record: Record) -> None:
-    if not check.check(record).judged["a mismatch fails all, and is named"]:
+    if not any(fault["kind"] == "mismatch" for fault in record.of("fault")):
         raise LookupError
     for end in record.of("return"):
         end["blame"] = -1
@@ -101,7 +111,9 @@ def leave_links(record: Record) -> None:
 
 
 def delay_reroutes(record: Record) -> None:
-    if not record.job.get("steady") or not any(fault.get("promised") for fault in record.of("fault")):
+    if not record.job.get("steady") or not any(
+        fault.get("promised") for fault in record.of("fault")
+    ):
         raise LookupError
     shift("excluded", "at", 0.21)(record)
 
@@ -130,27 +142,36 @@ LIES: list[tuple[str, Callable[[Record], object]]] = [
 
 def abridge(record: Record) -> Record:
     """Keeps the first steps and those that failed, and no stall that could excuse a lie."""
-    short = Record(record.job, {event: lines for event, lines in record.lines.items() if event != "stall"})
+    short = Record(
+        record.job, {event: lines for event, lines in record.lines.items() if event != "stall"}
+    )
     if not record.job.get("steady"):
         collectives = list(check.pair_calls(record).values())
-        kept = collectives[:STEPS_KEPT] + [c for c in collectives if any(one["outcome"] != "ok" for one in c)]
+        kept = collectives[:STEPS_KEPT] + [
+            c for c in collectives if any(one["outcome"] != "ok" for one in c)
+        ]
         wanted = {(call["life"], call["call"]) for calls in kept for call in calls}
         for event in ("call", "return"):
-            short.lines[event] = [line for line in record.of(event) if (line["life"], line["call"]) in wanted]
+            short.lines[event] = [
+                line for line in record.of(event) if (line["life"], line["call"]) in wanted
+            ]
     return short
 
 
 def examine(records: list[Record], verdict: Verdict) -> None:
     """A lie counts as caught only if the check finds something that it did not find in the truth."""
     truths = sorted(map(abridge, records), key=lambda record: len(record.of("call")))
+    known = functools.cache(lambda index: check.check(truths[index]))
     for alarm, lie in LIES:
-        for truth in truths:
-            doctored = Record(truth.job, {e: list(map(copy.copy, lines)) for e, lines in truth.lines.items()})
+        for index, truth in enumerate(truths):
+            doctored = Record(
+                truth.job, {e: list(map(copy.copy, lines)) for e, lines in truth.lines.items()}
+            )
             try:
                 lie(doctored)
             except LookupError:
                 continue  # This record has nothing of the kind to lie about.
-            new = set(check.check(doctored).broken[alarm]) - set(check.check(truth).broken[alarm])
+            new = set(check.check(doctored).broken[alarm]) - set(known(index).broken[alarm])
             verdict.judge("the checker catches a doctored record", bool(new), alarm)
             break
     try_oracle(verdict)
@@ -158,13 +179,21 @@ def examine(records: list[Record], verdict: Verdict) -> None:
 
 def try_oracle(verdict: Verdict) -> None:
     """Every f16 can be listed, so the nearest to a fraction can be looked up."""
-    values = [Fraction(float(value)) for value in np.arange(0x7C00, dtype="u2").view("f2")] + [Fraction(65536)]
+    values = [Fraction(float(value)) for value in np.arange(0x7C00, dtype="u2").view("f2")] + [
+        Fraction(65536)
+    ]
     for seed in range(10):
-        for column in workload.hard_floats("f16", "mixed", 5, np.random.default_rng(seed)).T.astype("u2"):
+        for column in workload.hard_floats("f16", "mixed", 5, np.random.default_rng(seed)).T.astype(
+            "u2"
+        ):
             addends = column.view("f2")
-            if not np.isfinite(addends).all() or not (total := sum(Fraction(float(x)) for x in addends)):
+            if not np.isfinite(addends).all() or not (
+                total := sum(Fraction(float(x)) for x in addends)
+            ):
                 continue
             above = min(bisect.bisect_left(values, abs(total)), 0x7C00)
-            nearest = min(above - 1, above, key=lambda bits: (abs(values[bits] - abs(total)), bits % 2))
+            nearest = min(
+                above - 1, above, key=lambda bits: (abs(values[bits] - abs(total)), bits % 2)
+            )
             right = oracle.float_sum("f16", column.tolist()) == nearest | 0x8000 * (total < 0)
             verdict.judge("the oracle agrees with fractions", right, str(column))

@@ -64,7 +64,14 @@ class Fabric:
 
     def on_rank(self, kind: str, deadlines: float) -> None:
         rank = self.harness.victim()
-        self.strike(kind, f"rank{rank}", kind, deadlines * self.deadline_s, ranks=[rank], name=f"{kind} rank")
+        self.strike(
+            kind,
+            f"rank{rank}",
+            kind,
+            deadlines * self.deadline_s,
+            ranks=[rank],
+            name=f"{kind} rank",
+        )
 
     def on_server(self, kind: str, deadlines: float, more: str = "") -> None:
         server = self.harness.victim() // self.nics
@@ -81,7 +88,9 @@ class Fabric:
             time.sleep(0.5)
 
     def finish(self) -> None:
-        sockets = subprocess.run(["ss", "-Hlntu"], capture_output=True, text=True, check=True).stdout
+        sockets = subprocess.run(
+            ["ss", "-Hlntu"], capture_output=True, text=True, check=True
+        ).stdout
         for line in sockets.splitlines():
             self.harness.log.write("listening", address=line.split()[4])
         (self.harness.folder / "stop").touch()
@@ -103,7 +112,11 @@ def memory_of(pid: int) -> dict:
             sizes[rights[3]] += end - start
     limits = Path(f"/proc/{pid}/limits").read_text()
     hard = limits.partition("Max data size")[2].split()[1]
-    return {"private": sizes["p"], "shared": sizes["s"], "limit": int(hard) if hard.isdigit() else None}
+    return {
+        "private": sizes["p"],
+        "shared": sizes["s"],
+        "limit": int(hard) if hard.isdigit() else None,
+    }
 
 
 def network(harness: Harness, share: float, **job: str) -> None:
@@ -113,7 +126,10 @@ def network(harness: Harness, share: float, **job: str) -> None:
     events += ["corrupt rate=0.05", "duplicate rate=0.2 by=300ms", "reorder rate=0.1 by=5ms"]
     episodes = [partial(fabric.on_link, event) for event in events]
     episodes += [partial(fabric.on_switch, target, "kill") for target in ("leaf0", "spine1")]
-    episodes += [partial(fabric.on_switch, "leaf1", "pause"), partial(fabric.on_switch, "spine0", "loss rate=0.05")]
+    episodes += [
+        partial(fabric.on_switch, "leaf1", "pause"),
+        partial(fabric.on_switch, "spine0", "loss rate=0.05"),
+    ]
     episodes += [partial(fabric.on_switch, "leaf0-spine0", "loss rate=1")]
     episodes += [partial(fabric.on_rank, "pause", 0.4), partial(harness.straggle, 0.45)]
     episodes += [partial(fabric.on_store, event, None) for event in ("kill", "pause")]
@@ -125,19 +141,32 @@ def processes(harness: Harness, share: float, **job: str) -> None:
     """Faults that fail steps."""
     fabric = Fabric(harness, 3, harness.job["size"] // 3, "200Mbit", **job)
     episodes = [partial(harness.mismatch, what) for what in ("size", "type", "op", "step")]
-    episodes += [partial(harness.strike_in_step, "kill", when) for when in ("started", "returned") * 2]
-    episodes += [partial(harness.strike_in_step, "abandon", "started"), partial(harness.straggle, 1.2)]
+    episodes += [
+        partial(harness.strike_in_step, "kill", when) for when in ("started", "returned") * 2
+    ]
+    episodes += [
+        partial(harness.strike_in_step, "abandon", "started"),
+        partial(harness.straggle, 1.2),
+    ]
     episodes += [partial(fabric.on_rank, "pause", length) for length in (0.9, 1.3)]
     episodes += [partial(fabric.on_rank, "kill", 0.3), partial(fabric.on_server, "kill", 0.4)]
-    episodes += [partial(fabric.on_server, "partition", 1.3, f"direction={way}") for way in ("up", "down", "both")]
-    episodes += [partial(fabric.on_store, "kill", "kill"), partial(fabric.on_store, "pause", "pause")]
+    episodes += [
+        partial(fabric.on_server, "partition", 1.3, f"direction={way}")
+        for way in ("up", "down", "both")
+    ]
+    episodes += [
+        partial(fabric.on_store, "kill", "kill"),
+        partial(fabric.on_store, "pause", "pause"),
+    ]
     harness.play(episodes, share)
     fabric.finish()
 
 
 def gray_links(harness: Harness, share: float) -> None:
     """P3: one link after another goes gray under a steady job, or an idle one."""
-    fabric = Fabric(harness, 4 if harness.job["timed"] else 3, 8 if harness.job["timed"] else 2, "100Mbit")
+    fabric = Fabric(
+        harness, 4 if harness.job["timed"] else 3, 8 if harness.job["timed"] else 2, "100Mbit"
+    )
     harness.await_progress("the start", 60)
     time.sleep(4)
 
@@ -156,7 +185,10 @@ def gray_links(harness: Harness, share: float) -> None:
         harness.wait(harness.no_link_is_out, f"{name}: the link never returned")
 
     cases = [(0.005, way, idle) for way in ("up", "down") for idle in (False, False, True)]
-    harness.play([partial(episode, *case) for case in [*cases, (0.05, "both", False), (1, "both", False)]], share)
+    harness.play(
+        [partial(episode, *case) for case in [*cases, (0.05, "both", False), (1, "both", False)]],
+        share,
+    )
     fabric.finish()
 
 
@@ -164,7 +196,9 @@ def congestion(harness: Harness, share: float) -> None:
     """P4: incast, cross traffic and a loss of 1e-5 on every link."""
     fabric = Fabric(harness, 3, 2, "100Mbit")
     harness.await_progress("the start", 60)
-    with harness.fault("congestion", "congestion", partial(fabric.apply, "access", "loss rate=0.00001")):
+    with harness.fault(
+        "congestion", "congestion", partial(fabric.apply, "access", "loss rate=0.00001")
+    ):
         fabric.apply("uplinks", "cross load=0.4")
         fabric.apply("s0.n0,s1.n1,s2.n0", "incast senders=16 frames=32 every=100ms")
         time.sleep(30 * share)

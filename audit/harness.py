@@ -26,7 +26,11 @@ class Harness:
     def __init__(self, folder: Path, job: dict):
         folder.mkdir(parents=True, exist_ok=True)
         (folder / "job.json").write_text(json.dumps(job))
-        self.folder, self.job, self.random = folder, job, random.Random(f"{job['seed']} {folder.name}")
+        self.folder, self.job, self.random = (
+            folder,
+            job,
+            random.Random(f"{job['seed']} {folder.name}"),
+        )
         self.log = Writer(folder, "harness", job.get("durable", False))
         self.children: list[subprocess.Popen] = []
         self.read_to: dict[Path, int] = {}
@@ -39,13 +43,16 @@ class Harness:
 
     def __exit__(self, kind: type | None, *_: object) -> bool:
         self.over = True
+        self.log.write("over")
         for child in reversed(self.children):
             child.kill()
             child.wait()
         return kind is Stuck
 
     def spawn(self, name: str, command: list[str], **variables: str) -> subprocess.Popen:
-        environment = os.environ | {"GRAYWIRE_FLIGHTS": "off", "OPENBLAS_NUM_THREADS": "1"} | variables
+        environment = (
+            os.environ | {"GRAYWIRE_FLIGHTS": "off", "OPENBLAS_NUM_THREADS": "1"} | variables
+        )
         with open(self.folder / f"{name}.log", "ab") as log:
             self.children.append(subprocess.Popen(command, env=environment, stdout=log, stderr=log))
         return self.children[-1]
@@ -59,7 +66,9 @@ class Harness:
         threading.Thread(target=loop, daemon=True).start()
 
     @contextlib.contextmanager
-    def fault(self, kind: str, name: str, strike: Callable[[], object], **fields: object) -> Iterator[None]:
+    def fault(
+        self, kind: str, name: str, strike: Callable[[], object], **fields: object
+    ) -> Iterator[None]:
         """Records a fault that `strike` begins, and that has been undone by the end of the block."""
         at = now()
         strike()
@@ -67,15 +76,23 @@ class Harness:
         yield
         self.log.write("healed", fault=at)
 
-    def post(self, rank: int, **order: object) -> Path:
+    def post(self, rank: int, **order: object) -> None:
         """Has a rank misbehave at an exact point of its next step."""
         path, draft = self.folder / f"order-{rank}", self.folder / "draft"
         draft.write_text(json.dumps(order))
-        return draft.rename(path)
+        draft.rename(path)
 
     def order(self, rank: int, **order: object) -> None:
-        path = self.post(rank, **order)
-        self.wait(lambda: not path.exists(), f"an order to rank {rank}")
+        """Returns once the rank has recorded that it does so."""
+
+        def faults() -> int:
+            return sum(
+                path.read_bytes().count(b'"fault"') for path in self.folder.glob(f"rank-{rank}-*")
+            )
+
+        before = faults()
+        self.post(rank, **order)
+        self.wait(lambda: faults() > before, f"an order to rank {rank}")
 
     def wait(self, ready: Callable[[], bool], after: str, patience_s: float = RECOVERY_S) -> None:
         limit = now() + patience_s
@@ -113,7 +130,9 @@ class Harness:
         time.sleep(1.5)
         for episode in self.random.sample(episodes, round(len(episodes) * share)):
             episode()
-            self.await_progress(str(getattr(episode, "args", "")) + getattr(episode, "func", episode).__name__)
+            self.await_progress(
+                str(getattr(episode, "args", "")) + getattr(episode, "func", episode).__name__
+            )
             # Keeps a grave fault from excusing a failure that the next episode causes.
             time.sleep(self.random.uniform(0.5, 0.7))
 
@@ -123,7 +142,6 @@ class Harness:
 
     def mismatch(self, what: str) -> None:
         self.order(self.victim(), kind="mismatch", when="before", **{"in": what})
-        time.sleep(0.3)
 
     def straggle(self, deadlines: float) -> None:
         for_s = deadlines * self.job["deadline_s"]
@@ -134,7 +152,7 @@ class Harness:
         """Kills a rank, or has it abandon its calls, in mid-exchange or just as it learns of a commit."""
         after_s = self.random.uniform(0, 0.01) if when == "started" else 0
         self.order(self.victim(), kind=kind, name=f"{kind} once {when}", when=when, after_s=after_s)
-        time.sleep(0.6)
+        time.sleep(0.1)
 
     def no_link_is_out(self) -> bool:
         text = next(self.folder.glob("rank-0-*.jsonl")).read_text()

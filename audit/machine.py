@@ -21,15 +21,23 @@ def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--index", type=int, required=True, help="this machine's place in --hosts")
     parser.add_argument("--hosts", required=True, help="every machine, in one order on all: a,b,c")
-    parser.add_argument("--out", type=Path, required=True, help="where records go, in machineINDEX/")
-    parser.add_argument("--data", type=Path, help="where etcd keeps its files; by default with the records")
-    parser.add_argument("--seconds", type=float, default=120, help="counted from this folder's first run")
+    parser.add_argument(
+        "--out", type=Path, required=True, help="where records go, in machineINDEX/"
+    )
+    parser.add_argument(
+        "--data", type=Path, help="where etcd keeps its files; by default with the records"
+    )
+    parser.add_argument(
+        "--seconds", type=float, default=120, help="counted from this folder's first run"
+    )
     parser.add_argument("--ranks", type=int, default=2, help="on each machine")
     parser.add_argument("--deadline", type=float, default=4)
     parser.add_argument("--sum", choices=["exact", "ordered"], default="exact")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--port", type=int, default=23790, help="etcd takes this and the next five")
-    parser.add_argument("--strike-every", type=float, help="mean seconds between faults of this machine's own")
+    parser.add_argument(
+        "--strike-every", type=float, help="mean seconds between faults of this machine's own"
+    )
     return parser.parse_args()
 
 
@@ -50,20 +58,32 @@ def strike(harness: Harness, ranks: Ranks) -> None:
     if kind == "commit":
         harness.post(rank, kind="kill", name="kill once returned", when="returned")
     else:
-        ranks.strike(kind, [rank], draw.uniform(0, 1.3 if kind == "pause" else 0.3) * deadline_s, "rank")
+        ranks.strike(
+            kind, [rank], draw.uniform(0, 1.3 if kind == "pause" else 0.3) * deadline_s, "rank"
+        )
 
 
 def main() -> int:
     args = arguments()
     hosts = [socket.gethostbyname(host) for host in args.hosts.split(",")]
     if "GRAYWIRE_KEY" not in os.environ:
-        sys.exit("set GRAYWIRE_KEY to the same 32 hex digits on every machine, and afresh for each audit")
-    job = {"size": len(hosts) * args.ranks, "deadline_s": args.deadline, "sum": args.sum, "seed": args.seed}
+        sys.exit(
+            "set GRAYWIRE_KEY to the same 32 hex digits on every machine, and afresh for each audit"
+        )
+    job = {
+        "size": len(hosts) * args.ranks,
+        "deadline_s": args.deadline,
+        "sum": args.sum,
+        "seed": args.seed,
+    }
     job |= {"gap_s": 0.02, "durable": True, "faults_known": False}
     folder = args.out.absolute() / f"machine{args.index}"
     with Harness(folder, job) as harness:
         # The earliest record's name has the time of the first run, which thus outlives a power loss.
-        until = min(int(path.stem.split("-")[1]) for path in folder.glob("harness-*")) / 1e9 + args.seconds
+        until = (
+            min(int(path.stem.split("-")[1]) for path in folder.glob("harness-*")) / 1e9
+            + args.seconds
+        )
         variables = {"GRAYWIRE_STORE": start_etcd(harness, hosts, args), "MASTER_ADDR": hosts[0]}
         mine = range(args.index * args.ranks, (args.index + 1) * args.ranks)
         ranks = Ranks(harness, args.ranks, variables, {rank: [] for rank in mine})

@@ -6,7 +6,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -23,7 +23,10 @@ EMULATED = {"emulated": True}
 STEADY = {"steady": 200_003, "deadline_s": 5, "gap_s": 0.05}
 TRIALS = {
     "network": (emulated.network, EMULATED | {"size": 12}),
-    "network-ordered": (partial(emulated.network, transport="selective"), EMULATED | {"size": 9, "sum": "ordered"}),
+    "network-ordered": (
+        partial(emulated.network, transport="selective"),
+        EMULATED | {"size": 9, "sum": "ordered"},
+    ),
     "processes": (emulated.processes, EMULATED | {"size": 9}),
     "processes-ring": (partial(emulated.processes, schedule="ring"), EMULATED | {"sum": "ordered"}),
     "direct": (direct.processes, {}),
@@ -32,10 +35,17 @@ TRIALS = {
     "replay": (partial(emulated.hostile, how="replay"), EMULATED | STEADY),
     "junk": (partial(emulated.hostile, how="junk"), EMULATED | STEADY),
     "direct-links": (direct.gray_links, STEADY | {"deadline_s": 2}),
-    "gray-links": (emulated.gray_links, EMULATED | STEADY | {"size": 32, "steady": 1 << 20, "timed": True}),
+    "gray-links": (
+        emulated.gray_links,
+        EMULATED | STEADY | {"size": 32, "steady": 1 << 20, "timed": True},
+    ),
 }
 # The trials of a wave run side by side. The last wave measures time, and has the machine to itself.
-WAVES = [["network", "processes", "processes-ring", "direct"], ["network-ordered", "storm", "congestion", "replay", "junk", "direct-links"], ["gray-links"]]
+WAVES = [
+    ["network", "processes", "processes-ring", "direct"],
+    ["network-ordered", "storm", "congestion", "replay", "junk", "direct-links"],
+    ["gray-links"],
+]
 QUICK = ["network", "processes", "direct", "storm", "congestion", "replay", "junk", "gray-links"]
 
 
@@ -53,18 +63,27 @@ def run_apart(name: str, args: argparse.Namespace) -> int:
     # The namespace of process ids takes all of a trial's processes with it, however it ends.
     apart = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
     apart += ["--map-root-user"] * (os.getuid() != 0)
-    options = ["--seed", str(args.seed), "--out", str(args.out), "--here", name] + ["--quick"] * args.quick
+    options = ["--seed", str(args.seed), "--out", str(args.out), "--here", name] + [
+        "--quick"
+    ] * args.quick
     status = subprocess.run([*apart, sys.executable, __file__, *options]).returncode
     for data in (args.out / name).glob("etcd?"):
         shutil.rmtree(data)
-    print(f"{name}: {'recorded' if status == 0 else 'COULD NOT BE RUN'}; load {os.getloadavg()[0]:.0f}", flush=True)
+    print(
+        f"{name}: {'recorded' if status == 0 else 'COULD NOT BE RUN'}; load {os.getloadavg()[0]:.0f}",
+        flush=True,
+    )
     return status
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="audit/run", description=__doc__)
-    parser.add_argument("--seed", type=int, default=1, help="picks the faults, their order and their victims")
-    parser.add_argument("--quick", action="store_true", help="fewer, smaller trials, one at a time: for 2 cores")
+    parser.add_argument(
+        "--seed", type=int, default=1, help="picks the faults, their order and their victims"
+    )
+    parser.add_argument(
+        "--quick", action="store_true", help="fewer, smaller trials, one at a time: for 2 cores"
+    )
     parser.add_argument("--out", type=Path, help="a new folder for the records")
     parser.add_argument("--only", nargs="+", choices=TRIALS, help="run just these, side by side")
     parser.add_argument("--here", help=argparse.SUPPRESS)
@@ -78,9 +97,14 @@ def main() -> int:
     if any((args.out / name).exists() for name in names):
         parser.error(f"{args.out} already holds records")
     with ThreadPoolExecutor(len(TRIALS)) as pool:
-        statuses = [status for wave in waves for status in pool.map(partial(run_apart, args=args), wave)]
+        statuses = [
+            status for wave in waves for status in pool.map(partial(run_apart, args=args), wave)
+        ]
     records = {name: Record.read(args.out / name) for name in names if (args.out / name).exists()}
-    total = Verdict.merge({name: check.check(record) for name, record in records.items()})
+    with ProcessPoolExecutor() as pool:
+        total = Verdict.merge(
+            dict(zip(records, pool.map(check.check, records.values()), strict=True))
+        )
     doctor.examine(list(records.values()), total)
     (args.out / "verdict.md").write_text(f"{total}\n")
     print(f"\n{total}\n\nSeed {args.seed}. The records are in {args.out}")

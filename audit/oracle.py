@@ -4,7 +4,12 @@ Values are their bit patterns. A finite float is a whole number of its format's 
 the sum of floats is a sum of integers, and only the way back rounds.
 """
 
-FLOATS = {"f64": (11, 52), "f32": (8, 23), "bf16": (8, 7), "f16": (5, 10)}  # exponent, fraction bits
+FLOATS = {
+    "f64": (11, 52),
+    "f32": (8, 23),
+    "bf16": (8, 7),
+    "f16": (5, 10),
+}  # exponent, fraction bits
 BITS = {"f64": 64, "f32": 32, "bf16": 16, "f16": 16, "i64": 64, "i32": 32}
 
 

@@ -30,7 +30,9 @@ class Stranger:
         if how == "junk":
             cut = draw.randrange(len(body))
             flipped = body[:cut] + bytes([body[cut] ^ 1 << draw.randrange(8)]) + body[cut + 1 :]
-            body = draw.choice([body[:cut], flipped, draw.randbytes(cut), body[:cut] + draw.randbytes(9)])
+            body = draw.choice(
+                [body[:cut], flipped, draw.randbytes(cut), body[:cut] + draw.randbytes(9)]
+            )
         # The kernel fills in the IP header's length and checksum. A UDP checksum of 0 means none.
         return packet[:24] + (len(body) + 8).to_bytes(2) + b"\0\0" + body
 

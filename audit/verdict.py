@@ -23,7 +23,10 @@ class Verdict:
     def stalled_s(self, since: float, until: float, life: str | None = None) -> float:
         """The most time that one process, or this one, was kept from running in the interval."""
         lives = [self.stalls.get(life, [])] if life else self.stalls.values()
-        lost = (sum(max(0, min(end, until) - max(start, since)) for start, end in each) for each in lives)
+        lost = (
+            sum(max(0, min(end, until) - max(start, since)) for start, end in each)
+            for each in lives
+        )
         return max(lost, default=0)
 
     def status(self) -> int:
@@ -47,7 +50,11 @@ class Verdict:
         for check, judged in sorted(self.judged.items()):
             broken, stalled = self.broken.get(check, []), self.stalled.get(check, [])
             lines.append(f"| {check} | {judged:,} | {len(broken)} | {len(stalled)} |")
-        lines += ["", "; ".join(f"{what} {count:,}" for what, count in sorted(self.counts.items())), ""]
+        lines += [
+            "",
+            "; ".join(f"{what} {count:,}" for what, count in sorted(self.counts.items())),
+            "",
+        ]
         for figure, values in sorted(self.figures.items()):
             median, most = statistics.median(values), max(values)
             lines.append(f"{figure}: median {median:.5g}, most {most:.5g}, of {len(values)}")

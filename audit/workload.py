@@ -15,7 +15,9 @@ import oracle
 COLUMNS = 96
 SIZES = [0, 1, 2, 3, 7, 255, 256, 257, 1023, 4099, 8191, 16384, 20011, 65537]
 OTHERS = ["reduce", "reduce_scatter", "all_gather", "all_to_all", "broadcast", "gather", "scatter"]
-ORDERED_CYCLE = 6  # With ordered sums the inputs repeat, so that bits can be compared across faults.
+ORDERED_CYCLE = (
+    6  # With ordered sums the inputs repeat, so that bits can be compared across faults.
+)
 
 
 @dataclass(frozen=True)
@@ -39,9 +41,13 @@ def subgroup_members(size: int) -> tuple[int, ...]:
 def batch(job: dict, step: int, token: str, with_subgroup: bool) -> list[Call]:
     """One step's overlapping calls. The first is always an all-reduce of f32."""
     world = tuple(range(job["size"]))
-    draw = random.Random(f"{job['seed']} {step % ORDERED_CYCLE if job['sum'] == 'ordered' else token}")
+    draw = random.Random(
+        f"{job['seed']} {step % ORDERED_CYCLE if job['sum'] == 'ordered' else token}"
+    )
     if job.get("steady"):
-        return [Call("all_reduce", "f32", job["steady"], "sum", "plain", 0, draw.getrandbits(60), world)]
+        return [
+            Call("all_reduce", "f32", job["steady"], "sum", "plain", 0, draw.getrandbits(60), world)
+        ]
 
     def call(kind: str, dtype: str, members: tuple[int, ...] = world, group: str = "world") -> Call:
         elements = draw.choice(SIZES) if draw.random() < 0.97 else 300_007
@@ -56,7 +62,9 @@ def batch(job: dict, step: int, token: str, with_subgroup: bool) -> list[Call]:
     calls = [call("all_reduce", dtype) for dtype in ["f32", *draw.sample(dtypes, 3)]]
     calls.insert(draw.randint(1, 4), call(draw.choice([*OTHERS, "barrier"]), draw.choice(dtypes)))
     if with_subgroup:
-        calls.append(call("all_reduce", draw.choice(dtypes), subgroup_members(len(world)), "subgroup"))
+        calls.append(
+            call("all_reduce", draw.choice(dtypes), subgroup_members(len(world)), "subgroup")
+        )
     return calls
 
 
@@ -85,7 +93,9 @@ def hard_floats(dtype: str, flavour: str, rows: int, rng: np.random.Generator) -
         exponent[special][:2] = rng.choice([top, top, bias], (2, COLUMNS // 8))
         fraction[special][:2] *= rng.random((2, COLUMNS // 8)) < 0.2
     magnitude = (exponent << fraction_bits | fraction).astype(np.uint64)
-    return rng.permuted(sign.astype(np.uint64) << (exponent_bits + fraction_bits) | magnitude, axis=0)
+    return rng.permuted(
+        sign.astype(np.uint64) << (exponent_bits + fraction_bits) | magnitude, axis=0
+    )
 
 
 class Data:
@@ -98,7 +108,9 @@ class Data:
         if call.dtype in oracle.FLOATS:
             self.table = hard_floats(call.dtype, call.flavour, self.count, rng).astype(self.word)
         else:
-            self.table = rng.integers(0, 1 << oracle.BITS[call.dtype], (self.count, COLUMNS), self.word)
+            self.table = rng.integers(
+                0, 1 << oracle.BITS[call.dtype], (self.count, COLUMNS), self.word
+            )
         blocks = self.count if call.kind in ("reduce_scatter", "all_to_all", "scatter") else 1
         self.columns = rng.integers(0, COLUMNS, call.elements * blocks, np.uint8)
         self.sums: np.ndarray | None = None
@@ -108,7 +120,9 @@ class Data:
         blocks = {"reduce_scatter": 1, "scatter": 1}.get(self.call.kind, 0)
         if self.call.kind in ("all_gather", "gather", "all_to_all"):
             blocks = self.count
-        return self.table[place][self.columns], np.full(self.call.elements * blocks, 0x5AA5, self.word)
+        return self.table[place][self.columns], np.full(
+            self.call.elements * blocks, 0x5AA5, self.word
+        )
 
     def after(self, place: int) -> tuple[np.ndarray, np.ndarray]:
         """Both buffers as a call that succeeds must leave them."""
@@ -130,7 +144,9 @@ class Data:
 
     def reduced(self) -> np.ndarray:
         if self.sums is None:
-            sums = [oracle.reduce(self.call.dtype, self.call.op, one) for one in self.table.T.tolist()]
+            sums = [
+                oracle.reduce(self.call.dtype, self.call.op, one) for one in self.table.T.tolist()
+            ]
             self.sums = np.array(sums, self.word)
         return self.sums
 
