@@ -50,7 +50,7 @@ def pair_calls(record: Record) -> dict[str, list[dict]]:
 
 
 def name(call: dict) -> str:
-    return f"{call['life']} call {call['call']} at {call['at']:.3f}: {call['outcome']} {call.get('text', '')}"
+    return "{life} call {call} at {at:.3f}: {outcome} {text}".format_map({"text": ""} | call)
 
 
 def having(outcome: str, calls: list[dict]) -> list[dict]:
@@ -78,9 +78,10 @@ class Checker:
             gave_up = any(not line["recovered"] for line in record.of("awaited"))
             self.faults += [line | everyone for line in record.of("over") if gave_up]
 
-    def run(self) -> Verdict:
-        for calls in self.collectives.values():
+    def run(self, most_results: int | None) -> Verdict:
+        for calls in list(self.collectives.values())[:most_results]:
             self.results(calls)
+        for calls in self.collectives.values():
             self.one_outcome(calls)
             for call in calls:
                 if call["outcome"]:
@@ -342,8 +343,8 @@ class Checker:
         self.verdict.judge("the record is sound", worked, "no result was checked")
 
 
-def check(record: Record) -> Verdict:
-    return Checker(record).run()
+def check(record: Record, most_results: int | None = None) -> Verdict:
+    return Checker(record).run(most_results)
 
 
 if __name__ == "__main__":

@@ -150,7 +150,8 @@ class Cluster:
             # One frame a packet, so that frames are dropped singly.
             script = f"""ip link set lo up; ip link set n{nic} gso_max_segs 1 up
                 ip address add {net}.2/24 dev n{nic}; ip route add default via {net}.1 metric {99 - nic}
-                ip rule add from {net}.2 table {nic + 1}; ip route add default via {net}.1 table {nic + 1}"""
+                ip rule add from {net}.2 table {nic + 1}
+                ip route add default via {net}.1 table {nic + 1}"""
             shell(script, inside=host)
         return host
 
@@ -175,7 +176,7 @@ class Cluster:
             shell("nft flush table ip audit")
 
     def on_link(self, loss: float, ways: str) -> None:
-        link = self.harness.victim()
+        link = self.harness.fresh_link()
         port, name = f"s{link // self.nics}n{link % self.nics}", f"direct {loss:.1%} {ways}"
         self.drop(
             "link", name, port, ways, loss, self.deadline_s * 1.1, link=link, promised=loss == 1

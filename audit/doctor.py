@@ -16,7 +16,7 @@ import workload
 from record import Record
 from verdict import Verdict
 
-STEPS_KEPT = 40
+KEPT = 60  # Collectives whose results are worked out again for each lie.
 
 
 def find(record: Record, outcome: str, kind: str = "all_reduce") -> tuple[dict, dict]:
@@ -78,7 +78,7 @@ def shift(event: str, field: str, by: float) -> Callable[[Record], None]:
 
 def delay_errors(record: Record) -> None:
     kills = any(fault["kind"] == "kill" for fault in record.of("fault"))
-    if not kills or not check.check(record).judged["an exit is told in 500 ms"]:
+    if not kills or not check.check(record, 0).judged["an exit is told in 500 ms"]:
         raise LookupError
     for end in record.of("return"):
         end["at"] += 0.6 * (end["outcome"] != "ok")
@@ -147,7 +147,7 @@ def abridge(record: Record) -> Record:
     )
     if not record.job.get("steady"):
         collectives = list(check.pair_calls(record).values())
-        kept = collectives[:STEPS_KEPT] + [
+        kept = collectives[:KEPT] + [
             c for c in collectives if any(one["outcome"] != "ok" for one in c)
         ]
         wanted = {(call["life"], call["call"]) for calls in kept for call in calls}
@@ -161,7 +161,7 @@ def abridge(record: Record) -> Record:
 def examine(records: list[Record], verdict: Verdict) -> None:
     """A lie counts as caught only if the check finds something that it did not find in the truth."""
     truths = sorted(map(abridge, records), key=lambda record: len(record.of("call")))
-    known = functools.cache(lambda index: check.check(truths[index]))
+    known = functools.cache(lambda index: check.check(truths[index], KEPT))
     for alarm, lie in LIES:
         for index, truth in enumerate(truths):
             doctored = Record(
@@ -171,7 +171,7 @@ def examine(records: list[Record], verdict: Verdict) -> None:
                 lie(doctored)
             except LookupError:
                 continue  # This record has nothing of the kind to lie about.
-            new = set(check.check(doctored).broken[alarm]) - set(known(index).broken[alarm])
+            new = set(check.check(doctored, KEPT).broken[alarm]) - set(known(index).broken[alarm])
             verdict.judge("the checker catches a doctored record", bool(new), alarm)
             break
     try_oracle(verdict)

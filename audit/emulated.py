@@ -51,7 +51,7 @@ class Fabric:
             self.apply(target, "clear")
 
     def link(self) -> tuple[str, int]:
-        rank = self.random.randrange(self.servers * self.nics)
+        rank = self.harness.fresh_link()
         return f"s{rank // self.nics}.n{rank % self.nics}", rank
 
     def on_link(self, event: str) -> None:

@@ -35,6 +35,7 @@ class Harness:
         self.children: list[subprocess.Popen] = []
         self.read_to: dict[Path, int] = {}
         self.ok_at: dict[int, float] = {}
+        self.links: list[int] = []
         self.over = False
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
 
@@ -139,6 +140,11 @@ class Harness:
     def victim(self) -> int:
         """Often the root of the world's votes, or of the subgroup's."""
         return self.random.choice([0, 0, 1, *self.random.sample(range(self.job["size"]), 2)])
+
+    def fresh_link(self) -> int:
+        """Takes the links in turn, since one that relapses is rightly held out for much longer."""
+        self.links = self.links or self.random.sample(range(self.job["size"]), self.job["size"])
+        return self.links.pop()
 
     def mismatch(self, what: str) -> None:
         self.order(self.victim(), kind="mismatch", when="before", **{"in": what})
