@@ -11,7 +11,7 @@ const MOST_STEP_BYTES: u64 = 16 << 30;
 const MODEL_STEP_BYTES: u64 = 4 << 30;
 /// An engine's plans, flows and frames.
 const RANK_BYTES: u64 = 5 << 19;
-/// From this many ranks on, two runs at once are no faster than one after the other.
+/// From this many ranks on, one run has work for every core in every round.
 const LARGE_RANKS: u32 = 1024;
 
 /// `scenario` itself, or a scale model of it if it is too large to simulate byte for byte.

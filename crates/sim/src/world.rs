@@ -16,6 +16,7 @@ use graywire_wire::{Rank, Time, Topology};
 use rayon::prelude::*;
 
 use crate::host::{Host, Input};
+use crate::room::is_large;
 use crate::server::Server;
 use crate::setup::Setup;
 use crate::store::Store;
@@ -113,8 +114,9 @@ impl World {
             .min(limit)
             .max(self.now);
         let (setup, start) = (&self.setup, std::mem::replace(&mut self.now, end));
-        let parallel = std::mem::take(&mut self.frames_moved) >= PARALLEL_FRAMES
-            && self.topology().ranks() >= PARALLEL_RANKS;
+        let is_busy = std::mem::take(&mut self.frames_moved) >= PARALLEL_FRAMES;
+        let parallel =
+            is_large(&setup.scenario) || is_busy && self.topology().ranks() >= PARALLEL_RANKS;
 
         each(
             &mut self.switches,
@@ -347,17 +349,13 @@ pub(crate) fn post(servers: &mut [Server], rank: Rank, at: Time, input: Input) {
 fn each<T: Send>(
     parts: &mut [T],
     parallel: bool,
-    is_due: impl Fn(&T) -> bool + Sync,
+    is_due: impl Fn(&T) -> bool,
     run: impl Fn(&mut T) + Sync,
 ) {
-    let run = |part: &mut T| {
-        if is_due(part) {
-            run(part);
-        }
-    };
+    let due = parts.iter_mut().filter(|part| is_due(part));
     if parallel {
-        parts.par_iter_mut().for_each(run);
+        due.collect::<Vec<_>>().into_par_iter().for_each(&run);
     } else {
-        parts.iter_mut().for_each(run);
+        due.for_each(run);
     }
 }
