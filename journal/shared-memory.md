@@ -17,7 +17,7 @@ user, and gone when the job is.
 | **A file for each rank, which only it writes** | Nothing is shared and mutable, so there is nothing to repair after a death. It needs an account of loans. Chosen |
 
 Each file is a sparse memfd, passed over an abstract Unix socket, so no name is ever left behind.
-Neighbours get a read-only descriptor. Inputs were at first copied into it too;
+Neighbours get a read-only descriptor. Inputs were at first all copied into it too;
 [engine.md](engine.md) tells how large ones came to be read in place.
 
 ## Decisions inside that

@@ -64,7 +64,9 @@ def gloo(work: Work) -> dict:
     job |= {"GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1"}
     command = [sys.executable, str(HERE / "gloo.py"), *work.arguments()]
     ranks = [
-        subprocess.Popen(command, env=os.environ | job | {"RANK": str(rank)}, stdout=subprocess.PIPE)
+        subprocess.Popen(
+            command, env=os.environ | job | {"RANK": str(rank)}, stdout=subprocess.PIPE
+        )
         for rank in range(RANKS)
     ]
     return merged(b"".join(rank.communicate()[0] for rank in ranks).decode())
@@ -117,7 +119,9 @@ def main() -> None:
     args = parser.parse_args()
 
     entrants: dict[str, Callable[[Work], dict]] = {
-        f"graywire {servers}x{RANKS // servers} {mode}": partial(graywire, args.graywire, servers, mode)
+        f"graywire {servers}x{RANKS // servers} {mode}": partial(
+            graywire, args.graywire, servers, mode
+        )
         for servers in (2, RANKS)
         for mode in ("ordered", "exact")
     }
@@ -131,7 +135,9 @@ def main() -> None:
     for ours, work, rivals, wanted in TARGETS:
         best = min(rivals, key=medians[work].__getitem__)
         ratio = medians[work][best] / medians[work][ours]
-        judge(f"{ours}, {work.name}: {ratio:.2f}x {best}'s speed, {wanted}x wanted", ratio >= wanted)
+        judge(
+            f"{ours}, {work.name}: {ratio:.2f}x {best}'s speed, {wanted}x wanted", ratio >= wanted
+        )
     judge_footprint(args.graywire)
 
 

@@ -24,6 +24,9 @@ use crate::fork::{Unshared, UnsharedPort};
 use crate::net::interface::resolve;
 use crate::{Error, Settings, fresh_key};
 
+/// How a job's directory begins, if it has ranks only here and if it has some elsewhere.
+const LOCAL: &str = "local-";
+const SPREAD: &str = "spread-";
 const TAKEOVER_RETRY: Duration = Duration::from_millis(20);
 /// How long the master's last rank keeps the store up for those elsewhere.
 const LINGER: Duration = Duration::from_secs(1);
@@ -83,7 +86,9 @@ impl Home {
 
     fn lodge(settings: &Settings, mut address: SocketAddr, is_spread: bool) -> io::Result<Self> {
         let (root, _gate) = enter_root()?;
-        let directory = root.join(directory_name(settings));
+        clear_abandoned(&root);
+        let kind = if is_spread { SPREAD } else { LOCAL };
+        let directory = root.join(format!("{kind}{:016x}", job_name(settings)));
         DirBuilder::new()
             .mode(0o700)
             .recursive(true)
@@ -91,12 +96,9 @@ impl Home {
         let presence = Unshared::new(open(&directory.join("key"))?);
         let log = directory.join("log");
         let post = Arc::<Post>::default();
+        // A job that spans machines may live on at the others, and finds its log as it left it.
         if presence.try_lock().is_ok() {
             let lock = lock(&log)?;
-            // The job may live on at other machines, which must find their log as they left it.
-            if !is_spread {
-                lock.set_len(0)?;
-            }
             let key = settings
                 .key
                 .map_or_else(fresh_key, Ok)
@@ -175,7 +177,20 @@ fn enter_root() -> io::Result<(PathBuf, Unshared<File>)> {
     Ok((root, gate))
 }
 
-fn directory_name(settings: &Settings) -> String {
+/// Removes what was left by jobs on this machine alone whose ranks were all killed.
+fn clear_abandoned(root: &Path) {
+    for entry in fs::read_dir(root).into_iter().flatten().flatten() {
+        let is_unheld = || {
+            File::open(entry.path().join("key"))
+                .is_ok_and(|key| Unshared::new(key).try_lock().is_ok())
+        };
+        if entry.file_name().to_string_lossy().starts_with(LOCAL) && is_unheld() {
+            let _ = fs::remove_dir_all(entry.path());
+        }
+    }
+}
+
+fn job_name(settings: &Settings) -> u64 {
     let name = match settings.key {
         Some(key) => format!("{:x}", key.tag("home", &[])),
         None => {
@@ -189,10 +204,7 @@ fn directory_name(settings: &Settings) -> String {
             format!("{name} {count}")
         }
     };
-    format!(
-        "job-{:016x}",
-        digest(format!("{name} {}", network_namespace()).as_bytes())
-    )
+    digest(format!("{name} {}", network_namespace()).as_bytes())
 }
 
 fn open(path: &Path) -> io::Result<File> {
