@@ -12,6 +12,7 @@ use crate::control::JOB_VARIABLE;
 
 /// The coordinator decides when a worker has waited long enough.
 const WORKER_JOIN_TIMEOUT: Duration = Duration::from_secs(3600);
+const LOG_VARIABLE: &str = "GRAYWIRE_LOG";
 
 pub fn variables(
     context: &Context<'_>,
@@ -66,5 +67,10 @@ pub fn variables(
     let mut variables = settings.to_env();
     variables.extend(numbers.map(|(name, number)| (name.into(), number.to_string())));
     variables.extend(texts.map(|(name, text)| (name.into(), text.into())));
+    // The coordinator tells a run's story itself, and the workers' log lines would bury it.
+    let is_log_wanted = std::env::var_os(LOG_VARIABLE).is_some_and(|style| !style.is_empty());
+    if launch.is_none() && !is_log_wanted {
+        variables.push((LOG_VARIABLE.into(), "off".into()));
+    }
     variables
 }
