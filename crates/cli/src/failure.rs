@@ -32,9 +32,7 @@ impl Failure {
 
     /// Prints the message, and gives the exit status.
     pub fn complain(self) -> u8 {
-        use io::Write;
-        let line = format!("graywire: {}\n", self.message);
-        let _ = io::stderr().write_all(line.as_bytes());
+        crate::remark(format_args!("graywire: {}", self.message));
         self.status
     }
 }

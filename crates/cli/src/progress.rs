@@ -1,7 +1,5 @@
 //! A bar on a terminal, and plain lines anywhere else. All of it goes to standard error.
 
-use std::io::Write;
-
 use graywire_lab::Progress;
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -43,10 +41,7 @@ impl Display {
     }
 
     pub fn print(&self, line: &str) {
-        let line = format!("{}\n", line.trim_end());
-        let _ = self
-            .bar
-            .suspend(|| std::io::stderr().write_all(line.as_bytes()));
+        self.bar.suspend(|| crate::remark(line));
     }
 
     pub fn show(&self, progress: Progress) {

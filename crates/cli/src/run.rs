@@ -115,9 +115,9 @@ fn advise_on_sockets() {
         .parse()
         .is_ok_and(|bytes: u64| bytes < SOCKET_BYTES)
     {
-        let advice =
-            format!("Larger socket buffers may help: sysctl -w net.core.rmem_max={SOCKET_BYTES}");
-        Display::new("", 0).print(&advice);
+        crate::remark(format_args!(
+            "Larger socket buffers may help: sysctl -w net.core.rmem_max={SOCKET_BYTES}"
+        ));
     }
 }
 
