@@ -7,8 +7,8 @@ use std::path::PathBuf;
 use clap::Args;
 use graywire::control::Job;
 use graywire_console::{Status, Survey, drain, live, metrics, trace};
-use graywire_lab::KEY_VARIABLE;
 
+use crate::options::read_key;
 use crate::{Failure, say};
 
 /// Which job.
@@ -78,15 +78,7 @@ impl Whose {
             let hinted = hint.and_then(|name| Job::find(Some(&name)).ok());
             return hinted.map_or_else(|| Job::find(self.job.as_deref()), Ok);
         };
-        let secret = match &self.key_file {
-            Some(path) => std::fs::read_to_string(path)?,
-            None => std::env::var(KEY_VARIABLE).unwrap_or_default(),
-        };
-        if secret.trim().is_empty() {
-            let problem = format!("--store needs the job's key, in {KEY_VARIABLE} or --key-file");
-            return Err(io::Error::new(ErrorKind::InvalidInput, problem));
-        }
-        Job::at(store, graywire::derive_key(secret.trim()))
+        Job::at(store, read_key("--store", self.key_file.as_deref())?)
     }
 
     fn survey(&self) -> io::Result<Survey> {

@@ -1,10 +1,11 @@
 //! Options that several commands share.
 
 use std::fs::{self, File};
-use std::io::{BufWriter, Write};
+use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use clap::Args;
+use graywire::Key;
 use graywire_console::page;
 use graywire_judge::{History, Report};
 use graywire_lab::{Cluster, KEY_VARIABLE, Launch, Program, Setup};
@@ -165,21 +166,12 @@ impl Site {
     }
 
     fn cluster(&self, list: &str) -> Result<Cluster, Failure> {
-        let read = |path: &Path| fs::read_to_string(path).map_err(Failure::file(path));
         let list = match list.strip_prefix('@') {
-            Some(path) => read(path.as_ref())?,
+            Some(path) => fs::read_to_string(path).map_err(Failure::file(path.as_ref()))?,
             None => list.to_owned(),
         };
         let names = list.split(|c: char| c == ',' || c.is_whitespace());
-        let secret = match &self.key_file {
-            Some(path) => read(path)?,
-            None => std::env::var(KEY_VARIABLE).unwrap_or_default(),
-        };
-        if secret.trim().is_empty() {
-            let problem =
-                format!("--machines needs one secret on all, in {KEY_VARIABLE} or --key-file");
-            return Err(Failure::input(problem));
-        }
+        let key = read_key("--machines", self.key_file.as_deref()).map_err(Failure::input)?;
         Ok(Cluster {
             machines: names
                 .filter(|name| !name.is_empty())
@@ -187,7 +179,23 @@ impl Site {
                 .collect(),
             machine: self.machine.unwrap_or(0),
             port: self.port,
-            key: graywire::derive_key(secret.trim()),
+            key,
         })
+    }
+}
+
+/// The key that `flag` needs, from `file` or else from the environment.
+pub fn read_key(flag: &str, file: Option<&Path>) -> io::Result<Key> {
+    let refuse = |why: String| io::Error::new(io::ErrorKind::InvalidInput, why);
+    let secret = match file {
+        Some(path) => fs::read_to_string(path)
+            .map_err(|error| refuse(format!("{}: {error}", path.display())))?,
+        None => std::env::var(KEY_VARIABLE).unwrap_or_default(),
+    };
+    match secret.trim() {
+        "" => Err(refuse(format!(
+            "{flag} needs the job's key, in {KEY_VARIABLE} or --key-file"
+        ))),
+        secret => Ok(graywire::derive_key(secret)),
     }
 }

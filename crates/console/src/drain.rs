@@ -1,9 +1,9 @@
 //! Takes access links out of service on an operator's word, and says so only once it is true.
 
 use std::io::{Error, ErrorKind, Result};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
-use graywire::control::{Job, Question};
+use graywire::control::{Job, Question, drain_version};
 use graywire_wire::Rank;
 
 use crate::survey::FOLLOW_UP;
@@ -22,11 +22,7 @@ pub fn order(job: &Job, names: &str, drained: bool) -> Result<String> {
     if drained {
         spare_a_path(&survey, &links)?;
     }
-    // Orders may be given on different machines, and only the wall clock ranks those.
-    let version = SystemTime::now()
-        .duration_since(UNIX_EPOCH)
-        .unwrap_or_default()
-        .as_micros() as u64;
+    let version = drain_version();
     let (witnesses, until) = (survey.witnesses(job), Instant::now() + PATIENCE);
     // One rank is told, and the news must spread to the others as any verdict does. If it does not,
     // that rank may be cut off, and the next is told.

@@ -1,7 +1,7 @@
 //! A group of ranks that make collective calls together.
 
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use graywire_engine::{Done, Event, GroupId, Request, Snapshot};
 use graywire_plan::{Layout, Member};
@@ -232,11 +232,7 @@ impl Communicator {
         if link >= self.layout().size() {
             return Err(Error::Invalid(format!("there is no link {link}")));
         }
-        // Orders may be given on different machines, and only the wall clock ranks those.
-        let version = SystemTime::now()
-            .duration_since(UNIX_EPOCH)
-            .unwrap_or_default();
-        let version = version.as_micros() as u64;
+        let version = crate::control::drain_version();
         self.driver()
             .command(|engine, now| engine.drain(now, link, drained, version))
     }

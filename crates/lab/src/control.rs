@@ -11,7 +11,7 @@ use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
+use graywire::control::local::{is_in_this_directory, is_same_user, names_after};
 use nix::unistd::geteuid;
 use serde::{Deserialize, Serialize};
 
@@ -41,10 +41,6 @@ pub type Answer = Result<String, String>;
 
 fn prefix() -> String {
     format!("graywire-lab/{}/", geteuid())
-}
-
-fn is_same_user(stream: &UnixStream) -> bool {
-    getsockopt(stream, PeerCredentials).is_ok_and(|peer| peer.uid() == geteuid().as_raw())
 }
 
 /// An agent's endpoint. It closes when dropped.
@@ -109,18 +105,15 @@ pub fn ask(job: Option<&str>, request: Request) -> Result<String, Error> {
 }
 
 fn choose(wanted: Option<&str>) -> Result<String, Error> {
-    let (sockets, prefix) = (std::fs::read("/proc/net/unix")?, prefix());
-    let sockets = String::from_utf8_lossy(&sockets);
-    let names = sockets
-        .lines()
-        .filter_map(|line| line.split_once(&format!("@{prefix}")));
-    let mut jobs: BTreeMap<&str, &str> = (names.filter_map(|(_, name)| name.split_once('/')))
+    let prefix = prefix();
+    let names = names_after(&prefix)?;
+    let mut jobs: BTreeMap<&str, &str> = names
+        .iter()
+        .filter_map(|name| name.split_once('/'))
         .filter(|&(job, pid)| wanted.is_none_or(|wanted| wanted == job || wanted == pid))
         .collect();
-    let directory_of = |pid: &str| std::fs::read_link(format!("/proc/{pid}/cwd")).ok();
-    let is_here = |pid: &str| directory_of(pid) == directory_of("self");
-    if jobs.values().any(|pid| is_here(pid)) {
-        jobs.retain(|_, pid| is_here(pid));
+    if jobs.values().any(is_in_this_directory) {
+        jobs.retain(|_, pid| is_in_this_directory(pid));
     }
     match Vec::from_iter(jobs).as_slice() {
         [(job, pid)] => Ok(format!("{prefix}{job}/{pid}")),

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::document::Keys;
 use crate::units::parse_rate;
-use crate::{Error, Limits, Link};
+use crate::{Error, Limits};
 
 const MAX_NICS: u32 = 64;
 const FRAME_BYTES: std::ops::RangeInclusive<usize> = 64..=32_768;
@@ -69,14 +69,6 @@ impl Fabric {
     pub fn layout(&self) -> Layout {
         let topology = self.topology;
         Layout::uniform(topology.servers, topology.nics, topology.servers_per_leaf)
-    }
-
-    /// `link`'s speed.
-    pub fn rate_of(&self, link: Link) -> Rate {
-        match link {
-            Link::Access(_) => self.nic_rate,
-            Link::Uplink { .. } => self.uplink_rate,
-        }
     }
 }
 

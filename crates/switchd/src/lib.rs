@@ -124,11 +124,6 @@ impl SwitchProcess {
         Ok(())
     }
 
-    /// Moves `port`'s neighbour, as when a rank restarts on a new socket.
-    pub fn set_neighbour(&mut self, port: u32, address: SocketAddr) -> Result<(), Error> {
-        self.order(Order::SetNeighbour(port, address))
-    }
-
     /// Freezes the process.
     pub fn pause(&mut self) -> Result<(), Error> {
         self.signal(Signal::STOP)

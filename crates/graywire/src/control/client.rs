@@ -225,8 +225,7 @@ fn choose(doors: Vec<Door>, wanted: Option<&str>) -> Result<(String, Vec<Door>),
             name == wanted || doors.iter().any(|it| it.pid.to_string() == wanted)
         });
     }
-    let directory_of = |pid: &str| std::fs::read_link(format!("/proc/{pid}/cwd")).ok();
-    let is_here = |doors: &[Door]| directory_of(&doors[0].pid.to_string()) == directory_of("self");
+    let is_here = |doors: &[Door]| super::local::is_in_this_directory(doors[0].pid);
     if jobs.values().any(|doors| is_here(doors)) {
         jobs.retain(|_, doors| is_here(doors));
     }

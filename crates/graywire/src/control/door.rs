@@ -10,8 +10,10 @@ use std::os::unix::net::{self as unix, UnixListener, UnixStream};
 use std::time::Duration;
 
 use graywire_wire::{Key, Rank};
-use nix::sys::socket::{self, AddressFamily, SockFlag, SockType, UnixAddr, getsockopt, sockopt};
+use nix::sys::socket::{self, AddressFamily, SockFlag, SockType, UnixAddr};
 use nix::unistd::geteuid;
+
+use super::local::{is_same_user, names_after};
 
 /// A socket's name has room for 107 bytes.
 const MAX_NAME_LETTERS: usize = 16;
@@ -41,16 +43,11 @@ fn prefix() -> String {
     format!("gw-job/{}/", geteuid())
 }
 
-fn is_same_user(stream: &UnixStream) -> bool {
-    getsockopt(stream, sockopt::PeerCredentials).is_ok_and(|peer| peer.uid() == geteuid().as_raw())
-}
-
 impl Door {
     /// This user's doors on this machine.
     pub fn all() -> io::Result<Vec<Self>> {
-        let (sockets, prefix) = (std::fs::read("/proc/net/unix")?, format!("@{}", prefix()));
-        let parse = |line: &str| {
-            let mut fields = line.split_once(&prefix)?.1.split('/');
+        let parse = |name: &String| {
+            let mut fields = name.split('/');
             Some(Self {
                 job: fields.next()?.into(),
                 mark: fields.next()?.parse().ok()?,
@@ -59,10 +56,7 @@ impl Door {
                 address: fields.next()?.parse().ok()?,
             })
         };
-        let mut doors: Vec<_> = String::from_utf8_lossy(&sockets)
-            .lines()
-            .filter_map(parse)
-            .collect();
+        let mut doors: Vec<_> = names_after(&prefix())?.iter().filter_map(parse).collect();
         doors.sort();
         doors.dedup();
         Ok(doors)

@@ -13,11 +13,12 @@
 mod client;
 mod door;
 mod endpoint;
+pub mod local;
 mod packet;
 pub(crate) mod rank;
 
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use graywire_engine::{Cause, Snapshot};
 use graywire_wire::{Rank, Time, Topology, Verdict};
@@ -28,6 +29,13 @@ pub use endpoint::{Endpoint, Post};
 
 /// Tells a rank the address of its machine's [`Question::Switches`] endpoint.
 pub const MONITOR_VARIABLE: &str = "GRAYWIRE_MONITOR";
+
+/// The version for a [`Question::Drain`] that is ordered now. Orders may be given on different
+/// machines, and only the wall clock ranks those.
+pub fn drain_version() -> u64 {
+    let since_epoch = SystemTime::now().duration_since(UNIX_EPOCH);
+    since_epoch.unwrap_or_default().as_micros() as u64
+}
 
 /// What an operator may ask. To ask again changes nothing, so neither does a replay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

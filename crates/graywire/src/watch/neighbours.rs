@@ -19,6 +19,7 @@ use graywire_wire::{Key, Rank};
 use nix::errno::Errno;
 use nix::sys::socket::{self, ControlMessage, ControlMessageOwned, MsgFlags, sockopt};
 
+use crate::control::local::is_same_user;
 use crate::driver::{Inbox, Input};
 use crate::fork::Unshared;
 use crate::join::Process;
@@ -58,12 +59,6 @@ fn name(key: &Key, process: Process) -> String {
 
 fn proof(key: &Key, from: Process, to: Process) -> u64 {
     key.tag("offer", &[&from.to_bytes(), &to.to_bytes()])
-}
-
-/// An abstract socket has no permissions, so each end checks the other's user.
-fn is_same_user(socket: &UnixStream) -> bool {
-    let other = socket::getsockopt(socket, sockopt::PeerCredentials);
-    other.is_ok_and(|other| other.uid() == nix::unistd::geteuid().as_raw())
 }
 
 impl Door {
