@@ -16,7 +16,7 @@ fn answer(rank: Rank, question: Question) -> Option<Vec<u8>> {
     let vitals = Vitals {
         rank,
         size: RANKS,
-        host: format!("node{}", rank / 8),
+        host: format!("host{}", rank / 8),
         pid: 0,
         interface: None,
         monitor: None,

@@ -9,6 +9,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use graywire::Snapshot;
+use graywire::control::Vitals;
 use graywire_scenario::Link;
 use tiny_http::{Header, Response, Server};
 
@@ -16,7 +17,7 @@ use crate::{Status, Survey};
 
 type Count<T> = (&'static str, &'static str, fn(&T) -> u64);
 
-const PORT_COUNTERS: [Count<Snapshot>; 8] = [
+const NIC_COUNTERS: [Count<Snapshot>; 8] = [
     ("sent_bytes", "Payload sent for the first time.", |it| {
         it.transport.bytes_sent
     }),
@@ -92,6 +93,9 @@ impl Families {
             "",
             status.failures as f64,
         );
+    }
+
+    fn troubled_ranks(&mut self, status: &Status) {
         let lists = [
             ("exited", &status.exited),
             ("silent", &status.silent),
@@ -114,6 +118,9 @@ impl Families {
                 1.0,
             );
         }
+    }
+
+    fn sickness(&mut self, status: &Status) {
         for switch in &status.sick_switches {
             let labels = format!(r#"switch="{}""#, switch.switch);
             self.add(
@@ -193,32 +200,36 @@ impl Families {
                 );
             }
             for vitals in answers {
-                let Some(snapshot) = &vitals.snapshot else {
-                    continue;
-                };
-                let labels = format!(r#"{labels},link="{}""#, survey.link_name(vitals.rank));
-                for (name, help, count) in PORT_COUNTERS {
-                    self.add(
-                        &format!("nic_{name}_total"),
-                        help,
-                        &labels,
-                        count(snapshot) as f64,
-                    );
-                }
-                self.add(
-                    "nic_reroutes_total",
-                    "Times that its link left service.",
-                    &labels,
-                    vitals.tally.reroutes as f64,
-                );
-                self.add(
-                    "nic_fencings_total",
-                    "Times that its rank was fenced.",
-                    &labels,
-                    vitals.tally.fencings as f64,
-                );
+                self.nic(&labels, &survey.link_name(vitals.rank), vitals);
             }
         }
+    }
+
+    fn nic(&mut self, server_labels: &str, link: &str, vitals: &Vitals) {
+        let Some(snapshot) = &vitals.snapshot else {
+            return;
+        };
+        let labels = format!(r#"{server_labels},link="{link}""#);
+        for (name, help, count) in NIC_COUNTERS {
+            self.add(
+                &format!("nic_{name}_total"),
+                help,
+                &labels,
+                count(snapshot) as f64,
+            );
+        }
+        self.add(
+            "nic_reroutes_total",
+            "Times that its link left service.",
+            &labels,
+            vitals.tally.reroutes as f64,
+        );
+        self.add(
+            "nic_fencings_total",
+            "Times that its rank was fenced.",
+            &labels,
+            vitals.tally.fencings as f64,
+        );
     }
 
     /// A switch's counters have 32 bits, and Prometheus takes a wrap for a restart.
@@ -276,7 +287,10 @@ pub fn expose(survey: Option<&Survey>) -> String {
         survey.is_some().into(),
     );
     if let Some(survey) = survey {
-        families.job(&Status::of(survey));
+        let status = Status::of(survey);
+        families.job(&status);
+        families.troubled_ranks(&status);
+        families.sickness(&status);
         families.servers(survey);
         families.switches(survey);
     }

@@ -58,7 +58,7 @@ fn survey(late: Rank, wait: Duration) -> Survey {
         let answer = Vitals {
             rank,
             size: 4096,
-            host: format!("node{}", rank / 8),
+            host: format!("host{}", rank / 8),
             pid: 1,
             interface: None,
             monitor: None,
@@ -118,7 +118,7 @@ fn the_problems_of_4096_ranks_fit_one_screen_the_gravest_first() {
     let text = status.text().to_string();
     assert!(text.lines().count() <= 24, "{text}");
     assert!(
-        text.contains("server 5 (node5) NIC 3, rank 43, leaf3 port 5"),
+        text.contains("server 5 (host5) NIC 3, rank 43, leaf3 port 5"),
         "{text}"
     );
     assert!(
