@@ -7,7 +7,7 @@ eight ranks; in "16 x 1" every byte crosses a socket.
 ## Where it stands
 
 A quiet virtual machine with 32 AMD EPYC cores. Each cell is the median of the three rounds' medians,
-with the worst round in brackets.
+with the worst round in brackets. The heartbeat was then 40 ms, and has since gone back to 25.
 
 | | 64 MiB, ms | 4 KiB, µs |
 |---|---|---|

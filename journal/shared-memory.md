@@ -18,7 +18,7 @@ user, and gone when the job is.
 
 Each file is a sparse memfd, passed over an abstract Unix socket, so no name is ever left behind.
 Neighbours get a read-only descriptor. Inputs were at first all copied into it too;
-[engine.md](engine.md) tells how large ones came to be read in place.
+large ones are now read in place, as `crates/engine/src/group/offer.rs` explains.
 
 ## Decisions inside that
 

@@ -38,7 +38,7 @@ def main(size_bytes: int, warmup: int, timed: int) -> None:
     warm_batches, samples_us, wrong = -(-warmup // batch), [], 0
     for index in range(warm_batches - (-timed // batch)):
         shifts = [-call * CALL_STRIDE for call in range(index * batch, (index + 1) * batch)]
-        for tensor, shift in zip(tensors, shifts):
+        for tensor, shift in zip(tensors, shifts, strict=True):
             fresh = np.roll(terms[rank], shift)
             for period in periods(tensor.numpy()):
                 period[:] = fresh[: len(period)]
@@ -48,7 +48,7 @@ def main(size_bytes: int, warmup: int, timed: int) -> None:
             dist.all_reduce(tensor)
         samples_us.append((time.perf_counter() - start) * 1e6 / batch)
         dist.barrier()
-        for tensor, shift in zip(tensors, shifts):
+        for tensor, shift in zip(tensors, shifts, strict=True):
             expected, allowed = np.roll(truth, shift), np.roll(slack, shift)
             for period in periods(tensor.numpy()):
                 count = len(period)
