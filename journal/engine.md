@@ -27,13 +27,14 @@ These were compared on paper; only the third was built.
   about to copy it out as a committed result. So a relayed result is copied once, on the detour only.
 - **Feeding is gated on the author's unacknowledged bytes, not on a NIC's queue.** A rank whose own link is
   out would otherwise starve behind peers that refill their own NICs first.
-- **A detour changes only the sick end of the path.** Healthy servers keep sending lane 3 from NIC 3, through
-  a spine, to the weak server's other seven in turn, so their own NICs stay evenly loaded with no feedback.
-  Where rails do not reach each other, both ends move to another rail.
+- **A detour takes a whole rail.** At first it changed only the sick end of the path: healthy servers kept
+  sending lane 3 from NIC 3, through a spine, to the weak server's other seven in turn, so that their own NICs
+  stayed evenly loaded. Now both ends move, since a rail is the shortest way round and its flows are already up
+  to speed.
 
 ## Re-planning cannot ride on the commit
 
-The starting design has the health map ride on the commit. But collectives overlap: when commit *n* arrives,
+Our first sketch had the health map ride on the commit. But collectives overlap: when commit *n* arrives,
 a rank may have planned *n + 6* already. Applying the map from *n + W*, for a window *W*, is safe but late:
 with 77 buckets in flight and steps of 7, it is eleven steps. So the root sends *hold*, learns how far anyone
 has got, and names that number. It costs one round trip of the vote tree, usually during compute, and the

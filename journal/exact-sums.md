@@ -3,7 +3,7 @@
 ## The problem
 
 A float sum must be the true sum rounded once, whatever tree computed it, so a partial sum may lose
-nothing. The starting design sent partials at double width with a list of residuals. Links are the
+nothing. Our first sketch sent partials at double width with a list of residuals. Links are the
 bottleneck, and half of an all-reduce's bytes are partials, so double width costs 1.5x the time before
 anything else goes wrong. It also has cliffs: bf16 in f32 needs a residual for most elements at 4,096
 ranks, and f64 has no wider type at all.

@@ -7,7 +7,7 @@ If one returns OK and updates its weights while another raises an error and retr
 and nobody is told. So: never OK on one rank and Failed on another, an answer by the deadline, and no
 consensus round on a healthy step.
 
-## The starting design
+## The first design, on paper
 
 Servers vote by compare-and-swap on a word in shared memory. On trouble, one server writes a write-once
 record, "committed through n". A live server that is behind the record fetches the result from a peer, and

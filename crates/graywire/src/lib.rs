@@ -16,7 +16,8 @@
 //! ```
 //!
 //! The protocol is [`graywire_engine::Engine`], which does no I/O. This crate gives it a clock, a
-//! socket, shared memory and the store, and runs it on a thread of its own.
+//! socket, shared memory and the store, and runs it on a thread of its own. `docs/library.md` lists the
+//! environment variables and the footguns.
 
 mod buffers;
 mod clock;
@@ -53,3 +54,8 @@ pub use graywire_sum::{Dtype, Op, SumMode};
 pub use graywire_transport::Recovery;
 pub use graywire_wire::{Key, Rank, Time};
 pub use half::{bf16, f16};
+
+/// Has the guide's example compiled with the tests.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/library.md")]
+struct Guide;

@@ -1,21 +1,6 @@
 //! What a rank must be told, in code or through its environment.
 //!
-//! | Variable | Meaning |
-//! |---|---|
-//! | `RANK`, `WORLD_SIZE`, `LOCAL_RANK` | As torchrun sets them. Slurm's and Open MPI's names work too |
-//! | `MASTER_ADDR`, `MASTER_PORT` | Rank 0's host, and the launcher's port there |
-//! | `GRAYWIRE_KEY` | The job's secret: any text, fresh for each job. Required across machines |
-//! | `GRAYWIRE_JOB` | Tells apart one machine's jobs that have no key and the same port. Slurm's and Open MPI's job names serve too |
-//! | `GRAYWIRE_STORE` | `HOST:PORT` or `etcd://HOST:PORT,...`. Without it the master's ranks serve an embedded store |
-//! | `GRAYWIRE_INTERFACES` | Interface names or addresses, dealt to the ranks of a server in turn |
-//! | `GRAYWIRE_SERVER` | Ranks with the same value share memory. By default, those of one machine do |
-//! | `GRAYWIRE_DEADLINE`, `GRAYWIRE_JOIN_TIMEOUT` | In seconds |
-//! | `GRAYWIRE_SUM` | `exact` or `ordered` |
-//! | `GRAYWIRE_SCHEDULE`, `_STRIPING`, `_TRANSPORT`, `_DETECTION`, `_DETOUR`, `_AUTHENTICATE_DATA` | The fields of [`Policy`] |
-//! | `GRAYWIRE_MTU` | The largest packet to send, if less than the interface's |
-//! | `GRAYWIRE_LOG` | `text`, `json` or `off`: the lines on standard error for verdicts, re-plans and failures |
-//! | `GRAYWIRE_FLIGHTS` | The directory for flight records, or `off` |
-//! | `GRAYWIRE_FABRIC` | An [`Attachment`], as JSON. Without it the job runs in direct mode |
+//! `docs/library.md` lists the variables.
 
 use std::net::SocketAddr;
 use std::os::fd::RawFd;

@@ -1,0 +1,20 @@
+# Journal
+
+One file for each key decision: the problem, the options and their figures, what failed, and why one was
+chosen. A figure is as it was measured then, on the code of that time.
+
+- [detector.md](detector.md): how a switch tells a gray link from a busy one, and when it trusts it again.
+- [host-detector.md](host-detector.md): the same from hosts alone, which see only whole paths.
+- [memory-cap.md](memory-cap.md): having the kernel hold a switch to 32 KB.
+- [transport.md](transport.md): streams with no handshake, finding losses, and sharing a receiver's link.
+- [schedules.md](schedules.md): trees and rings, and giving a weak server less to move.
+- [exact-sums.md](exact-sums.md): rounding once, without doubling the bytes on the wire.
+- [engine.md](engine.md): ranks that share memory and NICs, and survive each other's deaths.
+- [shared-memory.md](shared-memory.md): what a collective costs on one machine, and what made it cheaper.
+- [outcome-protocol.md](outcome-protocol.md): one outcome for each step, with no store on a healthy step's path.
+- [store.md](store.md): one write-once log, on etcd or embedded.
+- [pytorch.md](pytorch.md): what kind of backend, and recovering several groups at once.
+- [operator.md](operator.md): naming the culprit while the job is stuck.
+- [link-carrier.md](link-carrier.md): emulated links that keep exact time over UDP.
+- [lab.md](lab.md): running the fabric as real processes, on one machine or many.
+- [baseline.md](baseline.md): the first version that ran end to end, and its figures.
