@@ -1,5 +1,6 @@
 """The checks of links and switches: P3, P4, P5, and what listens."""
 
+import math
 import statistics
 
 from record import Record
@@ -22,7 +23,8 @@ def check(record: Record, collectives: dict, faults: list[dict], verdict: Verdic
         gray = [fault for fault in faults if "link" in fault]
         for fault in gray:
             reroute(record, fault, verdict)
-            slowdown(record, collectives, fault, verdict)
+        if record.job.get("timed"):
+            slowdowns(collectives, gray, verdict)
         needless_reroutes(record, gray, faults, verdict)
 
 
@@ -57,39 +59,27 @@ def reroute(record: Record, fault: dict, verdict: Verdict) -> None:
         verdict.judge("P3 rerouted in 200 ms", took_s <= REROUTE_S, story, stalled)
 
 
-def slowdown(record: Record, collectives: dict, fault: dict, verdict: Verdict) -> None:
-    """The median communication time from 200 ms after the onset, over that before the first fault."""
+def slowdowns(collectives: dict, gray: list[dict], verdict: Verdict) -> None:
+    """The median communication time from 200 ms after each onset, over that just before it."""
     spans = [
         (max(call["began"] for call in calls), max(call["at"] for call in calls))
         for calls in collectives.values()
         if "spec" in calls[0] and all(call["outcome"] == "ok" for call in calls)
     ]
-    first = min(line["at"] for line in record.of("fault"))
-    clean = [(start, end) for start, end in sorted(spans)[2:] if end < first]
-    gray = [
-        (start, end)
-        for start, end in spans
-        if start > fault["struck"] + REROUTE_S and end < fault["until"]
-    ]
-    if not record.job.get("timed"):
-        return
-    if not clean or not gray:
-        return verdict.judge("P3 then within 15%", False, f"no step during {fault['name']}")
-    before, after = (
-        statistics.median(end - start for start, end in each) for each in (clean, gray)
-    )
-    stalled_s = statistics.median(verdict.stalled_s(*span) for span in gray)
-    story = (
-        f"{fault['name']}: {before * 1e3:.0f} ms, then {after * 1e3:.0f} ms over {len(gray)} steps"
-    )
-    verdict.judge(
-        "P3 then within 15%",
-        after <= before * SLOWDOWN,
-        story,
-        after - stalled_s <= before * SLOWDOWN,
-    )
-    verdict.figures["communication time over the fault-free"].append(after / before)
-    verdict.figures["fault-free communication, ms"].append(before * 1e3)
+
+    def median_s(since: float, until: float) -> float:
+        within = [end - start for start, end in spans if start > since and end < until]
+        return statistics.median(within or [math.nan])
+
+    clean = [median_s(fault["clean_since"], fault["at"]) for fault in gray]
+    for fault, before in zip(gray, clean, strict=True):
+        after = median_s(fault["struck"] + REROUTE_S, fault["until"])
+        story = f"{fault['name']}: {before * 1e3:.0f} ms, then {after * 1e3:.0f} ms"
+        # If fault-free steps themselves differ by more than is allowed, the machine cannot show 15%.
+        unsteady = max(clean) > min(clean) * SLOWDOWN and not after > max(clean) * SLOWDOWN
+        verdict.judge("P3 then within 15%", after <= before * SLOWDOWN, story, unsteady)
+        verdict.figures["communication time over the fault-free"].append(after / before)
+        verdict.figures["fault-free communication, ms"].append(before * 1e3)
 
 
 def needless_reroutes(

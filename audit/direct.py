@@ -294,3 +294,27 @@ def storm(harness: Harness, share: float) -> None:
         time.sleep(draw.expovariate(3))
     harness.await_progress("the storm")
     cluster.ranks.finish()
+
+
+def embedded(harness: Harness, share: float) -> None:
+    """Direct mode with nothing set up: the store starts by itself, and rank 0 is among the victims."""
+    variables = {
+        "MASTER_ADDR": "127.0.0.1",
+        "MASTER_PORT": "29500",
+        "GRAYWIRE_KEY": secrets.token_hex(16),
+    }
+    ranks = Ranks(harness, 2, variables, {rank: [] for rank in range(harness.job["size"])})
+    episodes = [
+        partial(
+            ranks.strike,
+            kind,
+            [rank],
+            deadlines * harness.job["deadline_s"],
+            "rank",
+            store=rank == 0,
+        )
+        for kind, deadlines in (("kill", 0.2), ("pause", 1.3))
+        for rank in (0, 1, 4)
+    ]
+    harness.play(episodes, share)
+    ranks.finish()

@@ -99,9 +99,9 @@ def forget_faults(record: Record) -> None:
 def slow_gray_steps(record: Record) -> None:
     if not record.job.get("timed"):
         raise LookupError
-    first = min(line["at"] for line in record.of("fault"))
+    onset = record.of("fault")[0]["at"]
     for end in record.of("return"):
-        end["at"] += 0.3 * (end["at"] - end["began"]) * (end["began"] > first)
+        end["at"] += 0.5 * (onset < end["began"] < onset + 2.5)
 
 
 def leave_links(record: Record) -> None:

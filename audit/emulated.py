@@ -7,6 +7,7 @@ from functools import partial
 from pathlib import Path
 
 from harness import CLIENT, Harness
+from record import now
 from stranger import Stranger
 
 GRAYWIRE = os.environ.get("GRAYWIRE", "graywire")
@@ -168,16 +169,17 @@ def gray_links(harness: Harness, share: float) -> None:
         harness, 4 if harness.job["timed"] else 3, 8 if harness.job["timed"] else 2, "100Mbit"
     )
     harness.await_progress("the start", 60)
-    time.sleep(4)
 
     def episode(rate: float, direction: str, idle: bool) -> None:
         target, link = fabric.link()
         name = f"{rate:.1%} {direction}, {'idle' if idle else 'busy'}"
+        clean_since = now()
+        time.sleep(1.8)
         if idle:
             (harness.folder / "idle").touch()
             time.sleep(0.7)
         strike = partial(fabric.apply, target, f"loss rate={rate} direction={direction}")
-        with harness.fault("link", name, strike, link=link, promised=True):
+        with harness.fault("link", name, strike, link=link, promised=True, clean_since=clean_since):
             time.sleep(0.5)
             (harness.folder / "idle").unlink(missing_ok=True)
             time.sleep(2)

@@ -30,6 +30,7 @@ TRIALS = {
     "processes": (emulated.processes, EMULATED | {"size": 9}),
     "processes-ring": (partial(emulated.processes, schedule="ring"), EMULATED | {"sum": "ordered"}),
     "direct": (direct.processes, {}),
+    "embedded": (direct.embedded, {}),
     "storm": (direct.storm, {}),
     "congestion": (emulated.congestion, EMULATED | STEADY),
     "replay": (partial(emulated.hostile, how="replay"), EMULATED | STEADY),
@@ -42,7 +43,7 @@ TRIALS = {
 }
 # The trials of a wave run side by side. The last wave measures time, and has the machine to itself.
 WAVES = [
-    ["network", "processes", "processes-ring", "direct"],
+    ["network", "processes", "processes-ring", "direct", "embedded"],
     ["network-ordered", "storm", "congestion", "replay", "junk", "direct-links"],
     ["gray-links"],
 ]
