@@ -165,7 +165,7 @@ class Checker:
         if done and not self.job.get(
             "durable"
         ):  # Elsewhere, clocks differ and a power loss takes lines.
-            size = len(done[0]["spec"]["members"]) if "spec" in done[0] else self.job["size"]
+            size = len(done[0]["spec"]["members"]) if "spec" in done[0] else len(done[0]["nonces"])
             last = max(call.get("began", call["announced"]) for call in calls)
             whole = len({call["rank"] for call in calls}) == size == len(calls)
             first = min(call["at"] for call in done)
@@ -322,9 +322,10 @@ class Checker:
                 "the job recovers", line["recovered"], f"stuck after {line['after']}"
             )
         ended = {line["rank"] for line in self.record.of("end")}
-        self.verdict.judge(
-            "the job recovers", len(ended) == self.job["size"], f"only {ended} ended"
-        )
+        size = self.job.get("final_size", self.job["size"])
+        for line in self.record.of("shrunk"):
+            self.verdict.judge("a job shrinks when asked", line["size"] == size, str(line))
+        self.verdict.judge("the job recovers", len(ended) == size, f"only {ended} ended")
         for line in self.record.of("crash"):
             self.verdict.judge(
                 "no error but the documented ones", False, f"{line['life']}: {line['text']}"

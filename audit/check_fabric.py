@@ -77,6 +77,7 @@ def slowdowns(collectives: dict, gray: list[dict], verdict: Verdict) -> None:
         story = f"{fault['name']}: {before * 1e3:.0f} ms, then {after * 1e3:.0f} ms"
         # If fault-free steps themselves differ by more than is allowed, the machine cannot show 15%.
         unsteady = max(clean) > min(clean) * SLOWDOWN and not after > max(clean) * SLOWDOWN
+        unsteady |= any(map(math.isnan, clean))  # Not one fault-free step fitted in its window.
         verdict.judge("P3 then within 15%", after <= before * SLOWDOWN, story, unsteady)
         verdict.figures["communication time over the fault-free"].append(after / before)
         verdict.figures["fault-free communication, ms"].append(before * 1e3)

@@ -78,6 +78,8 @@ class Client:
                 self.log.write("end", status=self.comm.status())
                 return self.comm.close()
             if roll is None or not self.take_step(roll):
+                if (self.folder / "shrink").exists():
+                    return self.end_without_last_server()
                 self.recover()
             for number, buffers in self.given_back:
                 self.log.write("recheck", call=number, after=workload.digest(buffers))
@@ -94,6 +96,15 @@ class Client:
                 return self.joined()
             except (graywire.TimedOut, graywire.StepFailed, graywire.Fenced) as error:
                 self.log.write("unrecovered", text=repr(error))
+
+    def end_without_last_server(self) -> None:
+        self.comm = self.comm.shrink([self.comm.servers[-1]])
+        self.job["size"], self.epoch = self.comm.size, -1
+        self.subgroup = {"state": ABSENT, "name": 0}
+        self.log.write("shrunk", size=self.comm.size)
+        roll = self.roll_call()
+        if roll is not None and self.take_step(roll):
+            self.log.write("end")
 
     def watch_links(self) -> None:
         known: list[int] = []

@@ -91,7 +91,7 @@ class Ranks:
         return self.harness.spawn(f"rank{rank}", command, **variables)
 
     def restart_the_dead(self) -> None:
-        for rank, process in self.processes.items():
+        for rank, process in list(self.processes.items()):
             if rank not in self.held and process.poll() not in (None, 0) and not self.harness.over:
                 self.processes[rank] = self.start(rank)
 
@@ -297,7 +297,10 @@ def storm(harness: Harness, share: float) -> None:
 
 
 def embedded(harness: Harness, share: float) -> None:
-    """Direct mode with nothing set up: the store starts by itself, and rank 0 is among the victims."""
+    """Direct mode with nothing set up: the store starts by itself, and rank 0 is among the victims.
+
+    In the end the last server dies for good, and the others go on without it.
+    """
     variables = {
         "MASTER_ADDR": "127.0.0.1",
         "MASTER_PORT": "29500",
@@ -305,16 +308,14 @@ def embedded(harness: Harness, share: float) -> None:
     }
     ranks = Ranks(harness, 2, variables, {rank: [] for rank in range(harness.job["size"])})
     episodes = [
-        partial(
-            ranks.strike,
-            kind,
-            [rank],
-            deadlines * harness.job["deadline_s"],
-            "rank",
-            store=rank == 0,
-        )
+        partial(ranks.strike, kind, [rank], deadlines * harness.job["deadline_s"], "rank")
         for kind, deadlines in (("kill", 0.2), ("pause", 1.3))
         for rank in (0, 1, 4)
     ]
     harness.play(episodes, share)
-    ranks.finish()
+    (harness.folder / "shrink").touch()
+    lost = [ranks.processes.pop(rank) for rank in (4, 5)]
+    with harness.fault(
+        "kill", "kill server, and shrink", lambda: [one.kill() for one in lost], ranks=[4, 5]
+    ):
+        harness.wait(ranks.have_ended, "a shrink")

@@ -52,7 +52,10 @@ def flip_last_bit(_: workload.Data, array: np.ndarray) -> None:
 
 
 def add_one_twice(data: workload.Data, array: np.ndarray) -> None:
-    sums = [oracle.float_sum("f32", [*column, column[0]]) for column in data.table.T.tolist()]
+    sums = [
+        oracle.reduce(data.call.dtype, "sum", [*column, column[0]])
+        for column in data.table.T.tolist()
+    ]
     array[:] = np.array(sums, data.word)[data.columns]
 
 

@@ -30,7 +30,7 @@ TRIALS = {
     "processes": (emulated.processes, EMULATED | {"size": 9}),
     "processes-ring": (partial(emulated.processes, schedule="ring"), EMULATED | {"sum": "ordered"}),
     "direct": (direct.processes, {}),
-    "embedded": (direct.embedded, {}),
+    "embedded": (direct.embedded, {"final_size": 4}),
     "storm": (direct.storm, {}),
     "congestion": (emulated.congestion, EMULATED | STEADY),
     "replay": (partial(emulated.hostile, how="replay"), EMULATED | STEADY),
