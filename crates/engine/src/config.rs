@@ -90,6 +90,8 @@ pub struct Network {
     pub queue_bytes: usize,
     /// Whether NICs at different places in their servers can be relied on to reach each other.
     pub cross_rail: bool,
+    /// Whether the uplinks are known to carry all that the NICs can.
+    pub non_blocking: bool,
     /// 1, except in a scale model, where each byte stands for this many and limits shrink to suit.
     pub scale: usize,
 }

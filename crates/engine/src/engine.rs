@@ -239,7 +239,9 @@ impl Engine {
         }
         if std::mem::take(&mut links.changed) && self.config.policy.detour == Detour::Spread {
             let weak = links.health.weak_servers();
-            groups.values_mut().for_each(|group| group.set_weak(&weak));
+            groups
+                .values_mut()
+                .for_each(|group| group.set_weak(&weak, links.health.excluded()));
         }
 
         self.has_work = false;

@@ -6,6 +6,8 @@
 //! undivided chunk goes to one side or the other by turns, which balances a run of collectives.
 
 use crate::Shape;
+use crate::direct::shifted;
+use crate::lanes::Lanes;
 use crate::shares::{Shares, Span, even_part, golden};
 use crate::tree::{Grid, Pick};
 
@@ -59,6 +61,8 @@ pub(crate) struct Cut<'a> {
     variants: &'a Shares,
     /// The chunks in a cell: one for each variant, or one in all.
     parts: usize,
+    /// The fewest elements that are worth a chunk.
+    small: usize,
 }
 
 impl<'a> Cut<'a> {
@@ -90,6 +94,7 @@ impl<'a> Cut<'a> {
             cells,
             variants: &grid.variants,
             parts,
+            small: sizes.small,
         }
     }
 
@@ -115,6 +120,19 @@ impl<'a> Cut<'a> {
                 },
                 pick,
             ))
+        })
+    }
+
+    /// Puts `chunk` in one of `lanes`, in enough slices for all that lane's couriers to have some.
+    pub fn deal(&self, chunk: Chunk, lanes: &Lanes) -> impl Iterator<Item = Chunk> {
+        let (lane, Span { start, end }) = (lanes.nth(chunk.lane), chunk.span);
+        let wanted = lanes.couriers(lane).div_ceil(self.rounds * self.parts);
+        let slices = wanted.min((end - start) / self.small).max(1);
+        let first_id = chunk.id * lanes.most_couriers();
+        (0..slices).map(move |index| Chunk {
+            id: first_id + index,
+            lane,
+            span: shifted(even_part(end - start, slices, index), start),
         })
     }
 

@@ -9,6 +9,8 @@
 //! |---|---|
 //! | `forest`, `ring` | Which trees are there? |
 //! | `balance` | How much of the buffer should each carry? |
+//! | `bundled` | How does one level keep the order of two? |
+//! | `lanes` | What if a lane has no link? |
 //! | `cut` | Which elements go along which? |
 //! | `writer` | What does one member do for one chunk? |
 //! | `direct` | What about data that is neither summed nor spread? |
@@ -17,9 +19,11 @@
 //! the operations that IEEE 754 defines exactly, which give the same bits on every machine.
 
 mod balance;
+mod bundled;
 mod cut;
 mod direct;
 mod forest;
+mod lanes;
 mod layout;
 mod planner;
 mod ring;
@@ -38,7 +42,8 @@ pub use task::{Action, Input, Pace, Task};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Schedule {
-    /// As `Tree`, but a small collective on few servers ignores the leaf groups to halve its hops.
+    /// As `Tree`, but few servers ignore the leaf groups and halve their hops if the collective is
+    /// small, or if some are weak and the uplinks have room.
     #[default]
     Auto,
     /// Every tree is a path round the servers.
@@ -99,6 +104,10 @@ pub struct Options {
     pub schedule: Schedule,
     /// The size of piece to aim for.
     pub piece_bytes: usize,
+    /// How much a member has in flight at once.
+    pub window_bytes: usize,
+    /// Whether the uplinks could carry all that the NICs can.
+    pub non_blocking: bool,
 }
 
 /// A server that has lost some of its bandwidth.
@@ -108,4 +117,6 @@ pub struct Weak {
     pub server: u32,
     /// What is left, in thousandths; at least 1.
     pub permille: u16,
+    /// Bit `n` is set if its member `n` has no link of its own to use.
+    pub lanes_out: u64,
 }

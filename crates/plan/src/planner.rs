@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use smallvec::smallvec;
 
+use crate::bundled::Bundled;
 use crate::cut::{Chunk, Cut, Sizes};
 use crate::direct::shifted;
 use crate::forest::Forest;
+use crate::lanes::Lanes;
 use crate::ring::Ring;
 use crate::shares::golden;
 use crate::tree::{Node, Pick, Trees};
@@ -16,6 +18,12 @@ use crate::{Collective, Layout, Member, Options, Schedule, Shape, Task, Weak};
 
 /// The most servers that one owner hears from within a group; larger groups are split.
 const LARGEST_GROUP: usize = 64;
+
+/// The most servers for which one level is better than two once some are weak.
+const LARGEST_FLAT_JOB: usize = 32;
+
+/// A server with less than this is relieved even in a ring that is all hops and no pipeline.
+const SLIGHTLY_WEAK_PERMILLE: u16 = 875;
 
 /// The most families of trees that a planner remembers.
 const CACHED_FAMILIES: usize = 16;
@@ -29,6 +37,8 @@ pub struct Planner {
     options: Options,
     /// The most members that any server has.
     lanes: usize,
+    /// Those that an all-reduce uses.
+    open_lanes: Lanes,
     /// Each server's bandwidth.
     permille: Vec<u16>,
     cache: BTreeMap<Family, Arc<dyn Trees>>,
@@ -46,8 +56,12 @@ struct Family {
 enum Form {
     TwoLevel,
     OneLevel,
+    /// One level that adds in the order of two.
+    Bundled,
     Ring,
-    /// A ring that takes no account of health.
+    /// A ring whose servers take turns as if all were healthy.
+    EvenRing,
+    /// The same with no turns and no change of lanes, whose order of summation never changes.
     PlainRing,
 }
 
@@ -66,6 +80,7 @@ impl Planner {
         };
         let permille = (0..layout.servers()).map(bandwidth).collect();
         Self {
+            open_lanes: Lanes::new(lanes, &layout, weak),
             layout,
             options,
             lanes,
@@ -102,25 +117,23 @@ impl Planner {
         let form = self.form(shape, sizes);
         let trees = self.trees(form, shape, None);
         // In a ring the owner decides the order of the sum, so a fixed order cannot take turns.
-        let turn = if form == Form::PlainRing {
-            0
-        } else {
-            shape.turn
+        let plain = Lanes::plain(self.lanes);
+        let (turn, lanes) = match form {
+            Form::PlainRing => (0, &plain),
+            _ => (shape.turn, &self.open_lanes),
         };
-        let cut = Cut::new(shape.elements, self.lanes, trees.grid(), sizes);
-        let first_lane = if cut.leaves_idle(self.lanes) {
-            turn as usize % self.lanes
+        let cut = Cut::new(shape.elements, lanes.count(), trees.grid(), sizes);
+        let first_lane = if cut.leaves_idle(lanes.count()) {
+            turn as usize % lanes.count()
         } else {
             0
         };
         let server = writer.server;
         for (chunk, pick) in cut.chunks(trees.home(server), turn, first_lane) {
-            writer.sum(
-                &chunk,
-                || trees.node(server, pick),
-                Audience::All,
-                chunk.span.start,
-            );
+            for chunk in cut.deal(chunk, lanes) {
+                let keep = chunk.span.start;
+                writer.sum(&chunk, || trees.node(server, pick), Audience::All, keep);
+            }
         }
     }
 
@@ -136,8 +149,8 @@ impl Planner {
                 trees.node_toward(server, apex, pick.owner)
             } else if server == apex {
                 Node {
-                    parent: None,
                     folds: smallvec![vec![trees.root(pick), apex]],
+                    ..Node::default()
                 }
             } else {
                 let node = trees.node(server, pick);
@@ -204,10 +217,29 @@ impl Planner {
     fn form(&self, shape: &Shape, sizes: Sizes) -> Form {
         match self.options.schedule {
             Schedule::Ring if shape.fixed_order => Form::PlainRing,
+            Schedule::Ring if self.is_relief_futile(shape) => Form::EvenRing,
             Schedule::Ring => Form::Ring,
             Schedule::Auto if is_small(shape, sizes) => Form::OneLevel,
+            Schedule::Auto if self.spends_spines() && shape.fixed_order => Form::Bundled,
+            Schedule::Auto if self.spends_spines() => Form::OneLevel,
             Schedule::Auto | Schedule::Tree => Form::TwoLevel,
         }
+    }
+
+    /// A relieved ring has its weak servers at one depth in every path. If all chunks set out at
+    /// about the same time, those servers get all their work in one hop, which costs more than it saves.
+    fn is_relief_futile(&self, shape: &Shape) -> bool {
+        shape.elements * shape.element_bytes / self.lanes < 2 * self.options.window_bytes
+            && self.permille.iter().all(|&it| it >= SLIGHTLY_WEAK_PERMILLE)
+    }
+
+    /// Whether to ignore the leaf groups. Two levels leave the spines room to lose one of their own.
+    /// But a weak server's load can then go only to its few neighbours, and its late partial sums
+    /// have four hops before them.
+    fn spends_spines(&self) -> bool {
+        self.options.non_blocking
+            && self.permille.len() <= LARGEST_FLAT_JOB
+            && self.permille.iter().min() < self.permille.iter().max()
     }
 
     fn trees(&mut self, form: Form, shape: &Shape, without: Option<u32>) -> Arc<dyn Trees> {
@@ -240,7 +272,7 @@ impl Planner {
         let width = f64::from(family.partial_percent) / 100.0;
         match family.form {
             Form::Ring => return Arc::new(Ring::new(order, &self.permille, width)),
-            Form::PlainRing => {
+            Form::EvenRing | Form::PlainRing => {
                 return Arc::new(Ring::new(
                     order,
                     &vec![FULL_PERMILLE; self.permille.len()],
@@ -252,18 +284,18 @@ impl Planner {
             _ if groups.len() == order.len() => groups = vec![order],
             _ => absorb_short_group(&mut groups),
         }
-        Arc::new(Forest::new(
-            groups.iter().flat_map(|group| split(group)).collect(),
-            &self.permille,
-            width,
-        ))
+        let groups: Vec<_> = groups.iter().flat_map(|group| split(group)).collect();
+        if family.form == Form::Bundled && groups.len() > 1 {
+            return Arc::new(Bundled::new(groups, &self.permille, width));
+        }
+        Arc::new(Forest::new(groups, &self.permille, width))
     }
 }
 
 impl Form {
     /// A re-planned ring cannot be rooted at a weak server.
     fn with_any_root(self) -> Self {
-        if self == Self::Ring {
+        if matches!(self, Self::Ring | Self::EvenRing) {
             Self::PlainRing
         } else {
             self

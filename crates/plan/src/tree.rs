@@ -22,16 +22,21 @@ pub(crate) struct Node {
     /// The sums that it makes, one after another: whose partial sums go into each, in order. It
     /// appears in each itself, standing for all that it has summed so far.
     pub folds: SmallVec<[Vec<u32>; 2]>,
+    /// Sums that it makes first, of other servers alone. In `folds` the first of each stands for it.
+    pub bundles: Vec<Vec<u32>>,
 }
 
 impl Node {
     /// The children of `server`, whose node this is, in the order in which to send to them: those
     /// with the longest way still to go first, and from a different start for every sender.
     pub fn children(&self, server: u32) -> impl Iterator<Item = u32> {
-        self.folds.iter().rev().flat_map(move |fold| {
-            let own = fold.iter().position(|&s| s == server).unwrap_or(0);
-            fold[own + 1..].iter().chain(&fold[..own]).copied()
-        })
+        let bundled = self.bundles.iter().flat_map(|bundle| &bundle[1..]);
+        bundled
+            .copied()
+            .chain(self.folds.iter().rev().flat_map(move |fold| {
+                let own = fold.iter().position(|&s| s == server).unwrap_or(0);
+                fold[own + 1..].iter().chain(&fold[..own]).copied()
+            }))
     }
 }
 

@@ -192,6 +192,7 @@ impl<'a> Writer<'a> {
                 .collect();
             task.action = Action::Combine;
         }
+        let bundles = self.bundle(chunk, node);
         for (fold, step) in node.folds.iter().zip([Step::Server, Step::Group]) {
             let so_far = if task.action == Action::Copy {
                 task.inputs[0]
@@ -206,6 +207,8 @@ impl<'a> Writer<'a> {
             let operand = |&server: &u32| {
                 if server == self.server {
                     so_far
+                } else if let Some(&(_, sum)) = bundles.iter().find(|it| it.0 == server) {
+                    sum
                 } else {
                     Step::Up.from(self.carrier(server, chunk), chunk)
                 }
@@ -217,6 +220,25 @@ impl<'a> Writer<'a> {
             };
         }
         task
+    }
+
+    /// Writes the sums of `node`'s bundles, and returns each with the server that stands for it.
+    fn bundle(&mut self, chunk: &Chunk, node: &Node) -> Vec<(u32, Input)> {
+        let (from, mut sums) = (self.member, Vec::new());
+        for bundle in &node.bundles {
+            let partial = |&server: &u32| Step::Up.from(self.carrier(server, chunk), chunk);
+            // Only this member sees the tag. Those of steps count up from the other end.
+            let tag = !(self.tasks.len() as u32);
+            self.tasks.push(Task {
+                tag,
+                inputs: bundle.iter().map(partial).collect(),
+                action: Action::Combine,
+                to: smallvec![from],
+                ..Step::Group.task(chunk, Input::Own(0))
+            });
+            sums.push((bundle[0], Input::Piece { from, tag }));
+        }
+        sums
     }
 
     /// Addresses the task that yields the result: down the tree, and to this server's members.

@@ -25,6 +25,9 @@ impl Job {
             options: Options {
                 schedule,
                 piece_bytes: 128 << 10,
+                // Bytes decide the time only in a long pipeline.
+                window_bytes: 0,
+                non_blocking: false,
             },
             weak: Vec::new(),
         }
@@ -32,8 +35,11 @@ impl Job {
 
     fn weaken(mut self, servers: impl IntoIterator<Item = u32>, nics_lost: u32) -> Self {
         let permille = (1000 * (NICS - nics_lost) / NICS) as u16;
-        self.weak
-            .extend(servers.into_iter().map(|server| Weak { server, permille }));
+        self.weak.extend(servers.into_iter().map(|server| Weak {
+            server,
+            permille,
+            lanes_out: 0,
+        }));
         self
     }
 
@@ -253,6 +259,7 @@ fn a_plan_stays_small_when_thousands_of_servers_differ() {
         .map(|server| Weak {
             server,
             permille: 500 + (server * 37 % 499) as u16,
+            lanes_out: 0,
         })
         .collect();
     let job = Job::new(4096, NICS, 32, Schedule::Tree);

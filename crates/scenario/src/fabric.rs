@@ -31,6 +31,12 @@ pub struct Fabric {
 }
 
 impl Fabric {
+    /// Whether a leaf's uplinks together are as fast as its hosts' links, to within rounding.
+    pub fn is_non_blocking(&self) -> bool {
+        let hosts = self.nic_rate.0 * u64::from(self.topology.host_ports(0));
+        self.uplink_rate.0 >= hosts / u64::from(self.topology.spines.max(1))
+    }
+
     pub(crate) fn read(keys: &Keys<'_>, limits: Option<Limits>) -> Result<Self, Error> {
         keys.allow(&[
             "servers",

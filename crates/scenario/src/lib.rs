@@ -143,6 +143,7 @@ impl Scenario {
             frame_bytes: fabric.frame_bytes,
             queue_bytes: fabric.frame_bytes * fabric.queue_frames as usize,
             cross_rail: true,
+            non_blocking: fabric.is_non_blocking(),
             scale: self.scale.pieces as usize,
         }
     }

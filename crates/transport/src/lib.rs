@@ -27,6 +27,7 @@ mod flight;
 mod heap;
 mod held;
 mod outbox;
+mod pace;
 mod path;
 mod pipe;
 mod receiver;

@@ -50,9 +50,11 @@ impl Outbox {
         self.letters.front().map(|letter| letter.order)
     }
 
-    /// The order of the message that the next cut will come from.
-    pub fn upcoming(&self) -> Option<u64> {
-        self.letters.get(self.cursor).map(|letter| letter.order)
+    /// The order of the message that the next cut will come from. As it is cut it falls back by up to
+    /// `company` places, so that about that many messages share the link.
+    pub fn upcoming(&self, company: usize) -> Option<u64> {
+        let letter = self.letters.get(self.cursor)?;
+        Some(letter.order + (company * self.offset / letter.message.body.len().max(1)) as u64)
     }
 
     /// Takes up to `limit_bytes` from the upcoming message.

@@ -22,6 +22,9 @@ use crate::{Config, Event, FlowId, Recovery};
 const MAX_PROBE_BYTES: u32 = 4096;
 /// The most full frames between requests for an acknowledgement.
 const MAX_UNASKED_FRAMES: usize = 32;
+/// How many messages a paced NIC works on at once. One at a time, each would be a burst at line rate
+/// toward one port. Without pacing the processor is the limit, and long runs to one peer are cheaper.
+const INTERLEAVED_MESSAGES: usize = 8;
 
 /// What a sender knows that dies with its stream.
 struct Progress {
@@ -123,6 +126,9 @@ impl Sender {
         if self.probe_due {
             return self.outbox.oldest();
         }
+        if self.window.pace.resumes_at().is_some() {
+            return None;
+        }
         // A window that has just shrunk must not strand frames that nobody was asked to acknowledge.
         let flying = flight.flying_bytes();
         if flying + self.segment_bytes(config) > self.window.bytes() && flying > *unasked_bytes {
@@ -133,17 +139,20 @@ impl Sender {
         }
         let (first, end) = flight.places();
         self.outbox
-            .upcoming()
+            .upcoming(config.rate.map_or(0, |_| INTERLEAVED_MESSAGES))
             .filter(|_| end - first < span_segments(config) as u64)
     }
 
-    /// When to probe, if nothing is sent or heard before then.
+    /// When to end a rest, or else to probe if nothing is sent or heard before then.
     pub fn deadline(&self, config: &Config) -> Option<Time> {
         let Progress {
             flight,
             unanswered_probes,
             ..
         } = &self.progress;
+        if let Some(at) = self.window.pace.resumes_at() {
+            return Some(at);
+        }
         let mut timeout = self.rtt.timeout(*unanswered_probes);
         if *unanswered_probes == 0 && may_hold(config, flight.flying_bytes().max(self.latest_bytes))
         {
@@ -154,6 +163,9 @@ impl Sender {
 
     /// Acts on the deadline.
     pub fn expire(&mut self, context: &mut Context) {
+        if self.window.pace.resume() {
+            return;
+        }
         context.counters.timeouts += 1;
         if self.progress.flight.is_exhausted() {
             self.restart(context);
@@ -176,6 +188,7 @@ impl Sender {
                 .flight
                 .transmit(now, now.max(context.link_free_at), place);
         self.active_at = now;
+        self.window.pace.charge(now, weight_bytes(config, cut));
         let ask = self.should_ask(config, cut, reason);
         let Progress {
             stream,

@@ -12,6 +12,7 @@ use graywire_wire::Time;
 
 use crate::ack::Ack;
 use crate::flight::News;
+use crate::pace::Pace;
 use crate::pipe::Pipe;
 use crate::rtt::Rtt;
 use crate::shares::Grant;
@@ -68,6 +69,9 @@ pub(crate) struct Window {
     throttle: f32,
     round: Round,
     pipe: Pipe,
+    /// The part of the round trip that the window covers; zero if unknown, or the NIC has no rate.
+    period: Duration,
+    pub pace: Pace,
     marked_at: Option<Time>,
 }
 
@@ -80,6 +84,8 @@ impl Window {
             throttle: 1.0,
             round: Round::default(),
             pipe: Pipe::default(),
+            period: Duration::ZERO,
+            pace: Pace::default(),
             marked_at: None,
         };
         window.reopen(config);
@@ -96,12 +102,22 @@ impl Window {
     }
 
     /// Starts a burst after a pause. All senders may do so in the same instant, with no
-    /// acknowledgements to space them out, so their first windows must fit the queue alone.
+    /// acknowledgements to space them out, so what is not paced must fit the queue alone.
     pub fn reopen(&mut self, config: &Config) {
         self.throttle = 1.0;
-        let bytes = queue_allowance_bytes(config) / usize::from(self.senders.max(1));
+        let bytes = capacity_bytes(config, self.period) / usize::from(self.senders.max(1));
         self.bytes = bytes.max(2 * grain_bytes(config));
         self.even_bytes = self.bytes;
+        self.set_pace(config);
+    }
+
+    fn set_pace(&mut self, config: &Config) {
+        let burst_bytes = queue_allowance_bytes(config) / usize::from(self.senders.max(1));
+        self.pace.set(
+            self.bytes,
+            self.period,
+            burst_bytes.max(2 * grain_bytes(config)),
+        );
     }
 
     /// Takes a fresh acknowledgement.
@@ -133,12 +149,16 @@ impl Window {
             .rate
             .map_or(Duration::ZERO, |rate| rate.time_for(config.queue_bytes));
         let longest = rtt.least().min(3 * config.round_trip) + queue_time;
-        let capacity = capacity_bytes(config, self.pipe.length().min(longest));
+        if config.rate.is_some() {
+            self.period = self.pipe.length().min(longest);
+        }
+        let capacity = capacity_bytes(config, self.period);
         let part = |grant: Grant| capacity * usize::from(grant.share) / usize::from(u16::MAX);
         self.senders = ack.grant.senders;
         self.even_bytes = part(Grant::even(self.senders));
         self.bytes =
             ((part(ack.grant) as f32 * self.throttle) as usize).max(2 * grain_bytes(config));
+        self.set_pace(config);
     }
 
     /// Whether the path has had a long queue within the last couple of round trips.

@@ -27,12 +27,12 @@ mod settlement;
 mod spec;
 mod timing;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use graywire_plan::{Member, Options, Weak};
 use graywire_transport::Heap;
-use graywire_wire::{Key, Time};
+use graywire_wire::{Key, Rank, Time};
 
 pub(crate) use self::executor::Allowance;
 use self::executor::{Executor, Progress};
@@ -116,6 +116,8 @@ impl Group {
         let options = Options {
             schedule: config.policy.schedule,
             piece_bytes: config.network.piece_bytes() * config.network.scale,
+            window_bytes: config.network.window_bytes() * config.network.scale,
+            non_blocking: config.network.non_blocking,
         };
         let kit = Kit {
             heap,
@@ -147,12 +149,16 @@ impl Group {
     }
 
     /// Takes what is left of each weak server's bandwidth, by the job's numbering.
-    pub fn set_weak(&mut self, servers: &BTreeMap<u32, u16>) {
+    pub fn set_weak(&mut self, servers: &BTreeMap<u32, u16>, excluded: &BTreeSet<Rank>) {
         if self.roster.me == 0 {
             let ours = |(&server, &permille)| {
+                let server = self.roster.server_for(server)?;
+                let lanes = (0..u64::BITS).zip(self.roster.layout.members_of(server));
+                let out = lanes.filter(|&(_, &it)| excluded.contains(&self.roster.rank_of(it)));
                 Some(Weak {
-                    server: self.roster.server_for(server)?,
+                    server,
                     permille,
+                    lanes_out: out.map(|(lane, _)| 1 << lane).sum(),
                 })
             };
             self.weak = servers.iter().filter_map(ours).collect();

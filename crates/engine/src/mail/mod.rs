@@ -73,10 +73,10 @@ impl Mail {
             return self.deliver(letter);
         }
         let urgent = letter.note.is_urgent();
-        let backlog_bytes = if urgent { 0 } else { nic.backlog_bytes() };
+        let backlog_bytes = (!urgent).then(|| nic.backlog_bytes());
         let path = self
             .router
-            .choose(letter.to, letter.body.len(), backlog_bytes, health);
+            .choose(now, letter.to, letter.body.len(), backlog_bytes, health);
         let token = self.take_token();
         *self.unacknowledged_bytes.entry(letter.group).or_default() += letter.body.len();
         self.unacknowledged.insert(token, (letter.clone(), path));

@@ -1,13 +1,18 @@
 //! Chooses the two NICs by which a letter leaves one server and enters another.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use graywire_plan::Layout;
-use graywire_wire::Rank;
+use graywire_wire::{Rank, Time};
 use rustc_hash::FxHashMap;
 
 use crate::health::Health;
 use crate::{Config, Detour, Neighbours, Striping};
+
+/// How long a NIC must have been behind. A rank that begins a step a moment before its peers is far
+/// behind them too, and what it shed then would overload them for the rest of the step.
+const SHED_AFTER: Duration = Duration::from_millis(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Path {
@@ -29,6 +34,8 @@ pub(super) struct Router {
     detour: Detour,
     /// The backlog beyond which this NIC sheds work, unless striping is static.
     shed_bytes: Option<u64>,
+    /// Since when it has been far behind some other.
+    behind_since: Option<Time>,
     /// What has been diverted to each NIC, so that the next letter can go to the one with least.
     diverted_bytes: FxHashMap<Rank, u64>,
 }
@@ -45,6 +52,7 @@ impl Router {
             // An unpaced NIC waits on the processor, and a peer's would do no better.
             shed_bytes: (dynamic && config.network.rate.is_some())
                 .then(|| config.network.window_bytes() as u64 / 4),
+            behind_since: None,
             diverted_bytes: FxHashMap::default(),
         }
     }
@@ -58,11 +66,13 @@ impl Router {
         self.diverted_bytes.clear();
     }
 
+    /// `backlog_bytes` is what the letter would wait behind in this NIC; `None` if it is urgent.
     pub fn choose(
         &mut self,
+        now: Time,
         to: Rank,
         bytes: usize,
-        backlog_bytes: usize,
+        backlog_bytes: Option<usize>,
         health: &Health,
     ) -> Path {
         let place = self.layout.place_of(self.rank);
@@ -85,12 +95,20 @@ impl Router {
         let rails = || turns().map(rail);
 
         let diverted = if home.is_usable(health) {
-            let backlog = backlog_bytes as u64;
+            let Some(backlog) = backlog_bytes.map(|bytes| bytes as u64) else {
+                return home;
+            };
             if self.shed_bytes.is_none_or(|limit| backlog < limit) {
+                self.behind_since = None;
                 return home;
             }
             let is_ahead = |out| out != self.rank && self.neighbours.backlog_of(out) < backlog / 4;
-            self.pick(rails().filter(|path| is_ahead(path.out)), health)
+            let path = self.pick(rails().filter(|path| is_ahead(path.out)), health);
+            self.behind_since = path.map(|_| self.behind_since.unwrap_or(now));
+            path.filter(|_| {
+                self.behind_since
+                    .is_some_and(|since| now - since >= SHED_AFTER)
+            })
         } else {
             // A whole rail is the shortest way round, and its flows are already up to speed.
             let any_pair = rails().flat_map(|a| rails().map(move |b| Path { into: b.into, ..a }));

@@ -128,6 +128,7 @@ impl Job {
                 frame_bytes: 4096,
                 queue_bytes: 1 << 20,
                 cross_rail: true,
+                non_blocking: true,
                 scale: 1,
             },
         };

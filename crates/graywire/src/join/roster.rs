@@ -181,6 +181,7 @@ impl Roster {
             frame_bytes: net::frame_bytes(self.datagram_bytes),
             queue_bytes: self.queue_bytes,
             cross_rail: self.cross_rail,
+            non_blocking: false,
             scale: 1,
         }
     }

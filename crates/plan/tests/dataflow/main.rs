@@ -81,6 +81,7 @@ fn jobs(most_elements: usize) -> impl Strategy<Value = Job> {
     let options = (
         select(vec![Schedule::Auto, Schedule::Ring, Schedule::Tree]),
         select(vec![1, 16, 64, 256, 1 << 16]),
+        any::<bool>(),
     );
     let permille = prop_oneof![1..=1000u16, select(vec![500, 875])];
     let elements = prop_oneof![0..4usize, 0..most_elements];
@@ -90,28 +91,40 @@ fn jobs(most_elements: usize) -> impl Strategy<Value = Job> {
         any::<bool>(),
         any::<u32>(),
     );
-    (layouts(), options, btree_map(0..9u32, permille, 0..7), call).prop_map(
-        |(layout, (schedule, piece_bytes), weak, call)| {
-            let (elements, partial_percent, fixed_order, turn) = call;
-            Job {
-                layout,
-                options: Options {
-                    schedule,
-                    piece_bytes,
-                },
-                weak: weak
-                    .into_iter()
-                    .map(|(server, permille)| Weak { server, permille })
-                    .collect(),
-                shape: Shape {
-                    partial_percent,
-                    fixed_order,
-                    turn,
-                    ..common::shape(Collective::Barrier, elements)
-                },
-            }
-        },
+    (
+        layouts(),
+        options,
+        btree_map(0..9u32, (permille, 0..8u64), 0..7),
+        call,
     )
+        .prop_map(
+            |(layout, (schedule, piece_bytes, non_blocking), weak, call)| {
+                let (elements, partial_percent, fixed_order, turn) = call;
+                Job {
+                    layout,
+                    options: Options {
+                        schedule,
+                        piece_bytes,
+                        window_bytes: piece_bytes,
+                        non_blocking,
+                    },
+                    weak: weak
+                        .into_iter()
+                        .map(|(server, (permille, lanes_out))| Weak {
+                            server,
+                            permille,
+                            lanes_out,
+                        })
+                        .collect(),
+                    shape: Shape {
+                        partial_percent,
+                        fixed_order,
+                        turn,
+                        ..common::shape(Collective::Barrier, elements)
+                    },
+                }
+            },
+        )
 }
 
 proptest! {
@@ -179,10 +192,13 @@ fn a_group_too_large_for_one_owner_is_split() {
             options: Options {
                 schedule: Schedule::Auto,
                 piece_bytes: 16,
+                window_bytes: 0,
+                non_blocking: true,
             },
             weak: vec![Weak {
                 server: 69,
                 permille: 500,
+                lanes_out: 0,
             }],
             shape: common::shape(Collective::AllReduce, 100),
         };

@@ -1,0 +1,62 @@
+//! One level of trees that adds in the order of two.
+//!
+//! A fixed order of summation must outlast a re-plan, and with two levels it goes group by group. So
+//! when the levels are merged, the root makes every group's sum itself before it adds them up.
+
+use crate::forest::Forest;
+use crate::tree::{Grid, Node, Pick, Trees};
+
+#[derive(Debug)]
+pub(crate) struct Bundled {
+    flat: Forest,
+    groups: Vec<Vec<u32>>,
+}
+
+impl Bundled {
+    /// As [`Forest::new`].
+    pub fn new(groups: Vec<Vec<u32>>, permille: &[u16], width: f64) -> Self {
+        let flat = Forest::new(vec![groups.concat()], permille, width);
+        Self { flat, groups }
+    }
+
+    fn regroup(&self, server: u32, mut node: Node) -> Node {
+        if node.parent.is_some() {
+            return node;
+        }
+        node.folds.clear();
+        let mut heads = Vec::new();
+        for group in &self.groups {
+            let is_own = group.contains(&server);
+            heads.push(if is_own { server } else { group[0] });
+            match group.len() {
+                1 => {}
+                _ if is_own => node.folds.push(group.clone()),
+                _ => node.bundles.push(group.clone()),
+            }
+        }
+        node.folds.push(heads);
+        node
+    }
+}
+
+impl Trees for Bundled {
+    fn grid(&self) -> &Grid {
+        self.flat.grid()
+    }
+
+    fn home(&self, server: u32) -> f64 {
+        self.flat.home(server)
+    }
+
+    fn root(&self, pick: Pick) -> u32 {
+        self.flat.root(pick)
+    }
+
+    fn node(&self, server: u32, pick: Pick) -> Node {
+        self.regroup(server, self.flat.node(server, pick))
+    }
+
+    fn node_toward(&self, server: u32, root: u32, phase: f64) -> Node {
+        self.regroup(server, self.flat.node_toward(server, root, phase))
+    }
+}
