@@ -82,15 +82,18 @@ impl<M: Memory> Chassis<M> {
         }
     }
 
-    /// Takes a frame that the neighbour on `port` sent at `now`.
-    pub fn handle_frame(&mut self, now: Time, port: u32, frame: &[u8]) {
+    /// Takes a frame that the neighbour on `port` sent at `sent_at`. One that has waited out a pause
+    /// enters as that ends; a driver that cannot tell when it was sent gives the time of waking.
+    pub fn handle_frame(&mut self, sent_at: Time, port: u32, frame: &[u8]) {
+        let now = sent_at.max(self.resumed_at);
         let Some(it) = self.ports.get_mut(port as usize) else {
             return;
         };
         it.last_heard_at = now;
         let wire = &mut it.inbound;
         let stale = now <= self.resumed_at && self.resumed_at > Time::ZERO;
-        wire.stats.offer((!stale).then_some(now), frame);
+        let is_dated = !stale || sent_at < now;
+        wire.stats.offer(is_dated.then_some(sent_at), frame);
         // As in a switch, a report may join a queue that other tenants have filled.
         let is_exempt = || Kind::of(frame) == Some(Kind::Report) && wire.hazards.takes_capacity();
         if it.to_host && wire.backlog(now) > self.config.max_lead && !is_exempt() {

@@ -193,19 +193,49 @@ fn cross_traffic_takes_its_share_and_crowds_out_payload() {
     rig.run(20_000 * MS);
     assert_near(rig.arrivals.len() as f64, 0.3 * 1e6, 0.1);
     assert_eq!(rig.chassis.stats(1).outbound.queue_drops, 0);
-    // A sender at exactly the link's rate would hold a full queue full, and lock the tenants out.
     for number in 0..10_000 {
         rig.chassis
             .handle_frame(rig.now, 0, &data(1, number, LENGTH));
         rig.run(FRAME_TIME * 5 / 4);
     }
     rig.run(100 * MS);
+    assert_eq!(rig.chassis.stats(0).inbound.missed, 0);
     assert!(
         (7_500..9_800).contains(&rig.numbers().len()),
         "{}",
         rig.numbers().len()
     );
     assert_eq!(rig.chassis.stats(1).outbound.lost, 0);
+}
+
+#[test]
+fn cross_traffic_crowds_out_a_sender_near_the_links_rate() {
+    let mut rig = Rig::with(Effect::Cross {
+        load: 0.3,
+        burst_time: 4 * MS,
+    });
+    rig.run(20_000 * MS);
+    // At exactly the link's rate, each place in a full queue comes free just as its next frame arrives.
+    for number in 0..10_000 {
+        rig.chassis
+            .handle_frame(rig.now, 0, &data(1, number, LENGTH));
+        rig.run(FRAME_TIME * 101 / 100);
+    }
+    rig.run(100 * MS);
+    assert_eq!(rig.chassis.stats(0).inbound.missed, 0);
+    assert!(rig.numbers().len() < 9_500, "{}", rig.numbers().len());
+    assert_eq!(rig.chassis.stats(1).outbound.lost, 0);
+}
+
+#[test]
+fn payload_that_waited_out_a_pause_is_recorded_as_it_was_sent() {
+    let (mut rig, sent_at) = (Rig::new(config()), Time::ZERO + 70 * MS);
+    rig.now = Time::ZERO + 100 * MS;
+    rig.chassis.resume(rig.now);
+    rig.chassis.handle_frame(sent_at, 0, &data(1, 0, LENGTH));
+    rig.run(10 * MS);
+    assert_eq!(rig.chassis.stats(0).inbound.last_data_at, sent_at);
+    assert!(rig.arrivals[0].at > Time::ZERO + 100 * MS);
 }
 
 #[test]

@@ -79,7 +79,7 @@ impl Switch {
         };
         for (index, port) in (0..).zip(&mut self.ports) {
             while let Some((at, frame)) = port.inbound.pop(Time::NEVER) {
-                chassis.handle_frame(at.max(self.woke_at), index, frame);
+                chassis.handle_frame(at, index, frame);
             }
             if let missed @ 1.. = port.inbound.take_missed() {
                 chassis.handle_missed(index, missed);
