@@ -87,7 +87,9 @@ impl LinkEnd {
     /// Counts any valid frame that arrived.
     #[inline]
     pub fn count_received(&mut self, frame: &Frame<'_>) {
-        self.received = self.received.wrapping_add(frame.stands_for());
+        // Anyone can forge a train, and enough of them would wrap the count into a loss.
+        let most = if self.trains { u32::MAX } else { 1 };
+        self.received = self.received.wrapping_add(frame.stands_for().min(most));
     }
 
     /// Reads a report that has just been counted. `None` if it is forged or stale.

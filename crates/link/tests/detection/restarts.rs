@@ -3,7 +3,7 @@
 use graywire_link::SwitchId::Leaf;
 use graywire_link::{Config, Effect, Site};
 use graywire_wire::Direction::{Down, Up};
-use graywire_wire::{Direction, Judge, Key};
+use graywire_wire::{Direction, Judge, Key, Kind, frame};
 
 use crate::rig::*;
 
@@ -83,6 +83,20 @@ fn a_recording_takes_no_link_out_of_service() {
         replay(&mut rig, &tape);
         assert_eq!((rig.removals(), rig.blamed()), (1, vec![]));
     }
+}
+
+/// Anyone can make a probe. If it were believed, 65,536 of them would wrap a count into a loss.
+#[test]
+fn forged_trains_take_no_link_out_of_service() {
+    let mut probe = [0; 32];
+    frame::seal(&mut probe, Kind::Probe, 0, 0, 22);
+    frame::set_train(&mut probe, u16::MAX);
+    let mut rig = Rig::new(pair(0));
+    for _ in 0..20 {
+        (0..65_536).for_each(|_| rig.hosts[0].receive(rig.now, &probe));
+        rig.run(ms(15));
+    }
+    assert_eq!((rig.removals(), rig.blamed()), (0, vec![]));
 }
 
 #[test]
