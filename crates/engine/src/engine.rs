@@ -137,6 +137,7 @@ impl Engine {
     }
 
     /// Ends the communicator's unfinished requests at once, here as fenced and elsewhere as failed.
+    /// Those that have committed end OK. No buffer is touched afterwards.
     pub fn abandon(&mut self, now: Time, group: GroupId) {
         self.effects.now = now;
         if let Some(group) = self.groups.get_mut(&group) {
@@ -202,7 +203,7 @@ impl Engine {
     /// Takes the next entry of the job's log. None may be skipped; a forged one is ignored.
     pub fn handle_entry(&mut self, now: Time, value: &[u8]) {
         self.effects.now = now;
-        let Some(entry) = Entry::open(value, &self.config.key) else {
+        let Some(entry) = Entry::open(value, &self.config.key, self.config.layout.size()) else {
             return;
         };
         if !self.track_process(&entry) {
@@ -334,9 +335,10 @@ impl Engine {
         }
     }
 
-    /// Whether all that this rank sent has arrived, so that it may exit without delaying anyone.
+    /// Whether this rank may stop without delaying anyone or leaving half a result in a buffer.
     pub fn is_drained(&self) -> bool {
-        self.is_superseded() || self.effects.letters.is_empty() && self.links.mail.is_drained()
+        let has_sent_all = self.effects.letters.is_empty() && self.links.mail.is_drained();
+        (has_sent_all || self.is_superseded()) && !self.groups.values().any(Group::is_landing)
     }
 
     /// The present state, for an operator.

@@ -7,6 +7,8 @@ use crate::GroupId;
 use crate::outcome::LastVote;
 
 const PURPOSE: &str = "log entry";
+/// More collectives than any epoch has, and too few for their total to overflow.
+const MAX_VOTE: u64 = 1 << 48;
 
 /// An entry for the job's log, which the store puts in one order for all ranks.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,10 +71,31 @@ impl Entry {
         }
     }
 
-    pub fn open(value: &[u8], key: &Key) -> Option<Self> {
+    /// `None` if it is forged, or makes no sense in a job of `ranks`.
+    pub fn open(value: &[u8], key: &Key, ranks: u32) -> Option<Self> {
         let (entry, tag) = value.split_last_chunk()?;
         let authentic = key.tag(PURPOSE, &[entry]) == u64::from_le_bytes(*tag);
-        authentic.then(|| postcard::from_bytes(entry).ok())?
+        let entry: Self = authentic.then(|| postcard::from_bytes(entry).ok())??;
+        entry.fits(ranks).then_some(entry)
+    }
+
+    fn fits(&self, ranks: u32) -> bool {
+        match *self {
+            Self::Exited { rank, .. } | Self::Replaced { rank, .. } => rank < ranks,
+            Self::Motion {
+                by,
+                motion: Motion::Freeze { vote, complaint },
+                ..
+            } => {
+                let accused = match complaint {
+                    Some(Complaint::Silent(rank) | Complaint::Late(rank)) => rank,
+                    Some(Complaint::Disagrees { with, .. }) => with,
+                    Some(Complaint::Abandoned) | None => by,
+                };
+                by.max(accused) < ranks && vote.count < MAX_VOTE
+            }
+            Self::Motion { by, .. } => by < ranks,
+        }
     }
 
     fn name(&self) -> String {

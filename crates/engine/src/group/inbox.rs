@@ -116,10 +116,10 @@ impl Inbox {
             fragments,
         };
         let parcel = stream.assembling.entry(message).or_insert(empty);
-        let length = body.len() as u64;
-        if parcel.fragments.insert(index, body).is_none() {
-            parcel.received_bytes += length;
-        }
+        parcel.fragments.entry(index).or_insert_with(|| {
+            parcel.received_bytes += body.len() as u64;
+            body
+        });
         let is_whole = |parcel: &Parcel| parcel.received_bytes == parcel.total_bytes;
         while stream
             .assembling

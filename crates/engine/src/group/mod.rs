@@ -263,7 +263,7 @@ impl Group {
     }
 
     pub fn next_wake(&self, now: Time) -> Time {
-        if !self.landing.is_empty() {
+        if self.is_landing() {
             return Time::ZERO;
         }
         let Epoch {
@@ -276,6 +276,11 @@ impl Group {
             .iter()
             .map(Joiner::expires_at)
             .fold(settle.min(self.inbox.next_wake()), Time::min)
+    }
+
+    /// Whether a committed result is only partly in its caller's buffer.
+    pub fn is_landing(&self) -> bool {
+        !self.landing.is_empty()
     }
 
     pub fn ranks(&self) -> impl Iterator<Item = graywire_wire::Rank> {

@@ -9,7 +9,7 @@
 //! is intact. A reader looks at the word after each fetch, and uses nothing unless the secret is there.
 
 use std::hint::black_box;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering, fence};
 
 use graywire_wire::Rank;
 use serde::{Deserialize, Serialize};
@@ -38,7 +38,9 @@ impl Lease {
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        self.0.store(0, Ordering::SeqCst);
+        self.0.store(0, Ordering::Relaxed);
+        // On a weakly ordered processor, a later write to the buffer could otherwise be seen first.
+        fence(Ordering::SeqCst);
         // The compiler sees no reader of that store.
         black_box(&self.0);
     }

@@ -63,7 +63,7 @@ impl Replan {
         pen: &mut Pen<'_>,
     ) {
         match round {
-            Round::Hold { version } if version > self.announced => {
+            Round::Hold { version } if version > self.announced && tree.parent == Some(from) => {
                 self.hold(version, next, tree, pen)
             }
             Round::Holding { version, next } if version == self.announced => {

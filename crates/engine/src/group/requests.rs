@@ -100,6 +100,8 @@ impl Group {
         self.freeze(Complaint::Abandoned, effects);
         self.participant.fence();
         self.follow_outcome(effects);
+        // A call that has committed must still end OK, and before its caller looks at the buffer.
+        self.landing.work(usize::MAX, self.roster.id, effects);
         self.answer_joiners(
             Err(Error::Fenced {
                 step: self.next_step,

@@ -168,6 +168,23 @@ fn a_rank_that_gives_up_is_fenced_and_the_rest_fail() {
 }
 
 #[test]
+fn a_result_that_is_being_copied_out_is_finished_before_giving_up() {
+    let (mut job, elements) = (Job::new(1, 2), 2 << 20);
+    let ticket = job.all_reduce(0, elements);
+    job.all_reduce(1, elements);
+    while job.engine(0).snapshot().groups[0].committed == 0 {
+        job.run_for(Duration::from_micros(1));
+    }
+    let now = job.now;
+    let engine = job.engine(0);
+    assert!(!engine.is_drained());
+    engine.abandon(now, GroupId::WORLD);
+    let ended = engine.poll_completion().unwrap();
+    assert_eq!((ended.ticket, ended.result), (ticket.1, Ok(Done::Finished)));
+    assert!(ended.buffers.unwrap().output() == 1_i32.to_le_bytes().repeat(elements));
+}
+
+#[test]
 fn input_that_was_handed_back_is_never_folded() {
     for gives_up in [false, true] {
         let mut job = Job::new(1, 2);
