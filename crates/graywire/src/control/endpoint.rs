@@ -16,6 +16,8 @@ use crate::fork::Unshared;
 
 /// The rest after each question, which bounds what a flood of them can take from the job.
 const REST: Duration = Duration::from_millis(1);
+/// How much junk is thrown away between rests. Were it one datagram, a trickle would lock operators out.
+const MAX_READS: usize = 256;
 
 /// A bound socket that does not answer yet.
 pub struct Post {
@@ -112,9 +114,13 @@ impl<F: FnMut(Question) -> Option<Vec<u8>>> Clerk<F> {
 
     fn reply(&mut self) -> Option<()> {
         let mut datagram = [0; MAX_BYTES];
-        let (length, from) = self.socket.recv_from(&mut datagram).ok()?;
-        let Packet { nonce, body, .. } = Packet::open(&datagram[..length], self.key, QUESTION)?;
-        let answer = (self.answer)(postcard::from_bytes(body).ok()?)?;
+        let arrivals = std::iter::from_fn(|| {
+            let (length, from) = self.socket.recv_from(&mut datagram).ok()?;
+            let packet = Packet::open(&datagram[..length], self.key, QUESTION);
+            Some(packet.and_then(|it| Some((from, it.nonce, postcard::from_bytes(it.body).ok()?))))
+        });
+        let (from, nonce, question) = arrivals.take(MAX_READS).flatten().next()?;
+        let answer = (self.answer)(question)?;
         let parts = u16::try_from(answer.len().div_ceil(PART_BYTES).max(1)).ok()?;
         let mut bodies = answer.chunks(PART_BYTES);
         for part in 0..parts {

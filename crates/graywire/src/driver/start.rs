@@ -95,7 +95,10 @@ impl Driver {
             }
         };
         let buddy = buddy_of(rank, &map.layout);
-        let driver = Arc::new(member.assemble(ports, map, control)?);
+        // The fabric's launcher has made a key for this run already, and its switches hold it.
+        let secret = member.home.key;
+        let run_key = roster.as_ref().map_or(secret, |it| it.run_key(secret));
+        let driver = Arc::new(member.assemble(ports, map, control, run_key)?);
         seat.get_or_init(|| Arc::downgrade(&driver));
         let serving = driver.clone();
         let thread = std::thread::Builder::new().name("graywire".into());
@@ -257,7 +260,13 @@ impl Member {
         })
     }
 
-    fn assemble(self, ports: Ports, map: Map, control: Endpoint) -> Result<Driver, Error> {
+    fn assemble(
+        self,
+        ports: Ports,
+        map: Map,
+        control: Endpoint,
+        run_key: Key,
+    ) -> Result<Driver, Error> {
         let Self {
             settings,
             own,
@@ -314,7 +323,7 @@ impl Member {
             rank,
             incarnation,
             layout: layout.clone(),
-            key,
+            key: run_key,
             policy: settings.policy,
             network,
         };

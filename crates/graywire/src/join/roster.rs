@@ -11,7 +11,7 @@ use std::time::Duration;
 use graywire_engine::{Network, Policy};
 use graywire_plan::Layout;
 use graywire_store::Client;
-use graywire_wire::Rank;
+use graywire_wire::{Key, Rank};
 use serde::{Deserialize, Serialize};
 
 use super::{Contact, decode, encode};
@@ -47,6 +47,8 @@ pub struct Card {
 
 #[derive(Serialize, Deserialize)]
 pub struct Roster {
+    /// Rank 0's nonce, which no other run has had.
+    salt: [u8; 16],
     seats: Vec<Seat>,
     pub datagram_bytes: usize,
     queue_bytes: usize,
@@ -144,6 +146,7 @@ impl Roster {
             card.rail_bits.is_none_or(|bits| same_subnet(a, b, bits))
         };
         Ok(Self {
+            salt: first.nonce,
             seats: seats.collect(),
             datagram_bytes: least(|card| card.datagram_bytes).min(queue_bytes / MIN_QUEUE_FRAMES),
             queue_bytes,
@@ -163,6 +166,13 @@ impl Roster {
         } else {
             Ok(self)
         }
+    }
+
+    /// The key of this run's frames. A script that gives every run the same secret would otherwise
+    /// have each number its segments alike, and a recording of one could be added into the next.
+    pub fn run_key(&self, secret: Key) -> Key {
+        let half = |index| u128::from(secret.tag("run key", &[&[index], &self.salt]));
+        Key((half(0) << 64 | half(1)).to_le_bytes())
     }
 
     pub fn layout(&self) -> Layout {
