@@ -1,0 +1,22 @@
+//! Feeds hostile input to everything that parses.
+//!
+//! Each target is a function of some bytes that panics if Graywire misbehaves. `scripts/fuzz` searches
+//! for such bytes with libFuzzer, and `cargo test` replays what is kept in `fuzz/corpus`.
+//!
+//! Random bytes never get past a checksum, let alone a tag. So [`stranger`] and [`insider`] run a
+//! whole job, alter the messages that it really sends, and make the checksums right again. The
+//! insider has the key, and makes the tags right too.
+
+mod forge;
+mod job;
+mod meddler;
+mod parsers;
+mod store;
+mod tape;
+
+pub use job::{insider, stranger};
+pub use parsers::{control, datagram, history, partial, scenario, settings};
+pub use store::store;
+
+/// The key of every job here.
+const KEY: graywire_wire::Key = graywire_wire::Key([7; 16]);

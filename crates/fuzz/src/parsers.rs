@@ -1,0 +1,118 @@
+//! The parsers that need no job around them.
+
+use std::time::Duration;
+
+use graywire::Settings;
+use graywire::control::{Overview, Question, Vitals};
+use graywire_judge::History;
+use graywire_scenario::{Limits, Options, Scenario};
+use graywire_sum::{Dtype, Op, Operand, Reduction, SumMode};
+use graywire_wire::datagram::{Envelope, Gaps};
+use graywire_wire::{Frame, frame};
+
+use crate::forge;
+use crate::tape::Tape;
+
+/// A datagram, and the frames in it with their checksums made right.
+pub fn datagram(input: &[u8]) {
+    let mut gaps = Gaps::default();
+    for (envelope, frames) in input.chunks(64).chain([input]).filter_map(Envelope::open) {
+        gaps.admit(&envelope, frames.clone().count() as u32);
+        for mut bytes in frames.map(<[u8]>::to_vec) {
+            let is_sound = forge::checksum(&mut bytes).is_some();
+            let train = frame::train(&bytes);
+            frame::mark_congested(&mut bytes);
+            assert_eq!(Frame::parse(&bytes).is_some(), is_sound);
+            frame::set_train(&mut bytes, train);
+        }
+    }
+}
+
+/// A real partial sum, altered. Anyone on the path can do that, unless payload is authenticated.
+pub fn partial(input: &[u8]) {
+    let mut tape = Tape(input);
+    let reduction = Reduction {
+        dtype: tape.pick(&[Dtype::F32, Dtype::F64, Dtype::Bf16, Dtype::F16, Dtype::I32]),
+        op: tape.pick(&[Op::Sum, Op::Avg]),
+        mode: SumMode::Exact,
+        ranks: 3,
+    };
+    let elements = tape.word() % 1100;
+    let bytes = elements * reduction.dtype.bytes();
+    let [a, b] = [(); 2].map(|()| {
+        let count = tape.byte().into();
+        let pattern = tape.bytes(count).iter().chain(&[0x3c]);
+        pattern.copied().cycle().take(bytes).collect::<Vec<_>>()
+    });
+    let combine = |operands: &[Operand<'_>]| {
+        let mut out = vec![0; reduction.combine(operands, elements, &mut []).ok()?];
+        loop {
+            let length = reduction.combine(operands, elements, &mut out).ok()?;
+            let fits = length <= out.len();
+            out.resize(length, 0);
+            if fits {
+                return Some(out);
+            }
+        }
+    };
+    let mut partial = combine(&[Operand::Raw(&a), Operand::Raw(&b)]).expect("they are plain");
+    while !tape.0.is_empty() {
+        tape.alter(&mut partial);
+    }
+    let operands = [Operand::Partial(&partial), Operand::Raw(&a)];
+    combine(&operands);
+    let _ = reduction.finish(&operands, &mut vec![0; bytes]);
+    let _ = reduction.finish(&operands[..1], &mut vec![0; bytes]);
+}
+
+/// A scenario file, in which the lines that begin with `#!` are also given to `--set`.
+pub fn scenario(input: &[u8]) {
+    let text = String::from_utf8_lossy(input);
+    let set = text.lines().filter_map(|line| line.strip_prefix("#!"));
+    let limits = Limits {
+        ports: 128,
+        memory_bytes: 1 << 36,
+        machines: 1,
+    };
+    let options = Options {
+        seed: None,
+        set: set.map(Into::into).collect(),
+        limits: input.len().is_multiple_of(2).then_some(limits),
+    };
+    match Scenario::parse(&text, &options) {
+        Ok(scenario) => drop((scenario.twin(), scenario.network(), scenario.floor_ms())),
+        Err(error) => drop(error.to_string()),
+    }
+}
+
+/// A history file, read and judged.
+pub fn history(input: &[u8]) {
+    let mut history = History::default();
+    // Judging a real but vast all-reduce rightly takes as long as making its inputs.
+    let is_vast = |entry: &graywire_judge::Entry| {
+        matches!(entry.act, graywire_judge::Act::Called { problem, .. }
+            if problem.elements.saturating_mul(problem.ranks as usize) > 1 << 18)
+    };
+    if history.read(input).is_ok() && !history.entries.iter().any(is_vast) {
+        let findings = graywire_judge::check(&history, Duration::ZERO);
+        drop((findings.exactness(), findings.agreement()));
+        graywire_judge::overtakings(&history);
+    }
+}
+
+/// The bodies of the control endpoint's questions and answers.
+pub fn control(input: &[u8]) {
+    let _ = postcard::from_bytes::<Question>(input);
+    let _ = postcard::from_bytes::<Vitals>(input);
+    let _ = postcard::from_bytes::<Overview>(input);
+}
+
+/// A rank's environment, one `NAME=value` a line.
+pub fn settings(input: &[u8]) {
+    let text = String::from_utf8_lossy(input);
+    let pairs = || text.lines().filter_map(|line| line.split_once('='));
+    let lookup = |name: &str| Some(pairs().find(|pair| pair.0 == name)?.1.into());
+    if let Ok(settings) = Settings::from_lookup(lookup) {
+        settings.to_env();
+    }
+}
