@@ -183,13 +183,16 @@ impl History {
     /// Adds the lines of one file. The error names the first line that makes no sense.
     pub fn read(&mut self, file: impl BufRead) -> io::Result<()> {
         for (number, text) in (1..).zip(file.lines()) {
-            let line = serde_json::from_str(&text?).map_err(|error| {
-                io::Error::new(
-                    io::ErrorKind::InvalidData,
-                    format!("line {number}: {error}"),
-                )
-            })?;
-            match line {
+            let invalid = |why: &dyn std::fmt::Display| {
+                io::Error::new(io::ErrorKind::InvalidData, format!("line {number}: {why}"))
+            };
+            match serde_json::from_str(&text?).map_err(|error| invalid(&error))? {
+                Line::Entry(Entry {
+                    act: Act::Called { problem, .. },
+                    ..
+                }) if !problem.is_possible() => {
+                    return Err(invalid(&"no job makes so large a call"));
+                }
                 Line::Entry(entry) => {
                     self.ended = self.ended.max(entry.at);
                     self.entries.push(entry);

@@ -7,10 +7,11 @@
 //! The whole's digest is the sum of its slices' digests. So when a rank dies before it has checked
 //! its slice, what the others saw there is still known, and the judge checks it in that rank's place.
 
+use std::hash::Hasher;
 use std::ops::Range;
 
 use graywire_sum::{Dtype, SumMode};
-use graywire_wire::Rank;
+use graywire_wire::{MAX_RANKS, Rank};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
@@ -20,6 +21,9 @@ use crate::oracle::{self, BLOCK, Tolerance, Totals};
 
 /// Making every rank's input again is slow for fewer elements than this.
 const LEAST_SLICE: usize = 512;
+const DIGESTED_ELEMENTS: usize = 64 * BLOCK;
+/// No call is larger. A history that says otherwise would take for ever to judge.
+const MAX_BYTES: usize = 1 << 36;
 
 /// Names a collective alike on all ranks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -65,6 +69,11 @@ impl Problem {
     /// The size of an input, and of the result.
     pub fn bytes(&self) -> usize {
         self.elements.saturating_mul(self.dtype.bytes())
+    }
+
+    /// Whether a job could have made this call.
+    pub(crate) fn is_possible(&self) -> bool {
+        self.ranks <= MAX_RANKS && self.bytes() <= MAX_BYTES
     }
 
     /// Fills `out` with `rank`'s input.
@@ -178,7 +187,13 @@ impl Problem {
         if slice.is_empty() {
             return Some(0);
         }
-        Some(digest(rank, &self.expected(slice)?))
+        // In parts, since a history may name a slice that is larger than memory.
+        let mut hasher = XxHash3_64::with_seed(rank.into());
+        for first in slice.clone().step_by(DIGESTED_ELEMENTS) {
+            let count = DIGESTED_ELEMENTS.min(slice.end - first);
+            hasher.write(&self.expected(first..first + count)?);
+        }
+        Some(hasher.finish())
     }
 
     fn byte_range(&self, elements: Range<usize>) -> Range<usize> {
