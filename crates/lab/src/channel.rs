@@ -172,6 +172,9 @@ fn invalid(why: impl ToString) -> io::Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::protocol::{Cue, Note, Order, Word};
+    use proptest::collection::vec;
+    use proptest::prelude::*;
     use std::net::TcpListener;
 
     fn deliver(sender_key: Key, skip: u64) -> io::Result<String> {
@@ -196,5 +199,24 @@ mod tests {
         assert_eq!(deliver(Key([1; 16]), 0).unwrap(), "hello");
         assert!(deliver(Key([2; 16]), 0).is_err());
         assert!(deliver(Key([1; 16]), 1).is_err());
+    }
+
+    fn read<T: DeserializeOwned>(body: &[u8]) {
+        let bytes = [&(body.len() as u32).to_le_bytes(), body].concat();
+        let _ = Reader::<T>::new(io::Cursor::new(bytes)).receive();
+    }
+
+    proptest! {
+        // Small bytes are valid as tags and lengths, and so reach deep.
+        #[test]
+        fn any_message_can_be_read(body in vec(prop_oneof![9 => 0..4u8, 1 => any::<u8>()], 0..300)) {
+            for variant in 0..16 {
+                let body = [&[variant], &body[..]].concat();
+                read::<Order>(&body);
+                read::<Note>(&body);
+                read::<Word>(&body);
+                read::<Cue>(&body);
+            }
+        }
     }
 }

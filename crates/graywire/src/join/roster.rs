@@ -216,3 +216,57 @@ fn number(known: &mut BTreeMap<u64, u32>, label: u64) -> u32 {
     let next = known.len() as u32;
     *known.entry(label).or_insert(next)
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn card(nonce: u8) -> Card {
+        let address = SocketAddr::from(([127, 0, 0, 1], 9));
+        Card {
+            nonce: [nonce; 16],
+            contact: Contact {
+                nic: address,
+                lifeline_port: 9,
+            },
+            control: address,
+            machine: 0,
+            server: nonce.into(),
+            rail_bits: Some(24),
+            datagram_bytes: 1472,
+            queue_bytes: 1 << 20,
+            size: 2,
+            policy: Policy::default(),
+        }
+    }
+
+    #[test]
+    fn runs_that_share_a_secret_share_no_key() {
+        let key_of = |nonce| Roster::of(&[card(nonce)]).unwrap().run_key(Key([1; 16]));
+        assert_ne!(key_of(1), key_of(2));
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(4000))]
+
+        #[test]
+        fn altered_cards_and_rosters_are_used_or_refused(edits in vec(any::<(usize, u8)>(), 0..4)) {
+            let alter = |mut bytes: Vec<u8>| {
+                let length = bytes.len();
+                edits.iter().for_each(|&(at, byte)| bytes[at % length] = byte);
+                bytes
+            };
+            let other = decode(&alter(encode(&card(1)).unwrap())).unwrap_or(card(1));
+            if let Ok(made) = Roster::of(&[card(0), other])
+                && let Ok(read) = decode::<Roster>(&alter(encode(&made).unwrap()))
+                && let Ok(roster) = read.admit(&card(0))
+            {
+                roster.network().piece_bytes();
+                prop_assert!(roster.ranks_beside(1) <= roster.layout().size() as usize);
+            }
+        }
+    }
+}
