@@ -312,7 +312,7 @@ impl Engine {
         let nic = if self.is_superseded() {
             Time::NEVER
         } else {
-            self.links.nic.next_wake()
+            self.links.next_wake()
         };
         let groups = self.groups.values().map(|group| group.next_wake(now));
         groups

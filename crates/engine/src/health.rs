@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use graywire_plan::Layout;
 use graywire_wire::{Judge, Rank, Time, Verdict};
@@ -10,6 +11,7 @@ use crate::Event;
 
 /// When a server has no clean link, it uses those that lose at most this many times the least.
 const LEAST_SICK_FACTOR: u32 = 4;
+const SHUNNED_FOR: Duration = Duration::from_secs(1);
 /// A link that loses this much is worth using only if all do.
 const HOPELESS_PPM: u32 = 500_000;
 
@@ -22,6 +24,8 @@ pub(crate) struct Health {
     excluded: BTreeSet<Rank>,
     exited: BTreeSet<Rank>,
     without_clean_link: BTreeSet<u32>,
+    /// Couriers that have let this rank down, and until when they are passed over.
+    shunned: BTreeMap<Rank, Time>,
 }
 
 impl Health {
@@ -32,11 +36,22 @@ impl Health {
             excluded: BTreeSet::new(),
             exited: BTreeSet::new(),
             without_clean_link: BTreeSet::new(),
+            shunned: BTreeMap::new(),
         }
     }
 
     pub fn is_usable(&self, nic: Rank) -> bool {
-        !self.excluded.contains(&nic) && !self.exited.contains(&nic)
+        !self.excluded.contains(&nic)
+            && !self.exited.contains(&nic)
+            && !self.shunned.contains_key(&nic)
+    }
+
+    /// Passes over `couriers` for a while, and forgives those whose while is over. Unlike a verdict,
+    /// this is told to nobody and changes no plan.
+    pub fn shun(&mut self, now: Time, couriers: &[Rank]) {
+        self.shunned.retain(|_, until| now < *until);
+        self.shunned
+            .extend(couriers.iter().map(|&courier| (courier, now + SHUNNED_FOR)));
     }
 
     pub fn excluded(&self) -> &BTreeSet<Rank> {

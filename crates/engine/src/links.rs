@@ -63,12 +63,23 @@ impl Links {
 
     /// Acts on what the NIC has delivered, received and judged.
     pub fn service(&mut self, effects: &mut Effects) {
-        self.mail.service(&mut self.nic.transport);
+        let now = effects.now;
+        self.mail.service(now, &mut self.nic.transport);
+        let stopped = self.mail.watchdog.take_overdue(now);
+        self.health.shun(now, &stopped);
+        if !stopped.is_empty() {
+            self.mail
+                .reroute(now, &mut self.nic.transport, &self.health);
+        }
         if let Some(scout) = &mut self.nic.scout {
             self.mail.pass_hails(effects.now, scout);
         }
         let verdicts = self.nic.take_verdicts(effects.now);
         self.learn(verdicts, Origin::Firsthand, effects);
+    }
+
+    pub fn next_wake(&self) -> Time {
+        self.nic.next_wake().min(self.mail.watchdog.next_wake())
     }
 
     pub fn has_work(&self) -> bool {

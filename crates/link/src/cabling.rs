@@ -2,6 +2,7 @@
 
 use core::fmt;
 
+use graywire_wire::datagram::Addressee;
 use graywire_wire::{Rank, Topology};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,15 @@ pub enum Neighbour {
         /// The link's port on it.
         port: u32,
     },
+}
+
+impl From<SwitchId> for Addressee {
+    fn from(id: SwitchId) -> Self {
+        match id {
+            SwitchId::Leaf(leaf) => Self::Leaf(leaf),
+            SwitchId::Spine(spine) => Self::Spine(spine),
+        }
+    }
 }
 
 impl SwitchId {

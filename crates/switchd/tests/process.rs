@@ -179,8 +179,10 @@ fn strangers_and_garbage_are_counted_and_dropped() {
         .unwrap();
     bench.hosts[0].socket.send(b"short").unwrap();
     bench.hosts[0].socket.send(&[0xFF; 3000]).unwrap();
-    eventually("they are counted", || bench.switch.stats().strangers == 3);
+    bench.hosts[0].socket.send(&forged.to_bytes()).unwrap();
+    eventually("they are counted", || bench.switch.stats().strangers == 4);
     assert_eq!(bench.switch.stats().frames_missed, 0);
+    assert_forwards(&mut bench);
 }
 
 #[test]

@@ -1,12 +1,17 @@
 //! How frames ride on UDP: many to a datagram, since the kernel charges by the datagram.
 //!
 //! ```text
-//! link:u32  boot:u32  frames_before:u32  flags:u32  { length:u16  frame... }*      (little endian)
+//! link:u32  boot:u32  frames_before:u32  no_carrier:1 tag:31  { length:u16  frame... }*      (little endian)
 //! ```
 //!
 //! The sender numbers the frames that it hands to the kernel. A gap in the numbers is therefore the
 //! carrier's doing, such as a full socket buffer, and never the link's. A receiver counts those frames
 //! as missed, as a real NIC does when its ring is full, and so they never look like wire loss.
+//!
+//! One false number would make a receiver discard all that follows, so on the emulated fabric an
+//! envelope is sealed for its receiver. In direct mode nothing in it is believed.
+
+use crate::{Key, Rank};
 
 /// Bytes before the first frame.
 pub const ENVELOPE_BYTES: usize = 16;
@@ -16,6 +21,17 @@ pub const PREFIX_BYTES: usize = 2;
 pub const MAX_BYTES: usize = 65_507;
 
 const NO_CARRIER: u32 = 1;
+
+/// Who an envelope is for.
+#[derive(Clone, Copy, Debug)]
+pub enum Addressee {
+    /// A rank's NIC.
+    Host(Rank),
+    /// A leaf.
+    Leaf(u32),
+    /// A spine.
+    Spine(u32),
+}
 
 /// A datagram's header.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -28,13 +44,33 @@ pub struct Envelope {
     pub frames_before: u32,
     /// The link's carrier is down, which a real port would learn from its PHY.
     pub no_carrier: bool,
+    /// What [`sealed`](Self::sealed) made of the other fields.
+    pub tag: u32,
 }
 
 impl Envelope {
+    /// The envelope with its tag. One that arrives is genuine if this leaves it unchanged.
+    #[must_use]
+    pub fn sealed(self, key: &Key, to: Addressee) -> Self {
+        let (purpose, index) = match to {
+            Addressee::Host(rank) => ("to a host", rank),
+            Addressee::Leaf(leaf) => ("to a leaf", leaf),
+            Addressee::Spine(spine) => ("to a spine", spine),
+        };
+        let fields = Self { tag: 0, ..self }.to_bytes();
+        let tag = key.tag(purpose, &[&index.to_le_bytes(), &fields]) as u32 >> 1;
+        Self { tag, ..self }
+    }
+
     /// The envelope's bytes.
     pub fn to_bytes(self) -> [u8; ENVELOPE_BYTES] {
         let flags = if self.no_carrier { NO_CARRIER } else { 0 };
-        let words = [self.link, self.boot, self.frames_before, flags];
+        let words = [
+            self.link,
+            self.boot,
+            self.frames_before,
+            self.tag << 1 | flags,
+        ];
         core::array::from_fn(|at| words[at / 4].to_le_bytes()[at % 4])
     }
 
@@ -47,6 +83,7 @@ impl Envelope {
             boot: word(1),
             frames_before: word(2),
             no_carrier: word(3) & NO_CARRIER != 0,
+            tag: word(3) >> 1,
         };
         Some((envelope, Frames(rest)))
     }

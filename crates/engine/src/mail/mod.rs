@@ -7,6 +7,7 @@
 
 mod letter;
 mod route;
+mod watchdog;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::letter::Errand;
 pub(crate) use self::letter::{Fragment, Label, Letter, Note, Round};
 use self::route::{Path, Router};
+use self::watchdog::Watchdog;
 use crate::health::Health;
 use crate::{Config, GroupId, Neighbours};
 
@@ -27,6 +29,9 @@ pub(crate) struct Mail {
     rank: Rank,
     layout: Arc<Layout>,
     router: Router,
+    pub watchdog: Watchdog,
+    /// The latest time given.
+    now: Time,
     next_token: u64,
     /// This rank's own letters to other servers, by token.
     unacknowledged: FxHashMap<u64, (Letter, Path)>,
@@ -55,6 +60,8 @@ impl Mail {
             rank: config.rank,
             layout: Arc::clone(&config.layout),
             router: Router::new(config, neighbours),
+            watchdog: Watchdog::new(&config.network),
+            now: Time::ZERO,
             // A courier may still answer this rank's previous process.
             next_token: u64::from(config.incarnation) << 44,
             unacknowledged: FxHashMap::default(),
@@ -78,6 +85,9 @@ impl Mail {
             .router
             .choose(now, letter.to, letter.body.len(), backlog_bytes, health);
         let token = self.take_token();
+        for courier in path.couriers(&letter) {
+            self.watchdog.entrust(now, courier);
+        }
         *self.unacknowledged_bytes.entry(letter.group).or_default() += letter.body.len();
         self.unacknowledged.insert(token, (letter.clone(), path));
         if path.out == self.rank {
@@ -132,6 +142,7 @@ impl Mail {
     }
 
     pub fn handle_local(&mut self, now: Time, from: Rank, message: Message, nic: &mut Endpoint) {
+        self.now = now;
         match Errand::parse(message, self.layout.size()) {
             Some(Errand::Deliver(letter)) if letter.to == self.rank => self.deliver(letter),
             Some(Errand::Carry { letter, via, token }) => {
@@ -148,7 +159,8 @@ impl Mail {
     }
 
     /// Takes what the NIC has received and delivered, and takes out of it what peers have recalled.
-    pub fn service(&mut self, nic: &mut Endpoint) {
+    pub fn service(&mut self, now: Time, nic: &mut Endpoint) {
+        self.now = now;
         while let Some(event) = nic.poll_event() {
             match event {
                 Event::Delivered(token) => match self.carrying.remove(&token) {
@@ -243,6 +255,9 @@ impl Mail {
 
     fn settle(&mut self, token: u64) -> Option<(Letter, Path)> {
         let (letter, path) = self.unacknowledged.remove(&token)?;
+        for courier in path.couriers(&letter) {
+            self.watchdog.release(self.now, courier);
+        }
         *self.unacknowledged_bytes.entry(letter.group).or_default() -= letter.body.len();
         Some((letter, path))
     }

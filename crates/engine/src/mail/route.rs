@@ -7,6 +7,7 @@ use graywire_plan::Layout;
 use graywire_wire::{Rank, Time};
 use rustc_hash::FxHashMap;
 
+use super::Letter;
 use crate::health::Health;
 use crate::{Config, Detour, Neighbours, Striping};
 
@@ -23,6 +24,14 @@ pub(super) struct Path {
 impl Path {
     pub fn is_usable(self, health: &Health) -> bool {
         health.is_usable(self.out) && health.is_usable(self.into)
+    }
+
+    /// The ranks on the way that neither wrote `letter` nor will read it.
+    pub fn couriers(self, letter: &Letter) -> impl Iterator<Item = Rank> + use<> {
+        let ends = [letter.from, letter.to];
+        [self.out, self.into]
+            .into_iter()
+            .filter(move |nic| !ends.contains(nic))
     }
 }
 

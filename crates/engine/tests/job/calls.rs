@@ -111,6 +111,19 @@ fn a_subgroup_relays_through_ranks_that_are_not_in_it() {
 }
 
 #[test]
+fn a_subgroup_outlasts_the_pause_of_a_rank_that_only_relays_for_it() {
+    for paused in [6, 0] {
+        let (mut job, ranks) = (Job::new(3, 3), [7, 1, 3, 4]);
+        let now = job.now;
+        let groups = ranks.map(|rank| job.engine(rank).open(now, "some", &ranks).unwrap());
+        job.engine(0).drain(now, 7, true, 1);
+        job.join(groups[0], &ranks);
+        job.set_paused(paused, true);
+        run_all_collectives(&mut job, groups[0], &ranks);
+    }
+}
+
+#[test]
 fn a_link_that_dies_mid_step_is_left_and_all_ranks_change_plan_together() {
     let mut job = Job::new(3, 3);
     job.dead_links.insert(4);

@@ -4,8 +4,8 @@ use core::net::SocketAddr;
 use core::time::Duration;
 
 use graywire_link::{Chassis, Memory, Neighbour};
-use graywire_wire::Time;
-use graywire_wire::datagram::{Envelope, Gaps, MAX_BYTES, PREFIX_BYTES};
+use graywire_wire::datagram::{Addressee, Envelope, Gaps, MAX_BYTES, PREFIX_BYTES};
+use graywire_wire::{Key, Time};
 
 use super::memory::Shared;
 use super::socket::{Address, Datagram, INBOX_DATAGRAMS, Inbox, Outbox};
@@ -24,6 +24,7 @@ const LONGEST_STRIDE: Duration = Duration::from_millis(2);
 
 struct Peer {
     address: Address,
+    addressee: Addressee,
     gaps: Gaps,
     /// For the next datagram to it.
     envelope: Envelope,
@@ -47,6 +48,8 @@ pub(super) struct Intake {
 
 pub(super) struct Carrier {
     peers: &'static mut [Peer],
+    key: Key,
+    own: Addressee,
     inbox: Inbox,
     outbox: Outbox,
     datagram_bytes: usize,
@@ -57,20 +60,26 @@ pub(super) struct Carrier {
 impl Carrier {
     pub(super) fn new(shared: &mut Shared, boot: &Boot) -> Self {
         let config = &boot.config;
-        let peer = |port| Peer {
-            address: Address::default(),
-            gaps: Gaps::default(),
-            envelope: Envelope {
-                link: match config.id.neighbour(&config.topology, port as u32) {
-                    Neighbour::Host(_) => 0,
-                    Neighbour::Switch { port, .. } => port,
+        let peer = |port| {
+            let (addressee, link) = match config.id.neighbour(&config.topology, port as u32) {
+                Neighbour::Host(rank) => (Addressee::Host(rank), 0),
+                Neighbour::Switch { id, port } => (id.into(), port),
+            };
+            Peer {
+                address: Address::default(),
+                addressee,
+                gaps: Gaps::default(),
+                envelope: Envelope {
+                    link,
+                    boot: config.incarnation,
+                    ..Envelope::default()
                 },
-                boot: config.incarnation,
-                ..Envelope::default()
-            },
+            }
         };
         let mut carrier = Self {
             peers: shared.slice(config.ports() as usize, peer),
+            key: config.key,
+            own: config.id.into(),
             inbox: Inbox::new(shared),
             outbox: Outbox::new(shared),
             datagram_bytes: boot.datagram_bytes.min(MAX_BYTES),
@@ -112,7 +121,8 @@ impl Carrier {
                     .filter(|&it| it < now + MOST_AHEAD)
                     .unwrap_or(now)
                     .max(earliest);
-                intake.strangers += u64::from(unpack(self.peers, chassis, at, &datagram).is_none());
+                let taken = unpack(self.peers, (&self.key, self.own), chassis, at, &datagram);
+                intake.strangers += u64::from(taken.is_none());
             }
             intake.datagrams += count;
             if count < INBOX_DATAGRAMS || at > now {
@@ -154,7 +164,8 @@ impl Carrier {
     fn begin(&mut self, port: u32) {
         let peer = &self.peers[port as usize];
         self.outbox.open(peer.address);
-        self.outbox.append(&peer.envelope.to_bytes());
+        self.outbox
+            .append(&peer.envelope.sealed(&self.key, peer.addressee).to_bytes());
         self.open = Some(port);
     }
 }
@@ -162,6 +173,7 @@ impl Carrier {
 /// `None` if the datagram is no neighbour's.
 fn unpack(
     peers: &mut [Peer],
+    (key, own): (&Key, Addressee),
     chassis: &mut Chassis<Shared>,
     at: Time,
     datagram: &Datagram<'_>,
@@ -170,7 +182,7 @@ fn unpack(
     let port = envelope.link;
     let peer = peers
         .get_mut(port as usize)
-        .filter(|it| it.is(datagram.from))?;
+        .filter(|it| it.is(datagram.from) && envelope.sealed(key, own) == envelope)?;
     if let Some(missed) = peer.gaps.admit(&envelope, frames.clone().count() as u32) {
         chassis.handle_missed(port, missed);
         frames.for_each(|frame| chassis.handle_frame(at, port, frame));

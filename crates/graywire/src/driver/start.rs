@@ -87,7 +87,7 @@ impl Driver {
             },
         ) = (member.store.clone(), member.settings.clone());
         let (map, roster) = match fabric {
-            Some(attachment) => (Map::of_fabric(attachment, &ports.card)?, None),
+            Some(attachment) => (Map::of_fabric(attachment, &ports.card, rank)?, None),
             None => {
                 let roster = Roster::agree(&store, rank, &ports.card, join_timeout)?;
                 ports.pin(&roster, rank);
@@ -206,7 +206,7 @@ impl Ports {
 }
 
 impl Map {
-    fn of_fabric(attachment: Attachment, card: &Card) -> Result<Self, Error> {
+    fn of_fabric(attachment: Attachment, card: &Card, rank: Rank) -> Result<Self, Error> {
         let fabric = attachment
             .network
             .fabric
@@ -218,7 +218,7 @@ impl Map {
                 fabric.servers_per_leaf,
             )),
             network: attachment.network,
-            route: Route::Leaf(attachment.leaf, attachment.port),
+            route: Route::Leaf(attachment.leaf, fabric.attachment(rank).0, attachment.port),
             datagram_bytes: card.datagram_bytes,
             // The emulator needs the cores more, and its links take milliseconds.
             spin: Duration::ZERO,
@@ -311,6 +311,7 @@ impl Member {
             ports.socket,
             Wiring {
                 route,
+                key,
                 rank,
                 incarnation,
                 datagram_bytes,

@@ -7,7 +7,9 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use graywire_wire::datagram::{ENVELOPE_BYTES, Envelope, MAX_BYTES, PREFIX_BYTES};
+use graywire_wire::datagram::{Addressee, ENVELOPE_BYTES, Envelope, MAX_BYTES, PREFIX_BYTES};
+
+use graywire_wire::Key;
 
 use super::socket::{Outgoing, Sent, Socket};
 
@@ -41,6 +43,8 @@ pub struct Batch {
     /// How many trains the kernel has taken.
     sent: usize,
     envelope: Envelope,
+    /// How envelopes are sealed, if their receiver believes them.
+    pub seal: Option<(Key, Addressee)>,
     datagram_bytes: usize,
     frame_room: usize,
     max_segments: usize,
@@ -59,6 +63,7 @@ impl Batch {
             trains: Vec::new(),
             sent: 0,
             envelope,
+            seal: None,
             datagram_bytes,
             frame_room,
             max_segments,
@@ -109,7 +114,9 @@ impl Batch {
         if let Fit::NewDatagram = fit {
             free.end -= ENVELOPE_BYTES;
             let envelope = free.end..free.end + ENVELOPE_BYTES;
-            self.arena[envelope.clone()].copy_from_slice(&self.envelope.to_bytes());
+            let sealed = self.seal.map(|(key, to)| self.envelope.sealed(&key, to));
+            self.arena[envelope.clone()]
+                .copy_from_slice(&sealed.unwrap_or(self.envelope).to_bytes());
             train.segment_bytes = std::mem::take(&mut train.last_bytes);
             train.datagrams += 1;
             train.append(envelope);

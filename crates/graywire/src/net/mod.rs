@@ -12,9 +12,9 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 
 use graywire_engine::Engine;
-use graywire_wire::datagram::{self, Envelope, Gaps};
+use graywire_wire::datagram::{self, Addressee, Envelope, Gaps};
 use graywire_wire::frame::MAX_OVERHEAD_BYTES;
-use graywire_wire::{Rank, Time};
+use graywire_wire::{Key, Rank, Time};
 
 use crate::now;
 use batch::Batch;
@@ -25,8 +25,8 @@ const MAX_READS: usize = 256;
 
 /// Where datagrams go.
 pub enum Route {
-    /// To the leaf, by this port.
-    Leaf(SocketAddr, u32),
+    /// To the leaf of this address and number, by this port.
+    Leaf(SocketAddr, u32, u32),
     /// To each rank's own address.
     Direct(Vec<SocketAddr>),
 }
@@ -34,6 +34,7 @@ pub enum Route {
 /// What fixes a NIC's datagrams.
 pub struct Wiring {
     pub route: Route,
+    pub key: Key,
     pub rank: Rank,
     pub incarnation: u32,
     pub datagram_bytes: usize,
@@ -45,9 +46,8 @@ pub struct Nic {
     route: Route,
     intake: Intake,
     batch: Batch,
-    gaps: Gaps,
+    cable: Cable,
     overflows: u32,
-    carrier: bool,
 }
 
 /// The largest datagram that needs no fragmenting.
@@ -64,9 +64,9 @@ pub fn frame_bytes(datagram_bytes: usize) -> usize {
 
 impl Nic {
     pub fn new(socket: Socket, wiring: Wiring) -> Self {
-        let (link, segments) = match wiring.route {
-            Route::Leaf(_, port) => (port, 1),
-            Route::Direct(_) => (wiring.rank, socket.max_segments()),
+        let (link, segments, leaf) = match wiring.route {
+            Route::Leaf(_, leaf, port) => (port, 1, Some(leaf)),
+            Route::Direct(_) => (wiring.rank, socket.max_segments(), None),
         };
         let envelope = Envelope {
             link,
@@ -74,14 +74,20 @@ impl Nic {
             ..Envelope::default()
         };
         let frame_room = wiring.frame_bytes + MAX_OVERHEAD_BYTES;
+        let mut batch = Batch::new(envelope, wiring.datagram_bytes, frame_room, segments);
+        batch.seal = leaf.map(|leaf| (wiring.key, Addressee::Leaf(leaf)));
         Self {
-            batch: Batch::new(envelope, wiring.datagram_bytes, frame_room, segments),
+            batch,
             socket,
             route: wiring.route,
             intake: Intake::new(),
-            gaps: Gaps::default(),
+            cable: Cable {
+                key: wiring.key,
+                rank: wiring.rank,
+                gaps: Gaps::default(),
+                carrier: true,
+            },
             overflows: 0,
-            carrier: true,
         }
     }
 
@@ -106,9 +112,9 @@ impl Nic {
             for arrival in self.intake.arrivals() {
                 any = true;
                 match self.route {
-                    Route::Leaf(leaf, _) if arrival.is_from(leaf) => {
+                    Route::Leaf(leaf, ..) if arrival.is_from(leaf) => {
                         for datagram in arrival.datagrams() {
-                            from_leaf(&mut self.gaps, &mut self.carrier, engine, time, datagram);
+                            self.cable.take(engine, time, datagram);
                         }
                     }
                     Route::Leaf(..) => {}
@@ -159,27 +165,43 @@ impl AsFd for Nic {
 impl Route {
     fn address_of(&self, rank: Rank) -> Option<SocketAddr> {
         match self {
-            Self::Leaf(leaf, _) => Some(*leaf),
+            Self::Leaf(leaf, ..) => Some(*leaf),
             Self::Direct(addresses) => addresses.get(rank as usize).copied(),
         }
     }
 }
 
-fn from_leaf(gaps: &mut Gaps, carrier: &mut bool, engine: &mut Engine, now: Time, datagram: &[u8]) {
-    let Some((envelope, frames)) = Envelope::open(datagram) else {
-        return;
-    };
-    let Some(missed) = gaps.admit(&envelope, frames.clone().count() as u32) else {
-        return;
-    };
-    if missed > 0 {
-        engine.handle_missed(missed);
+/// What the leaf's envelopes have said so far.
+struct Cable {
+    key: Key,
+    rank: Rank,
+    gaps: Gaps,
+    carrier: bool,
+}
+
+impl Cable {
+    fn take(&mut self, engine: &mut Engine, now: Time, datagram: &[u8]) {
+        let is_genuine = |envelope: &Envelope| {
+            envelope.sealed(&self.key, Addressee::Host(self.rank)) == *envelope
+        };
+        let Some((envelope, frames)) =
+            Envelope::open(datagram).filter(|opened| is_genuine(&opened.0))
+        else {
+            // So that it is counted as invalid.
+            return engine.handle_frame(now, &[]);
+        };
+        let Some(missed) = self.gaps.admit(&envelope, frames.clone().count() as u32) else {
+            return;
+        };
+        if missed > 0 {
+            engine.handle_missed(missed);
+        }
+        if self.carrier == envelope.no_carrier {
+            self.carrier = !envelope.no_carrier;
+            engine.handle_carrier(now, self.carrier);
+        }
+        frames.for_each(|frame| engine.handle_frame(now, frame));
     }
-    if *carrier == envelope.no_carrier {
-        *carrier = !envelope.no_carrier;
-        engine.handle_carrier(now, *carrier);
-    }
-    frames.for_each(|frame| engine.handle_frame(now, frame));
 }
 
 /// Anyone can forge an envelope, so nothing in one is believed.

@@ -37,6 +37,7 @@ pub fn leaf(hosts: u32, spines: u32) -> Config {
 pub struct Host {
     pub socket: UdpSocket,
     pub envelope: Envelope,
+    config: Config,
 }
 
 impl Host {
@@ -45,7 +46,8 @@ impl Host {
         let mut bytes = [0; FRAME_BYTES + frame::MAX_OVERHEAD_BYTES];
         let length = frame::seal(&mut bytes, Kind::Data, self.envelope.link, to, FRAME_BYTES);
         let mut datagram = Vec::with_capacity(MAX_BYTES);
-        datagram.extend(self.envelope.to_bytes());
+        let Config { key, id, .. } = self.config;
+        datagram.extend(self.envelope.sealed(&key, id.into()).to_bytes());
         for _ in 0..count {
             datagram.extend((length as u16).to_le_bytes());
             datagram.extend(&bytes[..length]);
@@ -83,6 +85,7 @@ impl Bench {
             host.set_nonblocking(true).unwrap();
             Host {
                 socket: host,
+                config: *config,
                 envelope: Envelope {
                     link,
                     ..Envelope::default()
