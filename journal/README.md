@@ -10,11 +10,13 @@ chosen. A figure is as it was measured then, on the code of that time.
 - [schedules.md](schedules.md): trees and rings, and giving a weak server less to move.
 - [exact-sums.md](exact-sums.md): rounding once, without doubling the bytes on the wire.
 - [engine.md](engine.md): ranks that share memory and NICs, and survive each other's deaths.
-- [shared-memory.md](shared-memory.md): what a collective costs on one machine, and what made it cheaper.
+- [shared-memory.md](shared-memory.md): a heap for each rank, so that a death leaves nothing to repair.
+- [direct-speed.md](direct-speed.md): what a collective costs with no emulator, and what made it cheaper.
 - [outcome-protocol.md](outcome-protocol.md): one outcome for each step, with no store on a healthy step's path.
 - [store.md](store.md): one write-once log, on etcd or embedded.
 - [pytorch.md](pytorch.md): what kind of backend, and recovering several groups at once.
 - [operator.md](operator.md): naming the culprit while the job is stuck.
 - [link-carrier.md](link-carrier.md): emulated links that keep exact time over UDP.
 - [lab.md](lab.md): running the fabric as real processes, on one machine or many.
+- [simulator.md](simulator.md): virtual time, the judge, and the campaign of random faults.
 - [baseline.md](baseline.md): the first version that ran end to end, and its figures.

@@ -53,6 +53,22 @@ fn a_dead_link_is_left_and_the_twin_and_history_serve_again() {
 }
 
 #[test]
+fn ranks_log_only_when_asked() {
+    let bench = Bench::new(&[r#"at = "step 2", target = "s1.n0", kind = "down""#]);
+    let stderr = |style| {
+        let output = bench
+            .command("run s.toml")
+            .env("GRAYWIRE_LOG", style)
+            .output();
+        String::from_utf8(output.unwrap().stderr).unwrap()
+    };
+    let quiet = stderr("");
+    assert!(quiet.contains("s1.n0 leaves service"), "{quiet}");
+    assert!(!quiet.contains("event="), "{quiet}");
+    assert!(stderr("text").contains("event=verdict"));
+}
+
+#[test]
 fn the_job_outlives_every_kind_of_process_event() {
     let bench = Bench::new(&[
         r#"at = "return 1", for = "100ms", target = "rank0", kind = "kill""#,

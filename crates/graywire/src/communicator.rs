@@ -242,7 +242,7 @@ impl Communicator {
         self.driver().inspect(|engine| engine.snapshot())
     }
 
-    /// The engine's events from now on, stamped by [`now`](crate::now)'s clock. A subscriber that
+    /// The engine's events from now on, stamped by [`now`]'s clock. A subscriber that
     /// falls far behind misses some, since the engine never waits.
     pub fn subscribe(&self) -> mpsc::Receiver<(Time, Event)> {
         let (sender, receiver) = mpsc::sync_channel(SUBSCRIPTION_EVENTS);

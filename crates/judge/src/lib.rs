@@ -1,7 +1,7 @@
 //! Decides whether Graywire kept its promises, from the outside.
 //!
 //! A driver, real or simulated, makes each rank's input from a [`Problem`], and writes down every
-//! call and return as an [`Entry`]. [`check`] judges that [`History`] against P1 and P2. With the
+//! call and return as an [`Entry`]. [`check()`] judges that [`History`] against P1 and P2. With the
 //! engines' events and the emulator's counters it makes a [`Recording`], and two of those, of a run
 //! and its fault-free twin, make a [`Report`] on all five promises.
 //!
