@@ -1,3 +1,5 @@
+//! What an engine is told, and the sizes of pieces and windows that follow from its network.
+
 use std::sync::Arc;
 use std::time::Duration;
 

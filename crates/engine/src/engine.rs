@@ -1,3 +1,5 @@
+//! The engine's entry points, which pass its input to the links and the communicators.
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;

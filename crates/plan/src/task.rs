@@ -1,3 +1,5 @@
+//! What a plan is made of.
+
 use smallvec::SmallVec;
 
 use crate::Member;

@@ -1,3 +1,5 @@
+//! Times and rates.
+
 use core::ops::{Add, Sub};
 use core::time::Duration;
 

@@ -1,3 +1,5 @@
+//! The fabric's shape, and the routes through it.
+
 use serde::{Deserialize, Serialize};
 
 use crate::Rank;

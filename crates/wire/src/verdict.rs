@@ -1,3 +1,5 @@
+//! What a judge says of a link.
+
 use serde::{Deserialize, Serialize};
 
 use crate::Rank;

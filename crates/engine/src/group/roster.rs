@@ -1,3 +1,5 @@
+//! A communicator's members, and how to write to them.
+
 use std::sync::Arc;
 
 use bytes::Bytes;

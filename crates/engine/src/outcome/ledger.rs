@@ -1,3 +1,5 @@
+//! The fold of the job's log, from which every rank learns alike how each epoch ended.
+
 use std::collections::BTreeSet;
 
 use graywire_plan::Member;

@@ -1,3 +1,5 @@
+//! One member's path through an epoch: joining, voting, freezing and learning the record.
+
 use std::collections::VecDeque;
 
 use graywire_plan::Member;

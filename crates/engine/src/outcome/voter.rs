@@ -1,3 +1,5 @@
+//! The fast path: votes up the tree, and the commit down.
+
 use std::collections::BTreeMap;
 
 use graywire_plan::Member;
