@@ -248,6 +248,7 @@ fn engine(rank: Rank, policy: Policy) -> Engine {
             frame_bytes: FRAME_BYTES,
             queue_bytes: QUEUE_FRAMES as usize * FRAME_BYTES,
             cross_rail: true,
+            non_blocking: true,
             scale: 1,
         },
     };
