@@ -73,15 +73,22 @@ impl RollCall {
         oldest: &Pending,
         roster: &Roster,
     ) -> Option<Complaint> {
-        let silent = self
-            .asked
-            .iter()
-            .find(|&(_, &asked_at)| now - asked_at > interval(oldest) / 2);
+        let is_silent = |member: &Member| {
+            self.asked
+                .get(member)
+                .is_some_and(|&at| now - at > interval(oldest) / 2)
+        };
+        // When several servers fall silent at once and none answers, it is this one that is cut off.
+        let remote = || self.late.keys().filter(|&&member| !roster.is_local(member));
+        let is_cut_off = remote().count() > 1 && remote().all(is_silent);
+        let silent = is_cut_off
+            .then_some(roster.me)
+            .or(self.asked.keys().copied().find(is_silent));
         let late = self
             .late
             .iter()
             .find(|&(_, &answer)| answer == (number, true));
-        (silent.map(|(&member, _)| Complaint::Silent(roster.rank_of(member))))
+        (silent.map(|member| Complaint::Silent(roster.rank_of(member))))
             .or(late.map(|(&member, _)| Complaint::Late(roster.rank_of(member))))
     }
 }

@@ -113,6 +113,20 @@ fn a_rank_paused_past_the_deadline_is_named() {
 }
 
 #[test]
+fn a_root_that_hears_no_other_server_names_itself() {
+    let mut job = Job::new(3, 1);
+    job.dead_links.insert(0);
+    let mut tickets = vec![job.all_reduce(0, N)];
+    job.run_for(DEADLINE);
+    tickets.extend(start_all_but(&mut job, &[0]));
+    assert_all_fail(
+        &mut job,
+        tickets,
+        "step 0 failed: rank 0 (server 0) stopped answering",
+    );
+}
+
+#[test]
 fn the_odd_one_out_is_named_long_before_the_deadline() {
     for (odd, elements) in [(0, 0), (4, N + 1), (8, 1_000_000)] {
         let mut job = Job::new(3, 3);
