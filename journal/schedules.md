@@ -43,7 +43,8 @@ the whole job. Owners alone cannot beat 1.016 for four NICs of a group of 32; wi
 **Wrong guess:** that this would work for two groups. There an owner sends one piece across and receives one
 whether it is the root or not, so no load can cross, and 8 servers in two groups do no better than 4 alone.
 A single level would reach the bound, but puts 4/7 of the traffic on the spines instead of 1/7. The planner
-does not know whether the uplinks are oversubscribed, so we kept two levels and give up the 4%.
+does not know whether the uplinks are oversubscribed, so we kept two levels and give up the 4%. (It has since been
+told, and uses one level when some servers are weak; see [fault-cost.md](fault-cost.md).)
 
 **Also missed at first:** a short last group. Five servers in groups of 4 and 1 came to 1.094 with wide sums,
 as the lone server must be the root of half the buffer. A group of half the size or less now joins its

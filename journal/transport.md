@@ -35,11 +35,11 @@ Percent of the link, with 200 frames in flight (model; the snapshot has the whol
 
 | Loss | One flow, go-back-N | selective | Seven flows, go-back-N | selective |
 |---|---|---|---|---|
-| 0 | 97.2 | 97.2 | 97.1 | 97.1 |
-| 0.1% | 82.7 | 97.1 | 89.6 | 95.1 |
-| 0.5% | 51.5 | 96.6 | 77.2 | 92.2 |
-| 5% | 8.6 | 90.5 | 32.6 | 84.0 |
-| 20% | 2.0 | 75.2 | 9.4 | 70.8 |
+| 0 | 97.9 | 97.9 | 96.6 | 96.6 |
+| 0.1% | 80.4 | 97.8 | 91.4 | 94.7 |
+| 0.5% | 51.2 | 96.6 | 76.5 | 94.3 |
+| 5% | 8.3 | 91.0 | 32.8 | 85.7 |
+| 20% | 2.0 | 71.8 | 10.0 | 69.9 |
 
 **The disease** is the third row. `gray-link` with `detection=off`, `schedule=ring` and `striping=static`
 has a ratio of 2.17 under go-back-N, and 1.01 under selective repeat (sim, one seed, 7 steps). No window is

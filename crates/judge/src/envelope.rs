@@ -3,10 +3,13 @@
 use std::collections::BTreeSet;
 
 use graywire_scenario::{Event, Kind, Link, Process, Scenario};
-use graywire_sum::SumMode;
+use graywire_sum::{Op, Reduction, SumMode};
 
 /// P3 speaks of links that lose at least this share of their frames.
 const GRAY_LOSS: f64 = 0.005;
+
+/// P3's limit on the settled communication ratio.
+pub(crate) const RATIO_LIMIT: f64 = 1.15;
 
 /// Whether `event` costs its links at least 0.5% of their full frames, and does nothing else.
 pub(crate) fn is_gray(event: &Event, scenario: &Scenario) -> bool {
@@ -37,8 +40,39 @@ pub(crate) fn is_gray(event: &Event, scenario: &Scenario) -> bool {
 /// server or a leaf has no clean link left.
 ///
 /// A server must send its whole partial sum however little it owns, and all servers together must
-/// move as many bytes as before. Exact partial sums are taken to be twice as wide as the result.
+/// move as many bytes as before.
 pub(crate) fn bound(scenario: &Scenario, sick: &BTreeSet<Link>) -> Option<f64> {
+    least_ratio(scenario, sick, usual_width(scenario))
+}
+
+/// The most that the ratio may be. It is P3's own limit wherever the links left could meet that even
+/// with exact sums twice as wide as their results. Outside that envelope, it is the same margin over
+/// what it costs to spread the weakest server's load on the links that it has left.
+pub(crate) fn limit(scenario: &Scenario, sick: &BTreeSet<Link>) -> Option<f64> {
+    let is_exact = scenario.job.sum == SumMode::Exact;
+    match least_ratio(scenario, sick, if is_exact { 2.0 } else { 1.0 })? {
+        ..=RATIO_LIMIT => Some(RATIO_LIMIT),
+        // However wide its sums, a server is slowed by no more than the share that it has lost.
+        _ => Some(RATIO_LIMIT * least_ratio(scenario, sick, f64::from(u16::MAX))?),
+    }
+}
+
+/// The size of a server's partial sums over that of the results.
+fn usual_width(scenario: &Scenario) -> f64 {
+    let (job, topology) = (&scenario.job, scenario.fabric.topology);
+    let percent_bytes = job.tensors().map(|tensor| {
+        let reduction = Reduction {
+            dtype: tensor.dtype,
+            op: Op::Sum,
+            mode: job.sum,
+            ranks: topology.ranks(),
+        };
+        f64::from(reduction.partial_percent(topology.nics)) * tensor.bytes() as f64
+    });
+    (percent_bytes.sum::<f64>() / 100.0 / job.step_bytes() as f64).max(1.0)
+}
+
+fn least_ratio(scenario: &Scenario, sick: &BTreeSet<Link>, width: f64) -> Option<f64> {
     let topology = scenario.fabric.topology;
     let mut clean_nics = vec![topology.nics; topology.servers as usize];
     let mut clean_uplinks = vec![topology.spines; topology.leaves() as usize];
@@ -56,11 +90,6 @@ pub(crate) fn bound(scenario: &Scenario, sick: &BTreeSet<Link>) -> Option<f64> {
         }
     }
     let (servers, nics) = (f64::from(topology.servers), f64::from(topology.nics));
-    let width = if scenario.job.sum == SumMode::Exact {
-        2.0
-    } else {
-        1.0
-    };
     let weakest = f64::from(*clean_nics.iter().min()?) / nics;
     let owner = (width + 1.0) * (servers - 1.0) / servers;
     let alone = width / weakest / owner.max(width);

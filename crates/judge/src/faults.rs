@@ -9,14 +9,13 @@ use graywire_wire::Time;
 
 use crate::attempts::{Attempt, median, millis};
 use crate::case::Case;
+use crate::envelope::RATIO_LIMIT;
 use crate::outages::{Outage, sickened};
 use crate::recording::{Spell, queue_time};
 use crate::{Fault, Twin, envelope};
 
 /// P3's time to leave a link, after which steps count as settled.
 const REROUTE_LIMIT: Duration = Duration::from_millis(200);
-/// P3's limit on the settled communication ratio.
-const RATIO_LIMIT: f64 = 1.15;
 /// What a job that cannot go on pays to reload its checkpoint.
 const RELOAD_S: f64 = 2400.0;
 
@@ -89,7 +88,7 @@ impl Era<'_> {
             leaked_ms: self.leaked_at().map(since_onset),
             settled_comm_ratio: self.settled_ratio(Attempt::comm, self.twin.comm_ms_p50),
             settled_step_ratio: self.settled_ratio(Attempt::whole, self.twin.step_ms_p50),
-            bound_comm_ratio: self.bound(),
+            bound_comm_ratio: envelope::bound(case.scenario, &self.sick_links()),
             seconds_lost: self.seconds_lost(),
         }
     }
@@ -170,7 +169,7 @@ impl Era<'_> {
             .filter(move |it| it.event.is_fault() && it.overlaps(self.spell.from, until))
     }
 
-    fn bound(&self) -> Option<f64> {
+    fn sick_links(&self) -> BTreeSet<Link> {
         let topology = &self.case.scenario.fabric.topology;
         let mut sick: BTreeSet<_> = self
             .company()
@@ -186,7 +185,7 @@ impl Era<'_> {
                 .filter(|it| it.until.is_none_or(|until| until > self.spell.from))
                 .map(|it| it.link),
         );
-        envelope::bound(self.case.scenario, &sick)
+        sick
     }
 
     fn seconds_lost(&self) -> f64 {
@@ -227,7 +226,7 @@ impl Era<'_> {
         {
             return None;
         }
-        let Some(bound) = fault.bound_comm_ratio else {
+        let Some(limit) = envelope::limit(case.scenario, &self.sick_links()) else {
             return Some(Ok(format!("{name} left no clean path to move to")));
         };
         let timely = case.recording.machine_kept_up && self.twin.machine_kept_up;
@@ -251,8 +250,8 @@ impl Era<'_> {
         Some(match fault.settled_comm_ratio {
             None => Ok(left),
             Some(ratio) if ratio <= RATIO_LIMIT => Ok(format!("{left}, then {ratio:.3}x")),
-            Some(ratio) if bound > RATIO_LIMIT => Ok(format!(
-                "{left}, then {ratio:.3}x where the links left allow {bound:.3}x"
+            Some(ratio) if ratio <= limit => Ok(format!(
+                "{left}, then {ratio:.3}x with too few links left to promise less than {limit:.2}x"
             )),
             Some(ratio) if !self.company().all(is_gray) => {
                 Ok(format!("{left}, then {ratio:.3}x beside another fault"))

@@ -152,7 +152,7 @@ fn it_asks_nothing_below_half_a_percent_or_beyond_physics() {
     let faint = judge(&GRAY.replace("0.005", "0.004"), 150, LINK, 900, |_| {});
     assert!(faint.held(), "{faint}");
     let half = GRAY.replace("s1.n2", "s1.n2,s1.n3,s1.n4,s1.n5");
-    let report = judge(&half, 170, LINK, 20, |run| {
+    let exclude_all = |run: &mut Recording| {
         let first = run.observations.clone();
         for link in 11..14 {
             let event = Event::Excluded { link };
@@ -161,11 +161,18 @@ fn it_asks_nothing_below_half_a_percent_or_beyond_physics() {
                 ..*it
             }));
         }
-    });
+    };
+    let report = judge(&half, 170, LINK, 20, exclude_all);
+    // The weak server's integers have no wide partial sums: it sends one buffer on half its links,
+    // where the twin sends 1.5 on all.
+    let bound = report.faults[0].bound_comm_ratio.unwrap();
     assert!(
-        report.held() && report.faults[0].bound_comm_ratio > Some(1.7),
+        report.held() && (bound - 4.0 / 3.0).abs() < 0.001,
         "{report}"
     );
+    // Half the links excuse twice the time and P3's margin, and no more.
+    let report = judge(&half, 240, LINK, 20, exclude_all);
+    assert!(!report.promises.rerouted, "{report}");
 }
 
 #[test]
