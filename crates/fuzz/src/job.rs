@@ -1,6 +1,5 @@
 //! Four engines and their leaf, with a meddler between them.
 
-use std::any::Any;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -192,19 +191,21 @@ impl Job {
                     self.engines[rank as usize].submit(self.now, GroupId::WORLD, request, DEADLINE);
                 }
             }
-            (Ok(Done::Finished), Some(buffers)) if !self.has_insider => {
-                let buffer = (buffers as Box<dyn Any>).downcast::<Vec<u8>>().ok();
-                if buffer.as_ref().is_some_and(|it| it.len() == 4 * elements) {
-                    assert!(buffer == Some(floats(0.75, elements)), "a sum is wrong");
-                    self.sums += 1;
-                }
+            (Ok(Done::Finished), Some(buffer))
+                if !self.has_insider && buffer.input().len() == 4 * elements =>
+            {
+                assert!(
+                    buffer.input() == floats(0.75, elements).input(),
+                    "a sum is wrong"
+                );
+                self.sums += 1;
             }
             _ => {}
         }
     }
 }
 
-fn floats(value: f32, elements: usize) -> Box<Vec<u8>> {
+fn floats(value: f32, elements: usize) -> Box<dyn Buffers> {
     Box::new(value.to_le_bytes().repeat(elements))
 }
 

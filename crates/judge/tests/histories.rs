@@ -176,6 +176,23 @@ fn a_good_history_holds_and_survives_its_file() {
 }
 
 #[test]
+fn a_file_that_names_an_impossible_call_is_refused() {
+    let problem = Problem {
+        elements: usize::MAX,
+        ..problem(0)
+    };
+    let (deadline, mut file) = (Duration::ZERO, Vec::new());
+    let entry = Entry {
+        rank: 0,
+        incarnation: 0,
+        at: at(0),
+        act: Act::Called { problem, deadline },
+    };
+    graywire_judge::Line::Entry(entry).write(&mut file).unwrap();
+    assert!(History::default().read(&file[..]).is_err());
+}
+
+#[test]
 fn a_wrong_element_is_found_in_any_slice_on_any_rank() {
     let mut wrong = right();
     wrong[4 * 2500] ^= 1;

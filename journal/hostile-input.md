@@ -1,0 +1,92 @@
+# Hostile input
+
+What a stranger can and cannot do is in [the guarantees](../docs/guarantees.md#strangers). This is how we
+found out.
+
+## Getting past the checks
+
+Random bytes die at the CRC, and with the CRC mended they die at a tag, so a fuzzer for each parser would
+test little but SipHash. Most of the risk lies behind the parsers, in state machines that believe what they
+read. So the two main targets run a whole job, four engines and their leaf, and add altered copies of the
+messages that it really sends:
+
+- The **stranger** reads every frame and mends CRCs. Every sum must be right, and no link may leave service.
+- The **insider** has the key, signs what it alters, and reaches shared memory and the log too. Nothing may
+  panic or hang.
+
+Our first meddler waited for the nth message of one sort, and libFuzzer ran it 38 times a second. The present
+one draws at every message, so that even random bytes make many forgeries in each job. Without
+instrumentation it runs 470 jobs a second, and it was that, and not libFuzzer, which found the one panic.
+
+| Target | Covers | Runs with libFuzzer |
+|---|---|---|
+| `stranger` | Frames, segments, acknowledgements, scouts, reports, notices | 8,718 |
+| `insider` | Those, and letters, log entries, verdicts, offers, re-plans | 19,091 |
+| `datagram` | Envelopes, trains | 896,360 |
+| `partial` | Encoded sums | 292,413 |
+| `scenario` | Files and `--set`; also 2,890 with one number made extreme | 832,634 |
+| `history` | Reading and judging; also 1,683 extremes | 4,345,686 |
+| `settings` | A rank's environment; also 340 extremes | 91,683 |
+| `control` | Questions and answers | 538,031 |
+| `store` | The embedded store's file and protocol, with valid tags | 13,916 |
+
+After the fixes, 210,219 more jobs on random bytes, a quarter of them strangers, broke nothing. Rosters and the
+lab's messages have property tests beside their code. These are runs of minutes, with overflow checks and
+without AddressSanitizer. etcd's replies, the lifeline's greeting and a spine's ports are not fuzzed.
+
+## What was wrong
+
+Fuzzing found one of these, and reading found the rest.
+
+| Flaw | Fix |
+|---|---|
+| A stranger on a link could take it out of service. A probe may claim to stand for 65,535 frames, which only simulations need, and enough of those wrap the count into a loss | A train counts as one frame, unless the link's authentic reports say that trains are in use |
+| Runs with the same `GRAYWIRE_KEY` numbered their segments alike, so one run's recording would pass in the next, even with `authenticate_data` | Frames use a key made from the secret and rank 0's nonce |
+| The control endpoint rested 1 ms after every datagram, so a thousand a second of junk would lock operators out | It discards up to 256 between rests |
+| An authentic log entry that named a rank beyond the job panicked every engine (fuzzing) | Entries are checked against the job's size |
+| A repeated fragment of another length would overrun its receive, and panic | The first stands |
+| A history could make `graywire check` allocate any amount | Slices are digested in parts, and impossible calls are refused |
+| `abandon` returned while a committed result was still being copied out, so an array could change behind Python's `KeyboardInterrupt`. `close` could leave half a result | `abandon` finishes the copy, and `close` waits for it |
+| A lease ended with a store and no fence, so on ARM a peer might see a reused buffer and a live lease | A fence. No test can show this on x86 |
+
+We expected the sums' decoder and the scenario reader to break first. Neither did.
+
+## Authenticating payload
+
+With `authenticate_data` off, the same stranger made 20 sums wrong and 60 calls fail in 1,736 jobs. With it
+on, none in 52,000. One who cannot read frames must guess a segment's number: at most 8,193 of 2^64 are accepted.
+
+The transport's two ends together (`--example cost`, best of 200, at a load of 63 on 32 cores):
+
+| Frame | Checksummed | Authenticated | Ratio |
+|---|---|---|---|
+| 1,024 B | 3.5 GB/s | 1.5 GB/s | 2.3 |
+| 1,400 B | 5.4 GB/s | 1.7 GB/s | 3.1 |
+| 8,900 B | 9.5 GB/s | 3.0 GB/s | 3.1 |
+| 65,000 B | 9.0 GB/s | 3.1 GB/s | 2.9 |
+
+**It stays off by default.** It trebles the transport's work, and stops only someone who is already reading the
+gradients, since nothing is encrypted. We considered turning it on whenever a job spans machines, but those
+are the jobs that the processor limits. Turn it on where others can see the network.
+
+## Left as it is
+
+- A reset of a lifeline is taken for an exit. The kernel sends it after the process has died, so nothing can
+  sign it. Asking the rank before believing it would need a wait, and could not tell a pause from an exit.
+- The embedded store and the lab's coordinator do not limit connections that have yet to prove the key.
+- Memory that grows: sends that nobody receives; communicators, which are never closed; a few log entries
+  for each failure; and one pending plan for each re-plan that an idle communicator has not yet used. We found
+  nothing that grows with healthy steps.
+
+## Tests and the emulator, checked by a second reader
+
+| Change | Verdict |
+|---|---|
+| The cross-traffic test's sender went from 100% of the link to 80% | Rightly: at exactly 100% a place in the queue comes free just as its next frame arrives, and it loses 0 of 10,000. But it was looser, and had lost an assertion. That is back, and a sender at 99% must meet the old bound |
+| A paused switch's backlog no longer counted as new payload | Rightly, but it also hid payload sent to that leaf long after its links were left. The simulator now records when each frame was sent. With real processes the blind spot remains |
+| Reports pass a host's queue that tenants have filled | Right, as they do in a switch. It is now a stated limit of P4 |
+| A quiet switch's keepalives last 100 ms, up from 50 | It makes P3 harder and P4 easier; both tests' limits stand, and P4 states it |
+| The restarted spine's test looks at port 1 | Right: that is leaf 1's, and port 0 must carry payload |
+| The false-alarm sampler lets a run of losses take the report in its midst | Right for runs that lose frames of every size. The test's bounds and seed stand |
+| Campaigns do not fail when hosts alone blame an access link for a fault elsewhere | A real limit, which the guarantees did not state. They do now |
+| Two of the three large model checks were dropped because they did not finish | Less is covered: three overlapping collectives, and two epochs with two collectives |
