@@ -111,6 +111,14 @@ machine) and 16.2 GiB, with a twin of four steps:
 | Gray link | 34.5 ms | 1.112 | 1.02: **missed** |
 | Sick leaf | 31.5 ms | 1.135 | 1.15 |
 
-The twin took 18.3 ms over a floor of 10.0. With five buckets for sixteen groups, the roots' work cannot
-be spread evenly: without any fault, NICs carried from 0.80 to 1.30 times the median. Links a two-thousandth as
-fast carry few frames, so idle probes find the loss; real ones would show it sooner.
+The twin took 18.3 ms over a floor of 10.0. Links so slow carry few frames, so it is idle probes that find
+the loss; real links would show it sooner.
+
+**The model cannot settle the ratio at this size.** The first guess was that five buckets are too few to
+spread the roots' work over sixteen groups: without any fault, NICs carried from 0.80 to 1.30 times the
+median. But twice as many buckets (divided by 1,024; 27 GiB) gave a faster twin, 16.3 ms, and a worse
+ratio, 1.197, which breaks P3. A better lead is that after the re-plan the median NIC of the *whole
+fabric* carried 7.5% more bytes. The planner cuts every lane at the weak group's boundaries too, which
+would make more and smaller pieces everywhere, and their headers count 128 times over in the model. That
+is not proven; charging headers at their true share of the wire is the next thing to try. The 32,768-rank
+fabric was not attempted.

@@ -4,7 +4,7 @@
 //! conversion. Pieces shrink with them until headers would outweigh the payload. Beyond that there
 //! are fewer pieces instead: neighbouring buckets are merged, so that each is still planned as at
 //! full size, and the links are lengthened to hold as many pieces. Filling and draining the pipeline
-//! then takes a larger share of the step, so a model is slower than the real thing, never faster.
+//! then takes a larger share of the step, and so do headers, so a model errs on the slow side.
 
 use std::fmt;
 
