@@ -12,6 +12,7 @@ chosen. A figure is as it was measured then, on the code of that time.
 - [engine.md](engine.md): ranks that share memory and NICs, and survive each other's deaths.
 - [shared-memory.md](shared-memory.md): a heap for each rank, so that a death leaves nothing to repair.
 - [direct-speed.md](direct-speed.md): what a collective costs with no emulator, and what made it cheaper.
+- [fabric-speed.md](fabric-speed.md): keeping 64 emulated links full, in virtual time and on 32 cores.
 - [outcome-protocol.md](outcome-protocol.md): one outcome for each step, with no store on a healthy step's path.
 - [store.md](store.md): one write-once log, on etcd or embedded.
 - [pytorch.md](pytorch.md): what kind of backend, and recovering several groups at once.

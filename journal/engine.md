@@ -30,7 +30,9 @@ These were compared on paper; only the third was built.
 - **A detour takes a whole rail.** At first it changed only the sick end of the path: healthy servers kept
   sending lane 3 from NIC 3, through a spine, to the weak server's other seven in turn, so that their own NICs
   stayed evenly loaded. Now both ends move, since a rail is the shortest way round and its flows are already up
-  to speed.
+  to speed. In simulation of `gray-link` the ratio fell from between 1.06 and 1.14 to 1.03; the loser is at 9c37e1d.
+- **A paused courier is no detector's to find**, since its link is healthy. The audit showed a subgroup failing
+  because a rank outside it was paused. An author now passes over a courier that gets nothing through for 250 ms.
 
 ## Re-planning cannot ride on the commit
 
