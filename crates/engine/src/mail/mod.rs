@@ -112,7 +112,7 @@ impl Mail {
 
     /// Sends again, by other paths, whatever is waiting on a NIC that is no longer usable.
     pub fn reroute(&mut self, now: Time, nic: &mut Endpoint, health: &Health) {
-        self.router.reset();
+        self.router.reset(health);
         for letter in self.recall(nic, |_, path| !path.is_usable(health)) {
             self.send(now, letter, nic, health);
         }

@@ -47,6 +47,8 @@ pub(super) struct Router {
     behind_since: Option<Time>,
     /// What has been diverted to each NIC, so that the next letter can go to the one with least.
     diverted_bytes: FxHashMap<Rank, u64>,
+    /// For each place in a server, how many servers have lost the NIC there.
+    gaps: FxHashMap<usize, u64>,
 }
 
 impl Router {
@@ -63,6 +65,7 @@ impl Router {
                 .then(|| config.network.window_bytes() as u64 / 4),
             behind_since: None,
             diverted_bytes: FxHashMap::default(),
+            gaps: FxHashMap::default(),
         }
     }
 
@@ -71,8 +74,12 @@ impl Router {
     }
 
     /// Forgets past shares, which would send everything to a NIC that has just returned.
-    pub fn reset(&mut self) {
+    pub fn reset(&mut self, health: &Health) {
         self.diverted_bytes.clear();
+        self.gaps.clear();
+        for &nic in health.excluded() {
+            *self.gaps.entry(self.layout.place_of(nic)).or_default() += 1;
+        }
     }
 
     /// `backlog_bytes` is what the letter would wait behind in this NIC; `None` if it is urgent.
@@ -132,9 +139,19 @@ impl Router {
         path
     }
 
+    /// What has been diverted to `nic`, discounted by the room that it has. A rail that does not reach
+    /// one of the other servers is short of that fraction of its usual load, at both ends of a path.
+    fn load(&self, nic: Rank) -> u64 {
+        let bytes = self.diverted_bytes.get(&nic).copied().unwrap_or(0);
+        let gaps = self.gaps.get(&self.layout.place_of(nic)).unwrap_or(&0);
+        let peers = u64::from(self.layout.servers() - 1).max(1);
+        let couriers = self.layout.members_of(self.layout.server_of(nic)).len() as u64 - 1;
+        bytes.saturating_mul(peers) / (peers + 2 * couriers * gaps)
+    }
+
     fn pick(&self, paths: impl Iterator<Item = Path>, health: &Health) -> Option<Path> {
         let mut usable = paths.filter(|path| path.is_usable(health));
-        let load = |nic| self.diverted_bytes.get(&nic).copied().unwrap_or(0);
+        let load = |nic| self.load(nic);
         match self.detour {
             Detour::Spread => usable.min_by_key(|path| load(path.out) + load(path.into)),
             Detour::Backup => usable.next(),
