@@ -161,6 +161,11 @@ def abridge(record: Record) -> Record:
     return short
 
 
+def alarms(verdict: Verdict, name: str) -> set[str]:
+    """Only the 15% can be put down to the machine here, since it is judged by the steps' own unsteadiness."""
+    return {*verdict.broken[name], *verdict.stalled[name]}
+
+
 def examine(records: list[Record], verdict: Verdict) -> None:
     """A lie counts as caught only if the check finds something that it did not find in the truth."""
     truths = sorted(map(abridge, records), key=lambda record: len(record.of("call")))
@@ -174,7 +179,7 @@ def examine(records: list[Record], verdict: Verdict) -> None:
                 lie(doctored)
             except LookupError:
                 continue  # This record has nothing of the kind to lie about.
-            new = set(check.check(doctored, KEPT).broken[alarm]) - set(known(index).broken[alarm])
+            new = alarms(check.check(doctored, KEPT), alarm) - alarms(known(index), alarm)
             verdict.judge("the checker catches a doctored record", bool(new), alarm)
             break
     try_oracle(verdict)
