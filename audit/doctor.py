@@ -162,7 +162,7 @@ def abridge(record: Record) -> Record:
 
 
 def alarms(verdict: Verdict, name: str) -> set[str]:
-    """Only the 15% can be put down to the machine here, since it is judged by the steps' own unsteadiness."""
+    """Only the 15% can be put down to the machine here: the stalls have been taken out."""
     return {*verdict.broken[name], *verdict.stalled[name]}
 
 
