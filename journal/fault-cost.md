@@ -67,6 +67,10 @@ begin a step sees its peers' empty queues and floods them. Turning it off took t
 whole extra piece and the next none. A lane that is out in every server, as after a leaf's loss, is not relayed
 at all. These two alone took the 1 MB row to 1.16 and 1.04.
 
+**Divert toward underused rails.** With one NIC lost in each of several servers, every pair of them has fewer
+rails in common, and an even spread overloaded the clean ones. Weighting a rail by the servers that it no longer
+reaches took four such faults from 1.28 to 1.19 on 4 (4), and from 1.21 to 1.15 on 8 (8). This came a commit later.
+
 **Do not relieve a brief ring.** A relieved ring has its weak server at one depth in every path. When all
 chunks set out together, it gets all its work in one hop: 1.43 and 1.49, against 1.12 and 1.01 left alone.
 
@@ -92,6 +96,8 @@ The baseline sent results to the weak server at once; the first row removes that
   overlap as the solver assumes. A planner that ordered chunks by owner might cure it.
 - **A ring on a long step costs about 1.23** for one NIC (1.26 before), with a thousand queue drops at the weak
   server. Relieved, it was 1.32. `auto` never picks the ring.
+- **Dynamic striping hides no loss** when there is no detector. We did not measure that before it was made to wait
+  4 ms, so we do not know whether it once did. Shedding by flow, and not by NIC, is the thing to try.
 
 ## What the judge allows
 
