@@ -29,6 +29,8 @@ pub struct HostPortConfig {
     pub rate: Rate,
     /// The link's delay, one way.
     pub delay: Duration,
+    /// Lengthens the lease, for a fabric that is known to stall.
+    pub grace: Duration,
     /// The payload of a full frame.
     pub frame_bytes: usize,
 }
@@ -76,7 +78,7 @@ impl HostPort {
             frame_bytes,
             ..
         } = config;
-        let tuning = Tuning::new(
+        let mut tuning = Tuning::new(
             &topology,
             Tuning::tick_for(rate),
             rate,
@@ -84,6 +86,7 @@ impl HostPort {
             frame_bytes,
             0,
         );
+        tuning.lease_ticks = (tuning.lease_ticks).saturating_add(tuning.ticks_in(config.grace));
         Self {
             config,
             attachment: topology.attachment(config.rank),

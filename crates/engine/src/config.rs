@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use graywire_plan::{Layout, Schedule};
 use graywire_transport::Recovery;
+use graywire_wire::datagram::batch_time;
 use graywire_wire::{Key, Rank, Rate, Topology};
 use serde::{Deserialize, Serialize};
 
@@ -86,6 +87,9 @@ pub struct Network {
     pub rate: Option<Rate>,
     /// One link's delay, one way.
     pub link_delay: Duration,
+    /// How much longer than usual a leaf may be silent before its hosts leave it.
+    #[serde(default)]
+    pub grace: Duration,
     /// The payload of a full frame.
     pub frame_bytes: usize,
     /// How much the last queue before a NIC holds: a switch port's, or the socket's.
@@ -129,7 +133,8 @@ impl Network {
 
     /// How many unacknowledged bytes keep a NIC busy, even by the longest path.
     pub(crate) fn window_bytes(&self) -> usize {
-        let span = self.link_delay * 8 + SCHEDULING_SLACK;
+        let batches = self.rate.map_or(Duration::ZERO, batch_time) * 8;
+        let span = self.link_delay * 8 + SCHEDULING_SLACK.max(batches);
         let bytes = self
             .rate
             .map_or(UNPACED_WINDOW_BYTES, |rate| rate.bytes_in(span));

@@ -108,14 +108,13 @@ impl Links {
             });
         }
         self.review(verdicts.iter().map(|verdict| verdict.link), effects);
-        // A local peer that passes news on has already told everyone that this rank would.
-        if origin != Origin::Hearsay(Source::Local) {
-            self.tell(
-                gossip::audience(&self.layout, &self.health, self.rank),
-                &verdicts,
-                effects,
-            );
-        }
+        // A local peer that passes news on has already told all but this rank's shortcuts.
+        let audience = match origin {
+            Origin::Hearsay(Source::Local) => gossip::shortcuts,
+            _ => gossip::audience,
+        };
+        let ranks = audience(&self.layout, &self.health, self.rank);
+        self.tell(ranks, &verdicts, effects);
     }
 
     pub fn handle_exit(&mut self, rank: Rank, effects: &mut Effects) {

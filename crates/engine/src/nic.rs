@@ -6,6 +6,7 @@ use std::time::Duration;
 use graywire_detect::{HostPort, HostPortConfig};
 use graywire_scout::Scout;
 use graywire_transport::{Endpoint, Heap};
+use graywire_wire::datagram::batch_time;
 use graywire_wire::{Frame, Kind, Rank, Rate, Time, Verdict};
 
 use crate::{Config, Detection};
@@ -58,6 +59,7 @@ impl Nic {
                     key,
                     rate,
                     delay,
+                    grace: network.grace,
                     frame_bytes,
                 };
                 Some(HostPort::new(config, now))
@@ -198,7 +200,9 @@ struct Pacer {
 impl Pacer {
     fn new(rate: Option<Rate>, frame_bytes: usize) -> Self {
         let frames = |count| rate.map_or(LEAD, |rate| rate.time_for(count * frame_bytes));
-        let lead = LEAD.clamp(frames(LEAD_FRAMES.0), frames(LEAD_FRAMES.1));
+        let lead = LEAD
+            .max(2 * rate.map_or(Duration::ZERO, batch_time))
+            .clamp(frames(LEAD_FRAMES.0), frames(LEAD_FRAMES.1));
         Self {
             rate,
             lead,

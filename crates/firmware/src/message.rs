@@ -7,7 +7,8 @@ use graywire_link::{Config, Fault, FaultId, PortStats, PortTelemetry};
 use serde::{Deserialize, Serialize};
 
 /// A payload frame that leaves this long after it was due shows that the emulator fell behind. It
-/// is above the longest batching tick plus one slice of the kernel's scheduler.
+/// is above the longest batching tick plus one slice of the kernel's scheduler. Links that are slow
+/// enough for a tick of over 1 ms are allowed the difference.
 pub const LATE_AFTER: Duration = Duration::from_millis(5);
 
 /// What the process reads first.
@@ -58,6 +59,8 @@ pub struct Vitals {
     pub total_lag_ns: u64,
     /// The longest of those times.
     pub worst_lag_ns: u64,
+    /// The longest that a neighbour had taken nothing of what was sent to it.
+    pub worst_stall_ns: u64,
     /// Frames that were missed because of a pause.
     pub missed_in_pauses: u64,
     /// Datagrams dropped because they were malformed or came from no neighbour.

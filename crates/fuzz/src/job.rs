@@ -243,6 +243,7 @@ fn engine(rank: Rank, policy: Policy) -> Engine {
         key: KEY,
         policy,
         network: Network {
+            grace: std::time::Duration::ZERO,
             fabric: Some(TOPOLOGY),
             rate: Some(RATE),
             link_delay: TICK,

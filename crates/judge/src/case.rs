@@ -70,6 +70,7 @@ impl Report {
             scale: scenario.scale,
             floor_ms: scenario.floor_ms(),
             machine_kept_up: run.machine_kept_up && twin.machine_kept_up,
+            carriage: run.carriage,
             finished: case.is_finished(),
             startup_ms: millis(run.started - run.launched),
             commit_ms_p50: case.commit_latency().map_or(0.0, millis),
@@ -203,6 +204,7 @@ impl<'a> Case<'a> {
             steps: self.steps(),
             false_reroutes: self.false_reroutes(),
             machine_kept_up: self.recording.machine_kept_up,
+            carriage: self.recording.carriage,
             fingerprint: Twin::fingerprint(self.scenario),
         }
     }

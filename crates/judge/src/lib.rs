@@ -31,4 +31,4 @@ pub use check::{Findings, Violation, check, overtakings};
 pub use history::{Act, Disturbance, Entry, Harm, History, Line, Outcome};
 pub use problem::{CallId, Inspection, Problem};
 pub use recording::{Observation, Recording, Sample, Steering};
-pub use report::{Fault, LinkLoad, Promises, Report, Reroute, Step, Twin};
+pub use report::{Carriage, Fault, LinkLoad, Promises, Report, Reroute, Step, Twin};

@@ -8,7 +8,7 @@ use graywire_wire::frame::MAX_OVERHEAD_BYTES;
 use graywire_wire::{Rank, Time, Topology};
 use serde::{Deserialize, Serialize};
 
-use crate::{Disturbance, Entry, Harm, History};
+use crate::{Carriage, Disturbance, Entry, Harm, History};
 
 /// One run, real or simulated. All times are on one clock, and no list needs to be in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +39,8 @@ pub struct Recording {
     pub switch_bytes_max: u64,
     /// Whether the emulator kept to its link rates.
     pub machine_kept_up: bool,
+    /// The figures behind that.
+    pub carriage: Carriage,
     /// Whether time was virtual.
     pub simulated: bool,
 }

@@ -21,6 +21,9 @@ pub struct Report {
     pub floor_ms: f64,
     /// If false, the emulator fell behind its link rates, and times and ratios are no evidence.
     pub machine_kept_up: bool,
+    /// What the machines and their own network added, in this run but not its twin.
+    #[serde(default)]
+    pub carriage: Carriage,
     /// Whether the last step succeeded.
     pub finished: bool,
     /// From the launch until every rank had joined.
@@ -57,6 +60,37 @@ pub struct Report {
     pub links: Vec<LinkLoad>,
 }
 
+/// How well the emulator was served, over all its switches. All zero in virtual time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Carriage {
+    /// Frames of any kind that reached a switch.
+    pub frames_received: u64,
+    /// Frames that were lost on their way to one, and not by any fault.
+    pub frames_missed: u64,
+    /// Payload frames that left a switch.
+    pub payload_frames: u64,
+    /// Those that left late.
+    pub payload_frames_late: u64,
+    /// The longest that any was overdue.
+    pub worst_lag_us: u64,
+    /// The longest that a switch's datagrams to one neighbour were all held up.
+    pub worst_stall_us: u64,
+    /// How many switches had too many frames missed or late to have kept up.
+    pub switches_behind: u32,
+}
+
+impl std::ops::AddAssign for Carriage {
+    fn add_assign(&mut self, other: Self) {
+        self.frames_received += other.frames_received;
+        self.frames_missed += other.frames_missed;
+        self.payload_frames += other.payload_frames;
+        self.payload_frames_late += other.payload_frames_late;
+        self.worst_lag_us = self.worst_lag_us.max(other.worst_lag_us);
+        self.worst_stall_us = self.worst_stall_us.max(other.worst_stall_us);
+        self.switches_behind += other.switches_behind;
+    }
+}
+
 /// The fault-free run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Twin {
@@ -72,6 +106,9 @@ pub struct Twin {
     pub false_reroutes: u64,
     /// Whether the emulator kept up with its link rates.
     pub machine_kept_up: bool,
+    /// The figures behind that.
+    #[serde(default)]
+    pub carriage: Carriage,
     /// Its scenario's [`fingerprint`](Self::fingerprint).
     pub fingerprint: String,
 }

@@ -91,9 +91,23 @@ impl Placement {
         self.hosts.len() as u32
     }
 
+    /// How many machines run servers: the fewest that leave the busiest no busier than all would.
+    fn server_machines(&self) -> u32 {
+        let servers = self.topology.servers;
+        servers.div_ceil(servers.div_ceil(self.machines()))
+    }
+
+    /// How many machines have no servers. They come first, so that the coordinator's is among them.
+    fn spare_machines(&self) -> u32 {
+        self.machines() - self.server_machines()
+    }
+
     /// A machine's share of whole servers.
     pub fn servers_on(&self, machine: u32) -> Range<u32> {
-        let edge = |machine: u32| (machine * self.topology.servers).div_ceil(self.machines());
+        let (servers, machines) = (self.topology.servers, self.server_machines());
+        let edge = |machine: u32| {
+            (machine.saturating_sub(self.spare_machines()) * servers).div_ceil(machines)
+        };
         edge(machine)..edge(machine + 1)
     }
 
@@ -115,15 +129,22 @@ impl Placement {
     }
 
     fn machine_of_server(&self, server: u32) -> u32 {
-        server * self.machines() / self.topology.servers
+        self.spare_machines() + server * self.server_machines() / self.topology.servers
     }
 
     /// A group's leaves are spread over its own machines, so that one machine's loss costs the
-    /// other servers as few rails as it can. Spines are spread over all, halfway between those.
+    /// other servers as few rails as it can. A spine hears from every leaf, so spines go on the
+    /// machines that have neither servers nor the coordinator, if there are any.
     pub fn machine_of_switch(&self, id: SwitchId) -> u32 {
         let topology = &self.topology;
         match id {
-            SwitchId::Spine(spine) => (2 * spine + 1) * self.machines() / (2 * topology.spines),
+            SwitchId::Spine(spine) => {
+                let hosts = match self.spare_machines() {
+                    0 | 1 => self.spare_machines()..self.machines(),
+                    spare => 1..spare,
+                };
+                hosts.start + (2 * spine + 1) * hosts.len() as u32 / (2 * topology.spines)
+            }
             SwitchId::Leaf(leaf) => {
                 let port = match topology.wiring {
                     Wiring::Rail => {
@@ -227,7 +248,7 @@ mod tests {
 
     #[test]
     fn everything_has_one_machine_and_a_low_port() {
-        for machines in [1, 3, 64, 1000] {
+        for machines in [1, 3, 64, 133, 1000] {
             let names: Vec<_> = (0..machines)
                 .map(|n| format!("10.0.{}.{}", n / 256, n % 256))
                 .collect();

@@ -100,7 +100,7 @@ pub enum Note {
     /// `End` is done.
     Down {
         switch_bytes_max: u64,
-        kept_up: bool,
+        carriage: graywire_judge::Carriage,
     },
 }
 

@@ -181,6 +181,14 @@ impl<M: Memory> Chassis<M> {
         self.switch.handle_stall(now);
     }
 
+    /// Learns that the driver has been unable to deliver what left by `port`. The neighbour's reports
+    /// say so for as long as they may take to cross its wire.
+    pub fn handle_stall_on(&mut self, now: Time, port: u32) {
+        if let Some(it) = self.ports.get_mut(port as usize) {
+            it.stalled_until = now + self.config.max_lead + self.config.link_delay;
+        }
+    }
+
     /// Lets one frame stand for each batch of routine probes, which makes a large fabric cheap to
     /// simulate. Such a train loses frames one by one, but takes the wire's time of only one.
     pub fn send_trains(&mut self) {
@@ -289,6 +297,9 @@ impl<M: Memory> Chassis<M> {
     }
 
     fn ingress(&mut self, port: u32, slot: Slot) {
+        if self.clock < self.ports[port as usize].stalled_until {
+            self.switch.handle_stall_on(port);
+        }
         let frame = self.pool.frame(slot);
         if self.filler.is_stub(frame) {
             // A tenant's frame goes no further. One from a host's side was not the host's to count.

@@ -23,6 +23,8 @@ pub(crate) struct Port {
     pub(crate) to_host: bool,
     pub(crate) carrier: bool,
     pub(crate) last_heard_at: Time,
+    /// Until then, silence on this port may be the driver's doing.
+    pub(crate) stalled_until: Time,
     pub(crate) frame_times: FrameTimes,
     pub(crate) inbound: Wire,
     pub(crate) outbound: Wire,
@@ -30,6 +32,7 @@ pub(crate) struct Port {
     pub(crate) inside: Hazards,
     /// Those on the way in that can stop a keepalive, wherever that direction is emulated.
     on_keepalives: Hazards,
+    grace: Duration,
 }
 
 impl Port {
@@ -43,6 +46,7 @@ impl Port {
             to_host,
             carrier: true,
             last_heard_at: now,
+            stalled_until: Time::ZERO,
             frame_times: FrameTimes {
                 on_nic: config.nic_rate.time_for(filler_bytes).max(least),
                 on_link: rate.time_for(filler_bytes).max(least),
@@ -51,6 +55,7 @@ impl Port {
             outbound: Wire::new(rate, config.link_delay * u32::from(to_host), filler_bytes),
             inside: Hazards::default(),
             on_keepalives: Hazards::default(),
+            grace: SWITCH_GRACE.saturating_add(config.grace),
         }
     }
 
@@ -64,7 +69,7 @@ impl Port {
     /// Whether the neighbour's hardware sends a keepalive now, and it survives the wire.
     pub(crate) fn keepalive_arrives(&mut self, now: Time) -> bool {
         let quiet = now - self.last_heard_at;
-        if quiet < KEEPALIVE_EVERY || (!self.to_host && quiet > SWITCH_GRACE) {
+        if quiet < KEEPALIVE_EVERY || (!self.to_host && quiet > self.grace) {
             return false;
         }
         let fate = self.on_keepalives.fate(KEEPALIVE_BYTES);

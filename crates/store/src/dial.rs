@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::select_all;
 use tokio::net::{TcpStream, lookup_host};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
 use crate::backend::Backend;
@@ -21,6 +21,8 @@ const RETRY_GAP: Duration = Duration::from_millis(60);
 const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a greeting may take, at first and at most. It doubles each time that it runs out.
 const GREETING_PATIENCE: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(16)];
+/// The most that a slow store is waited for before another connection is tried.
+const MOST_ALLOWANCE: Duration = Duration::from_secs(2);
 
 /// Splits `HOST:PORT[,HOST:PORT]...`, which is part of `address`.
 pub fn endpoints(list: &str, address: &str) -> Result<Vec<String>, Error> {
@@ -43,6 +45,8 @@ pub struct Dialer<B: Backend> {
     context: Rc<B::Context>,
     /// The endpoint last connected to, which is tried last: it is the one that has just failed.
     latest: Cell<usize>,
+    /// How long an answer may take, to judge by recent ones, before the connection is in doubt.
+    allowance: Cell<Duration>,
     /// Why the last attempt failed, unless one has succeeded since.
     pub trouble: RefCell<Option<String>>,
 }
@@ -55,8 +59,21 @@ impl<B: Backend> Dialer<B> {
             endpoints,
             context: Rc::new(context),
             latest,
+            allowance: Cell::default(),
             trouble,
         }
+    }
+
+    /// Takes note of how long the store took to answer. If thousands of clients each dialled again
+    /// whenever it was slow, their dialling would keep it slow.
+    pub fn handle_answer(&self, took: Duration) {
+        let allowance = (4 * took).max(self.allowance.get() * 3 / 4);
+        self.allowance.set(allowance.min(MOST_ALLOWANCE));
+    }
+
+    /// How long to wait for an answer, if a quick store would have given one in `least`.
+    pub fn patience(&self, least: Duration) -> Duration {
+        least.max(self.allowance.get())
     }
 
     /// Tries every endpoint until one is fit to serve.
@@ -66,7 +83,7 @@ impl<B: Backend> Dialer<B> {
             Box::pin(async move {
                 let index = (self.latest.get() + 1 + turn) % count;
                 if turn > 0 {
-                    sleep(RETRY_GAP * turn as u32).await;
+                    sleep(self.patience(RETRY_GAP) * turn as u32).await;
                 }
                 (index, self.dial_one(&self.endpoints[index]).await)
             })
@@ -81,7 +98,7 @@ impl<B: Backend> Dialer<B> {
         let [mut patience, most] = GREETING_PATIENCE;
         loop {
             let opened = match connect(endpoint).await {
-                Ok(stream) => timeout(patience, B::open(stream, self.context.clone())).await,
+                Ok(stream) => timeout(patience, self.greet(stream)).await,
                 Err(error) => Ok(Err(error)),
             };
             let error = match opened {
@@ -95,6 +112,13 @@ impl<B: Backend> Dialer<B> {
             self.trouble.replace(Some(format!("{endpoint}: {error}")));
             sleep(jittered(RETRY_GAP)).await;
         }
+    }
+
+    async fn greet(&self, stream: TcpStream) -> io::Result<B> {
+        let began = Instant::now();
+        let backend = B::open(stream, self.context.clone()).await?;
+        self.handle_answer(began.elapsed());
+        Ok(backend)
     }
 }
 

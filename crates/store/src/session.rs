@@ -17,6 +17,7 @@ use crate::backend::{Backend, Entry};
 use crate::dial::{Dialer, jittered};
 
 /// The time from a request to the next ping, and from an unanswered ping to a second connection.
+/// A store that has been slow is given longer.
 const ALERT: Duration = Duration::from_millis(100);
 /// What the time between pings doubles up to. Even an idle client must notice that its log is cut off.
 const IDLE: Duration = Duration::from_secs(1);
@@ -76,12 +77,14 @@ impl<B: Backend> Session<B> {
                     () = sleep_until(due) => {}
                     () = self.stirred.notified() => {
                         self.failure.take().map_or(Ok(()), Err)?;
-                        (gap, due) = (ALERT, due.min(Instant::now() + ALERT));
+                        gap = self.dialer.patience(ALERT).min(IDLE);
+                        due = due.min(Instant::now() + gap);
                     }
                 }
             }
+            let asked_at = Instant::now();
             let rival = async {
-                sleep(ALERT).await;
+                sleep(self.dialer.patience(ALERT)).await;
                 self.dialer
                     .trouble
                     .replace(Some("the connection has gone quiet".into()));
@@ -92,6 +95,7 @@ impl<B: Backend> Session<B> {
                 answer = backend.ping() => answer?,
                 replacement = rival => return Ok(replacement),
             }
+            self.dialer.handle_answer(asked_at.elapsed());
             self.dialer.trouble.take();
             gap = IDLE.min(gap * 2);
         }

@@ -111,6 +111,17 @@ impl Switch {
         self.excused_until = now + 2 * self.config.link_delay;
     }
 
+    /// Learns that what it sent on `port` has been held up through no fault of the link's.
+    pub fn handle_stall_on(&mut self, port: u32) {
+        if let Some(it) = self
+            .ports
+            .get_mut(port as usize)
+            .filter(|it| it.is_usable())
+        {
+            it.watch.excuse();
+        }
+    }
+
     fn tick(&mut self, now: Time) {
         // Ticks that were missed are not made up: a stalled switch has seen nothing in them.
         self.next_tick = now + self.access.tick;

@@ -22,6 +22,8 @@ pub struct Stats {
     pub mean_lag_ns: u64,
     /// The longest that any was overdue.
     pub worst_lag_ns: u64,
+    /// The longest that a neighbour had taken nothing of what was sent to it.
+    pub worst_stall_ns: u64,
     /// Frames of any kind that the emulator itself lost, other than during a pause.
     pub frames_missed: u64,
     /// Datagrams dropped because they were malformed or came from no neighbour.
@@ -48,6 +50,7 @@ impl Stats {
             frames_late: vitals.frames_late,
             mean_lag_ns: vitals.total_lag_ns / vitals.data_frames.max(1),
             worst_lag_ns: vitals.worst_lag_ns,
+            worst_stall_ns: vitals.worst_stall_ns,
             frames_missed: missed.saturating_sub(vitals.missed_in_pauses),
             strangers: vitals.strangers,
             rounds: vitals.rounds,

@@ -1,17 +1,22 @@
 //! How frames ride on UDP: many to a datagram, since the kernel charges by the datagram.
 //!
 //! ```text
-//! link:u32  boot:u32  frames_before:u32  no_carrier:1 tag:31  { length:u16  frame... }*      (little endian)
+//! link:u16  receipt:u16  boot:u32  frames_before:u32  no_carrier:1 tag:31  { length:u16  frame... }*
 //! ```
 //!
-//! The sender numbers the frames that it hands to the kernel. A gap in the numbers is therefore the
+//! All is little endian. The sender numbers the frames that it hands to the kernel. A gap in the numbers is therefore the
 //! carrier's doing, such as a full socket buffer, and never the link's. A receiver counts those frames
 //! as missed, as a real NIC does when its ring is full, and so they never look like wire loss.
 //!
 //! One false number would make a receiver discard all that follows, so on the emulated fabric an
 //! envelope is sealed for its receiver. In direct mode nothing in it is believed.
+//!
+//! Between machines the carrier can also stall in one direction, which would look like a dead link. So
+//! an envelope holds a *receipt*, from which the other end's [`Receipts`] tell the two apart.
 
-use crate::{Key, Rank};
+use core::time::Duration;
+
+use crate::{Key, Rank, Rate, Time};
 
 /// Bytes before the first frame.
 pub const ENVELOPE_BYTES: usize = 16;
@@ -21,6 +26,12 @@ pub const PREFIX_BYTES: usize = 2;
 pub const MAX_BYTES: usize = 65_507;
 
 const NO_CARRIER: u32 = 1;
+
+/// How long a link's frames may be gathered before they are sent. A datagram costs about as much as
+/// 4 KiB of payload does, so without this a slower link would be no cheaper to emulate.
+pub fn batch_time(rate: Rate) -> Duration {
+    rate.time_for(4096).min(Duration::from_millis(8))
+}
 
 /// Who an envelope is for.
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +55,8 @@ pub struct Envelope {
     pub frames_before: u32,
     /// The link's carrier is down, which a real port would learn from its PHY.
     pub no_carrier: bool,
+    /// How far the sender has got in the numbering of the other direction.
+    pub receipt: Option<u16>,
     /// What [`sealed`](Self::sealed) made of the other fields.
     pub tag: u32,
 }
@@ -66,7 +79,7 @@ impl Envelope {
     pub fn to_bytes(self) -> [u8; ENVELOPE_BYTES] {
         let flags = if self.no_carrier { NO_CARRIER } else { 0 };
         let words = [
-            self.link,
+            self.link & 0xffff | u32::from(self.receipt.unwrap_or(0)) << 16,
             self.boot,
             self.frames_before,
             self.tag << 1 | flags,
@@ -79,11 +92,12 @@ impl Envelope {
         let (header, rest) = datagram.split_first_chunk::<ENVELOPE_BYTES>()?;
         let word = |n: usize| u32::from_le_bytes(core::array::from_fn(|at| header[4 * n + at]));
         let envelope = Self {
-            link: word(0),
+            link: word(0) & 0xffff,
             boot: word(1),
             frames_before: word(2),
             no_carrier: word(3) & NO_CARRIER != 0,
             tag: word(3) >> 1,
+            receipt: Some((word(0) >> 16) as u16).filter(|&it| it != 0),
         };
         Some((envelope, Frames(rest)))
     }
@@ -125,5 +139,64 @@ impl Gaps {
         }
         self.expected = envelope.frames_before.wrapping_add(frames);
         Some(missed)
+    }
+
+    /// For the [`Envelope::receipt`] of a datagram that goes the other way.
+    pub fn receipt(&self) -> Option<u16> {
+        self.boot.map(|_| receipt_for(self.expected))
+    }
+}
+
+/// Zero stands for none.
+fn receipt_for(frames: u32) -> u16 {
+    frames as u16 | 0x8000
+}
+
+/// Finds the times when the carrier holds up one link's outgoing datagrams. A frame that a fault takes
+/// is never sent, so no receipt is owed for it, and a dead link does not pass for a stalled carrier.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Receipts {
+    latest: Option<u16>,
+    owed_since: Option<Time>,
+}
+
+impl Receipts {
+    /// Takes note that a frame was handed to the carrier.
+    pub fn handle_sent(&mut self, now: Time) {
+        self.owed_since.get_or_insert(now);
+    }
+
+    /// Takes the `receipt` of a datagram that came when `sent` frames had gone, and returns how long
+    /// the carrier has had frames without delivering any.
+    pub fn stalled_for(&mut self, now: Time, receipt: Option<u16>, sent: u32) -> Duration {
+        if receipt.is_none_or(|receipt| receipt == receipt_for(sent)) {
+            self.owed_since = None;
+        } else if receipt != self.latest {
+            self.owed_since = Some(now);
+        }
+        self.latest = receipt;
+        self.owed_since.map_or(Duration::ZERO, |since| now - since)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_frames_that_were_sent_and_have_not_come_are_a_stall() {
+        let at = |ms| Time::ZERO + Duration::from_millis(ms);
+        let mut receipts = Receipts::default();
+        let stalled_ms = |receipts: &mut Receipts, ms, taken: Option<u32>, sent| {
+            let receipt = taken.map(receipt_for);
+            receipts.stalled_for(at(ms), receipt, sent).as_millis()
+        };
+        receipts.handle_sent(at(0));
+        assert_eq!(stalled_ms(&mut receipts, 5, Some(1), 1), 0);
+        assert_eq!(stalled_ms(&mut receipts, 90, Some(1), 1), 0, "a dead link");
+        receipts.handle_sent(at(100));
+        assert_eq!(stalled_ms(&mut receipts, 130, Some(1), 9), 30);
+        assert_eq!(stalled_ms(&mut receipts, 140, Some(2), 9), 0);
+        assert_eq!(stalled_ms(&mut receipts, 190, None, 9), 0);
     }
 }

@@ -11,6 +11,8 @@ use crate::entry::Complaint;
 /// Besides the two that disagree, this many members say what they called: enough for a majority, and
 /// too few to trouble the store.
 const WITNESSES: u32 = 7;
+/// So many accusations show trouble all over the job, and more would only trouble the store as well.
+const MOST_ACCUSATIONS: usize = 64;
 
 #[derive(Clone, Copy)]
 struct Dispute {
@@ -57,6 +59,10 @@ impl Blame {
             signature,
             call: call.into(),
         });
+    }
+
+    pub fn has_heard_enough(&self) -> bool {
+        self.accusations.len() >= MOST_ACCUSATIONS
     }
 
     pub fn is_disputed(&self) -> bool {

@@ -316,12 +316,7 @@ impl Group {
             ..
         } = &mut self.epoch;
         if self.roster.me == 0 && self.participant.standing() == Standing::Joined {
-            replan.propose(
-                &self.weak,
-                executor.next_unplanned(),
-                self.participant.tree(),
-                pen,
-            );
+            replan.propose(&self.weak, executor, self.participant.tree(), pen);
         }
         while executor.next_unplanned() < executor.next_number()
             && let Some((planner, news)) = replan.planner_for(executor.next_unplanned())

@@ -3,6 +3,9 @@
 //! Members run ahead of each other, so the root cannot simply name a number: someone may have planned
 //! it already. It sends *hold* down the tree, learns the furthest that anyone has got, and sends the new
 //! plan down to apply from there. Calls wait for that one round trip; pieces in flight do not.
+//!
+//! In a large job links may change faster than that. So once the root has made the first call of a new
+//! plan, it starts no further change until that call has ended, or no call would ever be planned.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,6 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use graywire_plan::{Layout, Member, Options, Planner, Weak};
 
+use super::executor::Executor;
 use super::roster::Pen;
 use crate::entry::encode;
 use crate::mail::{Note, Round};
@@ -29,6 +33,8 @@ pub(super) struct Replan {
     holding: BTreeMap<Member, u64>,
     /// At the root, what that version says.
     proposed: Vec<Weak>,
+    /// At the root, the first number of the latest version that has one.
+    latest_first: Option<u64>,
 }
 
 impl Replan {
@@ -42,14 +48,17 @@ impl Replan {
             announced: 0,
             holding: BTreeMap::new(),
             proposed: Vec::new(),
+            latest_first: None,
         }
     }
 
-    /// At the root, starts a change unless one is under way. `next` is its first unplanned number.
-    pub fn propose(&mut self, weak: &[Weak], next: u64, tree: &Tree, pen: &mut Pen<'_>) {
-        if weak != self.proposed && !self.is_holding() {
+    /// At the root, starts a change unless one is under way.
+    pub fn propose(&mut self, weak: &[Weak], calls: &Executor, tree: &Tree, pen: &mut Pen<'_>) {
+        let is_untried = |first| calls.get(first).is_some();
+        if weak != self.proposed && !self.is_holding() && !self.latest_first.is_some_and(is_untried)
+        {
             self.proposed = weak.to_vec();
-            self.hold(self.announced + 1, next, tree, pen);
+            self.hold(self.announced + 1, calls.next_unplanned(), tree, pen);
         }
     }
 
@@ -118,7 +127,10 @@ impl Replan {
         );
         match tree.parent {
             Some(parent) => pen.say(parent, Note::Replan(Round::Holding { version, next })),
-            None => self.adopt(version, next, encode(&self.proposed).into(), tree, pen),
+            None => {
+                self.latest_first = Some(next);
+                self.adopt(version, next, encode(&self.proposed).into(), tree, pen);
+            }
         }
     }
 

@@ -6,7 +6,7 @@ use super::blame::Blame;
 use super::executor::{Executor, Pending};
 use super::roll_call::RollCall;
 use super::roster::{Pen, Roster};
-use super::timing::Slots;
+use super::timing::{CROWD, Slots};
 use crate::entry::{Complaint, Entry, Motion};
 use crate::outcome::Participant;
 
@@ -87,7 +87,7 @@ impl Settlement {
         let (number, oldest) = calls
             .pending()
             .next()
-            .filter(|_| !self.blame.is_certain(roster))?;
+            .filter(|_| !self.blame.is_certain(roster) && !self.blame.has_heard_enough())?;
         self.roll_call.accusation(now, number, oldest, roster)
     }
 
@@ -103,14 +103,20 @@ impl Settlement {
             .map(|(_, call)| call)
             .min_by_key(|call| call.called_at + call.deadline);
         let alarm = pressing.map_or(Time::NEVER, Pending::alarm_at);
-        let slots = Slots::new(pressing.map(|call| call.deadline));
+        let slots = Slots::new(pressing.map(|call| call.deadline), roster.size());
         let stagger = slots.stagger(roster.me);
 
         let freeze = match self.troubled_at {
             _ if participant.is_frozen() || !participant.is_seated() => Time::NEVER,
             None => alarm + stagger,
             // The root's vote is the lowest, so it decides the matter.
-            Some(at) if roster.me == 0 || self.accusation(now, calls, roster).is_some() => at,
+            Some(at) if roster.me == 0 => at,
+            Some(at) if self.accusation(now, calls, roster).is_some() => {
+                match roster.size() > CROWD {
+                    true => at + stagger,
+                    false => at,
+                }
+            }
             Some(at) if participant.is_behind() && !participant.ledger().is_decided() => {
                 at + stagger
             }

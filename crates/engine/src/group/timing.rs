@@ -19,6 +19,8 @@ use super::executor::Pending;
 
 /// About one write to the store, seen by all.
 const SLOT: Duration = Duration::from_millis(5);
+/// Beyond this many members a write takes longer to be seen, since the store tells each of them.
+pub(super) const CROWD: u32 = 256;
 /// What the grace allows beyond the last slot, for a store or a rank that is slow.
 const SPARE_SLOTS: u32 = 12;
 /// A dispute waits this many times the grace for witnesses that have not made the call yet.
@@ -45,8 +47,11 @@ impl Pending {
 pub(super) struct Slots(Duration);
 
 impl Slots {
-    pub fn new(deadline: Option<Duration>) -> Self {
-        Self(deadline.map_or(SLOT, |deadline| SLOT.min(settling_margin(deadline) / 50)))
+    pub fn new(deadline: Option<Duration>, size: u32) -> Self {
+        let wanted = SLOT * size.div_ceil(CROWD);
+        Self(deadline.map_or(wanted, |deadline| {
+            wanted.min(settling_margin(deadline) / 50)
+        }))
     }
 
     /// How long `member` lets others go first. The root waits for nobody.

@@ -4,7 +4,7 @@ use core::net::SocketAddr;
 use core::time::Duration;
 
 use graywire_link::{Chassis, Memory, Neighbour};
-use graywire_wire::datagram::{Addressee, Envelope, Gaps, MAX_BYTES, PREFIX_BYTES};
+use graywire_wire::datagram::{Addressee, Envelope, Gaps, MAX_BYTES, PREFIX_BYTES, Receipts};
 use graywire_wire::{Key, Time};
 
 use super::memory::Shared;
@@ -22,10 +22,14 @@ const MOST_DATAGRAMS: usize = 256;
 /// cached, and its neighbours hear from it meanwhile.
 const LONGEST_STRIDE: Duration = Duration::from_millis(2);
 
+/// Held up for longer than this, the carrier's lateness could pass for a link's silence.
+const STALL: Duration = Duration::from_millis(24);
+
 struct Peer {
     address: Address,
     addressee: Addressee,
     gaps: Gaps,
+    receipts: Receipts,
     /// For the next datagram to it.
     envelope: Envelope,
 }
@@ -44,6 +48,7 @@ pub(super) struct Intake {
     pub(super) complete_until: Time,
     pub(super) datagrams: usize,
     pub(super) strangers: u64,
+    pub(super) worst_stall: Duration,
 }
 
 pub(super) struct Carrier {
@@ -69,6 +74,7 @@ impl Carrier {
                 address: Address::default(),
                 addressee,
                 gaps: Gaps::default(),
+                receipts: Receipts::default(),
                 envelope: Envelope {
                     link,
                     boot: config.incarnation,
@@ -109,6 +115,7 @@ impl Carrier {
             complete_until: now,
             datagrams: 0,
             strangers: 0,
+            worst_stall: Duration::ZERO,
         };
         loop {
             let batch = self.inbox.receive();
@@ -121,8 +128,10 @@ impl Carrier {
                     .filter(|&it| it < now + MOST_AHEAD)
                     .unwrap_or(now)
                     .max(earliest);
-                let taken = unpack(self.peers, (&self.key, self.own), chassis, at, &datagram);
-                intake.strangers += u64::from(taken.is_none());
+                match unpack(self.peers, (&self.key, self.own), chassis, at, &datagram) {
+                    Some(stall) => intake.worst_stall = intake.worst_stall.max(stall),
+                    None => intake.strangers += 1,
+                }
             }
             intake.datagrams += count;
             if count < INBOX_DATAGRAMS || at > now {
@@ -137,15 +146,16 @@ impl Carrier {
         }
     }
 
-    pub(super) fn send(&mut self, port: u32, frame: &[u8]) {
+    pub(super) fn send(&mut self, now: Time, port: u32, frame: &[u8]) {
         let bytes = self.outbox.open_bytes() + PREFIX_BYTES + frame.len();
         if self.open != Some(port) || bytes > self.datagram_bytes {
             self.begin(port);
         }
         self.outbox.append(&(frame.len() as u16).to_le_bytes());
         self.outbox.append(frame);
-        let envelope = &mut self.peers[port as usize].envelope;
-        envelope.frames_before = envelope.frames_before.wrapping_add(1);
+        let peer = &mut self.peers[port as usize];
+        peer.envelope.frames_before = peer.envelope.frames_before.wrapping_add(1);
+        peer.receipts.handle_sent(now);
     }
 
     /// Tells a neighbour that its carrier is down, again and again, or once that it is back.
@@ -170,22 +180,29 @@ impl Carrier {
     }
 }
 
-/// `None` if the datagram is no neighbour's.
+/// Returns how long the way to the sender has been stalled, or `None` if that is no neighbour.
 fn unpack(
     peers: &mut [Peer],
     (key, own): (&Key, Addressee),
     chassis: &mut Chassis<Shared>,
     at: Time,
     datagram: &Datagram<'_>,
-) -> Option<()> {
+) -> Option<Duration> {
     let (envelope, frames) = Envelope::open(datagram.bytes)?;
     let port = envelope.link;
     let peer = peers
         .get_mut(port as usize)
         .filter(|it| it.is(datagram.from) && envelope.sealed(key, own) == envelope)?;
+    let mut stall = Duration::ZERO;
     if let Some(missed) = peer.gaps.admit(&envelope, frames.clone().count() as u32) {
+        peer.envelope.receipt = peer.gaps.receipt();
+        let sent = peer.envelope.frames_before;
+        stall = peer.receipts.stalled_for(at, envelope.receipt, sent);
+        if stall > STALL {
+            chassis.handle_stall_on(at, port);
+        }
         chassis.handle_missed(port, missed);
         frames.for_each(|frame| chassis.handle_frame(at, port, frame));
     }
-    Some(())
+    Some(stall)
 }

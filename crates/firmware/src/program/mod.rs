@@ -69,7 +69,11 @@ fn assemble(
     let Some(switch) = Switch::init(switch, boot.config.switch(), now) else {
         fail(&"it has too many ports");
     };
-    let chassis = Chassis::assemble(&boot.config, switch, &mut shared, now);
+    let mut chassis = Chassis::assemble(&boot.config, switch, &mut shared, now);
+    // One core cannot make and count the idle probes of so many uplinks one at a time.
+    if matches!(boot.config.id, graywire_link::SwitchId::Spine(_)) && boot.config.ports() > 64 {
+        chassis.send_trains();
+    }
     shared.keep(Rounds {
         chassis,
         carrier,

@@ -8,10 +8,11 @@
 use core::time::Duration;
 
 use graywire_wire::Time;
+use graywire_wire::datagram::batch_time;
 
 use crate::message::Boot;
 
-/// The longest that an order may lie unread.
+/// The longest that an order may lie unread, unless links are so slow that a batch takes longer.
 const LONGEST_SLEEP: Duration = Duration::from_millis(1);
 
 /// How long after the last payload more is expected.
@@ -41,25 +42,32 @@ impl Pace {
         let config = &boot.config;
         let us = Duration::from_micros;
         let frame_time = config.nic_rate.time_for(config.frame_bytes);
+        let batch = batch_time(config.nic_rate);
         // Half of a socket's buffer goes on the kernel's overhead; leave half of the rest for jitter.
         let rates = (0..config.ports()).map(|port| config.port_rate(port).0);
         let inflow = graywire_wire::Rate(rates.fold(0, u64::saturating_add));
         let longest = inflow
             .time_for(boot.socket_bytes / 4)
-            .clamp(us(50), LONGEST_SLEEP);
+            .clamp(us(50), LONGEST_SLEEP.max(batch));
+        let least = if batch > LONGEST_SLEEP { batch } else { us(50) };
         Self {
             heavy: frame_time
                 .saturating_mul(HEAVY_FRAMES)
-                .max(us(100))
+                .max(least.max(us(100)))
                 .min(longest),
             light: frame_time
                 .saturating_mul(LIGHT_FRAMES)
-                .max(us(50))
+                .max(least)
                 .min(longest),
             idle: config.link_delay.max(us(250)).min(longest),
             link_delay: config.link_delay.min(longest),
             last_payload_at: Time::ZERO,
         }
+    }
+
+    /// How much longer than the usual limit a slow link's tick is.
+    pub(super) fn extra_batching(&self) -> Duration {
+        self.heavy.saturating_sub(LONGEST_SLEEP)
     }
 
     /// What to do after a round that began at `now`, if the chassis is next `due` then.

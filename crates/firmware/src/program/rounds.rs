@@ -96,19 +96,23 @@ impl Rounds {
         self.vitals.strangers += intake.strangers;
         if let Some(before) = missed_before {
             self.vitals.missed_in_pauses += self.missed() - before;
+        } else {
+            let stall_ns = intake.worst_stall.as_nanos() as u64;
+            self.vitals.worst_stall_ns = self.vitals.worst_stall_ns.max(stall_ns);
         }
 
         let (carrier, vitals) = (&mut self.carrier, &mut self.vitals);
+        let late_after_ns = (LATE_AFTER + self.pace.extra_batching()).as_nanos() as u64;
         let mut payload = 0;
         self.chassis.drain(self.reached, |delivery| {
-            carrier.send(delivery.port, delivery.frame);
+            carrier.send(now, delivery.port, delivery.frame);
             vitals.frames_sent += 1;
             let kind = Kind::of(delivery.frame);
             payload += u64::from(matches!(kind, Some(Kind::Data | Kind::Background)));
             if kind == Some(Kind::Data) && !excused {
                 let lag_ns = now.0.saturating_sub(delivery.at.0);
                 vitals.data_frames += 1;
-                vitals.frames_late += u64::from(lag_ns > LATE_AFTER.as_nanos() as u64);
+                vitals.frames_late += u64::from(lag_ns > late_after_ns);
                 vitals.total_lag_ns += lag_ns;
                 vitals.worst_lag_ns = vitals.worst_lag_ns.max(lag_ns);
             }

@@ -70,6 +70,10 @@ impl Batch {
         }
     }
 
+    pub fn set_receipt(&mut self, receipt: Option<u16>) {
+        self.envelope.receipt = receipt;
+    }
+
     pub fn is_empty(&self) -> bool {
         self.trains.is_empty()
     }

@@ -141,6 +141,7 @@ impl Nic {
     pub fn transmit(&mut self, engine: &mut Engine, now: Time) -> bool {
         let mut more = false;
         if !self.is_blocked() {
+            self.batch.set_receipt(self.cable.gaps.receipt());
             more = self.batch.fill(|out| {
                 let (rank, length) = engine.poll_frame(now, out)?;
                 Some((self.route.address_of(rank), length))

@@ -272,7 +272,7 @@ impl Agent<'_> {
             }
             (Input::Order(_, Order::End), None) => context.tell(Note::Down {
                 switch_bytes_max: 0,
-                kept_up: true,
+                carriage: Default::default(),
             }),
             (Input::Request(request, reply), _) => {
                 self.tickets += 1;

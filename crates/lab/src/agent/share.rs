@@ -176,7 +176,7 @@ impl Share {
     pub fn finish(self) -> Note {
         Note::Down {
             switch_bytes_max: self.switches.bytes_max,
-            kept_up: self.switches.kept_up,
+            carriage: self.switches.carriage,
         }
     }
 }

@@ -5,7 +5,7 @@ use std::net::UdpSocket;
 use std::time::Duration;
 
 use graywire::now;
-use graywire_judge::{Sample, Steering};
+use graywire_judge::{Carriage, Sample, Steering};
 use graywire_link::{Config, Fault, FaultId, SwitchId};
 use graywire_scenario::{Link, Scenario};
 use graywire_switchd::SwitchProcess;
@@ -22,7 +22,8 @@ const MAX_LEAD: Duration = Duration::from_millis(20);
 const BOOTS_PER_LIFE: u32 = 1 << 10;
 
 pub fn config(scenario: &Scenario, id: SwitchId, incarnation: u32, key: Key) -> Config {
-    scenario.chassis(id, incarnation, key, MAX_LEAD)
+    let batches = 4 * graywire_wire::datagram::batch_time(scenario.fabric.nic_rate);
+    scenario.chassis(id, incarnation, key, MAX_LEAD + batches)
 }
 
 pub struct Switches {
@@ -31,7 +32,7 @@ pub struct Switches {
     datagram_bytes: usize,
     /// The most private writable memory that the kernel has shown for any.
     pub bytes_max: u64,
-    pub kept_up: bool,
+    pub carriage: Carriage,
 }
 
 struct Switch {
@@ -69,7 +70,7 @@ impl Switches {
             faults: BTreeMap::new(),
             datagram_bytes: context.datagram_bytes(),
             bytes_max: 0,
-            kept_up: true,
+            carriage: Carriage::default(),
         };
         switches.set(context, |_| Wanted::Running)?;
         let is_booting = |switch: &Switch| switch.process.as_ref().is_some_and(|it| !it.is_ready());
@@ -210,7 +211,16 @@ impl Switches {
         switch.sample(context);
         if let Some(process) = &switch.process {
             self.bytes_max = self.bytes_max.max(process.private_bytes().unwrap_or(0));
-            self.kept_up &= process.stats().kept_up();
+            let stats = process.stats();
+            self.carriage += Carriage {
+                frames_received: stats.ports.iter().map(|port| port.inbound.frames).sum(),
+                frames_missed: stats.frames_missed,
+                payload_frames: stats.frames_sent,
+                payload_frames_late: stats.frames_late,
+                worst_lag_us: stats.worst_lag_ns / 1000,
+                worst_stall_us: stats.worst_stall_ns / 1000,
+                switches_behind: (!stats.kept_up()).into(),
+            };
         }
     }
 }

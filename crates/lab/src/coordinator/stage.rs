@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use graywire::{Event as Seen, now};
 use graywire_judge::{Observation, Recording, Steering};
+use graywire_link::SwitchId;
 use graywire_scenario::{Change, Event, Kind, Link, Milestone, Scenario, Target, Timeline, When};
 use graywire_wire::{Direction, Rank, Time};
 
@@ -244,11 +245,12 @@ impl<'a> Stage<'a> {
             }
             Note::Down {
                 switch_bytes_max,
-                kept_up,
+                carriage,
             } => {
                 self.recording.switch_bytes_max =
                     self.recording.switch_bytes_max.max(switch_bytes_max);
-                self.recording.machine_kept_up &= kept_up;
+                self.recording.machine_kept_up &= carriage.switches_behind == 0;
+                self.recording.carriage += carriage;
             }
             Note::Trouble(what) if self.roster.placement.machines() == 1 => {
                 return Err(Error::Broken(what));
@@ -291,7 +293,12 @@ impl<'a> Stage<'a> {
                 false => ranks.remove(&seen.rank),
             };
             if ranks.is_empty() != was_used {
-                self.roster.broadcast(&Order::Sample);
+                let (leaf, _) = self.scenario.fabric.topology.attachment(link);
+                let machine = self
+                    .roster
+                    .placement
+                    .machine_of_switch(SwitchId::Leaf(leaf));
+                self.roster.send(machine, Order::Sample);
                 let name = Link::Access(link).name(&self.scenario.fabric.topology);
                 self.notice(format!(
                     "{name} {} service",

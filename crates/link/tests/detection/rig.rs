@@ -32,6 +32,7 @@ pub fn pair(seed: u64) -> Config {
         nic_rate: Rate(400 * MBIT),
         uplink_rate: Rate(800 * MBIT),
         link_delay: ms(1),
+        grace: Duration::ZERO,
         frame_bytes: 1024,
         queue_frames: 256,
         detection: Detection::Counters,
@@ -137,6 +138,7 @@ impl Rig {
         let host = &mut self.hosts[rank as usize];
         let incarnation = host.incarnation;
         let config = HostPortConfig {
+            grace: Duration::ZERO,
             rank,
             incarnation,
             topology,
