@@ -32,25 +32,11 @@ fn build(firmware: &Path, target_dir: &Path) -> Vec<u8> {
     let mut cargo = Command::new(variable("CARGO"));
     cargo
         .current_dir(firmware)
-        .args([
-            "rustc",
-            "--offline",
-            "--release",
-            "--features=bare",
-            "--bin=graywire-switch",
-        ])
+        .args(["rustc", "--offline", "--release", "--features=bare", "--bin=graywire-switch"])
         .args(["--target", TARGET, "--target-dir"])
         .arg(target_dir)
-        .args([
-            "--",
-            "-Clink-arg=-nostdlib",
-            "-Clink-arg=-static",
-            "-Clink-arg=-Wl,-z,norelro",
-        ])
-        .arg(format!(
-            "-Clink-arg=-T{}",
-            firmware.join("layout.ld").display()
-        ))
+        .args(["--", "-Clink-arg=-nostdlib", "-Clink-arg=-static", "-Clink-arg=-Wl,-z,norelro"])
+        .arg(format!("-Clink-arg=-T{}", firmware.join("layout.ld").display()))
         .env("CARGO_ENCODED_RUSTFLAGS", "-Crelocation-model=static")
         .env("CARGO_PROFILE_RELEASE_PANIC", "abort")
         .env("CARGO_PROFILE_RELEASE_LTO", "fat")

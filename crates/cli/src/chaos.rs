@@ -70,22 +70,12 @@ impl Chaos {
                 let round =
                     round.map_err(|error| Failure::broken(format!("seed {seed}: {error}")))?;
                 self.count(&mut tally, seed, &round, &display)?;
-                display.advance(
-                    dealt.load(Relaxed),
-                    &format!("{} seeds broken", tally.broken),
-                );
+                display.advance(dealt.load(Relaxed), &format!("{} seeds broken", tally.broken));
                 Ok::<_, Failure>(())
             })
         })?;
         drop(display);
-        let Tally {
-            seeds,
-            broken,
-            calls,
-            failed,
-            fenced,
-            elements,
-        } = tally;
+        let Tally { seeds, broken, calls, failed, fenced, elements } = tally;
         crate::say(format_args!(
             "{} strikes on {seeds} jobs: {calls} calls, {failed} failed, {fenced} fenced, \
              {elements} elements checked. {broken} jobs broke a promise or did not finish.",

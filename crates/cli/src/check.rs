@@ -33,24 +33,12 @@ impl Check {
             return Err(Failure::input("the history holds no call"));
         }
         let findings = graywire_judge::check(&history, self.slack);
-        findings
-            .inexact
-            .iter()
-            .chain(&findings.disagreed)
-            .for_each(crate::say);
+        findings.inexact.iter().chain(&findings.disagreed).for_each(crate::say);
         let verdict = |held| if held { "held" } else { "BROKEN" };
-        let (exact, agreed) = (
-            verdict(findings.inexact.is_empty()),
-            verdict(findings.disagreed.is_empty()),
-        );
-        crate::say(format_args!(
-            "P1 exact    {exact:<7}{}",
-            findings.exactness()
-        ));
-        crate::say(format_args!(
-            "P2 agreed   {agreed:<7}{}",
-            findings.agreement()
-        ));
+        let (exact, agreed) =
+            (verdict(findings.inexact.is_empty()), verdict(findings.disagreed.is_empty()));
+        crate::say(format_args!("P1 exact    {exact:<7}{}", findings.exactness()));
+        crate::say(format_args!("P2 agreed   {agreed:<7}{}", findings.agreement()));
         Ok(u8::from(!findings.held()))
     }
 }
@@ -61,9 +49,6 @@ fn files_at(path: &Path) -> io::Result<Vec<PathBuf>> {
     }
     let entries = fs::read_dir(path)?.map(|entry| Ok(entry?.path()));
     let mut files = entries.collect::<io::Result<Vec<_>>>()?;
-    files.retain(|file| {
-        file.extension()
-            .is_some_and(|extension| extension == "jsonl")
-    });
+    files.retain(|file| file.extension().is_some_and(|extension| extension == "jsonl"));
     Ok(files)
 }

@@ -12,17 +12,11 @@ pub struct Failure {
 
 impl Failure {
     pub fn input(message: impl Display) -> Self {
-        Self {
-            status: 2,
-            message: message.to_string(),
-        }
+        Self { status: 2, message: message.to_string() }
     }
 
     pub fn broken(message: impl Display) -> Self {
-        Self {
-            status: 1,
-            message: message.to_string(),
-        }
+        Self { status: 1, message: message.to_string() }
     }
 
     /// For a file that the command line named.

@@ -21,16 +21,8 @@ pub struct Fault {
 
 impl Fault {
     pub fn execute(self) -> Result<u8, Failure> {
-        let Self {
-            target,
-            kind,
-            keys,
-            job,
-        } = self;
-        crate::say(graywire_lab::ask(
-            job.as_deref(),
-            Request::Fault { target, kind, keys },
-        )?);
+        let Self { target, kind, keys, job } = self;
+        crate::say(graywire_lab::ask(job.as_deref(), Request::Fault { target, kind, keys })?);
         Ok(0)
     }
 }

@@ -72,9 +72,7 @@ impl Whose {
     fn find(&self) -> io::Result<Job> {
         let Some(store) = &self.store else {
             // A name that is too long for a socket's is replaced, so the variable is only a hint.
-            let hint = std::env::var("GRAYWIRE_JOB")
-                .ok()
-                .filter(|_| self.job.is_none());
+            let hint = std::env::var("GRAYWIRE_JOB").ok().filter(|_| self.job.is_none());
             let hinted = hint.and_then(|name| Job::find(Some(&name)).ok());
             return hinted.map_or_else(|| Job::find(self.job.as_deref()), Ok);
         };

@@ -86,9 +86,7 @@ impl Output {
     }
 
     pub fn write_history(&self, history: impl FnOnce() -> History) -> Result<(), Failure> {
-        self.history
-            .as_deref()
-            .map_or(Ok(()), |directory| write_history(directory, &history()))
+        self.history.as_deref().map_or(Ok(()), |directory| write_history(directory, &history()))
     }
 
     /// Shows and writes the report, and gives the exit status that it calls for.
@@ -144,11 +142,7 @@ impl Site {
         program: Program,
         launch: Option<Launch>,
     ) -> Result<(Setup, Scenario), Failure> {
-        let cluster = self
-            .machines
-            .as_deref()
-            .map(|list| self.cluster(list))
-            .transpose()?;
+        let cluster = self.machines.as_deref().map(|list| self.cluster(list)).transpose()?;
         let mut limits =
             graywire_lab::limits(cluster.as_ref().map_or(1, |it| it.machines.len() as u32));
         if launch.is_some() {
@@ -173,10 +167,7 @@ impl Site {
         let names = list.split(|c: char| c == ',' || c.is_whitespace());
         let key = read_key("--machines", self.key_file.as_deref()).map_err(Failure::input)?;
         Ok(Cluster {
-            machines: names
-                .filter(|name| !name.is_empty())
-                .map(Into::into)
-                .collect(),
+            machines: names.filter(|name| !name.is_empty()).map(Into::into).collect(),
             machine: self.machine.unwrap_or(0),
             port: self.port,
             key,
@@ -193,9 +184,7 @@ pub fn read_key(flag: &str, file: Option<&Path>) -> io::Result<Key> {
         None => std::env::var(KEY_VARIABLE).unwrap_or_default(),
     };
     match secret.trim() {
-        "" => Err(refuse(format!(
-            "{flag} needs the job's key, in {KEY_VARIABLE} or --key-file"
-        ))),
+        "" => Err(refuse(format!("{flag} needs the job's key, in {KEY_VARIABLE} or --key-file"))),
         secret => Ok(graywire::derive_key(secret)),
     }
 }

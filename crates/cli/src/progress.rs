@@ -15,11 +15,7 @@ pub struct Display {
 impl Display {
     /// Counts to `total`; with 0, it only prints notices.
     pub fn new(label: &'static str, total: u64) -> Self {
-        let bar = if total > 0 {
-            ProgressBar::new(total)
-        } else {
-            ProgressBar::hidden()
-        };
+        let bar = if total > 0 { ProgressBar::new(total) } else { ProgressBar::hidden() };
         if let Ok(style) = ProgressStyle::with_template("{prefix:>8} {bar:32} {pos}/{len}  {msg}") {
             bar.set_style(style);
         }
@@ -31,10 +27,7 @@ impl Display {
     pub fn advance(&self, done: u64, remark: &str) {
         let stride = self.total.div_ceil(LINES).max(1);
         if self.bar.is_hidden() && done / stride > self.bar.position() / stride {
-            self.print(&format!(
-                "{:>8} {done}/{}  {remark}",
-                self.label, self.total
-            ));
+            self.print(&format!("{:>8} {done}/{}  {remark}", self.label, self.total));
         }
         self.bar.set_message(remark.to_owned());
         self.bar.set_position(done);

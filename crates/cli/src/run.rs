@@ -48,16 +48,10 @@ impl Run {
     pub fn execute(self, program: Program) -> Result<u8, Failure> {
         let (setup, scenario) = self.site.prepare(&self.source, program, None)?;
         self.output.check()?;
-        let twin = self
-            .twin
-            .as_deref()
-            .map(|path| read_twin(path, &scenario))
-            .transpose()?;
+        let twin = self.twin.as_deref().map(|path| read_twin(path, &scenario)).transpose()?;
         let report = take_part(setup, &scenario, |lab| {
             let report = self.lead(lab, &scenario, twin)?;
-            serde_json::to_string(&report)
-                .map(Some)
-                .map_err(Failure::broken)
+            serde_json::to_string(&report).map(Some).map_err(Failure::broken)
         })?;
         let report: Report =
             serde_json::from_str(&report.unwrap_or_default()).map_err(Failure::broken)?;
@@ -79,11 +73,8 @@ impl Run {
         };
         let display = Display::new("scenario", scenario.job.steps.into());
         let run = lab.run(scenario, &mut |progress| display.show(progress))?;
-        run.failure
-            .iter()
-            .for_each(|why| display.print(&format!("The job cannot go on: {why}.")));
-        self.output
-            .write_history(|| run.recording.history(&run.scenario))?;
+        run.failure.iter().for_each(|why| display.print(&format!("The job cannot go on: {why}.")));
+        self.output.write_history(|| run.recording.history(&run.scenario))?;
         Ok(match twin {
             Ok(twin) => Report::new(&run.scenario, &twin.recording, &run.recording),
             Err(earlier) => Report::beside(&run.scenario, earlier, &run.recording),
@@ -102,19 +93,13 @@ fn run_twin(lab: &mut Lab, scenario: &Scenario) -> Result<graywire_lab::Run, Fai
             return Ok(twin);
         }
     }
-    Err(Failure::broken(
-        "every try at a fault-free twin lost a process or a machine",
-    ))
+    Err(Failure::broken("every try at a fault-free twin lost a process or a machine"))
 }
 
 /// The one cause of falling behind that a setting cures.
 fn advise_on_sockets() {
     let limit = std::fs::read_to_string("/proc/sys/net/core/rmem_max").unwrap_or_default();
-    if limit
-        .trim()
-        .parse()
-        .is_ok_and(|bytes: u64| bytes < SOCKET_BYTES)
-    {
+    if limit.trim().parse().is_ok_and(|bytes: u64| bytes < SOCKET_BYTES) {
         crate::remark(format_args!(
             "Larger socket buffers may help: sysctl -w net.core.rmem_max={SOCKET_BYTES}"
         ));
@@ -125,9 +110,9 @@ fn read_twin(path: &Path, scenario: &Scenario) -> Result<Twin, Failure> {
     let text = std::fs::read_to_string(path).map_err(Failure::file(path))?;
     let report: Report = serde_json::from_str(&text).map_err(Failure::file(path))?;
     match report.simulated || report.twin.fingerprint != Twin::fingerprint(scenario) {
-        true => Err(Failure::file(path)(
-            "--twin needs a real run with this fabric, job and conditions",
-        )),
+        true => {
+            Err(Failure::file(path)("--twin needs a real run with this fabric, job and conditions"))
+        }
         false => Ok(report.twin),
     }
 }
@@ -142,8 +127,7 @@ impl Launch {
         let display = Display::new("launch", 0);
         take_part(setup, &scenario, |lab| {
             let run = lab.run(&scenario, &mut |progress| display.show(progress))?;
-            run.failure
-                .map_or(Ok(None), |why| Err(Failure::broken(why)))
+            run.failure.map_or(Ok(None), |why| Err(Failure::broken(why)))
         })?;
         Ok(0)
     }
@@ -155,11 +139,7 @@ fn take_part(
     scenario: &Scenario,
     lead: impl FnOnce(&mut Lab) -> Result<Option<String>, Failure>,
 ) -> Result<Option<String>, Failure> {
-    let farewell = match setup
-        .cluster
-        .as_ref()
-        .filter(|cluster| cluster.machine != 0)
-    {
+    let farewell = match setup.cluster.as_ref().filter(|cluster| cluster.machine != 0) {
         Some(cluster) => graywire_lab::follow(&setup, cluster, scenario)?,
         None => {
             let mut lab = Lab::open(setup, scenario)?;

@@ -74,11 +74,8 @@ impl Runs {
         bench: &Bench,
         also: &[String],
     ) -> Result<Scenario, Failure> {
-        let options = Options {
-            seed: None,
-            set: [&self.set, also].concat(),
-            limits: bench.limits(),
-        };
+        let options =
+            Options { seed: None, set: [&self.set, also].concat(), limits: bench.limits() };
         Ok(match file {
             Some(file) => Scenario::load(file, &options)?,
             None => Scenario::parse(DEFAULT_BASE, &options)?,
@@ -107,20 +104,14 @@ impl Sweep {
         let mut bench = self.runs.bench(program);
         let scenario = self.runs.load(Some(&self.file), &bench, &[])?;
         let save = |sweep: &graywire_study::Sweep| match &self.json {
-            Some(path) => write(
-                path,
-                &serde_json::to_string(sweep).map_err(Failure::broken)?,
-            ),
+            Some(path) => write(path, &serde_json::to_string(sweep).map_err(Failure::broken)?),
             None => Ok(()),
         };
         save(&Default::default())?;
         let (first, last) = self.runs.seeds.clone().into_inner();
         let display = Display::new("seeds", (last - first).saturating_add(1));
         let sweep = self.runs.sweep(&mut bench, scenario, |sweep| {
-            display.advance(
-                sweep.0.len() as u64,
-                &format!("{} kept up", sweep.kept_up()),
-            );
+            display.advance(sweep.0.len() as u64, &format!("{} kept up", sweep.kept_up()));
             save(sweep)
         })?;
         drop(display);

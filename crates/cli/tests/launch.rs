@@ -10,28 +10,16 @@ use graywire::{Communicator, Error, Op};
 #[test]
 fn each_rank_has_torchruns_variables_and_a_failure_is_the_launchers() {
     let bench = Bench::new(&[]);
-    let launch = |script| {
-        bench
-            .command("launch s.toml -- sh -c")
-            .arg(script)
-            .output()
-            .unwrap()
-    };
+    let launch = |script| bench.command("launch s.toml -- sh -c").arg(script).output().unwrap();
     let output =
         launch("echo $RANK/$WORLD_SIZE $LOCAL_RANK/$LOCAL_WORLD_SIZE $GROUP_RANK $MASTER_ADDR");
     let text = String::from_utf8_lossy(&output.stdout);
-    assert!(
-        output.status.success() && text.lines().count() == 6,
-        "{output:?}"
-    );
+    assert!(output.status.success() && text.lines().count() == 6, "{output:?}");
     assert!(text.contains("5/6 1/2 2 127.0.0.1"), "{text}");
 
     let output = launch("[ $RANK = 3 ] && exit 7; sleep 1000");
     assert_eq!(output.status.code(), Some(1));
-    assert!(
-        String::from_utf8_lossy(&output.stderr).contains("rank 3 failed"),
-        "{output:?}"
-    );
+    assert!(String::from_utf8_lossy(&output.stderr).contains("rank 3 failed"), "{output:?}");
 }
 
 #[test]
@@ -39,18 +27,12 @@ fn a_command_is_killed_at_its_step_and_restarted() {
     let bench = Bench::new(&[r#"at = "step 3", for = "50ms", target = "rank2", kind = "kill""#]);
     let mut command = bench.command("launch s.toml --");
     command.arg(std::env::current_exe().unwrap());
-    let output = command
-        .args(["--exact", "as_a_rank", "--ignored", "--nocapture"])
-        .output()
-        .unwrap();
+    let output =
+        command.args(["--exact", "as_a_rank", "--ignored", "--nocapture"]).output().unwrap();
     let text = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success(), "{output:?}");
     assert_eq!(text.matches("rank 2 (server 1)").count(), 5, "{text}");
-    assert_eq!(
-        text.matches("finished as a replacement").count(),
-        1,
-        "{text}"
-    );
+    assert_eq!(text.matches("finished as a replacement").count(), 1, "{text}");
 }
 
 /// Steps until the job has been through a failure.
@@ -62,10 +44,7 @@ fn as_a_rank() {
     };
     for step in (0..).take_while(|_| !world.is_replacement()) {
         if let Err(error) = world.at_step(step).all_reduce(&mut [1_i32; 100], Op::Sum) {
-            assert!(
-                matches!(error, Error::Failed { .. }) && step >= 3,
-                "{error}"
-            );
+            assert!(matches!(error, Error::Failed { .. }) && step >= 3, "{error}");
             println!("{error}");
             world.recover().unwrap();
             break;
@@ -91,25 +70,15 @@ fn a_launchers_death_leaves_no_process_and_no_file() {
         let count = |is: fn(&Process) -> bool| bench.processes().iter().filter(|it| is(it)).count();
         if words.starts_with("launch") {
             eventually("all have children", || count(|it| it.name == "sleep") == 12);
-            assert!(
-                bench
-                    .output("fault rank1,leaf0,store pause")
-                    .status
-                    .success()
-            );
+            assert!(bench.output("fault rank1,leaf0,store pause").status.success());
         }
         eventually("some are paused", || count(|it| it.state == "T") >= 3);
         assert_eq!(count(|it| it.name == "graywire-switch"), 6);
 
         let processes = bench.processes();
-        Command::new("kill")
-            .args([signal, &launcher.0.id().to_string()])
-            .status()
-            .unwrap();
+        Command::new("kill").args([signal, &launcher.0.id().to_string()]).status().unwrap();
         assert_eq!(launcher.status(), None);
-        eventually("all are dead", || {
-            processes.iter().all(|it| Process::with_id(it.id).is_none())
-        });
+        eventually("all are dead", || processes.iter().all(|it| Process::with_id(it.id).is_none()));
         assert_eq!(std::fs::read_dir(bench.path("tmp")).unwrap().count(), 0);
     }
 }

@@ -24,17 +24,10 @@ impl Watched {
     fn emulated() -> Self {
         let bench = Bench::new(&[]);
         let mut command = bench.command("launch s.toml --set job.deadline=600s --");
-        command
-            .arg(std::env::current_exe().unwrap())
-            .args(["--exact", "as_a_rank", "--ignored"]);
+        command.arg(std::env::current_exe().unwrap()).args(["--exact", "as_a_rank", "--ignored"]);
         let processes = vec![bench.start(&mut command, "log")];
         let whose = format!("--job {}", processes[0].0.id());
-        Self {
-            bench,
-            processes,
-            whose,
-        }
-        .once_stepping()
+        Self { bench, processes, whose }.once_stepping()
     }
 
     /// Three servers of one rank each.
@@ -42,27 +35,15 @@ impl Watched {
         let (bench, name) = (Bench::new(&[]), format!("test{}", std::process::id()));
         let start = |rank: u32| {
             let mut command = Command::new(std::env::current_exe().unwrap());
-            command
-                .args(["--exact", "as_a_rank", "--ignored"])
-                .current_dir(bench.path("."));
-            command.envs([
-                ("RANK", rank.to_string()),
-                ("GRAYWIRE_SERVER", rank.to_string()),
-            ]);
+            command.args(["--exact", "as_a_rank", "--ignored"]).current_dir(bench.path("."));
+            command.envs([("RANK", rank.to_string()), ("GRAYWIRE_SERVER", rank.to_string())]);
             command.envs([("WORLD_SIZE", "3"), ("GRAYWIRE_JOB", &name)]);
-            command.envs([
-                ("TMPDIR", bench.path("tmp")),
-                ("GRAYWIRE_FLIGHTS", bench.path("flights")),
-            ]);
+            command
+                .envs([("TMPDIR", bench.path("tmp")), ("GRAYWIRE_FLIGHTS", bench.path("flights"))]);
             bench.start(&mut command, &format!("log{rank}"))
         };
         let processes = (0..3).map(start).collect();
-        Self {
-            bench,
-            processes,
-            whose: format!("--job {name}"),
-        }
-        .once_stepping()
+        Self { bench, processes, whose: format!("--job {name}") }.once_stepping()
     }
 
     fn once_stepping(self) -> Self {
@@ -131,25 +112,18 @@ fn as_a_rank() {
 fn status_names_a_link_a_switch_and_a_rank_and_a_link_can_be_drained() {
     let job = Watched::emulated();
     job.tell("fault s1.n1 loss rate=0.05 direction=down");
-    let status = job.until("the link is named", |it| {
-        link(it, "s1.n1")["symptom"] == "lossy"
-    });
+    let status = job.until("the link is named", |it| link(it, "s1.n1")["symptom"] == "lossy");
     let sick = link(&status, "s1.n1");
     for (key, value) in [("server", 1), ("nic", 1), ("port", 1)] {
         assert_eq!(sick[key], value, "{sick}");
     }
-    assert!(
-        sick["switch"] == "leaf1" && sick["direction"] == "down",
-        "{sick}"
-    );
+    assert!(sick["switch"] == "leaf1" && sick["direction"] == "down", "{sick}");
     assert!(
         sick["traffic_moved_to"][0] == "s1.n0" && sick["loss_rate"].as_f64() > Some(0.0),
         "{sick}"
     );
     eventually("it is logged", || {
-        job.bench
-            .read("log")
-            .contains("event=verdict link=s1.n1 judge=switch state=lossy")
+        job.bench.read("log").contains("event=verdict link=s1.n1 judge=switch state=lossy")
     });
 
     let (refused, why) = job.ask("drain s1.n0");
@@ -166,13 +140,8 @@ fn status_names_a_link_a_switch_and_a_rank_and_a_link_can_be_drained() {
         find(it, "sick_switches", "switch", "spine1")["links"][3] == "leaf3-spine1"
     });
     job.tell("fault rank0 pause");
-    job.until("the rank is named", |it| {
-        is_only(&it["silent"], 0) && it["health"] == "blocked"
-    });
-    assert!(
-        job.tell("status")
-            .contains("silent (stopped, hung or unreachable)")
-    );
+    job.until("the rank is named", |it| is_only(&it["silent"], 0) && it["health"] == "blocked");
+    assert!(job.tell("status").contains("silent (stopped, hung or unreachable)"));
 }
 
 #[test]
@@ -187,19 +156,12 @@ fn a_direct_job_names_who_is_late_and_who_died_and_leaves_a_trace() {
 
     std::fs::remove_dir_all(job.bench.path("flights")).unwrap();
     drop(job.processes.remove(0));
-    let status = job.until("rank 0 has exited", |it| {
-        is_only(&it["exited"], 0) && it["failures"] == 1
-    });
+    let status =
+        job.until("rank 0 has exited", |it| is_only(&it["exited"], 0) && it["failures"] == 1);
     assert_eq!(status["last_failure"]["cause"], "rank 0 (server 0) exited");
-    eventually("rank 1 leaves a record", || {
-        job.bench.path("flights/rank1.0.json").exists()
-    });
+    eventually("rank 1 leaves a record", || job.bench.path("flights/rank1.0.json").exists());
     job.tell("trace flights -o failed.json");
-    assert!(
-        job.bench
-            .read("failed.json")
-            .contains("failed: rank 0 (server 0) exited")
-    );
+    assert!(job.bench.read("failed.json").contains("failed: rank 0 (server 0) exited"));
     let logs = job.bench.read("log1") + &job.bench.read("log2");
     assert_eq!(logs.matches("event=failure").count(), 1, "{logs}");
 }
@@ -208,35 +170,18 @@ fn a_direct_job_names_who_is_late_and_who_died_and_leaves_a_trace() {
 fn prometheus_scrapes_a_running_job_and_runs_the_dashboards_queries() {
     let job = Watched::emulated();
     job.tell("fault s2.n0 loss rate=0.05");
-    let mut serve = job
-        .bench
-        .command(&format!("metrics --listen 127.0.0.1:0 {}", job.whose));
+    let mut serve = job.bench.command(&format!("metrics --listen 127.0.0.1:0 {}", job.whose));
     let _exporter = job.bench.start(&mut serve, "exporter");
-    eventually("it listens", || {
-        job.bench.read("exporter").contains("/metrics")
-    });
-    let target = job
-        .bench
-        .read("exporter")
-        .split('/')
-        .nth(2)
-        .unwrap()
-        .to_owned();
+    eventually("it listens", || job.bench.read("exporter").contains("/metrics"));
+    let target = job.bench.read("exporter").split('/').nth(2).unwrap().to_owned();
 
     let config = std::fs::read_to_string(format!("{MONITORING}/prometheus.yml")).unwrap();
-    let config = config
-        .replace("127.0.0.1:9464", &target)
-        .replace("5s", "2s");
+    let config = config.replace("127.0.0.1:9464", &target).replace("5s", "2s");
     let config = config.replace("alerts.yml", &format!("{MONITORING}/alerts.yml"));
     std::fs::write(job.bench.path("prometheus.yml"), config).unwrap();
-    let address = TcpListener::bind("127.0.0.1:0")
-        .unwrap()
-        .local_addr()
-        .unwrap();
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
     let mut prometheus = Command::new("prometheus");
-    prometheus
-        .current_dir(job.bench.path("."))
-        .arg(format!("--web.listen-address={address}"));
+    prometheus.current_dir(job.bench.path(".")).arg(format!("--web.listen-address={address}"));
     prometheus.args(["--config.file=prometheus.yml", "--storage.tsdb.path=data"]);
     let _prometheus = job.bench.start(&mut prometheus, "prometheus");
 
@@ -246,10 +191,7 @@ fn prometheus_scrapes_a_running_job_and_runs_the_dashboards_queries() {
             .args(["query", "instant", &format!("http://{address}"), expression])
             .output()
             .unwrap();
-        output
-            .status
-            .success()
-            .then(|| String::from_utf8_lossy(&output.stdout).into_owned())
+        output.status.success().then(|| String::from_utf8_lossy(&output.stdout).into_owned())
     };
     for expression in [
         "count(rate(graywire_nic_sent_bytes_total[1m]) > 0) >= 5",
@@ -257,31 +199,17 @@ fn prometheus_scrapes_a_running_job_and_runs_the_dashboards_queries() {
         r#"graywire_switch_port_lost_out_frames_total{switch="leaf2",port="0",link="s2.n0"} > 0"#,
         r#"ALERTS{alertname="GraywireLinkSick",link="s2.n0"}"#,
     ] {
-        eventually(expression, || {
-            query(expression).is_some_and(|rows| rows.contains("=>"))
-        });
+        eventually(expression, || query(expression).is_some_and(|rows| rows.contains("=>")));
     }
     let dashboard = std::fs::read_to_string(format!("{MONITORING}/grafana.json")).unwrap();
-    let dashboard = dashboard
-        .replace("$instance", &target)
-        .replace("$__rate_interval", "1m");
-    for panel in serde_json::from_str::<Value>(&dashboard).unwrap()["panels"]
-        .as_array()
-        .unwrap()
-    {
-        assert!(
-            query(panel["targets"][0]["expr"].as_str().unwrap()).is_some(),
-            "{panel}"
-        );
+    let dashboard = dashboard.replace("$instance", &target).replace("$__rate_interval", "1m");
+    for panel in serde_json::from_str::<Value>(&dashboard).unwrap()["panels"].as_array().unwrap() {
+        assert!(query(panel["targets"][0]["expr"].as_str().unwrap()).is_some(), "{panel}");
     }
 
     std::fs::write(job.bench.path("metrics"), job.tell("metrics")).unwrap();
     let metrics = std::fs::File::open(job.bench.path("metrics")).unwrap();
-    let lint = Command::new("promtool")
-        .args(["check", "metrics"])
-        .stdin(metrics)
-        .output()
-        .unwrap();
+    let lint = Command::new("promtool").args(["check", "metrics"]).stdin(metrics).output().unwrap();
     assert!(lint.status.success(), "{lint:?}");
 }
 
@@ -300,20 +228,10 @@ fn the_alert_rules_pass_their_unit_tests() {
 fn the_page_stands_alone_and_can_be_drawn_again() {
     let bench = Bench::new(&[r#"at = "step 2", for = "400ms", target = "s1.n1", kind = "down""#]);
     bench.output("sim s.toml --set job.steps=80 --report r.json --html a.html");
-    assert!(
-        bench
-            .output("render r.json --html b.html --svg b.svg")
-            .status
-            .success()
-    );
+    assert!(bench.output("render r.json --html b.html --svg b.svg").status.success());
     let (page, chart) = (bench.read("a.html"), bench.read("b.svg"));
     assert!(page == bench.read("b.html") && page.contains(chart.trim_end()));
-    for words in [
-        "onset: down on s1.n1",
-        "verdict after",
-        "rerouted after",
-        "return of s1.n1",
-    ] {
+    for words in ["onset: down on s1.n1", "verdict after", "rerouted after", "return of s1.n1"] {
         assert!(chart.contains(words), "{words}");
     }
     assert!(page.contains(&bench.report("r.json").evidence.quiet));

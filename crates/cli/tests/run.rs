@@ -12,20 +12,14 @@ fn bad_input_is_named_and_starts_nothing() {
         ("sim s.toml", "line 2: event.0.target"),
         ("launch s.toml -- touch started", "line 2: event.0.target"),
         ("run s.toml --set fabric.nic_rate=0", "fabric.nic_rate"),
-        (
-            "run s.toml --set event=[] --report nowhere/r.json",
-            "--report",
-        ),
+        ("run s.toml --set event=[] --report nowhere/r.json", "--report"),
         ("run absent.toml", "absent.toml"),
         ("fault s0 down --job none", "no such fabric"),
     ];
     for (words, expected) in cases {
         let output = bench.output(words);
         assert_eq!(output.status.code(), Some(2), "{words}");
-        assert!(
-            String::from_utf8_lossy(&output.stderr).contains(expected),
-            "{output:?}"
-        );
+        assert!(String::from_utf8_lossy(&output.stderr).contains(expected), "{output:?}");
     }
     assert!(!bench.path("started").exists());
 }
@@ -35,14 +29,8 @@ fn a_dead_link_is_left_and_the_twin_and_history_serve_again() {
     let bench = Bench::new(&[r#"at = "step 2", target = "s1.n0", kind = "loss", rate = 1"#]);
     let report = bench.run("--history h");
     let fault = &report.faults[0];
-    assert!(
-        report.finished && report.steps.iter().all(|step| step.ok == 6),
-        "{report}"
-    );
-    assert!(
-        fault.frames_dropped > 0 && fault.rerouted_ms.is_some(),
-        "{report}"
-    );
+    assert!(report.finished && report.steps.iter().all(|step| step.ok == 6), "{report}");
+    assert!(fault.frames_dropped > 0 && fault.rerouted_ms.is_some(), "{report}");
     assert_eq!(report.switch_bytes_max, 32_768);
     assert!(bench.output("check h").status.success());
 
@@ -56,10 +44,7 @@ fn a_dead_link_is_left_and_the_twin_and_history_serve_again() {
 fn ranks_log_only_when_asked() {
     let bench = Bench::new(&[r#"at = "step 2", target = "s1.n0", kind = "down""#]);
     let stderr = |style| {
-        let output = bench
-            .command("run s.toml")
-            .env("GRAYWIRE_LOG", style)
-            .output();
+        let output = bench.command("run s.toml").env("GRAYWIRE_LOG", style).output();
         String::from_utf8(output.unwrap().stderr).unwrap()
     };
     let quiet = stderr("");
@@ -81,10 +66,7 @@ fn the_job_outlives_every_kind_of_process_event() {
     let causes = Vec::from_iter(report.steps.iter().filter_map(|step| step.cause.as_deref()));
     assert!(causes[0].contains("rank 0"), "{report}");
     assert!(
-        report
-            .steps
-            .iter()
-            .any(|step| (step.step, step.failed, step.fenced) == (4, 4, 2)),
+        report.steps.iter().any(|step| (step.step, step.failed, step.fenced) == (4, 4, 2)),
         "{report}"
     );
 }
@@ -92,37 +74,22 @@ fn the_job_outlives_every_kind_of_process_event() {
 #[test]
 fn a_job_that_cannot_go_on_ends_and_pays_for_a_reload() {
     let report = Bench::new(&[r#"at = "gap 3", target = "rank4", kind = "kill""#]).run("");
-    assert!(
-        !report.finished && report.faults[0].seconds_lost >= 2400.0,
-        "{report}"
-    );
+    assert!(!report.finished && report.faults[0].seconds_lost >= 2400.0, "{report}");
 }
 
 #[test]
 fn an_operator_can_strike_and_clear() {
     let bench = Bench::new(&[r#"at = "gap 2", target = "rank1", kind = "pause", for = "1h""#]);
-    let run = bench.start(
-        &mut bench.command("run s.toml --set job.deadline=100s --report r.json"),
-        "log",
-    );
-    eventually("the pause begins", || {
-        bench.read("log").contains("pause on rank1 begins")
-    });
-    assert_eq!(
-        bench.output("fault s1.n1 loss rate=2").status.code(),
-        Some(2)
-    );
+    let run = bench
+        .start(&mut bench.command("run s.toml --set job.deadline=100s --report r.json"), "log");
+    eventually("the pause begins", || bench.read("log").contains("pause on rank1 begins"));
+    assert_eq!(bench.output("fault s1.n1 loss rate=2").status.code(), Some(2));
     assert!(bench.output("fault s1.n1 down").status.success());
-    eventually("the link is left", || {
-        bench.read("log").contains("s1.n1 leaves service")
-    });
+    eventually("the link is left", || bench.read("log").contains("s1.n1 leaves service"));
     assert!(bench.output("fault rank1 clear").status.success());
     run.status();
     let report = bench.report("r.json");
-    assert!(
-        report.finished && report.faults[1].target == "s1.n1",
-        "{report}"
-    );
+    assert!(report.finished && report.faults[1].target == "s1.n1", "{report}");
 }
 
 #[test]
@@ -134,34 +101,19 @@ fn machines_share_a_run_and_one_may_be_lost() {
             "run s.toml --set job.deadline=100s --report r{machine}.json --port {port} \
              --machines 127.0.0.1,127.0.0.2,127.0.0.3 --machine {machine}"
         );
-        bench.start(
-            bench.command(&words).env("GRAYWIRE_KEY", key),
-            &format!("log{machine}"),
-        )
+        bench.start(bench.command(&words).env("GRAYWIRE_KEY", key), &format!("log{machine}"))
     };
     let (third, first) = (start(2, "secret"), start(0, "secret"));
     assert_eq!(start(1, "a stranger's guess").status(), Some(2));
     let second = start(1, "secret");
-    eventually("the pause begins", || {
-        bench.read("log0").contains("pause on rank1 begins")
-    });
+    eventually("the pause begins", || bench.read("log0").contains("pause on rank1 begins"));
     drop(third);
-    eventually("the loss is seen", || {
-        bench.read("log0").contains("machine 2 is lost")
-    });
+    eventually("the loss is seen", || bench.read("log0").contains("machine 2 is lost"));
     let third = start(2, "secret");
-    assert!(
-        bench
-            .output(&format!("fault rank1 clear --job {}", second.0.id()))
-            .status
-            .success()
-    );
+    assert!(bench.output(&format!("fault rank1 clear --job {}", second.0.id())).status.success());
     let statuses = [first, second, third].map(common::Running::status);
     let report = bench.report("r2.json");
     assert_eq!(statuses, [Some(i32::from(!report.held())); 3]);
     assert_eq!(report, bench.report("r0.json"));
-    assert!(
-        report.finished && report.faults[1].target == "machine2",
-        "{report}"
-    );
+    assert!(report.finished && report.faults[1].target == "machine2", "{report}");
 }

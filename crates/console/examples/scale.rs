@@ -24,10 +24,8 @@ fn answer(rank: Rank, question: Question) -> Option<Vec<u8>> {
         snapshot: Some(Snapshot::default()),
         tally: Tally::default(),
     };
-    let overview = || Overview {
-        servers: (0..RANKS).map(|rank| rank / 8).collect(),
-        ..Overview::default()
-    };
+    let overview =
+        || Overview { servers: (0..RANKS).map(|rank| rank / 8).collect(), ..Overview::default() };
     match question {
         Question::Vitals => postcard::to_allocvec(&vitals).ok(),
         _ => postcard::to_allocvec(&overview()).ok(),
@@ -53,10 +51,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             let began = Instant::now();
             let survey = Survey::take(&Job::find(Some(name))?)?;
             let (text, took) = (Status::of(&survey).text().to_string(), began.elapsed());
-            let samples = metrics::expose(Some(&survey))
-                .lines()
-                .filter(|it| !it.starts_with('#'))
-                .count();
+            let samples =
+                metrics::expose(Some(&survey)).lines().filter(|it| !it.starts_with('#')).count();
             println!(
                 "{name}: {took:.0?}, {samples} samples; {}",
                 text.lines().last().unwrap_or_default()

@@ -15,10 +15,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// Drains or undrains `names`, which have commas between them, and describes what came of it.
 pub fn order(job: &Job, names: &str, drained: bool) -> Result<String> {
     let survey = Survey::take(job)?;
-    let links = names
-        .split(',')
-        .map(|name| resolve(&survey, name.trim()))
-        .collect::<Result<Vec<_>>>()?;
+    let links =
+        names.split(',').map(|name| resolve(&survey, name.trim())).collect::<Result<Vec<_>>>()?;
     if drained {
         spare_a_path(&survey, &links)?;
     }
@@ -26,21 +24,9 @@ pub fn order(job: &Job, names: &str, drained: bool) -> Result<String> {
     let (witnesses, until) = (survey.witnesses(job), Instant::now() + PATIENCE);
     // One rank is told, and the news must spread to the others as any verdict does. If it does not,
     // that rank may be cut off, and the next is told.
-    for witness in witnesses
-        .iter()
-        .cycle()
-        .take_while(|_| Instant::now() < until)
-    {
+    for witness in witnesses.iter().cycle().take_while(|_| Instant::now() < until) {
         for &link in &links {
-            job.ask::<()>(
-                &[*witness],
-                Question::Drain {
-                    link,
-                    drained,
-                    version,
-                },
-                FOLLOW_UP,
-            )?;
+            job.ask::<()>(&[*witness], Question::Drain { link, drained, version }, FOLLOW_UP)?;
         }
         std::thread::sleep(Duration::from_millis(200));
         let status = Status::of(&Survey::take(job)?);
@@ -67,13 +53,7 @@ fn resolve(survey: &Survey, name: &str) -> Result<Rank> {
 
 /// Ranks never give up a server's last link, so to say that it was drained would be a trap.
 fn spare_a_path(survey: &Survey, links: &[Rank]) -> Result<()> {
-    let is_sick = |nic| {
-        survey
-            .overview
-            .sick
-            .iter()
-            .any(|(verdict, _)| verdict.link == nic)
-    };
+    let is_sick = |nic| survey.overview.sick.iter().any(|(verdict, _)| verdict.link == nic);
     let is_spare = |nic: &Rank| {
         !links.contains(nic) && !is_sick(*nic) && !survey.overview.exited.contains(nic)
     };
@@ -88,20 +68,14 @@ fn spare_a_path(survey: &Survey, links: &[Rank]) -> Result<()> {
 
 /// `None` until the job shows the order carried out.
 fn outcome(status: &Status, link: Rank, name: &str, drained: bool) -> Option<String> {
-    match (
-        status
-            .sick_links
-            .iter()
-            .find(|sick| sick.rank == Some(link)),
-        drained,
-    ) {
+    match (status.sick_links.iter().find(|sick| sick.rank == Some(link)), drained) {
         (Some(sick), true) if sick.drained && !sick.in_use => Some(format!(
             "{name} is drained; its traffic moved to {}",
             sick.traffic_moved_to.join(", ")
         )),
-        (Some(sick), false) if !sick.drained => Some(format!(
-            "{name} is undrained, but sick; it returns once it has stayed clean"
-        )),
+        (Some(sick), false) if !sick.drained => {
+            Some(format!("{name} is undrained, but sick; it returns once it has stayed clean"))
+        }
         (None, false) if status.answering > 0 => Some(format!("{name} is in service")),
         _ => None,
     }

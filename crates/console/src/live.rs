@@ -71,27 +71,16 @@ impl View {
     }
 
     fn draw(&self, frame: &mut Frame<'_>) {
-        let heights = [
-            Constraint::Length(1),
-            Constraint::Fill(1),
-            Constraint::Length(2),
-        ];
+        let heights = [Constraint::Length(1), Constraint::Fill(1), Constraint::Length(2)];
         let [top, middle, bottom] = Layout::vertical(heights).areas(frame.area());
         let (title, colour) = match (&self.trouble, &self.text) {
             (Some(trouble), _) => (&trouble[..], Color::Gray),
             (_, None) => ("looking for the job", Color::Gray),
             (_, Some(text)) => (&text.title[..], colour_of(text.health)),
         };
-        frame.render_widget(
-            Line::from(format!(" {title}")).bold().black().bg(colour),
-            top,
-        );
+        frame.render_widget(Line::from(format!(" {title}")).bold().black().bg(colour), top);
         let Some(text) = &self.text else { return };
-        let heading = if self.trouble.is_some() {
-            "Problems when last seen"
-        } else {
-            "Problems"
-        };
+        let heading = if self.trouble.is_some() { "Problems when last seen" } else { "Problems" };
         let block = Block::bordered()
             .title(format!(" {heading}: {} ", text.problems.len()))
             .title_bottom(Line::from(" ↑↓ scroll · q quit ").right_aligned())
@@ -99,28 +88,17 @@ impl View {
         let problems =
             Paragraph::new(self.lines(text, middle.height.into())).wrap(Wrap { trim: false });
         frame.render_widget(problems.block(block), middle);
-        let footer = Vec::from_iter(
-            text.footer
-                .iter()
-                .map(|line| Line::from(format!(" {line}"))),
-        );
+        let footer = Vec::from_iter(text.footer.iter().map(|line| Line::from(format!(" {line}"))));
         frame.render_widget(Paragraph::new(footer), bottom);
     }
 
     fn lines<'a>(&self, text: &'a Text, most: usize) -> Vec<Line<'a>> {
         let mut lines = Vec::new();
         for problem in text.problems.iter().skip(self.first).take(most) {
-            let colour = if problem.is_grave {
-                Color::Red
-            } else {
-                Color::Yellow
-            };
+            let colour = if problem.is_grave { Color::Red } else { Color::Yellow };
             lines.push(Line::from(&problem.headline[..]).bold().fg(colour));
             for (label, detail) in &problem.details {
-                lines.push(Line::from(vec![
-                    format!("  {label:8} ").dim(),
-                    detail.into(),
-                ]));
+                lines.push(Line::from(vec![format!("  {label:8} ").dim(), detail.into()]));
             }
             lines.push(Line::default());
         }

@@ -18,34 +18,16 @@ use crate::{Status, Survey};
 type Count<T> = (&'static str, &'static str, fn(&T) -> u64);
 
 const NIC_COUNTERS: [Count<Snapshot>; 8] = [
-    ("sent_bytes", "Payload sent for the first time.", |it| {
-        it.transport.bytes_sent
+    ("sent_bytes", "Payload sent for the first time.", |it| it.transport.bytes_sent),
+    ("received_bytes", "Payload received.", |it| it.transport.bytes_received),
+    ("relayed_bytes", "Payload sent for other ranks.", |it| it.bytes_relayed),
+    ("sent_frames", "Data frames sent, repeats included.", |it| it.transport.frames_sent),
+    ("resent_frames", "Data frames sent again.", |it| it.transport.frames_resent),
+    ("timeouts", "Retransmission timeouts.", |it| it.transport.timeouts),
+    ("invalid_frames", "Frames that were corrupt or not authentic.", |it| {
+        it.frames_invalid + it.transport.frames_rejected
     }),
-    ("received_bytes", "Payload received.", |it| {
-        it.transport.bytes_received
-    }),
-    ("relayed_bytes", "Payload sent for other ranks.", |it| {
-        it.bytes_relayed
-    }),
-    ("sent_frames", "Data frames sent, repeats included.", |it| {
-        it.transport.frames_sent
-    }),
-    ("resent_frames", "Data frames sent again.", |it| {
-        it.transport.frames_resent
-    }),
-    ("timeouts", "Retransmission timeouts.", |it| {
-        it.transport.timeouts
-    }),
-    (
-        "invalid_frames",
-        "Frames that were corrupt or not authentic.",
-        |it| it.frames_invalid + it.transport.frames_rejected,
-    ),
-    (
-        "missed_frames",
-        "Frames that found the socket full.",
-        |it| it.frames_missed,
-    ),
+    ("missed_frames", "Frames that found the socket full.", |it| it.frames_missed),
 ];
 
 /// A name that ends in `_total` is a counter, and any other a gauge.
@@ -55,11 +37,7 @@ struct Families(BTreeMap<String, String>);
 impl Families {
     /// Labels hold only numbers and Graywire's own names, so nothing needs escaping.
     fn add(&mut self, name: &str, help: &str, labels: &str, value: f64) {
-        let kind = if name.ends_with("_total") {
-            "counter"
-        } else {
-            "gauge"
-        };
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
         let family = self.0.entry(name.into());
         let family = family.or_insert_with(|| {
             format!("# HELP graywire_{name} {help}\n# TYPE graywire_{name} {kind}\n")
@@ -73,26 +51,11 @@ impl Families {
     fn job(&mut self, status: &Status) {
         self.add("ranks", "Ranks in the job.", "", status.ranks.into());
         if let Some(step) = status.step {
-            self.add(
-                "step",
-                "The latest step that any rank has begun.",
-                "",
-                step as f64,
-            );
+            self.add("step", "The latest step that any rank has begun.", "", step as f64);
         }
         let wait = status.waiting_ms.unwrap_or(0) as f64 / 1e3;
-        self.add(
-            "waiting_seconds",
-            "The age of the oldest unfinished call.",
-            "",
-            wait,
-        );
-        self.add(
-            "failures_total",
-            "Failed steps.",
-            "",
-            status.failures as f64,
-        );
+        self.add("waiting_seconds", "The age of the oldest unfinished call.", "", wait);
+        self.add("failures_total", "Failed steps.", "", status.failures as f64);
     }
 
     fn troubled_ranks(&mut self, status: &Status) {
@@ -102,33 +65,19 @@ impl Families {
             ("late", &status.late),
             ("missing", &status.missing),
         ];
-        for (state, who) in lists
-            .iter()
-            .flat_map(|(state, ranks)| ranks.iter().map(move |who| (state, who)))
+        for (state, who) in
+            lists.iter().flat_map(|(state, ranks)| ranks.iter().map(move |who| (state, who)))
         {
-            let server = who
-                .server
-                .map(|server| server.to_string())
-                .unwrap_or_default();
+            let server = who.server.map(|server| server.to_string()).unwrap_or_default();
             let labels = format!(r#"rank="{}",server="{server}",state="{state}""#, who.rank);
-            self.add(
-                "rank_trouble",
-                "Present while a rank holds the job up.",
-                &labels,
-                1.0,
-            );
+            self.add("rank_trouble", "Present while a rank holds the job up.", &labels, 1.0);
         }
     }
 
     fn sickness(&mut self, status: &Status) {
         for switch in &status.sick_switches {
             let labels = format!(r#"switch="{}""#, switch.switch);
-            self.add(
-                "switch_sick",
-                "Present while a whole switch is to blame.",
-                &labels,
-                1.0,
-            );
+            self.add("switch_sick", "Present while a whole switch is to blame.", &labels, 1.0);
         }
         for link in &status.sick_links {
             let labels = format!(
@@ -141,12 +90,7 @@ impl Families {
                 link.drained,
                 link.part_of.as_deref().unwrap_or_default(),
             );
-            self.add(
-                "link_sick",
-                "Present while a link is sick or drained.",
-                &labels,
-                1.0,
-            );
+            self.add("link_sick", "Present while a link is sick or drained.", &labels, 1.0);
             self.add(
                 "link_loss_ratio",
                 "The share of frames that a sick link loses.",
@@ -161,10 +105,8 @@ impl Families {
         let sick: std::collections::BTreeSet<_> = sick.collect();
         for (server, ranks) in survey.servers() {
             let labels = format!(r#"server="{server}""#);
-            let answers: Vec<_> = ranks
-                .iter()
-                .filter_map(|rank| Some(&survey.ranks.get(rank)?.answer))
-                .collect();
+            let answers: Vec<_> =
+                ranks.iter().filter_map(|rank| Some(&survey.ranks.get(rank)?.answer)).collect();
             let clean = ranks.iter().filter(|rank| !sick.contains(rank)).count();
             self.add("server_links", "Access links.", &labels, ranks.len() as f64);
             self.add(
@@ -211,12 +153,7 @@ impl Families {
         };
         let labels = format!(r#"{server_labels},link="{link}""#);
         for (name, help, count) in NIC_COUNTERS {
-            self.add(
-                &format!("nic_{name}_total"),
-                help,
-                &labels,
-                count(snapshot) as f64,
-            );
+            self.add(&format!("nic_{name}_total"), help, &labels, count(snapshot) as f64);
         }
         self.add(
             "nic_reroutes_total",
@@ -243,11 +180,7 @@ impl Families {
                 let labels = format!(r#"switch="{id}",port="{port}",link="{link}""#);
                 let counters = [
                     ("sent_frames_total", "Frames put on the link.", it.sent),
-                    (
-                        "received_frames_total",
-                        "Frames taken from the link.",
-                        it.received,
-                    ),
+                    ("received_frames_total", "Frames taken from the link.", it.received),
                     (
                         "lost_out_frames_total",
                         "Frames lost on the wire, leaving this port.",
@@ -280,12 +213,7 @@ impl Families {
 /// What a scrape returns. `None` is for a job that was not found.
 pub fn expose(survey: Option<&Survey>) -> String {
     let mut families = Families::default();
-    families.add(
-        "job_found",
-        "Whether the exporter found its job.",
-        "",
-        survey.is_some().into(),
-    );
+    families.add("job_found", "Whether the exporter found its job.", "", survey.is_some().into());
     if let Some(survey) = survey {
         let status = Status::of(survey);
         families.job(&status);
@@ -306,9 +234,8 @@ pub fn serve(
     let server =
         Server::http(address).map_err(|error| io::Error::other(format!("{address}: {error}")))?;
     announce(server.server_addr().to_string());
-    let format: Header = "Content-Type: text/plain; version=0.0.4"
-        .parse()
-        .map_err(|()| io::ErrorKind::Other)?;
+    let format: Header =
+        "Content-Type: text/plain; version=0.0.4".parse().map_err(|()| io::ErrorKind::Other)?;
     for request in server.incoming_requests() {
         let response = match request.url().split('?').next() {
             Some("/metrics") => {

@@ -43,10 +43,7 @@ impl Survey {
             size: replies.values().map(|it| it.answer.size).max().unwrap_or(0),
             located: job.ranks.keys().copied().collect(),
             store_trouble: job.store_trouble.clone(),
-            ranks: replies
-                .into_values()
-                .map(|it| (it.answer.rank, it))
-                .collect(),
+            ranks: replies.into_values().map(|it| (it.answer.rank, it)).collect(),
             ..Self::default()
         };
         let named = survey.ranks.values().filter_map(|it| it.answer.monitor);
@@ -55,10 +52,7 @@ impl Survey {
         let (overviews, readings) = std::thread::scope(|scope| {
             let readings =
                 scope.spawn(|| job.ask::<Readings>(&monitors, Question::Switches, FOLLOW_UP));
-            (
-                job.ask(&witnesses, Question::Overview, FOLLOW_UP),
-                readings.join(),
-            )
+            (job.ask(&witnesses, Question::Overview, FOLLOW_UP), readings.join())
         });
         survey.believe(overviews?.into_values().map(|it| it.answer).collect());
         for reply in readings.map_err(|_| io::ErrorKind::Other)??.into_values() {
@@ -69,41 +63,24 @@ impl Survey {
 
     /// Three ranks as far apart as can be, so that one cut-off server does not speak for the job.
     pub(crate) fn witnesses(&self, job: &Job) -> Vec<SocketAddr> {
-        let running = self
-            .ranks
-            .iter()
-            .filter(|(_, it)| it.answer.snapshot.is_some());
-        let all: Vec<_> = running
-            .filter_map(|(rank, _)| job.ranks.get(rank))
-            .collect();
+        let running = self.ranks.iter().filter(|(_, it)| it.answer.snapshot.is_some());
+        let all: Vec<_> = running.filter_map(|(rank, _)| job.ranks.get(rank)).collect();
         let picks = [0, all.len() / 2, all.len().saturating_sub(1)];
-        picks
-            .into_iter()
-            .filter_map(|at| all.get(at).copied().copied())
-            .collect()
+        picks.into_iter().filter_map(|at| all.get(at).copied().copied()).collect()
     }
 
     /// Takes the word of the witness that differs least from the others.
     pub(crate) fn believe(&mut self, overviews: Vec<Overview>) {
         let claims = |it: &Overview| -> BTreeSet<_> {
-            let sick = it
-                .sick
-                .iter()
-                .map(|(verdict, _)| (verdict.link, Some(verdict.judge)));
-            sick.chain(it.exited.iter().map(|&rank| (rank, None)))
-                .collect()
+            let sick = it.sick.iter().map(|(verdict, _)| (verdict.link, Some(verdict.judge)));
+            sick.chain(it.exited.iter().map(|&rank| (rank, None))).collect()
         };
         let all: Vec<_> = overviews.iter().map(claims).collect();
         let dissent = |it: &Overview| -> usize {
             let own = claims(it);
-            all.iter()
-                .map(|other| other.symmetric_difference(&own).count())
-                .sum()
+            all.iter().map(|other| other.symmetric_difference(&own).count()).sum()
         };
-        self.overview = overviews
-            .into_iter()
-            .min_by_key(dissent)
-            .unwrap_or_default();
+        self.overview = overviews.into_iter().min_by_key(dissent).unwrap_or_default();
         let mut nics = BTreeMap::<u32, u32>::new();
         let place = |&server: &u32| {
             let count = nics.entry(server).or_default();
@@ -112,20 +89,11 @@ impl Survey {
         self.places = self.overview.servers.iter().map(place).collect();
     }
 
-    pub(crate) fn read(
-        &mut self,
-        Readings {
-            topology,
-            now,
-            switches,
-        }: Readings,
-    ) {
+    pub(crate) fn read(&mut self, Readings { topology, now, switches }: Readings) {
         (self.overview.topology, self.size) = (Some(topology), topology.ranks());
-        self.places = (0..self.size)
-            .map(|rank| (rank / topology.nics, rank % topology.nics))
-            .collect();
-        self.switches
-            .extend(switches.into_iter().map(|(id, ports)| (id, (now, ports))));
+        self.places =
+            (0..self.size).map(|rank| (rank / topology.nics, rank % topology.nics)).collect();
+        self.switches.extend(switches.into_iter().map(|(id, ports)| (id, (now, ports))));
     }
 
     /// `s5.n3`, or `rank43` in a job that has not gathered.

@@ -25,12 +25,8 @@ pub fn request(job: &Job) -> Result<Vec<PathBuf>> {
         Question::Record,
         WRITE_PATIENCE,
     )?;
-    let paths = replies
-        .into_values()
-        .map(|reply| reply.answer.map_err(Error::other));
-    paths
-        .filter(|path| path.as_ref().map_or(true, |path| path.exists()))
-        .collect()
+    let paths = replies.into_values().map(|reply| reply.answer.map_err(Error::other));
+    paths.filter(|path| path.as_ref().map_or(true, |path| path.exists())).collect()
 }
 
 /// Reads records, and directories of them.
@@ -42,9 +38,8 @@ pub fn read(paths: &[PathBuf]) -> Result<Vec<Flight>> {
             continue;
         };
         let is_record = |name: &str| name.starts_with("rank") && name.ends_with(".json");
-        let records = entries
-            .flatten()
-            .filter(|entry| is_record(&entry.file_name().to_string_lossy()));
+        let records =
+            entries.flatten().filter(|entry| is_record(&entry.file_name().to_string_lossy()));
         files.extend(records.map(|entry| entry.path()));
     }
     if files.is_empty() {
@@ -63,13 +58,8 @@ pub fn merge(flights: &[Flight]) -> String {
     let origin = flights.iter().filter_map(first).min().unwrap_or_default();
     let mut slices = Vec::new();
     for flight in flights {
-        let mut track = Track {
-            flight,
-            origin,
-            slices: &mut slices,
-            open: BTreeMap::new(),
-            lanes: 0,
-        };
+        let mut track =
+            Track { flight, origin, slices: &mut slices, open: BTreeMap::new(), lanes: 0 };
         track.draw();
     }
     json!({ "displayTimeUnit": "ms", "traceEvents": slices }).to_string()
@@ -97,12 +87,7 @@ struct Track<'a> {
 
 impl Track<'_> {
     fn draw(&mut self) {
-        let Flight {
-            rank,
-            server,
-            taken,
-            ..
-        } = *self.flight;
+        let Flight { rank, server, taken, .. } = *self.flight;
         for (at, event) in &self.flight.events {
             self.follow(*at, event);
         }
@@ -112,32 +97,19 @@ impl Track<'_> {
         self.push(0, json!({ "ph": "M", "name": "process_name", "args": { "name": format!("server {server}") } }));
         for lane in 0..=self.lanes {
             let name = format!("rank {rank} {}", if lane == 0 { "events" } else { "calls" });
-            self.push(
-                lane,
-                json!({ "ph": "M", "name": "thread_name", "args": { "name": name } }),
-            );
+            self.push(lane, json!({ "ph": "M", "name": "thread_name", "args": { "name": name } }));
         }
     }
 
     fn follow(&mut self, at: Time, event: &Event) {
         match *event {
-            Event::Called {
-                group,
-                seq,
-                step,
-                bytes,
-            } => {
+            Event::Called { group, seq, step, bytes } => {
                 let is_free = |lane: &u64| self.open.values().all(|call| call.lane != *lane);
                 let lane = (1..MAX_LANES).find(is_free).unwrap_or(MAX_LANES - 1);
                 self.lanes = self.lanes.max(lane);
                 self.open.insert(
                     (group, seq),
-                    Call {
-                        lane,
-                        name: format!("step {step}"),
-                        since: at,
-                        bytes,
-                    },
+                    Call { lane, name: format!("step {step}"), since: at, bytes },
                 );
             }
             Event::Held { group, seq } | Event::Returned { group, seq } => {
@@ -146,14 +118,8 @@ impl Track<'_> {
                 };
                 self.slice((group, seq), &call, at, "");
                 if matches!(event, Event::Held { .. }) {
-                    self.open.insert(
-                        (group, seq),
-                        Call {
-                            name: "commit".into(),
-                            since: at,
-                            ..call
-                        },
-                    );
+                    self.open
+                        .insert((group, seq), Call { name: "commit".into(), since: at, ..call });
                 }
             }
             Event::Failed { group, .. } | Event::Fenced { group, .. } => {
@@ -182,9 +148,7 @@ impl Track<'_> {
         let args = json!(event);
         let name = match event {
             Event::Failed { cause, .. } => Some(format!("failed: {cause}")),
-            _ => args
-                .as_object()
-                .and_then(|tagged| tagged.keys().next().cloned()),
+            _ => args.as_object().and_then(|tagged| tagged.keys().next().cloned()),
         };
         self.push(
             0,
@@ -193,9 +157,7 @@ impl Track<'_> {
     }
 
     fn micros(&self, at: Time) -> u64 {
-        wall(self.flight, at)
-            .saturating_sub(self.origin)
-            .as_micros() as u64
+        wall(self.flight, at).saturating_sub(self.origin).as_micros() as u64
     }
 
     /// Perfetto takes 0 for the kernel's idle task, and wants all ids distinct.

@@ -13,23 +13,14 @@ use std::time::Duration;
 use graywire_detect::{Tuning, false_alarms_per_loss};
 use graywire_wire::{Rate, Topology, Wiring};
 
-const TOPOLOGY: Topology = Topology {
-    servers: 512,
-    nics: 8,
-    wiring: Wiring::Rail,
-    servers_per_leaf: 32,
-    spines: 32,
-};
+const TOPOLOGY: Topology =
+    Topology { servers: 512, nics: 8, wiring: Wiring::Rail, servers_per_leaf: 32, spines: 32 };
 const RATE: Rate = Rate(400_000_000_000);
 const FRAME_BYTES: usize = 4096;
 
 fn main() {
-    let argument = |at, default| {
-        std::env::args()
-            .nth(at)
-            .and_then(|it| it.parse().ok())
-            .unwrap_or(default)
-    };
+    let argument =
+        |at, default| std::env::args().nth(at).and_then(|it| it.parse().ok()).unwrap_or(default);
     let (hours, run, threads): (f64, f64, f64) =
         (argument(1, 3.0), argument(2, 1.0), argument(3, 2.0));
     let directions = 2 * u64::from(TOPOLOGY.ranks() + TOPOLOGY.leaves() * TOPOLOGY.spines);
@@ -45,18 +36,12 @@ fn main() {
 
     let work = |first| {
         let seeds = (first..directions).step_by(threads as usize);
-        seeds
-            .map(|seed| healthy_link::cases(frames, run, seed))
-            .collect::<Vec<_>>()
+        seeds.map(|seed| healthy_link::cases(frames, run, seed)).collect::<Vec<_>>()
     };
     let results: Vec<_> = std::thread::scope(|scope| {
-        let workers: Vec<_> = (0..threads as u64)
-            .map(|first| scope.spawn(move || work(first)))
-            .collect();
-        workers
-            .into_iter()
-            .flat_map(|it| it.join().unwrap())
-            .collect()
+        let workers: Vec<_> =
+            (0..threads as u64).map(|first| scope.spawn(move || work(first))).collect();
+        workers.into_iter().flat_map(|it| it.join().unwrap()).collect()
     });
 
     let losses = directions as f64 * frames as f64 * 1e-5;
@@ -64,10 +49,7 @@ fn main() {
     println!("separate losses  cases that grew so far  bound for independent loss");
     for gaps in 2..=tuning.gaps_to_convict {
         let seen: u64 = results.iter().map(|it| it[usize::from(gaps)]).sum();
-        println!(
-            "{gaps:>15}  {seen:>22}  {:>26.2e}",
-            losses * false_alarms_per_loss(gaps)
-        );
+        println!("{gaps:>15}  {seen:>22}  {:>26.2e}", losses * false_alarms_per_loss(gaps));
     }
     println!("The last row would be false alarms.");
 }

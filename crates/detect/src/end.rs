@@ -194,11 +194,7 @@ impl LinkEnd {
         let restarted = !self.has_heard() || peer_boot != self.peer_boot;
         let current = report.has(KNOWS_PEER) && report.peer_boot.get() == boot;
         let comparable = !restarted && self.contact == Contact::Mutual;
-        let contact = if current {
-            Contact::Mutual
-        } else {
-            Contact::Heard
-        };
+        let contact = if current { Contact::Mutual } else { Contact::Heard };
         let before = self.inbound;
         self.inbound = before.after(peer_sent as u32, self.received);
         // The judge hears of a loss at once, and two ends that have just met finish doing so.

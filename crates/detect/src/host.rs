@@ -37,12 +37,7 @@ pub struct HostPortConfig {
 
 impl HostPortConfig {
     fn seal(&self, (leaf, port): (u32, u32)) -> Seal<'_> {
-        Seal {
-            key: &self.key,
-            leaf,
-            port,
-            at_leaf: false,
-        }
+        Seal { key: &self.key, leaf, port, at_leaf: false }
     }
 }
 
@@ -71,21 +66,9 @@ pub struct HostPort {
 impl HostPort {
     /// A port that has seen nothing yet.
     pub fn new(config: HostPortConfig, now: Time) -> Self {
-        let HostPortConfig {
-            topology,
-            rate,
-            delay,
-            frame_bytes,
-            ..
-        } = config;
-        let mut tuning = Tuning::new(
-            &topology,
-            Tuning::tick_for(rate),
-            rate,
-            delay,
-            frame_bytes,
-            0,
-        );
+        let HostPortConfig { topology, rate, delay, frame_bytes, .. } = config;
+        let mut tuning =
+            Tuning::new(&topology, Tuning::tick_for(rate), rate, delay, frame_bytes, 0);
         tuning.lease_ticks = (tuning.lease_ticks).saturating_add(tuning.ticks_in(config.grace));
         Self {
             config,
@@ -199,10 +182,7 @@ impl HostPort {
 
     fn handle_report(&mut self, now: Time, frame: &Frame<'_>) {
         let seal = self.config.seal(self.attachment);
-        let Some(heard) = self
-            .end
-            .handle_report(frame, self.config.incarnation, &seal)
-        else {
+        let Some(heard) = self.end.handle_report(frame, self.config.incarnation, &seal) else {
             return;
         };
         // An earlier holder of this rank may have left a verdict standing.
@@ -225,16 +205,9 @@ impl HostPort {
             // One before it was lost. The leaf will go back to that.
             return;
         }
-        let host_ports = self
-            .config
-            .topology
-            .host_ports(self.attachment.0)
-            .min(INBOX as u32);
+        let host_ports = self.config.topology.host_ports(self.attachment.0).min(INBOX as u32);
         for entry in entries {
-            let place = Place {
-                boot,
-                change: entry.change,
-            };
+            let place = Place { boot, change: entry.change };
             if place > self.read && u32::from(entry.port) < host_ports {
                 self.read = place;
                 self.inbox[usize::from(entry.port)] = Some((boot, entry));

@@ -54,11 +54,8 @@ impl Lease {
     /// Ends a tick. While the leaf is silent, a host's ticks are a quarter longer than the leaf's.
     pub fn tick(&mut self, met_before: bool, tuning: &Tuning) {
         let usual = tuning.lease_ticks - tuning.lease_ticks.div_ceil(5);
-        let wanted = if met_before {
-            self.stall_ticks.saturating_mul(STALL_MARGIN)
-        } else {
-            u16::MAX
-        };
+        let wanted =
+            if met_before { self.stall_ticks.saturating_mul(STALL_MARGIN) } else { u16::MAX };
         let heard = self.quiet_ticks == 0 && !self.no_carrier;
         if self.quiet_ticks >= wanted.min(tuning.ticks_in(LONGEST)).max(usual) {
             self.convict(Finding::dead(Symptom::Silent, Direction::Down), tuning);
@@ -67,9 +64,7 @@ impl Lease {
         }
         self.quiet_ticks = self.quiet_ticks.saturating_add(1);
         self.age_ticks = (self.age_ticks + 1) % FORGET_TICKS;
-        self.stall_ticks = self
-            .stall_ticks
-            .saturating_sub((self.age_ticks == 0).into());
+        self.stall_ticks = self.stall_ticks.saturating_sub((self.age_ticks == 0).into());
     }
 
     /// The latest change of mind and its number, if it has not been polled.

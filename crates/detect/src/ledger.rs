@@ -40,11 +40,7 @@ impl Tally {
     pub fn after(self, sent: u32, received: u32) -> Self {
         let deficit = sent.wrapping_sub(received);
         let grew = deficit.wrapping_sub(self.deficit) as i32 > 0;
-        Self {
-            judged: sent,
-            deficit,
-            gaps: self.gaps.wrapping_add(grew.into()),
-        }
+        Self { judged: sent, deficit, gaps: self.gaps.wrapping_add(grew.into()) }
     }
 
     pub fn since(self, earlier: Self) -> Sample {

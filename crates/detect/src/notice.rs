@@ -15,13 +15,8 @@ use crate::{Rider, Seal};
 /// Few enough that a notice is a small frame, which fits any link and escapes faults by size.
 const MOST_ENTRIES: usize = 6;
 
-const SYMPTOMS: [Symptom; 5] = [
-    Symptom::Lossy,
-    Symptom::Silent,
-    Symptom::NoCarrier,
-    Symptom::Slow,
-    Symptom::SickSwitch,
-];
+const SYMPTOMS: [Symptom; 5] =
+    [Symptom::Lossy, Symptom::Silent, Symptom::NoCarrier, Symptom::Slow, Symptom::SickSwitch];
 const DIRECTIONS: [Direction; 3] = [Direction::Up, Direction::Down, Direction::Both];
 const FIT: u8 = u8::MAX;
 
@@ -43,10 +38,7 @@ impl Place {
     /// Reads it from a host's report.
     pub fn from_rider(rider: Rider) -> Self {
         let bits = u128::from_le_bytes(rider);
-        Self {
-            boot: (bits >> 32) as u32,
-            change: bits as u32,
-        }
+        Self { boot: (bits >> 32) as u32, change: bits as u32 }
     }
 }
 
@@ -95,14 +87,12 @@ impl Packed {
         Entry {
             port: self.port,
             change: self.change.get(),
-            sickness: symptom
-                .zip(direction)
-                .map(|(&symptom, &direction)| Sickness {
-                    symptom,
-                    direction,
-                    loss_ppm: self.loss_ppm.get(),
-                    hold_ms: self.hold_ms.get(),
-                }),
+            sickness: symptom.zip(direction).map(|(&symptom, &direction)| Sickness {
+                symptom,
+                direction,
+                loss_ppm: self.loss_ppm.get(),
+                hold_ms: self.hold_ms.get(),
+            }),
         }
     }
 }
@@ -136,9 +126,6 @@ pub(crate) fn read<'f>(
 ) -> Option<(Place, impl Iterator<Item = Entry> + use<'f>)> {
     let ([boot, change], rest) = <[U32; 2]>::read_from_prefix(seal.open(frame)?).ok()?;
     let entries = <[Packed]>::ref_from_bytes(rest).ok()?;
-    let after = Place {
-        boot: boot.get(),
-        change: change.get(),
-    };
+    let after = Place { boot: boot.get(), change: change.get() };
     Some((after, entries.iter().map(Packed::entry)))
 }

@@ -68,17 +68,10 @@ impl Pace {
 
     /// Ends a tick, in which the far end sent a pair to time if `paired`. Returns which way is slow.
     pub fn tick(&mut self, paired: bool, outward: Direction) -> Option<Direction> {
-        self.spaced_ticks = if self.timed {
-            0
-        } else {
-            self.spaced_ticks + u8::from(paired)
-        };
+        self.spaced_ticks = if self.timed { 0 } else { self.spaced_ticks + u8::from(paired) };
         // Traffic comes and goes, so evidence of a late queue builds faster than it fades.
-        self.late_ticks = if self.late {
-            self.late_ticks + 3
-        } else {
-            self.late_ticks.saturating_sub(1)
-        };
+        self.late_ticks =
+            if self.late { self.late_ticks + 3 } else { self.late_ticks.saturating_sub(1) };
         (self.timed, self.late) = (false, false);
         let slow = if self.late_ticks >= TICKS_TO_CONVICT {
             outward

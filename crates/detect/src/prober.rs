@@ -36,17 +36,11 @@ impl Order {
     /// What is left of it after `frames`.
     pub(crate) fn less(self, frames: u32) -> Self {
         let frames = frames.try_into().unwrap_or(u16::MAX);
-        Self {
-            small: self.small.saturating_sub(frames),
-            full: self.full.saturating_sub(frames),
-        }
+        Self { small: self.small.saturating_sub(frames), full: self.full.saturating_sub(frames) }
     }
 
     pub(crate) fn max(self, other: Self) -> Self {
-        Self {
-            small: self.small.max(other.small),
-            full: self.full.max(other.full),
-        }
+        Self { small: self.small.max(other.small), full: self.full.max(other.full) }
     }
 }
 

@@ -84,9 +84,7 @@ impl Score {
             // Losses that disorder explained are forgotten with it.
             let forgotten = self.disorder.div_ceil(2);
             self.disorder -= forgotten;
-            self.lost = self
-                .lost
-                .saturating_sub(LOST_PER_DISORDER * u32::from(forgotten));
+            self.lost = self.lost.saturating_sub(LOST_PER_DISORDER * u32::from(forgotten));
         }
         let enough_lost = u32::from(gaps_to_convict) + LOST_PER_DISORDER * u32::from(self.disorder);
         if self.gaps < gaps_to_convict || self.lost < enough_lost || self.surplus > 0 {
@@ -126,19 +124,12 @@ impl Score {
         if held > 0 {
             let lost = sample.lost.saturating_sub(held.into());
             let gaps = if lost > 0 { sample.gaps } else { 0 };
-            return Sample {
-                lost,
-                gaps,
-                ..sample
-            };
+            return Sample { lost, gaps, ..sample };
         }
         match u8::try_from(-i64::from(sample.lost)) {
             Ok(surplus) if u32::from(surplus) > self.lost => {
                 self.surplus = surplus;
-                Sample {
-                    frames: sample.frames,
-                    ..Sample::default()
-                }
+                Sample { frames: sample.frames, ..Sample::default() }
             }
             _ => sample,
         }
@@ -149,9 +140,7 @@ impl Score {
             self.frames = leading.min(REPORT_EVERY_FRAMES);
         }
         let gaps = u32::from(sample.gaps);
-        let allowed = (sample.lost.max(0) as u32)
-            .max(gaps)
-            .saturating_mul(FRAMES_PER_LOSS);
+        let allowed = (sample.lost.max(0) as u32).max(gaps).saturating_mul(FRAMES_PER_LOSS);
         let allowed = allowed.min(gaps * MOST_FRAMES_FOR_A_GAP);
         self.lost = self.lost.saturating_add_signed(sample.lost);
         self.gaps = (gaps + u32::from(self.gaps)).try_into().unwrap_or(u8::MAX);
@@ -170,10 +159,6 @@ impl Score {
     }
 
     fn close(&mut self) {
-        *self = Self {
-            disorder: self.disorder,
-            surplus: self.surplus,
-            ..Self::default()
-        };
+        *self = Self { disorder: self.disorder, surplus: self.surplus, ..Self::default() };
     }
 }

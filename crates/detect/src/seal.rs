@@ -35,11 +35,7 @@ impl Seal<'_> {
 
     fn tag(&self, kind: Kind, from_leaf: bool, body: &[u8]) -> [u8; TAG_BYTES] {
         let link = u64::from(self.leaf) << 32 | u64::from(self.port);
-        let parts = [
-            &link.to_le_bytes()[..],
-            &[kind as u8, from_leaf.into()],
-            body,
-        ];
+        let parts = [&link.to_le_bytes()[..], &[kind as u8, from_leaf.into()], body];
         self.key.tag("link", &parts).to_le_bytes()
     }
 }

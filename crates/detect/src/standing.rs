@@ -29,11 +29,7 @@ pub struct Finding {
 impl Finding {
     /// A finding that nothing gets through.
     pub fn dead(symptom: Symptom, direction: Direction) -> Self {
-        Self {
-            symptom,
-            direction,
-            loss_ppm: ALL_PPM,
-        }
+        Self { symptom, direction, loss_ppm: ALL_PPM }
     }
 
     /// As a verdict states it.
@@ -86,9 +82,7 @@ impl Standing {
             self.removals = (self.removals + 1).min(HOLDS_S.len() as u8);
         }
         self.ticks_left = tuning.ticks_in(self.hold()).max(tuning.proof_ticks + 1);
-        let changed = self
-            .finding
-            .is_none_or(|earlier| finding.is_far_from(&earlier));
+        let changed = self.finding.is_none_or(|earlier| finding.is_far_from(&earlier));
         if changed {
             self.finding = Some(finding);
         }

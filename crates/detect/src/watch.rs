@@ -8,10 +8,7 @@ use crate::silence::Silence;
 use crate::{Finding, Heard, LinkEnd, Order, Score, Standing, Tuning};
 
 /// The load test: back-to-back full-size frames, ordered afresh with every report.
-const PROOF: Order = Order {
-    small: 0,
-    full: 512,
-};
+const PROOF: Order = Order { small: 0, full: 512 };
 
 /// Everything that a switch port knows against its link, and its verdict.
 #[derive(Clone, Copy, Debug, Default)]
@@ -73,8 +70,7 @@ impl Watch {
         queued_frames: u32,
         tuning: &Tuning,
     ) {
-        self.pace
-            .handle_departure(now, length, queued_frames, tuning);
+        self.pace.handle_departure(now, length, queued_frames, tuning);
     }
 
     /// Weighs a report.
@@ -140,11 +136,7 @@ impl Watch {
         let both = self.inbound.gaps().min(self.outbound.gaps()) >= gaps_to_convict / 2;
         let lost_out = self.outbound.tick(tick, gaps_to_convict);
         let lost_in = self.inbound.tick(tick, gaps_to_convict);
-        let one_way = if lost_out > lost_in {
-            outward
-        } else {
-            outward.reversed()
-        };
+        let one_way = if lost_out > lost_in { outward } else { outward.reversed() };
         Some(Finding {
             symptom: Symptom::Lossy,
             direction: if both { Direction::Both } else { one_way },

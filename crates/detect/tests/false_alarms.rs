@@ -11,9 +11,6 @@ fn cases_grow_as_rarely_as_the_bound_says() {
     for gaps in 2..=4 {
         let bound = false_alarms_per_loss(gaps) * losses as f64;
         let seen = reached[usize::from(gaps)] as f64;
-        assert!(
-            (0.7 * bound..bound).contains(&seen),
-            "{gaps} gaps: {seen} against {bound}"
-        );
+        assert!((0.7 * bound..bound).contains(&seen), "{gaps} gaps: {seen} against {bound}");
     }
 }

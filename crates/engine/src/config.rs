@@ -135,9 +135,7 @@ impl Network {
     pub(crate) fn window_bytes(&self) -> usize {
         let batches = self.rate.map_or(Duration::ZERO, batch_time) * 8;
         let span = self.link_delay * 8 + SCHEDULING_SLACK.max(batches);
-        let bytes = self
-            .rate
-            .map_or(UNPACED_WINDOW_BYTES, |rate| rate.bytes_in(span));
+        let bytes = self.rate.map_or(UNPACED_WINDOW_BYTES, |rate| rate.bytes_in(span));
         bytes.min(MAX_WINDOW_BYTES / self.scale) + 4 * self.piece_bytes()
     }
 
@@ -150,9 +148,9 @@ impl Network {
     /// How many bytes a rank may have staged for one peer.
     pub(crate) fn staging_bytes(&self) -> usize {
         match self.rate {
-            Some(_) => (4 * self.piece_bytes())
-                .max(self.window_bytes() / 4)
-                .min((1 << 20) / self.scale),
+            Some(_) => {
+                (4 * self.piece_bytes()).max(self.window_bytes() / 4).min((1 << 20) / self.scale)
+            }
             // Two pieces, with room for their being a little short.
             None => self.piece_bytes() * 3 / 2,
         }

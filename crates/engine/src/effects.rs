@@ -29,10 +29,6 @@ impl Effects {
         result: Result<Done, Error>,
         buffers: Option<Box<dyn Buffers>>,
     ) {
-        self.completions.push_back(Completion {
-            ticket,
-            result,
-            buffers,
-        });
+        self.completions.push_back(Completion { ticket, result, buffers });
     }
 }

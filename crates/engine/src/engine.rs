@@ -54,22 +54,15 @@ impl Engine {
         neighbours: Arc<dyn Neighbours>,
         now: Time,
     ) -> Self {
-        let Config {
-            rank, incarnation, ..
-        } = config;
+        let Config { rank, incarnation, .. } = config;
         let world = Group::new(
             Roster::world(&config.layout, rank),
             &config,
             Arc::clone(&heap),
             Arc::clone(&neighbours),
         );
-        let mut effects = Effects {
-            now,
-            ..Effects::default()
-        };
-        effects
-            .entries
-            .extend((incarnation > 0).then_some(Entry::Replaced { rank, incarnation }));
+        let mut effects = Effects { now, ..Effects::default() };
+        effects.entries.extend((incarnation > 0).then_some(Entry::Replaced { rank, incarnation }));
         Self {
             links: Links::new(&config, Arc::clone(&heap), Arc::clone(&neighbours), now),
             config,
@@ -90,12 +83,7 @@ impl Engine {
     /// give the same name; the other ranks need do nothing.
     pub fn open(&mut self, now: Time, name: &str, ranks: &[Rank]) -> Result<GroupId, Error> {
         self.effects.now = now;
-        let id = GroupId(
-            self.config
-                .key
-                .tag("communicator", &[&encode(&(name, ranks))])
-                | 1,
-        );
+        let id = GroupId(self.config.key.tag("communicator", &[&encode(&(name, ranks))]) | 1);
         if !self.groups.contains_key(&id) {
             let roster = Roster::subset(id, &self.config.layout, ranks, self.config.rank);
             let mut group = Group::new(
@@ -131,8 +119,7 @@ impl Engine {
             Some(group) => group.submit(ticket, request, deadline, &mut self.effects),
             None => {
                 let error = Error::Invalid("the communicator is not open".into());
-                self.effects
-                    .complete(ticket, Err(error), request.into_buffers());
+                self.effects.complete(ticket, Err(error), request.into_buffers());
             }
         }
         ticket
@@ -152,20 +139,9 @@ impl Engine {
     pub fn drain(&mut self, now: Time, link: Rank, drained: bool, version: u64) {
         self.effects.now = now;
         let (symptom, direction) = (Symptom::Drained, Direction::Both);
-        let sickness = drained.then_some(Sickness {
-            symptom,
-            direction,
-            loss_ppm: 0,
-            hold_ms: 0,
-        });
-        let verdict = Verdict {
-            link,
-            judge: Judge::Operator,
-            version,
-            sickness,
-        };
-        self.links
-            .learn(vec![verdict], Origin::Firsthand, &mut self.effects);
+        let sickness = drained.then_some(Sickness { symptom, direction, loss_ppm: 0, hold_ms: 0 });
+        let verdict = Verdict { link, judge: Judge::Operator, version, sickness };
+        self.links.learn(vec![verdict], Origin::Firsthand, &mut self.effects);
     }
 
     /// Takes a frame from the NIC, unchecked.
@@ -185,9 +161,7 @@ impl Engine {
 
     /// Takes a message from a rank of this server. They must come in the order sent.
     pub fn handle_local(&mut self, now: Time, from: Rank, message: Message) {
-        self.links
-            .mail
-            .handle_local(now, from, message, &mut self.links.nic.transport);
+        self.links.mail.handle_local(now, from, message, &mut self.links.nic.transport);
     }
 
     /// Learns for certain that a process has ended; `clean` if it said goodbye first.
@@ -195,10 +169,8 @@ impl Engine {
         self.effects.now = now;
         if rank != self.config.rank && self.is_news(rank, (incarnation, true)) {
             self.links.handle_exit(rank, &mut self.effects);
-            self.unreported.insert(
-                (rank, incarnation),
-                if clean { now + GOODBYE_GRACE } else { now },
-            );
+            self.unreported
+                .insert((rank, incarnation), if clean { now + GOODBYE_GRACE } else { now });
         }
     }
 
@@ -216,9 +188,7 @@ impl Engine {
             group.handle_entry(&entry, &mut self.effects);
             if group.epoch() != epoch {
                 self.links.post(&mut self.effects);
-                self.links
-                    .mail
-                    .cancel(id, group.epoch(), &mut self.links.nic.transport);
+                self.links.mail.cancel(id, group.epoch(), &mut self.links.nic.transport);
             }
         }
         self.log.push(entry);
@@ -226,12 +196,7 @@ impl Engine {
 
     /// Runs timers and a bounded amount of copying and arithmetic.
     pub fn advance(&mut self, now: Time) {
-        let Self {
-            links,
-            groups,
-            effects,
-            ..
-        } = self;
+        let Self { links, groups, effects, .. } = self;
         effects.now = now;
         links.service(effects);
         while let Some(letter) = links.receive(effects) {
@@ -242,9 +207,7 @@ impl Engine {
         }
         if std::mem::take(&mut links.changed) && self.config.policy.detour == Detour::Spread {
             let weak = links.health.weak_servers();
-            groups
-                .values_mut()
-                .for_each(|group| group.set_weak(&weak, links.health.excluded()));
+            groups.values_mut().for_each(|group| group.set_weak(&weak, links.health.excluded()));
         }
 
         self.has_work = false;
@@ -254,17 +217,12 @@ impl Engine {
                 .network
                 .window_bytes()
                 .saturating_sub(links.mail.unacknowledged_bytes(id));
-            let mut allowance = Allowance {
-                work_bytes: TURN_BYTES,
-                network_bytes,
-            };
+            let mut allowance = Allowance { work_bytes: TURN_BYTES, network_bytes };
             group.advance(&mut allowance, effects);
             self.has_work |= allowance.work_bytes == 0;
         }
         self.unreported.retain(|&(rank, incarnation), due| {
-            effects
-                .entries
-                .extend((*due <= now).then_some(Entry::Exited { rank, incarnation }));
+            effects.entries.extend((*due <= now).then_some(Entry::Exited { rank, incarnation }));
             *due > now
         });
         links.post(effects);
@@ -290,10 +248,7 @@ impl Engine {
 
     /// The next entry for the log. The driver must retry it until the store has it.
     pub fn poll_append(&mut self) -> Option<Append> {
-        self.effects
-            .entries
-            .pop_front()
-            .map(|entry| entry.seal(&self.config.key))
+        self.effects.entries.pop_front().map(|entry| entry.seal(&self.config.key))
     }
 
     /// The next request that has ended.
@@ -311,30 +266,17 @@ impl Engine {
         if self.has_work || self.links.has_work() || !self.effects.letters.is_empty() {
             return Time::ZERO;
         }
-        let nic = if self.is_superseded() {
-            Time::NEVER
-        } else {
-            self.links.next_wake()
-        };
+        let nic = if self.is_superseded() { Time::NEVER } else { self.links.next_wake() };
         let groups = self.groups.values().map(|group| group.next_wake(now));
-        groups
-            .chain(self.unreported.values().copied())
-            .fold(nic, Time::min)
+        groups.chain(self.unreported.values().copied()).fold(nic, Time::min)
     }
 
     /// How long input may go unread at no cost, because the link has plenty to send anyway. A driver
     /// that then takes input in batches saves most of its wake-ups, as a NIC's does by moderating
     /// interrupts.
     pub fn patience(&self) -> Duration {
-        let is_busy = self
-            .links
-            .mail
-            .exceeds(2 * self.config.network.piece_bytes());
-        if is_busy {
-            self.links.nic.batch_interval()
-        } else {
-            Duration::ZERO
-        }
+        let is_busy = self.links.mail.exceeds(2 * self.config.network.piece_bytes());
+        if is_busy { self.links.nic.batch_interval() } else { Duration::ZERO }
     }
 
     /// Whether this rank may stop without delaying anyone or leaving half a result in a buffer.
@@ -345,15 +287,10 @@ impl Engine {
 
     /// The present state, for an operator.
     pub fn snapshot(&self) -> Snapshot {
-        let Links {
-            nic, mail, health, ..
-        } = &self.links;
+        let Links { nic, mail, health, .. } = &self.links;
         Snapshot {
             groups: self.groups.values().map(Group::snapshot).collect(),
-            sick: health
-                .verdicts()
-                .filter(|(verdict, _)| verdict.sickness.is_some())
-                .collect(),
+            sick: health.verdicts().filter(|(verdict, _)| verdict.sickness.is_some()).collect(),
             excluded: health.excluded().iter().copied().collect(),
             exited: health.exited().iter().copied().collect(),
             transport: nic.transport.counters(),
@@ -373,12 +310,7 @@ impl Engine {
     /// member that runs, and as far from the `culprit` as any.
     pub fn speaks_for(&self, group: GroupId, culprit: Option<Culprit>) -> bool {
         let nearness = |&rank: &Rank| {
-            culprit.map(|it| {
-                (
-                    it.server == self.config.layout.server_of(rank),
-                    it.rank == rank,
-                )
-            })
+            culprit.map(|it| (it.server == self.config.layout.server_of(rank), it.rank == rank))
         };
         let members = self.groups.get(&group).into_iter().flat_map(Group::ranks);
         let running = members.filter(|&rank| !self.has_exited(rank));

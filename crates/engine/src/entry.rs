@@ -21,20 +21,9 @@ pub struct Append {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Entry {
-    Exited {
-        rank: Rank,
-        incarnation: u32,
-    },
-    Replaced {
-        rank: Rank,
-        incarnation: u32,
-    },
-    Motion {
-        group: GroupId,
-        epoch: u32,
-        by: Rank,
-        motion: Motion,
-    },
+    Exited { rank: Rank, incarnation: u32 },
+    Replaced { rank: Rank, incarnation: u32 },
+    Motion { group: GroupId, epoch: u32, by: Rank, motion: Motion },
 }
 
 /// A step toward ending one communicator's epoch.
@@ -65,10 +54,7 @@ impl Entry {
     pub fn seal(&self, key: &Key) -> Append {
         let mut value = encode(self);
         value.extend(key.tag(PURPOSE, &[&value]).to_le_bytes());
-        Append {
-            key: self.name(),
-            value,
-        }
+        Append { key: self.name(), value }
     }
 
     /// `None` if it is forged, or makes no sense in a job of `ranks`.
@@ -82,11 +68,7 @@ impl Entry {
     fn fits(&self, ranks: u32) -> bool {
         match *self {
             Self::Exited { rank, .. } | Self::Replaced { rank, .. } => rank < ranks,
-            Self::Motion {
-                by,
-                motion: Motion::Freeze { vote, complaint },
-                ..
-            } => {
+            Self::Motion { by, motion: Motion::Freeze { vote, complaint }, .. } => {
                 let accused = match complaint {
                     Some(Complaint::Silent(rank) | Complaint::Late(rank)) => rank,
                     Some(Complaint::Disagrees { with, .. }) => with,
@@ -102,12 +84,7 @@ impl Entry {
         match self {
             Self::Exited { rank, incarnation } => format!("exited/{rank}/{incarnation}"),
             Self::Replaced { rank, incarnation } => format!("replaced/{rank}/{incarnation}"),
-            Self::Motion {
-                group: GroupId(group),
-                epoch,
-                by,
-                motion,
-            } => match motion {
+            Self::Motion { group: GroupId(group), epoch, by, motion } => match motion {
                 Motion::Freeze { .. } => format!("{group:x}/{epoch}/freeze/{by}"),
                 Motion::Testify { .. } => format!("{group:x}/{epoch}/testify/{by}"),
                 Motion::Close => format!("{group:x}/{epoch}/close"),

@@ -13,33 +13,19 @@ use crate::{Cause, GroupId};
 #[allow(missing_docs, reason = "the fields are the same throughout")]
 pub enum Event {
     /// The caller made a collective call; `seq` counts the communicator's collectives.
-    Called {
-        group: GroupId,
-        seq: u64,
-        step: u64,
-        bytes: u64,
-    },
+    Called { group: GroupId, seq: u64, step: u64, bytes: u64 },
     /// This rank has its whole result, which it may not expose yet.
     Held { group: GroupId, seq: u64 },
     /// The result is in the caller's buffer.
     Returned { group: GroupId, seq: u64 },
     /// An epoch ended with `committed` collectives in all.
-    Failed {
-        group: GroupId,
-        epoch: u32,
-        committed: u64,
-        cause: Cause,
-    },
+    Failed { group: GroupId, epoch: u32, committed: u64, cause: Cause },
     /// This rank gave up on learning an outcome.
     Fenced { group: GroupId, epoch: u32 },
     /// Every member is there.
     Joined { group: GroupId, epoch: u32 },
     /// Collectives from `seq` on spare these servers.
-    Replanned {
-        group: GroupId,
-        seq: u64,
-        weak: Vec<Weak>,
-    },
+    Replanned { group: GroupId, seq: u64, weak: Vec<Weak> },
     /// A new verdict, `firsthand` if this rank's own detector or leaf gave it.
     Verdict { verdict: Verdict, firsthand: bool },
     /// This rank sends nothing more over the link.

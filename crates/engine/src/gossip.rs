@@ -46,9 +46,7 @@ fn powers(digit: u32, base: u32, layout: &Layout) -> impl Iterator<Item = u32> {
 fn contact(layout: &Layout, health: &Health, rank: Rank, far: u32) -> Option<Rank> {
     let ranks = layout.members_of((layout.server_of(rank) + far) % layout.servers());
     let from_own_place = ranks.iter().copied().cycle().skip(layout.place_of(rank));
-    from_own_place
-        .take(ranks.len())
-        .find(|peer| !health.exited().contains(peer))
+    from_own_place.take(ranks.len()).find(|peer| !health.exited().contains(peer))
 }
 
 #[cfg(test)]
@@ -67,9 +65,7 @@ mod tests {
             for server in told.clone() {
                 let ranks = layout.members_of(server);
                 let others = ranks.iter().flat_map(|&it| shortcuts(&layout, &health, it));
-                let all = audience(&layout, &health, ranks[5])
-                    .into_iter()
-                    .chain(others);
+                let all = audience(&layout, &health, ranks[5]).into_iter().chain(others);
                 told.extend(all.map(|rank| layout.server_of(rank)));
             }
         }

@@ -50,8 +50,7 @@ impl Health {
     /// this is told to nobody and changes no plan.
     pub fn shun(&mut self, now: Time, couriers: &[Rank]) {
         self.shunned.retain(|_, until| now < *until);
-        self.shunned
-            .extend(couriers.iter().map(|&courier| (courier, now + SHUNNED_FOR)));
+        self.shunned.extend(couriers.iter().map(|&courier| (courier, now + SHUNNED_FOR)));
     }
 
     pub fn excluded(&self) -> &BTreeSet<Rank> {
@@ -116,12 +115,8 @@ impl Health {
 
     /// The worst that any judge says of a link, or `None` if it is clean.
     pub fn loss_ppm(&self, link: Rank) -> Option<u32> {
-        let judged = self
-            .verdicts
-            .range((link, Judge::Switch)..=(link, Judge::Operator));
-        judged
-            .filter_map(|(_, (verdict, _))| Some(verdict.sickness?.loss_ppm))
-            .max()
+        let judged = self.verdicts.range((link, Judge::Switch)..=(link, Judge::Operator));
+        judged.filter_map(|(_, (verdict, _))| Some(verdict.sickness?.loss_ppm)).max()
     }
 
     /// The thousandths of its bandwidth that each server with an excluded link has left.
@@ -134,8 +129,6 @@ impl Health {
             let nics = self.layout.members_of(server).len();
             ((nics - lost) * 1000 / nics).max(1) as u16
         };
-        lost.into_iter()
-            .map(|(server, lost)| (server, permille(server, lost)))
-            .collect()
+        lost.into_iter().map(|(server, lost)| (server, permille(server, lost))).collect()
     }
 }

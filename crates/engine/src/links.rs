@@ -68,8 +68,7 @@ impl Links {
         let stopped = self.mail.watchdog.take_overdue(now);
         self.health.shun(now, &stopped);
         if !stopped.is_empty() {
-            self.mail
-                .reroute(now, &mut self.nic.transport, &self.health);
+            self.mail.reroute(now, &mut self.nic.transport, &self.health);
         }
         if let Some(scout) = &mut self.nic.scout {
             self.mail.pass_hails(effects.now, scout);
@@ -89,8 +88,7 @@ impl Links {
     pub fn post(&mut self, effects: &mut Effects) {
         while let Some(letter) = effects.letters.pop_front() {
             if !self.health.exited().contains(&letter.to) {
-                self.mail
-                    .send(effects.now, letter, &mut self.nic.transport, &self.health);
+                self.mail.send(effects.now, letter, &mut self.nic.transport, &self.health);
             }
         }
     }
@@ -102,10 +100,7 @@ impl Links {
             return;
         }
         for &verdict in &verdicts {
-            effects.report(Event::Verdict {
-                verdict,
-                firsthand: origin == Origin::Firsthand,
-            });
+            effects.report(Event::Verdict { verdict, firsthand: origin == Origin::Firsthand });
         }
         self.review(verdicts.iter().map(|verdict| verdict.link), effects);
         // A local peer that passes news on has already told all but this rank's shortcuts.
@@ -120,8 +115,7 @@ impl Links {
     pub fn handle_exit(&mut self, rank: Rank, effects: &mut Effects) {
         self.post(effects);
         self.health.set_exited(rank, true);
-        self.mail
-            .forget(effects.now, rank, &mut self.nic.transport, &self.health);
+        self.mail.forget(effects.now, rank, &mut self.nic.transport, &self.health);
         self.review([rank], effects);
     }
 
@@ -148,8 +142,7 @@ impl Links {
         for server in servers {
             self.health.review(server, |event| effects.report(event));
         }
-        self.mail
-            .reroute(effects.now, &mut self.nic.transport, &self.health);
+        self.mail.reroute(effects.now, &mut self.nic.transport, &self.health);
         self.changed = true;
     }
 
@@ -161,14 +154,7 @@ impl Links {
     ) {
         let (from, body) = (self.rank, bytes::Bytes::from(encode(&verdicts)));
         let (group, note) = (GroupId::WORLD, Note::Verdicts);
-        let letter = |to| Letter {
-            from,
-            to,
-            group,
-            epoch: 0,
-            note,
-            body: body.clone(),
-        };
+        let letter = |to| Letter { from, to, group, epoch: 0, note, body: body.clone() };
         effects.letters.extend(ranks.into_iter().map(letter));
     }
 }

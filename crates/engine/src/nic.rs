@@ -29,14 +29,7 @@ pub(crate) struct Nic {
 
 impl Nic {
     pub fn new(config: &Config, heap: Arc<dyn Heap>, now: Time) -> Self {
-        let Config {
-            rank,
-            incarnation,
-            key,
-            policy,
-            network,
-            ..
-        } = *config;
+        let Config { rank, incarnation, key, policy, network, .. } = *config;
         let transport = graywire_transport::Config {
             rank,
             incarnation,
@@ -66,14 +59,8 @@ impl Nic {
             }
             _ => None,
         };
-        let scout = (policy.detection != Detection::Off && port.is_none()).then(|| {
-            Scout::new(
-                transport,
-                Arc::clone(&config.layout),
-                network.cross_rail,
-                now,
-            )
-        });
+        let scout = (policy.detection != Detection::Off && port.is_none())
+            .then(|| Scout::new(transport, Arc::clone(&config.layout), network.cross_rail, now));
         Self {
             rank,
             ranks: config.layout.size(),
@@ -160,14 +147,8 @@ impl Nic {
 
     pub fn next_wake(&self) -> Time {
         let wake = |room| {
-            let port = self
-                .port
-                .as_ref()
-                .map_or(Time::NEVER, |port| port.next_wake(room));
-            let scout = self
-                .scout
-                .as_ref()
-                .map_or(Time::NEVER, |scout| scout.next_wake(room));
+            let port = self.port.as_ref().map_or(Time::NEVER, |port| port.next_wake(room));
+            let scout = self.scout.as_ref().map_or(Time::NEVER, |scout| scout.next_wake(room));
             self.transport.next_wake(room).min(port).min(scout)
         };
         wake(false).min(wake(true).max(self.pacer.refill_at()))
@@ -175,9 +156,7 @@ impl Nic {
 
     /// How long a busy link can go unattended; zero without pacing.
     pub fn batch_interval(&self) -> Duration {
-        self.pacer
-            .rate
-            .map_or(Duration::ZERO, |_| (self.pacer.lead / 2).min(LEAD / 2))
+        self.pacer.rate.map_or(Duration::ZERO, |_| (self.pacer.lead / 2).min(LEAD / 2))
     }
 
     fn poll_detector(&mut self, now: Time, spare: bool, out: &mut [u8]) -> Option<(Rank, usize)> {
@@ -203,11 +182,7 @@ impl Pacer {
         let lead = LEAD
             .max(2 * rate.map_or(Duration::ZERO, batch_time))
             .clamp(frames(LEAD_FRAMES.0), frames(LEAD_FRAMES.1));
-        Self {
-            rate,
-            lead,
-            free_at: Time::ZERO,
-        }
+        Self { rate, lead, free_at: Time::ZERO }
     }
 
     fn has_room(&self, now: Time) -> bool {

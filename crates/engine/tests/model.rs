@@ -78,18 +78,8 @@ impl Protocol {
         let tree = Tree::new(&self.layout, member);
         let mut participant = Participant::new(member, incarnation, self.layout.size(), tree);
         participant.join();
-        let writing = (incarnation > 0).then_some(Fact::Replaced {
-            member,
-            incarnation,
-        });
-        Process {
-            member,
-            participant,
-            read: 0,
-            writing,
-            joined: None,
-            held: BTreeSet::new(),
-        }
+        let writing = (incarnation > 0).then_some(Fact::Replaced { member, incarnation });
+        Process { member, participant, read: 0, writing, joined: None, held: BTreeSet::new() }
     }
 
     fn steps(&self, state: &State, process: &Process) -> Vec<Step> {
@@ -108,22 +98,14 @@ impl Protocol {
             to == process.member && epoch <= ledger.epoch()
         };
         steps.extend(
-            (0..state.network.len())
-                .filter(|&at| is_ours(&state.network[at]))
-                .map(Step::Receive),
+            (0..state.network.len()).filter(|&at| is_ours(&state.network[at])).map(Step::Receive),
         );
         let has_dropped = matches!(participant.standing(), Standing::Failed | Standing::Fenced);
         let optional = [
             (Step::Read, process.read < state.log.len()),
             (Step::Write, process.writing.is_some()),
-            (
-                Step::Freeze,
-                may_write && !participant.is_frozen() && state.freezes < self.freezes,
-            ),
-            (
-                Step::GiveUp,
-                participant.is_frozen() && process.joined.is_some(),
-            ),
+            (Step::Freeze, may_write && !participant.is_frozen() && state.freezes < self.freezes),
+            (Step::GiveUp, participant.is_frozen() && process.joined.is_some()),
             (
                 Step::Close,
                 may_write
@@ -136,11 +118,7 @@ impl Protocol {
                 self.takeover && state.processes.len() == self.layout.size() as usize,
             ),
         ];
-        steps.extend(
-            optional
-                .into_iter()
-                .filter_map(|(step, possible)| possible.then_some(step)),
-        );
+        steps.extend(optional.into_iter().filter_map(|(step, possible)| possible.then_some(step)));
         steps
     }
 
@@ -164,10 +142,10 @@ impl Protocol {
             Step::Freeze => {
                 state.freezes += 1;
                 let shortfall = u64::from(self.bug == Some(Bug::FreezesLessThanItVoted));
-                let vote = process.participant.freeze().map(|vote| LastVote {
-                    count: vote.count.saturating_sub(shortfall),
-                    ..vote
-                });
+                let vote = process
+                    .participant
+                    .freeze()
+                    .map(|vote| LastVote { count: vote.count.saturating_sub(shortfall), ..vote });
                 process.writing = vote.map(|vote| Fact::Frozen { epoch, vote });
             }
             Step::GiveUp => process.participant.fence(),
@@ -213,11 +191,9 @@ impl Protocol {
                 }
             }
         }
-        state
-            .network
-            .sort_by_key(|&(from, to, epoch, ballot)| match ballot {
-                Ballot::Vote(number, _) | Ballot::Commit(number) => (from, to, epoch, number),
-            });
+        state.network.sort_by_key(|&(from, to, epoch, ballot)| match ballot {
+            Ballot::Vote(number, _) | Ballot::Commit(number) => (from, to, epoch, number),
+        });
     }
 
     /// The names of the properties that do not hold.
@@ -230,10 +206,7 @@ impl Protocol {
             checker.discovery(property.name).is_some()
                 == (property.expectation == stateright::Expectation::Always)
         };
-        properties
-            .filter(is_broken)
-            .map(|property| property.name)
-            .collect()
+        properties.filter(is_broken).map(|property| property.name).collect()
     }
 }
 
@@ -242,24 +215,15 @@ impl Model for Protocol {
     type Action = (usize, Step);
 
     fn init_states(&self) -> Vec<State> {
-        let processes = (0..self.layout.size())
-            .map(|member| self.process(member, 0))
-            .collect();
-        let mut state = State {
-            processes,
-            ..State::default()
-        };
+        let processes = (0..self.layout.size()).map(|member| self.process(member, 0)).collect();
+        let mut state = State { processes, ..State::default() };
         self.follow_outputs(&mut state);
         vec![state]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
         for (index, process) in state.processes.iter().enumerate() {
-            actions.extend(
-                self.steps(state, process)
-                    .into_iter()
-                    .map(|step| (index, step)),
-            );
+            actions.extend(self.steps(state, process).into_iter().map(|step| (index, step)));
         }
     }
 
@@ -293,14 +257,7 @@ const AGREED: &str = "never both OK and failed";
 
 fn protocol(servers: &[u32], calls: u64, epochs: u32, freezes: u8, takeover: bool) -> Protocol {
     let layout = Layout::new(servers.iter().map(|&server| (server, 0)));
-    Protocol {
-        layout,
-        calls,
-        epochs,
-        freezes,
-        takeover,
-        bug: None,
-    }
+    Protocol { layout, calls, epochs, freezes, takeover, bug: None }
 }
 
 #[test]
@@ -321,15 +278,9 @@ fn two_servers_of_two_ranks() {
 
 #[test]
 fn the_check_catches_planted_bugs() {
-    for bug in [
-        Bug::FreezesLessThanItVoted,
-        Bug::GivingUpMeansFailed,
-        Bug::NewcomerIsNotAnnounced,
-    ] {
-        let model = Protocol {
-            bug: Some(bug),
-            ..protocol(&[0, 1], 1, 1, 1, true)
-        };
+    for bug in [Bug::FreezesLessThanItVoted, Bug::GivingUpMeansFailed, Bug::NewcomerIsNotAnnounced]
+    {
+        let model = Protocol { bug: Some(bug), ..protocol(&[0, 1], 1, 1, 1, true) };
         assert!(model.check().contains(&AGREED));
     }
 }

@@ -40,9 +40,7 @@ struct Letter<T>([AtomicU64; LETTER_WORDS], PhantomData<fn() -> T>);
 impl<T: Serialize + DeserializeOwned> Letter<T> {
     fn write(&self, message: &T) -> Option<()> {
         let mut bytes = [[0; 8]; LETTER_WORDS];
-        let length = postcard::to_slice(message, bytes.as_flattened_mut())
-            .ok()?
-            .len();
+        let length = postcard::to_slice(message, bytes.as_flattened_mut()).ok()?.len();
         for (word, bytes) in self.0.iter().zip(&bytes[..length.div_ceil(8)]) {
             word.store(u64::from_ne_bytes(*bytes), Relaxed);
         }
@@ -102,9 +100,7 @@ impl<T: Serialize + DeserializeOwned> Ring<T> {
     pub fn push(&self, message: &T) -> bool {
         let written = self.written.load(Relaxed);
         let fits = written.wrapping_sub(self.taken.load(Acquire)) < RING_LETTERS as u64
-            && self.letters[written as usize % RING_LETTERS]
-                .write(message)
-                .is_some();
+            && self.letters[written as usize % RING_LETTERS].write(message).is_some();
         self.written.store(written + u64::from(fits), Release);
         fits
     }

@@ -8,10 +8,7 @@ use std::time::{Duration, Instant};
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let argument = |at| std::env::args().nth(at).unwrap_or_default().parse::<u64>();
-    let (first, until) = (
-        argument(1)?,
-        Instant::now() + Duration::from_secs(argument(2)?),
-    );
+    let (first, until) = (argument(1)?, Instant::now() + Duration::from_secs(argument(2)?));
     let (mut runs, mut broken) = (0, 0);
     while Instant::now() < until {
         let mut input = vec![0; 64 << (runs / 4 % 7)];

@@ -85,9 +85,7 @@ impl Forger {
 }
 
 fn sign_segment(stream: Vec<u8>, body: &mut [u8]) -> Option<()> {
-    let flags = body
-        .first()
-        .filter(|&flags| flags & (NAMED | URGENT) != 0)?;
+    let flags = body.first().filter(|&flags| flags & (NAMED | URGENT) != 0)?;
     let has = |flag| usize::from(flags & flag != 0);
     let (is_urgent, header_bytes) = (has(URGENT) == 1, 11 + 8 * has(NAMED) + 52 * has(FIRST));
     let (header, rest) = body.split_at_mut_checked(header_bytes)?;

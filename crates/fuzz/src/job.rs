@@ -16,13 +16,8 @@ use crate::KEY;
 use crate::meddler::{Hop, Meddler, Parcel};
 use crate::tape::Tape;
 
-const TOPOLOGY: Topology = Topology {
-    servers: 2,
-    nics: 2,
-    wiring: Wiring::Packed,
-    servers_per_leaf: 2,
-    spines: 0,
-};
+const TOPOLOGY: Topology =
+    Topology { servers: 2, nics: 2, wiring: Wiring::Packed, servers_per_leaf: 2, spines: 0 };
 const RANKS: Rank = 4;
 const RATE: Rate = Rate(100_000_000);
 const FRAME_BYTES: usize = 1024;
@@ -194,10 +189,7 @@ impl Job {
             (Ok(Done::Finished), Some(buffer))
                 if !self.has_insider && buffer.input().len() == 4 * elements =>
             {
-                assert!(
-                    buffer.input() == floats(0.75, elements).input(),
-                    "a sum is wrong"
-                );
+                assert!(buffer.input() == floats(0.75, elements).input(), "a sum is wrong");
                 self.sums += 1;
             }
             _ => {}
@@ -222,16 +214,8 @@ fn requests(rank: Rank, elements: usize) -> [Request; 3] {
     let input = floats([1e30, 0.5, -1e30, 0.25][rank as usize], elements);
     [
         Request::Collective(call, input),
-        Request::Send {
-            to: (rank + 1) % RANKS,
-            tag: 0,
-            buffers: floats(1.0, 5),
-        },
-        Request::Receive {
-            from: None,
-            tag: 0,
-            buffers: floats(0.0, 5),
-        },
+        Request::Send { to: (rank + 1) % RANKS, tag: 0, buffers: floats(1.0, 5) },
+        Request::Receive { from: None, tag: 0, buffers: floats(0.0, 5) },
     ]
 }
 

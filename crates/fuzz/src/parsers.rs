@@ -69,11 +69,7 @@ pub fn partial(input: &[u8]) {
 pub fn scenario(input: &[u8]) {
     let text = String::from_utf8_lossy(input);
     let set = text.lines().filter_map(|line| line.strip_prefix("#!"));
-    let limits = Limits {
-        ports: 128,
-        memory_bytes: 1 << 36,
-        machines: 1,
-    };
+    let limits = Limits { ports: 128, memory_bytes: 1 << 36, machines: 1 };
     let options = Options {
         seed: None,
         set: set.map(Into::into).collect(),

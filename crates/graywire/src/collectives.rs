@@ -81,22 +81,12 @@ impl Communicator {
         receive: &[usize],
     ) -> Result<(), Error> {
         let (send, receive) = (send.to_vec(), receive.to_vec());
-        self.blocking(
-            Collective::AllToAll { send, receive },
-            Op::Sum,
-            Some(input),
-            output,
-        )
+        self.blocking(Collective::AllToAll { send, receive }, Op::Sum, Some(input), output)
     }
 
     /// Sends `data` to one member. It returns once `data` is copied, without waiting for the receiver.
     pub fn send<T: Element>(&self, data: &[T], to: Member, tag: u32) -> Result<(), Error> {
-        block_on(self, Some(data), &mut [], |buffers| Request::Send {
-            to,
-            tag,
-            buffers,
-        })
-        .map(drop)
+        block_on(self, Some(data), &mut [], |buffers| Request::Send { to, tag, buffers }).map(drop)
     }
 
     /// Fills `data` with the oldest message of this `tag` that came `from` a member, or from anyone,
@@ -107,11 +97,7 @@ impl Communicator {
         from: Option<Member>,
         tag: u32,
     ) -> Result<Member, Error> {
-        match block_on(self, Some(&[]), data, |buffers| Request::Receive {
-            from,
-            tag,
-            buffers,
-        })? {
+        match block_on(self, Some(&[]), data, |buffers| Request::Receive { from, tag, buffers })? {
             Done::Received(sender) => Ok(sender),
             other => Err(Error::Stopped(format!("a receive ended as {other:?}"))),
         }
@@ -143,10 +129,7 @@ impl Communicator {
         output: &mut [T],
     ) -> Result<(), Error> {
         let call = self.call(collective, op, input, output);
-        block_on(self, input, output, |buffers| {
-            Request::Collective(call, buffers)
-        })
-        .map(drop)
+        block_on(self, input, output, |buffers| Request::Collective(call, buffers)).map(drop)
     }
 
     fn call<T: Element>(
@@ -163,13 +146,6 @@ impl Communicator {
             Collective::Broadcast(root) if root != self.rank() => output,
             _ => input,
         };
-        Call {
-            collective,
-            elements,
-            dtype: T::DTYPE,
-            op,
-            sum: self.sum(),
-            step: None,
-        }
+        Call { collective, elements, dtype: T::DTYPE, op, sum: self.sum(), step: None }
     }
 }

@@ -118,26 +118,17 @@ impl Communicator {
 
     /// The same communicator, whose calls are labelled `step` in errors and events.
     pub fn at_step(&self, step: u64) -> Self {
-        Self {
-            step: Some(step),
-            ..self.clone()
-        }
+        Self { step: Some(step), ..self.clone() }
     }
 
     /// The same communicator, whose calls end within `deadline`.
     pub fn with_deadline(&self, deadline: Duration) -> Self {
-        Self {
-            deadline,
-            ..self.clone()
-        }
+        Self { deadline, ..self.clone() }
     }
 
     /// The same communicator, whose typed calls add floats in this way.
     pub fn with_sum(&self, sum: SumMode) -> Self {
-        Self {
-            sum,
-            ..self.clone()
-        }
+        Self { sum, ..self.clone() }
     }
 
     /// Starts any request and returns at once. A join has the settings' `join_timeout` to end in,
@@ -197,15 +188,8 @@ impl Communicator {
         };
         let ranks: Arc<[Rank]> = members.iter().map(rank_of).collect::<Result<_, _>>()?;
         let name = format!("{:x}/{name}", self.group.0);
-        let group = self
-            .driver()
-            .command(|engine, now| engine.open(now, &name, &ranks))??;
-        Ok(Self {
-            group,
-            members: ranks,
-            member: place as Member,
-            ..self.clone()
-        })
+        let group = self.driver().command(|engine, now| engine.open(now, &name, &ranks))??;
+        Ok(Self { group, members: ranks, member: place as Member, ..self.clone() })
     }
 
     /// A communicator without these `servers`, as [`Culprit`](crate::Culprit) numbers them. Every
@@ -213,18 +197,13 @@ impl Communicator {
     pub fn shrink(&self, servers: &[u32]) -> Result<Self, Error> {
         let stays = |rank| !servers.contains(&self.layout().server_of(rank));
         let members = (0..).zip(self.members()).filter(|&(_, &rank)| stays(rank));
-        self.subgroup(
-            "shrunk",
-            &members.map(|(member, _)| member).collect::<Vec<_>>(),
-        )
+        self.subgroup("shrunk", &members.map(|(member, _)| member).collect::<Vec<_>>())
     }
 
     /// Ends this communicator's unfinished calls at once: here as fenced, and elsewhere as failed.
     pub fn abandon(&self) {
         // A stopped engine has no unfinished calls.
-        let _ = self
-            .driver()
-            .command(|engine, now| engine.abandon(now, self.group));
+        let _ = self.driver().command(|engine, now| engine.abandon(now, self.group));
     }
 
     /// Takes the access link of the job's rank `link` out of service for the whole job, or ends that.
@@ -233,8 +212,7 @@ impl Communicator {
             return Err(Error::Invalid(format!("there is no link {link}")));
         }
         let version = crate::control::drain_version();
-        self.driver()
-            .command(|engine, now| engine.drain(now, link, drained, version))
+        self.driver().command(|engine, now| engine.drain(now, link, drained, version))
     }
 
     /// The engine's present state.

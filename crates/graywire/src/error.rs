@@ -47,15 +47,7 @@ impl From<graywire_engine::Error> for Error {
     fn from(error: graywire_engine::Error) -> Self {
         use graywire_engine::Error as Engine;
         match error {
-            Engine::Failed {
-                step,
-                committed,
-                cause,
-            } => Self::Failed {
-                step,
-                committed,
-                cause,
-            },
+            Engine::Failed { step, committed, cause } => Self::Failed { step, committed, cause },
             Engine::Fenced { step } => Self::Fenced { step },
             Engine::Superseded => Self::Superseded,
             Engine::TimedOut(after) => Self::TimedOut(after),

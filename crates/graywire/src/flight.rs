@@ -48,10 +48,7 @@ impl Flight {
             Some(given) => PathBuf::from(given),
             None => home::private_root()?.join(format!("flights-{:08x}", self.job)),
         };
-        DirBuilder::new()
-            .mode(0o700)
-            .recursive(true)
-            .create(&directory)?;
+        DirBuilder::new().mode(0o700).recursive(true).create(&directory)?;
         let path = directory.join(format!("rank{}.{}.json", self.rank, self.incarnation));
         let draft = path.with_extension(format!("{}.draft", self.taken.0));
         fs::write(&draft, serde_json::to_vec(self)?)?;
@@ -105,11 +102,7 @@ impl Recorder {
     pub fn flight(&self) -> Flight {
         let (wall, taken) = (SystemTime::now().duration_since(UNIX_EPOCH), now());
         let clock_offset = wall.unwrap_or_default().saturating_sub(taken - Time::ZERO);
-        Flight {
-            clock_offset,
-            taken,
-            ..self.flight.clone()
-        }
+        Flight { clock_offset, taken, ..self.flight.clone() }
     }
 
     /// Writes on another thread, since a slow disk must not make the engine miss a deadline.

@@ -45,9 +45,7 @@ impl Marks {
     fn drain(&self) -> impl Iterator<Item = usize> {
         let words = self.0.iter().map(|word| word.swap(0, Relaxed)).enumerate();
         let bits = |(index, word)| {
-            (0..64)
-                .filter(move |bit| word >> bit & 1_u64 != 0)
-                .map(move |bit| index * 64 + bit)
+            (0..64).filter(move |bit| word >> bit & 1_u64 != 0).map(move |bit| index * 64 + bit)
         };
         words.filter(|&(_, word)| word != 0).flat_map(bits)
     }
@@ -67,11 +65,7 @@ extern "C" fn in_child() {
         let (mut number, mut last_open) = (0, 0);
         while number < last_open + GAP {
             let bound = getsockname::<SockaddrStorage>(number);
-            last_open = if bound == Err(Errno::EBADF) {
-                last_open
-            } else {
-                number
-            };
+            last_open = if bound == Err(Errno::EBADF) { last_open } else { number };
             if bound.ok().and_then(port_of) == Some(port as u16) {
                 DESCRIPTORS.set(number as usize, true);
             }

@@ -66,10 +66,7 @@ pub struct Pending<T> {
 
 impl<T: Element> Pending<T> {
     pub(crate) fn new(handle: Handle) -> Self {
-        Self {
-            handle,
-            element: PhantomData,
-        }
+        Self { handle, element: PhantomData }
     }
 
     /// Waits, and gives back the output vector. After an error it is as it was, ready for a retry.
@@ -81,17 +78,12 @@ impl<T: Element> Pending<T> {
     /// Like [`finish`](Self::finish), and gives back the input vector first if there was one.
     pub fn finish_with_input(self) -> (Option<Vec<T>>, Vec<T>, Result<(), Error>) {
         let result = self.handle.wait().map(drop);
-        let buffers = self
-            .handle
-            .take_buffers()
-            .map(|buffers| buffers as Box<dyn Any>);
+        let buffers = self.handle.take_buffers().map(|buffers| buffers as Box<dyn Any>);
         match buffers.and_then(|buffers| buffers.downcast::<Owned<T>>().ok()) {
             Some(owned) => (owned.input, owned.output, result),
-            None => (
-                None,
-                Vec::new(),
-                Err(Error::Invalid("the buffers were already taken".into())),
-            ),
+            None => {
+                (None, Vec::new(), Err(Error::Invalid("the buffers were already taken".into())))
+            }
         }
     }
 }

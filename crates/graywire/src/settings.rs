@@ -129,16 +129,11 @@ impl Settings {
             master_port: env.get("MASTER_PORT")?.unwrap_or(base.master_port),
             key: env.text("GRAYWIRE_KEY").map(|text| derive_key(&text)),
             store: env.text("GRAYWIRE_STORE"),
-            interfaces: interfaces
-                .split_terminator(',')
-                .map(|name| name.trim().into())
-                .collect(),
+            interfaces: interfaces.split_terminator(',').map(|name| name.trim().into()).collect(),
             server: env.text("GRAYWIRE_SERVER"),
             mtu: env.get("GRAYWIRE_MTU")?,
             deadline: env.seconds("GRAYWIRE_DEADLINE")?.unwrap_or(base.deadline),
-            join_timeout: env
-                .seconds("GRAYWIRE_JOIN_TIMEOUT")?
-                .unwrap_or(base.join_timeout),
+            join_timeout: env.seconds("GRAYWIRE_JOIN_TIMEOUT")?.unwrap_or(base.join_timeout),
             sum: env.get("GRAYWIRE_SUM")?.unwrap_or(base.sum),
             policy: env.policy()?,
             fabric: env.get("GRAYWIRE_FABRIC")?,
@@ -164,10 +159,7 @@ impl Settings {
             ("GRAYWIRE_SERVER", show(&self.server)),
             ("GRAYWIRE_MTU", show(self.mtu)),
             ("GRAYWIRE_DEADLINE", show(self.deadline.as_secs_f64())),
-            (
-                "GRAYWIRE_JOIN_TIMEOUT",
-                show(self.join_timeout.as_secs_f64()),
-            ),
+            ("GRAYWIRE_JOIN_TIMEOUT", show(self.join_timeout.as_secs_f64())),
             ("GRAYWIRE_SUM", show(self.sum)),
             ("GRAYWIRE_SCHEDULE", show(policy.schedule)),
             ("GRAYWIRE_STRIPING", show(policy.striping)),
@@ -177,9 +169,7 @@ impl Settings {
             ("GRAYWIRE_AUTHENTICATE_DATA", show(policy.authenticate_data)),
             ("GRAYWIRE_FABRIC", show(self.fabric)),
         ];
-        let set = variables
-            .into_iter()
-            .filter_map(|(name, value)| Some((name.into(), value?)));
+        let set = variables.into_iter().filter_map(|(name, value)| Some((name.into(), value?)));
         set.collect()
     }
 
@@ -218,8 +208,7 @@ pub fn fresh_key() -> Result<Key, Error> {
 pub fn derive_key(text: &str) -> Key {
     let mut key = Key([0; 16]);
     if hex::decode_to_slice(text, &mut key.0).is_err() {
-        key.0
-            .copy_from_slice(&blake3::derive_key("graywire job key", text.as_bytes())[..16]);
+        key.0.copy_from_slice(&blake3::derive_key("graywire job key", text.as_bytes())[..16]);
     }
     key
 }
@@ -250,10 +239,7 @@ impl Variables<'_> {
     }
 
     fn first(&self, names: &[&str]) -> Result<Option<u32>, Error> {
-        names
-            .iter()
-            .find_map(|name| self.get(name).transpose())
-            .transpose()
+        names.iter().find_map(|name| self.get(name).transpose()).transpose()
     }
 
     /// `None` if the launcher says that the whole job is here, so that it stays on loopback.
@@ -263,9 +249,7 @@ impl Variables<'_> {
         let master = self.text("MASTER_ADDR");
         let is_spread = here.map_or(nodes.is_some_and(|nodes| nodes > 1), |here| here < size);
         if is_spread && master.is_none() && self.text("GRAYWIRE_STORE").is_none() {
-            return Err(Error::Settings(
-                "a job that spans machines needs MASTER_ADDR".into(),
-            ));
+            return Err(Error::Settings("a job that spans machines needs MASTER_ADDR".into()));
         }
         Ok(master.filter(|_| here != Some(size)))
     }
@@ -310,10 +294,7 @@ mod tests {
             ..Settings::new(3, 8)
         };
         let env = settings.to_env();
-        let pairs: Vec<_> = env
-            .iter()
-            .map(|(name, value)| (&name[..], &value[..]))
-            .collect();
+        let pairs: Vec<_> = env.iter().map(|(name, value)| (&name[..], &value[..])).collect();
         assert_eq!(read(&pairs), Ok(settings));
     }
 
@@ -321,11 +302,8 @@ mod tests {
     fn names_what_is_wrong() {
         let slurm = [("SLURM_PROCID", "1"), ("SLURM_NTASKS", "2")];
         assert_eq!(read(&slurm), Ok(Settings::new(1, 2)));
-        for (name, value) in [
-            ("GRAYWIRE_SUM", "fast"),
-            ("GRAYWIRE_DEADLINE", "-1"),
-            ("RANK", "x"),
-        ] {
+        for (name, value) in [("GRAYWIRE_SUM", "fast"), ("GRAYWIRE_DEADLINE", "-1"), ("RANK", "x")]
+        {
             let error = read(&[slurm[0], slurm[1], (name, value)]).unwrap_err();
             assert!(error.to_string().contains(name), "{error}");
         }

@@ -15,11 +15,7 @@ fn every_collective(world: Communicator) {
         let own = input(rank, round, n);
         let everyones: Vec<_> = all.iter().flat_map(|&rank| input(rank, round, n)).collect();
         let if_root = |data: &[f32]| {
-            if rank == root {
-                data.to_vec()
-            } else {
-                Vec::new()
-            }
+            if rank == root { data.to_vec() } else { Vec::new() }
         };
         step(&world, round, n).unwrap();
         step(&world.with_sum(SumMode::Ordered), round, n).unwrap();
@@ -27,13 +23,7 @@ fn every_collective(world: Communicator) {
 
         let mut data = own.clone();
         world.reduce(&mut data, Op::Sum, root).unwrap();
-        assert!(
-            data == if rank == root {
-                sum(all, round, n)
-            } else {
-                own.clone()
-            }
-        );
+        assert!(data == if rank == root { sum(all, round, n) } else { own.clone() });
 
         let mut data = own.clone();
         world.broadcast(&mut data, root).unwrap();
@@ -48,14 +38,10 @@ fn every_collective(world: Communicator) {
         assert!(data == if_root(&everyones));
 
         let mut data = vec![0.0; n];
-        world
-            .scatter(&if_root(&everyones), &mut data, root)
-            .unwrap();
+        world.scatter(&if_root(&everyones), &mut data, root).unwrap();
         assert!(data == own);
 
-        world
-            .reduce_scatter(&input(rank, round, count * n), &mut data, Op::Sum)
-            .unwrap();
+        world.reduce_scatter(&input(rank, round, count * n), &mut data, Op::Sum).unwrap();
         assert!(data == sum(all, round, count * n)[rank as usize * n..][..n]);
     }
     all_to_all(&world);
@@ -66,19 +52,10 @@ fn all_to_all(world: &Communicator) {
         vec![i64::from(from * 100 + to); ((from + 2 * to) % 3 * 5000) as usize]
     };
     let sent: Vec<_> = (0..world.size()).map(|to| run(world.rank(), to)).collect();
-    let expected: Vec<_> = (0..world.size())
-        .map(|from| run(from, world.rank()))
-        .collect();
+    let expected: Vec<_> = (0..world.size()).map(|from| run(from, world.rank())).collect();
     let lengths = |runs: &[Vec<i64>]| runs.iter().map(Vec::len).collect::<Vec<_>>();
     let mut data = vec![0; expected.concat().len()];
-    world
-        .all_to_all(
-            &sent.concat(),
-            &lengths(&sent),
-            &mut data,
-            &lengths(&expected),
-        )
-        .unwrap();
+    world.all_to_all(&sent.concat(), &lengths(&sent), &mut data, &lengths(&expected)).unwrap();
     assert!(data == expected.concat());
 }
 
@@ -90,11 +67,7 @@ fn on_uneven_servers() {
 #[test]
 fn at_an_ordinary_mtu() {
     let adjust = |settings: &mut graywire::Settings| settings.mtu = Some(1500);
-    Job {
-        adjust,
-        ..Job::of(&[2, 2])
-    }
-    .run(every_collective);
+    Job { adjust, ..Job::of(&[2, 2]) }.run(every_collective);
 }
 
 #[test]
@@ -112,23 +85,15 @@ fn messages_go_round_a_ring() {
     Job::of(&[2, 2]).run(|world| {
         let (next, previous) = ((world.rank() + 1) % 4, (world.rank() + 3) % 4);
         for tag in 0..600 {
-            world
-                .send(&[world.rank() as i32, tag], next, tag as u32 % 2)
-                .unwrap();
+            world.send(&[world.rank() as i32, tag], next, tag as u32 % 2).unwrap();
         }
         for tag in (1..600).step_by(2).chain((0..600).step_by(2)) {
             let mut message = [0; 2];
-            assert_eq!(
-                world.receive(&mut message, None, tag as u32 % 2),
-                Ok(previous)
-            );
+            assert_eq!(world.receive(&mut message, None, tag as u32 % 2), Ok(previous));
             assert_eq!(message, [previous as i32, tag]);
         }
         let brief = world.with_deadline(Duration::from_millis(10));
-        assert!(matches!(
-            brief.receive(&mut [0], None, 9),
-            Err(Error::TimedOut(_))
-        ));
+        assert!(matches!(brief.receive(&mut [0], None, 9), Err(Error::TimedOut(_))));
         world.barrier().unwrap();
     });
 }
@@ -149,9 +114,8 @@ fn calls_overlap_and_outlive_their_handles() {
             assert!(pending.is_done());
             assert!(pending.finish() == (sum(world.members(), round, 200_000), Ok(())));
         }
-        let returned = events
-            .try_iter()
-            .filter(|(_, event)| matches!(event, Event::Returned { .. }));
+        let returned =
+            events.try_iter().filter(|(_, event)| matches!(event, Event::Returned { .. }));
         assert_eq!(returned.count(), 8);
     });
 }
@@ -160,9 +124,7 @@ fn calls_overlap_and_outlive_their_handles() {
 fn subgroups_run_side_by_side_on_several_threads() {
     Job::of(&[2, 2, 2]).run(|world| {
         let parity = world.rank() % 2;
-        let rail = world
-            .subgroup("rail", &[parity + 4, parity, parity + 2])
-            .unwrap();
+        let rail = world.subgroup("rail", &[parity + 4, parity, parity + 2]).unwrap();
         let first = world.rank() - parity;
         let server = world.subgroup("server", &[first, first + 1]).unwrap();
         assert_eq!(rail.members()[rail.rank() as usize], world.rank());
@@ -171,9 +133,6 @@ fn subgroups_run_side_by_side_on_several_threads() {
                 scope.spawn(|| (0..100).for_each(|round| step(group, round, 3000).unwrap()));
             }
         });
-        assert!(matches!(
-            world.subgroup("stranger", &[world.rank(), 6]),
-            Err(Error::Invalid(_))
-        ));
+        assert!(matches!(world.subgroup("stranger", &[world.rank(), 6]), Err(Error::Invalid(_))));
     });
 }

@@ -51,11 +51,7 @@ fn a_killed_rank_is_replaced() {
 #[test]
 fn every_rank_is_killed_in_turn() {
     Job::of(&[1, 1, 1]).run(|world| {
-        let mut next = if world.is_replacement() {
-            world.rank()
-        } else {
-            0
-        };
+        let mut next = if world.is_replacement() { world.rank() } else { 0 };
         while next < 3 {
             if next == world.rank() && !world.is_replacement() {
                 std::thread::sleep(Duration::from_millis(300));
@@ -91,22 +87,13 @@ fn exit_of_server_one(world: &Communicator, last_act: impl FnOnce()) {
 
 #[test]
 fn a_job_shrinks_by_a_dead_server() {
-    Job {
-        replaces: false,
-        ..Job::of(&[2, 2, 2])
-    }
-    .run(|world| exit_of_server_one(&world, || ()));
+    Job { replaces: false, ..Job::of(&[2, 2, 2]) }.run(|world| exit_of_server_one(&world, || ()));
 }
 
 #[test]
 #[allow(unsafe_code)]
 fn a_forked_child_does_not_keep_a_rank_alive() {
-    Job {
-        replaces: false,
-        first: Some(1),
-        ..Job::of(&[1, 1, 1])
-    }
-    .run(|world| {
+    Job { replaces: false, first: Some(1), ..Job::of(&[1, 1, 1]) }.run(|world| {
         let world = world.with_deadline(Duration::from_secs(8));
         // SAFETY: the child makes only async-signal-safe calls.
         exit_of_server_one(&world, || unsafe {
@@ -121,11 +108,7 @@ fn a_forked_child_does_not_keep_a_rank_alive() {
 
 #[test]
 fn a_pause_inside_the_deadline_fails_nothing() {
-    Job {
-        pause: Duration::from_millis(700),
-        ..Job::of(&[2, 2])
-    }
-    .run(|world| {
+    Job { pause: Duration::from_millis(700), ..Job::of(&[2, 2]) }.run(|world| {
         let pending = world.start_all_reduce(input(world.rank(), 0, 2_000_000), Op::Sum);
         if world.rank() == 1 {
             pause();
@@ -137,11 +120,7 @@ fn a_pause_inside_the_deadline_fails_nothing() {
 
 #[test]
 fn a_pause_past_the_deadline_fails_the_step_everywhere() {
-    Job {
-        pause: Duration::from_secs(4),
-        ..Job::of(&[2, 2])
-    }
-    .run(|world| {
+    Job { pause: Duration::from_secs(4), ..Job::of(&[2, 2]) }.run(|world| {
         step(&world, 0, ELEMENTS).unwrap();
         if world.rank() == 2 {
             std::thread::sleep(Duration::from_millis(300));
@@ -149,14 +128,7 @@ fn a_pause_past_the_deadline_fails_the_step_everywhere() {
         }
         // If the paused rank serves the store, the others cannot learn the outcome either.
         match step(&world.with_deadline(Duration::from_secs(2)), 1, ELEMENTS) {
-            Err(
-                Error::Failed {
-                    step: 1,
-                    committed: 1,
-                    ..
-                }
-                | Error::Fenced { step: 1 },
-            ) => {}
+            Err(Error::Failed { step: 1, committed: 1, .. } | Error::Fenced { step: 1 }) => {}
             other => panic!("{other:?}"),
         }
         assert_eq!(world.recover(), Ok(1));
@@ -181,25 +153,15 @@ fn a_panic_in_the_engine_is_an_error_for_every_waiter() {
             assert!(matches!(world.barrier(), Err(Error::Stopped(why)) if why.contains("planted")));
         } else {
             let error = world.receive(&mut [0], Some(0), 0).unwrap_err();
-            assert!(
-                matches!(
-                    error,
-                    Error::Failed {
-                        cause: Cause::Exited(_),
-                        ..
-                    }
-                ),
-                "{error:?}"
-            );
+            assert!(matches!(error, Error::Failed { cause: Cause::Exited(_), .. }), "{error:?}");
         }
     });
 }
 
 /// The addresses of all this process's IPv4 sockets.
 fn own_addresses(beside: RawFd) -> Vec<std::net::SocketAddrV4> {
-    let bound = (3..200)
-        .filter(|&fd| fd != beside)
-        .filter_map(|fd| getsockname::<SockaddrIn>(fd).ok());
+    let bound =
+        (3..200).filter(|&fd| fd != beside).filter_map(|fd| getsockname::<SockaddrIn>(fd).ok());
     bound.map(Into::into).collect()
 }
 
@@ -211,21 +173,13 @@ fn strangers_are_counted_and_change_nothing() {
         assert!(targets.iter().all(|target| target.ip().is_loopback()));
         for round in 0..40_u64 {
             let mut noise = vec![0; 30 * round as usize];
-            blake3::Hasher::new()
-                .update(&round.to_le_bytes())
-                .finalize_xof()
-                .fill(&mut noise);
-            let no_carrier = graywire_wire::datagram::Envelope {
-                no_carrier: true,
-                ..Default::default()
-            };
+            blake3::Hasher::new().update(&round.to_le_bytes()).finalize_xof().fill(&mut noise);
+            let no_carrier =
+                graywire_wire::datagram::Envelope { no_carrier: true, ..Default::default() };
             for &target in &targets {
                 stranger.send_to(&noise, target).unwrap();
                 stranger
-                    .send_to(
-                        &[&no_carrier.to_bytes()[..], &[9, 0], &noise].concat(),
-                        target,
-                    )
+                    .send_to(&[&no_carrier.to_bytes()[..], &[9, 0], &noise].concat(), target)
                     .unwrap();
                 let _ = TcpStream::connect(target).and_then(|mut line| line.write_all(&noise));
             }

@@ -11,11 +11,7 @@ fn main() {
         let problem = Problem {
             seed: 1,
             ranks: 64,
-            id: CallId {
-                step: 0,
-                attempt: 0,
-                index: 0,
-            },
+            id: CallId { step: 0, attempt: 0, index: 0 },
             dtype,
             elements: 1_000_003,
             sum: SumMode::Exact,
@@ -31,9 +27,6 @@ fn main() {
         for rank in 0..ROUNDS {
             std::hint::black_box(problem.inspect(rank, &buffer));
         }
-        println!(
-            "{dtype:?}: fill {fill:.1} GB/s, inspect {:.1} GB/s",
-            speed(start)
-        );
+        println!("{dtype:?}: fill {fill:.1} GB/s, inspect {:.1} GB/s", speed(start));
     }
 }

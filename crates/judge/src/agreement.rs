@@ -19,17 +19,11 @@ pub(crate) fn check(history: &History, ledger: &Ledger<'_>, slack: Duration) -> 
     let court = Court::new(history, ledger, slack);
     let mut violations = Vec::new();
     for entry in &ledger.strays {
-        let (Act::Called {
-            problem: crate::Problem { id, .. },
-            ..
-        }
+        let (Act::Called { problem: crate::Problem { id, .. }, .. }
         | Act::Returned { id, .. }
         | Act::Inspected { id, .. }
         | Act::Compared { id, .. }) = entry.act;
-        let what = format!(
-            "rank {} has an entry that is repeated or follows no call",
-            entry.rank
-        );
+        let what = format!("rank {} has an entry that is repeated or follows no call", entry.rank);
         violations.push(Violation { id, what });
     }
     let mut failed_attempt = None;
@@ -45,16 +39,10 @@ pub(crate) fn check(history: &History, ledger: &Ledger<'_>, slack: Duration) -> 
         let ok = parts.iter().find(|part| part.is_ok());
         match (ok, parts.iter().find(|part| part.is_failed())) {
             (Some(ok), Some(failed)) => {
-                broke(format!(
-                    "OK on rank {} but failed on rank {}",
-                    ok.rank, failed.rank
-                ));
+                broke(format!("OK on rank {} but failed on rank {}", ok.rank, failed.rank));
             }
             (Some(ok), None) if follows_failure => {
-                broke(format!(
-                    "OK on rank {} after an earlier collective failed",
-                    ok.rank
-                ));
+                broke(format!("OK on rank {} after an earlier collective failed", ok.rank));
             }
             (None, Some(failed)) if !follows_failure => {
                 failed_attempt = Some((id.step, id.attempt));
@@ -91,12 +79,7 @@ impl<'a> Court<'a> {
                 .any(|it| it.harm != Harm::StoreOut && it.overlaps(from, until));
             (is_calm && parts.iter().all(Part::is_ok)).then(|| until - from)
         });
-        Self {
-            history,
-            ledger,
-            slack,
-            usual: undisturbed.max(),
-        }
+        Self { history, ledger, slack, usual: undisturbed.max() }
     }
 
     fn during(&self, from: Time, until: Time) -> impl Iterator<Item = &'a Disturbance> {
@@ -153,12 +136,11 @@ impl<'a> Court<'a> {
     }
 
     fn was_isolated(&self, rank: Rank, from: Time, until: Time) -> bool {
-        self.during(from - self.slack, until)
-            .any(|it| match &it.harm {
-                Harm::Paused(ranks) | Harm::CutOff(ranks) => ranks.contains(&rank),
-                Harm::StoreOut => true,
-                Harm::Killed(_) | Harm::Network => false,
-            })
+        self.during(from - self.slack, until).any(|it| match &it.harm {
+            Harm::Paused(ranks) | Harm::CutOff(ranks) => ranks.contains(&rank),
+            Harm::StoreOut => true,
+            Harm::Killed(_) | Harm::Network => false,
+        })
     }
 
     /// Whether anything explains the first failed collective of an attempt.
@@ -175,9 +157,7 @@ impl<'a> Court<'a> {
         let failures = parts.iter().filter(|part| part.is_failed());
         let until = failures.filter_map(Part::returned_at).min().unwrap_or(from);
         let lost_a_member = recent.clone().flatten().any(Part::is_fenced)
-            || self
-                .during(from, until)
-                .any(|it| matches!(it.harm, Harm::Killed(_)));
+            || self.during(from, until).any(|it| matches!(it.harm, Harm::Killed(_)));
         // Joining and catching up are calls too, though histories leave them out.
         let errors = earlier.flatten().filter(|part| part.is_failed());
         let joining_from = match before {
@@ -217,7 +197,6 @@ impl<'a> Court<'a> {
             covered = covered.max(end);
         }
         // Work that is interrupted may have to be done twice.
-        self.usual
-            .is_none_or(|usual| stalled + 2 * usual + self.slack >= patience)
+        self.usual.is_none_or(|usual| stalled + 2 * usual + self.slack >= patience)
     }
 }

@@ -54,9 +54,7 @@ pub(crate) fn list(scenario: &Scenario, recording: &Recording) -> Vec<Attempt> {
         let last = attempts.last();
         let mut attempt = Attempt {
             step,
-            number: last
-                .filter(|last| last.step == step)
-                .map_or(0, |last| last.number + 1),
+            number: last.filter(|last| last.step == step).map_or(0, |last| last.number + 1),
             ok: 0,
             failed: 0,
             fenced: 0,
@@ -67,15 +65,9 @@ pub(crate) fn list(scenario: &Scenario, recording: &Recording) -> Vec<Attempt> {
         };
         for parts in ranks.values() {
             attempt.submitted = attempt.submitted.max(parts[0].called);
-            let times = parts
-                .iter()
-                .map(|part| part.returned.map_or(part.called, |(at, _)| at));
+            let times = parts.iter().map(|part| part.returned.map_or(part.called, |(at, _)| at));
             attempt.ended = times.fold(attempt.ended, Time::max);
-            match parts
-                .iter()
-                .find(|part| !part.is_ok())
-                .map(|part| part.outcome())
-            {
+            match parts.iter().find(|part| !part.is_ok()).map(|part| part.outcome()) {
                 None => attempt.ok += u32::from(parts.len() == collectives),
                 Some(Some(Outcome::Failed { cause, .. })) => {
                     attempt.failed += 1;

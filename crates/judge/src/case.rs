@@ -50,10 +50,7 @@ impl Report {
         let (scenario, run) = (case.scenario, case.recording);
         let eras = faults::eras(case, &twin);
         let faults: Vec<_> = eras.iter().map(faults::Era::report).collect();
-        let verdicts = eras
-            .iter()
-            .zip(&faults)
-            .filter_map(|(era, fault)| era.verdict(fault));
+        let verdicts = eras.iter().zip(&faults).filter_map(|(era, fault)| era.verdict(fault));
         let (rerouted, rerouted_why) = sum_up(verdicts.collect());
         let (quiet, quiet_why) = case.quiet(&twin);
         let measure = if run.simulated {
@@ -113,9 +110,7 @@ pub fn false_reroutes(scenario: &Scenario, recording: &Recording) -> Vec<Reroute
 
 fn sum_up(verdicts: Vec<Result<String, String>>) -> (bool, String) {
     let held = verdicts.iter().all(Result::is_ok);
-    let telling = verdicts
-        .into_iter()
-        .filter(|verdict| verdict.is_ok() == held);
+    let telling = verdicts.into_iter().filter(|verdict| verdict.is_ok() == held);
     let lines: Vec<_> = telling.map(|(Ok(line) | Err(line))| line).collect();
     if lines.is_empty() {
         return (true, "no link lost 0.5% for 200 ms".into());
@@ -153,23 +148,15 @@ impl<'a> Case<'a> {
             }
         }
         self.findings.wrong_elements += twin.findings.wrong_elements;
-        self.findings
-            .inexact
-            .extend(twin.findings.inexact.iter().map(in_twin));
-        self.findings
-            .disagreed
-            .extend(twin.findings.disagreed.iter().map(in_twin));
+        self.findings.inexact.extend(twin.findings.inexact.iter().map(in_twin));
+        self.findings.disagreed.extend(twin.findings.disagreed.iter().map(in_twin));
     }
 
     fn digests(&self) -> BTreeMap<crate::CallId, u64> {
-        let digests = self
-            .recording
-            .entries
-            .iter()
-            .filter_map(|entry| match entry.act {
-                Act::Inspected { id, inspection } => Some((id, inspection.digest)),
-                _ => None,
-            });
+        let digests = self.recording.entries.iter().filter_map(|entry| match entry.act {
+            Act::Inspected { id, inspection } => Some((id, inspection.digest)),
+            _ => None,
+        });
         digests.collect()
     }
 
@@ -179,17 +166,13 @@ impl<'a> Case<'a> {
 
     pub fn is_finished(&self) -> bool {
         let steps = u64::from(self.scenario.job.steps);
-        self.attempts
-            .iter()
-            .any(|attempt| attempt.step + 1 >= steps && attempt.ok > 0)
+        self.attempts.iter().any(|attempt| attempt.step + 1 >= steps && attempt.ok > 0)
     }
 
     /// The timed steps; all of them in a job too short to have any.
     fn timed(&self) -> impl Iterator<Item = &Attempt> {
         let any = self.attempts.iter().any(Attempt::is_timed);
-        self.attempts
-            .iter()
-            .filter(move |attempt| attempt.is_timed() || !any)
+        self.attempts.iter().filter(move |attempt| attempt.is_timed() || !any)
     }
 
     pub fn usual(&self, span: fn(&Attempt) -> Duration) -> Option<Duration> {
@@ -211,12 +194,7 @@ impl<'a> Case<'a> {
 
     fn steps(&self) -> Vec<Step> {
         // Samples are taken as steps are submitted, so those times divide the traffic best.
-        let ends = self
-            .attempts
-            .iter()
-            .skip(1)
-            .map(|next| next.submitted)
-            .chain([Time::NEVER]);
+        let ends = self.attempts.iter().skip(1).map(|next| next.submitted).chain([Time::NEVER]);
         let step = |(attempt, until): (&Attempt, Time)| Step {
             step: attempt.step,
             attempt: attempt.number,
@@ -231,9 +209,7 @@ impl<'a> Case<'a> {
             nic_bytes: (0..self.scenario.fabric.topology.ranks())
                 .map(|rank| {
                     self.traffic
-                        .growth(Link::Access(rank), attempt.submitted, until, |it| {
-                            it.data_bytes
-                        })
+                        .growth(Link::Access(rank), attempt.submitted, until, |it| it.data_bytes)
                 })
                 .collect(),
         };
@@ -249,26 +225,15 @@ impl<'a> Case<'a> {
                 *time = (*time).max(Some(seen.at));
             }
         }
-        median(
-            latest
-                .into_values()
-                .filter_map(|[held, returned]| Some(returned? - held?)),
-        )
+        median(latest.into_values().filter_map(|[held, returned]| Some(returned? - held?)))
     }
 
     fn is_false(&self, outage: &Outage) -> bool {
-        outage.is_false(
-            &self.scenario.fabric.topology,
-            &self.spells,
-            self.recording.slack,
-        )
+        outage.is_false(&self.scenario.fabric.topology, &self.spells, self.recording.slack)
     }
 
     fn false_reroutes(&self) -> u64 {
-        self.outages
-            .iter()
-            .filter(|outage| self.is_false(outage))
-            .count() as u64
+        self.outages.iter().filter(|outage| self.is_false(outage)).count() as u64
     }
 
     fn reroutes(&self, is_wanted: fn(Link) -> bool) -> Vec<Reroute> {
@@ -278,11 +243,7 @@ impl<'a> Case<'a> {
             returned_at_ms: outage.until.map(|at| self.clock_ms(at)),
             is_false: self.is_false(outage),
         };
-        self.outages
-            .iter()
-            .filter(|outage| is_wanted(outage.link))
-            .map(reroute)
-            .collect()
+        self.outages.iter().filter(|outage| is_wanted(outage.link)).map(reroute).collect()
     }
 
     /// P4 allows one false reroute for each whole hour.

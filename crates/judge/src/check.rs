@@ -19,16 +19,8 @@ pub struct Violation {
 
 impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let CallId {
-            step,
-            attempt,
-            index,
-        } = self.id;
-        write!(
-            f,
-            "step {step}, attempt {attempt}, collective {index}: {}",
-            self.what
-        )
+        let CallId { step, attempt, index } = self.id;
+        write!(f, "step {step}, attempt {attempt}, collective {index}: {}", self.what)
     }
 }
 
@@ -66,10 +58,7 @@ impl Findings {
             count => format!("; {count} unchecked, since their rank died"),
         };
         first_of(&self.inexact).unwrap_or_else(|| {
-            format!(
-                "{} elements checked, none wrong{unchecked}",
-                self.elements_checked
-            )
+            format!("{} elements checked, none wrong{unchecked}", self.elements_checked)
         })
     }
 
@@ -110,15 +99,10 @@ pub fn check(history: &History, slack: Duration) -> Findings {
 pub fn overtakings(history: &History) -> Vec<Violation> {
     let ledger = Ledger::new(&history.entries);
     let overtaken = ledger.collectives.iter().filter_map(|(&id, parts)| {
-        let first = parts
-            .iter()
-            .filter(|part| part.is_ok())
-            .min_by_key(|part| part.returned_at())?;
+        let first =
+            parts.iter().filter(|part| part.is_ok()).min_by_key(|part| part.returned_at())?;
         let is_early = last_call(parts).is_none_or(|at| Some(at) > first.returned_at());
-        let what = format!(
-            "OK on rank {} before every rank had made the call",
-            first.rank
-        );
+        let what = format!("OK on rank {} before every rank had made the call", first.rank);
         is_early.then_some(Violation { id, what })
     });
     overtaken.collect()

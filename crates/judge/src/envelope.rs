@@ -15,12 +15,7 @@ pub(crate) const RATIO_LIMIT: f64 = 1.15;
 pub(crate) fn is_gray(event: &Event, scenario: &Scenario) -> bool {
     let full = scenario.fabric.frame_bytes as u32;
     match event.kind {
-        Kind::Loss {
-            rate,
-            min_bytes,
-            max_bytes,
-            ..
-        } => {
+        Kind::Loss { rate, min_bytes, max_bytes, .. } => {
             let overhead = graywire_wire::frame::MAX_OVERHEAD_BYTES as u32;
             rate >= GRAY_LOSS && min_bytes <= full && max_bytes >= full + overhead
         }
@@ -28,9 +23,7 @@ pub(crate) fn is_gray(event: &Event, scenario: &Scenario) -> bool {
         Kind::Down => true,
         Kind::Kill | Kind::Pause => {
             let processes = event.processes(&scenario.fabric.topology);
-            processes
-                .iter()
-                .all(|process| matches!(process, Process::Switch(_)))
+            processes.iter().all(|process| matches!(process, Process::Switch(_)))
         }
         _ => false,
     }
@@ -61,12 +54,8 @@ pub(crate) fn limit(scenario: &Scenario, sick: &BTreeSet<Link>) -> Option<f64> {
 fn usual_width(scenario: &Scenario) -> f64 {
     let (job, topology) = (&scenario.job, scenario.fabric.topology);
     let percent_bytes = job.tensors().map(|tensor| {
-        let reduction = Reduction {
-            dtype: tensor.dtype,
-            op: Op::Sum,
-            mode: job.sum,
-            ranks: topology.ranks(),
-        };
+        let reduction =
+            Reduction { dtype: tensor.dtype, op: Op::Sum, mode: job.sum, ranks: topology.ranks() };
         f64::from(reduction.partial_percent(topology.nics)) * tensor.bytes() as f64
     });
     (percent_bytes.sum::<f64>() / 100.0 / job.step_bytes() as f64).max(1.0)
@@ -76,9 +65,8 @@ fn least_ratio(scenario: &Scenario, sick: &BTreeSet<Link>, width: f64) -> Option
     let topology = scenario.fabric.topology;
     let mut clean_nics = vec![topology.nics; topology.servers as usize];
     let mut clean_uplinks = vec![topology.spines; topology.leaves() as usize];
-    let mut clean_hosts: Vec<_> = (0..topology.leaves())
-        .map(|leaf| topology.host_ports(leaf))
-        .collect();
+    let mut clean_hosts: Vec<_> =
+        (0..topology.leaves()).map(|leaf| topology.host_ports(leaf)).collect();
     for &link in sick {
         let (leaf, _) = link.leaf_port(&topology);
         match link {
@@ -105,9 +93,6 @@ fn least_ratio(scenario: &Scenario, sick: &BTreeSet<Link>, width: f64) -> Option
         };
         time(uplinks) / time(topology.spines)
     };
-    let leaves = clean_uplinks
-        .iter()
-        .zip(&clean_hosts)
-        .filter(|_| groups > 1);
+    let leaves = clean_uplinks.iter().zip(&clean_hosts).filter(|_| groups > 1);
     Some(leaves.map(crossing).fold(alone.max(together), f64::max)).filter(|ratio| ratio.is_finite())
 }

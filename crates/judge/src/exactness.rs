@@ -17,24 +17,17 @@ pub(crate) fn check(parts: &[Part<'_>], findings: &mut Findings) {
         findings.inexact.push(Violation { id, what });
     };
     if let Some(odd) = parts.iter().find(|part| part.problem != problem) {
-        return broke(
-            0,
-            format!("it completed, though rank {} made another call", odd.rank),
-        );
+        return broke(0, format!("it completed, though rank {} made another call", odd.rank));
     }
 
-    let inspections: BTreeMap<_, _> = completed()
-        .filter_map(|part| Some((part.rank, part.inspection?)))
-        .collect();
+    let inspections: BTreeMap<_, _> =
+        completed().filter_map(|part| Some((part.rank, part.inspection?))).collect();
     let mut unchecked_each = 0;
     if let Some((first, reference)) = inspections.first_key_value() {
         for (rank, inspection) in &inspections {
             if inspection.wrong > 0 {
                 let wrong = inspection.wrong;
-                broke(
-                    wrong,
-                    format!("rank {rank} found {wrong} wrong elements in its slice"),
-                );
+                broke(wrong, format!("rank {rank} found {wrong} wrong elements in its slice"));
             }
             if inspection.digest != reference.digest {
                 broke(1, format!("ranks {first} and {rank} hold different bits"));
@@ -48,9 +41,7 @@ pub(crate) fn check(parts: &[Part<'_>], findings: &mut Findings) {
                 None => unchecked_each += problem.slice(rank).len() as u64,
             }
         }
-        let is_shared = inspections
-            .values()
-            .all(|found| found.digest == reference.digest);
+        let is_shared = inspections.values().all(|found| found.digest == reference.digest);
         if is_shared && unchecked_each == 0 && digest != reference.digest {
             broke(1, "a slice whose own rank did not check it is wrong".into());
         }
@@ -60,7 +51,5 @@ pub(crate) fn check(parts: &[Part<'_>], findings: &mut Findings) {
     let checked = (elements - unchecked_each).saturating_mul(inspections.len() as u64);
     let returned = elements.saturating_mul(completed().count() as u64);
     findings.elements_checked = findings.elements_checked.saturating_add(checked);
-    findings.elements_unchecked = findings
-        .elements_unchecked
-        .saturating_add(returned - checked);
+    findings.elements_unchecked = findings.elements_unchecked.saturating_add(returned - checked);
 }

@@ -34,11 +34,7 @@ pub(crate) struct Era<'a> {
 
 /// One for each fault that began, in the scenario's order.
 pub(crate) fn eras<'a>(case: &'a Case<'a>, twin: &'a Twin) -> Vec<Era<'a>> {
-    let mut firsts: Vec<_> = case
-        .spells
-        .iter()
-        .filter(|spell| spell.event.is_fault())
-        .collect();
+    let mut firsts: Vec<_> = case.spells.iter().filter(|spell| spell.event.is_fault()).collect();
     firsts.sort_by_key(|spell| spell.index);
     firsts.dedup_by_key(|spell| spell.index);
     let era = |&spell: &Spell<'a>| {
@@ -47,10 +43,7 @@ pub(crate) fn eras<'a>(case: &'a Case<'a>, twin: &'a Twin) -> Vec<Era<'a>> {
             links.retain(|link| matches!(link, Link::Access(_)));
         }
         let last = case.spells.iter().rfind(|it| it.index == spell.index);
-        let later = firsts
-            .iter()
-            .map(|it| it.from)
-            .filter(|&from| from > spell.from);
+        let later = firsts.iter().map(|it| it.from).filter(|&from| from > spell.from);
         Era {
             case,
             twin,
@@ -96,12 +89,7 @@ impl Era<'_> {
     /// The outage of `link` that answered this fault, or was already under way.
     fn outage(&self, link: Link) -> Option<&Outage> {
         let lasts = |outage: &&Outage| outage.until.is_none_or(|until| until > self.spell.from);
-        let mut outages = self
-            .case
-            .outages
-            .iter()
-            .filter(|it| it.link == link)
-            .filter(lasts);
+        let mut outages = self.case.outages.iter().filter(|it| it.link == link).filter(lasts);
         outages.find(|outage| outage.from <= self.over + REROUTE_LIMIT)
     }
 
@@ -112,10 +100,7 @@ impl Era<'_> {
 
     fn detected_at(&self) -> Option<Time> {
         let stops_ranks = !envelope::is_gray(self.spell.event, self.case.scenario)
-            && matches!(
-                self.spell.event.kind,
-                Kind::Kill | Kind::Pause | Kind::Partition
-            );
+            && matches!(self.spell.event.kind, Kind::Kill | Kind::Pause | Kind::Partition);
         let is_sign = |seen: &Seen| match seen {
             Seen::Verdict { verdict, .. } => {
                 verdict.sickness.is_some() && self.links.contains(&Link::Access(verdict.link))
@@ -123,17 +108,9 @@ impl Era<'_> {
             Seen::Failed { .. } => stops_ranks,
             _ => false,
         };
-        let signs = self
-            .case
-            .recording
-            .observations
-            .iter()
-            .filter(|it| is_sign(&it.event));
+        let signs = self.case.recording.observations.iter().filter(|it| is_sign(&it.event));
         let in_time = |&at: &Time| self.spell.from <= at && at <= self.over + REROUTE_LIMIT;
-        let outages = self
-            .links
-            .iter()
-            .filter_map(|&link| Some(self.outage(link)?.from));
+        let outages = self.links.iter().filter_map(|&link| Some(self.outage(link)?.from));
         signs.map(|it| it.at).filter(in_time).chain(outages).min()
     }
 
@@ -145,9 +122,7 @@ impl Era<'_> {
         let leaks = self.links.iter().filter_map(|&link| {
             let outage = self.outage(link)?;
             let until = outage.until.unwrap_or(Time::NEVER);
-            self.case
-                .traffic
-                .payload_between(link, outage.everywhere? + drained, until)
+            self.case.traffic.payload_between(link, outage.everywhere? + drained, until)
         });
         leaks.min()
     }
@@ -171,15 +146,9 @@ impl Era<'_> {
 
     fn sick_links(&self) -> BTreeSet<Link> {
         let topology = &self.case.scenario.fabric.topology;
-        let mut sick: BTreeSet<_> = self
-            .company()
-            .flat_map(|it| sickened(it.event, topology))
-            .collect();
-        let earlier = self
-            .case
-            .outages
-            .iter()
-            .filter(|it| it.from < self.spell.from);
+        let mut sick: BTreeSet<_> =
+            self.company().flat_map(|it| sickened(it.event, topology)).collect();
+        let earlier = self.case.outages.iter().filter(|it| it.from < self.spell.from);
         sick.extend(
             earlier
                 .filter(|it| it.until.is_none_or(|until| until > self.spell.from))
@@ -191,12 +160,7 @@ impl Era<'_> {
     fn seconds_lost(&self) -> f64 {
         // How far the job was behind its twin at the last step that it had finished by then.
         let lag_s = |by: Time| {
-            let mut done = self
-                .case
-                .attempts
-                .iter()
-                .rev()
-                .filter(|it| it.ok > 0 && it.ended <= by);
+            let mut done = self.case.attempts.iter().rev().filter(|it| it.ok > 0 && it.ended <= by);
             let lag = done.find_map(|attempt| {
                 // A twin that was cut short is taken to go on at its usual pace.
                 let last = self.twin.steps.iter().rfind(|it| it.step <= attempt.step)?;
@@ -215,10 +179,8 @@ impl Era<'_> {
         let (case, name) = (self.case, &fault.target);
         let is_gray = |spell: &Spell<'_>| envelope::is_gray(spell.event, case.scenario);
         let lasted = self.spell.until.min(case.recording.ended) - self.spell.from;
-        let is_brief = lasted < REROUTE_LIMIT
-            && fault
-                .rerouted_ms
-                .is_none_or(|ms| ms > millis(REROUTE_LIMIT));
+        let is_brief =
+            lasted < REROUTE_LIMIT && fault.rerouted_ms.is_none_or(|ms| ms > millis(REROUTE_LIMIT));
         if !is_gray(&self.spell)
             || self.links.is_empty()
             || is_brief
@@ -233,9 +195,7 @@ impl Era<'_> {
         let left = match (fault.rerouted_ms, fault.leaked_ms) {
             (None, _) => return Some(Err(format!("{name} was never routed around"))),
             (_, Some(ms)) => {
-                return Some(Err(format!(
-                    "payload still entered {name} after {ms:.0} ms"
-                )));
+                return Some(Err(format!("payload still entered {name} after {ms:.0} ms")));
             }
             (Some(ms), _) if !timely => {
                 return Some(Ok(format!(

@@ -22,11 +22,7 @@ impl Format {
 
     /// Typical inputs are near 1/64, which takes the smallest of `f16` into its subnormals.
     const fn new(fraction_bits: u32, exponent_bits: u32) -> Self {
-        Self {
-            fraction_bits,
-            exponent_bits,
-            typical_field: (1 << (exponent_bits - 1)) - 1 - 6,
-        }
+        Self { fraction_bits, exponent_bits, typical_field: (1 << (exponent_bits - 1)) - 1 - 6 }
     }
 
     pub fn of(dtype: Dtype) -> Option<Self> {

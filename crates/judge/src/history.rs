@@ -64,14 +64,8 @@ impl Act {
     pub fn after(problem: &Problem, rank: Rank, outcome: &Outcome, buffer: &[u8]) -> Self {
         let id = problem.id;
         match outcome {
-            Outcome::Ok => Self::Inspected {
-                id,
-                inspection: problem.inspect(rank, buffer),
-            },
-            _ => Self::Compared {
-                id,
-                intact: problem.is_intact(rank, buffer),
-            },
+            Outcome::Ok => Self::Inspected { id, inspection: problem.inspect(rank, buffer) },
+            _ => Self::Compared { id, intact: problem.is_intact(rank, buffer) },
         }
     }
 }
@@ -103,10 +97,9 @@ impl Outcome {
     pub fn of<T>(result: &Result<T, Error>) -> Self {
         match result {
             Ok(_) => Self::Ok,
-            Err(Error::Failed { step, cause, .. }) => Self::Failed {
-                step: *step,
-                cause: cause.to_string(),
-            },
+            Err(Error::Failed { step, cause, .. }) => {
+                Self::Failed { step: *step, cause: cause.to_string() }
+            }
             Err(Error::Fenced { step }) => Self::Fenced { step: *step },
             Err(other) => Self::Other(other.to_string()),
         }
@@ -187,10 +180,9 @@ impl History {
                 io::Error::new(io::ErrorKind::InvalidData, format!("line {number}: {why}"))
             };
             match serde_json::from_str(&text?).map_err(|error| invalid(&error))? {
-                Line::Entry(Entry {
-                    act: Act::Called { problem, .. },
-                    ..
-                }) if !problem.is_possible() => {
+                Line::Entry(Entry { act: Act::Called { problem, .. }, .. })
+                    if !problem.is_possible() =>
+                {
                     return Err(invalid(&"no job makes so large a call"));
                 }
                 Line::Entry(entry) => {

@@ -97,24 +97,15 @@ impl<'a> Ledger<'a> {
             ledger.collectives.entry(id).or_default().push(part);
         }
         let firsts = ledger.collectives.keys().filter(|id| id.index == 0);
-        let attempts = firsts.map(|&id| {
-            (
-                ledger.attempt_began(id),
-                CallId {
-                    index: u32::MAX,
-                    ..id
-                },
-            )
-        });
+        let attempts =
+            firsts.map(|&id| (ledger.attempt_began(id), CallId { index: u32::MAX, ..id }));
         ledger.attempts = attempts.collect();
         ledger
     }
 
     /// The collectives of `last`'s attempt, up to that one.
     pub fn through(&self, last: CallId) -> impl Iterator<Item = &Vec<Part<'a>>> + Clone {
-        self.collectives
-            .range(CallId { index: 0, ..last }..=last)
-            .map(|(_, parts)| parts)
+        self.collectives.range(CallId { index: 0, ..last }..=last).map(|(_, parts)| parts)
     }
 
     /// When any rank made the first call of `id`'s attempt.
@@ -124,9 +115,7 @@ impl<'a> Ledger<'a> {
     }
 
     pub fn was_begun_by_all(&self, id: CallId) -> bool {
-        self.through(id)
-            .next()
-            .is_some_and(|parts| last_call(parts).is_some())
+        self.through(id).next().is_some_and(|parts| last_call(parts).is_some())
     }
 
     /// The attempts before `id`'s, latest first, back to one that every rank took part in.
@@ -146,9 +135,5 @@ impl<'a> Ledger<'a> {
 /// When the last rank made its call, if all did.
 pub(crate) fn last_call(parts: &[Part<'_>]) -> Option<Time> {
     let all_called = parts.len() >= parts.first()?.problem.ranks as usize;
-    parts
-        .iter()
-        .map(|part| part.called)
-        .max()
-        .filter(|_| all_called)
+    parts.iter().map(|part| part.called).max().filter(|_| all_called)
 }

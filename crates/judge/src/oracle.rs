@@ -30,18 +30,9 @@ impl Totals {
         count: usize,
         absolute: bool,
     ) -> Self {
-        let mut totals = Self {
-            low: vec![0; count],
-            high: vec![0; count],
-        };
+        let mut totals = Self { low: vec![0; count], high: vec![0; count] };
         for &stream in streams {
-            add(
-                &mut totals,
-                stream,
-                dtype,
-                first as u32,
-                u32::from(!absolute),
-            );
+            add(&mut totals, stream, dtype, first as u32, u32::from(!absolute));
         }
         totals
     }
@@ -54,11 +45,7 @@ impl Totals {
 
 #[multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2"))]
 fn add(totals: &mut Totals, stream: Stream, dtype: Dtype, first: u32, signed: u32) {
-    let low = |format, at| {
-        limb(stream, format, at, signed, |all| {
-            all & ((1 << LIMB_BITS) - 1)
-        })
-    };
+    let low = |format, at| limb(stream, format, at, signed, |all| all & ((1 << LIMB_BITS) - 1));
     match dtype {
         Dtype::F64 => {
             add_each(&mut totals.low, first, |at| low(Format::F64, at));

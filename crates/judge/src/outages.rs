@@ -42,21 +42,13 @@ pub(crate) fn list(
     for seen in &recording.observations {
         if let Seen::Excluded { link } | Seen::Restored { link } = seen.event {
             let excluded = matches!(seen.event, Seen::Excluded { .. });
-            turns
-                .entry(link)
-                .or_default()
-                .push((seen.at, seen.rank, excluded));
+            turns.entry(link).or_default().push((seen.at, seen.rank, excluded));
         }
     }
     let mut outages = Vec::new();
     for (link, mut turns) in turns {
         turns.sort_by_key(|&(at, ..)| at);
-        outages.extend(of_access_link(
-            Link::Access(link),
-            &turns,
-            topology,
-            disturbances,
-        ));
+        outages.extend(of_access_link(Link::Access(link), &turns, topology, disturbances));
     }
     date_verdicts(&mut outages, recording);
     outages.extend(of_uplinks(recording));
@@ -98,9 +90,7 @@ fn of_access_link(
         }
         excluding.insert(rank);
         let accounted = excluding.len() + absent.difference(&excluding).count();
-        if let Some(outage) = outages
-            .last_mut()
-            .filter(|_| accounted >= topology.ranks() as usize)
+        if let Some(outage) = outages.last_mut().filter(|_| accounted >= topology.ranks() as usize)
         {
             outage.everywhere = outage.everywhere.or(Some(at));
         }
@@ -122,10 +112,8 @@ fn date_verdicts(outages: &mut [Outage], recording: &Recording) {
     for outage in outages {
         let own = first_heard
             .range((outage.link, Judge::Switch, 0)..=(outage.link, Judge::Operator, u64::MAX));
-        let latest = own
-            .map(|(&(_, judge, _), &at)| (at, judge))
-            .filter(|&(at, _)| at <= outage.from)
-            .max();
+        let latest =
+            own.map(|(&(_, judge, _), &at)| (at, judge)).filter(|&(at, _)| at <= outage.from).max();
         outage.judged = latest.map_or(outage.from, |(at, _)| at);
         outage.is_drain = latest.is_some_and(|(_, judge)| judge == Judge::Operator);
     }
@@ -147,9 +135,7 @@ fn of_uplinks(recording: &Recording) -> Vec<Outage> {
     steering.sort_by_key(|turn| turn.at);
     let mut outages: Vec<Outage> = Vec::new();
     for turn in steering {
-        let open = outages
-            .iter_mut()
-            .rfind(|it| it.link == turn.link && it.until.is_none());
+        let open = outages.iter_mut().rfind(|it| it.link == turn.link && it.until.is_none());
         match (open, turn.sick) {
             (None, true) => outages.push(Outage {
                 link: turn.link,
@@ -179,12 +165,7 @@ pub(crate) fn sickened(event: &Event, topology: &Topology) -> BTreeSet<Link> {
     // A paused rank's NIC and cable are as healthy as ever.
     let harmed =
         |target: &&Target| event.kind != Kind::Pause || matches!(target, Target::Switch(_));
-    event
-        .targets
-        .iter()
-        .filter(harmed)
-        .flat_map(|target| target.links(topology))
-        .collect()
+    event.targets.iter().filter(harmed).flat_map(|target| target.links(topology)).collect()
 }
 
 impl Outage {
@@ -193,13 +174,9 @@ impl Outage {
         let recent = spells
             .iter()
             .filter(|spell| spell.overlaps(self.judged - AFTERMATH, self.from + slack));
-        let sick: BTreeSet<_> = recent
-            .flat_map(|spell| sickened(spell.event, topology))
-            .collect();
+        let sick: BTreeSet<_> = recent.flat_map(|spell| sickened(spell.event, topology)).collect();
         let (leaf, _) = self.link.leaf_port(topology);
-        let mut links = Target::Switch(SwitchId::Leaf(leaf))
-            .links(topology)
-            .into_iter();
+        let mut links = Target::Switch(SwitchId::Leaf(leaf)).links(topology).into_iter();
         let has_way_up =
             links.any(|link| matches!(link, Link::Uplink { .. }) && !sick.contains(&link));
         !self.is_drain && !sick.contains(&self.link) && (has_way_up || topology.spines == 0)

@@ -172,9 +172,7 @@ impl Problem {
     }
 
     fn slices(&self) -> u64 {
-        (self.elements / LEAST_SLICE)
-            .min(self.ranks as usize)
-            .max(1) as u64
+        (self.elements / LEAST_SLICE).min(self.ranks as usize).max(1) as u64
     }
 
     fn first_checker(&self) -> u64 {
@@ -211,13 +209,7 @@ impl Problem {
 
     fn stream(&self, rank: Rank) -> Stream {
         let id = self.id;
-        Stream::new([
-            self.seed,
-            rank.into(),
-            id.step,
-            id.attempt.into(),
-            id.index.into(),
-        ])
+        Stream::new([self.seed, rank.into(), id.step, id.attempt.into(), id.index.into()])
     }
 }
 

@@ -98,13 +98,9 @@ impl Recording {
     pub fn history(&self, scenario: &Scenario) -> History {
         let disturbances = self.spells(scenario).into_iter().flat_map(|spell| {
             let harms = harms(spell.event, &scenario.fabric.topology);
-            let (from, until) = (
-                spell.from,
-                spell.until + lingering(spell.event, &scenario.fabric),
-            );
-            harms
-                .into_iter()
-                .map(move |harm| Disturbance { from, until, harm })
+            let (from, until) =
+                (spell.from, spell.until + lingering(spell.event, &scenario.fabric));
+            harms.into_iter().map(move |harm| Disturbance { from, until, harm })
         });
         History {
             entries: self.entries.clone(),
@@ -115,10 +111,7 @@ impl Recording {
 
     /// The time that the job itself had taken by `at`.
     pub(crate) fn elapsed(&self, at: Time) -> Duration {
-        let held = self
-            .holds
-            .iter()
-            .map(|&(from, until)| until.min(at) - from.max(self.started));
+        let held = self.holds.iter().map(|&(from, until)| until.min(at) - from.max(self.started));
         (at - self.started).saturating_sub(held.sum())
     }
 
@@ -127,19 +120,9 @@ impl Recording {
         let mut changes = self.changes.clone();
         changes.sort_by_key(|change| change.at);
         let mut spells: Vec<Spell<'_>> = Vec::new();
-        for Change {
-            event: index,
-            on,
-            at,
-        } in changes
-        {
+        for Change { event: index, on, at } in changes {
             if let Some(event) = scenario.events.get(index).filter(|_| on) {
-                spells.push(Spell {
-                    index,
-                    event,
-                    from: at,
-                    until: Time::NEVER,
-                });
+                spells.push(Spell { index, event, from: at, until: Time::NEVER });
             } else if let Some(spell) = spells.iter_mut().rfind(|spell| spell.index == index) {
                 spell.until = at;
             }

@@ -8,22 +8,13 @@ use crate::Report;
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let done = self
-            .steps
-            .iter()
-            .filter(|step| step.ok > 0)
-            .map(|step| step.step + 1)
-            .max();
+        let done = self.steps.iter().filter(|step| step.ok > 0).map(|step| step.step + 1).max();
         writeln!(
             f,
             "{} ranks, {} steps{}. Without faults a step communicates for {:.1} ms (floor {:.1} ms).",
             self.ranks,
             done.unwrap_or(0),
-            if self.simulated {
-                " in virtual time"
-            } else {
-                ""
-            },
+            if self.simulated { " in virtual time" } else { "" },
             self.twin.comm_ms_p50,
             self.floor_ms,
         )?;
@@ -53,10 +44,7 @@ impl fmt::Display for Report {
 
 impl Report {
     fn write_faults(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let names = self
-            .faults
-            .iter()
-            .map(|fault| format!("{} {}", fault.target, fault.kind));
+        let names = self.faults.iter().map(|fault| format!("{} {}", fault.target, fault.kind));
         let Some(width) = names.clone().map(|name| name.len()).max() else {
             return Ok(());
         };
@@ -66,15 +54,7 @@ impl Report {
         };
         row(
             "fault",
-            [
-                "onset",
-                "dropped",
-                "detected",
-                "rerouted",
-                "comm ratio",
-                "lost",
-            ]
-            .map(String::from),
+            ["onset", "dropped", "detected", "rerouted", "comm ratio", "lost"].map(String::from),
         )?;
         let or_dash = |cell: Option<String>| cell.unwrap_or_else(|| "-".into());
         for (name, fault) in names.zip(&self.faults) {
@@ -93,19 +73,13 @@ impl Report {
 
     fn write_failures(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         const SHOWN: usize = 6;
-        let failures: Vec<_> = self
-            .steps
-            .iter()
-            .filter(|step| step.failed + step.fenced > 0)
-            .collect();
+        let failures: Vec<_> =
+            self.steps.iter().filter(|step| step.failed + step.fenced > 0).collect();
         if !failures.is_empty() {
             writeln!(f)?;
         }
         for step in failures.iter().take(SHOWN) {
-            let cause = step
-                .cause
-                .as_ref()
-                .map_or(String::new(), |cause| format!(": {cause}"));
+            let cause = step.cause.as_ref().map_or(String::new(), |cause| format!(": {cause}"));
             writeln!(
                 f,
                 "step {} failed on {} ranks and fenced {}{cause}",
@@ -113,11 +87,7 @@ impl Report {
             )?;
         }
         if failures.len() > SHOWN {
-            writeln!(
-                f,
-                "and {} more attempts did not succeed",
-                failures.len() - SHOWN
-            )?;
+            writeln!(f, "and {} more attempts did not succeed", failures.len() - SHOWN)?;
         }
         Ok(())
     }

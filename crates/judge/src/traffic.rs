@@ -29,11 +29,7 @@ impl Series {
     fn push(&mut self, at: Time, now: WireStats) {
         let restarted = now.frames < self.latest.frames;
         let before = std::mem::replace(&mut self.latest, now);
-        let before = if restarted {
-            WireStats::default()
-        } else {
-            before
-        };
+        let before = if restarted { WireStats::default() } else { before };
         let grown = |count: fn(&WireStats) -> u64| count(&now).saturating_sub(count(&before));
         let last = self.totals.last().copied().unwrap_or_default();
         self.totals.push(Totals {
@@ -48,9 +44,7 @@ impl Series {
 
     /// The last sample by `at`, and the first from `at` on; the nearest if there is none.
     fn around(&self, at: Time) -> (Totals, Totals) {
-        let (earlier, later) = self
-            .totals
-            .split_at(self.totals.partition_point(|it| it.at <= at));
+        let (earlier, later) = self.totals.split_at(self.totals.partition_point(|it| it.at <= at));
         let before = earlier.last().copied().unwrap_or_default();
         let after = later.first().filter(|_| before.at < at);
         (before, after.copied().unwrap_or(before))
@@ -86,9 +80,7 @@ impl Traffic {
     /// Every link's final totals, up and then down.
     pub fn finals(&self) -> impl Iterator<Item = (Link, [Totals; 2])> {
         let last = |series: &Series| series.around(Time::NEVER).0;
-        self.0
-            .iter()
-            .map(move |(&link, ways)| (link, ways.each_ref().map(last)))
+        self.0.iter().map(move |(&link, ways)| (link, ways.each_ref().map(last)))
     }
 
     fn ways(&self, link: Link) -> impl Iterator<Item = &Series> {
@@ -107,9 +99,7 @@ impl Traffic {
             let (before, after) = way.around(at);
             let grown = u128::from(count(&after) - count(&before)) * (at - before.at).as_nanos();
             count(&before)
-                + grown
-                    .checked_div((after.at - before.at).as_nanos())
-                    .unwrap_or(0) as u64
+                + grown.checked_div((after.at - before.at).as_nanos()).unwrap_or(0) as u64
         };
         let between = |way| estimate(way, until).saturating_sub(estimate(way, from));
         self.ways(link).map(between).sum()
@@ -117,10 +107,7 @@ impl Traffic {
 
     /// A time between the two at which payload was seen to enter `link`.
     pub fn payload_between(&self, link: Link, from: Time, until: Time) -> Option<Time> {
-        let times = self
-            .ways(link)
-            .flat_map(|way| &way.totals)
-            .map(|it| it.last_data_at);
+        let times = self.ways(link).flat_map(|way| &way.totals).map(|it| it.last_data_at);
         times.filter(|&at| from < at && at < until).min()
     }
 }

@@ -17,11 +17,7 @@ fn at(ms: u64) -> Time {
 }
 
 fn problem(step: u64) -> Problem {
-    let id = CallId {
-        step,
-        attempt: 0,
-        index: 0,
-    };
+    let id = CallId { step, attempt: 0, index: 0 };
     Problem {
         seed: 1,
         ranks: RANKS,
@@ -37,10 +33,7 @@ fn right() -> Vec<u8> {
 }
 
 fn failed() -> Outcome {
-    Outcome::Failed {
-        step: 1,
-        cause: "trouble".into(),
-    }
+    Outcome::Failed { step: 1, cause: "trouble".into() }
 }
 
 /// A history in which step 0 took 10 ms, and all ranks called step 1 at 100 ms.
@@ -48,49 +41,20 @@ struct Story(History);
 
 impl Story {
     fn new() -> Self {
-        let mut story = Self(History {
-            ended: at(5000),
-            ..History::default()
-        });
+        let mut story = Self(History { ended: at(5000), ..History::default() });
         let (first, deadline) = (problem(0), Duration::from_millis(DEADLINE_MS));
         let result = first.expected(0..ELEMENTS).unwrap();
         for rank in 0..RANKS {
-            story.note(
-                rank,
-                0,
-                Act::Called {
-                    problem: first,
-                    deadline,
-                },
-            );
-            story.note(
-                rank,
-                10,
-                Act::Returned {
-                    id: first.id,
-                    outcome: Outcome::Ok,
-                },
-            );
+            story.note(rank, 0, Act::Called { problem: first, deadline });
+            story.note(rank, 10, Act::Returned { id: first.id, outcome: Outcome::Ok });
             story.note(rank, 10, Act::after(&first, rank, &Outcome::Ok, &result));
-            story.note(
-                rank,
-                100,
-                Act::Called {
-                    problem: problem(1),
-                    deadline,
-                },
-            );
+            story.note(rank, 100, Act::Called { problem: problem(1), deadline });
         }
         story
     }
 
     fn note(&mut self, rank: Rank, ms: u64, act: Act) {
-        self.0.entries.push(Entry {
-            rank,
-            incarnation: 0,
-            at: at(ms),
-            act,
-        });
+        self.0.entries.push(Entry { rank, incarnation: 0, at: at(ms), act });
     }
 
     fn returns(mut self, ranks: &[Rank], ms: u64, outcome: Outcome, buffer: Option<&[u8]>) -> Self {
@@ -98,19 +62,8 @@ impl Story {
         for &rank in ranks {
             let mut input = vec![0; problem.bytes()];
             problem.fill(rank, &mut input);
-            self.note(
-                rank,
-                ms,
-                Act::after(&problem, rank, &outcome, buffer.unwrap_or(&input)),
-            );
-            self.note(
-                rank,
-                ms,
-                Act::Returned {
-                    id: problem.id,
-                    outcome: outcome.clone(),
-                },
-            );
+            self.note(rank, ms, Act::after(&problem, rank, &outcome, buffer.unwrap_or(&input)));
+            self.note(rank, ms, Act::Returned { id: problem.id, outcome: outcome.clone() });
         }
         self
     }
@@ -124,11 +77,7 @@ impl Story {
     }
 
     fn with(mut self, harm: Harm, from_ms: u64, until_ms: u64) -> Self {
-        self.0.disturbances.push(Disturbance {
-            from: at(from_ms),
-            until: at(until_ms),
-            harm,
-        });
+        self.0.disturbances.push(Disturbance { from: at(from_ms), until: at(until_ms), harm });
         self
     }
 
@@ -145,10 +94,7 @@ impl Story {
     fn breaks(&self, phrase: &str) {
         let findings = self.findings();
         let mut violations = findings.inexact.iter().chain(&findings.disagreed);
-        assert!(
-            violations.any(|it| it.what.contains(phrase)),
-            "{findings:?}"
-        );
+        assert!(violations.any(|it| it.what.contains(phrase)), "{findings:?}");
     }
 }
 
@@ -158,36 +104,22 @@ fn rank_2_dies() -> Story {
 
 #[test]
 fn a_good_history_holds_and_survives_its_file() {
-    let story = Story::new()
-        .ok(&[0, 1, 2], 110)
-        .with(Harm::StoreOut, 50, 60);
+    let story = Story::new().ok(&[0, 1, 2], 110).with(Harm::StoreOut, 50, 60);
     story.holds();
     assert_eq!(story.findings().elements_checked, 2 * 3 * ELEMENTS as u64);
     let (mut file, mut read) = (Vec::new(), History::default());
     story.0.write(&mut file).unwrap();
     read.read(&file[..]).unwrap();
     assert_eq!(read, story.0);
-    assert!(
-        read.read(&b"{}"[..])
-            .unwrap_err()
-            .to_string()
-            .starts_with("line 1")
-    );
+    assert!(read.read(&b"{}"[..]).unwrap_err().to_string().starts_with("line 1"));
 }
 
 #[test]
 fn a_file_that_names_an_impossible_call_is_refused() {
-    let problem = Problem {
-        elements: usize::MAX,
-        ..problem(0)
-    };
+    let problem = Problem { elements: usize::MAX, ..problem(0) };
     let (deadline, mut file) = (Duration::ZERO, Vec::new());
-    let entry = Entry {
-        rank: 0,
-        incarnation: 0,
-        at: at(0),
-        act: Act::Called { problem, deadline },
-    };
+    let entry =
+        Entry { rank: 0, incarnation: 0, at: at(0), act: Act::Called { problem, deadline } };
     graywire_judge::Line::Entry(entry).write(&mut file).unwrap();
     assert!(History::default().read(&file[..]).is_err());
 }
@@ -196,17 +128,13 @@ fn a_file_that_names_an_impossible_call_is_refused() {
 fn a_wrong_element_is_found_in_any_slice_on_any_rank() {
     let mut wrong = right();
     wrong[4 * 2500] ^= 1;
-    Story::new()
-        .returns(&[0, 1, 2], 110, Outcome::Ok, Some(&wrong))
-        .breaks("rank 2 found 1 wrong");
+    Story::new().returns(&[0, 1, 2], 110, Outcome::Ok, Some(&wrong)).breaks("rank 2 found 1 wrong");
     Story::new()
         .ok(&[0, 2], 110)
         .returns(&[1], 110, Outcome::Ok, Some(&wrong))
         .breaks("different bits");
     rank_2_dies().ok(&[0, 1], 110).holds();
-    rank_2_dies()
-        .returns(&[0, 1], 110, Outcome::Ok, Some(&wrong))
-        .breaks("did not check");
+    rank_2_dies().returns(&[0, 1], 110, Outcome::Ok, Some(&wrong)).breaks("did not check");
 }
 
 #[test]
@@ -216,17 +144,9 @@ fn a_failure_is_everyones_names_its_step_and_spares_the_input() {
         .ok(&[0], 110)
         .errs(&[1], 120, failed())
         .breaks("OK on rank 0 but failed on rank 1");
-    let other = Outcome::Failed {
-        step: 2,
-        cause: String::new(),
-    };
-    rank_2_dies()
-        .errs(&[0], 120, failed())
-        .errs(&[1], 120, other)
-        .breaks("named step 2");
-    rank_2_dies()
-        .returns(&[0, 1], 120, failed(), Some(&right()))
-        .breaks("input changed");
+    let other = Outcome::Failed { step: 2, cause: String::new() };
+    rank_2_dies().errs(&[0], 120, failed()).errs(&[1], 120, other).breaks("named step 2");
+    rank_2_dies().returns(&[0, 1], 120, failed(), Some(&right())).breaks("input changed");
 }
 
 #[test]
@@ -235,27 +155,17 @@ fn only_a_pause_excuses_a_late_return() {
     late(1100).holds();
     late(1101).breaks("with a deadline");
     late(1500).with(Harm::Paused(vec![2]), 105, 1500).holds();
-    late(1501)
-        .with(Harm::Paused(vec![2]), 105, 1500)
-        .breaks("with a deadline");
-    late(1500)
-        .with(Harm::Paused(vec![1]), 105, 1500)
-        .breaks("with a deadline");
+    late(1501).with(Harm::Paused(vec![2]), 105, 1500).breaks("with a deadline");
+    late(1500).with(Harm::Paused(vec![1]), 105, 1500).breaks("with a deadline");
     Story::new().ok(&[0, 1], 110).breaks("never returned");
 }
 
 #[test]
 fn only_a_rank_that_lost_touch_may_be_fenced() {
-    let fenced = || {
-        Story::new()
-            .ok(&[0, 1], 110)
-            .errs(&[2], 1090, Outcome::Fenced { step: 1 })
-    };
+    let fenced = || Story::new().ok(&[0, 1], 110).errs(&[2], 1090, Outcome::Fenced { step: 1 });
     fenced().with(Harm::CutOff(vec![2]), 105, 2000).holds();
     fenced().with(Harm::StoreOut, 105, 2000).holds();
-    fenced()
-        .with(Harm::CutOff(vec![1]), 105, 2000)
-        .breaks("was fenced");
+    fenced().with(Harm::CutOff(vec![1]), 105, 2000).breaks("was fenced");
     fenced().with(Harm::Network, 105, 2000).breaks("was fenced");
 }
 
@@ -264,9 +174,7 @@ fn a_failure_needs_a_cause() {
     let fails = |ms| Story::new().errs(&[0, 1, 2], ms, failed());
     fails(1000).breaks("explains");
     fails(1000).with(Harm::StoreOut, 0, 2000).breaks("explains");
-    fails(1000)
-        .with(Harm::Paused(vec![1]), 105, 500)
-        .breaks("explains");
+    fails(1000).with(Harm::Paused(vec![1]), 105, 500).breaks("explains");
     fails(1000).with(Harm::Paused(vec![1]), 105, 990).holds();
     fails(1000).with(Harm::Network, 105, 990).holds();
     fails(300).with(Harm::Network, 105, 990).breaks("explains");
@@ -276,9 +184,6 @@ fn a_failure_needs_a_cause() {
 fn nobody_may_finish_before_all_have_begun() {
     let mut story = Story::new().ok(&[0, 1], 110);
     assert_eq!(overtakings(&story.0), []);
-    story
-        .0
-        .entries
-        .retain(|entry| (entry.rank, entry.at) != (2, at(100)));
+    story.0.entries.retain(|entry| (entry.rank, entry.at) != (2, at(100)));
     assert_eq!(overtakings(&story.0).len(), 1);
 }

@@ -25,20 +25,13 @@ fn scenario(event: &str) -> Scenario {
 
 /// Steps of 200 ms compute and 100 ms communication, or `slowed_ms` from step 3 on.
 fn recording(scenario: &Scenario, slowed_ms: u64) -> Recording {
-    let mut recording = Recording {
-        switch_bytes_max: 32_768,
-        machine_kept_up: true,
-        ..Recording::default()
-    };
+    let mut recording =
+        Recording { switch_bytes_max: 32_768, machine_kept_up: true, ..Recording::default() };
     let (tensor, deadline) = (scenario.job.buckets[0], scenario.job.deadline);
     for step in 0..10 {
         let called = recording.ended + Duration::from_millis(200);
         recording.ended = called + Duration::from_millis(if step < 3 { 100 } else { slowed_ms });
-        let id = CallId {
-            step,
-            attempt: 0,
-            index: 0,
-        };
+        let id = CallId { step, attempt: 0, index: 0 };
         let problem = Problem {
             seed: 1,
             ranks: 32,
@@ -51,24 +44,10 @@ fn recording(scenario: &Scenario, slowed_ms: u64) -> Recording {
         for rank in 0..32 {
             let acts = [
                 (called, Act::Called { problem, deadline }),
-                (
-                    recording.ended,
-                    Act::after(&problem, rank, &outcome, &result),
-                ),
-                (
-                    recording.ended,
-                    Act::Returned {
-                        id,
-                        outcome: Outcome::Ok,
-                    },
-                ),
+                (recording.ended, Act::after(&problem, rank, &outcome, &result)),
+                (recording.ended, Act::Returned { id, outcome: Outcome::Ok }),
             ];
-            recording.entries.extend(acts.map(|(at, act)| Entry {
-                rank,
-                incarnation: 0,
-                at,
-                act,
-            }));
+            recording.entries.extend(acts.map(|(at, act)| Entry { rank, incarnation: 0, at, act }));
         }
     }
     recording
@@ -84,11 +63,7 @@ fn judge(
 ) -> Report {
     let scenario = scenario(event);
     let mut run = recording(&scenario, slowed_ms);
-    run.changes.push(Change {
-        event: 0,
-        on: true,
-        at: at(ONSET_MS),
-    });
+    run.changes.push(Change { event: 0, on: true, at: at(ONSET_MS) });
     run.observations.extend((0..32).map(|rank| Observation {
         rank,
         at: at(ONSET_MS + first_ms + u64::from(rank)),
@@ -102,21 +77,12 @@ fn judge(
 fn a_fault_is_timed_and_priced_by_the_definitions() {
     let report = judge(GRAY, 110, LINK, 20, |_| {});
     assert!(report.held() && report.finished, "{report}");
-    assert_eq!(
-        (report.twin.comm_ms_p50, report.twin.step_ms_p50),
-        (100.0, 300.0)
-    );
+    assert_eq!((report.twin.comm_ms_p50, report.twin.step_ms_p50), (100.0, 300.0));
     let fault = &report.faults[0];
-    assert_eq!(
-        (fault.detected_ms, fault.rerouted_ms),
-        (Some(20.0), Some(51.0))
-    );
+    assert_eq!((fault.detected_ms, fault.rerouted_ms), (Some(20.0), Some(51.0)));
     assert!((fault.settled_comm_ratio.unwrap() - 1.1).abs() < 1e-9);
     assert_eq!(fault.seconds_lost, 0.07);
-    assert_eq!(
-        (&report.reroutes[0].link[..], report.reroutes[0].at_ms),
-        ("s1.n2", 1070.0)
-    );
+    assert_eq!((&report.reroutes[0].link[..], report.reroutes[0].at_ms), ("s1.n2", 1070.0));
 }
 
 #[test]
@@ -124,26 +90,16 @@ fn the_third_promise_breaks_in_four_ways() {
     let leak = |run: &mut Recording| {
         let mut ports = vec![PortStats::default(); 6];
         ports[1].outbound.last_data_at = at(2000);
-        run.samples.push(Sample {
-            at: at(2500),
-            switch: SwitchId::Leaf(2),
-            ports,
-        });
+        run.samples.push(Sample { at: at(2500), switch: SwitchId::Leaf(2), ports });
     };
     let reports = [
         (judge(GRAY, 110, LINK, 170, |_| {}), "took 201 ms"),
         (judge(GRAY, 116, LINK, 20, |_| {}), "cost 1.160x"),
-        (
-            judge(GRAY, 110, LINK, 20, |run| drop(run.observations.pop())),
-            "never",
-        ),
+        (judge(GRAY, 110, LINK, 20, |run| drop(run.observations.pop())), "never"),
         (judge(GRAY, 110, LINK, 20, leak), "payload still entered"),
     ];
     for (report, why) in reports {
-        assert!(
-            !report.promises.rerouted && report.evidence.rerouted.contains(why),
-            "{report}"
-        );
+        assert!(!report.promises.rerouted && report.evidence.rerouted.contains(why), "{report}");
     }
 }
 
@@ -156,20 +112,15 @@ fn it_asks_nothing_below_half_a_percent_or_beyond_physics() {
         let first = run.observations.clone();
         for link in 11..14 {
             let event = Event::Excluded { link };
-            run.observations.extend(first.iter().map(|it| Observation {
-                event: event.clone(),
-                ..*it
-            }));
+            run.observations
+                .extend(first.iter().map(|it| Observation { event: event.clone(), ..*it }));
         }
     };
     let report = judge(&half, 170, LINK, 20, exclude_all);
     // The weak server's integers have no wide partial sums: it sends one buffer on half its links,
     // where the twin sends 1.5 on all.
     let bound = report.faults[0].bound_comm_ratio.unwrap();
-    assert!(
-        report.held() && (bound - 4.0 / 3.0).abs() < 0.001,
-        "{report}"
-    );
+    assert!(report.held() && (bound - 4.0 / 3.0).abs() < 0.001, "{report}");
     // Half the links excuse twice the time and P3's margin, and no more.
     let report = judge(&half, 240, LINK, 20, exclude_all);
     assert!(!report.promises.rerouted, "{report}");
@@ -180,23 +131,13 @@ fn a_reroute_is_false_unless_its_link_or_leaf_is_sick() {
     let false_reroutes = |event: &str, link| judge(event, 100, link, 20, |_| {}).false_reroutes;
     assert_eq!(false_reroutes(GRAY, LINK + 1), 1);
     assert_eq!(false_reroutes(&GRAY.replace("0.005", "1e-5"), LINK), 1);
-    assert_eq!(
-        false_reroutes("target = \"s1.n2\"\nkind = \"incast\"", LINK),
-        1
-    );
+    assert_eq!(false_reroutes("target = \"s1.n2\"\nkind = \"incast\"", LINK), 1);
     assert_eq!(false_reroutes(&GRAY.replace("s1.n2", "spine0"), LINK), 1);
     assert_eq!(false_reroutes(&GRAY.replace("s1.n2", "leaf2"), LINK), 0);
-    assert_eq!(
-        false_reroutes("target = \"s1\"\nkind = \"partition\"", LINK),
-        0
-    );
+    assert_eq!(false_reroutes("target = \"s1\"\nkind = \"partition\"", LINK), 0);
 }
 
 #[test]
 fn a_switch_one_byte_too_large_breaks_the_fifth() {
-    assert!(
-        !judge(GRAY, 100, LINK, 20, |run| run.switch_bytes_max += 1)
-            .promises
-            .bounded
-    );
+    assert!(!judge(GRAY, 100, LINK, 20, |run| run.switch_bytes_max += 1).promises.bounded);
 }

@@ -42,21 +42,12 @@ pub struct Position {
 impl Position {
     /// Before all else in `epoch`.
     pub fn joined(epoch: u32) -> Self {
-        Self {
-            turn: Turn { epoch, step: 0 },
-            gate: Gate::Joined,
-        }
+        Self { turn: Turn { epoch, step: 0 }, gate: Gate::Joined }
     }
 
     /// After all else in `epoch`: the rank has had an error, and holds up nothing that is left of it.
     pub fn left(epoch: u32) -> Self {
-        Self {
-            turn: Turn {
-                epoch,
-                step: u32::MAX,
-            },
-            gate: Gate::Joined,
-        }
+        Self { turn: Turn { epoch, step: u32::MAX }, gate: Gate::Joined }
     }
 
     pub fn has_left(self) -> bool {
@@ -74,10 +65,7 @@ pub struct Barrier {
 
 impl Barrier {
     pub fn new(ranks: u32) -> Self {
-        Self {
-            positions: vec![Some(Position::joined(0)); ranks as usize],
-            opened: None,
-        }
+        Self { positions: vec![Some(Position::joined(0)); ranks as usize], opened: None }
     }
 
     pub fn arrive(&mut self, rank: Rank, position: Position) {
@@ -97,16 +85,12 @@ impl Barrier {
     /// The first closed gate that a rank stands at, if every rank that is behind it is `excused`,
     /// which is given the rank, its turn and the gate's.
     pub fn due(&self, excused: impl Fn(Rank, Turn, Turn) -> bool) -> Option<Position> {
-        let present = (0..)
-            .zip(&self.positions)
-            .filter_map(|(rank, at)| Some((rank, (*at)?)));
+        let present = (0..).zip(&self.positions).filter_map(|(rank, at)| Some((rank, (*at)?)));
         let next = (present.clone().map(|(_, at)| at))
             .filter(|&at| at.gate != Gate::Joined && Some(at) > self.opened)
             .min()?;
         let mut behind = present.filter(|&(_, at)| at < next);
-        behind
-            .all(|(rank, at)| excused(rank, at.turn, next.turn))
-            .then_some(next)
+        behind.all(|(rank, at)| excused(rank, at.turn, next.turn)).then_some(next)
     }
 
     pub fn open(&mut self, position: Position) {
@@ -129,10 +113,7 @@ mod tests {
     use super::*;
 
     fn quiet(epoch: u32, step: u32) -> Position {
-        Position {
-            turn: Turn { epoch, step },
-            gate: Gate::Quiet,
-        }
+        Position { turn: Turn { epoch, step }, gate: Gate::Quiet }
     }
 
     #[test]

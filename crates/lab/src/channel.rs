@@ -63,13 +63,7 @@ where
     if ours == theirs {
         return Err(invalid("the peer echoed our nonce"));
     }
-    let seal = |nonces| {
-        Some(Seal {
-            key,
-            nonces,
-            messages: 0,
-        })
-    };
+    let seal = |nonces| Some(Seal { key, nonces, messages: 0 });
     let (mut reader, mut writer) = (Reader::new(stream.try_clone()?), Writer::new(stream));
     (reader.seal, writer.seal) = (seal([theirs, ours]), seal([ours, theirs]));
     Ok((reader, writer))
@@ -78,11 +72,7 @@ where
 impl<T: Serialize> Writer<T> {
     /// For a stream that the kernel already keeps private.
     pub fn new(stream: impl Write + Send + 'static) -> Self {
-        Self {
-            stream: Box::new(stream),
-            seal: None,
-            message: PhantomData,
-        }
+        Self { stream: Box::new(stream), seal: None, message: PhantomData }
     }
 
     pub fn send(&mut self, message: T) -> io::Result<()> {
@@ -122,20 +112,12 @@ impl<T: Serialize> Writer<T> {
 impl<T: DeserializeOwned> Reader<T> {
     /// For a stream that the kernel already keeps private.
     pub fn new(stream: impl Read + Send + 'static) -> Self {
-        Self {
-            stream: BufReader::new(Box::new(stream)),
-            seal: None,
-            message: PhantomData,
-        }
+        Self { stream: BufReader::new(Box::new(stream)), seal: None, message: PhantomData }
     }
 
     pub fn receive(&mut self) -> io::Result<T> {
         let is_stranger = self.seal.as_ref().is_some_and(|seal| seal.messages == 0);
-        let limit = if is_stranger {
-            MAX_GREETING_BYTES
-        } else {
-            MAX_MESSAGE_BYTES
-        };
+        let limit = if is_stranger { MAX_GREETING_BYTES } else { MAX_MESSAGE_BYTES };
         let length = u32::from_le_bytes(self.read_array()?) as usize;
         if length > limit {
             return Err(invalid("a message is too long"));
@@ -183,10 +165,7 @@ mod tests {
         let far = listener.accept()?.0;
         let sender = std::thread::spawn(move || {
             let (_, mut writer) = secure::<(), &str>(&near, sender_key)?;
-            writer
-                .seal
-                .iter_mut()
-                .for_each(|seal| seal.messages += skip);
+            writer.seal.iter_mut().for_each(|seal| seal.messages += skip);
             writer.send("hello")
         });
         let (mut reader, _) = secure::<String, ()>(&far, Key([1; 16]))?;

@@ -32,10 +32,7 @@ impl Round {
     /// Every way in which it went wrong. Since all its faults end, the job must also finish.
     pub fn violations(&self) -> Vec<String> {
         let broken = self.findings.inexact.iter().chain(&self.findings.disagreed);
-        broken
-            .map(ToString::to_string)
-            .chain(self.run.failure.clone())
-            .collect()
+        broken.map(ToString::to_string).chain(self.run.failure.clone()).collect()
     }
 }
 
@@ -49,9 +46,7 @@ pub fn round(setup: Setup, seed: u64) -> Result<Round, Error> {
     let run = run?;
     let begun = run.recording.changes.iter().filter(|change| change.on);
     Ok(Round {
-        strikes: begun
-            .filter(|change| run.scenario.events[change.event].is_fault())
-            .count(),
+        strikes: begun.filter(|change| run.scenario.events[change.event].is_fault()).count(),
         findings: check(&run.recording.history(&run.scenario), run.recording.slack),
         run,
     })

@@ -56,11 +56,7 @@ impl Endpoint {
         let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(name)?)?;
         let endpoint = Self(listener.try_clone()?);
         std::thread::spawn(move || {
-            for stream in listener
-                .incoming()
-                .map_while(Result::ok)
-                .filter(is_same_user)
-            {
+            for stream in listener.incoming().map_while(Result::ok).filter(is_same_user) {
                 let handle = handle.clone();
                 std::thread::spawn(move || answer(stream, handle));
             }
@@ -121,13 +117,9 @@ fn choose(wanted: Option<&str>) -> Result<String, Error> {
             "found no such fabric; start one with `graywire run` or `graywire launch`".into(),
         )),
         several => {
-            let listed = several
-                .iter()
-                .map(|(job, pid)| format!("{job} (process {pid})"));
+            let listed = several.iter().map(|(job, pid)| format!("{job} (process {pid})"));
             let listed = listed.collect::<Vec<_>>().join(", ");
-            Err(Error::Input(format!(
-                "several fabrics are running; pick one with --job: {listed}"
-            )))
+            Err(Error::Input(format!("several fabrics are running; pick one with --job: {listed}")))
         }
     }
 }

@@ -76,13 +76,7 @@ pub struct Setup {
 impl Setup {
     /// For the scenario's training loop, on this machine alone.
     pub fn new(program: Program) -> Self {
-        Self {
-            program,
-            launch: None,
-            cluster: None,
-            store: None,
-            datagram_bytes: None,
-        }
+        Self { program, launch: None, cluster: None, store: None, datagram_bytes: None }
     }
 }
 
@@ -135,11 +129,7 @@ pub struct Run {
 
 /// What a scenario must fit in to run on `machines` like this one.
 pub fn limits(machines: u32) -> Limits {
-    Limits {
-        ports: SWITCH_PORTS,
-        memory_bytes: os::memory_bytes(),
-        machines,
-    }
+    Limits { ports: SWITCH_PORTS, memory_bytes: os::memory_bytes(), machines }
 }
 
 /// The coordinator, with this machine's agent.
@@ -193,13 +183,7 @@ impl Lab {
         scenario: &Scenario,
         show: &mut dyn FnMut(Progress),
     ) -> Result<Run, Error> {
-        coordinator::run(
-            &mut self.roster,
-            &scenario.twin(),
-            self.is_launch,
-            true,
-            show,
-        )
+        coordinator::run(&mut self.roster, &scenario.twin(), self.is_launch, true, show)
     }
 
     /// Gives every machine the outcome, and lets them go.
@@ -214,9 +198,7 @@ impl Cluster {
     fn placement(&self, scenario: &Scenario) -> Result<Placement, Error> {
         if self.machine as usize >= self.machines.len() {
             let (machine, count) = (self.machine, self.machines.len());
-            return Err(Error::Input(format!(
-                "--machine: {machine} is not below {count}"
-            )));
+            return Err(Error::Input(format!("--machine: {machine} is not below {count}")));
         }
         Placement::across(scenario.fabric.topology, &self.machines, self.port)
     }

@@ -70,15 +70,7 @@ pub fn path_mtu(peer: SocketAddr) -> Option<usize> {
 /// The machine's memory, or this process's share of it if its control group has less.
 pub fn memory_bytes() -> u64 {
     let read = |path| std::fs::read_to_string(path).unwrap_or_default();
-    let total_kib = read("/proc/meminfo")
-        .split_whitespace()
-        .nth(1)
-        .and_then(|n| n.parse().ok());
-    let allowed = read("/sys/fs/cgroup/memory.max")
-        .trim()
-        .parse()
-        .unwrap_or(u64::MAX);
-    total_kib
-        .map_or(u64::MAX, |kib: u64| kib << 10)
-        .min(allowed)
+    let total_kib = read("/proc/meminfo").split_whitespace().nth(1).and_then(|n| n.parse().ok());
+    let allowed = read("/sys/fs/cgroup/memory.max").trim().parse().unwrap_or(u64::MAX);
+    total_kib.map_or(u64::MAX, |kib: u64| kib << 10).min(allowed)
 }

@@ -46,15 +46,9 @@ impl Placement {
         };
         let ports = ports_needed(&topology);
         if u16::try_from(u32::from(base) + ports).is_err() {
-            return Err(Error::Input(format!(
-                "--port: {ports} ports from {base} do not fit"
-            )));
+            return Err(Error::Input(format!("--port: {ports} ports from {base} do not fit")));
         }
-        Ok(Self {
-            topology,
-            hosts: names.iter().map(resolve).collect::<Result<_, _>>()?,
-            base,
-        })
+        Ok(Self { topology, hosts: names.iter().map(resolve).collect::<Result<_, _>>()?, base })
     }
 
     /// On loopback, at ports that nobody else has. The listeners are the claim to them, one for
@@ -74,14 +68,9 @@ impl Placement {
                 1..FIRST_UDP_PORT => TcpListener::bind(here(port)).is_ok(),
                 _ => UdpSocket::bind(here(port)).is_ok(),
             };
-            let placement = Self {
-                topology,
-                hosts: vec![Ipv4Addr::LOCALHOST.into()],
-                base: base as u16,
-            };
-            (base..base + ports)
-                .all(is_free)
-                .then_some((placement, claims))
+            let placement =
+                Self { topology, hosts: vec![Ipv4Addr::LOCALHOST.into()], base: base as u16 };
+            (base..base + ports).all(is_free).then_some((placement, claims))
         };
         let full = || Error::Input(format!("this machine has no {ports} free ports in a row"));
         (0..blocks).find_map(claim).ok_or_else(full)
@@ -123,9 +112,7 @@ impl Placement {
     /// All that is lost with a machine.
     pub fn targets_on(&self, machine: u32) -> Vec<Target> {
         let switches = self.switches_on(machine).map(Target::Switch);
-        switches
-            .chain(self.servers_on(machine).map(Target::Server))
-            .collect()
+        switches.chain(self.servers_on(machine).map(Target::Server)).collect()
     }
 
     fn machine_of_server(&self, server: u32) -> u32 {
@@ -212,9 +199,7 @@ impl Placement {
         for address in switches.chain(self.ranks_on(machine).map(|rank| self.rank(rank))) {
             while let Err(error) = UdpSocket::bind(self.listening(address)) {
                 if Instant::now() > until {
-                    return Err(Error::Broken(format!(
-                        "cannot listen on {address}: {error}"
-                    )));
+                    return Err(Error::Broken(format!("cannot listen on {address}: {error}")));
                 }
                 std::thread::sleep(Duration::from_millis(10));
             }
@@ -238,20 +223,14 @@ fn ports_needed(topology: &Topology) -> u32 {
 mod tests {
     use super::*;
 
-    const FULL_SIZE: Topology = Topology {
-        servers: 512,
-        nics: 8,
-        wiring: Wiring::Rail,
-        servers_per_leaf: 32,
-        spines: 32,
-    };
+    const FULL_SIZE: Topology =
+        Topology { servers: 512, nics: 8, wiring: Wiring::Rail, servers_per_leaf: 32, spines: 32 };
 
     #[test]
     fn everything_has_one_machine_and_a_low_port() {
         for machines in [1, 3, 64, 133, 1000] {
-            let names: Vec<_> = (0..machines)
-                .map(|n| format!("10.0.{}.{}", n / 256, n % 256))
-                .collect();
+            let names: Vec<_> =
+                (0..machines).map(|n| format!("10.0.{}.{}", n / 256, n % 256)).collect();
             let placement = Placement::across(FULL_SIZE, &names, 10_000).unwrap();
             let mut next = 0;
             for machine in 0..machines {

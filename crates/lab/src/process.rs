@@ -27,10 +27,7 @@ impl Program {
 
     pub(crate) fn command(&self) -> Command {
         let mut command = Command::new(self.0.first().cloned().unwrap_or_default());
-        command
-            .args(self.0.iter().skip(1))
-            .stdin(Stdio::null())
-            .process_group(0);
+        command.args(self.0.iter().skip(1)).stdin(Stdio::null()).process_group(0);
         command
     }
 
@@ -54,10 +51,7 @@ impl Group {
         let program = command.get_program().to_owned();
         let named =
             |error: io::Error| io::Error::new(error.kind(), format!("{program:?}: {error}"));
-        Ok(Self {
-            child: command.spawn().map_err(named)?,
-            is_paused: false,
-        })
+        Ok(Self { child: command.spawn().map_err(named)?, is_paused: false })
     }
 
     pub fn id(&self) -> Pid {
@@ -71,11 +65,7 @@ impl Group {
 
     pub fn set_paused(&mut self, paused: bool) {
         if std::mem::replace(&mut self.is_paused, paused) != paused {
-            self.signal(if paused {
-                Signal::SIGSTOP
-            } else {
-                Signal::SIGCONT
-            });
+            self.signal(if paused { Signal::SIGSTOP } else { Signal::SIGCONT });
         }
     }
 
@@ -106,11 +96,7 @@ pub struct Reaper(Child);
 
 impl Reaper {
     pub fn spawn(program: &Program) -> io::Result<Self> {
-        program
-            .internal("reaper")
-            .stdin(Stdio::piped())
-            .spawn()
-            .map(Self)
+        program.internal("reaper").stdin(Stdio::piped()).spawn().map(Self)
     }
 
     /// Puts a group on the reaper's list, or takes it off if it is there.

@@ -36,10 +36,7 @@ impl Hello {
         );
         Self {
             machine: cluster.map_or(0, |cluster| cluster.machine),
-            digest: key.tag(
-                "lab setup",
-                &[&postcard::to_stdvec(&common).unwrap_or_default()],
-            ),
+            digest: key.tag("lab setup", &[&postcard::to_stdvec(&common).unwrap_or_default()]),
         }
     }
 }

@@ -17,10 +17,7 @@ use rig::{MBIT, loss_by_size, loss_in_runs, ms, pair, time_to_verdict};
 const LIMIT_MS: u64 = 3000;
 
 fn main() {
-    let seeds = std::env::args()
-        .nth(1)
-        .and_then(|it| it.parse().ok())
-        .unwrap_or(200);
+    let seeds = std::env::args().nth(1).and_then(|it| it.parse().ok()).unwrap_or(200);
     let large = |rate| loss_by_size(rate, 1000, u32::MAX);
     let faults = [
         (400, "0.5%", Effect::loss(0.005)),
@@ -50,10 +47,7 @@ fn main() {
                 continue;
             }
             let time = |(seed, direction)| {
-                let config = Config {
-                    nic_rate: Rate(mbit * MBIT),
-                    ..pair(seed)
-                };
+                let config = Config { nic_rate: Rate(mbit * MBIT), ..pair(seed) };
                 let found = time_to_verdict(config, load, direction, effect, ms(LIMIT_MS));
                 found.map_or(u64::MAX, |(took, _)| took.as_millis() as u64)
             };

@@ -23,34 +23,20 @@ pub(crate) struct Filler<M: Memory> {
 impl<M: Memory> Filler<M> {
     pub(crate) fn new(memory: &mut M, frame_bytes: usize) -> Self {
         let nobody = MAX_RANKS - 1;
-        let mut filler = Self {
-            full: memory.slice(STUB_BYTES + frame_bytes, |_| 0),
-            stub: [0; STUB_BYTES],
-        };
-        frame::seal(
-            &mut filler.full,
-            Kind::Background,
-            nobody,
-            nobody,
-            frame_bytes,
-        );
+        let mut filler =
+            Self { full: memory.slice(STUB_BYTES + frame_bytes, |_| 0), stub: [0; STUB_BYTES] };
+        frame::seal(&mut filler.full, Kind::Background, nobody, nobody, frame_bytes);
         frame::seal(&mut filler.stub, Kind::Background, nobody, nobody, 0);
         filler
     }
 
     pub(crate) fn is_stub(&self, frame: &[u8]) -> bool {
-        frame
-            .try_into()
-            .is_ok_and(|it: [u8; STUB_BYTES]| it == self.stub)
+        frame.try_into().is_ok_and(|it: [u8; STUB_BYTES]| it == self.stub)
     }
 
     /// What `frame` stands for.
     pub(crate) fn expand<'a>(&'a self, frame: &'a [u8]) -> &'a [u8] {
-        if self.is_stub(frame) {
-            &self.full
-        } else {
-            frame
-        }
+        if self.is_stub(frame) { &self.full } else { frame }
     }
 }
 
@@ -73,29 +59,19 @@ pub(crate) struct Source {
 impl Source {
     pub(crate) fn new(now: Time, effect: &Effect, times: FrameTimes, dice: &mut Dice) -> Self {
         let next_at = match *effect {
-            Effect::Incast {
-                senders, frames, ..
-            } if senders > 0 && frames > 0 => now,
+            Effect::Incast { senders, frames, .. } if senders > 0 && frames > 0 => now,
             Effect::Cross { load, burst_time } if load > 0.0 => {
                 now + lull(load, burst_time.max(times.on_link), dice)
             }
             _ => Time::NEVER,
         };
-        Self {
-            next_at,
-            sent: 0,
-            volley_at: now,
-        }
+        Self { next_at, sent: 0, volley_at: now }
     }
 
     /// Moves on from the frame at `next_at` to the one after it.
     pub(crate) fn step(&mut self, effect: &Effect, times: FrameTimes, dice: &mut Dice) {
         match *effect {
-            Effect::Incast {
-                senders,
-                frames,
-                every,
-            } => {
+            Effect::Incast { senders, frames, every } => {
                 self.sent += 1;
                 if self.sent.is_multiple_of(senders.into()) {
                     self.next_at = self.next_at + times.on_nic;

@@ -58,15 +58,11 @@ impl SwitchId {
         match self {
             Self::Leaf(leaf) => match port.checked_sub(topology.host_ports(leaf)) {
                 None => Neighbour::Host(topology.rank_at(leaf, port)),
-                Some(spine) => Neighbour::Switch {
-                    id: Self::Spine(spine),
-                    port: leaf,
-                },
+                Some(spine) => Neighbour::Switch { id: Self::Spine(spine), port: leaf },
             },
-            Self::Spine(spine) => Neighbour::Switch {
-                id: Self::Leaf(port),
-                port: topology.host_ports(port) + spine,
-            },
+            Self::Spine(spine) => {
+                Neighbour::Switch { id: Self::Leaf(port), port: topology.host_ports(port) + spine }
+            }
         }
     }
 }

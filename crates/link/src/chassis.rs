@@ -229,10 +229,8 @@ impl<M: Memory> Chassis<M> {
 
     /// What has happened on `port`.
     pub fn stats(&self, port: u32) -> PortStats {
-        let stats = |it: &Port| PortStats {
-            inbound: it.inbound.stats,
-            outbound: it.outbound.stats,
-        };
+        let stats =
+            |it: &Port| PortStats { inbound: it.inbound.stats, outbound: it.outbound.stats };
         self.ports.get(port as usize).map(stats).unwrap_or_default()
     }
 
@@ -292,8 +290,7 @@ impl<M: Memory> Chassis<M> {
         {
             it.inbound.push(&mut self.pool, at, slot);
         }
-        self.inputs
-            .set(port, self.ports[port as usize].next_input());
+        self.inputs.set(port, self.ports[port as usize].next_input());
     }
 
     fn ingress(&mut self, port: u32, slot: Slot) {
@@ -336,10 +333,7 @@ impl<M: Memory> Chassis<M> {
         let Some(slot) = self.pool.store(&self.filler.stub, self.filler.full.len()) else {
             return;
         };
-        if self
-            .switch
-            .egress(self.clock, port, &mut self.filler.full, queued)
-        {
+        if self.switch.egress(self.clock, port, &mut self.filler.full, queued) {
             return self.transmit(port, slot);
         }
         wire.stats.queue_drops += u64::from(queued >= self.config.queue_frames);
@@ -359,11 +353,7 @@ impl<M: Memory> Chassis<M> {
         self.timers_not_before = self.clock + TIMER_GRAIN;
         // The switch counts its own frames as it makes them, so it is asked only if there is room.
         while self.pool.has_room()
-            && let Some(Emitted {
-                port,
-                length,
-                crossbar,
-            }) = self.poll_switch()
+            && let Some(Emitted { port, length, crossbar }) = self.poll_switch()
             && let Some(slot) = self.pool.store(&self.scratch[..length], length)
         {
             if crossbar {

@@ -106,10 +106,7 @@ impl fmt::Display for Misfit {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Ports { id, wanted, most } => {
-                write!(
-                    f,
-                    "{id} needs {wanted} ports, and a switch has at most {most}"
-                )
+                write!(f, "{id} needs {wanted} ports, and a switch has at most {most}")
             }
             Self::FrameBytes { most } => write!(f, "frame_bytes can be at most {most}"),
             Self::Memory { id, wanted_bytes } => write!(
@@ -132,9 +129,7 @@ impl Config {
             return Err(self.too_many_ports());
         }
         if self.frame_bytes > MAX_FRAME_BYTES {
-            return Err(Misfit::FrameBytes {
-                most: MAX_FRAME_BYTES,
-            });
+            return Err(Misfit::FrameBytes { most: MAX_FRAME_BYTES });
         }
         let (id, wanted_bytes) = (self.id, self.buffer_bytes(Duration::ZERO));
         if wanted_bytes > MAX_BUFFER_BYTES {
@@ -194,11 +189,7 @@ impl Config {
     }
 
     pub(crate) fn too_many_ports(&self) -> Misfit {
-        Misfit::Ports {
-            id: self.id,
-            wanted: self.ports(),
-            most: MAX_PORTS as u32,
-        }
+        Misfit::Ports { id: self.id, wanted: self.ports(), most: MAX_PORTS as u32 }
     }
 
     fn slot_bytes(&self) -> usize {

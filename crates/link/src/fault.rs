@@ -116,12 +116,7 @@ impl Effect {
 
     /// Independent loss of frames of any size.
     pub const fn loss(rate: f64) -> Self {
-        Self::Loss {
-            rate,
-            burst: 1.0,
-            min_bytes: 0,
-            max_bytes: u32::MAX,
-        }
+        Self::Loss { rate, burst: 1.0, min_bytes: 0, max_bytes: u32::MAX }
     }
 }
 

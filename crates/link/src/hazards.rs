@@ -57,12 +57,9 @@ impl Hazard {
 
     fn act(&mut self, bytes: usize, fate: &mut Fate) {
         match self.effect {
-            Effect::Loss {
-                rate,
-                burst,
-                min_bytes,
-                max_bytes,
-            } if (min_bytes..=max_bytes).contains(&(bytes as u32)) => {
+            Effect::Loss { rate, burst, min_bytes, max_bytes }
+                if (min_bytes..=max_bytes).contains(&(bytes as u32)) =>
+            {
                 fate.lost |= self.loses(rate, burst);
             }
             Effect::Down => fate.lost = true,
@@ -155,8 +152,7 @@ impl Hazards {
     pub(crate) fn take_background(&mut self, now: Time, times: FrameTimes) -> bool {
         let mut hazards = self.places[..self.count].iter_mut().flatten();
         let due = hazards.find(|it| it.source.next_at <= now);
-        due.map(|it| it.source.step(&it.effect, times, &mut it.dice))
-            .is_some()
+        due.map(|it| it.source.step(&it.effect, times, &mut it.dice)).is_some()
     }
 
     fn iter(&self) -> impl Iterator<Item = &Hazard> {

@@ -153,11 +153,8 @@ pub(crate) struct Line {
 }
 
 impl Line {
-    pub(crate) const EMPTY: Self = Self {
-        ends: None,
-        first_due: Time::NEVER,
-        last_due: Time::ZERO,
-    };
+    pub(crate) const EMPTY: Self =
+        Self { ends: None, first_due: Time::NEVER, last_due: Time::ZERO };
 
     pub(crate) fn first_due(&self) -> Time {
         self.first_due

@@ -96,11 +96,7 @@ impl Wire {
     /// What has not yet left the sender, in full frames, rounded up. As in a real switch's buffer, a
     /// short frame takes little room.
     pub(crate) fn queued(&self, now: Time) -> u32 {
-        let frames = self
-            .free_at
-            .0
-            .saturating_sub(now.0)
-            .div_ceil(self.full_frame_ns);
+        let frames = self.free_at.0.saturating_sub(now.0).div_ceil(self.full_frame_ns);
         frames.try_into().unwrap_or(u32::MAX)
     }
 
@@ -128,10 +124,7 @@ impl Wire {
     pub(crate) fn pop<M: Memory>(&mut self, pool: &mut Pool<M>) -> Option<Slot> {
         let due = self.next_due();
         if self.delayed.first_due() == due {
-            return self
-                .delayed
-                .pop(pool)
-                .inspect(|&slot| self.unload(pool, slot));
+            return self.delayed.pop(pool).inspect(|&slot| self.unload(pool, slot));
         }
         if self.overtaken.first_due() == due {
             return self.overtaken.pop(pool);
@@ -180,9 +173,7 @@ impl Wire {
     }
 
     fn unload<M: Memory>(&mut self, pool: &mut Pool<M>, slot: Slot) {
-        self.missed_arrived = self
-            .missed_arrived
-            .wrapping_add(pool.replace_missed(slot, 0));
+        self.missed_arrived = self.missed_arrived.wrapping_add(pool.replace_missed(slot, 0));
     }
 
     /// Rolls the dice for a frame, or for each that a train stands for. A train that keeps any of its
@@ -202,21 +193,13 @@ impl Wire {
         // With no survivor, the caller counts the last loss.
         self.stats.lost += u64::from(count - left.max(1));
         frame::set_train(pool.frame_mut(slot), left);
-        survivor.unwrap_or(Fate {
-            lost: true,
-            ..Fate::default()
-        })
+        survivor.unwrap_or(Fate { lost: true, ..Fate::default() })
     }
 
     fn occupy(&mut self, now: Time, bytes: usize) {
         let fractions = self.fractions_per_byte.saturating_mul(bytes as u64);
         let fractions = fractions.saturating_add(self.free_at_fraction);
-        self.free_at = Time(
-            self.free_at
-                .max(now)
-                .0
-                .saturating_add(fractions >> FRACTION_BITS),
-        );
+        self.free_at = Time(self.free_at.max(now).0.saturating_add(fractions >> FRACTION_BITS));
         self.free_at_fraction = fractions % (1 << FRACTION_BITS);
         self.stats.frames += 1;
         self.stats.bytes += bytes as u64;

@@ -9,12 +9,7 @@ use graywire_wire::{Direction, Kind, Time};
 const MANY: u32 = 200_000;
 
 fn loss(rate: f64, burst: f64, min_bytes: u32) -> Effect {
-    Effect::Loss {
-        rate,
-        burst,
-        min_bytes,
-        max_bytes: u32::MAX,
-    }
+    Effect::Loss { rate, burst, min_bytes, max_bytes: u32::MAX }
 }
 
 #[test]
@@ -25,10 +20,7 @@ fn loss_has_its_rate_and_its_run_length() {
         let (numbers, lost) = (rig.numbers(), rig.chassis.stats(1).outbound.lost);
         assert_eq!(numbers.len() as u64 + lost, MANY.into());
         assert_near(lost as f64, 0.05 * f64::from(MANY), 0.15);
-        let runs = numbers
-            .windows(2)
-            .filter(|pair| pair[1] > pair[0] + 1)
-            .count();
+        let runs = numbers.windows(2).filter(|pair| pair[1] > pair[0] + 1).count();
         assert_near(lost as f64 / runs as f64, burst, 0.12);
     }
 }
@@ -37,8 +29,7 @@ fn loss_has_its_rate_and_its_run_length() {
 fn loss_can_spare_short_frames() {
     let mut rig = Rig::with(loss(1.0, 1.0, 500));
     for length in [499, 500, LENGTH, 20] {
-        rig.chassis
-            .handle_frame(Time::ZERO, 0, &data(1, length as u32, length));
+        rig.chassis.handle_frame(Time::ZERO, 0, &data(1, length as u32, length));
     }
     rig.run(10 * MS);
     assert_eq!(rig.numbers(), [499, 20]);
@@ -99,10 +90,7 @@ fn every_corrupt_frame_fails_its_check() {
 
 #[test]
 fn a_duplicate_comes_as_late_as_asked() {
-    let mut rig = Rig::with(Effect::Duplicate {
-        rate: 1.0,
-        by: 7 * MS,
-    });
+    let mut rig = Rig::with(Effect::Duplicate { rate: 1.0, by: 7 * MS });
     rig.stream(0, 1, 2);
     assert_eq!(rig.numbers(), [0, 1, 0, 1]);
     assert_eq!(rig.arrivals[2].at - rig.arrivals[0].at, 7 * MS);
@@ -114,10 +102,7 @@ fn reordered_frames_are_overtaken_but_arrive() {
     rig.stream(0, 1, 10_000);
     assert!(rig.arrivals.is_sorted_by_key(|it| it.at));
     let on_time = |number| Time::ZERO + FRAME_TIME * (number + 2) + 2 * DELAY;
-    let late = rig
-        .arrivals
-        .iter()
-        .filter(|it| it.at == on_time(it.number.unwrap()) + MS);
+    let late = rig.arrivals.iter().filter(|it| it.at == on_time(it.number.unwrap()) + MS);
     assert_near(late.count() as f64, 1000.0, 0.12);
     let mut numbers = rig.numbers();
     numbers.sort();
@@ -128,8 +113,7 @@ fn reordered_frames_are_overtaken_but_arrive() {
 fn a_delay_keeps_order_even_as_it_ends() {
     let mut rig = Rig::with(Effect::Delay { by: 5 * MS });
     for number in 0..1000 {
-        rig.chassis
-            .handle_frame(rig.now, 0, &data(1, number, LENGTH));
+        rig.chassis.handle_frame(rig.now, 0, &data(1, number, LENGTH));
         rig.run(FRAME_TIME);
         if number == 500 {
             rig.chassis.clear_fault(rig.now, 0);
@@ -137,88 +121,51 @@ fn a_delay_keeps_order_even_as_it_ends() {
     }
     rig.run(10 * MS);
     assert_eq!(rig.numbers(), Vec::from_iter(0..1000));
-    assert_eq!(
-        rig.arrivals[0].at,
-        Time::ZERO + 2 * FRAME_TIME + 2 * DELAY + 5 * MS
-    );
-    assert_eq!(
-        rig.arrivals[999].at,
-        Time::ZERO + 1001 * FRAME_TIME + 2 * DELAY
-    );
+    assert_eq!(rig.arrivals[0].at, Time::ZERO + 2 * FRAME_TIME + 2 * DELAY + 5 * MS);
+    assert_eq!(rig.arrivals[999].at, Time::ZERO + 1001 * FRAME_TIME + 2 * DELAY);
 }
 
 #[test]
 fn a_slow_link_spaces_frames_and_overflows_its_queue() {
     let mut rig = Rig::with(Effect::Slow { fraction: 0.25 });
     rig.stream(0, 1, 400);
-    assert!(
-        rig.arrivals
-            .windows(2)
-            .all(|pair| pair[1].at - pair[0].at == 4 * FRAME_TIME)
-    );
-    assert_near(
-        rig.chassis.stats(1).outbound.queue_drops as f64,
-        300.0 - 32.0,
-        0.01,
-    );
+    assert!(rig.arrivals.windows(2).all(|pair| pair[1].at - pair[0].at == 4 * FRAME_TIME));
+    assert_near(rig.chassis.stats(1).outbound.queue_drops as f64, 300.0 - 32.0, 0.01);
 }
 
 #[test]
 fn incast_overflows_the_queue_with_full_frames() {
-    let mut rig = Rig::with(Effect::Incast {
-        senders: 16,
-        frames: 64,
-        every: 40 * MS,
-    });
+    let mut rig = Rig::with(Effect::Incast { senders: 16, frames: 64, every: 40 * MS });
     rig.run(399 * MS);
     let stats = rig.chassis.stats(1).outbound;
-    assert_eq!(
-        (stats.frames, stats.queue_drops),
-        (10 * (63 + 32), 10 * (1024 - 63 - 32))
-    );
+    assert_eq!((stats.frames, stats.queue_drops), (10 * (63 + 32), 10 * (1024 - 63 - 32)));
     assert_eq!(rig.arrivals.len() as u64, stats.frames);
-    assert!(
-        rig.arrivals
-            .iter()
-            .all(|it| (it.kind, it.length) == (Some(Kind::Background), LENGTH))
-    );
+    assert!(rig.arrivals.iter().all(|it| (it.kind, it.length) == (Some(Kind::Background), LENGTH)));
 }
 
 #[test]
 fn cross_traffic_takes_its_share_and_crowds_out_payload() {
-    let mut rig = Rig::with(Effect::Cross {
-        load: 0.3,
-        burst_time: 4 * MS,
-    });
+    let mut rig = Rig::with(Effect::Cross { load: 0.3, burst_time: 4 * MS });
     rig.run(20_000 * MS);
     assert_near(rig.arrivals.len() as f64, 0.3 * 1e6, 0.1);
     assert_eq!(rig.chassis.stats(1).outbound.queue_drops, 0);
     for number in 0..10_000 {
-        rig.chassis
-            .handle_frame(rig.now, 0, &data(1, number, LENGTH));
+        rig.chassis.handle_frame(rig.now, 0, &data(1, number, LENGTH));
         rig.run(FRAME_TIME * 5 / 4);
     }
     rig.run(100 * MS);
     assert_eq!(rig.chassis.stats(0).inbound.missed, 0);
-    assert!(
-        (7_500..9_800).contains(&rig.numbers().len()),
-        "{}",
-        rig.numbers().len()
-    );
+    assert!((7_500..9_800).contains(&rig.numbers().len()), "{}", rig.numbers().len());
     assert_eq!(rig.chassis.stats(1).outbound.lost, 0);
 }
 
 #[test]
 fn cross_traffic_crowds_out_a_sender_near_the_links_rate() {
-    let mut rig = Rig::with(Effect::Cross {
-        load: 0.3,
-        burst_time: 4 * MS,
-    });
+    let mut rig = Rig::with(Effect::Cross { load: 0.3, burst_time: 4 * MS });
     rig.run(20_000 * MS);
     // At exactly the link's rate, each place in a full queue comes free just as its next frame arrives.
     for number in 0..10_000 {
-        rig.chassis
-            .handle_frame(rig.now, 0, &data(1, number, LENGTH));
+        rig.chassis.handle_frame(rig.now, 0, &data(1, number, LENGTH));
         rig.run(FRAME_TIME * 101 / 100);
     }
     rig.run(100 * MS);
@@ -244,12 +191,7 @@ fn a_seed_replays_and_one_fault_leaves_another_alone() {
         let mut rig = Rig::new(Config { seed, ..config() });
         rig.set(0, Site::AllAccess, Direction::Both, Effect::loss(0.1));
         if extra {
-            rig.set(
-                1,
-                Site::Access(1),
-                Direction::Down,
-                Effect::Reorder { rate: 0.5, by: MS },
-            );
+            rig.set(1, Site::Access(1), Direction::Down, Effect::Reorder { rate: 0.5, by: MS });
         }
         rig.stream(0, 1, 1000);
         let mut numbers = rig.numbers();
@@ -265,9 +207,6 @@ fn payload_offered_to_a_dead_link_is_still_recorded() {
     let mut rig = Rig::with(Effect::CUT);
     rig.stream(0, 1, 10);
     let stats = rig.chassis.stats(1).outbound;
-    assert_eq!(
-        (stats.data_frames, stats.data_bytes, stats.lost),
-        (10, 10_000, 10)
-    );
+    assert_eq!((stats.data_frames, stats.data_bytes, stats.lost), (10, 10_000, 10));
     assert_eq!(stats.last_data_at, Time::ZERO + 10 * FRAME_TIME + DELAY);
 }

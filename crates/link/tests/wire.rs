@@ -12,8 +12,7 @@ use graywire_wire::{Direction, Rate, Time};
 fn each_access_link_adds_its_serialisation_and_its_delay() {
     let mut rig = Rig::new(config());
     for number in 0..100 {
-        rig.chassis
-            .handle_frame(Time::ZERO, 0, &data(1, number, LENGTH));
+        rig.chassis.handle_frame(Time::ZERO, 0, &data(1, number, LENGTH));
     }
     assert_eq!(rig.chassis.next_wake(), Time::ZERO + FRAME_TIME + DELAY);
     rig.run(10 * MS);
@@ -40,13 +39,9 @@ fn the_two_halves_of_an_uplink_add_one_serialisation_and_one_delay() {
 
 #[test]
 fn a_batch_from_a_late_switch_is_spread_out_again() {
-    let mut rig = Rig::new(Config {
-        uplink_rate: config().nic_rate,
-        ..config()
-    });
+    let mut rig = Rig::new(Config { uplink_rate: config().nic_rate, ..config() });
     for number in 0..1000 {
-        rig.chassis
-            .handle_frame(Time::ZERO, UPLINK, &data(1, number, LENGTH));
+        rig.chassis.handle_frame(Time::ZERO, UPLINK, &data(1, number, LENGTH));
     }
     rig.run(100 * MS);
     assert_eq!(rig.arrivals.len(), 1000);
@@ -54,13 +49,9 @@ fn a_batch_from_a_late_switch_is_spread_out_again() {
 
 #[test]
 fn a_fast_link_keeps_its_rate_to_the_nanosecond() {
-    let mut rig = Rig::new(Config {
-        nic_rate: Rate(300_000_000_000),
-        ..config()
-    });
+    let mut rig = Rig::new(Config { nic_rate: Rate(300_000_000_000), ..config() });
     for number in 0..3000 {
-        rig.chassis
-            .handle_frame(Time::ZERO, 0, &data(1, number, LENGTH));
+        rig.chassis.handle_frame(Time::ZERO, 0, &data(1, number, LENGTH));
     }
     rig.run(10 * MS);
     assert_near(
@@ -92,10 +83,7 @@ fn three_senders_fill_a_queue_alike_however_seldom_it_is_polled() {
     };
     let (stats, arrivals) = run(1);
     assert_eq!(arrivals.len(), 599 + 32);
-    assert_eq!(
-        (stats.data_frames, stats.queue_drops, stats.lost),
-        (1800, 1800 - 599 - 32, 0)
-    );
+    assert_eq!((stats.data_frames, stats.queue_drops, stats.lost), (1800, 1800 - 599 - 32, 0));
     assert_eq!(run(500), (stats, arrivals));
 }
 
@@ -115,9 +103,7 @@ fn draining_by_port_delivers_what_polling_does() {
     polled.run(10 * MS);
     let mut expected = Vec::from_iter(polled.arrivals.iter().map(|it| (it.port, it.at, it.length)));
     let mut found = Vec::new();
-    drained.chassis.drain(polled.now, |it| {
-        found.push((it.port, it.at, it.frame.len()))
-    });
+    drained.chassis.drain(polled.now, |it| found.push((it.port, it.at, it.frame.len())));
     assert_eq!(found.chunk_by(|a, b| a.0 == b.0).count(), 5);
     expected.sort();
     found.sort();
@@ -129,16 +115,10 @@ fn a_host_too_far_ahead_is_missed_unless_its_link_is_slow() {
     for slow in [false, true] {
         let mut rig = Rig::new(config());
         if slow {
-            rig.set(
-                0,
-                Site::Access(0),
-                Direction::Up,
-                Effect::Slow { fraction: 0.5 },
-            );
+            rig.set(0, Site::Access(0), Direction::Up, Effect::Slow { fraction: 0.5 });
         }
         for number in 0..200 {
-            rig.chassis
-                .handle_frame(Time::ZERO, 0, &data(1, number, LENGTH));
+            rig.chassis.handle_frame(Time::ZERO, 0, &data(1, number, LENGTH));
         }
         let stats = rig.chassis.stats(0).inbound;
         let expected = if slow { (0, 124, 0) } else { (49, 0, 0) };
@@ -164,24 +144,11 @@ fn nonsense_is_survived() {
     let forever = Duration::MAX;
     let effects = [
         Effect::Corrupt { rate: 1.0 },
-        Effect::Duplicate {
-            rate: f64::NAN,
-            by: forever,
-        },
-        Effect::Reorder {
-            rate: 0.5,
-            by: forever,
-        },
+        Effect::Duplicate { rate: f64::NAN, by: forever },
+        Effect::Reorder { rate: 0.5, by: forever },
         Effect::Slow { fraction: 0.0 },
-        Effect::Incast {
-            senders: 1,
-            frames: 1,
-            every: Duration::ZERO,
-        },
-        Effect::Cross {
-            load: 7.0,
-            burst_time: Duration::ZERO,
-        },
+        Effect::Incast { senders: 1, frames: 1, every: Duration::ZERO },
+        Effect::Cross { load: 7.0, burst_time: Duration::ZERO },
         Effect::Delay { by: forever },
     ];
     for (id, effect) in (0..).zip(effects) {
@@ -197,24 +164,12 @@ fn nonsense_is_survived() {
 fn what_does_not_fit_is_named() {
     let misfit = |config| Chassis::new(&config, Time::ZERO).unwrap_err();
     assert!(matches!(
-        misfit(Config {
-            frame_bytes: 65_536,
-            ..config()
-        }),
+        misfit(Config { frame_bytes: 65_536, ..config() }),
         Misfit::FrameBytes { .. }
     ));
+    assert!(matches!(misfit(Config { queue_frames: u32::MAX, ..config() }), Misfit::Memory { .. }));
     assert!(matches!(
-        misfit(Config {
-            queue_frames: u32::MAX,
-            ..config()
-        }),
-        Misfit::Memory { .. }
-    ));
-    assert!(matches!(
-        misfit(Config {
-            link_delay: Duration::MAX,
-            ..config()
-        }),
+        misfit(Config { link_delay: Duration::MAX, ..config() }),
         Misfit::Memory { .. }
     ));
 }

@@ -25,12 +25,7 @@ pub struct Args {
     #[arg(short = 'n', long, default_value_t = 20)]
     pub(crate) iters: usize,
     /// Untimed calls before those.
-    #[arg(
-        short = 'w',
-        long = "warmup_iters",
-        alias = "warmup-iters",
-        default_value_t = 5
-    )]
+    #[arg(short = 'w', long = "warmup_iters", alias = "warmup-iters", default_value_t = 5)]
     pub(crate) warmup_iters: usize,
     /// The reduction.
     #[arg(short = 'o', long, value_enum, default_value = "sum")]
@@ -154,10 +149,7 @@ impl Args {
 
 /// The name by which a value is given on the command line.
 pub(crate) fn name_of(value: impl ValueEnum) -> String {
-    value
-        .to_possible_value()
-        .map(|value| value.get_name().into())
-        .unwrap_or_default()
+    value.to_possible_value().map(|value| value.get_name().into()).unwrap_or_default()
 }
 
 fn bytes(text: &str) -> Result<usize, String> {
@@ -166,7 +158,5 @@ fn bytes(text: &str) -> Result<usize, String> {
         .iter()
         .position(|unit| unit.eq_ignore_ascii_case(&text[digits.len()..]));
     let bytes = unit.and_then(|unit| digits.parse::<usize>().ok()?.checked_mul(1 << (10 * unit)));
-    bytes
-        .filter(|&bytes| bytes <= 1 << 40)
-        .ok_or("expected a size such as 8, 4K, 64M or 1G".into())
+    bytes.filter(|&bytes| bytes <= 1 << 40).ok_or("expected a size such as 8, 4K, 64M or 1G".into())
 }

@@ -74,10 +74,7 @@ impl<T: Number> Tables<T> {
                 _ => (rounded, 0.0),
             }
         };
-        Self {
-            reduced: (0..PERIOD).map(reduce).collect(),
-            inputs,
-        }
+        Self { reduced: (0..PERIOD).map(reduce).collect(), inputs }
     }
 
     pub fn fill(&self, rank: u32, call: usize, input: &mut [T]) {
@@ -98,21 +95,14 @@ impl<T: Number> Tables<T> {
         };
         let periods = result.chunks(PERIOD).map(|period| {
             let places = (start..PERIOD).chain(0..start);
-            places
-                .zip(period)
-                .filter(|&(place, found)| !is_right(place, found.widen()))
-                .count()
+            places.zip(period).filter(|&(place, found)| !is_right(place, found.widen())).count()
         });
         periods.sum()
     }
 }
 
 fn start(source: Source, call: usize, first: usize) -> usize {
-    let rank = if let Source::Rank(rank) = source {
-        rank as usize
-    } else {
-        0
-    };
+    let rank = if let Source::Rank(rank) = source { rank as usize } else { 0 };
     (first + rank * RANK_STRIDE + call * CALL_STRIDE) % PERIOD
 }
 

@@ -45,9 +45,7 @@ impl Footprint {
 /// for many seconds after their last use, so this is its recent peak.
 pub fn own_bytes() -> io::Result<u64> {
     let status = fs::read_to_string("/proc/self/status")?;
-    let field = status
-        .lines()
-        .find_map(|line| line.strip_prefix("RssAnon:"));
+    let field = status.lines().find_map(|line| line.strip_prefix("RssAnon:"));
     let kib = field.and_then(|field| field.split_whitespace().next()?.parse::<u64>().ok());
     let mut bytes = kib.ok_or(io::ErrorKind::Unsupported)? << 10;
     for entry in fs::read_dir("/proc/self/fd")? {

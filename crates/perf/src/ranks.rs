@@ -16,17 +16,12 @@ pub fn has_launcher() -> bool {
         // Without this they would outlive a launcher that was killed, until their deadline.
         let _ = nix::sys::prctl::set_pdeathsig(Signal::SIGKILL);
     }
-    ["RANK", "SLURM_STEP_NUM_TASKS", "OMPI_COMM_WORLD_RANK"]
-        .into_iter()
-        .any(is_set)
+    ["RANK", "SLURM_STEP_NUM_TASKS", "OMPI_COMM_WORLD_RANK"].into_iter().any(is_set)
 }
 
 /// Runs this program again for each rank, and says whether all succeeded.
 pub fn launch(args: &Args) -> Result<bool, Error> {
-    let (size, job) = (
-        args.servers * args.nics,
-        format!("perf-{:?}", graywire::now()),
-    );
+    let (size, job) = (args.servers * args.nics, format!("perf-{:?}", graywire::now()));
     // Under an interpreter, the process's own arguments begin with those that lead to this command.
     let arguments: Vec<_> = std::env::args_os().skip(1).collect();
     let program = std::env::args_os().next().unwrap_or_default();
@@ -44,14 +39,10 @@ pub fn launch(args: &Args) -> Result<bool, Error> {
         // A bad setting is reported once here, rather than by every rank.
         Settings::from_lookup(|name| {
             let given = variables.iter().find(|(known, _)| *known == name);
-            given
-                .map(|(_, value)| value.clone())
-                .or_else(|| std::env::var(name).ok())
+            given.map(|(_, value)| value.clone()).or_else(|| std::env::var(name).ok())
         })?;
         let mut command = Command::new(&program);
         ranks.push(command.args(&arguments).envs(variables).spawn()?);
     }
-    ranks
-        .iter_mut()
-        .try_fold(true, |all, rank| Ok(rank.wait()?.success() && all))
+    ranks.iter_mut().try_fold(true, |all, rank| Ok(rank.wait()?.success() && all))
 }

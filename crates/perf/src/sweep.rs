@@ -27,10 +27,7 @@ struct Sweep<'a, T> {
 
 pub fn run(args: &Args, world: &Communicator) -> Result<bool, Error> {
     if args.root >= world.size() {
-        return Err(Error::Usage(format!(
-            "there is no rank {} to be the root",
-            args.root
-        )));
+        return Err(Error::Usage(format!("there is no rank {} to be the root", args.root)));
     }
     let world = &world.with_sum(args.sum.map_or(world.sum(), Into::into));
     match args.datatype {
@@ -48,13 +45,7 @@ pub fn run(args: &Args, world: &Communicator) -> Result<bool, Error> {
 impl<'a, T: Number> Sweep<'a, T> {
     fn run(args: &'a Args, world: &'a Communicator) -> Result<bool, Error> {
         let tables = Tables::new(world.size(), args.op.into(), world.sum());
-        let mut sweep = Self {
-            args,
-            world,
-            tables,
-            calls: 0,
-            working_bytes: 0,
-        };
+        let mut sweep = Self { args, world, tables, calls: 0, working_bytes: 0 };
         let mut table = Table::begin(args, world);
         for bytes in args.sizes() {
             let trial = Trial::new(
@@ -71,9 +62,7 @@ impl<'a, T: Number> Sweep<'a, T> {
                 in_place: sweep.time(&trial, true)?,
             });
         }
-        let footprint = args
-            .footprint
-            .then(|| Footprint::measure(world, sweep.working_bytes));
+        let footprint = args.footprint.then(|| Footprint::measure(world, sweep.working_bytes));
         Ok(table.end(footprint.transpose()?))
     }
 
@@ -94,10 +83,7 @@ impl<'a, T: Number> Sweep<'a, T> {
         }
         self.world.all_reduce(&mut samples_us, Op::Max)?;
         self.world.all_reduce(&mut wrong, Op::Sum)?;
-        Ok(Timing {
-            samples_us,
-            wrong: (self.args.check > 0).then_some(wrong[0]),
-        })
+        Ok(Timing { samples_us, wrong: (self.args.check > 0).then_some(wrong[0]) })
     }
 
     #[allow(clippy::vec_box, reason = "a request takes its buffers in a box")]
@@ -107,16 +93,9 @@ impl<'a, T: Number> Sweep<'a, T> {
         memories: &mut Vec<Box<Memory<T>>>,
         wrong: &mut i64,
     ) -> Result<Duration, Error> {
-        let Self {
-            args,
-            world,
-            tables,
-            ..
-        } = &*self;
+        let Self { args, world, tables, .. } = &*self;
         let first = self.calls;
-        (first..)
-            .zip(&mut *memories)
-            .for_each(|(call, memory)| trial.fill(tables, call, memory));
+        (first..).zip(&mut *memories).for_each(|(call, memory)| trial.fill(tables, call, memory));
         let (collective, elements) = (trial.collective.clone(), trial.elements);
         let call = Call {
             collective,
@@ -129,12 +108,8 @@ impl<'a, T: Number> Sweep<'a, T> {
 
         world.barrier()?;
         let start = Instant::now();
-        let run = |memory| {
-            world.run_for(
-                Request::Collective(call.clone(), memory as _),
-                Duration::MAX,
-            )
-        };
+        let run =
+            |memory| world.run_for(Request::Collective(call.clone(), memory as _), Duration::MAX);
         let handles: Vec<_> = memories.drain(..).map(run).collect();
         let took = start.elapsed();
         // Those who finish first must not take memory bandwidth from the rest by checking.

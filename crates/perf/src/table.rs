@@ -51,11 +51,8 @@ impl<'a> Table<'a> {
             bus_rates: Vec::new(),
             wrong: 0,
         };
-        let network = if world.settings().fabric.is_some() {
-            "emulated fabric"
-        } else {
-            "direct mode"
-        };
+        let network =
+            if world.settings().fabric.is_some() { "emulated fabric" } else { "direct mode" };
         let (test, ranks, servers) = (name_of(args.test), world.size(), world.layout().servers());
         let sum = format!("{:?}", world.sum()).to_lowercase();
         table.print(
@@ -66,18 +63,10 @@ impl<'a> Table<'a> {
     }
 
     pub fn add(&mut self, row: &Row) {
-        let Args {
-            test,
-            op,
-            datatype,
-            root,
-            ..
-        } = *self.args;
+        let Args { test, op, datatype, root, .. } = *self.args;
         let reduces = matches!(test, Test::AllReduce | Test::Reduce | Test::ReduceScatter);
-        let has_root = matches!(
-            test,
-            Test::Broadcast | Test::Reduce | Test::Gather | Test::Scatter
-        );
+        let has_root =
+            matches!(test, Test::Broadcast | Test::Reduce | Test::Gather | Test::Scatter);
         let op = if reduces { name_of(op) } else { "none".into() };
         let root = if has_root { root.into() } else { -1_i64 };
         let mut text = format!(
@@ -87,10 +76,7 @@ impl<'a> Table<'a> {
             name_of(datatype)
         );
         let mut object = json!({"size": row.bytes, "count": row.count});
-        for (name, timing) in [
-            ("out_of_place", &row.out_of_place),
-            ("in_place", &row.in_place),
-        ] {
+        for (name, timing) in [("out_of_place", &row.out_of_place), ("in_place", &row.in_place)] {
             let time_us = mean(&timing.samples_us);
             let algbw = row.bytes as f64 / time_us / 1e3;
             let busbw = algbw * self.bus_factor;
@@ -114,11 +100,7 @@ impl<'a> Table<'a> {
             ),
             json!({"wrong": wrong, "avg_busbw": busbw}),
         );
-        if let Some(Footprint {
-            server_bytes,
-            idle_core_percent,
-        }) = footprint
-        {
+        if let Some(Footprint { server_bytes, idle_core_percent }) = footprint {
             let mib = server_bytes as f64 / f64::from(1 << 20);
             self.print(
                 format!("# Working memory       : {mib:.1} MiB a server\n# An idle rank         : {idle_core_percent:.2}% of a core"),
@@ -130,11 +112,7 @@ impl<'a> Table<'a> {
 
     fn print(&self, text: String, object: serde_json::Value) {
         if self.is_printed {
-            let line = if self.args.json {
-                object.to_string()
-            } else {
-                text
-            };
+            let line = if self.args.json { object.to_string() } else { text };
             // A reader that has gone, as `head` does, is no reason to leave the other ranks waiting.
             let _ = writeln!(std::io::stdout(), "{line}");
         }

@@ -46,17 +46,11 @@ impl Trial {
         let (collective, input_elements, runs) = match test {
             Test::AllReduce => (Collective::AllReduce, n, vec![(Source::Everyone, 0)]),
             Test::AllGather => (Collective::AllGather, n, from_each(0)),
-            Test::ReduceScatter => (
-                Collective::ReduceScatter,
-                whole,
-                vec![(Source::Everyone, own)],
-            ),
+            Test::ReduceScatter => {
+                (Collective::ReduceScatter, whole, vec![(Source::Everyone, own)])
+            }
             Test::Broadcast if is_root => (Collective::Broadcast(root), n, Vec::new()),
-            Test::Broadcast => (
-                Collective::Broadcast(root),
-                0,
-                vec![(Source::Rank(root), 0)],
-            ),
+            Test::Broadcast => (Collective::Broadcast(root), 0, vec![(Source::Rank(root), 0)]),
             Test::Reduce if is_root => (Collective::Reduce(root), n, vec![(Source::Everyone, 0)]),
             Test::Reduce => (Collective::Reduce(root), n, Vec::new()),
             Test::Gather if is_root => (Collective::Gather(root), n, from_each(0)),
@@ -67,35 +61,19 @@ impl Trial {
                 vec![(Source::Rank(root), own)],
             ),
             Test::AllToAll => (
-                Collective::AllToAll {
-                    send: vec![n; shares],
-                    receive: vec![n; shares],
-                },
+                Collective::AllToAll { send: vec![n; shares], receive: vec![n; shares] },
                 whole,
                 from_each(own),
             ),
         };
-        Self {
-            collective,
-            elements: n,
-            whole_elements: whole,
-            rank,
-            input_elements,
-            runs,
-        }
+        Self { collective, elements: n, whole_elements: whole, rank, input_elements, runs }
     }
 
     pub fn allocate<T: Number>(&self, in_place: bool) -> Box<Memory<T>> {
         let first = if in_place { 0 } else { self.input_elements };
-        let (input, output) = (
-            0..self.input_elements,
-            first..first + self.runs.len() * self.elements,
-        );
-        Box::new(Memory {
-            data: vec![T::narrow(1.0); input.end.max(output.end)],
-            input,
-            output,
-        })
+        let (input, output) =
+            (0..self.input_elements, first..first + self.runs.len() * self.elements);
+        Box::new(Memory { data: vec![T::narrow(1.0); input.end.max(output.end)], input, output })
     }
 
     pub fn fill<T: Number>(&self, tables: &Tables<T>, call: usize, memory: &mut Memory<T>) {
@@ -110,8 +88,7 @@ impl Trial {
     ) -> usize {
         let found = memory.data[memory.output.clone()].chunks(self.elements.max(1));
         let runs = self.runs.iter().zip(found);
-        runs.map(|(&(source, first), found)| tables.count_wrong(source, call, first, found))
-            .sum()
+        runs.map(|(&(source, first), found)| tables.count_wrong(source, call, first, found)).sum()
     }
 }
 

@@ -57,26 +57,15 @@ pub(crate) struct Weights {
 /// Weighs a forest, given the bandwidth of each server of each group in thousandths.
 pub(crate) fn weigh(groups: &[Vec<u16>], width: f64) -> Weights {
     // Most groups are alike, and so are most servers of a group: each kind is solved once.
-    let censuses: Vec<_> = groups
-        .iter()
-        .map(|group| census(group.iter().copied()))
-        .collect();
+    let censuses: Vec<_> = groups.iter().map(|group| census(group.iter().copied())).collect();
     let kinds = census(censuses.iter());
-    let model = |servers| Group {
-        servers,
-        other_groups: (groups.len() - 1) as f64,
-        width,
-    };
+    let model = |servers| Group { servers, other_groups: (groups.len() - 1) as f64, width };
     let time = least_time(|time| {
-        let roots = kinds
-            .iter()
-            .map(|&(kind, count)| model(kind).most_root(time) * count as f64);
+        let roots = kinds.iter().map(|&(kind, count)| model(kind).most_root(time) * count as f64);
         roots.sum::<f64>() >= 1.0
     });
-    let most: BTreeMap<_, _> = kinds
-        .iter()
-        .map(|&(kind, _)| (kind, model(kind).most_root(time)))
-        .collect();
+    let most: BTreeMap<_, _> =
+        kinds.iter().map(|&(kind, _)| (kind, model(kind).most_root(time))).collect();
     let roots: Vec<f64> = censuses.iter().map(|kind| most[kind]).collect();
     let total: f64 = roots.iter().sum();
 
@@ -84,18 +73,10 @@ pub(crate) fn weigh(groups: &[Vec<u16>], width: f64) -> Weights {
     let owners = groups.iter().zip(&censuses).map(|(servers, kind)| {
         let (group, root) = (model(kind), most[kind] / total);
         // A group that is too weak to keep up even with no roots still has a best time of its own.
-        let time = *times
-            .entry(kind)
-            .or_insert_with(|| least_time(|time| group.copes(root, time)));
-        servers
-            .iter()
-            .map(|&permille| group.most_owned(permille, root, time))
-            .collect()
+        let time = *times.entry(kind).or_insert_with(|| least_time(|time| group.copes(root, time)));
+        servers.iter().map(|&permille| group.most_owned(permille, root, time)).collect()
     });
-    Weights {
-        owners: owners.collect(),
-        roots,
-    }
+    Weights { owners: owners.collect(), roots }
 }
 
 /// The distinct items, ascending, and how many there are of each.
@@ -136,21 +117,13 @@ impl Group<'_> {
         let fan = (size - 1) as f64 + self.other_groups * root;
         let budget = time * f64::from(permille) / 1000.0;
         let limit = |base: f64, slope: f64| {
-            if slope > 0.0 {
-                (budget - base) / slope
-            } else {
-                1.0
-            }
+            if slope > 0.0 { (budget - base) / slope } else { 1.0 }
         };
         let (send_slope, receive_slope) = (fan - self.width * root, self.width * fan - root);
         let most = f64::min(limit(self.width, send_slope), limit(1.0, receive_slope));
         // Among very few servers an owner sends less than others, as results are the narrower. Then
         // owning is a relief, up to the point where it receives as much as it sends.
-        let least = if send_slope < 0.0 {
-            1.0 / (fan + root)
-        } else {
-            0.0
-        };
+        let least = if send_slope < 0.0 { 1.0 / (fan + root) } else { 0.0 };
         most.max(least).min(1.0)
     }
 }

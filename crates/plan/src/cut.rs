@@ -39,10 +39,7 @@ pub(crate) struct Sizes {
 impl Sizes {
     pub fn new(piece_bytes: usize, shape: &Shape) -> Self {
         let elements = |bytes: usize| (bytes / shape.element_bytes.max(1)).max(1);
-        Self {
-            usual: elements(piece_bytes),
-            small: elements(SMALL_BYTES.min(piece_bytes / 4)),
-        }
+        Self { usual: elements(piece_bytes), small: elements(SMALL_BYTES.min(piece_bytes / 4)) }
     }
 
     /// `elements` cut evenly into pieces of at most the usual size.
@@ -70,16 +67,9 @@ impl<'a> Cut<'a> {
         let lanes = (elements / sizes.small / grid.owners).clamp(1, most_lanes);
         let per_owner = elements / lanes / grid.owners;
         let variants = grid.variants.count();
-        let least = if variants <= FEW_VARIANTS {
-            sizes.small
-        } else {
-            sizes.small.max(sizes.usual / 4)
-        };
-        let parts = if per_owner / variants >= least {
-            variants
-        } else {
-            1
-        };
+        let least =
+            if variants <= FEW_VARIANTS { sizes.small } else { sizes.small.max(sizes.usual / 4) };
+        let parts = if per_owner / variants >= least { variants } else { 1 };
         let rounds = (per_owner / parts).div_ceil(sizes.usual).max(1);
         let cells = if per_owner < sizes.small {
             Shares::equal(elements / sizes.small)
@@ -87,15 +77,7 @@ impl<'a> Cut<'a> {
             let sliver = (sizes.small * parts * lanes * rounds) as f64 / 4.0;
             cells(grid, sliver / elements as f64)
         };
-        Self {
-            elements,
-            rounds,
-            lanes,
-            cells,
-            variants: &grid.variants,
-            parts,
-            small: sizes.small,
-        }
+        Self { elements, rounds, lanes, cells, variants: &grid.variants, parts, small: sizes.small }
     }
 
     /// The chunks in the order in which a server should send them. It begins each pass over the
@@ -112,14 +94,7 @@ impl<'a> Cut<'a> {
             let (pass, cell) = (visit / cells, (start + visit) % cells);
             let (span, pick) = self.chunk(pass, cell, lane, turn);
             let id = (pass * cells + cell) * self.lanes + lane;
-            (!span.is_empty()).then_some((
-                Chunk {
-                    id,
-                    lane: first_lane + lane,
-                    span,
-                },
-                pick,
-            ))
+            (!span.is_empty()).then_some((Chunk { id, lane: first_lane + lane, span }, pick))
         })
     }
 
@@ -143,11 +118,7 @@ impl<'a> Cut<'a> {
 
     fn chunk(&self, pass: usize, cell: usize, lane: usize, turn: u32) -> (Span, Pick) {
         let round = pass / self.parts;
-        let strip = even_part(
-            self.elements,
-            self.rounds * self.lanes,
-            round * self.lanes + lane,
-        );
+        let strip = even_part(self.elements, self.rounds * self.lanes, round * self.lanes + lane);
         let span = self.cells.of(&strip, cell);
         let count = turn as usize * self.rounds + round;
         let owner = self.cells.point(cell, golden(count + lane));
@@ -172,9 +143,7 @@ fn cells(grid: &Grid, mut least: f64) -> Shares {
     }
     let mut bounds = vec![0.0, 1.0];
     for &bound in &grid.owner_bounds {
-        let next = bounds
-            .partition_point(|&other| other < bound)
-            .clamp(1, bounds.len() - 1);
+        let next = bounds.partition_point(|&other| other < bound).clamp(1, bounds.len() - 1);
         if bound - bounds[next - 1] >= least && bounds[next] - bound >= least {
             bounds.insert(next, bound);
         }

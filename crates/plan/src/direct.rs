@@ -13,10 +13,8 @@ use crate::{Input, Member, Pace, Task};
 impl Writer<'_> {
     pub fn gather(&mut self, root: Member, elements: usize, sizes: Sizes) {
         for (far, chunk) in self.exchanges(root, elements, sizes) {
-            let (via, keep) = (
-                self.relay(root, far, &chunk),
-                far as usize * elements + chunk.span.start,
-            );
+            let (via, keep) =
+                (self.relay(root, far, &chunk), far as usize * elements + chunk.span.start);
             let own = Input::Own(chunk.span.start);
             if far == self.member {
                 match via {
@@ -26,10 +24,7 @@ impl Writer<'_> {
                 }
             } else if via == Some(self.member) {
                 let task = Step::Down.task(&chunk, Step::Up.from(far, &chunk));
-                self.tasks.push(Task {
-                    to: smallvec![root],
-                    ..task
-                });
+                self.tasks.push(Task { to: smallvec![root], ..task });
             } else {
                 self.collect(&chunk, via.unwrap_or(far), Audience::Only(root), keep);
             }
@@ -56,22 +51,13 @@ impl Writer<'_> {
         let (send, receive) = (runs(send, size), runs(receive, size));
         let chunks = |run: &Span| {
             let start = run.start;
-            let chunk = move |(id, span)| Chunk {
-                id,
-                lane: 0,
-                span: shifted(span, start),
-            };
+            let chunk = move |(id, span)| Chunk { id, lane: 0, span: shifted(span, start) };
             sizes.pieces(run.len()).enumerate().map(chunk)
         };
         // Everyone starts with its successor, so that at any moment each member hears from one other.
         for peer in (me + 1..size).chain(0..me) {
             for chunk in chunks(&send[peer]) {
-                self.send(
-                    Step::Down,
-                    &chunk,
-                    Input::Own(chunk.span.start),
-                    peer as Member,
-                );
+                self.send(Step::Down, &chunk, Input::Own(chunk.span.start), peer as Member);
             }
             for chunk in chunks(&receive[peer]) {
                 self.collect(&chunk, peer as Member, Audience::All, chunk.span.start);
@@ -91,22 +77,12 @@ impl Writer<'_> {
         } else {
             self.member..self.member + 1
         };
-        let chunks = sizes
-            .pieces(elements)
-            .enumerate()
-            .flat_map(|(piece, span)| {
-                members.clone().map(move |far| {
-                    let id = piece * size as usize + far as usize;
-                    (
-                        far,
-                        Chunk {
-                            id,
-                            lane: self.layout.place_of(far),
-                            span: span.clone(),
-                        },
-                    )
-                })
-            });
+        let chunks = sizes.pieces(elements).enumerate().flat_map(|(piece, span)| {
+            members.clone().map(move |far| {
+                let id = piece * size as usize + far as usize;
+                (far, Chunk { id, lane: self.layout.place_of(far), span: span.clone() })
+            })
+        });
         chunks.collect()
     }
 
@@ -118,19 +94,12 @@ impl Writer<'_> {
     }
 
     fn send(&mut self, step: Step, chunk: &Chunk, input: Input, to: Member) {
-        self.tasks.push(Task {
-            to: smallvec![to],
-            pace: Pace::Feed,
-            ..step.task(chunk, input)
-        });
+        self.tasks.push(Task { to: smallvec![to], pace: Pace::Feed, ..step.task(chunk, input) });
     }
 
     fn keep_own(&mut self, chunk: &Chunk, keep: usize) {
         let task = Step::Server.task(chunk, Input::Own(chunk.span.start));
-        self.tasks.push(Task {
-            keep: Some(keep),
-            ..task
-        });
+        self.tasks.push(Task { keep: Some(keep), ..task });
     }
 }
 

@@ -43,10 +43,7 @@ impl Forest {
         let bandwidths =
             |servers: &Vec<u32>| servers.iter().map(|&s| permille[s as usize]).collect();
         let weights = weigh(&groups.iter().map(bandwidths).collect::<Vec<_>>(), width);
-        let owned = weights
-            .owners
-            .iter()
-            .map(|weights| Shares::weighted(weights));
+        let owned = weights.owners.iter().map(|weights| Shares::weighted(weights));
         let groups: Vec<_> = groups
             .into_iter()
             .zip(owned)
@@ -54,39 +51,21 @@ impl Forest {
             .collect();
 
         let mut bounds = census(
-            groups
-                .iter()
-                .flat_map(|group| group.owned.bounds())
-                .map(|bound| bound.to_bits()),
+            groups.iter().flat_map(|group| group.owned.bounds()).map(|bound| bound.to_bits()),
         );
         bounds.sort_by_key(|&(_, groups)| Reverse(groups));
         let grid = Grid {
-            owners: groups
-                .iter()
-                .map(|group| group.servers.len())
-                .max()
-                .unwrap_or(1),
-            owner_bounds: bounds
-                .into_iter()
-                .map(|(bits, _)| f64::from_bits(bits))
-                .collect(),
+            owners: groups.iter().map(|group| group.servers.len()).max().unwrap_or(1),
+            owner_bounds: bounds.into_iter().map(|(bits, _)| f64::from_bits(bits)).collect(),
             variants: Shares::weighted(&weights.roots),
         };
-        Self {
-            groups,
-            seats,
-            grid,
-        }
+        Self { groups, seats, grid }
     }
 
     fn node_in(&self, server: u32, root: u32, point: f64) -> Node {
         let root_group = self.seats[root as usize].0;
         let owner_in = |group: usize| {
-            if group == root_group {
-                root
-            } else {
-                self.groups[group].owner(point)
-            }
+            if group == root_group { root } else { self.groups[group].owner(point) }
         };
         let group = self.seats[server as usize].0;
         let mut node = Node::default();
@@ -100,8 +79,7 @@ impl Forest {
         if server != root {
             node.parent = Some(root);
         } else if self.groups.len() > 1 {
-            node.folds
-                .push((0..self.groups.len()).map(owner_in).collect());
+            node.folds.push((0..self.groups.len()).map(owner_in).collect());
         }
         node
     }

@@ -17,10 +17,7 @@ pub(crate) struct Lanes {
 impl Lanes {
     /// All of `count`, with none relayed.
     pub fn plain(count: usize) -> Self {
-        Self {
-            open: (0..count).collect(),
-            relayed: 0,
-        }
+        Self { open: (0..count).collect(), relayed: 0 }
     }
 
     /// What is best made of `count` lanes.

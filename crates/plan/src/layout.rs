@@ -17,11 +17,7 @@ pub struct Layout {
 impl Layout {
     /// Takes each member's `(server, leaf group)`, by any labels.
     pub fn new(places: impl IntoIterator<Item = (u32, u32)>) -> Self {
-        let mut layout = Self {
-            seats: Vec::new(),
-            members: Vec::new(),
-            leaf_groups: Vec::new(),
-        };
+        let mut layout = Self { seats: Vec::new(), members: Vec::new(), leaf_groups: Vec::new() };
         let mut numbers = BTreeMap::new();
         for (member, (label, leaf_group)) in (0..).zip(places) {
             let server = *numbers.entry(label).or_insert_with(|| {
@@ -29,9 +25,7 @@ impl Layout {
                 layout.leaf_groups.push(leaf_group);
                 layout.members.len() - 1
             });
-            layout
-                .seats
-                .push((server as u32, layout.members[server].len() as u32));
+            layout.seats.push((server as u32, layout.members[server].len() as u32));
             layout.members[server].push(member);
         }
         layout

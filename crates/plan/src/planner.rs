@@ -72,9 +72,8 @@ impl Planner {
         let lanes = (0..layout.servers()).map(members).max().unwrap_or(1);
         let bandwidth = |server| {
             let found = weak.binary_search_by_key(&server, |weak| weak.server);
-            let permille = found.map_or(FULL_PERMILLE, |index| {
-                weak[index].permille.min(FULL_PERMILLE)
-            });
+            let permille =
+                found.map_or(FULL_PERMILLE, |index| weak[index].permille.min(FULL_PERMILLE));
             // A member that must carry two lanes is as slow as one with half the bandwidth.
             (usize::from(permille) / lanes.div_ceil(members(server))).max(1) as u16
         };
@@ -105,10 +104,9 @@ impl Planner {
             }
             Collective::Gather(root) => writer.gather(root, shape.elements, sizes),
             Collective::Scatter(root) => writer.scatter(root, shape.elements, sizes),
-            Collective::AllToAll {
-                ref send,
-                ref receive,
-            } => writer.all_to_all(send, receive, sizes),
+            Collective::AllToAll { ref send, ref receive } => {
+                writer.all_to_all(send, receive, sizes)
+            }
         }
         writer.tasks
     }
@@ -123,11 +121,8 @@ impl Planner {
             _ => (shape.turn, &self.open_lanes),
         };
         let cut = Cut::new(shape.elements, lanes.count(), trees.grid(), sizes);
-        let first_lane = if cut.leaves_idle(lanes.count()) {
-            turn as usize % lanes.count()
-        } else {
-            0
-        };
+        let first_lane =
+            if cut.leaves_idle(lanes.count()) { turn as usize % lanes.count() } else { 0 };
         let server = writer.server;
         for (chunk, pick) in cut.chunks(trees.home(server), turn, first_lane) {
             for chunk in cut.deal(chunk, lanes) {
@@ -148,30 +143,16 @@ impl Planner {
             if !above {
                 trees.node_toward(server, apex, pick.owner)
             } else if server == apex {
-                Node {
-                    folds: smallvec![vec![trees.root(pick), apex]],
-                    ..Node::default()
-                }
+                Node { folds: smallvec![vec![trees.root(pick), apex]], ..Node::default() }
             } else {
                 let node = trees.node(server, pick);
-                Node {
-                    parent: node.parent.or(Some(apex)),
-                    ..node
-                }
+                Node { parent: node.parent.or(Some(apex)), ..node }
             }
         };
         let summing = matches!(shape.collective, Collective::Reduce(_));
-        let lanes = if summing || self.layout.servers() > 1 {
-            self.lanes
-        } else {
-            1
-        };
+        let lanes = if summing || self.layout.servers() > 1 { self.lanes } else { 1 };
         let cut = Cut::new(shape.elements, lanes, trees.grid(), sizes);
-        let home = if above && server != apex {
-            trees.home(server)
-        } else {
-            0.0
-        };
+        let home = if above && server != apex { trees.home(server) } else { 0.0 };
         for (chunk, pick) in cut.chunks(home, shape.turn, self.layout.place_of(root)) {
             let keep = chunk.span.start;
             if summing {
@@ -202,13 +183,7 @@ impl Planner {
                 if shape.collective == Collective::ReduceScatter {
                     writer.sum(&chunk(in_block), node, Audience::Only(root), span.start);
                 } else {
-                    writer.spread(
-                        &chunk(span.clone()),
-                        node,
-                        root,
-                        Audience::All,
-                        in_block.start,
-                    );
+                    writer.spread(&chunk(span.clone()), node, root, Audience::All, in_block.start);
                 }
             }
         }
@@ -243,11 +218,7 @@ impl Planner {
     }
 
     fn trees(&mut self, form: Form, shape: &Shape, without: Option<u32>) -> Arc<dyn Trees> {
-        let family = Family {
-            form,
-            partial_percent: shape.partial_percent.max(100),
-            without,
-        };
+        let family = Family { form, partial_percent: shape.partial_percent.max(100), without };
         if let Some(trees) = self.cache.get(&family) {
             return Arc::clone(trees);
         }
@@ -262,10 +233,7 @@ impl Planner {
     fn build(&self, family: Family) -> Arc<dyn Trees> {
         let mut by_leaf = BTreeMap::<u32, Vec<u32>>::new();
         for server in (0..self.layout.servers()).filter(|&server| Some(server) != family.without) {
-            by_leaf
-                .entry(self.layout.leaf_group_of(server))
-                .or_default()
-                .push(server);
+            by_leaf.entry(self.layout.leaf_group_of(server)).or_default().push(server);
         }
         let mut groups: Vec<_> = by_leaf.into_values().collect();
         let order = groups.concat();
@@ -295,11 +263,7 @@ impl Planner {
 impl Form {
     /// A re-planned ring cannot be rooted at a weak server.
     fn with_any_root(self) -> Self {
-        if matches!(self, Self::Ring | Self::EvenRing) {
-            Self::PlainRing
-        } else {
-            self
-        }
+        if matches!(self, Self::Ring | Self::EvenRing) { Self::PlainRing } else { self }
     }
 }
 
@@ -321,12 +285,6 @@ fn absorb_short_group(groups: &mut Vec<Vec<u32>>) {
 
 /// Splits a group that is too large into about as many groups as each then has servers.
 fn split(group: &[u32]) -> impl Iterator<Item = Vec<u32>> {
-    let count = if group.len() <= LARGEST_GROUP {
-        1
-    } else {
-        group.len().isqrt()
-    };
-    group
-        .chunks(group.len().div_ceil(count))
-        .map(<[u32]>::to_vec)
+    let count = if group.len() <= LARGEST_GROUP { 1 } else { group.len().isqrt() };
+    group.chunks(group.len().div_ceil(count)).map(<[u32]>::to_vec)
 }

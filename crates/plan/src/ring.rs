@@ -31,10 +31,8 @@ impl Ring {
             weak.sort_by(|a, b| b.1.total_cmp(&a.1));
         }
         let mut places = vec![0; permille.len()];
-        for (place, &server) in strong
-            .iter()
-            .chain(weak.iter().map(|(server, _)| server))
-            .enumerate()
+        for (place, &server) in
+            strong.iter().chain(weak.iter().map(|(server, _)| server)).enumerate()
         {
             places[server as usize] = place;
         }
@@ -43,12 +41,7 @@ impl Ring {
             owner_bounds: Shares::equal(strong.len()).bounds().to_vec(),
             variants: Shares::between(weak.iter().map(|&(_, fraction)| fraction)),
         };
-        Self {
-            strong,
-            weak,
-            places,
-            grid,
-        }
+        Self { strong, weak, places, grid }
     }
 
     fn root_place(&self, pick: Pick) -> usize {
@@ -69,9 +62,8 @@ fn relief(kinds: &[(u16, usize)], width: f64) -> Option<(u16, f64)> {
     let servers = kinds.iter().map(|&(_, count)| count).sum::<usize>() as f64;
     let strong = strong as f64;
     let time = least_time(|time| {
-        let weak = weak
-            .iter()
-            .map(|&(permille, count)| on_path(permille, width, time) * count as f64);
+        let weak =
+            weak.iter().map(|&(permille, count)| on_path(permille, width, time) * count as f64);
         let strong = strong * most_fan(width, 1.0 / strong, time * f64::from(best) / 1000.0);
         weak.sum::<f64>() + strong >= servers - 1.0
     });
@@ -118,11 +110,7 @@ impl Path<'_> {
             let steps = (place + strong - self.root) % strong;
             let guests = hanging.iter().skip(strong - 1 - steps).step_by(strong);
             fold.extend(guests.map(|&(guest, _)| guest));
-            if steps < self.lead() {
-                steps
-            } else {
-                self.len() - 1
-            }
+            if steps < self.lead() { steps } else { self.len() - 1 }
         } else if let Some(guest) = (place - strong).checked_sub(self.riders) {
             return Node {
                 parent: Some(self.strong(strong - 1 - guest % strong)),
@@ -132,10 +120,8 @@ impl Path<'_> {
             self.lead() + place - strong
         };
         fold.extend((depth + 1 < self.len()).then(|| self.at(depth + 1)));
-        let mut node = Node {
-            parent: depth.checked_sub(1).map(|depth| self.at(depth)),
-            ..Node::default()
-        };
+        let mut node =
+            Node { parent: depth.checked_sub(1).map(|depth| self.at(depth)), ..Node::default() };
         if !fold.is_empty() {
             fold.push(server);
             node.folds.push(fold);
@@ -158,25 +144,13 @@ impl Trees for Ring {
     }
 
     fn node(&self, server: u32, pick: Pick) -> Node {
-        let riders = self
-            .weak
-            .partition_point(|&(_, fraction)| pick.variant < fraction);
-        Path {
-            ring: self,
-            root: self.root_place(pick),
-            riders,
-        }
-        .node(server)
+        let riders = self.weak.partition_point(|&(_, fraction)| pick.variant < fraction);
+        Path { ring: self, root: self.root_place(pick), riders }.node(server)
     }
 
     /// Only for a ring of like servers, in which any may be the root.
     fn node_toward(&self, server: u32, root: u32, _phase: f64) -> Node {
         debug_assert!(self.weak.is_empty());
-        Path {
-            ring: self,
-            root: self.places[root as usize],
-            riders: 0,
-        }
-        .node(server)
+        Path { ring: self, root: self.places[root as usize], riders: 0 }.node(server)
     }
 }

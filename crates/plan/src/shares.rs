@@ -21,9 +21,7 @@ impl Shares {
             sum += weight;
             sum / total
         });
-        Self {
-            bounds: [0.0].into_iter().chain(ends).collect(),
-        }
+        Self { bounds: [0.0].into_iter().chain(ends).collect() }
     }
 
     /// The shares between these points, which may come in any order and repeat.
@@ -70,8 +68,6 @@ pub(crate) fn even_part(elements: usize, count: usize, index: usize) -> Span {
 
 /// Term `index` of the golden-ratio sequence, any run of which is spread evenly over `0.0..1.0`.
 pub(crate) fn golden(index: usize) -> f64 {
-    let turns = (index as u32)
-        .wrapping_mul(0x9e37_79b9)
-        .wrapping_add(1 << 31);
+    let turns = (index as u32).wrapping_mul(0x9e37_79b9).wrapping_add(1 << 31);
     (f64::from(turns) + 0.5) / (1u64 << 32) as f64
 }

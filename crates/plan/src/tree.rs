@@ -31,12 +31,10 @@ impl Node {
     /// with the longest way still to go first, and from a different start for every sender.
     pub fn children(&self, server: u32) -> impl Iterator<Item = u32> {
         let bundled = self.bundles.iter().flat_map(|bundle| &bundle[1..]);
-        bundled
-            .copied()
-            .chain(self.folds.iter().rev().flat_map(move |fold| {
-                let own = fold.iter().position(|&s| s == server).unwrap_or(0);
-                fold[own + 1..].iter().chain(&fold[..own]).copied()
-            }))
+        bundled.copied().chain(self.folds.iter().rev().flat_map(move |fold| {
+            let own = fold.iter().position(|&s| s == server).unwrap_or(0);
+            fold[own + 1..].iter().chain(&fold[..own]).copied()
+        }))
     }
 }
 

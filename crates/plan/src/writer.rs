@@ -30,10 +30,7 @@ impl Step {
     }
 
     pub fn from(self, from: Member, chunk: &Chunk) -> Input {
-        Input::Piece {
-            from,
-            tag: self.tag(chunk),
-        }
+        Input::Piece { from, tag: self.tag(chunk) }
     }
 
     /// A task that copies `input`, at once and to nowhere.
@@ -78,12 +75,7 @@ pub(crate) struct Writer<'a> {
 
 impl<'a> Writer<'a> {
     pub fn new(layout: &'a Layout, member: Member) -> Self {
-        Self {
-            layout,
-            member,
-            server: layout.server_of(member),
-            tasks: Vec::new(),
-        }
+        Self { layout, member, server: layout.server_of(member), tasks: Vec::new() }
     }
 
     /// The member that handles `chunk` in `server`.
@@ -144,10 +136,9 @@ impl<'a> Writer<'a> {
             Some(parent) => {
                 Step::Down.task(chunk, Step::Down.from(self.carrier(parent, chunk), chunk))
             }
-            None => Task {
-                pace: Pace::Feed,
-                ..Step::Down.task(chunk, self.input_of(source, chunk))
-            },
+            None => {
+                Task { pace: Pace::Feed, ..Step::Down.task(chunk, self.input_of(source, chunk)) }
+            }
         };
         self.deliver(task, chunk, &node, audience, keep);
     }
@@ -173,10 +164,7 @@ impl<'a> Writer<'a> {
     pub fn collect(&mut self, chunk: &Chunk, from: Member, audience: Audience, keep: usize) {
         if audience.includes(self.member) {
             let task = Step::Down.task(chunk, Step::Down.from(from, chunk));
-            self.tasks.push(Task {
-                keep: Some(keep),
-                ..task
-            });
+            self.tasks.push(Task { keep: Some(keep), ..task });
         }
     }
 
@@ -186,10 +174,7 @@ impl<'a> Writer<'a> {
         let mut task = Step::Up.task(chunk, Input::Own(chunk.span.start));
         task.pace = Pace::Feed;
         if members.len() > 1 {
-            task.inputs = members
-                .iter()
-                .map(|&member| self.input_of(member, chunk))
-                .collect();
+            task.inputs = members.iter().map(|&member| self.input_of(member, chunk)).collect();
             task.action = Action::Combine;
         }
         let bundles = self.bundle(chunk, node);
@@ -197,11 +182,7 @@ impl<'a> Writer<'a> {
             let so_far = if task.action == Action::Copy {
                 task.inputs[0]
             } else {
-                self.tasks.push(Task {
-                    tag: step.tag(chunk),
-                    to: smallvec![self.member],
-                    ..task
-                });
+                self.tasks.push(Task { tag: step.tag(chunk), to: smallvec![self.member], ..task });
                 step.from(self.member, chunk)
             };
             let operand = |&server: &u32| {
@@ -252,17 +233,11 @@ impl<'a> Writer<'a> {
     ) {
         task.tag = Step::Down.tag(chunk);
         if !matches!(audience, Audience::Only(_)) {
-            task.to.extend(
-                node.children(self.server)
-                    .map(|child| self.carrier(child, chunk)),
-            );
+            task.to.extend(node.children(self.server).map(|child| self.carrier(child, chunk)));
         }
         let peers = self.layout.members_of(self.server).iter();
-        task.to.extend(
-            peers
-                .copied()
-                .filter(|&peer| peer != self.member && audience.includes(peer)),
-        );
+        task.to
+            .extend(peers.copied().filter(|&peer| peer != self.member && audience.includes(peer)));
         task.keep = audience.includes(self.member).then_some(keep);
         if task.keep.is_some() || !task.to.is_empty() {
             self.tasks.push(task);

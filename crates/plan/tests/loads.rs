@@ -35,11 +35,7 @@ impl Job {
 
     fn weaken(mut self, servers: impl IntoIterator<Item = u32>, nics_lost: u32) -> Self {
         let permille = (1000 * (NICS - nics_lost) / NICS) as u16;
-        self.weak.extend(servers.into_iter().map(|server| Weak {
-            server,
-            permille,
-            lanes_out: 0,
-        }));
+        self.weak.extend(servers.into_iter().map(|server| Weak { server, permille, lanes_out: 0 }));
         self
     }
 
@@ -51,23 +47,11 @@ impl Job {
         for (turn, member) in
             (0..calls).flat_map(|turn| (0..layout.size()).map(move |member| (turn, member)))
         {
-            for task in planner.plan(
-                member,
-                &Shape {
-                    turn,
-                    ..shape.clone()
-                },
-            ) {
+            for task in planner.plan(member, &Shape { turn, ..shape.clone() }) {
                 let is_partial = task.action == Action::Combine || task.keep.is_none();
-                let percent = if is_partial {
-                    shape.partial_percent
-                } else {
-                    100
-                };
-                for &to in task
-                    .to
-                    .iter()
-                    .filter(|&&to| layout.server_of(to) != layout.server_of(member))
+                let percent = if is_partial { shape.partial_percent } else { 100 };
+                for &to in
+                    task.to.iter().filter(|&&to| layout.server_of(to) != layout.server_of(member))
                 {
                     let size = task.elements as f64 * f64::from(percent) / 100.0;
                     loads[member as usize][0] += size;
@@ -76,10 +60,7 @@ impl Job {
             }
         }
         let time = |(member, [sent, received]): (u32, [f64; 2])| {
-            let weak = self
-                .weak
-                .iter()
-                .find(|weak| weak.server == layout.server_of(member));
+            let weak = self.weak.iter().find(|weak| weak.server == layout.server_of(member));
             sent.max(received) * 1000.0 / weak.map_or(1000.0, |weak| f64::from(weak.permille))
         };
         (0..).zip(loads).map(time).fold(0.0, f64::max) / f64::from(calls)
@@ -87,14 +68,9 @@ impl Job {
 
     /// An all-reduce's time over that of a perfect one on a healthy fabric.
     fn ratio(&self, elements: usize, partial_percent: u32, calls: u32) -> f64 {
-        let shape = Shape {
-            partial_percent,
-            ..common::shape(Collective::AllReduce, elements)
-        };
-        let (servers, width) = (
-            f64::from(self.layout.servers()),
-            f64::from(partial_percent) / 100.0,
-        );
+        let shape = Shape { partial_percent, ..common::shape(Collective::AllReduce, elements) };
+        let (servers, width) =
+            (f64::from(self.layout.servers()), f64::from(partial_percent) / 100.0);
         let floor =
             (1.0 + width) * (servers - 1.0) * elements as f64 / f64::from(self.layout.size());
         self.time(&shape, calls) / floor
@@ -106,10 +82,7 @@ impl Job {
 fn bound(servers: u32, left: f64, width: f64) -> f64 {
     let n = f64::from(servers);
     let load = |owned: f64| {
-        f64::max(
-            width * (1.0 - owned) + (n - 1.0) * owned,
-            1.0 - owned + width * (n - 1.0) * owned,
-        )
+        f64::max(width * (1.0 - owned) + (n - 1.0) * owned, 1.0 - owned + width * (n - 1.0) * owned)
     };
     let time = |owned: f64| f64::max(load(owned) / left, load((1.0 - owned) / (n - 1.0)));
     let times = (0..=10_000).map(|step| time(f64::from(step) / 10_000.0 / n));
@@ -118,26 +91,12 @@ fn bound(servers: u32, left: f64, width: f64) -> f64 {
 
 #[test]
 fn one_healthy_collective_loads_every_nic_alike() {
-    for (servers, per_leaf) in [
-        (2, 8),
-        (3, 8),
-        (8, 8),
-        (8, 4),
-        (8, 1),
-        (5, 4),
-        (12, 4),
-        (32, 8),
-    ] {
-        for (schedule, percent) in [
-            (Schedule::Tree, 100),
-            (Schedule::Tree, 200),
-            (Schedule::Ring, 200),
-        ] {
+    for (servers, per_leaf) in [(2, 8), (3, 8), (8, 8), (8, 4), (8, 1), (5, 4), (12, 4), (32, 8)] {
+        for (schedule, percent) in
+            [(Schedule::Tree, 100), (Schedule::Tree, 200), (Schedule::Ring, 200)]
+        {
             let ratio = Job::new(servers, NICS, per_leaf, schedule).ratio(1_000_003, percent, 1);
-            assert!(
-                ratio < 1.002,
-                "{servers} servers, {per_leaf} a leaf, {schedule:?}: {ratio}"
-            );
+            assert!(ratio < 1.002, "{servers} servers, {per_leaf} a leaf, {schedule:?}: {ratio}");
         }
     }
 }
@@ -150,26 +109,23 @@ fn uneven_groups_cost_little() {
         });
         format!("{servers} servers, {per_leaf} a leaf: {native:.3} native, {wide:.3} wide\n")
     };
-    insta::assert_snapshot!(
-        [(7, 4), (9, 4), (11, 4), (20, 8), (33, 8)]
-            .map(line)
-            .concat()
-    );
+    insta::assert_snapshot!([(7, 4), (9, 4), (11, 4), (20, 8), (33, 8)].map(line).concat());
 }
 
 #[test]
 fn the_envelope_for_one_weak_server() {
     let mut table = String::from("servers  per leaf  width  NICs lost  bound   tree   ring\n");
     for (servers, per_leaf) in [(2, 8), (4, 8), (8, 8), (8, 4), (64, 8), (512, 32)] {
-        for (percent, lost) in [100, 200]
-            .into_iter()
-            .flat_map(|p| [0, 1, 2, 4].map(|lost| (p, lost)))
+        for (percent, lost) in
+            [100, 200].into_iter().flat_map(|p| [0, 1, 2, 4].map(|lost| (p, lost)))
         {
             // Lanes are alike, so one stands for all. It is long enough to be cut exactly.
             let [tree, ring] = [Schedule::Tree, Schedule::Ring].map(|schedule| {
-                Job::new(servers, 1, per_leaf, schedule)
-                    .weaken([1], lost)
-                    .ratio(servers as usize * (24 << 10), percent, 1)
+                Job::new(servers, 1, per_leaf, schedule).weaken([1], lost).ratio(
+                    servers as usize * (24 << 10),
+                    percent,
+                    1,
+                )
             });
             let width = f64::from(percent) / 100.0;
             // With just two groups an owner moves as much whether it is the root or not, so the weak
@@ -206,9 +162,7 @@ fn buckets_too_small_to_cut_exactly_balance_over_a_step() {
 #[test]
 fn several_weak_servers_cost_less_than_the_weakest_would_alone_without_a_plan() {
     for schedule in [Schedule::Tree, Schedule::Ring] {
-        let job = Job::new(16, NICS, 4, schedule)
-            .weaken([0, 1, 9], 1)
-            .weaken([14], 2);
+        let job = Job::new(16, NICS, 4, schedule).weaken([0, 1, 9], 1).weaken([14], 2);
         let ratio = job.ratio(BUCKET, 100, 1);
         // Together the servers still have 123 NICs of 128.
         assert!(ratio < 128.0 / 123.0 * 1.02, "{schedule:?}: {ratio}");
@@ -244,10 +198,7 @@ fn a_scalar_takes_the_fewest_messages() {
     let mut planner = Planner::new(Arc::clone(&job.layout), job.options, &[]);
     let shape = common::shape(Collective::AllReduce, 1024);
     let receivers = (0..job.layout.size()).flat_map(|member| {
-        let receivers = planner
-            .plan(member, &shape)
-            .into_iter()
-            .flat_map(|task| task.to);
+        let receivers = planner.plan(member, &shape).into_iter().flat_map(|task| task.to);
         receivers.filter(move |&to| to != member)
     });
     assert_eq!(receivers.count() as u32, 2 * (job.layout.size() - 1));
@@ -256,11 +207,7 @@ fn a_scalar_takes_the_fewest_messages() {
 #[test]
 fn a_plan_stays_small_when_thousands_of_servers_differ() {
     let weak: Vec<_> = (0..4096)
-        .map(|server| Weak {
-            server,
-            permille: 500 + (server * 37 % 499) as u16,
-            lanes_out: 0,
-        })
+        .map(|server| Weak { server, permille: 500 + (server * 37 % 499) as u16, lanes_out: 0 })
         .collect();
     let job = Job::new(4096, NICS, 32, Schedule::Tree);
     let tasks = Planner::new(job.layout, job.options, &weak)

@@ -35,9 +35,7 @@ impl Communicator {
     #[new]
     fn new(py: Python<'_>, variables: HashMap<String, String>) -> PyResult<Self> {
         let settings = Settings::from_lookup(|name| variables.get(name).cloned()).map_err(raise)?;
-        interruptibly(py, || graywire::Communicator::connect(settings))?
-            .map(Self)
-            .map_err(raise)
+        interruptibly(py, || graywire::Communicator::connect(settings))?.map(Self).map_err(raise)
     }
 
     #[getter]
@@ -52,11 +50,7 @@ impl Communicator {
 
     #[getter]
     fn servers(&self) -> Vec<u32> {
-        self.0
-            .members()
-            .iter()
-            .map(|&rank| self.0.layout().server_of(rank))
-            .collect()
+        self.0.members().iter().map(|&rank| self.0.layout().server_of(rank)).collect()
     }
 
     #[getter]
@@ -92,14 +86,9 @@ impl Communicator {
             "reduce_scatter" => Collective::ReduceScatter,
             "gather" => Collective::Gather(call.root),
             "scatter" => Collective::Scatter(call.root),
-            "all_to_all" => Collective::AllToAll {
-                send: call.send,
-                receive: call.receive,
-            },
+            "all_to_all" => Collective::AllToAll { send: call.send, receive: call.receive },
             other => {
-                return Err(PyValueError::new_err(format!(
-                    "there is no collective {other:?}"
-                )));
+                return Err(PyValueError::new_err(format!("there is no collective {other:?}")));
             }
         };
         let buffers = Lent::new(call.input, call.output)?;
@@ -118,10 +107,7 @@ impl Communicator {
         let communicator =
             deadline.map_or_else(|| self.0.clone(), |deadline| self.0.with_deadline(deadline));
         let handle = py.detach(|| communicator.run_for(request, SIGNAL_PERIOD));
-        Ok(Handle {
-            handle,
-            communicator,
-        })
+        Ok(Handle { handle, communicator })
     }
 
     fn send(
@@ -149,9 +135,7 @@ impl Communicator {
     }
 
     fn open(&self, py: Python<'_>, name: &str, members: Vec<Member>) -> PyResult<Self> {
-        py.detach(|| self.0.open(name, &members))
-            .map(Self)
-            .map_err(raise)
+        py.detach(|| self.0.open(name, &members)).map(Self).map_err(raise)
     }
 
     fn snapshot(&self, py: Python<'_>) -> PyResult<String> {
@@ -174,9 +158,6 @@ impl Communicator {
             Some(deadline) => self.0.submit_within(request, deadline),
             None => self.0.submit(request),
         });
-        Handle {
-            handle,
-            communicator: self.0.clone(),
-        }
+        Handle { handle, communicator: self.0.clone() }
     }
 }

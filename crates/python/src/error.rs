@@ -14,11 +14,7 @@ import_exception!(graywire._errors, TimedOut);
 pub fn raise(error: Error) -> PyErr {
     let message = error.to_string();
     match error {
-        Error::Failed {
-            step,
-            committed,
-            cause,
-        } => {
+        Error::Failed { step, committed, cause } => {
             let culprit = cause.culprit();
             let (rank, server) = (culprit.map(|who| who.rank), culprit.map(|who| who.server));
             StepFailed::new_err((message, step, committed, rank, server))

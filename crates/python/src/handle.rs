@@ -43,18 +43,13 @@ impl Handle {
     fn wait(&self, py: Python<'_>, timeout: Option<Duration>) -> PyResult<bool> {
         let start = Instant::now();
         while !self.handle.is_done() {
-            let left = timeout.map_or(Duration::MAX, |timeout| {
-                timeout.saturating_sub(start.elapsed())
-            });
+            let left =
+                timeout.map_or(Duration::MAX, |timeout| timeout.saturating_sub(start.elapsed()));
             if left.is_zero() {
                 return Ok(false);
             }
-            if py
-                .detach(|| self.handle.wait_timeout(left.min(SIGNAL_PERIOD)))
-                .is_none()
-            {
-                py.check_signals()
-                    .inspect_err(|_| py.detach(|| self.communicator.abandon()))?;
+            if py.detach(|| self.handle.wait_timeout(left.min(SIGNAL_PERIOD))).is_none() {
+                py.check_signals().inspect_err(|_| py.detach(|| self.communicator.abandon()))?;
             }
         }
         // Unpins the arrays, which a handle that is kept around should not go on holding.

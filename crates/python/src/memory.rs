@@ -43,13 +43,7 @@ impl Memory {
         if address == 0 && bytes > 0 {
             return Err(PyValueError::new_err("the tensor has no storage"));
         }
-        Ok(Self {
-            address,
-            bytes,
-            writable: true,
-            _export: None,
-            _owner: Some(owner),
-        })
+        Ok(Self { address, bytes, writable: true, _export: None, _owner: Some(owner) })
     }
 }
 
@@ -65,9 +59,7 @@ pub struct Lent {
 impl Lent {
     pub fn new(input: Option<Py<Memory>>, output: Option<Py<Memory>>) -> PyResult<Box<Self>> {
         if output.as_ref().is_some_and(|output| !output.get().writable) {
-            return Err(PyValueError::new_err(
-                "the array for the result is read-only",
-            ));
+            return Err(PyValueError::new_err("the array for the result is read-only"));
         }
         Ok(Box::new(Self { input, output }))
     }

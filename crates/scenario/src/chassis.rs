@@ -45,11 +45,7 @@ impl Event {
         let Some(effect) = self.kind.effect() else {
             return Vec::new();
         };
-        let fault = |site| Fault {
-            site,
-            direction: self.direction,
-            effect,
-        };
+        let fault = |site| Fault { site, direction: self.direction, effect };
         self.sites(topology).into_iter().map(fault).collect()
     }
 
@@ -68,11 +64,7 @@ impl Event {
             links.split_at(links.partition_point(|link| matches!(link, Link::Access(_))));
         for (links, count, all) in [
             (access, topology.ranks(), Site::AllAccess),
-            (
-                uplinks,
-                topology.leaves() * topology.spines,
-                Site::AllUplinks,
-            ),
+            (uplinks, topology.leaves() * topology.spines, Site::AllUplinks),
         ] {
             if links.len() == count as usize && count > 1 {
                 sites.push(all);
@@ -90,17 +82,9 @@ impl Event {
 impl Kind {
     fn effect(self) -> Option<Effect> {
         Some(match self {
-            Self::Loss {
-                rate,
-                burst,
-                min_bytes,
-                max_bytes,
-            } => Effect::Loss {
-                rate,
-                burst,
-                min_bytes,
-                max_bytes,
-            },
+            Self::Loss { rate, burst, min_bytes, max_bytes } => {
+                Effect::Loss { rate, burst, min_bytes, max_bytes }
+            }
             Self::Down => Effect::Down,
             Self::Corrupt { rate } => Effect::Corrupt { rate },
             Self::Duplicate { rate, by } => Effect::Duplicate { rate, by },
@@ -108,15 +92,7 @@ impl Kind {
             Self::Delay { by } => Effect::Delay { by },
             Self::Slow { fraction } => Effect::Slow { fraction },
             Self::Partition => Effect::CUT,
-            Self::Incast {
-                senders,
-                frames,
-                every,
-            } => Effect::Incast {
-                senders,
-                frames,
-                every,
-            },
+            Self::Incast { senders, frames, every } => Effect::Incast { senders, frames, every },
             Self::Cross { load, burst_time } => Effect::Cross { load, burst_time },
             Self::Kill | Self::Pause | Self::Straggle { .. } => return None,
         })

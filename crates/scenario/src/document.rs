@@ -83,11 +83,7 @@ impl Document {
     }
 
     pub fn root(&self) -> Keys<'_> {
-        Keys {
-            document: self,
-            path: String::new(),
-            table: self.values.as_table(),
-        }
+        Keys { document: self, path: String::new(), table: self.values.as_table() }
     }
 
     /// An omitted key is blamed on the nearest table that was written down.

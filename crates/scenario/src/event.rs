@@ -9,15 +9,8 @@ use crate::document::Keys;
 use crate::units::parse_duration;
 use crate::{Error, Fabric, Link, Target};
 
-const COMMON_KEYS: [&str; 7] = [
-    "at",
-    "for",
-    "target",
-    "kind",
-    "direction",
-    "pattern",
-    "background",
-];
+const COMMON_KEYS: [&str; 7] =
+    ["at", "for", "target", "kind", "direction", "pattern", "background"];
 const DEFAULT_RATE: f64 = 0.01;
 
 /// Something that happens to part of the fabric, for a while.
@@ -189,10 +182,7 @@ fn read_targets(
 
 impl When {
     /// As soon as the job begins.
-    pub const START: Self = Self {
-        after: Milestone::Start,
-        offset: Duration::ZERO,
-    };
+    pub const START: Self = Self { after: Milestone::Start, offset: Duration::ZERO };
 
     /// A step past the job's last is allowed, so that `--set job.steps=3` shortens any scenario.
     fn parse(text: &str) -> Result<Self, String> {
@@ -210,13 +200,12 @@ impl When {
                 (step.trim().parse().ok().map(form)).zip(parse_duration(offset).ok())
             }
         };
-        when.map(|(after, offset)| Self { after, offset })
-            .ok_or_else(|| {
-                format!(
-                    "expected \"2.5s\", \"step 10 + 20ms\", \"gap 10 + 50ms\" or \"return 10\", \
+        when.map(|(after, offset)| Self { after, offset }).ok_or_else(|| {
+            format!(
+                "expected \"2.5s\", \"step 10 + 20ms\", \"gap 10 + 50ms\" or \"return 10\", \
                      found \"{text}\""
-                )
-            })
+            )
+        })
     }
 }
 
@@ -253,26 +242,16 @@ impl Kind {
             "loss" => Self::read_loss(keys, rate)?,
             "down" => Self::Down,
             "corrupt" => Self::Corrupt { rate },
-            "duplicate" => Self::Duplicate {
-                rate,
-                by: by.unwrap_or(millis(1)),
-            },
-            "reorder" => Self::Reorder {
-                rate,
-                by: by.unwrap_or(millis(1)),
-            },
-            "delay" => Self::Delay {
-                by: by.unwrap_or(millis(1)),
-            },
-            "slow" => Self::Slow {
-                fraction: keys.number("fraction", 0.000_001..=1.0)?.unwrap_or(0.5),
-            },
+            "duplicate" => Self::Duplicate { rate, by: by.unwrap_or(millis(1)) },
+            "reorder" => Self::Reorder { rate, by: by.unwrap_or(millis(1)) },
+            "delay" => Self::Delay { by: by.unwrap_or(millis(1)) },
+            "slow" => {
+                Self::Slow { fraction: keys.number("fraction", 0.000_001..=1.0)?.unwrap_or(0.5) }
+            }
             "kill" => Self::Kill,
             "pause" => Self::Pause,
             "partition" => Self::Partition,
-            "straggle" => Self::Straggle {
-                by: by.unwrap_or(millis(100)),
-            },
+            "straggle" => Self::Straggle { by: by.unwrap_or(millis(100)) },
             "incast" => Self::Incast {
                 senders: keys.whole("senders", 1..=65_536)?.unwrap_or(16),
                 frames: keys.whole("frames", 1..=65_535)?.unwrap_or(64),

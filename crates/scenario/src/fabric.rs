@@ -59,11 +59,7 @@ impl Fabric {
         }
         let nic_rate = (keys.text("nic_rate", parse_rate)?).unwrap_or(Rate(400_000_000));
         let leaf_bits = nic_rate.0 * u64::from(topology.host_ports(0));
-        let non_blocking = Rate(
-            nic_rate
-                .0
-                .max(leaf_bits / u64::from(topology.spines.max(1))),
-        );
+        let non_blocking = Rate(nic_rate.0.max(leaf_bits / u64::from(topology.spines.max(1))));
         Ok(Self {
             topology,
             nic_rate,
@@ -107,11 +103,7 @@ fn read_topology(keys: &Keys<'_>) -> Result<Topology, Error> {
 fn check_ports(keys: &Keys<'_>, topology: &Topology, ports: u32) -> Result<(), Error> {
     let (hosts, spines, leaves) = (topology.host_ports(0), topology.spines, topology.leaves());
     if hosts + spines > ports {
-        let key = if spines > hosts {
-            "spines"
-        } else {
-            "servers_per_leaf"
-        };
+        let key = if spines > hosts { "spines" } else { "servers_per_leaf" };
         let problem = format!(
             "a leaf would need {} ports ({hosts} hosts and {spines} spines), but a switch has {ports}",
             hosts + spines

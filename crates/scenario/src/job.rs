@@ -112,10 +112,7 @@ impl Job {
             "detour",
             "authenticate_data",
         ])?;
-        let bucket = Tensor {
-            dtype: Dtype::F32,
-            elements: 262_144,
-        };
+        let bucket = Tensor { dtype: Dtype::F32, elements: 262_144 };
         let job = Self {
             steps: keys.whole("steps", 1..=10_000_000)?.unwrap_or(30),
             compute: (keys.duration("compute")?).unwrap_or(Duration::from_millis(200)),
@@ -135,8 +132,7 @@ impl Job {
             return Err(keys.error("buckets", "a step needs a bucket or a scalar"));
         }
         if let Some(limits) = limits {
-            job.check_memory(fabric, limits)
-                .map_err(|why| keys.error("buckets", why))?;
+            job.check_memory(fabric, limits).map_err(|why| keys.error("buckets", why))?;
         }
         Ok(job)
     }

@@ -29,10 +29,7 @@ pub struct Scale {
 
 impl Scale {
     /// The original itself.
-    pub const FULL: Self = Self {
-        bytes: 1,
-        pieces: 1,
-    };
+    pub const FULL: Self = Self { bytes: 1, pieces: 1 };
 
     fn merged(self) -> u32 {
         self.bytes.div_ceil(self.pieces)
@@ -47,11 +44,7 @@ impl Default for Scale {
 
 impl fmt::Display for Scale {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            f,
-            "a scale model, with buffers and link rates divided by {}",
-            self.bytes
-        )?;
+        write!(f, "a scale model, with buffers and link rates divided by {}", self.bytes)?;
         match self.merged() {
             1 => Ok(()),
             merged => write!(f, " and buckets merged up to {merged} at a time"),
@@ -64,24 +57,13 @@ impl Scenario {
     pub fn scale_model(&self, factor: u32) -> Self {
         let most = (self.network().piece_bytes() / LEAST_PIECE_BYTES) as u32;
         let bytes = factor.max(1);
-        let scale = Scale {
-            bytes,
-            pieces: most.next_power_of_two().min(bytes),
-        };
+        let scale = Scale { bytes, pieces: most.next_power_of_two().min(bytes) };
         let fabric = self.fabric.shrink(scale);
         let mut events = self.events.clone();
         for event in &mut events {
-            event
-                .kind
-                .shrink(scale, self.fabric.frame_bytes, fabric.frame_bytes);
+            event.kind.shrink(scale, self.fabric.frame_bytes, fabric.frame_bytes);
         }
-        Self {
-            seed: self.seed,
-            fabric,
-            job: self.job.shrink(scale),
-            events,
-            scale,
-        }
+        Self { seed: self.seed, fabric, job: self.job.shrink(scale), events, scale }
     }
 }
 
@@ -107,21 +89,15 @@ impl Job {
             for run in 0..runs {
                 let run = &alike[run * alike.len() / runs..(run + 1) * alike.len() / runs];
                 let elements: usize = run.iter().map(|bucket| bucket.elements).sum();
-                buckets.push(Tensor {
-                    elements: elements.div_ceil(scale.bytes as usize),
-                    ..run[0]
-                });
+                buckets
+                    .push(Tensor { elements: elements.div_ceil(scale.bytes as usize), ..run[0] });
             }
         }
         let smaller = |&scalar: &Tensor| Tensor {
             elements: scalar.elements.div_ceil(scale.bytes as usize),
             ..scalar
         };
-        Self {
-            buckets,
-            scalars: self.scalars.iter().map(smaller).collect(),
-            ..self.clone()
-        }
+        Self { buckets, scalars: self.scalars.iter().map(smaller).collect(), ..self.clone() }
     }
 }
 
@@ -129,11 +105,7 @@ impl Kind {
     /// Loss stays the same share of the frames, and an incast the same share of the time.
     fn shrink(&mut self, scale: Scale, frame_bytes: usize, model_frame_bytes: usize) {
         match self {
-            Self::Loss {
-                min_bytes,
-                max_bytes,
-                ..
-            } => {
+            Self::Loss { min_bytes, max_bytes, .. } => {
                 for limit in [min_bytes, max_bytes] {
                     let in_payload = (*limit as usize).min(frame_bytes);
                     *limit -= (in_payload - in_payload * model_frame_bytes / frame_bytes) as u32;

@@ -38,10 +38,9 @@ impl Link {
     pub fn at(switch: SwitchId, port: u32, topology: &Topology) -> Self {
         match (switch, switch.neighbour(topology, port)) {
             (_, Neighbour::Host(rank)) => Self::Access(rank),
-            (SwitchId::Leaf(leaf), _) => Self::Uplink {
-                leaf,
-                spine: port - topology.host_ports(leaf),
-            },
+            (SwitchId::Leaf(leaf), _) => {
+                Self::Uplink { leaf, spine: port - topology.host_ports(leaf) }
+            }
             (SwitchId::Spine(spine), _) => Self::Uplink { leaf: port, spine },
         }
     }
@@ -102,10 +101,7 @@ impl Target {
             let rank = server(host)? * topology.nics + index(nic, "n", topology.nics)?;
             Self::Link(Link::Access(rank))
         } else if let Some((lower, upper)) = name.split_once('-') {
-            Self::Link(Link::Uplink {
-                leaf: leaf(lower)?,
-                spine: spine(upper)?,
-            })
+            Self::Link(Link::Uplink { leaf: leaf(lower)?, spine: spine(upper)? })
         } else if name.starts_with("leaf") {
             Self::Switch(SwitchId::Leaf(leaf(name)?))
         } else if name.starts_with("spine") {
@@ -130,9 +126,9 @@ impl Target {
     pub fn links(self, topology: &Topology) -> Vec<Link> {
         match self {
             Self::Link(link) => vec![link],
-            Self::Switch(switch) => (0..switch.ports(topology))
-                .map(|port| Link::at(switch, port, topology))
-                .collect(),
+            Self::Switch(switch) => {
+                (0..switch.ports(topology)).map(|port| Link::at(switch, port, topology)).collect()
+            }
             _ => self.ranks(topology).map(Link::Access).collect(),
         }
     }

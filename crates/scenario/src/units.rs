@@ -22,18 +22,17 @@ pub fn parse_duration(text: &str) -> Result<Duration, String> {
     });
     match nanos {
         Some(nanos @ 0.0..=MAX_NANOS) => Ok(Duration::from_nanos(nanos.round() as u64)),
-        _ => Err(format!(
-            "expected a time such as \"50us\", \"20ms\" or \"2.5s\", found \"{text}\""
-        )),
+        _ => {
+            Err(format!("expected a time such as \"50us\", \"20ms\" or \"2.5s\", found \"{text}\""))
+        }
     }
 }
 
 pub(crate) fn parse_rate(text: &str) -> Result<Rate, String> {
     let bits = split(text).and_then(|(number, unit)| {
         let prefix = (["bit/s", "bit", "bps"].iter()).find_map(|end| unit.strip_suffix(end))?;
-        let power = ["", "k", "m", "g", "t"]
-            .iter()
-            .position(|known| prefix.eq_ignore_ascii_case(known))?;
+        let power =
+            ["", "k", "m", "g", "t"].iter().position(|known| prefix.eq_ignore_ascii_case(known))?;
         Some(number * 1e3_f64.powi(power as i32))
     });
     match bits {

@@ -8,23 +8,11 @@ use graywire_scenario::{
 };
 use graywire_wire::Rate;
 
-const REAL: Option<Limits> = Some(Limits {
-    ports: 128,
-    memory_bytes: 8 << 30,
-    machines: 1,
-});
+const REAL: Option<Limits> = Some(Limits { ports: 128, memory_bytes: 8 << 30, machines: 1 });
 
 fn read(text: &str, set: &[&str]) -> Result<Scenario, String> {
     let set = set.iter().map(ToString::to_string).collect();
-    Scenario::parse(
-        text,
-        &Options {
-            seed: None,
-            set,
-            limits: REAL,
-        },
-    )
-    .map_err(|it| it.to_string())
+    Scenario::parse(text, &Options { seed: None, set, limits: REAL }).map_err(|it| it.to_string())
 }
 
 fn event(target: &str, kind: &str, keys: &[&str]) -> graywire_scenario::Event {
@@ -35,9 +23,7 @@ fn event(target: &str, kind: &str, keys: &[&str]) -> graywire_scenario::Event {
 #[test]
 fn the_shipped_scenarios_are_sound() {
     let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
-    let paths = std::fs::read_dir(directory)
-        .unwrap()
-        .map(|entry| entry.unwrap().path());
+    let paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     for path in paths.filter(|path| path.extension().is_some_and(|it| it == "toml")) {
         Scenario::load(&path, &Options::default()).unwrap();
     }
@@ -54,10 +40,7 @@ fn an_empty_file_is_a_scenario_with_non_blocking_uplinks() {
 #[test]
 fn mistakes_name_their_key_and_line() {
     let cases = [
-        (
-            "[fabric]\nnics = 2\nservrs = 8",
-            "line 3: fabric.servrs: unknown key",
-        ),
+        ("[fabric]\nnics = 2\nservrs = 8", "line 3: fabric.servrs: unknown key"),
         (
             "[fabric]\n\nnic_rate = \"0Mbit\"",
             "line 3: fabric.nic_rate: a link's rate must not be zero",
@@ -68,19 +51,10 @@ fn mistakes_name_their_key_and_line() {
             "[fabric]\nservers = 200\nservers_per_leaf = 200",
             "line 3: fabric.servers_per_leaf: a leaf would need 202 ports",
         ),
-        (
-            "[fabric]\nservers = 100",
-            "line 2: fabric.servers: a spine would need 200 ports",
-        ),
-        (
-            "[job]\nbuckets = [\"f32[1000000000]\"]",
-            "line 2: job.buckets: 64 ranks",
-        ),
+        ("[fabric]\nservers = 100", "line 2: fabric.servers: a spine would need 200 ports"),
+        ("[job]\nbuckets = [\"f32[1000000000]\"]", "line 2: job.buckets: 64 ranks"),
         ("[job]\nbuckets = [\"f8[3]\"]", "line 2: job.buckets"),
-        (
-            "[job]\ncompute = 200",
-            "line 2: job.compute: expected a time",
-        ),
+        ("[job]\ncompute = 200", "line 2: job.compute: expected a time"),
         ("[job]\ntransport = \"tcp\"", "line 2: job.transport"),
         (
             "[[event]]\nkind = \"down\"\ntarget = \"s8.n0\"",
@@ -94,18 +68,12 @@ fn mistakes_name_their_key_and_line() {
             "[[event]]\nkind = \"down\"\ntarget = \"s1\"\nrate = 0.5",
             "line 4: event.0.rate: unknown key",
         ),
-        (
-            "[[event]]\nkind = \"loss\"\ntarget = \"s1\"\nrate = 1.5",
-            "line 4: event.0.rate",
-        ),
+        ("[[event]]\nkind = \"loss\"\ntarget = \"s1\"\nrate = 1.5", "line 4: event.0.rate"),
         (
             "[[event]]\nkind = \"down\"\ntarget = \"s1\"\n\n[[event]]\nkind = \"down\"",
             "line 5: event.1.target",
         ),
-        (
-            "[[event]]\nkind = \"down\"\ntarget = \"s1\"\nat = \"soon\"",
-            "line 4: event.0.at",
-        ),
+        ("[[event]]\nkind = \"down\"\ntarget = \"s1\"\nat = \"soon\"", "line 4: event.0.at"),
         ("seed = 1\n[job", "line 2"),
     ];
     for (text, expected) in cases {
@@ -143,10 +111,7 @@ fn times_count_from_milestones() {
     ];
     for (text, after, millis) in forms {
         let at = event("s0", "down", &[&format!("at={text}")]).at;
-        assert_eq!(
-            (at.after, at.offset),
-            (after, Duration::from_millis(millis))
-        );
+        assert_eq!((at.after, at.offset), (after, Duration::from_millis(millis)));
     }
 }
 
@@ -167,12 +132,7 @@ fn the_twin_keeps_conditions_only() {
 fn targets_reach_links_processes_and_the_store() {
     let topology = &read("", &[]).unwrap().fabric.topology;
     let sites = |target, kind| {
-        Vec::from_iter(
-            event(target, kind, &[])
-                .faults(topology)
-                .iter()
-                .map(|it| it.site),
-        )
+        Vec::from_iter(event(target, kind, &[]).faults(topology).iter().map(|it| it.site))
     };
     assert_eq!(sites("s5.n3,rank43", "loss"), [Site::Access(43)]);
     assert_eq!(sites("leaf2", "loss"), [Site::Inside(SwitchId::Leaf(2))]);
@@ -182,28 +142,13 @@ fn targets_reach_links_processes_and_the_store() {
         event("leaf2-spine1", "down", &[]).targets,
         [Target::Link(Link::Uplink { leaf: 2, spine: 1 })]
     );
-    assert_eq!(
-        event("s1,store", "kill", &[]).processes(topology).last(),
-        Some(&Process::Store)
-    );
+    assert_eq!(event("s1,store", "kill", &[]).processes(topology).last(), Some(&Process::Store));
 
     let deaf = event("s1", "partition", &["direction=down"]);
     assert_eq!(deaf.faults(topology)[0].effect, Effect::CUT);
-    assert_eq!(
-        deaf.cut(8, topology),
-        Cut {
-            to_store: false,
-            from_store: true
-        }
-    );
+    assert_eq!(deaf.cut(8, topology), Cut { to_store: false, from_store: true });
     assert_eq!(deaf.cut(7, topology), Cut::default());
     let with_store = event("s1,store", "partition", &[]);
     assert_eq!(with_store.cut(8, topology), Cut::default());
-    assert_eq!(
-        with_store.cut(7, topology),
-        Cut {
-            to_store: true,
-            from_store: true
-        }
-    );
+    assert_eq!(with_store.cut(7, topology), Cut { to_store: true, from_store: true });
 }

@@ -16,8 +16,7 @@ fn at(millis: u64) -> Time {
 /// Each change that is due by `millis`, as its time and whether it is on.
 fn changes(timeline: &mut Timeline, millis: u64) -> Vec<(u64, bool)> {
     let due = std::iter::from_fn(|| timeline.poll_change(at(millis)));
-    due.map(|change| (change.at.0 / 1_000_000, change.on))
-        .collect()
+    due.map(|change| (change.at.0 / 1_000_000, change.on)).collect()
 }
 
 #[test]
@@ -35,14 +34,8 @@ fn only_the_first_arrival_at_a_milestone_counts() {
 fn a_pattern_repeats_until_the_end_cuts_it_short() {
     let mut timeline = Timeline::new(&[event(&["for=1050ms", "pattern=[100ms,400ms]"])]);
     timeline.handle_milestone(at(0), Milestone::Start);
-    let expected = [
-        (0, true),
-        (100, false),
-        (500, true),
-        (600, false),
-        (1000, true),
-        (1050, false),
-    ];
+    let expected =
+        [(0, true), (100, false), (500, true), (600, false), (1000, true), (1050, false)];
     assert_eq!(changes(&mut timeline, 9000), expected);
 }
 

@@ -47,11 +47,7 @@ impl Pace {
         let most = (per_s * interval.as_micros() as u64 / 1_000_000) as usize / JURY;
         let small = (bytes / small_part / SMALL_BYTES).min(most).max(1);
         let full = (bytes / full_part / tuning.full_bytes).clamp(1, small.div_ceil(2));
-        Self {
-            interval,
-            small,
-            full,
-        }
+        Self { interval, small, full }
     }
 }
 
@@ -89,11 +85,7 @@ pub(crate) struct Cadence {
 impl Cadence {
     pub fn new(config: &Config, layout: &Layout) -> Self {
         let tuning = tuning(config, layout);
-        let single = |interval| Pace {
-            interval,
-            small: 1,
-            full: 1,
-        };
+        let single = |interval| Pace { interval, small: 1, full: 1 };
         let unpaced = Self {
             tuning,
             full_bytes: (config.frame_bytes + MAX_OVERHEAD_BYTES / 2).min(MOST_FULL_BYTES),

@@ -40,12 +40,7 @@ pub(crate) struct Court {
 impl Court {
     pub fn new(config: &Config, tuning: Tuning, now: Time) -> Self {
         let version = u64::from(config.incarnation) << 32;
-        let latest = Verdict {
-            link: config.rank,
-            judge: Judge::Host,
-            version,
-            sickness: None,
-        };
+        let latest = Verdict { link: config.rank, judge: Judge::Host, version, sickness: None };
         Self {
             tuning,
             dockets: Default::default(),
@@ -53,10 +48,7 @@ impl Court {
             credited_until: now,
             latest,
             // An earlier process may have left the link convicted, and only this one can lift that.
-            verdicts: (config.incarnation > 0)
-                .then_some(latest)
-                .into_iter()
-                .collect(),
+            verdicts: (config.incarnation > 0).then_some(latest).into_iter().collect(),
         }
     }
 
@@ -107,17 +99,12 @@ impl Court {
             .dockets
             .each_ref()
             .map(|it| self.is_proving() && !it.cleared && it.trial.is_none());
-        Size::BOTH
-            .into_iter()
-            .filter(move |&size| due[size as usize])
+        Size::BOTH.into_iter().filter(move |&size| due[size as usize])
     }
 
     pub fn open(&mut self, size: Size, accuser: Option<Rank>, jury: &[usize]) {
-        self.dockets[size as usize] = Docket {
-            trial: Some(Trial::new(jury)),
-            accuser,
-            ..Docket::default()
-        };
+        self.dockets[size as usize] =
+            Docket { trial: Some(Trial::new(jury)), accuser, ..Docket::default() };
     }
 
     pub fn hear(&mut self, witness: usize, size: Size, fate: Fate) {

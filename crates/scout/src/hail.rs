@@ -38,23 +38,13 @@ impl Hail {
     pub fn next_hop(&self, layout: &Layout, here: Rank) -> Option<Rank> {
         let courier = |rank: Rank| {
             let server = (rank < layout.size()).then(|| layout.server_of(rank))?;
-            layout
-                .members_of(server)
-                .get(usize::from(self.place))
-                .copied()
+            layout.members_of(server).get(usize::from(self.place)).copied()
         };
-        let mut route = [
-            self.asker,
-            courier(self.asker)?,
-            courier(self.witness)?,
-            self.witness,
-        ];
+        let mut route = [self.asker, courier(self.asker)?, courier(self.witness)?, self.witness];
         if self.answered {
             route.reverse();
         }
-        route
-            .get(route.iter().rposition(|&rank| rank == here)? + 1)
-            .copied()
+        route.get(route.iter().rposition(|&rank| rank == here)? + 1).copied()
     }
 
     pub fn to_bytes(self) -> [u8; HAIL_BYTES] {

@@ -26,15 +26,10 @@ pub(crate) fn witnesses(layout: &Layout, rank: Rank, cross_rail: bool) -> Vec<Wi
     let off_rail = |server| {
         let members = layout.members_of(server);
         let places = (1..=members.len()).map(move |step| (place + step) % members.len());
-        places
-            .filter(|&other| cross_rail && other != place)
-            .map(|other| members[other])
+        places.filter(|&other| cross_rail && other != place).map(|other| members[other])
     };
     let near = others().filter(is_near).filter_map(on_rail).take(EACH_KIND);
-    let far = others()
-        .filter(|it| !is_near(it))
-        .filter_map(on_rail)
-        .take(EACH_KIND);
+    let far = others().filter(|it| !is_near(it)).filter_map(on_rail).take(EACH_KIND);
     let across = others().flat_map(off_rail).take(EACH_KIND);
     near.chain(far).chain(across).map(Witness::new).collect()
 }
@@ -54,8 +49,5 @@ pub(crate) fn jury(
             witnesses[index].excluded == excluded && !witnesses[index].is_mute(now, cadence)
         })
     };
-    answering(false)
-        .chain(answering(true).filter(|_| desperate))
-        .take(JURY)
-        .collect()
+    answering(false).chain(answering(true).filter(|_| desperate)).take(JURY).collect()
 }

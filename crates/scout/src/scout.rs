@@ -51,11 +51,7 @@ impl Scout {
         let cadence = Cadence::new(&config, &layout);
         let witnesses = panel::witnesses(&layout, config.rank, cross_rail);
         Self {
-            round_at: if witnesses.is_empty() {
-                Time::NEVER
-            } else {
-                now
-            },
+            round_at: if witnesses.is_empty() { Time::NEVER } else { now },
             court: Court::new(&config, cadence.tuning, now),
             config,
             layout,
@@ -94,8 +90,7 @@ impl Scout {
 
     /// Takes the PHY's word that the carrier is down. Only probes can bring the link back.
     pub fn handle_carrier_loss(&mut self) {
-        self.court
-            .convict(Finding::dead(Symptom::NoCarrier, Direction::Both));
+        self.court.convict(Finding::dead(Symptom::NoCarrier, Direction::Both));
     }
 
     /// Learns that frames reached this host and found no room, which is no fault of the link's.
@@ -112,11 +107,7 @@ impl Scout {
             Some(Signal::Probe(probe)) => {
                 let heard = self.heard.entry(frame.source).or_default();
                 *heard = heard.wrapping_add(1);
-                let echo = Echo {
-                    probe,
-                    heard: *heard,
-                    marked: frame.congested,
-                };
+                let echo = Echo { probe, heard: *heard, marked: frame.congested };
                 self.answers.push_back((frame.source, Signal::Echo(echo)));
             }
             Some(Signal::Echo(echo)) if echo.probe.incarnation == self.config.incarnation => {
@@ -140,8 +131,7 @@ impl Scout {
         } else if hail.incarnation == self.config.incarnation
             && self.silence.handle_answer(now, &hail, &self.cadence)
         {
-            self.court
-                .convict(Finding::dead(Symptom::Silent, Direction::Both));
+            self.court.convict(Finding::dead(Symptom::Silent, Direction::Both));
         }
     }
 
@@ -152,19 +142,13 @@ impl Scout {
             self.silence.stalls.note(now, now - self.next_round());
             self.round_at = now + self.run_round(now);
         }
-        let (to, signal) = self
-            .answers
-            .pop_front()
-            .or_else(|| self.next_probe(now, spare))?;
+        let (to, signal) = self.answers.pop_front().or_else(|| self.next_probe(now, spare))?;
         let padded = match signal {
             Signal::Probe(probe) | Signal::Echo(Echo { probe, .. }) => probe.size == Size::Full,
             Signal::Hail(_) => false,
         };
         let least_bytes = if padded { self.cadence.full_bytes } else { 0 };
-        Some((
-            to,
-            signal.write(&self.config.key, self.config.rank, to, least_bytes, out),
-        ))
+        Some((to, signal.write(&self.config.key, self.config.rank, to, least_bytes, out)))
     }
 
     /// The next thing to pass to another scout of this server. Call it after `poll_frame` too.
@@ -217,17 +201,12 @@ impl Scout {
         }
         jury.retain(|&index| self.witnesses[index].unanswered() < self.cadence.most_unanswered);
         // A batch for a witness that is behind would prove nothing, and add to what holds it up.
-        let behind = jury.extract_if(.., |&mut index| {
-            self.witnesses[index].is_behind(now, &self.cadence)
-        });
+        let behind =
+            jury.extract_if(.., |&mut index| self.witnesses[index].is_behind(now, &self.cadence));
         self.probes[Size::Small as usize].extend(behind);
         // Every full-size probe brings a small one with it.
         for step in 0..pace.small.max(pace.full) {
-            let size = if step < pace.full {
-                Size::Full
-            } else {
-                Size::Small
-            };
+            let size = if step < pace.full { Size::Full } else { Size::Small };
             self.probes[size as usize].extend(&jury);
         }
         pace.interval
@@ -237,25 +216,12 @@ impl Scout {
         let traffic_frames = self.traffic[0] - self.traffic[1];
         self.traffic[1] = self.traffic[0];
         if self.court.is_urgent() {
-            let Pace {
-                interval,
-                small,
-                full,
-            } = if self.court.has_lead() {
-                self.cadence.pursuit
-            } else {
-                self.cadence.trial
-            };
+            let Pace { interval, small, full } =
+                if self.court.has_lead() { self.cadence.pursuit } else { self.cadence.trial };
             let tried = |size, count| if self.court.is_trying(size) { count } else { 0 };
-            Some(Pace {
-                interval,
-                small: tried(Size::Small, small),
-                full: tried(Size::Full, full),
-            })
+            Some(Pace { interval, small: tried(Size::Small, small), full: tried(Size::Full, full) })
         } else if self.court.is_fit() && self.court.jurors().is_empty() {
-            self.cadence
-                .patrol
-                .filter(|pace| traffic_frames < (pace.small * panel::JURY) as u64)
+            self.cadence.patrol.filter(|pace| traffic_frames < (pace.small * panel::JURY) as u64)
         } else {
             Some(self.cadence.probation)
         }
@@ -271,19 +237,14 @@ impl Scout {
                 }
             }
         }
-        self.court.deliberate(now, |index| {
-            self.witnesses[index].is_mute(now, &self.cadence)
-        });
+        self.court.deliberate(now, |index| self.witnesses[index].is_mute(now, &self.cadence));
         for size in self.court.unproven() {
             self.open_trial(now, size, None);
         }
     }
 
     fn suspect(&mut self, now: Time, size: Size, accuser: Rank) {
-        let known_sick = self
-            .witnesses
-            .iter()
-            .any(|it| it.rank == accuser && it.excluded);
+        let known_sick = self.witnesses.iter().any(|it| it.rank == accuser && it.excluded);
         if !(known_sick && self.court.is_fit()) && self.court.would_hear(now, size, accuser) {
             self.open_trial(now, size, Some(accuser));
         }
@@ -348,11 +309,7 @@ impl Scout {
         self.silence.handle_probe(now);
         Some((
             witness.rank,
-            Signal::Probe(Probe {
-                incarnation: self.config.incarnation,
-                number,
-                size,
-            }),
+            Signal::Probe(Probe { incarnation: self.config.incarnation, number, size }),
         ))
     }
 }

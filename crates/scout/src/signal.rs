@@ -125,6 +125,5 @@ fn read_probe(rest: &mut &[u8]) -> Option<Probe> {
 }
 
 fn tag_of(key: &Key, from: Rank, to: Rank, fields: &[u8]) -> [u8; TAG_BYTES] {
-    key.tag("scout", &[&from.to_le_bytes(), &to.to_le_bytes(), fields])
-        .to_le_bytes()
+    key.tag("scout", &[&from.to_le_bytes(), &to.to_le_bytes(), fields]).to_le_bytes()
 }

@@ -54,8 +54,7 @@ impl Silence {
 
     /// When everybody must be asked, unless an echo comes first.
     pub fn alarm_at(&self, cadence: &Cadence) -> Time {
-        self.since
-            .map_or(Time::NEVER, |since| since + cadence.patience)
+        self.since.map_or(Time::NEVER, |since| since + cadence.patience)
     }
 
     pub fn rounds(&self) -> usize {
@@ -78,11 +77,7 @@ impl Silence {
         }
         self.stalls.note(now, now - hail.sent);
         let Some(first) = self.sightings.iter().find(|it| it.witness == hail.witness) else {
-            self.sightings.push(Sighting {
-                witness: hail.witness,
-                at: now,
-                round: self.rounds,
-            });
+            self.sightings.push(Sighting { witness: hail.witness, at: now, round: self.rounds });
             return false;
         };
         let grace = cadence.grace.max(GRACE_STALLS * self.stalls.worst(now));

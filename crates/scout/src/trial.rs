@@ -49,22 +49,9 @@ impl Trial {
     /// and the slower must not lose their jurors as the faster are convicted.
     pub fn new(jury: &[usize]) -> Self {
         let mut score = Score::default();
-        score.add(Sample {
-            frames: 1,
-            lost: 1,
-            gaps: 1,
-        });
-        let jurors = jury.iter().map(|&witness| Juror {
-            witness,
-            credit: 0,
-            gaps: 0,
-        });
-        Self {
-            jurors: jurors.collect(),
-            score,
-            gaps: [0; 2],
-            doubt: 0,
-        }
+        score.add(Sample { frames: 1, lost: 1, gaps: 1 });
+        let jurors = jury.iter().map(|&witness| Juror { witness, credit: 0, gaps: 0 });
+        Self { jurors: jurors.collect(), score, gaps: [0; 2], doubt: 0 }
     }
 
     pub fn jury(&self) -> impl Iterator<Item = usize> {
@@ -82,11 +69,7 @@ impl Trial {
 
     /// Weighs one probe.
     pub fn hear(&mut self, witness: usize, fate: Fate) {
-        let Some(juror) = self
-            .jurors
-            .iter_mut()
-            .find(|juror| juror.witness == witness)
-        else {
+        let Some(juror) = self.jurors.iter_mut().find(|juror| juror.witness == witness) else {
             return;
         };
         self.doubt = match fate {
@@ -97,21 +80,13 @@ impl Trial {
             Fate::Doubtful => {}
             Fate::Clean => {
                 juror.credit += 1;
-                self.score.add(Sample {
-                    frames: 1,
-                    lost: 0,
-                    gaps: 0,
-                });
+                self.score.add(Sample { frames: 1, lost: 0, gaps: 0 });
             }
             Fate::Lost { gap, outbound } => {
                 juror.credit -= LOSS_DEBIT;
                 juror.gaps += u32::from(gap);
                 self.gaps[usize::from(outbound)] += u32::from(gap);
-                self.score.add(Sample {
-                    frames: 1,
-                    lost: 1,
-                    gaps: gap.into(),
-                });
+                self.score.add(Sample { frames: 1, lost: 1, gaps: gap.into() });
             }
         }
     }
@@ -132,10 +107,6 @@ impl Trial {
             [down, up] if up > 4 * down => Direction::Up,
             _ => Direction::Both,
         };
-        Some(Outcome::Guilty(Finding {
-            symptom: Symptom::Lossy,
-            direction,
-            loss_ppm,
-        }))
+        Some(Outcome::Guilty(Finding { symptom: Symptom::Lossy, direction, loss_ppm }))
     }
 }

@@ -98,47 +98,31 @@ impl Witness {
         if self.pending.len() == MOST_PENDING {
             self.pop();
         }
-        self.pending.push_back(Pending {
-            sent: now,
-            size,
-            answer: None,
-            excused: false,
-        });
+        self.pending.push_back(Pending { sent: now, size, answer: None, excused: false });
         self.unanswered += 1;
-        self.first_number
-            .wrapping_add(self.pending.len() as u32 - 1)
+        self.first_number.wrapping_add(self.pending.len() as u32 - 1)
     }
 
     /// Records an echo, and returns its round trip if it was awaited.
     pub fn hear(&mut self, now: Time, echo: &Echo, marked: bool) -> Option<Duration> {
         let index = echo.probe.number.wrapping_sub(self.first_number) as usize;
-        let probe = self
-            .pending
-            .get_mut(index)
-            .filter(|it| it.answer.is_none())?;
+        let probe = self.pending.get_mut(index).filter(|it| it.answer.is_none())?;
         let round_trip = now - probe.sent;
-        probe.answer = Some(Answer {
-            at: now,
-            heard: echo.heard,
-            marked: marked || echo.marked,
-        });
+        probe.answer = Some(Answer { at: now, heard: echo.heard, marked: marked || echo.marked });
         self.unanswered = self.unanswered.min(self.pending.len() - 1 - index);
         Some(round_trip)
     }
 
     /// Takes note that any echo still awaited may have reached this host and found no room.
     pub fn excuse(&mut self) {
-        self.pending
-            .iter_mut()
-            .for_each(|probe| probe.excused = true);
+        self.pending.iter_mut().for_each(|probe| probe.excused = true);
     }
 
     /// The fate of the oldest probe, once it is known.
     pub fn settle(&mut self, now: Time, cadence: &Cadence) -> Option<(Size, Fate)> {
         let answered = self.pending.range(..self.pending.len() - self.unanswered);
-        let mut answered = answered
-            .zip(0_u32..)
-            .filter_map(|(it, ahead)| Some((ahead, it.sent, it.answer?)));
+        let mut answered =
+            answered.zip(0_u32..).filter_map(|(it, ahead)| Some((ahead, it.sent, it.answer?)));
         let (ahead, sent, answer) = answered.next()?;
         if ahead > 0 && now - answer.at < cadence.reordering {
             return None;

@@ -48,9 +48,7 @@ impl Host for Nic {
     }
 
     fn next_wake(&self, spare: bool) -> Time {
-        self.scout
-            .next_wake(spare)
-            .min(self.transport.next_wake(spare))
+        self.scout.next_wake(spare).min(self.transport.next_wake(spare))
     }
 }
 
@@ -74,11 +72,7 @@ impl Job {
             }
         };
         let star = Star::new(links, (0..2 * servers).map(nic).collect(), seed);
-        Self {
-            star,
-            verdicts: Vec::new(),
-            busy: false,
-        }
+        Self { star, verdicts: Vec::new(), busy: false }
     }
 
     /// Does the engine's part each millisecond: sends traffic, passes hails on, and floods verdicts.
@@ -99,10 +93,7 @@ impl Job {
         let sending = self.busy && now.0 / 100_000_000 % 2 == 1;
         while sending && rank.is_multiple_of(2) && transport.backlog_bytes() < 1 << 19 {
             for to in (0..ranks).step_by(2).filter(|&to| to != rank) {
-                let message = Message {
-                    head: [0; HEAD_BYTES],
-                    body: vec![0; 1 << 15].into(),
-                };
+                let message = Message { head: [0; HEAD_BYTES], body: vec![0; 1 << 15].into() };
                 transport.send(now, to as Rank, 0, message, false);
             }
         }
@@ -117,8 +108,7 @@ impl Job {
         }
         while let Some(verdict) = self.star.hosts[rank].scout.poll_verdict() {
             for nic in &mut self.star.hosts {
-                nic.scout
-                    .set_excluded(verdict.link, verdict.sickness.is_some());
+                nic.scout.set_excluded(verdict.link, verdict.sickness.is_some());
             }
             self.verdicts.push((now, verdict));
         }
@@ -138,61 +128,39 @@ impl Job {
     }
 
     fn blamed(&self) -> BTreeSet<Rank> {
-        self.verdicts
-            .iter()
-            .map(|(_, verdict)| verdict.link)
-            .collect()
+        self.verdicts.iter().map(|(_, verdict)| verdict.link).collect()
     }
 }
 
 fn down(loss_down: f64) -> Fault {
-    Fault {
-        loss_down,
-        ..Fault::default()
-    }
+    Fault { loss_down, ..Fault::default() }
 }
 
 fn up(loss_up: f64) -> Fault {
-    Fault {
-        loss_up,
-        ..Fault::default()
-    }
+    Fault { loss_up, ..Fault::default() }
 }
 
 /// The table is a snapshot, so a regression is a diff.
 #[test]
 fn time_to_a_verdict() {
-    let large = |fault| Fault {
-        min_bytes: 1000,
-        ..fault
-    };
+    let large = |fault| Fault { min_bytes: 1000, ..fault };
     let faults = [
         ("dead down", down(1.0), Symptom::Silent, Direction::Both),
         ("dead up", up(1.0), Symptom::Silent, Direction::Both),
         ("5% up", up(0.05), Symptom::Lossy, Direction::Up),
         ("0.5% down", down(0.005), Symptom::Lossy, Direction::Down),
         ("0.5% up", up(0.005), Symptom::Lossy, Direction::Up),
-        (
-            "0.5% of large",
-            large(down(0.005)),
-            Symptom::Lossy,
-            Direction::Down,
-        ),
+        ("0.5% of large", large(down(0.005)), Symptom::Lossy, Direction::Down),
         ("all large", large(up(1.0)), Symptom::Lossy, Direction::Up),
     ];
     let mut table = String::from("ms, of 7 seeds              median  worst\n");
-    for (name, links, busy) in [
-        ("idle", Links::LONG, false),
-        ("busy", Links::LONG, true),
-        ("direct", DIRECT, true),
-    ] {
+    for (name, links, busy) in
+        [("idle", Links::LONG, false), ("busy", Links::LONG, true), ("direct", DIRECT, true)]
+    {
         for (what, fault, symptom, direction) in faults {
             let mut times: Vec<_> = (0..7)
                 .map(|seed| {
-                    let mut job = Job {
-                        busy,
-                        ..Job::new(links, 4, seed)
-                    };
+                    let mut job = Job { busy, ..Job::new(links, 4, seed) };
                     let took = job.detect(fault);
                     assert_eq!(job.blamed(), [0].into(), "{name} {what}");
                     let sickness = job.verdicts[0].1.sickness.unwrap();
@@ -214,10 +182,7 @@ fn time_to_a_verdict() {
 #[test]
 fn with_two_servers_only_the_ends_of_the_sick_path_are_blamed() {
     for fault in [down(0.005), up(1.0)] {
-        let mut job = Job {
-            busy: true,
-            ..Job::new(DIRECT, 2, 1)
-        };
+        let mut job = Job { busy: true, ..Job::new(DIRECT, 2, 1) };
         assert!(job.detect(fault) < 500);
         assert!(job.blamed().is_subset(&[0, 2].into()));
         job.star.faults[0] = Fault::default();
@@ -231,10 +196,7 @@ fn with_two_servers_only_the_ends_of_the_sick_path_are_blamed() {
 #[test]
 fn peers_that_are_absent_or_stall_take_no_link_out() {
     for (links, servers) in [(Links::LONG, 4), (DIRECT, 4), (DIRECT, 2)] {
-        let mut job = Job {
-            busy: true,
-            ..Job::new(links, servers, 1)
-        };
+        let mut job = Job { busy: true, ..Job::new(links, servers, 1) };
         for fault in &mut job.star.faults[2..] {
             fault.paused_until = Time::ZERO + 1000 * MS;
         }
@@ -252,17 +214,7 @@ fn peers_that_are_absent_or_stall_take_no_link_out() {
 
 #[test]
 fn congestion_noise_and_disorder_take_no_link_out() {
-    let mut job = Job {
-        busy: true,
-        ..Job::new(
-            Links {
-                queue_frames: 128,
-                ..Links::LONG
-            },
-            4,
-            1,
-        )
-    };
+    let mut job = Job { busy: true, ..Job::new(Links { queue_frames: 128, ..Links::LONG }, 4, 1) };
     job.star.faults.fill(Fault {
         loss_up: 1e-5,
         loss_down: 1e-5,

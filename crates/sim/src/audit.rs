@@ -36,9 +36,8 @@ pub fn audit_losses(scenario: &Scenario) -> Result<(Recording, Vec<Loss>), Error
     }
     let topology = scenario.fabric.topology;
     let ports = |leaf| (0..SwitchId::Leaf(leaf).ports(&topology)).map(move |port| (leaf, port));
-    let losses = (0..topology.leaves())
-        .flat_map(ports)
-        .filter_map(|(leaf, port)| loss(&world, leaf, port));
+    let losses =
+        (0..topology.leaves()).flat_map(ports).filter_map(|(leaf, port)| loss(&world, leaf, port));
     let losses = losses.collect();
     Ok((world.finish().0, losses))
 }
@@ -46,16 +45,11 @@ pub fn audit_losses(scenario: &Scenario) -> Result<(Recording, Vec<Loss>), Error
 fn loss(world: &World, leaf: u32, port: u32) -> Option<Loss> {
     let topology = world.topology();
     let chassis = |id| world.switches[place(&topology, id)].chassis.as_ref();
-    let (near, link) = (
-        chassis(SwitchId::Leaf(leaf))?,
-        Link::at(SwitchId::Leaf(leaf), port, &topology),
-    );
+    let (near, link) =
+        (chassis(SwitchId::Leaf(leaf))?, Link::at(SwitchId::Leaf(leaf), port, &topology));
     let (seen, stats) = (near.telemetry(port)?, near.stats(port));
     let (counted, wires) = match link {
-        Link::Access(_) => (
-            [seen.lost_in, seen.lost_out],
-            [stats.inbound, stats.outbound],
-        ),
+        Link::Access(_) => ([seen.lost_in, seen.lost_out], [stats.inbound, stats.outbound]),
         Link::Uplink { spine, .. } => {
             let down = chassis(SwitchId::Spine(spine))?.stats(leaf).outbound;
             ([seen.lost_out, seen.lost_in], [stats.outbound, down])

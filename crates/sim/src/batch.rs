@@ -28,8 +28,7 @@ impl Batch {
     }
 
     pub fn commit(&mut self, at: Time, length: usize) {
-        self.frames
-            .push((at, self.start_of(self.frames.len()) + length));
+        self.frames.push((at, self.start_of(self.frames.len()) + length));
     }
 
     pub fn push(&mut self, at: Time, frame: &[u8]) {
@@ -39,9 +38,7 @@ impl Batch {
 
     /// The time of the first frame.
     pub fn first_at(&self) -> Time {
-        self.frames
-            .get(self.taken)
-            .map_or(Time::NEVER, |&(at, _)| at)
+        self.frames.get(self.taken).map_or(Time::NEVER, |&(at, _)| at)
     }
 
     /// Takes the first frame, if its time has come.
@@ -81,8 +78,6 @@ impl Batch {
     }
 
     fn start_of(&self, index: usize) -> usize {
-        index
-            .checked_sub(1)
-            .map_or(0, |before| self.frames[before].1)
+        index.checked_sub(1).map_or(0, |before| self.frames[before].1)
     }
 }

@@ -108,9 +108,10 @@ impl Host {
             let Some(member) = workload.members.iter().position(|&rank| rank == self.rank) else {
                 continue;
             };
-            let group = workload.name.as_ref().map_or(Ok(GroupId::WORLD), |name| {
-                engine.open(now, name, &workload.members)
-            });
+            let group = workload
+                .name
+                .as_ref()
+                .map_or(Ok(GroupId::WORLD), |name| engine.open(now, name, &workload.members));
             let group = group.expect("a workload's members are distinct ranks of the job");
             let mut context = Context {
                 now,
@@ -119,13 +120,8 @@ impl Host {
                 extra_compute: self.extra_compute,
                 progress: &mut output.progress,
             };
-            let worker = Worker::new(
-                workload.clone(),
-                group,
-                member as u32,
-                self.incarnation,
-                &mut context,
-            );
+            let worker =
+                Worker::new(workload.clone(), group, member as u32, self.incarnation, &mut context);
             workers.push((index, worker));
         }
         self.from_leaf.clear();
@@ -141,11 +137,8 @@ impl Host {
 
     /// Ends the process. What it had returned is checked first, so that nothing escapes the judge.
     pub fn kill(&mut self) {
-        for (index, mut worker) in self
-            .process
-            .take()
-            .into_iter()
-            .flat_map(|process| process.workers)
+        for (index, mut worker) in
+            self.process.take().into_iter().flat_map(|process| process.workers)
         {
             worker.do_chores();
             self.entries[index].append(&mut worker.entries);
@@ -171,10 +164,7 @@ impl Host {
     }
 
     pub fn do_chores(&mut self) {
-        let workers = self
-            .process
-            .iter_mut()
-            .flat_map(|process| &mut process.workers);
+        let workers = self.process.iter_mut().flat_map(|process| &mut process.workers);
         workers.for_each(|(_, worker)| worker.do_chores());
     }
 
@@ -186,19 +176,12 @@ impl Host {
         let rested = process.ran_at + setup.nap;
         let input = process.inputs.front().map_or(Time::NEVER, |&(at, _)| at);
         let frame = self.from_leaf.first_at().max(rested.min(end));
-        frame.min(
-            input
-                .min(process.timer)
-                .max(rested)
-                .min(process.timer.max(end)),
-        )
+        frame.min(input.min(process.timer).max(rested).min(process.timer.max(end)))
     }
 
     /// Whether it waits for the round to end.
     pub fn is_held(&self) -> bool {
-        self.process
-            .as_ref()
-            .is_some_and(|process| process.held.is_some())
+        self.process.as_ref().is_some_and(|process| process.held.is_some())
     }
 
     /// One wake-up: all input, then as many turns of the driver's loop as the engine asks for.
@@ -216,16 +199,12 @@ impl Host {
                 process.timer = now;
                 return;
             }
-            output
-                .locals
-                .extend(std::iter::from_fn(|| engine.poll_local()));
+            output.locals.extend(std::iter::from_fn(|| engine.poll_local()));
             while let Some((_, length)) = engine.poll_frame(now, self.to_leaf.room(longest)) {
                 self.to_leaf.commit(now, length);
             }
             let rank = self.rank;
-            output
-                .appends
-                .extend(std::iter::from_fn(|| Some((rank, engine.poll_append()?))));
+            output.appends.extend(std::iter::from_fn(|| Some((rank, engine.poll_append()?))));
             while let Some((at, event)) = engine.poll_event() {
                 output.observations.push(Observation { rank, at, event });
             }
@@ -289,15 +268,10 @@ impl Process {
                 return has_completed;
             };
             has_completed = true;
-            let owner = self
-                .workers
-                .iter_mut()
-                .find(|(_, worker)| worker.owns(completion.ticket));
+            let owner = self.workers.iter_mut().find(|(_, worker)| worker.owns(completion.ticket));
             let (index, worker) =
                 owner.expect("an engine completes only what it was asked, and once");
-            let ends = worker
-                .step_ended_by(&completion)
-                .filter(|_| is_fresh && *index == 0);
+            let ends = worker.step_ended_by(&completion).filter(|_| is_fresh && *index == 0);
             if let Some(step) = ends.filter(|step| setup.awaited_returns.contains(step)) {
                 context.progress.push((now, Milestone::Return(step), 0));
                 self.held = Some(completion);

@@ -8,9 +8,7 @@ use fastrand::Rng;
 /// The stream that `names` identify within `seed`'s run.
 pub(crate) fn stream(seed: u64, purpose: &str, names: &[u64]) -> Rng {
     let words = purpose.bytes().map(u64::from).chain(names.iter().copied());
-    words.fold(Rng::with_seed(seed), |mut rng, word| {
-        Rng::with_seed(rng.u64(..) ^ word)
-    })
+    words.fold(Rng::with_seed(seed), |mut rng, word| Rng::with_seed(rng.u64(..) ^ word))
 }
 
 /// A span from `least` to `most`.

@@ -16,10 +16,7 @@ const LARGE_RANKS: u32 = 1024;
 
 /// `scenario` itself, or a scale model of it if it is too large to simulate byte for byte.
 pub fn fit(scenario: &Scenario) -> Scenario {
-    let bytes = scenario
-        .job
-        .step_bytes()
-        .saturating_mul(scenario.fabric.topology.ranks().into());
+    let bytes = scenario.job.step_bytes().saturating_mul(scenario.fabric.topology.ranks().into());
     if bytes <= MOST_STEP_BYTES {
         return scenario.clone();
     }
@@ -38,18 +35,15 @@ pub(crate) fn check_memory(scenario: &Scenario, runs: u64) -> Result<(), Error> 
     let needed_bytes =
         rank_bytes.saturating_mul(runs * u64::from(scenario.fabric.topology.ranks()));
     match free_bytes() {
-        Some(free_bytes) if needed_bytes > free_bytes => Err(Error::Memory {
-            needed_bytes,
-            free_bytes,
-        }),
+        Some(free_bytes) if needed_bytes > free_bytes => {
+            Err(Error::Memory { needed_bytes, free_bytes })
+        }
         _ => Ok(()),
     }
 }
 
 fn free_bytes() -> Option<u64> {
     let table = std::fs::read_to_string("/proc/meminfo").ok()?;
-    let line = table
-        .lines()
-        .find_map(|line| line.strip_prefix("MemAvailable:"))?;
+    let line = table.lines().find_map(|line| line.strip_prefix("MemAvailable:"))?;
     Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
 }

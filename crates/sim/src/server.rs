@@ -50,11 +50,7 @@ impl Server {
     /// Lives through the round from `start` to `end`.
     pub fn run(&mut self, setup: &Setup, start: Time, end: Time) {
         let nics = self.hosts.len();
-        let mut wakes: Vec<_> = self
-            .hosts
-            .iter()
-            .map(|host| host.next_wake(setup, end))
-            .collect();
+        let mut wakes: Vec<_> = self.hosts.iter().map(|host| host.next_wake(setup, end)).collect();
         let mut held = vec![false; nics];
         while let Some((place, &wake)) = (wakes.iter().enumerate())
             .filter(|&(place, &wake)| wake <= end && !held[place])
@@ -79,9 +75,7 @@ impl Server {
         }
         self.wake = wakes.into_iter().min().unwrap_or(Time::NEVER);
         let workers = self.hosts.iter().flat_map(Host::workers);
-        self.chores_due = workers
-            .map(|(_, worker)| worker.chores_due())
-            .min()
-            .unwrap_or(Time::NEVER);
+        self.chores_due =
+            workers.map(|(_, worker)| worker.chores_due()).min().unwrap_or(Time::NEVER);
     }
 }

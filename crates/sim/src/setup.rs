@@ -41,22 +41,15 @@ pub(crate) struct Setup {
 impl Setup {
     pub fn new(scenario: &Scenario, beside: &[Workload]) -> Self {
         let fabric = &scenario.fabric;
-        let workloads = [Workload::of(scenario)]
-            .into_iter()
-            .chain(beside.iter().cloned());
-        let returns = scenario
-            .events
-            .iter()
-            .filter_map(|event| match event.at.after {
-                Milestone::Return(step) => Some(step),
-                _ => None,
-            });
+        let workloads = [Workload::of(scenario)].into_iter().chain(beside.iter().cloned());
+        let returns = scenario.events.iter().filter_map(|event| match event.at.after {
+            Milestone::Return(step) => Some(step),
+            _ => None,
+        });
         Self {
             scenario: scenario.clone(),
             workloads: workloads.map(Arc::new).collect(),
-            key: Key(luck::stream(scenario.seed, "key", &[])
-                .u128(..)
-                .to_le_bytes()),
+            key: Key(luck::stream(scenario.seed, "key", &[]).u128(..).to_le_bytes()),
             nap: (fabric.nic_rate.time_for(fabric.frame_bytes) * FRAMES_PER_WAKE)
                 .clamp(Duration::from_nanos(1), LONGEST_NAP),
             round: fabric.link_delay.clamp(SHORTEST_ROUND, LONGEST_ROUND),

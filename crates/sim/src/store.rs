@@ -99,9 +99,7 @@ impl Store {
         let mut writes: Vec<_> = self.orphans.extract_if(.., |(at, _)| *at <= now).collect();
         for (rank, session) in (0..).zip(&mut self.sessions) {
             if session.reads_at <= now {
-                self.log[session.read..]
-                    .iter()
-                    .for_each(|entry| deliver(rank, entry.clone()));
+                self.log[session.read..].iter().for_each(|entry| deliver(rank, entry.clone()));
                 (session.read, session.reads_at) = (self.log.len(), Time::NEVER);
             }
             if session.writes_at <= now {
@@ -115,12 +113,7 @@ impl Store {
                 self.log.push(value.into());
             }
         }
-        self.wake = self
-            .orphans
-            .iter()
-            .map(|&(at, _)| at)
-            .min()
-            .unwrap_or(Time::NEVER);
+        self.wake = self.orphans.iter().map(|&(at, _)| at).min().unwrap_or(Time::NEVER);
         (0..self.sessions.len()).for_each(|rank| self.schedule(now, rank));
     }
 
@@ -128,10 +121,7 @@ impl Store {
         let session = &mut self.sessions[rank];
         let writes = !session.cut.to_store && !session.unwritten.is_empty();
         let reads = !session.cut.from_store && session.read < self.log.len();
-        for (has_work, at) in [
-            (writes, &mut session.writes_at),
-            (reads, &mut session.reads_at),
-        ] {
+        for (has_work, at) in [(writes, &mut session.writes_at), (reads, &mut session.reads_at)] {
             if !has_work {
                 *at = Time::NEVER;
             } else if *at == Time::NEVER {

@@ -20,11 +20,7 @@ impl World {
             self.sample();
             self.recording.changes.push(Change { at: now, ..change });
             let event = &self.timeline.events()[change.event];
-            for chassis in self
-                .switches
-                .iter_mut()
-                .filter_map(|switch| switch.chassis.as_mut())
-            {
+            for chassis in self.switches.iter_mut().filter_map(|switch| switch.chassis.as_mut()) {
                 if change.on {
                     impose(chassis, now, &topology, change.event, event)?;
                 } else {
@@ -42,11 +38,7 @@ impl World {
     fn lives(&self) -> BTreeMap<Process, Life> {
         let mut lives = BTreeMap::new();
         for (_, event) in self.timeline.active() {
-            let life = if event.kind == Kind::Kill {
-                Life::Dead
-            } else {
-                Life::Paused
-            };
+            let life = if event.kind == Kind::Kill { Life::Dead } else { Life::Paused };
             for process in event.processes(&self.topology()) {
                 let worst = lives.entry(process).or_insert(life);
                 *worst = life.max(*worst);
@@ -58,10 +50,7 @@ impl World {
     fn settle_switches(&mut self, lives: &BTreeMap<Process, Life>) -> Result<(), Misfit> {
         let (now, topology) = (self.now, self.topology());
         for switch in &mut self.switches {
-            let life = lives
-                .get(&Process::Switch(switch.id))
-                .copied()
-                .unwrap_or(Life::Running);
+            let life = lives.get(&Process::Switch(switch.id)).copied().unwrap_or(Life::Running);
             let was = std::mem::replace(&mut switch.life, life);
             switch.wake = now;
             if life == Life::Dead {
@@ -85,14 +74,9 @@ impl World {
         let (now, topology) = (self.now, self.topology());
         let mut exits = Vec::new();
         for rank in 0..topology.ranks() {
-            let life = lives
-                .get(&Process::Rank(rank))
-                .copied()
-                .unwrap_or(Life::Running);
+            let life = lives.get(&Process::Rank(rank)).copied().unwrap_or(Life::Running);
             let events = self.timeline.active();
-            let extra_compute = events
-                .map(|(_, event)| event.extra_compute(rank, &topology))
-                .sum();
+            let extra_compute = events.map(|(_, event)| event.extra_compute(rank, &topology)).sum();
             let server = &mut self.servers[(rank / topology.nics) as usize];
             let host = &mut server.hosts[(rank % topology.nics) as usize];
             server.wake = now;
@@ -109,10 +93,7 @@ impl World {
                 _ => {}
             }
             let is_out = life != Life::Running || lives.contains_key(&Process::Store);
-            let out = Cut {
-                to_store: is_out,
-                from_store: is_out,
-            };
+            let out = Cut { to_store: is_out, from_store: is_out };
             self.store.set_cut(now, rank, self.partition(rank) | out);
             self.settle_carrier(rank);
         }
@@ -122,20 +103,15 @@ impl World {
     }
 
     fn partition(&self, rank: Rank) -> Cut {
-        let cuts = self
-            .timeline
-            .active()
-            .map(|(_, event)| event.cut(rank, &self.topology()));
+        let cuts = self.timeline.active().map(|(_, event)| event.cut(rank, &self.topology()));
         cuts.fold(Cut::default(), |all, cut| all | cut)
     }
 
     /// A dead leaf says nothing of its ports, so its hosts keep their last word on the carrier.
     fn settle_carrier(&mut self, rank: Rank) {
         let (leaf, port) = self.topology().attachment(rank);
-        let Some(carrier) = self.switches[leaf as usize]
-            .chassis
-            .as_ref()
-            .map(|it| it.carrier(port))
+        let Some(carrier) =
+            self.switches[leaf as usize].chassis.as_ref().map(|it| it.carrier(port))
         else {
             return;
         };
@@ -151,12 +127,7 @@ impl World {
         let buddy = (rank + topology.nics) % topology.ranks();
         let is_in_touch = !self.partition(rank).to_store && !self.partition(buddy).from_store;
         for witness in (first..first + topology.nics).chain(is_in_touch.then_some(buddy)) {
-            post(
-                &mut self.servers,
-                witness,
-                self.now,
-                Input::Exit { rank, incarnation },
-            );
+            post(&mut self.servers, witness, self.now, Input::Exit { rank, incarnation });
         }
     }
 }
@@ -168,8 +139,5 @@ fn impose(
     index: usize,
     event: &Event,
 ) -> Result<(), Misfit> {
-    event
-        .faults(topology)
-        .iter()
-        .try_for_each(|fault| chassis.set_fault(now, index as u32, fault))
+    event.faults(topology).iter().try_for_each(|fault| chassis.set_fault(now, index as u32, fault))
 }

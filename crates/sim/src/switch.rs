@@ -59,9 +59,7 @@ impl Switch {
     }
 
     pub fn boot(&mut self, setup: &Setup, now: Time) -> Result<(), Misfit> {
-        let config = setup
-            .scenario
-            .chassis(self.id, self.incarnation, setup.key, MAX_LEAD);
+        let config = setup.scenario.chassis(self.id, self.incarnation, setup.key, MAX_LEAD);
         let chassis = self.chassis.insert(Chassis::new(&config, now)?);
         if config.topology.ranks() >= TRAIN_RANKS {
             chassis.send_trains();
@@ -87,9 +85,7 @@ impl Switch {
         }
         chassis.drain(end, |delivery| {
             let at = delivery.at.max(self.woke_at);
-            self.ports[delivery.port as usize]
-                .outbound
-                .push(at, delivery.frame);
+            self.ports[delivery.port as usize].outbound.push(at, delivery.frame);
         });
         while let Some(change) = chassis.poll_change() {
             self.steering.push(Steering {
@@ -104,10 +100,6 @@ impl Switch {
     pub fn sample(&self, at: Time) -> Option<Sample> {
         let chassis = self.chassis.as_ref()?;
         let ports = (0..self.ports.len() as u32).map(|port| chassis.stats(port));
-        Some(Sample {
-            at,
-            switch: self.id,
-            ports: ports.collect(),
-        })
+        Some(Sample { at, switch: self.id, ports: ports.collect() })
     }
 }

@@ -107,11 +107,7 @@ impl Worker {
 
     /// When [`Self::do_chores`] can be put off no longer.
     pub fn chores_due(&self) -> Time {
-        if self.is_filled {
-            Time::NEVER
-        } else {
-            self.next_wake()
-        }
+        if self.is_filled { Time::NEVER } else { self.next_wake() }
     }
 
     /// Checks the last results and makes the next inputs. That takes no virtual time and much real
@@ -124,8 +120,7 @@ impl Worker {
         if self.chores_due() < Time::NEVER {
             self.is_filled = true;
             for index in 0..self.operands.len() {
-                self.workload
-                    .fill(self.id(index), self.member, &mut self.operands[index]);
+                self.workload.fill(self.id(index), self.member, &mut self.operands[index]);
             }
         }
     }
@@ -140,10 +135,7 @@ impl Worker {
         self.pass(Milestone::Step(self.step as u32), context);
         let made = self.workload.overlapping;
         (0..made).for_each(|index| self.call(index, context));
-        self.phase = Phase::Calling {
-            made,
-            failed: false,
-        };
+        self.phase = Phase::Calling { made, failed: false };
     }
 
     pub fn handle_completion(&mut self, completion: Completion, context: &mut Context<'_>) {
@@ -194,10 +186,7 @@ impl Worker {
     fn go_on(&mut self, made: usize, context: &mut Context<'_>) {
         if made < self.operands.len() {
             self.call(made, context);
-            self.phase = Phase::Calling {
-                made: made + 1,
-                failed: false,
-            };
+            self.phase = Phase::Calling { made: made + 1, failed: false };
         } else {
             self.step += 1;
             self.compute(context);
@@ -219,10 +208,7 @@ impl Worker {
             step: None,
         };
         let input = self.step.to_le_bytes().to_vec();
-        let operands = Box::new(Operands {
-            input,
-            output: None,
-        });
+        let operands = Box::new(Operands { input, output: None });
         self.phase = Phase::CatchingUp(self.submit(Request::Collective(call, operands), context));
     }
 
@@ -233,11 +219,7 @@ impl Worker {
             return;
         }
         self.pass(Milestone::Gap(self.step as u32), context);
-        let mut rng = luck::stream(
-            self.workload.seed,
-            "jitter",
-            &[self.member.into(), self.step],
-        );
+        let mut rng = luck::stream(self.workload.seed, "jitter", &[self.member.into(), self.step]);
         let gap = luck::between(&mut rng, job.compute, job.compute + job.jitter);
         let until = context.now + gap + context.extra_compute;
         self.phase = Phase::Computing { until };
@@ -253,34 +235,21 @@ impl Worker {
     }
 
     fn submit(&self, request: Request, context: &mut Context<'_>) -> Ticket {
-        context
-            .engine
-            .submit(context.now, self.group, request, context.job.deadline)
+        context.engine.submit(context.now, self.group, request, context.job.deadline)
     }
 
     fn id(&self, index: usize) -> CallId {
-        CallId {
-            step: self.step,
-            attempt: self.attempt,
-            index: index as u32,
-        }
+        CallId { step: self.step, attempt: self.attempt, index: index as u32 }
     }
 
     fn record(&mut self, at: Time, act: Act) {
         let (rank, incarnation) = (self.member, self.incarnation);
-        self.entries.push(Entry {
-            rank,
-            incarnation,
-            at,
-            act,
-        });
+        self.entries.push(Entry { rank, incarnation, at, act });
     }
 
     fn pass(&self, milestone: Milestone, context: &mut Context<'_>) {
         if self.group == GroupId::WORLD {
-            context
-                .progress
-                .push((context.now, milestone, self.attempt));
+            context.progress.push((context.now, milestone, self.attempt));
         }
     }
 }

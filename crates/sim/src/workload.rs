@@ -58,10 +58,7 @@ impl Workload {
             seed: scenario.seed,
             name: None,
             members: (0..scenario.fabric.topology.ranks()).collect(),
-            calls: job
-                .tensors()
-                .map(|tensor| (Collective::AllReduce, tensor))
-                .collect(),
+            calls: job.tensors().map(|tensor| (Collective::AllReduce, tensor)).collect(),
             overlapping: job.buckets.len().max(1),
             sum: job.sum,
         }
@@ -73,20 +70,14 @@ impl Workload {
         let is_known = self.calls[id.index as usize].0 == Collective::AllReduce;
         let problem = self.inputs(id);
         let elements = if is_known { problem.elements } else { 0 };
-        Problem {
-            elements,
-            ..problem
-        }
+        Problem { elements, ..problem }
     }
 
     pub fn call(&self, id: CallId, member: Member) -> Call {
         let (collective, tensor) = &self.calls[id.index as usize];
         let collective = match collective {
             Collective::AllToAll { .. } => Collective::AllToAll {
-                send: self
-                    .everyone()
-                    .map(|to| run(tensor.elements, member, to).len())
-                    .collect(),
+                send: self.everyone().map(|to| run(tensor.elements, member, to).len()).collect(),
                 receive: self
                     .everyone()
                     .map(|from| run(tensor.elements, from, member).len())
@@ -122,9 +113,8 @@ impl Workload {
         self.inputs(id).fill(member, &mut operands.input);
         operands.output = (*collective != Collective::AllReduce).then(|| {
             let sources = self.sources(id, member);
-            let lengths = sources
-                .iter()
-                .map(|(Source::Input(_, part) | Source::Sum(part))| part.len());
+            let lengths =
+                sources.iter().map(|(Source::Input(_, part) | Source::Sum(part))| part.len());
             vec![UNWRITTEN; lengths.sum::<usize>() * width]
         });
     }
@@ -157,11 +147,7 @@ impl Workload {
                 }
             };
         }
-        let inspection = Inspection {
-            digest: 0,
-            slice_digest: 0,
-            wrong,
-        };
+        let inspection = Inspection { digest: 0, slice_digest: 0, wrong };
         Act::Inspected { id, inspection }
     }
 
@@ -178,14 +164,12 @@ impl Workload {
             Collective::ReduceScatter => vec![Source::Sum(own)],
             Collective::Broadcast(root) => vec![Source::Input(root, 0..n)],
             Collective::Scatter(root) => vec![Source::Input(root, own)],
-            Collective::AllGather | Collective::Gather(_) => self
-                .everyone()
-                .map(|from| Source::Input(from, 0..n))
-                .collect(),
-            Collective::AllToAll { .. } => self
-                .everyone()
-                .map(|from| Source::Input(from, run(n, from, member)))
-                .collect(),
+            Collective::AllGather | Collective::Gather(_) => {
+                self.everyone().map(|from| Source::Input(from, 0..n)).collect()
+            }
+            Collective::AllToAll { .. } => {
+                self.everyone().map(|from| Source::Input(from, run(n, from, member))).collect()
+            }
         }
     }
 

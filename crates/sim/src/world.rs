@@ -56,9 +56,7 @@ impl World {
             switches: SwitchId::all(&topology)
                 .map(|id| Switch::new(&setup, id))
                 .collect::<Result<_, _>>()?,
-            servers: (0..topology.servers)
-                .map(|index| Server::new(&setup, index))
-                .collect(),
+            servers: (0..topology.servers).map(|index| Server::new(&setup, index)).collect(),
             store: Store::new(scenario.seed, topology.ranks()),
             timeline: Timeline::new(&scenario.events),
             recording: Recording {
@@ -103,45 +101,28 @@ impl World {
 
     /// Runs one round, which ends by `limit`.
     pub fn round(&mut self, limit: Time) -> Result<(), Misfit> {
-        let wakes = self
-            .servers
-            .iter()
-            .map(|it| it.wake)
-            .chain(self.switches.iter().map(|it| it.wake));
+        let wakes =
+            self.servers.iter().map(|it| it.wake).chain(self.switches.iter().map(|it| it.wake));
         let first = wakes.fold(self.store.next_wake(), Time::min).max(self.now);
-        let end = (first + self.setup.round)
-            .min(self.timeline.next_wake())
-            .min(limit)
-            .max(self.now);
+        let end =
+            (first + self.setup.round).min(self.timeline.next_wake()).min(limit).max(self.now);
         let (setup, start) = (&self.setup, std::mem::replace(&mut self.now, end));
         let is_busy = std::mem::take(&mut self.frames_moved) >= PARALLEL_FRAMES;
         let parallel =
             is_large(&setup.scenario) || is_busy && self.topology().ranks() >= PARALLEL_RANKS;
 
-        each(
-            &mut self.switches,
-            parallel,
-            |it| it.wake <= end,
-            |it| it.run(setup, end),
-        );
+        each(&mut self.switches, parallel, |it| it.wake <= end, |it| it.run(setup, end));
         self.move_frames_down();
         if self.servers.iter().any(|server| server.chores_due <= end) {
             self.do_chores();
         }
         let setup = &self.setup;
-        each(
-            &mut self.servers,
-            parallel,
-            |it| it.wake <= end,
-            |it| it.run(setup, start, end),
-        );
+        each(&mut self.servers, parallel, |it| it.wake <= end, |it| it.run(setup, start, end));
         self.move_frames_up();
 
         self.collect();
         let servers = &mut self.servers;
-        self.store.advance(end, |rank, entry| {
-            post(servers, rank, end, Input::Entry(entry))
-        });
+        self.store.advance(end, |rank, entry| post(servers, rank, end, Input::Entry(entry)));
         self.strike()
     }
 
@@ -159,17 +140,13 @@ impl World {
                     Neighbour::Host(rank) => {
                         let server = &mut self.servers[rank as usize / nics];
                         server.wake = server.wake.min(at);
-                        server.hosts[rank as usize % nics]
-                            .from_leaf
-                            .append(&mut it.outbound);
+                        server.hosts[rank as usize % nics].from_leaf.append(&mut it.outbound);
                     }
                     Neighbour::Switch { id, port: far } => {
                         let ends = self.switches.get_disjoint_mut([from, place(&topology, id)]);
                         let [near, switch] = ends.expect("a link joins two switches of the fabric");
                         switch.wake = switch.wake.min(at);
-                        switch.ports[far as usize]
-                            .inbound
-                            .append(&mut near.ports[port].outbound);
+                        switch.ports[far as usize].inbound.append(&mut near.ports[port].outbound);
                     }
                 }
             }
@@ -183,28 +160,16 @@ impl World {
             let (leaf, port) = topology.attachment(host.rank);
             let switch = &mut self.switches[leaf as usize];
             switch.wake = switch.wake.min(host.to_leaf.first_at());
-            switch.ports[port as usize]
-                .inbound
-                .append(&mut host.to_leaf);
+            switch.ports[port as usize].inbound.append(&mut host.to_leaf);
         }
     }
 
     fn do_chores(&mut self) {
         let bytes = self.setup.scenario.job.step_bytes() * u64::from(self.topology().ranks());
-        let mut hosts: Vec<_> = self
-            .servers
-            .iter_mut()
-            .flat_map(|server| &mut server.hosts)
-            .collect();
-        each(
-            &mut hosts,
-            bytes >= PARALLEL_BYTES,
-            |_| true,
-            |host| host.do_chores(),
-        );
-        self.servers
-            .iter_mut()
-            .for_each(|server| server.chores_due = Time::NEVER);
+        let mut hosts: Vec<_> =
+            self.servers.iter_mut().flat_map(|server| &mut server.hosts).collect();
+        each(&mut hosts, bytes >= PARALLEL_BYTES, |_| true, |host| host.do_chores());
+        self.servers.iter_mut().for_each(|server| server.chores_due = Time::NEVER);
     }
 
     /// Passes on what the hosts did in the round.
@@ -224,9 +189,7 @@ impl World {
         }
         leaves.sort_unstable();
         leaves.dedup();
-        let samples = leaves
-            .into_iter()
-            .filter_map(|leaf| self.switches[leaf].sample(self.now));
+        let samples = leaves.into_iter().filter_map(|leaf| self.switches[leaf].sample(self.now));
         self.recording.samples.extend(samples);
         progress.sort_unstable();
         for (at, milestone, attempt) in progress {
@@ -252,10 +215,7 @@ impl World {
     }
 
     pub fn sample(&mut self) {
-        let samples = self
-            .switches
-            .iter()
-            .filter_map(|switch| switch.sample(self.now));
+        let samples = self.switches.iter().filter_map(|switch| switch.sample(self.now));
         self.recording.samples.extend(samples);
     }
 
@@ -272,32 +232,22 @@ impl World {
         }
         let events = self.timeline.events();
         let ends = (0..events.len()).map(|event| self.timeline.ends_at(event));
-        let calm_from = ends
-            .filter(|&at| at < Time::NEVER)
-            .max()
-            .unwrap_or_default();
+        let calm_from = ends.filter(|&at| at < Time::NEVER).max().unwrap_or_default();
         let straggling = events.iter().map(|event| match event.kind {
             Kind::Straggle { by } => by,
             _ => Duration::ZERO,
         });
         let gap = job.compute + job.jitter + straggling.sum();
-        let calls = self
-            .setup
-            .workloads
-            .iter()
-            .map(|it| (it.calls.len() - it.overlapping) as u32);
+        let calls = self.setup.workloads.iter().map(|it| (it.calls.len() - it.overlapping) as u32);
         let patience = job.deadline * (PATIENCE_DEADLINES + calls.max().unwrap_or(0)) + 2 * gap;
-        self.furthest
-            .iter()
-            .zip(hindmost)
-            .all(|(&(steps, since), hindmost)| {
-                if steps >= job.steps.into() {
-                    // Whoever missed the last step has nobody left to join.
-                    hindmost >= steps || self.now > since + 2 * job.deadline
-                } else {
-                    self.now > since.max(calm_from) + patience
-                }
-            })
+        self.furthest.iter().zip(hindmost).all(|(&(steps, since), hindmost)| {
+            if steps >= job.steps.into() {
+                // Whoever missed the last step has nobody left to join.
+                hindmost >= steps || self.now > since + 2 * job.deadline
+            } else {
+                self.now > since.max(calm_from) + patience
+            }
+        })
     }
 
     /// A workload that has not finished, and the step that it is at.

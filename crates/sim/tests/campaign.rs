@@ -8,10 +8,7 @@ fn random_faults_break_no_promise() {
     let tally = campaign::run(0..(250 * cores).clamp(2000, 4000), &|_| {});
     assert!(tally.violations.is_empty(), "{tally}");
     // A campaign in which nothing went wrong would show nothing.
-    assert!(
-        tally.failed > tally.seeds && tally.fenced > tally.seeds / 20,
-        "{tally}"
-    );
+    assert!(tally.failed > tally.seeds && tally.fenced > tally.seeds / 20, "{tally}");
 }
 
 #[test]

@@ -9,19 +9,8 @@ const SMALL: &str = r#"job.buckets=["f32[65536]", "bf16[300007]"]"#;
 
 fn load(name: &str, set: &[&str]) -> Scenario {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
-    let set = [SMALL, "job.compute=60ms"]
-        .iter()
-        .chain(set)
-        .map(|&it| it.to_owned())
-        .collect();
-    Scenario::load(
-        &path,
-        &Options {
-            set,
-            ..Options::default()
-        },
-    )
-    .unwrap()
+    let set = [SMALL, "job.compute=60ms"].iter().chain(set).map(|&it| it.to_owned()).collect();
+    Scenario::load(&path, &Options { set, ..Options::default() }).unwrap()
 }
 
 fn report(name: &str, set: &[&str]) -> Report {
@@ -30,10 +19,7 @@ fn report(name: &str, set: &[&str]) -> Report {
 
 fn assert_right_and_quiet(report: &Report) {
     let promises = report.promises;
-    assert!(
-        report.finished && promises.exact && promises.agreed && promises.quiet,
-        "{report}"
-    );
+    assert!(report.finished && promises.exact && promises.agreed && promises.quiet, "{report}");
     assert!(report.elements_checked > 0);
 }
 
@@ -44,10 +30,7 @@ fn a_gray_link_is_left_in_time() {
     let report = report("gray-link", &EARLY_GRAY_LINK);
     assert_right_and_quiet(&report);
     let fault = &report.faults[0];
-    assert!(
-        fault.frames_dropped > 0 && fault.leaked_ms.is_none(),
-        "{fault:?}"
-    );
+    assert!(fault.frames_dropped > 0 && fault.leaked_ms.is_none(), "{fault:?}");
     assert!(
         fault.detected_ms <= fault.rerouted_ms && fault.rerouted_ms.unwrap() < 200.0,
         "{fault:?}"
@@ -58,63 +41,32 @@ fn a_gray_link_is_left_in_time() {
 
 #[test]
 fn without_detection_the_third_promise_breaks() {
-    let report = report(
-        "gray-link",
-        &[&EARLY_GRAY_LINK[..], &["job.detection=off"]].concat(),
-    );
+    let report = report("gray-link", &[&EARLY_GRAY_LINK[..], &["job.detection=off"]].concat());
     assert_right_and_quiet(&report);
-    assert!(
-        !report.promises.rerouted && report.faults[0].rerouted_ms.is_none(),
-        "{report}"
-    );
+    assert!(!report.promises.rerouted && report.faults[0].rerouted_ms.is_none(), "{report}");
 }
 
 #[test]
 fn a_seed_replays_a_run_on_any_number_of_threads() {
-    let scenario = load(
-        "gray-link",
-        &[&EARLY_GRAY_LINK[..], &["job.steps=4"]].concat(),
-    );
+    let scenario = load("gray-link", &[&EARLY_GRAY_LINK[..], &["job.steps=4"]].concat());
     let on = |threads, scenario: &Scenario| {
-        let pool = rayon::ThreadPoolBuilder::new()
-            .num_threads(threads)
-            .build()
-            .unwrap();
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
         pool.install(|| graywire_sim::run(scenario).unwrap())
     };
     let alone = on(1, &scenario);
     assert!(alone == on(4, &scenario));
-    assert!(
-        alone
-            != on(
-                4,
-                &Scenario {
-                    seed: 99,
-                    ..scenario
-                }
-            )
-    );
+    assert!(alone != on(4, &Scenario { seed: 99, ..scenario }));
 }
 
 #[test]
 fn a_killed_rank_and_a_partition_each_cost_a_retry() {
-    let early = [
-        "fabric.servers=5",
-        "job.steps=5",
-        "event.0.at=step 1 + 2ms",
-        "event.1.at=step 3 + 2ms",
-    ];
-    let brief = [
-        "job.deadline=500ms",
-        "event.0.for=200ms",
-        "event.1.for=700ms",
-    ];
+    let early =
+        ["fabric.servers=5", "job.steps=5", "event.0.at=step 1 + 2ms", "event.1.at=step 3 + 2ms"];
+    let brief = ["job.deadline=500ms", "event.0.for=200ms", "event.1.for=700ms"];
     let report = report("killed-rank", &[&early[..], &brief].concat());
     assert_right_and_quiet(&report);
     let errors = report.steps.iter().filter(|step| step.ok == 0);
-    let errors: Vec<_> = errors
-        .map(|step| (step.step, step.failed, step.fenced))
-        .collect();
+    let errors: Vec<_> = errors.map(|step| (step.step, step.failed, step.fenced)).collect();
     assert_eq!(errors, [(1, 39, 0), (3, 32, 8)], "{report}");
     assert!(report.faults[0].seconds_lost < 0.4, "{report}");
 }
@@ -135,10 +87,7 @@ fn under_congestion_switches_count_exactly_the_loss_that_was_injected() {
     let (recording, losses) = graywire_sim::audit_losses(&scenario).unwrap();
     let report = Report::new(&scenario, &recording, &recording);
     assert_right_and_quiet(&report);
-    assert!(
-        report.congestion_drops > 1000 && report.reroutes.is_empty(),
-        "{report}"
-    );
+    assert!(report.congestion_drops > 1000 && report.reroutes.is_empty(), "{report}");
     assert!(losses.iter().flat_map(|loss| loss.injected).sum::<u64>() > 10);
     for loss in losses {
         assert_eq!(loss.counted, loss.injected, "{:?}", loss.link);
@@ -150,17 +99,8 @@ fn under_congestion_switches_count_exactly_the_loss_that_was_injected() {
 fn hosts_alone_get_around_a_dead_link_and_a_dead_uplink() {
     for (target, removed) in [("s2.n1", &["s2.n1"][..]), ("leaf1-spine0", &[])] {
         let target = format!("event.0.target={target}");
-        let set = [
-            "job.detection=host",
-            "job.steps=5",
-            "event.0.at=step 2 + 2ms",
-            &target,
-        ];
-        let no_second_fault = [
-            "event.1.at=0s",
-            "event.1.rate=1e-9",
-            "event.1.background=true",
-        ];
+        let set = ["job.detection=host", "job.steps=5", "event.0.at=step 2 + 2ms", &target];
+        let no_second_fault = ["event.1.at=0s", "event.1.rate=1e-9", "event.1.background=true"];
         let report = report("dead-link", &[&set[..], &no_second_fault].concat());
         assert_right_and_quiet(&report);
         let links: Vec<_> = report.reroutes.iter().map(|it| &it.link).collect();
@@ -172,10 +112,7 @@ fn hosts_alone_get_around_a_dead_link_and_a_dead_uplink() {
 #[test]
 fn a_scale_model_takes_about_as_long_as_its_original() {
     let buckets = r#"job.buckets=["8 x f32[500000]"]"#;
-    let original = load(
-        "floor",
-        &[buckets, "fabric.servers=4", "fabric.nics=2", "job.steps=3"],
-    );
+    let original = load("floor", &[buckets, "fabric.servers=4", "fabric.nics=2", "job.steps=3"]);
     let comm_ms = |scenario: &Scenario| graywire_sim::report(scenario).unwrap().twin.comm_ms_p50;
     let ratio = comm_ms(&original.scale_model(16)) / comm_ms(&original);
     assert!((0.98..1.15).contains(&ratio), "{ratio}");
@@ -184,10 +121,7 @@ fn a_scale_model_takes_about_as_long_as_its_original() {
 #[test]
 fn what_does_not_fit_is_scaled_down_or_refused() {
     let huge = load("corvane", &[r#"job.buckets=["76 x bf16[13107200]"]"#]);
-    assert!(matches!(
-        graywire_sim::run(&huge),
-        Err(graywire_sim::Error::Memory { .. })
-    ));
+    assert!(matches!(graywire_sim::run(&huge), Err(graywire_sim::Error::Memory { .. })));
     let model = graywire_sim::fit(&huge);
     assert!(model.job.step_bytes() * 4096 <= 4 << 30);
     assert!((model.floor_ms() / huge.floor_ms() - 1.0).abs() < 1e-3);

@@ -22,12 +22,7 @@ impl Job {
             self.entries += 1;
             member.say(&format!("entry {:024}", self.entries));
         }
-        self.members
-            .iter()
-            .map(|member| member.reached(self.entries))
-            .max()
-            .unwrap()
-            - start
+        self.members.iter().map(|member| member.reached(self.entries)).max().unwrap() - start
     }
 
     fn report(&mut self, what: &str, writers: usize, rounds: usize, mut before: impl FnMut()) {
@@ -38,23 +33,14 @@ impl Job {
         };
         let mut times: Vec<_> = (0..rounds).map(round).collect();
         times.sort();
-        println!(
-            "  {what}: median {:.1?}, worst {:.1?}",
-            times[rounds / 2],
-            times[rounds - 1]
-        );
+        println!("  {what}: median {:.1?}, worst {:.1?}", times[rounds / 2], times[rounds - 1]);
     }
 }
 
 fn measure(store: &mut dyn Store, clients: usize) {
     let start = Instant::now();
-    let members = (0..clients)
-        .map(|_| Member::join(&store.address()))
-        .collect();
-    let mut job = Job {
-        members,
-        entries: 0,
-    };
+    let members = (0..clients).map(|_| Member::join(&store.address())).collect();
+    let mut job = Job { members, entries: 0 };
     job.append(1);
     println!("  all connected: {:.1?}", start.elapsed());
     job.report("one append", 1, 15, || {});
@@ -63,15 +49,11 @@ fn measure(store: &mut dyn Store, clients: usize) {
 
     let relay = Relay::to(store.members()[0]);
     job.members = vec![Member::join(&store.address_of(&[relay.address]))];
-    job.report("one client's append into a black hole", 1, 9, || {
-        relay.black_hole()
-    });
+    job.report("one client's append into a black hole", 1, 9, || relay.black_hole());
 }
 
 fn main() {
-    let sizes: Vec<usize> = std::env::args()
-        .filter_map(|word| word.parse().ok())
-        .collect();
+    let sizes: Vec<usize> = std::env::args().filter_map(|word| word.parse().ok()).collect();
     for clients in if sizes.is_empty() { vec![1024] } else { sizes } {
         println!("embedded, {clients} clients");
         measure(&mut Embedded::start().unwrap(), clients);

@@ -89,12 +89,7 @@ impl Client {
                 () = deadline => {}
             }
         })?;
-        Ok(Self {
-            key,
-            appends,
-            calls,
-            _worker: worker,
-        })
+        Ok(Self { key, appends, calls, _worker: worker })
     }
 
     /// Adds an entry to the log unless one has this name. Returns at once, and retries until the
@@ -110,22 +105,13 @@ impl Client {
     /// Writes a directory entry unless there is one, and returns the value that stands.
     pub fn claim(&self, name: &str, value: &[u8], timeout: Duration) -> Result<Vec<u8>, Error> {
         let entry = Shelf::directory(self.key).seal(name, value)?;
-        self.call(name, Question::Claim(entry), timeout)
-            .map(only_value)
+        self.call(name, Question::Claim(entry), timeout).map(only_value)
     }
 
     /// Waits until a directory entry exists.
     pub fn wait(&self, name: &str, timeout: Duration) -> Result<Vec<u8>, Error> {
         let key_prefix = Shelf::directory(self.key).key(name);
-        self.call(
-            name,
-            Question::Wait {
-                key_prefix,
-                count: 1,
-            },
-            timeout,
-        )
-        .map(only_value)
+        self.call(name, Question::Wait { key_prefix, count: 1 }, timeout).map(only_value)
     }
 
     /// Waits until `count` directory entries begin with `prefix`, and returns all that do, by name.
@@ -143,12 +129,7 @@ impl Client {
 
     fn call(&self, name: &str, question: Question, patience: Duration) -> Answer {
         let (answer, answered) = std::sync::mpsc::channel();
-        let _ = self.calls.send(Call {
-            name: name.into(),
-            question,
-            patience,
-            answer,
-        });
+        let _ = self.calls.send(Call { name: name.into(), question, patience, answer });
         // The thread times the call, since it can say what went wrong. This covers its being stuck.
         let answer = answered.recv_timeout(patience.saturating_add(Duration::from_secs(1)));
         answer.map_err(|_| Error::Unreachable("the client's thread is not running".into()))?
@@ -209,13 +190,7 @@ async fn serve_calls<B: Backend>(
     shelf: Shelf,
     mut called: UnboundedReceiver<Call>,
 ) {
-    while let Some(Call {
-        name,
-        question,
-        patience,
-        answer,
-    }) = called.recv().await
-    {
+    while let Some(Call { name, question, patience, answer }) = called.recv().await {
         let session = session.clone();
         spawn_local(async move {
             let mut found = BTreeMap::new();
@@ -244,9 +219,7 @@ async fn ask<B: Backend>(
     let (key_prefix, count) = match question {
         Question::Wait { key_prefix, count } => (key_prefix, *count),
         Question::Claim(entry) => {
-            let standing = session
-                .retry(async |backend| backend.put(entry).await)
-                .await;
+            let standing = session.retry(async |backend| backend.put(entry).await).await;
             found.insert(name.into(), shelf.open(name, &standing)?);
             return Ok(());
         }
@@ -260,11 +233,7 @@ async fn ask<B: Backend>(
                 };
             }
         }
-        if found.len() < count {
-            Continue(())
-        } else {
-            Break(Ok(()))
-        }
+        if found.len() < count { Continue(()) } else { Break(Ok(())) }
     };
     session.follow(key_prefix, sink).await
 }

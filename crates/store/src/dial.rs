@@ -55,13 +55,7 @@ impl<B: Backend> Dialer<B> {
     pub fn new(endpoints: Vec<String>, context: B::Context) -> Self {
         let latest = Cell::new(fastrand::usize(..endpoints.len()));
         let trouble = RefCell::new(Some(format!("no answer from {}", endpoints.join(", "))));
-        Self {
-            endpoints,
-            context: Rc::new(context),
-            latest,
-            allowance: Cell::default(),
-            trouble,
-        }
+        Self { endpoints, context: Rc::new(context), latest, allowance: Cell::default(), trouble }
     }
 
     /// Takes note of how long the store took to answer. If thousands of clients each dialled again

@@ -42,10 +42,7 @@ impl Shelf {
             return Err(Error::TooLarge(name.into()));
         }
         let value = [value, &self.value_tag(name, value)].concat().into();
-        Ok(Entry {
-            key: self.key(name),
-            value,
-        })
+        Ok(Entry { key: self.key(name), value })
     }
 
     /// The name in `key`, unless a stranger made it.
@@ -62,13 +59,10 @@ impl Shelf {
     }
 
     fn name_tag(&self, name: &str) -> u64 {
-        self.key
-            .tag("store name", &[self.path.as_bytes(), name.as_bytes()])
+        self.key.tag("store name", &[self.path.as_bytes(), name.as_bytes()])
     }
 
     fn value_tag(&self, name: &str, value: &[u8]) -> [u8; 8] {
-        self.key
-            .tag("store value", &[&self.name_tag(name).to_le_bytes(), value])
-            .to_le_bytes()
+        self.key.tag("store value", &[&self.name_tag(name).to_le_bytes(), value]).to_le_bytes()
     }
 }

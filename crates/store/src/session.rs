@@ -34,12 +34,7 @@ pub struct Session<B: Backend> {
 impl<B: Backend> Session<B> {
     pub fn new(dialer: Dialer<B>) -> Self {
         let (current, stirred, failure) = Default::default();
-        Self {
-            dialer,
-            current,
-            stirred,
-            failure,
-        }
+        Self { dialer, current, stirred, failure }
     }
 
     /// What is wrong with the connection, if anything is known to be.
@@ -85,9 +80,7 @@ impl<B: Backend> Session<B> {
             let asked_at = Instant::now();
             let rival = async {
                 sleep(self.dialer.patience(ALERT)).await;
-                self.dialer
-                    .trouble
-                    .replace(Some("the connection has gone quiet".into()));
+                self.dialer.trouble.replace(Some("the connection has gone quiet".into()));
                 self.dialer.dial().await
             };
             tokio::select! {

@@ -28,10 +28,7 @@ impl Worker {
             // A name lookup cannot be cancelled, and is not worth waiting for.
             runtime.shutdown_background();
         })?;
-        Ok(Self {
-            running: Some((stop, thread)),
-            process: std::process::id(),
-        })
+        Ok(Self { running: Some((stop, thread)), process: std::process::id() })
     }
 }
 

@@ -37,18 +37,14 @@ fn one_claim_wins_and_waiters_see_it(store: &mut dyn Store) {
     let race = |rank: u8| {
         let client = Member::join(&address).client;
         let winner = client.claim("leader", &[rank], FOREVER).unwrap();
-        client
-            .claim(&format!("rank/{rank}"), &[rank], FOREVER)
-            .unwrap();
+        client.claim(&format!("rank/{rank}"), &[rank], FOREVER).unwrap();
         (winner, client.wait_all("rank/", 8, FOREVER).unwrap())
     };
     let bystander = Member::join(&address).client;
     thread::scope(|scope| {
         let racers: Vec<_> = (0..8).map(|rank| scope.spawn(move || race(rank))).collect();
         let winner = bystander.wait("leader", FOREVER).unwrap();
-        let ranks: Vec<_> = (0..8)
-            .map(|rank| (format!("rank/{rank}"), vec![rank]))
-            .collect();
+        let ranks: Vec<_> = (0..8).map(|rank| (format!("rank/{rank}"), vec![rank])).collect();
         for racer in racers {
             assert_eq!(racer.join().unwrap(), (winner.clone(), ranks.clone()));
         }
@@ -65,17 +61,14 @@ fn all_read_one_log_though_the_store_crashes(store: &mut dyn Store) {
     const BURST: usize = 20;
     const TOTAL: usize = ROUNDS * BURST * (WRITERS + 1);
 
-    let members: Vec<_> = (0..WRITERS)
-        .map(|_| Member::join(&store.address()))
-        .collect();
+    let members: Vec<_> = (0..WRITERS).map(|_| Member::join(&store.address())).collect();
     for round in 0..ROUNDS {
         for count in round * BURST..(round + 1) * BURST {
             for (writer, member) in members.iter().enumerate() {
                 member.say(&format!("{writer} says {count}"));
-                member.client.append(
-                    format!("race {count}"),
-                    format!("{writer} won {count}").into(),
-                );
+                member
+                    .client
+                    .append(format!("race {count}"), format!("{writer} won {count}").into());
             }
         }
         members[0].read(round * BURST * (WRITERS + 1) + 1);
@@ -85,13 +78,8 @@ fn all_read_one_log_though_the_store_crashes(store: &mut dyn Store) {
     assert_eq!(log.len(), TOTAL);
     for (writer, member) in members.iter().enumerate() {
         assert_eq!(member.read(TOTAL), log);
-        let own = log
-            .iter()
-            .filter_map(|entry| entry.strip_prefix(&format!("{writer} says ")));
-        assert!(
-            own.map(|count| count.parse::<usize>().unwrap())
-                .eq(0..ROUNDS * BURST)
-        );
+        let own = log.iter().filter_map(|entry| entry.strip_prefix(&format!("{writer} says ")));
+        assert!(own.map(|count| count.parse::<usize>().unwrap()).eq(0..ROUNDS * BURST));
     }
     assert_eq!(Member::join(&store.address()).read(TOTAL), log);
 }
@@ -110,37 +98,17 @@ fn a_black_hole_is_noticed(store: &mut dyn Store) {
 
 fn entries_may_be_large_but_not_too_large(store: &mut dyn Store) {
     let client = Member::join(&store.address()).client;
-    let value: Vec<_> = (0..MAX_ENTRY_BYTES - 2)
-        .map(|index| (index % 251) as u8)
-        .collect();
+    let value: Vec<_> = (0..MAX_ENTRY_BYTES - 2).map(|index| (index % 251) as u8).collect();
     for name in ["a1", "a2", "a3"] {
         assert!(client.claim(name, &value, FOREVER).unwrap() == value);
     }
-    assert!(
-        client
-            .wait_all("a", 3, FOREVER)
-            .unwrap()
-            .iter()
-            .all(|entry| entry.1 == value)
-    );
-    assert!(matches!(
-        client.claim("a44", &value, FOREVER),
-        Err(Error::TooLarge(_))
-    ));
+    assert!(client.wait_all("a", 3, FOREVER).unwrap().iter().all(|entry| entry.1 == value));
+    assert!(matches!(client.claim("a44", &value, FOREVER), Err(Error::TooLarge(_))));
 }
 
 #[test]
 fn bad_addresses_are_refused() {
-    for address in [
-        "",
-        "host",
-        ":1",
-        "host:x",
-        "a:1,b:2",
-        "http://a:1",
-        "etcd://",
-        "etcd://a:1,",
-    ] {
+    for address in ["", "host", ":1", "host:x", "a:1,b:2", "http://a:1", "etcd://", "etcd://a:1,"] {
         let client = Client::connect(address, common::KEY, Box::new(drop));
         assert!(matches!(client, Err(Error::Address(_))), "{address}");
     }

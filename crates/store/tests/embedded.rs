@@ -57,11 +57,7 @@ fn a_torn_tail_loses_only_itself() {
         assert_eq!(whole_log(&store), expected);
         let length = contents(&mut store).len();
         store.crash();
-        assert_eq!(
-            contents(&mut store).len(),
-            length,
-            "what followed the tear was lost"
-        );
+        assert_eq!(contents(&mut store).len(), length, "what followed the tear was lost");
     }
 }
 
@@ -80,12 +76,7 @@ fn a_store_that_has_lost_its_file_is_not_believed() {
     let client = Member::join(&store.address()).client;
     client.claim("name", b"first", FOREVER).unwrap();
     restart_from(&mut store, &[]);
-    let refusal = || {
-        client
-            .claim("name", b"second", BRIEFLY)
-            .unwrap_err()
-            .to_string()
-    };
+    let refusal = || client.claim("name", b"second", BRIEFLY).unwrap_err().to_string();
     eventually(|| refusal().contains("lost its file").then_some(()));
 }
 
@@ -110,12 +101,7 @@ fn a_stranger_can_neither_write_nor_replay() {
     }
     let stranger = Client::connect(&store.address(), Key([8; 16]), Box::new(drop)).unwrap();
     stranger.append("forged".into(), vec![]);
-    let refusal = || {
-        stranger
-            .claim("name", b"", BRIEFLY)
-            .unwrap_err()
-            .to_string()
-    };
+    let refusal = || stranger.claim("name", b"", BRIEFLY).unwrap_err().to_string();
     eventually(|| refusal().contains("keys differ").then_some(()));
     assert_eq!(whole_log(&store), ["end"]);
 }

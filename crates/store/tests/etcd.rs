@@ -20,9 +20,7 @@ fn survive(harm: impl FnOnce(&mut Etcd)) {
         member.say(&format!("after {index}"));
     }
     let log = members[0].read(7);
-    members
-        .iter()
-        .for_each(|member| assert_eq!(member.read(7), log));
+    members.iter().for_each(|member| assert_eq!(member.read(7), log));
 }
 
 #[test]
@@ -53,28 +51,16 @@ fn strangers_and_compaction_change_nothing() {
     };
 
     for squatted in [logged.replace("/a#", "/b#"), logged.replace("/a#", "/b")] {
-        etcd.control(
-            0,
-            &["put", &squatted, "forged, and long enough to hold a tag"],
-        );
+        etcd.control(0, &["put", &squatted, "forged, and long enough to hold a tag"]);
     }
     let other_job = Client::connect(&etcd.address(), Key([8; 16]), Box::new(drop)).unwrap();
     other_job.append("b".into(), b"foreign".into());
-    assert_eq!(
-        other_job.claim("name", b"other", FOREVER).unwrap(),
-        b"other"
-    );
+    assert_eq!(other_job.claim("name", b"other", FOREVER).unwrap(), b"other");
     member.say("b");
     assert_eq!(member.read(2), ["a", "b"]);
     assert!(etcd.control(0, &["compact", "6"]).contains("compacted"));
     assert_eq!(Member::join(&etcd.address()).read(2), ["a", "b"]);
 
-    etcd.control(
-        0,
-        &["put", claimed, "forged, and long enough to hold a tag"],
-    );
-    assert!(matches!(
-        member.client.wait("name", FOREVER),
-        Err(Error::Tampered(_))
-    ));
+    etcd.control(0, &["put", claimed, "forged, and long enough to hold a tag"]);
+    assert!(matches!(member.client.wait("name", FOREVER), Err(Error::Tampered(_))));
 }

@@ -36,11 +36,7 @@ pub struct Bench {
 impl Bench {
     /// A machine's speed drifts, so a twin serves `runs_per_twin` runs and is then run afresh.
     pub fn new(driver: Driver, runs_per_twin: u32) -> Self {
-        Self {
-            driver,
-            runs_per_twin,
-            twins: BTreeMap::new(),
-        }
+        Self { driver, runs_per_twin, twins: BTreeMap::new() }
     }
 
     /// What a scenario must fit in.

@@ -67,13 +67,8 @@ pub struct Case {
 
 impl Part {
     /// In the order of the report.
-    pub const ALL: [Self; 5] = [
-        Self::Loss,
-        Self::Kinds,
-        Self::Striping,
-        Self::Storm,
-        Self::Envelope,
-    ];
+    pub const ALL: [Self; 5] =
+        [Self::Loss, Self::Kinds, Self::Striping, Self::Storm, Self::Envelope];
 
     /// Its cases on `base`'s fabric, by trouble and then by design.
     pub fn cases(self, base: &Scenario) -> Vec<Case> {
@@ -119,11 +114,7 @@ impl Part {
         match self {
             Self::Loss | Self::Striping => LOSS_PPM.map(Trouble::Loss).into(),
             Self::Kinds => vec![Trouble::Bursts, Trouble::Leaves(1), Trouble::Congestion],
-            Self::Storm => vec![
-                Trouble::Congestion,
-                Trouble::Loss(10_000),
-                Trouble::Leaves(1),
-            ],
+            Self::Storm => vec![Trouble::Congestion, Trouble::Loss(10_000), Trouble::Leaves(1)],
             Self::Envelope => {
                 let nics = (1..topology.nics).map(Trouble::Nics);
                 let servers = (2..=topology.servers.min(topology.nics)).map(Trouble::Servers);
@@ -161,11 +152,7 @@ impl Trouble {
     pub fn strike(self, scenario: &mut Scenario) -> Result<(), Error> {
         let event = |target: &str, kind, at: &str, keys: &str| {
             let keys = keys.split(' ').map(String::from);
-            scenario.event(
-                target,
-                kind,
-                &Vec::from_iter(keys.chain([format!("at={at}")])),
-            )
+            scenario.event(target, kind, &Vec::from_iter(keys.chain([format!("at={at}")])))
         };
         let onset = format!("step {} + 10ms", UNTIMED_STEPS + 1);
         let loss = |target: &str, keys: &str| event(target, "loss", &onset, keys);
@@ -176,10 +163,7 @@ impl Trouble {
         let down = |rate: f64| format!("direction=down rate={rate:?}");
         scenario.events = match self {
             Self::Loss(ppm) => vec![loss("s1.n0", &down(f64::from(ppm) / 1e6))?],
-            Self::Bursts => vec![loss(
-                "s1.n0",
-                &format!("{} burst={BURST_FRAMES}", down(0.01)),
-            )?],
+            Self::Bursts => vec![loss("s1.n0", &format!("{} burst={BURST_FRAMES}", down(0.01)))?],
             Self::Leaves(count) => vec![gray(count, |leaf| format!("leaf{leaf}"))?],
             Self::Nics(count) => vec![gray(count, |nic| format!("s1.n{nic}"))?],
             Self::Servers(count) => vec![gray(count, |at| format!("s{at}.n{at}"))?],

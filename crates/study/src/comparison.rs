@@ -61,11 +61,8 @@ const RATIO: Measure = Measure {
     axis: Axis::Linear { least: 1.0 },
     of: |it| it.cost(0, |fault| fault.ratio),
 };
-const BOUND: Measure = Measure {
-    title: "Bound",
-    of: |it| it.cost(0, |fault| fault.bound),
-    ..RATIO
-};
+const BOUND: Measure =
+    Measure { title: "Bound", of: |it| it.cost(0, |fault| fault.bound), ..RATIO };
 
 impl Comparison {
     /// The sweep of `case`, if it has been run.
@@ -146,23 +143,17 @@ impl Comparison {
     fn table(&self, part: Part, measure: &Measure) -> String {
         let designs = part.designs();
         let heads = Vec::from_iter(designs.iter().map(Design::to_string));
-        grid(
-            measure.title,
-            &heads,
-            &self.troubles(part),
-            |trouble, at| cell(self.find(&designs[at], trouble), measure),
-        )
+        grid(measure.title, &heads, &self.troubles(part), |trouble, at| {
+            cell(self.find(&designs[at], trouble), measure)
+        })
     }
 
     fn envelope_table(&self) -> String {
         let (design, measures) = (&Part::Envelope.designs()[0], layout(Part::Envelope).1);
         let heads = Vec::from_iter(measures.iter().map(|it| it.title.to_owned()));
-        grid(
-            "Lost",
-            &heads,
-            &self.troubles(Part::Envelope),
-            |trouble, at| cell(self.find(design, trouble), &measures[at]),
-        )
+        grid("Lost", &heads, &self.troubles(Part::Envelope), |trouble, at| {
+            cell(self.find(design, trouble), &measures[at])
+        })
     }
 
     fn medians(&self, design: &Design, troubles: &[Trouble], of: &Measure) -> Vec<Option<f64>> {
@@ -214,10 +205,7 @@ impl Comparison {
                 series: vec![series(&RATIO, false), series(&BOUND, true)],
             }
         };
-        vec![
-            panel("NICs lost in one server", Trouble::Nics),
-            panel("Leaves lost", Trouble::Leaves),
-        ]
+        vec![panel("NICs lost in one server", Trouble::Nics), panel("Leaves lost", Trouble::Leaves)]
     }
 }
 
@@ -227,14 +215,10 @@ fn layout(part: Part) -> (&'static str, &'static [Measure]) {
     match part {
         Part::Loss => ("One link, from slight loss to total", &ALL[..5]),
         Part::Kinds => ("Bursts, a sick switch and congestion", ALL),
-        Part::Striping => (
-            "Static and dynamic striping, with no detector",
-            &[LOST, WORST],
-        ),
-        Part::Storm => (
-            "A plain threshold with one backup NIC",
-            &[FALSE, TWIN, LOST, WORST, RATIO],
-        ),
+        Part::Striping => ("Static and dynamic striping, with no detector", &[LOST, WORST]),
+        Part::Storm => {
+            ("A plain threshold with one backup NIC", &[FALSE, TWIN, LOST, WORST, RATIO])
+        }
         Part::Envelope => ("The envelope", &[RATIO, BOUND, REROUTED, FALSE]),
     }
 }

@@ -7,11 +7,7 @@ const PANEL: (u32, u32) = (470, 290);
 const LEGEND_ROW: u32 = 20;
 const FONT: &str = "sans-serif";
 /// Okabe and Ito's vermilion, green and blue, which colour-blind readers can tell apart.
-const COLOURS: [RGBColor; 3] = [
-    RGBColor(213, 94, 0),
-    RGBColor(0, 158, 115),
-    RGBColor(0, 114, 178),
-];
+const COLOURS: [RGBColor; 3] = [RGBColor(213, 94, 0), RGBColor(0, 158, 115), RGBColor(0, 114, 178)];
 
 type Area<'a> = DrawingArea<SVGBackend<'a>, Shift>;
 
@@ -98,10 +94,7 @@ fn draw_legend(area: &Area<'_>, series: &[Series]) -> Option<()> {
     for is_faint in [false, true] {
         let row = series.iter().filter(|it| it.is_faint == is_faint);
         for (column, series) in (0..).zip(row) {
-            let (x, y) = (
-                60 + 280 * column,
-                10 + i32::from(is_faint) * LEGEND_ROW as i32,
-            );
+            let (x, y) = (60 + 280 * column, 10 + i32::from(is_faint) * LEGEND_ROW as i32);
             let swatch = Rectangle::new([(x, y), (x + 22, y + 10)], series.paint().filled());
             area.draw(&swatch).ok()?;
             (area.draw(&Text::new(series.name.as_str(), (x + 30, y), (FONT, 16)))).ok()?;
@@ -112,10 +105,7 @@ fn draw_legend(area: &Area<'_>, series: &[Series]) -> Option<()> {
 
 fn draw_panel(area: &Area<'_>, panel: &Panel) -> Option<()> {
     let axis = panel.axis;
-    let values = panel
-        .series
-        .iter()
-        .flat_map(|it| it.values.iter().flatten());
+    let values = panel.series.iter().flat_map(|it| it.values.iter().flatten());
     let (low, high, marks) = axis.span(values.map(|&value| axis.height(value)));
     let mut chart = ChartBuilder::on(area)
         .caption(panel.title, (FONT, 18))

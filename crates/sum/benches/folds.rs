@@ -12,23 +12,13 @@ const PIECE_BYTES: usize = 64 << 10;
 
 fn folds(criterion: &mut Criterion, isa: Isa, dtype: Dtype, data: Data) {
     let elements = PIECE_BYTES / dtype.bytes();
-    let inputs: Vec<_> = (0..16)
-        .map(|rank| data.input(dtype, rank, elements))
-        .collect();
-    let partials: Vec<_> = (0..8)
-        .map(|server| data.partial(dtype, 8 * server, 8, elements))
-        .collect();
+    let inputs: Vec<_> = (0..16).map(|rank| data.input(dtype, rank, elements)).collect();
+    let partials: Vec<_> =
+        (0..8).map(|server| data.partial(dtype, 8 * server, 8, elements)).collect();
     let raw: Vec<_> = inputs.iter().map(|input| Operand::Raw(input)).collect();
-    let partials: Vec<_> = partials
-        .iter()
-        .map(|partial| Operand::Partial(partial))
-        .collect();
+    let partials: Vec<_> = partials.iter().map(|partial| Operand::Partial(partial)).collect();
     let (exact, ordered) = (sum(dtype, SumMode::Exact), sum(dtype, SumMode::Ordered));
-    let average = Reduction {
-        op: Op::Avg,
-        ranks: 24,
-        ..exact
-    };
+    let average = Reduction { op: Op::Avg, ranks: 24, ..exact };
 
     let mut group = criterion.benchmark_group(format!("{}/{dtype:?}/{data:?}", isa.name()));
     let mut out = vec![0; 8 * PIECE_BYTES];
@@ -40,15 +30,12 @@ fn folds(criterion: &mut Criterion, isa: Isa, dtype: Dtype, data: Data) {
         ("finish-16-raw", exact, &raw[..]),
         ("average-8-partials", average, &partials[..]),
     ] {
-        group.throughput(Throughput::BytesDecimal(
-            (operands.len() * PIECE_BYTES) as u64,
-        ));
+        group.throughput(Throughput::BytesDecimal((operands.len() * PIECE_BYTES) as u64));
         group.bench_function(name, |bencher| match name.contains("combine") {
             true => bencher.iter(|| how.combine_on(isa, operands, elements, &mut out).unwrap()),
-            false => bencher.iter(|| {
-                how.finish_on(isa, operands, &mut out[..PIECE_BYTES])
-                    .unwrap()
-            }),
+            false => {
+                bencher.iter(|| how.finish_on(isa, operands, &mut out[..PIECE_BYTES]).unwrap())
+            }
         });
     }
 }
@@ -58,26 +45,20 @@ fn cold(criterion: &mut Criterion, dtype: Dtype) {
     const PIECES: usize = 1024;
 
     let elements = PIECE_BYTES / dtype.bytes();
-    let inputs: Vec<_> = (0..8)
-        .map(|rank| Data::Cauchy.input(dtype, rank, elements).repeat(PIECES))
-        .collect();
+    let inputs: Vec<_> =
+        (0..8).map(|rank| Data::Cauchy.input(dtype, rank, elements).repeat(PIECES)).collect();
     let mut group = criterion.benchmark_group(format!("{}/{dtype:?}/Cold", Isa::best().name()));
     group.throughput(Throughput::BytesDecimal(8 * PIECE_BYTES as u64));
     let mut out = vec![0; 8 * PIECE_BYTES];
     let mut starts = (0..PIECES * PIECE_BYTES).step_by(PIECE_BYTES).cycle();
-    for (name, mode) in [
-        ("ordered-combine-8-raw", SumMode::Ordered),
-        ("combine-8-raw", SumMode::Exact),
-    ] {
+    for (name, mode) in
+        [("ordered-combine-8-raw", SumMode::Ordered), ("combine-8-raw", SumMode::Exact)]
+    {
         let mut fold = || {
             let start = starts.next().unwrap();
-            let operands: Vec<_> = inputs
-                .iter()
-                .map(|input| Operand::Raw(&input[start..][..PIECE_BYTES]))
-                .collect();
-            sum(dtype, mode)
-                .combine(&operands, elements, &mut out)
-                .unwrap()
+            let operands: Vec<_> =
+                inputs.iter().map(|input| Operand::Raw(&input[start..][..PIECE_BYTES])).collect();
+            sum(dtype, mode).combine(&operands, elements, &mut out).unwrap()
         };
         group.bench_function(name, |bencher| bencher.iter(&mut fold));
     }

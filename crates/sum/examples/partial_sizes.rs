@@ -10,22 +10,13 @@ const ELEMENTS: usize = 4096;
 const RANKS: [usize; 7] = [2, 4, 8, 32, 256, 4096, 32_768];
 
 fn row(label: String, percent: impl Fn(usize) -> usize) {
-    println!(
-        "| {label} | {} |",
-        RANKS.map(|ranks| percent(ranks).to_string()).join(" | ")
-    );
+    println!("| {label} | {} |", RANKS.map(|ranks| percent(ranks).to_string()).join(" | "));
 }
 
 fn main() {
     row("contributions".into(), |ranks| ranks);
     for dtype in FLOATS {
-        for data in [
-            Data::Normal,
-            Data::Cauchy,
-            Data::Scaled,
-            Data::Sparse,
-            Data::Wide,
-        ] {
+        for data in [Data::Normal, Data::Cauchy, Data::Scaled, Data::Sparse, Data::Wide] {
             let bytes = |ranks| data.partial(dtype, 0, ranks, ELEMENTS).len();
             row(format!("{dtype:?} {data:?}"), |ranks| {
                 100 * bytes(ranks) / (ELEMENTS * dtype.bytes())

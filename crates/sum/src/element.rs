@@ -96,11 +96,7 @@ impl Element for Bf16 {
 
     #[inline(always)]
     fn store(value: f32, bytes: &mut [u8]) {
-        let half = if value.is_nan() {
-            0x7fc0
-        } else {
-            shift_to_even(value.to_bits(), 16)
-        };
+        let half = if value.is_nan() { 0x7fc0 } else { shift_to_even(value.to_bits(), 16) };
         bytes.copy_from_slice(&(half as u16).to_le_bytes());
     }
 }
@@ -124,17 +120,9 @@ impl Element for F16 {
         let magnitude = half & 0x7fff;
         let on_grid = f32::from_bits(Self::SUBNORMAL_GRID.to_bits() | magnitude);
         let subnormal = (on_grid - Self::SUBNORMAL_GRID).to_bits();
-        let rebias = if magnitude < Self::INFINITY {
-            Self::REBIAS
-        } else {
-            2 * Self::REBIAS
-        };
+        let rebias = if magnitude < Self::INFINITY { Self::REBIAS } else { 2 * Self::REBIAS };
         let normal = (magnitude << 13) + rebias;
-        let bits = if magnitude < Self::MIN_NORMAL {
-            subnormal
-        } else {
-            normal
-        };
+        let bits = if magnitude < Self::MIN_NORMAL { subnormal } else { normal };
         f32::from_bits(bits | (half & 0x8000) << 16)
     }
 

@@ -79,15 +79,7 @@ impl<'a, T: Float> Fold<'a, T> {
         let bytes = operands.iter().map(|operand| operand.bytes());
         let (plain, encoded) = bytes.partition(|bytes| bytes.len() == elements * T::BYTES);
         let (sums, giants) = Default::default();
-        Self {
-            isa,
-            plain,
-            encoded,
-            sums,
-            giants,
-            words: Layer::ZERO,
-            element: PhantomData,
-        }
+        Self { isa, plain, encoded, sums, giants, words: Layer::ZERO, element: PhantomData }
     }
 
     /// Sums the next `count` elements of every operand.
@@ -139,9 +131,7 @@ impl<'a, T: Float> Fold<'a, T> {
                 }
             }
         }
-        (!self.sums.layers().is_empty())
-            .then_some(())
-            .ok_or(Malformed)
+        (!self.sums.layers().is_empty()).then_some(()).ok_or(Malformed)
     }
 
     fn end(&self) -> Result<(), Malformed> {
@@ -153,11 +143,7 @@ impl<'a, T: Float> Fold<'a, T> {
 #[inline(always)]
 fn set_giants_apart(isa: Isa, words: &mut Layer, giants: &mut Expansion) {
     let is_giant = |word: f64| (word.abs() >= GIANT) & word.is_finite();
-    if words
-        .0
-        .iter()
-        .fold(false, |any, &word| any | is_giant(word))
-    {
+    if words.0.iter().fold(false, |any, &word| any | is_giant(word)) {
         let mut scaled = Layer::ZERO;
         for (word, scaled) in words.0.iter_mut().zip(&mut scaled.0) {
             if is_giant(*word) {
@@ -202,11 +188,7 @@ impl Writer<'_> {
                     || layer::encode(isa, words, count, room),
                 )
             };
-            match self
-                .out
-                .get_mut(self.length..)
-                .and_then(<[u8]>::first_chunk_mut)
-            {
+            match self.out.get_mut(self.length..).and_then(<[u8]>::first_chunk_mut) {
                 Some(room) => self.length += encode(room),
                 None => {
                     let mut room = [0; layer::MAX_BYTES];

@@ -45,10 +45,7 @@ impl Window {
         }
         let base = (below_least.wrapping_add(1) >> 53).saturating_sub(1);
         let bits = ((most >> 53) - base).max(1).ilog2() + 1;
-        Self {
-            base: base as u16,
-            bits: bits as u8,
-        }
+        Self { base: base as u16, bits: bits as u8 }
     }
 
     /// The bits that narrowing saves.
@@ -102,14 +99,8 @@ fn choose_lengths(isa: Isa, occupancy: &Bytes, elements: usize) -> ([u8; 4], usi
         classes.copy_within(cheapest + 1.., cheapest);
         count -= 1;
     }
-    let bytes = classes[..count]
-        .iter()
-        .map(|&(length, words)| usize::from(length) * words)
-        .sum();
-    (
-        std::array::from_fn(|code| classes[code.min(count - 1)].0),
-        bytes,
-    )
+    let bytes = classes[..count].iter().map(|&(length, words)| usize::from(length) * words).sum();
+    (std::array::from_fn(|code| classes[code.min(count - 1)].0), bytes)
 }
 
 /// The length of each of the first `elements` words, and zero for the others.
@@ -142,43 +133,25 @@ pub fn encode(isa: Isa, words: &Layer, elements: usize, out: &mut [u8; MAX_BYTES
     let dropped = table.map(dropped_bytes);
     let mut codes = [0; BLOCK / 4];
     for quarter in 0..4 {
-        for (code, &word) in codes
-            .iter_mut()
-            .zip(&occupancy[quarter * stride..][..BLOCK / 4])
-        {
+        for (code, &word) in codes.iter_mut().zip(&occupancy[quarter * stride..][..BLOCK / 4]) {
             let beyond = |at: usize| u8::from(word & dropped[at] != 0);
             *code |= (beyond(0) + beyond(1) + beyond(2)) << (2 * quarter);
         }
     }
     let [base_low, base_high] = window.base.to_le_bytes();
-    let header = [
-        window.bits,
-        base_low,
-        base_high,
-        table[0] | table[1] << 4,
-        table[2] | table[3] << 4,
-    ];
+    let header =
+        [window.bits, base_low, base_high, table[0] | table[1] << 4, table[2] | table[3] << 4];
     out[..HEADER_BYTES].copy_from_slice(&header);
     out[HEADER_BYTES..][..BLOCK / 4].copy_from_slice(&codes);
     if let Some(body) = out[HEADER_BYTES + stride..].first_chunk_mut() {
-        kernel::squeeze(
-            isa,
-            narrow.bits_mut(),
-            &lengths_of(isa, &codes, table, elements),
-            body,
-        );
+        kernel::squeeze(isa, narrow.bits_mut(), &lengths_of(isa, &codes, table, elements), body);
     }
     packed_bytes
 }
 
 fn encode_sparse(words: &Layer, out: &mut [u8; MAX_BYTES]) -> usize {
     let mut end = 2;
-    for (index, word) in words
-        .0
-        .iter()
-        .enumerate()
-        .filter(|(_, word)| word.to_bits() != 0)
-    {
+    for (index, word) in words.0.iter().enumerate().filter(|(_, word)| word.to_bits() != 0) {
         out[end] = index as u8;
         out[end + 1..end + ENTRY_BYTES].copy_from_slice(&word.to_le_bytes());
         end += ENTRY_BYTES;
@@ -209,10 +182,7 @@ pub fn decode(
         }
     };
     let &[bits, base_low, base_high, short, long, ref rest @ ..] = bytes;
-    let window = Window {
-        base: u16::from_le_bytes([base_low, base_high]),
-        bits,
-    };
+    let window = Window { base: u16::from_le_bytes([base_low, base_high]), bits };
     let table = [short & 15, short >> 4, long & 15, long >> 4];
     if bits > 11 || table.iter().any(|&length| length > 8) {
         return Err(Malformed);
@@ -221,10 +191,7 @@ pub fn decode(
     let lengths = lengths_of(isa, rest.first_chunk().ok_or(Malformed)?, table, elements);
     let body = rest[stride..].first_chunk().ok_or(Malformed)?;
     let body_bytes = kernel::spread(isa, body, &lengths, window, words);
-    input
-        .split_off(..HEADER_BYTES + stride + body_bytes)
-        .map(drop)
-        .ok_or(Malformed)
+    input.split_off(..HEADER_BYTES + stride + body_bytes).map(drop).ok_or(Malformed)
 }
 
 fn decode_sparse(input: &mut &[u8], elements: usize, words: &mut Layer) -> Result<(), Malformed> {

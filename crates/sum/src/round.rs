@@ -22,9 +22,7 @@ pub fn round<T: Float>(sums: &[Layer], giants: &[Layer], divisor: u32, out: &mut
         let factor = 1.0 / f64::from(divisor);
         store::<T>(out, |at| top.0[at] * factor);
     } else if !T::FILLS_WORD {
-        store::<T>(out, |at| {
-            add_to_odd(top.0[at], second.0[at]) / f64::from(divisor)
-        });
+        store::<T>(out, |at| add_to_odd(top.0[at], second.0[at]) / f64::from(divisor));
     } else if divisor == 1 {
         store::<T>(out, |at| add(top.0[at], second.0[at]));
     } else {
@@ -85,17 +83,11 @@ fn divide(word: f64, error: f64, divisor: f64) -> (f64, bool) {
     let upper = f64::from_bits(guess.to_bits() & !0 << 26);
     let remainder = sum - upper * divisor - (guess - upper) * divisor;
     let correction = (remainder + lost) / divisor;
-    let [under, over] = [
-        guess + correction * (1.0 - SLACK),
-        guess + correction * (1.0 + SLACK),
-    ];
+    let [under, over] = [guess + correction * (1.0 - SLACK), guess + correction * (1.0 + SLACK)];
     // Exact ties are common, and there the correction is exact too.
     let is_tie = (correction.to_bits() << 12 == 0) & (correction * divisor - remainder == lost);
     if counts(sum) & sum.is_finite() {
-        (
-            guess + correction,
-            (sum.abs() >= TINY) & ((under == over) | is_tie),
-        )
+        (guess + correction, (sum.abs() >= TINY) & ((under == over) | is_tie))
     } else {
         (add(word, error), true)
     }
@@ -111,13 +103,7 @@ fn round_slowly<T: Float>(
 ) {
     let mut wide = Wide::ZERO;
     sums.iter().for_each(|layer| wide.add(layer.0[at], 0));
-    giants
-        .iter()
-        .for_each(|layer| wide.add(layer.0[at], GIANT_SCALE));
-    let rounding = if T::FILLS_WORD {
-        Rounding::NearestEven
-    } else {
-        Rounding::Odd
-    };
+    giants.iter().for_each(|layer| wide.add(layer.0[at], GIANT_SCALE));
+    let rounding = if T::FILLS_WORD { Rounding::NearestEven } else { Rounding::Odd };
     T::store_rounded(wide.quotient(divisor, rounding), out);
 }

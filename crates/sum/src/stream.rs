@@ -26,10 +26,8 @@ pub fn copy_past_cache(to: &mut [u8], from: &[u8]) {
         // fence orders the stores before anything else can touch them.
         unsafe {
             for (line, source) in lines.iter_mut().zip(sources) {
-                let (line, source) = (
-                    line.as_mut_ptr().cast::<__m128i>(),
-                    source.as_ptr().cast::<__m128i>(),
-                );
+                let (line, source) =
+                    (line.as_mut_ptr().cast::<__m128i>(), source.as_ptr().cast::<__m128i>());
                 // The hardware's own prefetching stops at the end of each page.
                 _mm_prefetch::<_MM_HINT_T1>(source.wrapping_byte_add(4096).cast());
                 for part in 0..4 {
@@ -50,12 +48,7 @@ fn copies_at_every_length_and_alignment() {
             copy_past_cache(&mut to[start..], &from[..length]);
             assert_eq!(
                 to,
-                [
-                    &vec![0; start],
-                    &from[..length],
-                    &vec![0; 320 - start - length]
-                ]
-                .concat()
+                [&vec![0; start], &from[..length], &vec![0; 320 - start - length]].concat()
             );
         }
     }

@@ -49,11 +49,7 @@ impl Wide {
         let head = digits.fold(0, |head, &digit| head << 32 | digit as u128);
         let divisor = u128::from(divisor);
         let inexact = head % divisor != 0 || self.0[..bottom].iter().any(|&digit| digit != 0);
-        let magnitude = round(
-            (head / divisor) | u128::from(inexact),
-            32 * bottom,
-            rounding,
-        );
+        let magnitude = round((head / divisor) | u128::from(inexact), 32 * bottom, rounding);
         if negative { -magnitude } else { magnitude }
     }
 

@@ -46,16 +46,7 @@ fn terms(format: Format, shape: Shape, count: usize, rng: &mut SmallRng) -> Vec<
     let (sign, infinity, one) = (format.sign(), format.infinity(), 1 << format.fraction_bits);
     let middle = infinity / 2 / one * one;
     let anchor = rng.random_range(0..infinity);
-    let edges = [
-        0,
-        1,
-        one - 1,
-        one,
-        middle,
-        infinity - 1,
-        infinity,
-        infinity + 1,
-    ];
+    let edges = [0, 1, one - 1, one, middle, infinity - 1, infinity, infinity + 1];
     let mut terms = Vec::new();
     for index in 0..count {
         let magnitude = match shape {
@@ -83,11 +74,7 @@ fn terms(format: Format, shape: Shape, count: usize, rng: &mut SmallRng) -> Vec<
             }
             Shape::NearOverflow => infinity - 1 - rng.random_range(0..2 * one),
         };
-        let negative = rng.random_bool(if matches!(shape, Shape::Zeros) {
-            0.9
-        } else {
-            0.5
-        });
+        let negative = rng.random_bool(if matches!(shape, Shape::Zeros) { 0.9 } else { 0.5 });
         terms.push(magnitude | if negative { sign } else { 0 });
     }
     terms.shuffle(rng);
@@ -96,12 +83,7 @@ fn terms(format: Format, shape: Shape, count: usize, rng: &mut SmallRng) -> Vec<
 
 fn reduction(format: Format, divisor: Option<u32>) -> Reduction {
     let op = if divisor.is_some() { Op::Avg } else { Op::Sum };
-    Reduction {
-        dtype: format.dtype,
-        op,
-        mode: SumMode::Exact,
-        ranks: divisor.unwrap_or(7),
-    }
+    Reduction { dtype: format.dtype, op, mode: SumMode::Exact, ranks: divisor.unwrap_or(7) }
 }
 
 fn inputs(format: Format, columns: &[Vec<u64>], ranks: usize) -> Vec<Vec<u8>> {
@@ -111,9 +93,7 @@ fn inputs(format: Format, columns: &[Vec<u64>], ranks: usize) -> Vec<Vec<u8>> {
 
 fn check(format: Format, divisor: Option<u32>, columns: &[Vec<u64>], ranks: usize, tree: &[usize]) {
     let inputs = inputs(format, columns, ranks);
-    let truth = columns
-        .iter()
-        .map(|terms| format.true_quotient(terms, divisor.unwrap_or(1)));
+    let truth = columns.iter().map(|terms| format.true_quotient(terms, divisor.unwrap_or(1)));
     let truth = format.to_bytes(&truth.collect::<Vec<_>>());
     let all: Vec<_> = Isa::available().collect();
     for isas in all.chunks(1).chain([&all[..]]) {
@@ -187,10 +167,7 @@ fn the_largest_job_is_exact() {
     let tree = [vec![8; RANKS / 8], vec![32; RANKS / 8 / 32]].concat();
     let rng = &mut SmallRng::seed_from_u64(1);
     for format in FORMATS {
-        let mut columns: Vec<_> = SHAPES
-            .iter()
-            .map(|&s| terms(format, s, RANKS, rng))
-            .collect();
+        let mut columns: Vec<_> = SHAPES.iter().map(|&s| terms(format, s, RANKS, rng)).collect();
         columns.push(vec![format.infinity() - 1; RANKS]);
         check(format, None, &columns, RANKS, &tree);
         check(format, Some(RANKS as u32), &columns, RANKS, &[]);
@@ -207,12 +184,9 @@ fn no_shortcut_is_taken_one_bit_too_far() {
         for count in [2, 3, 4, 8, 16, 17] {
             for gap in 0..(large / one).min(60) {
                 let small = large - gap * one + 1;
-                let terms = [
-                    vec![small],
-                    vec![large; count - 1],
-                    vec![large | format.sign(); count - 1],
-                ]
-                .concat();
+                let terms =
+                    [vec![small], vec![large; count - 1], vec![large | format.sign(); count - 1]]
+                        .concat();
                 check(format, None, &vec![terms; 256], 2 * count - 1, &[count]);
             }
         }
@@ -224,17 +198,11 @@ fn no_shortcut_is_taken_one_bit_too_far() {
 fn an_average_is_rounded_once() {
     let rng = &mut SmallRng::seed_from_u64(3);
     for format in FORMATS {
-        let (one, precision) = (
-            1u64 << format.fraction_bits,
-            u64::from(format.fraction_bits) + 1,
-        );
+        let (one, precision) = (1u64 << format.fraction_bits, u64::from(format.fraction_bits) + 1);
         for divisor in [2, 3, 6, 7, 24] {
             let mut column = || {
-                let most = if rng.random() {
-                    format.infinity()
-                } else {
-                    format.infinity().min(70 * one)
-                };
+                let most =
+                    if rng.random() { format.infinity() } else { format.infinity().min(70 * one) };
                 let anchor = rng.random_range(0..most);
                 // The power of two that is `by` binades below the anchor, subnormal or not.
                 let below = |by: u64| match by.checked_sub(anchor / one) {
@@ -243,12 +211,7 @@ fn an_average_is_rounded_once() {
                 };
                 let crumb = below(rng.random_range(precision..4 * precision))
                     | (format.sign() * rng.random_range(0..2));
-                [
-                    vec![anchor; divisor],
-                    vec![below(precision); divisor],
-                    vec![crumb],
-                ]
-                .concat()
+                [vec![anchor; divisor], vec![below(precision); divisor], vec![crumb]].concat()
             };
             let columns: Vec<_> = (0..2000).map(|_| column()).collect();
             check(format, Some(divisor as u32), &columns, 2 * divisor + 1, &[]);

@@ -30,17 +30,8 @@ fn integer(how: &Reduction, terms: &[u64]) -> u64 {
         Op::Or => a | b,
         Op::Xor => a ^ b,
     };
-    let folded = terms
-        .iter()
-        .map(|&term| wrap(term as i64))
-        .reduce(step)
-        .unwrap();
-    (folded
-        / if how.op == Op::Avg {
-            how.ranks.into()
-        } else {
-            1
-        }) as u64
+    let folded = terms.iter().map(|&term| wrap(term as i64)).reduce(step).unwrap();
+    (folded / if how.op == Op::Avg { how.ranks.into() } else { 1 }) as u64
 }
 
 fn float(how: &Reduction, terms: &[u64]) -> u64 {
@@ -52,11 +43,7 @@ fn float(how: &Reduction, terms: &[u64]) -> u64 {
     };
     // An f64 is so much wider than an f32 that rounding through it changes no single operation.
     let round = |x: f64| {
-        if how.dtype == Dtype::F64 {
-            x
-        } else {
-            f64::from(x as f32)
-        }
+        if how.dtype == Dtype::F64 { x } else { f64::from(x as f32) }
     };
     let step = |a: f64, b: f64| match how.op {
         _ if a.is_nan() || b.is_nan() => f64::NAN,
@@ -66,12 +53,7 @@ fn float(how: &Reduction, terms: &[u64]) -> u64 {
         _ => round(a + b),
     };
     let folded = terms.iter().map(load).reduce(step).unwrap();
-    let result = folded
-        / if how.op == Op::Avg {
-            how.ranks.into()
-        } else {
-            1.0
-        };
+    let result = folded / if how.op == Op::Avg { how.ranks.into() } else { 1.0 };
     let result = if result.is_nan() { f64::NAN } else { result };
     match how.dtype {
         Dtype::F64 => result.to_bits(),
@@ -84,23 +66,13 @@ fn float(how: &Reduction, terms: &[u64]) -> u64 {
 fn expected(how: &Reduction, inputs: &[&[u8]]) -> Vec<u8> {
     let size = how.dtype.bytes();
     let element = |at: usize| {
-        let bits = |input: &&[u8]| {
-            input[at..at + size]
-                .iter()
-                .rfold(0, |x, &b| x << 8 | u64::from(b))
-        };
+        let bits =
+            |input: &&[u8]| input[at..at + size].iter().rfold(0, |x, &b| x << 8 | u64::from(b));
         let terms: Vec<_> = inputs.iter().map(bits).collect();
-        let result = if how.dtype.is_float() {
-            float(how, &terms)
-        } else {
-            integer(how, &terms)
-        };
+        let result = if how.dtype.is_float() { float(how, &terms) } else { integer(how, &terms) };
         result.to_le_bytes().into_iter().take(size)
     };
-    (0..inputs[0].len())
-        .step_by(size)
-        .flat_map(element)
-        .collect()
+    (0..inputs[0].len()).step_by(size).flat_map(element).collect()
 }
 
 proptest! {
@@ -138,29 +110,12 @@ proptest! {
 #[test]
 fn operands_of_the_wrong_size_are_refused() {
     for mode in [SumMode::Exact, SumMode::Ordered] {
-        let how = Reduction {
-            dtype: Dtype::F32,
-            op: Op::Sum,
-            mode,
-            ranks: 2,
-        };
+        let how = Reduction { dtype: Dtype::F32, op: Op::Sum, mode, ranks: 2 };
         assert_eq!(how.finish(&[], &mut [0; 4]), Err(Malformed));
-        assert_eq!(
-            how.finish(&[Operand::Raw(&[0; 8])], &mut [0; 4]),
-            Err(Malformed)
-        );
-        assert_eq!(
-            how.finish(&[Operand::Partial(&[0; 3])], &mut [0; 4]),
-            Err(Malformed)
-        );
-        assert_eq!(
-            how.finish(&[Operand::Raw(&[0; 3])], &mut [0; 3]),
-            Err(Malformed)
-        );
-        assert_eq!(
-            how.combine(&[Operand::Raw(&[])], usize::MAX, &mut []),
-            Err(Malformed)
-        );
+        assert_eq!(how.finish(&[Operand::Raw(&[0; 8])], &mut [0; 4]), Err(Malformed));
+        assert_eq!(how.finish(&[Operand::Partial(&[0; 3])], &mut [0; 4]), Err(Malformed));
+        assert_eq!(how.finish(&[Operand::Raw(&[0; 3])], &mut [0; 3]), Err(Malformed));
+        assert_eq!(how.combine(&[Operand::Raw(&[])], usize::MAX, &mut []), Err(Malformed));
         assert_eq!(how.combine(&[Operand::Raw(&[]); 2], 0, &mut []), Ok(0));
     }
 }

@@ -16,10 +16,7 @@ fn the_estimate_fits_heavy_tails_and_bounds_light_ones() {
             let percent = |data: Data| {
                 100 * data.partial(dtype, 0, ranks, ELEMENTS).len() / (ELEMENTS * dtype.bytes())
             };
-            assert!(
-                percent(Data::Cauchy).abs_diff(estimate) <= 8,
-                "{dtype:?} over {ranks}"
-            );
+            assert!(percent(Data::Cauchy).abs_diff(estimate) <= 8, "{dtype:?} over {ranks}");
             for data in [Data::Normal, Data::Scaled, Data::Sparse] {
                 assert!(percent(data) <= estimate, "{data:?} {dtype:?} over {ranks}");
             }

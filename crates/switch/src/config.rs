@@ -69,14 +69,7 @@ impl Config {
 
     pub(crate) fn tuning(&self, rate: Rate) -> Tuning {
         let (tick, delay) = (Tuning::tick_for(self.nic_rate), self.link_delay);
-        Tuning::new(
-            &self.topology,
-            tick,
-            rate,
-            delay,
-            self.frame_bytes,
-            self.queue_frames,
-        )
+        Tuning::new(&self.topology, tick, rate, delay, self.frame_bytes, self.queue_frames)
     }
 
     /// Both ends name a link by its leaf and that leaf's port.
@@ -85,11 +78,6 @@ impl Config {
             Role::Leaf(leaf) => (leaf, port, true),
             Role::Spine(spine) => (port, self.topology.host_ports(port) + spine, false),
         };
-        Seal {
-            key: &self.key,
-            leaf,
-            port,
-            at_leaf,
-        }
+        Seal { key: &self.key, leaf, port, at_leaf }
     }
 }

@@ -48,14 +48,7 @@ impl Crossbar {
         match self.score.tick(tick, tuning.gaps_to_convict) {
             Some(loss_ppm) => {
                 let (symptom, direction) = (Symptom::SickSwitch, Direction::Both);
-                self.standing.convict(
-                    Finding {
-                        symptom,
-                        direction,
-                        loss_ppm,
-                    },
-                    tuning,
-                )
+                self.standing.convict(Finding { symptom, direction, loss_ppm }, tuning)
             }
             None => self.standing.credit(self.score.gaps() == 0, tuning),
         }
@@ -76,24 +69,13 @@ impl Crossbar {
             (hosts, switches) if to_switch => hosts + turn % switches,
             (hosts, _) => turn % hosts,
         };
-        (
-            port,
-            if full {
-                tuning.full_bytes
-            } else {
-                SMALL_PROBE_BYTES
-            },
-        )
+        (port, if full { tuning.full_bytes } else { SMALL_PROBE_BYTES })
     }
 
     fn sample(&mut self, tuning: &Tuning) {
         let lost = self.entered.saturating_sub(self.left);
         let (frames, gaps) = (self.entered, (lost > 0).into());
-        self.score.add(Sample {
-            frames,
-            lost: lost as i32,
-            gaps,
-        });
+        self.score.add(Sample { frames, lost: lost as i32, gaps });
         (self.entered, self.left) = (0, 0);
         if self.standing.is_fit() || self.standing.returns_within(tuning.proof_ticks) {
             let Order { full, .. } = self.score.order(tuning.gaps_to_convict);

@@ -70,23 +70,14 @@ impl Switch {
                 && let Some(length) = self.write_frame(now, port, queued, out)
             {
                 self.turns.taken += 1;
-                return Some(Emitted {
-                    port,
-                    length,
-                    crossbar: false,
-                });
+                return Some(Emitted { port, length, crossbar: false });
             }
             self.end_turn(now, port);
         }
         self.crossbar.wants_probe().then(|| {
             let (port, length) =
-                self.crossbar
-                    .probe(self.host_ports, self.port_count, &self.access);
-            Emitted {
-                port,
-                length: write_probe(out, length, 1),
-                crossbar: true,
-            }
+                self.crossbar.probe(self.host_ports, self.port_count, &self.access);
+            Emitted { port, length: write_probe(out, length, 1), crossbar: true }
         })
     }
 
@@ -113,11 +104,7 @@ impl Switch {
 
     /// Learns that what it sent on `port` has been held up through no fault of the link's.
     pub fn handle_stall_on(&mut self, port: u32) {
-        if let Some(it) = self
-            .ports
-            .get_mut(port as usize)
-            .filter(|it| it.is_usable())
-        {
+        if let Some(it) = self.ports.get_mut(port as usize).filter(|it| it.is_usable()) {
             it.watch.excuse();
         }
     }
@@ -160,10 +147,7 @@ impl Switch {
         };
         let tuning = self.tuning(port);
         let length = self.write_notice(port, out).or_else(|| {
-            let (own, seal) = (
-                (self.config.boot, &self.rider(port)),
-                self.config.seal(port),
-            );
+            let (own, seal) = ((self.config.boot, &self.rider(port)), self.config.seal(port));
             (self.ports[port as usize].end).poll_frame(room, own, &seal, &tuning, out)
         })?;
         (self.ports[port as usize].watch).handle_departure(now, length, queued, &tuning);

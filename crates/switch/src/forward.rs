@@ -35,11 +35,7 @@ impl Switch {
         if kind == Some(Kind::Probe) || port >= self.port_count {
             return false;
         }
-        let tuning = if port < self.host_ports {
-            &self.access
-        } else {
-            &self.uplink
-        };
+        let tuning = if port < self.host_ports { &self.access } else { &self.uplink };
         let it = &mut self.ports[port as usize];
         if queued_frames >= self.config.queue_frames {
             it.queue_drops = it.queue_drops.wrapping_add(1);
@@ -50,8 +46,7 @@ impl Switch {
         }
         it.end.count_sent(frame.len(), tuning);
         if self.config.detection != Detection::Off {
-            it.watch
-                .handle_departure(now, frame.len(), queued_frames, tuning);
+            it.watch.handle_departure(now, frame.len(), queued_frames, tuning);
             if it.end.wants(Room::None) {
                 self.turns.ready.set(port, true);
             }
@@ -78,11 +73,7 @@ impl Switch {
 
     #[inline]
     fn count_arrival(&mut self, now: Time, port: u32, frame: &Frame<'_>) {
-        let tuning = if port < self.host_ports {
-            &self.access
-        } else {
-            &self.uplink
-        };
+        let tuning = if port < self.host_ports { &self.access } else { &self.uplink };
         let it = &mut self.ports[port as usize];
         it.end.count_received(frame);
         it.watch.handle_arrival(now, frame, tuning);

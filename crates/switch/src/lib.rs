@@ -139,9 +139,7 @@ impl Switch {
     /// them all. It makes a large fabric cheap to simulate, and needs a wire that can lose part of such
     /// a train.
     pub fn send_trains(&mut self) {
-        self.ports
-            .iter_mut()
-            .for_each(|port| port.end.send_trains());
+        self.ports.iter_mut().for_each(|port| port.end.send_trains());
     }
 
     /// A port's counters and state.
@@ -163,11 +161,7 @@ impl Switch {
     }
 
     fn tuning(&self, port: u32) -> Tuning {
-        if port < self.host_ports {
-            self.access
-        } else {
-            self.uplink
-        }
+        if port < self.host_ports { self.access } else { self.uplink }
     }
 
     /// The way that frames go when they leave by `port`.

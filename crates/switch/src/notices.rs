@@ -49,9 +49,7 @@ impl Switch {
     /// Why the link on `port` is out of service: for its own sake, or for its leaf's.
     pub(crate) fn sickness(&self, port: u32) -> Option<Sickness> {
         let own = self.ports[port as usize].watch.standing().sickness();
-        let shared = self
-            .own_sickness
-            .filter(|_| port < self.host_ports || self.host_ports == 0);
+        let shared = self.own_sickness.filter(|_| port < self.host_ports || self.host_ports == 0);
         own.or(shared)
     }
 
@@ -73,11 +71,8 @@ impl Switch {
     /// Ends a tick for the switch as a whole. If it is sick, so are all the links that depend on it.
     pub(crate) fn judge_self(&mut self, now: Time) {
         let cut_off = self.is_cut_off();
-        self.cut_off_ticks = if cut_off.is_some() {
-            self.cut_off_ticks.saturating_add(1)
-        } else {
-            0
-        };
+        self.cut_off_ticks =
+            if cut_off.is_some() { self.cut_off_ticks.saturating_add(1) } else { 0 };
         let cut_off = cut_off.filter(|_| self.cut_off_ticks >= CUT_OFF_TICKS);
         let changed = self.crossbar.tick(self.ticks, &self.access);
         let sickness = self.crossbar.sickness().or(cut_off);
@@ -108,10 +103,7 @@ impl Switch {
         };
         let first = self.entry_after(reader.told)?;
         let entries = core::iter::successors(Some(first), |it| self.entry_after(it.change));
-        let after = Place {
-            boot: self.config.boot,
-            change: reader.told,
-        };
+        let after = Place { boot: self.config.boot, change: reader.told };
         let (length, told) = notice::write(after, entries, &self.config.seal(port), out);
         reader.told = told;
         let it = &mut self.ports[port as usize];
@@ -130,11 +122,7 @@ impl Switch {
                 _ => None,
             });
         let (change, port) = changes.min()?;
-        Some(Entry {
-            port: port as u8,
-            change,
-            sickness: self.sickness(port),
-        })
+        Some(Entry { port: port as u8, change, sickness: self.sickness(port) })
     }
 
     /// A leaf with no clean uplink is of no use for traffic between groups, unless most leaves are in
@@ -147,22 +135,11 @@ impl Switch {
         let mut least = None::<Sickness>;
         for uplink in uplinks {
             let sickness = uplink.watch.standing().sickness()?;
-            least = least
-                .filter(|it| it.loss_ppm <= sickness.loss_ppm)
-                .or(Some(sickness));
+            least = least.filter(|it| it.loss_ppm <= sickness.loss_ppm).or(Some(sickness));
         }
-        let alone = uplinks
-            .iter()
-            .any(|it| it.unreachable().len() <= topology.leaves() / 2);
+        let alone = uplinks.iter().any(|it| it.unreachable().len() <= topology.leaves() / 2);
         let least = least.filter(|_| alone)?;
         let (symptom, direction) = (Symptom::SickSwitch, Direction::Both);
-        Some(
-            Finding {
-                symptom,
-                direction,
-                loss_ppm: least.loss_ppm,
-            }
-            .with_hold(least.hold_ms),
-        )
+        Some(Finding { symptom, direction, loss_ppm: least.loss_ppm }.with_hold(least.hold_ms))
     }
 }

@@ -32,18 +32,11 @@ pub(crate) struct Port {
 
 impl Port {
     pub fn new(to_host: bool) -> Self {
-        let switch = Neighbour::Switch {
-            unreachable: Rider::default(),
-            powered: false,
-        };
+        let switch = Neighbour::Switch { unreachable: Rider::default(), powered: false };
         Self {
             end: LinkEnd::default(),
             watch: Watch::default(),
-            neighbour: if to_host {
-                Neighbour::Host(Reader::default())
-            } else {
-                switch
-            },
+            neighbour: if to_host { Neighbour::Host(Reader::default()) } else { switch },
             queue_drops: 0,
             since_ms: 0,
             naive: Naive::default(),
@@ -80,10 +73,7 @@ impl Port {
     fn judge_naively(&mut self, tick: u32, finding: Option<Finding>) -> bool {
         let dead = finding.filter(|it| matches!(it.symptom, Symptom::Silent | Symptom::NoCarrier));
         let (lost_in, lost_out) = self.watch.lost();
-        let dropped = self
-            .queue_drops
-            .wrapping_add(lost_in)
-            .wrapping_add(lost_out);
+        let dropped = self.queue_drops.wrapping_add(lost_in).wrapping_add(lost_out);
         if tick.is_multiple_of(Naive::WINDOW_TICKS) {
             let lossy = self.naive.end_window(self.end.sent(), dropped);
             return self.watch.overrule(dead.or(lossy));

@@ -36,11 +36,7 @@ impl PortSet {
     }
 
     pub fn set(&mut self, port: u32, member: bool) {
-        self.0 = if member {
-            self.0 | bit(port)
-        } else {
-            self.0 & !bit(port)
-        };
+        self.0 = if member { self.0 | bit(port) } else { self.0 & !bit(port) };
     }
 }
 

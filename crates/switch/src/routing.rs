@@ -50,9 +50,7 @@ impl Switch {
     fn detour(&self, usual: u32, leaf: u32, source: Rank, destination: Rank) -> u32 {
         let costs = (0..).zip(self.uplinks().iter().map(|port| cost(port, leaf)));
         let least = costs.clone().map(|(_, cost)| cost).min();
-        let mut best = costs
-            .filter(|&(_, cost)| Some(cost) == least)
-            .map(|(spine, _)| spine);
+        let mut best = costs.filter(|&(_, cost)| Some(cost) == least).map(|(spine, _)| spine);
         if best.clone().any(|spine| spine == usual) {
             return usual;
         }

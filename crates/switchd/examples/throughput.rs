@@ -17,20 +17,12 @@ const RUN: Duration = Duration::from_secs(3);
 const THREADS: usize = 4;
 
 fn main() {
-    let argument = |n, default| {
-        env::args()
-            .nth(n)
-            .map_or(default, |it| it.parse().expect("a number"))
-    };
+    let argument =
+        |n, default| env::args().nth(n).map_or(default, |it| it.parse().expect("a number"));
     let (hosts, mbit, batch): (u32, u32, u32) = (argument(1, 8), argument(2, 400), argument(3, 16));
     let nic_rate = Rate(u64::from(mbit) * 1_000_000);
-    let mut bench = Bench::start(&Config {
-        nic_rate,
-        ..leaf(hosts, 0)
-    });
-    let every = nic_rate
-        .time_for(FRAME_BYTES * batch as usize)
-        .div_f64(0.95);
+    let mut bench = Bench::start(&Config { nic_rate, ..leaf(hosts, 0) });
+    let every = nic_rate.time_for(FRAME_BYTES * batch as usize).div_f64(0.95);
 
     let start = Instant::now();
     thread::scope(|scope| {

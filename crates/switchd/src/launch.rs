@@ -27,11 +27,7 @@ static PARENT: Mutex<Option<mpsc::Sender<Request>>> = Mutex::new(None);
 
 pub(crate) fn launch(socket: OwnedFd, shared: File) -> io::Result<Child> {
     let (reply, child) = mpsc::channel();
-    let request = Request {
-        socket,
-        shared,
-        reply,
-    };
+    let request = Request { socket, shared, reply };
     parent()?.send(request).map_err(io::Error::other)?;
     child.recv().map_err(io::Error::other)?
 }
@@ -44,18 +40,16 @@ fn parent() -> io::Result<mpsc::Sender<Request>> {
     let mut program = File::from(memfd_create(NAME, MemfdFlags::CLOEXEC)?);
     program.write_all(PROGRAM)?;
     let (requests, inbox) = mpsc::channel::<Request>();
-    thread::Builder::new()
-        .name("switch-parent".into())
-        .spawn(move || {
-            for request in inbox {
-                let child = Command::new(format!("/proc/self/fd/{}", program.as_raw_fd()))
-                    .arg0(NAME)
-                    .env_clear()
-                    .stdin(request.socket)
-                    .stdout(request.shared)
-                    .spawn();
-                let _ = request.reply.send(child);
-            }
-        })?;
+    thread::Builder::new().name("switch-parent".into()).spawn(move || {
+        for request in inbox {
+            let child = Command::new(format!("/proc/self/fd/{}", program.as_raw_fd()))
+                .arg0(NAME)
+                .env_clear()
+                .stdin(request.socket)
+                .stdout(request.shared)
+                .spawn();
+            let _ = request.reply.send(child);
+        }
+    })?;
     Ok(parent.insert(requests).clone())
 }

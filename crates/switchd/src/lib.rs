@@ -95,11 +95,7 @@ impl SwitchProcess {
 
     /// Starts this switch's part of a fault, if it has one, within a millisecond.
     pub fn set_fault(&mut self, id: FaultId, fault: &Fault) -> Result<(), Error> {
-        let Config {
-            id: switch,
-            topology,
-            ..
-        } = self.config;
+        let Config { id: switch, topology, .. } = self.config;
         if !fault.site.touches(&topology, switch) {
             return Ok(());
         }

@@ -18,9 +18,7 @@ impl MappedMailbox {
         let file = File::from(memfd_create("graywire-packet-buffer", flags)?);
         file.set_len(bytes.max(size_of::<Mailbox>()) as u64)?;
         fcntl_add_seals(&file, SealFlags::GROW | SealFlags::SHRINK | SealFlags::SEAL)?;
-        let mapping = MmapOptions::new()
-            .len(size_of::<Mailbox>())
-            .map_raw(&file)?;
+        let mapping = MmapOptions::new().len(size_of::<Mailbox>()).map_raw(&file)?;
         Ok((Self(mapping), file))
     }
 }

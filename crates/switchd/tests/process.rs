@@ -17,11 +17,7 @@ use graywire_wire::Direction;
 use graywire_wire::datagram::Envelope;
 
 fn on_link(rank: u32, effect: Effect) -> Fault {
-    Fault {
-        site: Site::Access(rank),
-        direction: Direction::Both,
-        effect,
-    }
+    Fault { site: Site::Access(rank), direction: Direction::Both, effect }
 }
 
 fn proc_file(pid: u32, name: &str) -> String {
@@ -46,20 +42,11 @@ fn a_switch_that_asks_for_more_memory_is_refused() {
     assert_eq!(proc_file(pid, "comm"), "graywire-switch\n");
 
     let limits = proc_file(pid, "limits");
-    let data = limits
-        .lines()
-        .find_map(|it| it.strip_prefix("Max data size"))
-        .unwrap();
-    assert_eq!(
-        data.split_whitespace().collect::<Vec<_>>(),
-        ["32768", "32768", "bytes"]
-    );
+    let data = limits.lines().find_map(|it| it.strip_prefix("Max data size")).unwrap();
+    assert_eq!(data.split_whitespace().collect::<Vec<_>>(), ["32768", "32768", "bytes"]);
 
     let maps = proc_file(pid, "maps");
-    let writable = maps
-        .lines()
-        .filter_map(|it| it.split(' ').nth(1))
-        .filter(|it| it.contains('w'));
+    let writable = maps.lines().filter_map(|it| it.split(' ').nth(1)).filter(|it| it.contains('w'));
     assert_eq!(writable.collect::<Vec<_>>(), ["rw-p", "rw-s"], "{maps}");
 }
 
@@ -72,39 +59,17 @@ fn a_full_switch_fits_under_load_and_faults() {
         Effect::Corrupt { rate: 0.01 },
         Effect::Duplicate { rate: 0.01, by },
         Effect::Reorder { rate: 0.01, by },
-        Effect::Cross {
-            load: 0.01,
-            burst_time: by,
-        },
+        Effect::Cross { load: 0.01, burst_time: by },
     ];
     for (id, effect) in (0..).zip(effects) {
-        bench
-            .switch
-            .set_fault(
-                id,
-                &Fault {
-                    site: Site::AllAccess,
-                    ..on_link(0, effect)
-                },
-            )
-            .unwrap();
+        bench.switch.set_fault(id, &Fault { site: Site::AllAccess, ..on_link(0, effect) }).unwrap();
     }
-    bench
-        .switch
-        .set_fault(9, &on_link(5, Effect::Down))
-        .unwrap();
+    bench.switch.set_fault(9, &on_link(5, Effect::Down)).unwrap();
     let mut round = 0;
     eventually("it has carried a load", || {
         round += 1;
         for (rank, host) in (0..).zip(&mut bench.hosts[..120]) {
-            host.send(
-                if rank % 3 == 0 {
-                    0
-                } else {
-                    (rank + round) % 120
-                },
-                8,
-            );
+            host.send(if rank % 3 == 0 { 0 } else { (rank + round) % 120 }, 8);
             host.receive(|_, _| ());
         }
         bench.switch.stats().frames_sent > 200_000
@@ -137,10 +102,7 @@ fn too_many_ports_or_faults_are_refused_with_a_reason() {
 #[test]
 fn a_host_sees_its_carrier_go_and_return() {
     let mut bench = Bench::start(&leaf(2, 0));
-    bench
-        .switch
-        .set_fault(1, &on_link(1, Effect::Down))
-        .unwrap();
+    bench.switch.set_fault(1, &on_link(1, Effect::Down)).unwrap();
     let mut down = false;
     for expected in [true, false] {
         eventually("the carrier changes", || {
@@ -170,13 +132,8 @@ fn strangers_and_garbage_are_counted_and_dropped() {
     let mut bench = Bench::start(&leaf(2, 0));
     assert_forwards(&mut bench);
     let stranger = UdpSocket::bind("127.0.0.1:0").unwrap();
-    let forged = Envelope {
-        frames_before: 1 << 30,
-        ..Envelope::default()
-    };
-    stranger
-        .send_to(&forged.to_bytes(), bench.socket.local_addr().unwrap())
-        .unwrap();
+    let forged = Envelope { frames_before: 1 << 30, ..Envelope::default() };
+    stranger.send_to(&forged.to_bytes(), bench.socket.local_addr().unwrap()).unwrap();
     bench.hosts[0].socket.send(b"short").unwrap();
     bench.hosts[0].socket.send(&[0xFF; 3000]).unwrap();
     bench.hosts[0].socket.send(&forged.to_bytes()).unwrap();
@@ -190,9 +147,7 @@ fn it_forwards_again_after_a_pause_and_after_a_restart() {
     let config = leaf(2, 0);
     let mut bench = Bench::start(&config);
     bench.switch.pause().unwrap();
-    eventually("it stops", || {
-        proc_file(bench.switch.pid(), "status").contains("T (stopped)")
-    });
+    eventually("it stops", || proc_file(bench.switch.pid(), "status").contains("T (stopped)"));
     bench.hosts[0].send(1, 4);
     thread::sleep(Duration::from_millis(30));
     bench.hosts[1].receive(|_, frames| assert_eq!(frames, 0));
@@ -201,10 +156,7 @@ fn it_forwards_again_after_a_pause_and_after_a_restart() {
 
     bench.switch.kill();
     bench.hosts[1].receive(|_, _| ());
-    let config = graywire_switchd::Config {
-        incarnation: 1,
-        ..config
-    };
+    let config = graywire_switchd::Config { incarnation: 1, ..config };
     bench.switch = common::spawn(&config, &bench.socket, &bench.hosts);
     assert_forwards(&mut bench);
 }
@@ -230,9 +182,7 @@ fn it_dies_with_its_launcher() {
         .stderr(Stdio::piped())
         .spawn()
         .unwrap();
-    let line = BufReader::new(launcher.stderr.take().unwrap())
-        .lines()
-        .next();
+    let line = BufReader::new(launcher.stderr.take().unwrap()).lines().next();
     let pid = line.unwrap().unwrap().parse().unwrap();
     let running = || proc_file(pid, "status").contains("VmData");
     assert!(running());

@@ -16,10 +16,7 @@ const MESSAGES: u64 = 32;
 fn pass(from: &mut Endpoint, to: &mut Endpoint, out: &mut [u8]) -> bool {
     let mut moved = false;
     while let Some((_, length)) = from.poll_frame(Time::ZERO, true, out) {
-        to.handle_frame(
-            Time::ZERO,
-            &Frame::parse(&out[..length]).expect("a sealed frame"),
-        );
+        to.handle_frame(Time::ZERO, &Frame::parse(&out[..length]).expect("a sealed frame"));
         while to.poll_event().is_some() {}
         moved = true;
     }
@@ -43,10 +40,7 @@ fn measure(frame_bytes: usize, authenticate_data: bool) -> Duration {
         };
         Endpoint::new(config, Arc::new(PrivateHeap))
     });
-    let message = Message {
-        head: [0; HEAD_BYTES],
-        body: vec![1; MESSAGE_BYTES].into(),
-    };
+    let message = Message { head: [0; HEAD_BYTES], body: vec![1; MESSAGE_BYTES].into() };
     let mut out = vec![0; frame_bytes + MAX_OVERHEAD_BYTES];
     let run = |_| {
         let began = Instant::now();

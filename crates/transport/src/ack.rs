@@ -69,17 +69,7 @@ impl<'a> Ack<'a> {
         let tag = signer.ack(stream, &body[..length]);
         body[length..][..TAG_BYTES].copy_from_slice(&tag);
         let to = stream.source;
-        (
-            to,
-            seal_on_path(
-                out,
-                Kind::Ack,
-                path,
-                stream.destination,
-                to,
-                length + TAG_BYTES,
-            ),
-        )
+        (to, seal_on_path(out, Kind::Ack, path, stream.destination, to, length + TAG_BYTES))
     }
 
     /// Reads a frame's body, without checking its tag; `None` if it is malformed.
@@ -102,8 +92,7 @@ impl<'a> Ack<'a> {
 
     /// Whether `body` was made by the receiver of `stream`.
     pub fn is_authentic(signer: &Signer, stream: Stream, body: &[u8]) -> bool {
-        body.split_last_chunk()
-            .is_some_and(|(fields, tag)| *tag == signer.ack(stream, fields))
+        body.split_last_chunk().is_some_and(|(fields, tag)| *tag == signer.ack(stream, fields))
     }
 
     /// The offsets from `expected` of the segments that are held.

@@ -47,11 +47,7 @@ impl Context {
     pub fn new_stream(&mut self, destination: Rank) -> Stream {
         self.streams += 1;
         let id = u64::from(self.config.incarnation) << 32 | u64::from(self.streams);
-        Stream {
-            source: self.config.rank,
-            destination,
-            id,
-        }
+        Stream { source: self.config.rank, destination, id }
     }
 }
 
@@ -75,11 +71,7 @@ impl Agenda {
     /// Brings the lists up to date after anything has happened to a sender.
     fn refile(&mut self, config: &Config, id: FlowId, flow: &mut Filed) {
         let turn = flow.sender.turn(config);
-        let deadline = if turn.is_none() {
-            flow.sender.deadline(config)
-        } else {
-            None
-        };
+        let deadline = if turn.is_none() { flow.sender.deadline(config) } else { None };
         relist(&mut self.ready, id, &mut flow.turn, turn);
         relist(&mut self.waiting, id, &mut flow.deadline, deadline);
         self.backlog_bytes -= flow.backlog_bytes;
@@ -144,28 +136,11 @@ impl Endpoint {
         let id = FlowId { peer: to, urgent };
         let flow = self.senders.entry(id).or_insert_with(|| {
             let sender = Sender::new(&mut self.context, id);
-            Box::new(Filed {
-                sender,
-                turn: None,
-                deadline: None,
-                backlog_bytes: 0,
-            })
+            Box::new(Filed { sender, turn: None, deadline: None, backlog_bytes: 0 })
         });
         self.queued += 1;
-        let order = if urgent {
-            self.queued
-        } else {
-            self.queued | BULK
-        };
-        flow.sender.push(
-            now,
-            &self.context.config,
-            Letter {
-                token,
-                order,
-                message,
-            },
-        );
+        let order = if urgent { self.queued } else { self.queued | BULK };
+        flow.sender.push(now, &self.context.config, Letter { token, order, message });
         self.agenda.refile(&self.context.config, id, flow);
     }
 
@@ -175,9 +150,7 @@ impl Endpoint {
     /// Withdrawing a message that has been begun makes its flow's other messages start again.
     pub fn withdraw(&mut self, mut pick: impl FnMut(Rank, u64) -> bool) -> Vec<u64> {
         let ready = self.agenda.ready.iter().map(|&(_, id)| id);
-        let busy: Vec<_> = ready
-            .chain(self.agenda.waiting.iter().map(|&(_, id)| id))
-            .collect();
+        let busy: Vec<_> = ready.chain(self.agenda.waiting.iter().map(|&(_, id)| id)).collect();
         let mut tokens = Vec::new();
         for id in busy {
             self.with_sender(id, |sender, context| {
@@ -207,17 +180,12 @@ impl Endpoint {
         let context = &mut self.context;
         let unverified = Segment::parse(&context.config, frame.body)?;
         let segment = &unverified.segment;
-        let id = FlowId {
-            peer: frame.source,
-            urgent: segment.urgent,
-        };
+        let id = FlowId { peer: frame.source, urgent: segment.urgent };
         let known = self.receivers.get(&id);
         let stream = match (segment.stream, known) {
-            (Some(name), _) if known.is_none_or(|it| name >= it.stream().id) => Stream {
-                source: frame.source,
-                destination: frame.destination,
-                id: name,
-            },
+            (Some(name), _) if known.is_none_or(|it| name >= it.stream().id) => {
+                Stream { source: frame.source, destination: frame.destination, id: name }
+            }
             (None, Some(it)) if it.recognises(context, segment) => it.stream(),
             _ => {
                 context.counters.frames_discarded += 1;
@@ -242,10 +210,7 @@ impl Endpoint {
 
     fn handle_ack(&mut self, now: Time, frame: &Frame<'_>) -> Option<()> {
         let ack = Ack::parse(frame.body)?;
-        let id = FlowId {
-            peer: frame.source,
-            urgent: ack.urgent,
-        };
+        let id = FlowId { peer: frame.source, urgent: ack.urgent };
         let known = self.with_sender(id, |sender, context| {
             sender.handle_ack(now, context, &ack, frame.body);
         });

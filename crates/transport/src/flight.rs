@@ -75,10 +75,7 @@ impl Flight {
 
     /// The place of the oldest unacknowledged segment, and that of the next new one.
     pub fn places(&self) -> (u64, u64) {
-        (
-            self.first_place,
-            self.first_place + self.entries.len() as u64,
-        )
+        (self.first_place, self.first_place + self.entries.len() as u64)
     }
 
     /// The next segment to send again.
@@ -94,22 +91,14 @@ impl Flight {
 
     /// Adds a segment, to be transmitted at once, and returns its place.
     pub fn push(&mut self, cut: Cut, weight_bytes: usize) -> u64 {
-        self.entries.push_back(Entry {
-            cut,
-            weight_bytes: weight_bytes as u32,
-            state: State::Due,
-        });
+        self.entries.push_back(Entry { cut, weight_bytes: weight_bytes as u32, state: State::Due });
         self.places().1 - 1
     }
 
     /// Records a transmission of the segment at `place`, and returns its cut and serial.
     pub fn transmit(&mut self, now: Time, departs: Time, place: u64) -> (Cut, u16) {
         let serial = self.first_serial + self.log.len() as u64;
-        self.log.push_back(Transmission {
-            place,
-            at: now,
-            departs,
-        });
+        self.log.push_back(Transmission { place, at: now, departs });
         let index = (place - self.first_place) as usize;
         self.set_state(index, State::Flying(serial));
         self.prune_repairs();
@@ -127,10 +116,7 @@ impl Flight {
         let mut news = News::default();
         while self.first_place < expected {
             self.set_state(0, State::Held);
-            news.delivered += self
-                .entries
-                .pop_front()
-                .map_or(0, |entry| entry.cut.last.into());
+            news.delivered += self.entries.pop_front().map_or(0, |entry| entry.cut.last.into());
             self.first_place += 1;
         }
         let count = self.entries.len();
@@ -174,10 +160,7 @@ impl Flight {
     }
 
     fn prune_repairs(&mut self) {
-        while self
-            .repair()
-            .is_some_and(|place| self.state_at(place) != Some(State::Due))
-        {
+        while self.repair().is_some_and(|place| self.state_at(place) != Some(State::Due)) {
             self.repairs.pop_front();
         }
     }

@@ -37,25 +37,18 @@ impl Held {
 
     /// Says whether the flow had one held.
     pub fn release(&mut self, id: FlowId) -> bool {
-        self.until
-            .remove(&id)
-            .is_some_and(|until| self.queue.remove(&(until, id)))
+        self.until.remove(&id).is_some_and(|until| self.queue.remove(&(until, id)))
     }
 
     /// Those that can go with a frame to `peer`.
     pub fn release_for(&mut self, peer: Rank) -> impl Iterator<Item = FlowId> {
         let flows = [true, false].map(|urgent| FlowId { peer, urgent });
-        flows
-            .into_iter()
-            .filter(|&id| !self.queue.is_empty() && self.release(id))
+        flows.into_iter().filter(|&id| !self.queue.is_empty() && self.release(id))
     }
 
     /// One that has waited long enough.
     pub fn overdue(&self, now: Time) -> Option<FlowId> {
-        self.queue
-            .first()
-            .filter(|&&(until, _)| until <= now)
-            .map(|&(_, id)| id)
+        self.queue.first().filter(|&&(until, _)| until <= now).map(|&(_, id)| id)
     }
 
     pub fn next_wake(&self) -> Time {

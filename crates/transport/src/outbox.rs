@@ -78,14 +78,9 @@ impl Outbox {
     /// What a cut of an undelivered message holds.
     pub fn read(&self, cut: Cut) -> (Option<Opening>, &[u8]) {
         let message = &self.letters[(cut.letter - self.delivered) as usize].message;
-        let opening = (cut.offset == 0).then(|| Opening {
-            body_bytes: message.body.len() as u32,
-            head: message.head,
-        });
-        (
-            opening,
-            &message.body[cut.offset as usize..][..cut.bytes as usize],
-        )
+        let opening = (cut.offset == 0)
+            .then(|| Opening { body_bytes: message.body.len() as u32, head: message.head });
+        (opening, &message.body[cut.offset as usize..][..cut.bytes as usize])
     }
 
     /// Drops the oldest message, whose last cut has been acknowledged, and returns its token.
@@ -120,10 +115,6 @@ impl Outbox {
     /// Voids all cuts, so that every message starts again.
     pub fn rewind(&mut self) {
         (self.cursor, self.offset) = (0, 0);
-        self.uncut_bytes = self
-            .letters
-            .iter()
-            .map(|letter| letter.message.body.len())
-            .sum();
+        self.uncut_bytes = self.letters.iter().map(|letter| letter.message.body.len()).sum();
     }
 }

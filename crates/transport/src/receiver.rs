@@ -119,9 +119,7 @@ impl Receiver {
         self.arrivals = self.arrivals.saturating_add(1);
         self.marked = self.marked.saturating_add(marked.into());
         if !self.urgent {
-            context
-                .shares
-                .count(now, &mut self.claim, segment.payload.len(), segment.hungry);
+            context.shares.count(now, &mut self.claim, segment.payload.len(), segment.hungry);
         }
         let is_new = !segment.bare && self.accept(context, segment);
         context.counters.frames_discarded += u64::from(!segment.bare && !is_new);
@@ -183,13 +181,7 @@ impl Receiver {
             it.filled_bytes += payload.len();
         }
         if let Some(it) = self.assembly.take_if(|it| it.filled_bytes == it.body_bytes) {
-            self.deliver(
-                context,
-                Message {
-                    head: it.head,
-                    body: it.block.freeze(it.body_bytes),
-                },
-            );
+            self.deliver(context, Message { head: it.head, body: it.block.freeze(it.body_bytes) });
         }
         self.expected = self.expected.wrapping_add(1);
         self.early.pop_front();
@@ -199,30 +191,17 @@ impl Receiver {
     fn begin(&mut self, context: &mut Context, Opening { body_bytes, head }: Opening) {
         let body_bytes = body_bytes as usize;
         if body_bytes == 0 {
-            self.deliver(
-                context,
-                Message {
-                    head,
-                    body: bytes::Bytes::new(),
-                },
-            );
+            self.deliver(context, Message { head, body: bytes::Bytes::new() });
         } else {
             let block = context.heap.allocate(body_bytes);
-            self.assembly = Some(Assembly {
-                head,
-                block,
-                body_bytes,
-                filled_bytes: 0,
-            });
+            self.assembly = Some(Assembly { head, block, body_bytes, filled_bytes: 0 });
         }
     }
 
     fn deliver(&mut self, context: &mut Context, message: Message) {
         self.unanswered_bytes += message.body.len().max(grain_bytes(&context.config));
         context.counters.bytes_received += message.body.len() as u64;
-        context
-            .events
-            .push_back(Event::Received(self.stream.source, message));
+        context.events.push_back(Event::Received(self.stream.source, message));
     }
 
     /// Writes the acknowledgement that is due.

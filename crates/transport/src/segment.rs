@@ -76,10 +76,7 @@ impl<'a> Segment<'a> {
         body[length..][..self.payload.len()].copy_from_slice(self.payload);
         length += self.payload.len();
         let to = stream.destination;
-        (
-            to,
-            seal_on_path(out, Kind::Data, path, stream.source, to, length),
-        )
+        (to, seal_on_path(out, Kind::Data, path, stream.source, to, length))
     }
 
     fn write_header(&self, mut out: &mut [u8]) -> usize {
@@ -138,11 +135,7 @@ impl<'a> Segment<'a> {
             (tag, rest) = (Some(found), after);
         }
         segment.payload = rest;
-        (rest.len() <= config.frame_bytes).then_some(Unverified {
-            segment,
-            header,
-            tag,
-        })
+        (rest.len() <= config.frame_bytes).then_some(Unverified { segment, header, tag })
     }
 
     fn covers_payload(&self, config: &Config) -> bool {
@@ -154,11 +147,7 @@ impl<'a> Segment<'a> {
     }
 
     fn covered(&self, config: &Config) -> &'a [u8] {
-        if self.covers_payload(config) {
-            self.payload
-        } else {
-            &[]
-        }
+        if self.covers_payload(config) { self.payload } else { &[] }
     }
 }
 
@@ -166,7 +155,6 @@ impl Unverified<'_> {
     /// Whether the tag, if one is due, was made for this segment of `stream`.
     pub fn is_authentic(&self, config: &Config, signer: &Signer, stream: Stream) -> bool {
         let covered = self.segment.covered(config);
-        self.tag
-            .is_none_or(|tag| *tag == signer.segment(stream, self.header, covered))
+        self.tag.is_none_or(|tag| *tag == signer.segment(stream, self.header, covered))
     }
 }

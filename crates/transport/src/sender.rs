@@ -118,11 +118,7 @@ impl Sender {
 
     /// The order of the message that this flow would work on, if it may send now.
     pub fn turn(&self, config: &Config) -> Option<u64> {
-        let Progress {
-            flight,
-            unasked_bytes,
-            ..
-        } = &self.progress;
+        let Progress { flight, unasked_bytes, .. } = &self.progress;
         if self.probe_due {
             return self.outbox.oldest();
         }
@@ -145,11 +141,7 @@ impl Sender {
 
     /// When to end a rest, or else to probe if nothing is sent or heard before then.
     pub fn deadline(&self, config: &Config) -> Option<Time> {
-        let Progress {
-            flight,
-            unanswered_probes,
-            ..
-        } = &self.progress;
+        let Progress { flight, unanswered_probes, .. } = &self.progress;
         if let Some(at) = self.window.pace.resumes_at() {
             return Some(at);
         }
@@ -184,27 +176,14 @@ impl Sender {
         let config = &context.config;
         let (place, reason) = self.choose(config)?;
         let (cut, serial) =
-            self.progress
-                .flight
-                .transmit(now, now.max(context.link_free_at), place);
+            self.progress.flight.transmit(now, now.max(context.link_free_at), place);
         self.active_at = now;
         self.window.pace.charge(now, weight_bytes(config, cut));
         let ask = self.should_ask(config, cut, reason);
-        let Progress {
-            stream,
-            origin,
-            flight,
-            receiver,
-            unanswered_probes,
-            ..
-        } = &self.progress;
+        let Progress { stream, origin, flight, receiver, unanswered_probes, .. } = &self.progress;
         let bare = reason == Reason::Probe
             && (cut.bytes > MAX_PROBE_BYTES || cut.bytes > 0 && *unanswered_probes > 2);
-        let (opening, payload) = if bare {
-            (None, &[][..])
-        } else {
-            self.outbox.read(cut)
-        };
+        let (opening, payload) = if bare { (None, &[][..]) } else { self.outbox.read(cut) };
         // A receiver that may not know the stream, being new or restarted, must be told its name.
         let named = opening.is_some() || receiver.is_none() || reason == Reason::Probe;
         let segment = Segment {
@@ -223,16 +202,8 @@ impl Sender {
             Reason::New => context.counters.bytes_sent += u64::from(cut.bytes),
             Reason::Repair | Reason::Probe => context.counters.frames_resent += u64::from(!bare),
         }
-        let probes = if reason == Reason::Probe {
-            *unanswered_probes
-        } else {
-            0
-        };
-        let path = if config.repath {
-            self.path.choose(now, probes)
-        } else {
-            0
-        };
+        let probes = if reason == Reason::Probe { *unanswered_probes } else { 0 };
+        let path = if config.repath { self.path.choose(now, probes) } else { 0 };
         Some(segment.write(config, &context.signer, *stream, path, out))
     }
 
@@ -247,17 +218,12 @@ impl Sender {
             return Some((place, Reason::Repair));
         }
         let cut = self.outbox.cut(limit_bytes)?;
-        Some((
-            progress.flight.push(cut, weight_bytes(config, cut)),
-            Reason::New,
-        ))
+        Some((progress.flight.push(cut, weight_bytes(config, cut)), Reason::New))
     }
 
     /// Jumbo frames shrink to fit a small window, so that even a crowded socket has room for all.
     fn segment_bytes(&self, config: &Config) -> usize {
-        (self.window.bytes() / 2)
-            .min(config.frame_bytes)
-            .max(grain_bytes(config))
+        (self.window.bytes() / 2).min(config.frame_bytes).max(grain_bytes(config))
     }
 
     fn should_ask(&mut self, config: &Config, cut: Cut, reason: Reason) -> bool {
@@ -305,8 +271,7 @@ impl Sender {
         self.rtt.sample(now - sent);
         (self.active_at, self.probe_due) = (now, false);
         self.progress.unanswered_probes = 0;
-        self.window
-            .update(now, &context.config, &self.rtt, ack, &news);
+        self.window.update(now, &context.config, &self.rtt, ack, &news);
         if news.lost > 0 && !self.window.is_congested(now, &self.rtt) {
             self.path.handle_loss(now, self.rtt.smoothed());
             context.note_loss(self.id.peer, news.lost);

@@ -34,10 +34,7 @@ pub(crate) struct Grant {
 impl Grant {
     /// An even share among `senders`.
     pub fn even(senders: u16) -> Self {
-        Self {
-            share: u16::MAX / senders.max(1),
-            senders,
-        }
+        Self { share: u16::MAX / senders.max(1), senders }
     }
 }
 
@@ -78,9 +75,7 @@ impl Shares {
             senders: [0; 2],
             period: 1,
             period_ends: Time::ZERO,
-            period_length: config
-                .rate
-                .map_or(UNPACED_PERIOD, |rate| rate.time_for(capacity_bytes)),
+            period_length: config.rate.map_or(UNPACED_PERIOD, |rate| rate.time_for(capacity_bytes)),
             demand: [Demand::default(); 2],
         }
     }
@@ -98,11 +93,7 @@ impl Shares {
         if claim.hungry {
             return;
         }
-        let modest_bytes = if hungry {
-            0
-        } else {
-            claim.modest_bytes + bytes
-        };
+        let modest_bytes = if hungry { 0 } else { claim.modest_bytes + bytes };
         let demand = &mut self.demand[0];
         demand.hungry += usize::from(hungry);
         demand.modest_bytes = demand.modest_bytes + modest_bytes - claim.modest_bytes;
@@ -118,9 +109,7 @@ impl Shares {
                 let spare_bytes = self.capacity_bytes.saturating_sub(demand.modest_bytes);
                 spare_bytes * usize::from(u16::MAX) / self.capacity_bytes / demand.hungry.max(1)
             };
-            grant.share = grant
-                .share
-                .max(spare(self.demand[0]).min(spare(self.demand[1])) as u16);
+            grant.share = grant.share.max(spare(self.demand[0]).min(spare(self.demand[1])) as u16);
         }
         grant
     }
@@ -134,14 +123,8 @@ impl Shares {
         if now >= self.period_ends {
             // After a pause, expect everyone back: the first to arrive must not be granted it all.
             let paused = now >= self.period_ends + self.period_length;
-            let everyone = Demand {
-                hungry: self.senders[0].max(self.senders[1]),
-                modest_bytes: 0,
-            };
-            self.demand = [
-                Demand::default(),
-                if paused { everyone } else { self.demand[0] },
-            ];
+            let everyone = Demand { hungry: self.senders[0].max(self.senders[1]), modest_bytes: 0 };
+            self.demand = [Demand::default(), if paused { everyone } else { self.demand[0] }];
             (self.period, self.period_ends) = (self.period + 1, now + self.period_length);
         }
     }

@@ -113,11 +113,7 @@ impl Window {
 
     fn set_pace(&mut self, config: &Config) {
         let burst_bytes = queue_allowance_bytes(config) / usize::from(self.senders.max(1));
-        self.pace.set(
-            self.bytes,
-            self.period,
-            burst_bytes.max(2 * grain_bytes(config)),
-        );
+        self.pace.set(self.bytes, self.period, burst_bytes.max(2 * grain_bytes(config)));
     }
 
     /// Takes a fresh acknowledgement.
@@ -130,24 +126,19 @@ impl Window {
         if news.echoed.is_some_and(|sent| sent >= self.round.began) {
             let marked = self.round.marked as f32 / (255.0 * self.round.acks as f32);
             self.throttle = (self.throttle * (1.0 - MARK_PENALTY * marked) + RECOVERY).min(1.0);
-            self.round = Round {
-                began: now,
-                ..Round::default()
-            };
+            self.round = Round { began: now, ..Round::default() };
         }
         if news.lost > 0 && !self.round.punished {
             self.round.punished = true;
             self.throttle *= 1.0 - loss_penalty(config, self.is_congested(now, rtt), news.lost);
         }
         if let Some(sent) = news.echoed {
-            self.pipe
-                .sample(now, now - sent, news.departed, ack.arrived);
+            self.pipe.sample(now, now - sent, news.departed, ack.arrived);
         }
         // No path is much longer than twice the near one; a longer first sample was queueing. And the
         // way back holds about one queue: any longer wait was a process that was not running.
-        let queue_time = config
-            .rate
-            .map_or(Duration::ZERO, |rate| rate.time_for(config.queue_bytes));
+        let queue_time =
+            config.rate.map_or(Duration::ZERO, |rate| rate.time_for(config.queue_bytes));
         let longest = rtt.least().min(3 * config.round_trip) + queue_time;
         if config.rate.is_some() {
             self.period = self.pipe.length().min(longest);
@@ -163,8 +154,7 @@ impl Window {
 
     /// Whether the path has had a long queue within the last couple of round trips.
     pub fn is_congested(&self, now: Time, rtt: &Rtt) -> bool {
-        self.marked_at
-            .is_some_and(|at| now - at <= 2 * rtt.smoothed())
+        self.marked_at.is_some_and(|at| now - at <= 2 * rtt.smoothed())
     }
 }
 

@@ -13,32 +13,15 @@ use support::star::{Fault, Links, Star};
 use support::{BOTH, MS, Peer};
 
 const HOSTS: Rank = 3;
-const LINKS: Links = Links {
-    frame_bytes: 256,
-    queue_frames: 32,
-    ..Links::LONG
-};
+const LINKS: Links = Links { frame_bytes: 256, queue_frames: 32, ..Links::LONG };
 
 #[derive(Clone, Debug)]
 enum Step {
-    Send {
-        from: Rank,
-        hop: Rank,
-        bytes: usize,
-        urgent: bool,
-    },
-    Withdraw {
-        at: Rank,
-        mask: u64,
-    },
+    Send { from: Rank, hop: Rank, bytes: usize, urgent: bool },
+    Withdraw { at: Rank, mask: u64 },
     Restart(Rank),
     Replay(u64),
-    Break {
-        at: Rank,
-        loss_up: f64,
-        loss_down: f64,
-        disorder: f64,
-    },
+    Break { at: Rank, loss_up: f64, loss_down: f64, disorder: f64 },
     Run(u64),
 }
 
@@ -63,12 +46,7 @@ type Routes = BTreeMap<u64, (Rank, Rank)>;
 /// Applies one step. `owed` holds the messages that were neither withdrawn nor lost with their sender.
 fn apply(star: &mut Star<Peer>, step: Step, sent: &mut Routes, owed: &mut Routes) {
     match step {
-        Step::Send {
-            from,
-            hop,
-            bytes,
-            urgent,
-        } => {
+        Step::Send { from, hop, bytes, urgent } => {
             let (token, to) = (sent.len() as u64, (from + hop) % HOSTS);
             star.send(from, to, token, bytes, urgent);
             sent.insert(token, (from, to));
@@ -88,26 +66,12 @@ fn apply(star: &mut Star<Peer>, step: Step, sent: &mut Routes, owed: &mut Routes
             let mut random = fastrand::Rng::with_seed(seed);
             let recording = star.recording.clone().unwrap_or_default();
             let skipped = random.usize(..=recording.len());
-            for (to, frame) in recording
-                .into_iter()
-                .skip(skipped)
-                .filter(|_| random.u8(..8) > 0)
-            {
+            for (to, frame) in recording.into_iter().skip(skipped).filter(|_| random.u8(..8) > 0) {
                 star.inject(to, frame);
             }
         }
-        Step::Break {
-            at,
-            loss_up,
-            loss_down,
-            disorder,
-        } => {
-            star.faults[at as usize] = Fault {
-                loss_up,
-                loss_down,
-                disorder,
-                ..Fault::default()
-            };
+        Step::Break { at, loss_up, loss_down, disorder } => {
+            star.faults[at as usize] = Fault { loss_up, loss_down, disorder, ..Fault::default() };
         }
         Step::Run(micros) => star.run(Duration::from_micros(micros)),
     }
@@ -181,10 +145,8 @@ proptest! {
 #[test]
 fn another_job_is_not_heard() {
     let mut star = Star::of(LINKS, 2, Recovery::Selective, 1);
-    star.hosts[0] = Peer::new(graywire_transport::Config {
-        key: Key([8; 16]),
-        ..star.hosts[0].config
-    });
+    star.hosts[0] =
+        Peer::new(graywire_transport::Config { key: Key([8; 16]), ..star.hosts[0].config });
     star.send(0, 1, 1, 5000, false);
     star.run(100 * MS);
     assert!(star.hosts[1].received.is_empty());

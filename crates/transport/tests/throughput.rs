@@ -10,21 +10,14 @@ use graywire_wire::{Rank, Rate};
 use support::star::{Links, Star};
 use support::{BOTH, MS, Peer};
 
-const SHORT: Links = Links {
-    delay: Duration::from_micros(50),
-    queue_frames: 128,
-    ..Links::LONG
-};
+const SHORT: Links = Links { delay: Duration::from_micros(50), queue_frames: 128, ..Links::LONG };
 const FAST: Links = Links {
     rate: Rate(400_000_000_000),
     delay: Duration::from_micros(2),
     frame_bytes: 4096,
     ..Links::LONG
 };
-const SLOW: Links = Links {
-    rate: Rate(5_000_000),
-    ..Links::LONG
-};
+const SLOW: Links = Links { rate: Rate(5_000_000), ..Links::LONG };
 const LOOPBACK: Links = Links {
     rate: Rate(20_000_000_000),
     delay: Duration::from_micros(5),
@@ -32,11 +25,7 @@ const LOOPBACK: Links = Links {
     queue_frames: 32,
     managed: false,
 };
-const ETHERNET: Links = Links {
-    frame_bytes: 1400,
-    queue_frames: 1024,
-    ..LOOPBACK
-};
+const ETHERNET: Links = Links { frame_bytes: 1400, queue_frames: 1024, ..LOOPBACK };
 
 /// Runs three bursts of `rounds` messages between each of `pairs`, with pauses as between training
 /// steps. Returns the payload of the last two, as a percentage of what the busiest link could carry
@@ -60,10 +49,7 @@ fn bursts(
         star.run(200 * MS);
     }
     let busiest = pairs.iter().filter(|pair| pair.1 == pairs[0].1).count();
-    let floor = star
-        .links
-        .rate
-        .time_for(2 * busiest * rounds * message_bytes);
+    let floor = star.links.rate.time_for(2 * busiest * rounds * message_bytes);
     100.0 * floor.div_duration_f64(spent)
 }
 
@@ -80,11 +66,9 @@ fn all_to_all(hosts: Rank) -> Vec<(Rank, Rank)> {
 #[test]
 fn throughput_by_loss() {
     let mut table = String::from("% of the link     go-back-N  selective\n");
-    for (name, links, senders) in [
-        ("1 flow", Links::LONG, 1),
-        ("7 flows", Links::LONG, 7),
-        ("direct", ETHERNET, 1),
-    ] {
+    for (name, links, senders) in
+        [("1 flow", Links::LONG, 1), ("7 flows", Links::LONG, 7), ("direct", ETHERNET, 1)]
+    {
         for loss in [0.0, 0.0001, 0.001, 0.005, 0.02, 0.05, 0.2] {
             write!(table, "{name:8}{:6.2}%", 100.0 * loss).unwrap();
             for recovery in BOTH {
@@ -120,12 +104,7 @@ fn throughput_by_pattern() {
         for (pattern, pairs, hosts, rounds) in patterns {
             let mut star = Star::of(links, hosts, Recovery::GoBackN, 1);
             let percent = bursts(&mut star, &pairs, rounds, 65_536);
-            writeln!(
-                table,
-                "{name:10}{pattern:14}{percent:15.1}{:13}",
-                star.queue_drops
-            )
-            .unwrap();
+            writeln!(table, "{name:10}{pattern:14}{percent:15.1}{:13}", star.queue_drops).unwrap();
         }
     }
     insta::assert_snapshot!(table);

@@ -46,10 +46,7 @@ impl Topology {
     /// The leaf, and the port on it, where `rank`'s link ends.
     pub fn attachment(&self, rank: Rank) -> (u32, u32) {
         let (server, nic) = (rank / self.nics, rank % self.nics);
-        let (group, place) = (
-            server / self.servers_per_leaf,
-            server % self.servers_per_leaf,
-        );
+        let (group, place) = (server / self.servers_per_leaf, server % self.servers_per_leaf);
         match self.wiring {
             Wiring::Rail => (group * self.nics + nic, place),
             Wiring::Packed => (group, place * self.nics + nic),

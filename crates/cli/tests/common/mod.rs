@@ -59,9 +59,7 @@ impl Bench {
     pub fn command(&self, words: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_graywire"));
         command.args(words.split(' ')).current_dir(&self.directory);
-        command
-            .env("TMPDIR", self.path("tmp"))
-            .env(MARK, self.directory.path());
+        command.env("TMPDIR", self.path("tmp")).env(MARK, self.directory.path());
         command
     }
 
@@ -72,13 +70,7 @@ impl Bench {
     /// Starts `command`, with its standard error going to the file `log`.
     pub fn start(&self, command: &mut Command, log: &str) -> Running {
         let log = File::create(self.path(log)).unwrap();
-        Running(
-            command
-                .stdout(log.try_clone().unwrap())
-                .stderr(log)
-                .spawn()
-                .unwrap(),
-        )
+        Running(command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap())
     }
 
     /// Runs the scenario, and demands right answers and one outcome.
@@ -93,10 +85,7 @@ impl Bench {
     pub fn report(&self, name: &str) -> Report {
         let report: Report = serde_json::from_str(&self.read(name)).unwrap();
         let promises = report.promises;
-        assert!(
-            promises.exact && promises.agreed && promises.bounded,
-            "{report}"
-        );
+        assert!(promises.exact && promises.agreed && promises.bounded, "{report}");
         assert!(report.elements_checked > 0);
         report
     }
@@ -112,8 +101,7 @@ impl Bench {
         let entries = fs::read_dir("/proc").unwrap().flatten();
         let ids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
         let all = ids.filter_map(Process::with_id);
-        all.filter(|process| is_marked(process.id) || is_marked(process.parent))
-            .collect()
+        all.filter(|process| is_marked(process.id) || is_marked(process.parent)).collect()
     }
 }
 
@@ -132,12 +120,7 @@ impl Process {
         let (name, rest) = stat.split_once('(')?.1.rsplit_once(") ")?;
         let mut fields = rest.split(' ');
         let (state, parent) = (fields.next()?.to_owned(), fields.next()?.parse().ok()?);
-        (state != "Z").then(|| Self {
-            id,
-            parent,
-            name: name.into(),
-            state,
-        })
+        (state != "Z").then(|| Self { id, parent, name: name.into(), state })
     }
 }
 
@@ -161,10 +144,7 @@ impl Drop for Running {
 pub fn eventually(what: &str, mut is_so: impl FnMut() -> bool) {
     let began = Instant::now();
     while !is_so() {
-        assert!(
-            began.elapsed() < Duration::from_secs(120),
-            "waited in vain until {what}"
-        );
+        assert!(began.elapsed() < Duration::from_secs(120), "waited in vain until {what}");
         std::thread::sleep(Duration::from_millis(10));
     }
 }

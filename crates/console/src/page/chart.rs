@@ -53,10 +53,7 @@ struct Panel<'a> {
 pub fn draw(report: &Report) -> Markup {
     let marks = marks(report);
     let times = report.steps.iter().map(|step| step.at_ms);
-    let end_ms = times
-        .chain(marks.iter().map(|mark| mark.at_ms))
-        .fold(1.0, f64::max)
-        * 1.02;
+    let end_ms = times.chain(marks.iter().map(|mark| mark.at_ms)).fold(1.0, f64::max) * 1.02;
     let x = move |ms: f64| round(LEFT + (RIGHT - LEFT) * ms / end_ms);
     let rows = label_rows(&marks, x);
     let top = LABELS_TOP + ROW * rows.iter().flatten().max().map_or(0, |row| row + 1) as f64 + 34.0;
@@ -127,33 +124,15 @@ fn legend(report: &Report) -> Markup {
 /// In the order of their times.
 fn marks(report: &Report) -> Vec<Mark> {
     let mut marks = Vec::new();
-    let mut add = |at_ms, colour, label| {
-        marks.push(Mark {
-            at_ms,
-            colour,
-            label,
-        })
-    };
+    let mut add = |at_ms, colour, label| marks.push(Mark { at_ms, colour, label });
     for fault in &report.faults {
         let target: String = fault.target.chars().take(32).collect();
-        add(
-            fault.at_ms,
-            RED,
-            format!("onset: {} on {target}", fault.kind),
-        );
+        add(fault.at_ms, RED, format!("onset: {} on {target}", fault.kind));
         if let Some(ms) = fault.detected_ms {
-            add(
-                fault.at_ms + ms,
-                AMBER,
-                format!("verdict after {}", span(ms)),
-            );
+            add(fault.at_ms + ms, AMBER, format!("verdict after {}", span(ms)));
         }
         if let Some(ms) = fault.rerouted_ms {
-            add(
-                fault.at_ms + ms,
-                VIOLET,
-                format!("rerouted after {}", span(ms)),
-            );
+            add(fault.at_ms + ms, VIOLET, format!("rerouted after {}", span(ms)));
         }
         if let Some(ms) = fault.ended_at_ms {
             add(ms, GRAY, format!("{} ends", fault.kind));
@@ -162,25 +141,17 @@ fn marks(report: &Report) -> Vec<Mark> {
     // A switch's links come and go together, and get one mark.
     let mut turns: BTreeMap<_, (f64, BTreeSet<&str>)> = BTreeMap::new();
     for reroute in report.reroutes.iter().chain(&report.uplink_reroutes) {
-        let left = reroute
-            .is_false
-            .then_some((reroute.at_ms, RED, "false reroute"));
+        let left = reroute.is_false.then_some((reroute.at_ms, RED, "false reroute"));
         let back = reroute.returned_at_ms.map(|ms| (ms, GREEN, "return"));
         for (ms, colour, what) in left.into_iter().chain(back) {
             let turn = turns.entry(((ms / 250.0) as u64, colour, what));
-            turn.or_insert((ms, BTreeSet::new()))
-                .1
-                .insert(&reroute.link);
+            turn.or_insert((ms, BTreeSet::new())).1.insert(&reroute.link);
         }
     }
     for ((_, colour, what), (ms, links)) in turns {
         match Vec::from_iter(&links)[..] {
             [link] => add(ms, colour, format!("{what} of {link}")),
-            _ => add(
-                ms,
-                colour,
-                format!("{what} of {}", count(links.len(), "link")),
-            ),
+            _ => add(ms, colour, format!("{what} of {}", count(links.len(), "link"))),
         }
     }
     marks.sort_by(|a, b| a.at_ms.total_cmp(&b.at_ms));
@@ -189,15 +160,8 @@ fn marks(report: &Report) -> Vec<Mark> {
 
 /// A label goes to the right of its line if it fits there.
 fn label_extent(mark: &Mark, x: impl Fn(f64) -> f64) -> (f64, f64) {
-    let (at, width) = (
-        x(mark.at_ms),
-        mark.label.chars().count() as f64 * LETTER + 12.0,
-    );
-    if at + width < WIDTH {
-        (at, at + width)
-    } else {
-        (at - width, at)
-    }
+    let (at, width) = (x(mark.at_ms), mark.label.chars().count() as f64 * LETTER + 12.0);
+    if at + width < WIDTH { (at, at + width) } else { (at - width, at) }
 }
 
 /// The first row in which each mark's label covers no other.
@@ -214,26 +178,12 @@ fn label_rows(marks: &[Mark], x: impl Fn(f64) -> f64 + Copy) -> Vec<Option<usize
 
 impl Panel<'_> {
     fn draw(&self, x: impl Fn(f64) -> f64) -> Markup {
-        let Self {
-            report,
-            value,
-            usual_ms,
-            top,
-            height,
-            ..
-        } = *self;
+        let Self { report, value, usual_ms, top, height, .. } = *self;
         let worst_ms = report.steps.iter().map(value).fold(0.0, f64::max);
-        let scale_ms = (worst_ms * 1.1)
-            .min(usual_ms * MAX_RATIO)
-            .max(usual_ms * 1.3)
-            .max(1e-3);
+        let scale_ms = (worst_ms * 1.1).min(usual_ms * MAX_RATIO).max(usual_ms * 1.3).max(1e-3);
         let y = |ms: f64| round(top + height * (1.0 - ms.min(scale_ms) / scale_ms));
-        let twin: BTreeMap<_, _> = report
-            .twin
-            .steps
-            .iter()
-            .map(|it| (it.step, value(it)))
-            .collect();
+        let twin: BTreeMap<_, _> =
+            report.twin.steps.iter().map(|it| (it.step, value(it))).collect();
         let line = |steps: &[Step], of: &dyn Fn(&Step) -> Option<f64>| -> String {
             let point = |step: &Step| Some(format!("{},{} ", x(step.at_ms), y(of(step)?)));
             steps.iter().filter_map(point).collect()
@@ -285,13 +235,9 @@ fn haloed(x: f64, y: f64, anchor: &str, colour: &str, words: &str) -> Markup {
 fn ticks(end: f64, wanted: f64) -> impl Iterator<Item = f64> {
     let decade = 10_f64.powf((end / wanted).log10().floor());
     let strides = [1.0, 2.0, 5.0].map(|factor| factor * decade);
-    let stride = strides
-        .into_iter()
-        .find(|stride| end / stride <= wanted * 1.4);
+    let stride = strides.into_iter().find(|stride| end / stride <= wanted * 1.4);
     let stride = stride.unwrap_or(10.0 * decade);
-    (0..20)
-        .map(move |index| f64::from(index) * stride)
-        .take_while(move |&tick| tick <= end)
+    (0..20).map(move |index| f64::from(index) * stride).take_while(move |&tick| tick <= end)
 }
 
 fn round(value: f64) -> f64 {

@@ -30,24 +30,16 @@ pub fn draw(report: &Report) -> Markup {
 /// It holds only numbers, and so is safe inside a script.
 fn data(report: &Report) -> String {
     let (ranks, nics) = (report.ranks, report.nics.max(1));
-    let by_name: BTreeMap<_, _> = (0..ranks)
-        .map(|rank| (format!("s{}.n{}", rank / nics, rank % nics), rank))
-        .collect();
+    let by_name: BTreeMap<_, _> =
+        (0..ranks).map(|rank| (format!("s{}.n{}", rank / nics, rank % nics), rank)).collect();
     let twin = report.twin.steps.iter().flat_map(|step| &step.nic_bytes);
     // Weighted by load, since a small collective leaves most NICs idle.
-    let moment = |power| {
-        twin.clone()
-            .map(|&bytes| (bytes as f64).powi(power))
-            .sum::<f64>()
-    };
+    let moment = |power| twin.clone().map(|&bytes| (bytes as f64).powi(power)).sum::<f64>();
     let usual_bytes = moment(2) / moment(1).max(1.0);
     let column = |steps: &[Step]| {
         let (first, last) = (&steps[0], &steps[steps.len() - 1]);
         let percent = |rank: u32| {
-            let bytes: u64 = steps
-                .iter()
-                .filter_map(|it| it.nic_bytes.get(rank as usize))
-                .sum();
+            let bytes: u64 = steps.iter().filter_map(|it| it.nic_bytes.get(rank as usize)).sum();
             (100.0 * bytes as f64 / steps.len() as f64 / usual_bytes.max(1.0)).round() as u32
         };
         let out = report.reroutes.iter().filter(|reroute| {

@@ -72,29 +72,17 @@ fn setting(report: &Report) -> String {
         false => "real processes on an emulated fabric",
     };
     let (ranks, servers) = (number(report.ranks.into()), servers(report));
-    format!(
-        "{ranks} ranks ({servers} servers × {} NICs), {driver}",
-        report.nics
-    )
+    format!("{ranks} ranks ({servers} servers × {} NICs), {driver}", report.nics)
 }
 
 fn header(report: &Report) -> Markup {
     let worst =
         |of: fn(&Fault) -> Option<f64>| report.faults.iter().filter_map(of).reduce(f64::max);
-    let lost_s = report
-        .faults
-        .iter()
-        .fold(0.0, |sum, fault| sum + fault.seconds_lost);
+    let lost_s = report.faults.iter().fold(0.0, |sum, fault| sum + fault.seconds_lost);
     let figures = [
         (Some(span(lost_s * 1e3)), "training time lost".into()),
-        (
-            worst(|it| it.rerouted_ms).map(span),
-            "slowest reroute".into(),
-        ),
-        (
-            worst(|it| it.settled_comm_ratio).map(ratio),
-            "settled communication time".into(),
-        ),
+        (worst(|it| it.rerouted_ms).map(span), "slowest reroute".into()),
+        (worst(|it| it.settled_comm_ratio).map(ratio), "settled communication time".into()),
         (Some(number(report.false_reroutes)), "false reroutes".into()),
         (
             Some(number(report.wrong_elements)),
@@ -118,12 +106,7 @@ fn header(report: &Report) -> Markup {
 }
 
 fn promises(report: &Report) -> Markup {
-    let rows = report
-        .promises
-        .named()
-        .into_iter()
-        .zip(report.evidence.named())
-        .zip(PROMISES);
+    let rows = report.promises.named().into_iter().zip(report.evidence.named()).zip(PROMISES);
     html! {
         table.promises {
             @for (index, (((name, &held), (_, evidence)), words)) in (1..).zip(rows) {
@@ -167,25 +150,14 @@ fn faults(report: &Report) -> Markup {
 }
 
 fn reroutes(report: &Report) -> Markup {
-    let mut all: Vec<_> = report
-        .reroutes
-        .iter()
-        .chain(&report.uplink_reroutes)
-        .collect();
+    let mut all: Vec<_> = report.reroutes.iter().chain(&report.uplink_reroutes).collect();
     all.sort_by_key(|reroute| !reroute.is_false);
     let row = |reroute: &Reroute| {
         [
             reroute.link.clone(),
             span(reroute.at_ms),
-            reroute
-                .returned_at_ms
-                .map_or("not in this run".into(), span),
-            (if reroute.is_false {
-                "no: it was healthy"
-            } else {
-                "yes"
-            })
-            .into(),
+            reroute.returned_at_ms.map_or("not in this run".into(), span),
+            (if reroute.is_false { "no: it was healthy" } else { "yes" }).into(),
         ]
     };
     let heads = ["Link", "Left service", "Returned", "Deserved"];
@@ -204,14 +176,7 @@ fn failures(report: &Report) -> Markup {
             step.cause.clone().unwrap_or_default(),
         ]
     });
-    let heads = [
-        "Step",
-        "Attempt",
-        "Ended after",
-        "Ranks failed",
-        "Ranks fenced",
-        "Cause",
-    ];
+    let heads = ["Step", "Attempt", "Ended after", "Ranks failed", "Ranks fenced", "Cause"];
     table("Failed steps", heads, rows.collect())
 }
 

@@ -76,25 +76,15 @@ pub fn diagnose(survey: &Survey) -> (Vec<SickSwitch>, Vec<SickLink>) {
     let ailments = ailments(survey);
     let (hosts, servers) = (ranks::hosts(survey), survey.servers());
     let overview = &survey.overview;
-    let avoided: BTreeSet<_> = overview
-        .excluded
-        .iter()
-        .chain(&overview.exited)
-        .copied()
-        .collect();
+    let avoided: BTreeSet<_> = overview.excluded.iter().chain(&overview.exited).copied().collect();
     let describe = |(&link, own): (&Link, &Vec<Ailment>)| {
         let mut sick = SickLink::new(survey, link, own);
         match (link, overview.topology) {
             (Link::Access(rank), _) => {
-                sick.host = sick
-                    .server
-                    .and_then(|it| hosts.get(&it))
-                    .map(|&host| host.into());
+                sick.host = sick.server.and_then(|it| hosts.get(&it)).map(|&host| host.into());
                 sick.in_use = !avoided.contains(&rank);
-                if let Some(nics) = sick
-                    .server
-                    .and_then(|it| servers.get(&it))
-                    .filter(|_| !sick.in_use)
+                if let Some(nics) =
+                    sick.server.and_then(|it| servers.get(&it)).filter(|_| !sick.in_use)
                 {
                     sick.traffic_moved_to = detour(survey, rank, nics, &avoided);
                 }
@@ -112,8 +102,7 @@ pub fn diagnose(survey: &Survey) -> (Vec<SickSwitch>, Vec<SickLink>) {
     let mut links: BTreeMap<_, _> = ailments.iter().map(describe).collect();
     let switches = overview.topology.map(|topology| {
         let each = SwitchId::all(&topology);
-        each.filter_map(|id| sick_switch(survey, &topology, id, &mut links))
-            .collect()
+        each.filter_map(|id| sick_switch(survey, &topology, id, &mut links)).collect()
     });
     let mut links = Vec::from_iter(links.into_values());
     links.sort_by(|a, b| {
@@ -128,17 +117,11 @@ fn ailments(survey: &Survey) -> Ailments {
     for &(verdict, age) in &survey.overview.sick {
         if let Some(sickness) = verdict.sickness {
             let ailment = Ailment::new(verdict.judge, sickness, age);
-            all.entry(Link::Access(verdict.link))
-                .or_default()
-                .push(ailment);
+            all.entry(Link::Access(verdict.link)).or_default().push(ailment);
         }
     }
-    for (topology, (&id, (now, ports))) in survey
-        .overview
-        .topology
-        .iter()
-        .cycle()
-        .zip(&survey.switches)
+    for (topology, (&id, (now, ports))) in
+        survey.overview.topology.iter().cycle().zip(&survey.switches)
     {
         for (port, telemetry) in (0..).zip(ports) {
             if let (link @ Link::Uplink { .. }, Some(sickness)) =
@@ -149,8 +132,7 @@ fn ailments(survey: &Survey) -> Ailments {
             }
         }
     }
-    all.values_mut()
-        .for_each(|own| own.sort_by_key(|ailment| ailment.judge));
+    all.values_mut().for_each(|own| own.sort_by_key(|ailment| ailment.judge));
     all
 }
 
@@ -161,10 +143,7 @@ fn detour(survey: &Survey, rank: Rank, nics: &[Rank], avoided: &BTreeSet<Rank>) 
         others.sort_by_key(|&&nic| nic < rank);
         others.truncate(1);
     }
-    others
-        .into_iter()
-        .map(|&nic| survey.link_name(nic))
-        .collect()
+    others.into_iter().map(|&nic| survey.link_name(nic)).collect()
 }
 
 impl SickLink {
@@ -210,28 +189,19 @@ fn sick_switch(
     let below: Vec<_> = links.iter().filter(is_below).map(symptom_of).collect();
     let are_all_sick = below.iter().all(Option::is_some)
         && (below.len() > 1 || below.contains(&Some(Symptom::SickSwitch)));
-    let answers = survey
-        .switches
-        .get(&id)
-        .is_none_or(|(_, ports)| !ports.is_empty());
+    let answers = survey.switches.get(&id).is_none_or(|(_, ports)| !ports.is_empty());
     if answers && !are_all_sick {
         return None;
     }
-    let mut switch = SickSwitch {
-        switch: id.to_string(),
-        answers,
-        links: Vec::new(),
-        ailment: None,
-    };
+    let mut switch =
+        SickSwitch { switch: id.to_string(), answers, links: Vec::new(), ailment: None };
     for link in &links {
         let Some(link) = sick.get_mut(link) else {
             continue;
         };
         link.part_of.get_or_insert_with(|| id.to_string());
         switch.links.push(link.link.clone());
-        let worst = switch
-            .ailment
-            .filter(|it| it.loss_rate >= link.ailment.loss_rate);
+        let worst = switch.ailment.filter(|it| it.loss_rate >= link.ailment.loss_rate);
         switch.ailment = worst.or(Some(link.ailment));
     }
     Some(switch)

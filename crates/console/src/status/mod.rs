@@ -109,12 +109,7 @@ impl Status {
             _ if status.sick_links.len() + status.sick_switches.len() > 0 => Health::Degraded,
             _ => Health::Healthy,
         };
-        status.problems = status
-            .text()
-            .problems
-            .into_iter()
-            .map(|it| it.headline)
-            .collect();
+        status.problems = status.text().problems.into_iter().map(|it| it.headline).collect();
         status
     }
 

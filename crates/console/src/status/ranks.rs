@@ -35,11 +35,7 @@ pub struct Roll {
 }
 
 fn groups(reply: &Reply<Vitals>) -> impl Iterator<Item = &GroupSnapshot> {
-    reply
-        .answer
-        .snapshot
-        .iter()
-        .flat_map(|snapshot| &snapshot.groups)
+    reply.answer.snapshot.iter().flat_map(|snapshot| &snapshot.groups)
 }
 
 impl Roll {
@@ -69,12 +65,8 @@ impl Roll {
         // The answers are not of one instant, so this is the least that a rank can be late by.
         let lateness = |reply: &Reply<Vitals>| {
             let each = groups(reply).filter_map(|group| {
-                let unmade = waits
-                    .get(&(group.group, group.epoch))?
-                    .range(group.called..);
-                unmade
-                    .map(|(_, &since)| reply.asked.saturating_duration_since(since))
-                    .max()
+                let unmade = waits.get(&(group.group, group.epoch))?.range(group.called..);
+                unmade.map(|(_, &since)| reply.asked.saturating_duration_since(since)).max()
             });
             each.max().filter(|&by| by >= LATE_AFTER)
         };
@@ -91,15 +83,8 @@ impl Roll {
                 None if survey.located.contains(&rank) => &mut roll.silent,
                 None => &mut roll.missing,
             };
-            let host = server
-                .and_then(|server| hosts.get(&server))
-                .map(|&host| host.into());
-            list.push(Who {
-                rank,
-                server,
-                host,
-                late_ms,
-            });
+            let host = server.and_then(|server| hosts.get(&server)).map(|&host| host.into());
+            list.push(Who { rank, server, host, late_ms });
         }
         roll
     }

@@ -8,13 +8,8 @@ use super::{Health, Status};
 use crate::Survey;
 
 const NOW: Time = Time(100_000_000_000);
-const TOPOLOGY: Topology = Topology {
-    servers: 512,
-    nics: 8,
-    wiring: Wiring::Rail,
-    servers_per_leaf: 32,
-    spines: 16,
-};
+const TOPOLOGY: Topology =
+    Topology { servers: 512, nics: 8, wiring: Wiring::Rail, servers_per_leaf: 32, spines: 16 };
 
 fn overview(sick: impl Iterator<Item = Rank> + Clone) -> Overview {
     let sickness = Sickness {
@@ -23,19 +18,12 @@ fn overview(sick: impl Iterator<Item = Rank> + Clone) -> Overview {
         loss_ppm: 5000,
         hold_ms: 4000,
     };
-    let verdict = |link| Verdict {
-        link,
-        judge: Judge::Switch,
-        version: 1,
-        sickness: Some(sickness),
-    };
+    let verdict =
+        |link| Verdict { link, judge: Judge::Switch, version: 1, sickness: Some(sickness) };
     Overview {
         servers: (0..4096).map(|rank| rank / 8).collect(),
         topology: Some(TOPOLOGY),
-        sick: sick
-            .clone()
-            .map(|link| (verdict(link), Duration::from_secs(3)))
-            .collect(),
+        sick: sick.clone().map(|link| (verdict(link), Duration::from_secs(3))).collect(),
         excluded: sick.collect(),
         exited: Vec::new(),
         spreads: true,
@@ -63,20 +51,10 @@ fn survey(late: Rank, wait: Duration) -> Survey {
             interface: None,
             monitor: None,
             now: NOW,
-            snapshot: Some(Snapshot {
-                groups: vec![group],
-                ..Snapshot::default()
-            }),
+            snapshot: Some(Snapshot { groups: vec![group], ..Snapshot::default() }),
             tally: Tally::default(),
         };
-        (
-            rank,
-            Reply {
-                answer,
-                asked: instant,
-                heard: instant,
-            },
-        )
+        (rank, Reply { answer, asked: instant, heard: instant })
     };
     let mut survey = Survey {
         size: 4096,
@@ -91,10 +69,7 @@ fn survey(late: Rank, wait: Duration) -> Survey {
 #[test]
 fn jitter_is_not_lateness() {
     let status = Status::of(&survey(9, Duration::from_millis(20)));
-    assert_eq!(
-        (status.health, status.step, status.problems.len()),
-        (Health::Healthy, Some(7), 0)
-    );
+    assert_eq!((status.health, status.step, status.problems.len()), (Health::Healthy, Some(7), 0));
 }
 
 #[test]
@@ -110,21 +85,12 @@ fn the_problems_of_4096_ranks_fit_one_screen_the_gravest_first() {
         "switch leaf19 is sick on every link below it",
         "link s5.n3 loses 0.50% going down (toward the hosts)",
     ];
-    assert_eq!(
-        (status.health, status.sick_links.len()),
-        (Health::Blocked, 33)
-    );
+    assert_eq!((status.health, status.sick_links.len()), (Health::Blocked, 33));
     assert_eq!(status.problems, expected);
     let text = status.text().to_string();
     assert!(text.lines().count() <= 24, "{text}");
-    assert!(
-        text.contains("server 5 (host5) NIC 3, rank 43, leaf3 port 5"),
-        "{text}"
-    );
-    assert!(
-        text.contains("moved to s5.n0, s5.n1, s5.n2, s5.n4, s5.n5, s5.n6, s5.n7"),
-        "{text}"
-    );
+    assert!(text.contains("server 5 (host5) NIC 3, rank 43, leaf3 port 5"), "{text}");
+    assert!(text.contains("moved to s5.n0, s5.n1, s5.n2, s5.n4, s5.n5, s5.n6, s5.n7"), "{text}");
 }
 
 #[test]
@@ -132,8 +98,5 @@ fn a_witness_that_is_out_of_touch_is_outvoted() {
     let mut survey = survey(9, Duration::ZERO);
     survey.believe(vec![overview(1..2), overview(5..6), overview(5..6)]);
     let status = Status::of(&survey);
-    assert_eq!(
-        (status.health, &status.sick_links[0].link[..]),
-        (Health::Degraded, "s0.n5")
-    );
+    assert_eq!((status.health, &status.sick_links[0].link[..]), (Health::Degraded, "s0.n5"));
 }

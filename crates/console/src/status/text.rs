@@ -32,12 +32,7 @@ pub(crate) struct Problem {
 impl Status {
     /// Puts it in words, the gravest first.
     pub fn text(&self) -> Text {
-        let late_ms = self
-            .late
-            .iter()
-            .filter_map(|who| who.late_ms)
-            .max()
-            .unwrap_or(0);
+        let late_ms = self.late.iter().filter_map(|who| who.late_ms).max().unwrap_or(0);
         let missing = match &self.store_trouble {
             Some(_) => "could not be located, since the store does not answer".into(),
             None => "not started, or gone".into(),
@@ -47,44 +42,30 @@ impl Status {
             (&self.silent, "silent (stopped, hung or unreachable)".into()),
             (
                 &self.late,
-                format!(
-                    "late by {} (alive, but yet to make the call)",
-                    span(late_ms as f64)
-                ),
+                format!("late by {} (alive, but yet to make the call)", span(late_ms as f64)),
             ),
             (&self.missing, missing),
         ];
-        let ranks = ranks
-            .into_iter()
-            .filter_map(|(who, what)| of_ranks(who, what));
+        let ranks = ranks.into_iter().filter_map(|(who, what)| of_ranks(who, what));
         let links = self.sick_links.iter().filter(|link| link.part_of.is_none());
-        let problems = ranks
-            .chain(self.sick_switches.iter().map(of_switch))
-            .chain(links.map(of_link));
+        let problems =
+            ranks.chain(self.sick_switches.iter().map(of_switch)).chain(links.map(of_link));
 
-        let step = self.step.map_or("before its first step".into(), |step| {
-            format!("at step {step}")
-        });
+        let step =
+            self.step.map_or("before its first step".into(), |step| format!("at step {step}"));
         let wait = self.waiting_ms.filter(|&ms| ms >= LONG_WAIT_MS);
-        let wait = wait.map_or(String::new(), |ms| {
-            format!(", waiting for {}", span(ms as f64))
-        });
+        let wait = wait.map_or(String::new(), |ms| format!(", waiting for {}", span(ms as f64)));
         let mut footer = vec![format!(
             "{} of {} answer; {}, {} fabric; {} out of service",
             number(self.answering as u64),
             count(self.ranks as usize, "rank"),
             count(self.servers, "server"),
             self.fabric,
-            count(
-                self.sick_links.iter().filter(|link| !link.in_use).count(),
-                "link"
-            ),
+            count(self.sick_links.iter().filter(|link| !link.in_use).count(), "link"),
         )];
         footer.extend(self.last_failure.iter().map(|last| {
-            let (failures, ago) = (
-                count(self.failures as usize, "failure"),
-                span(last.ago_ms as f64),
-            );
+            let (failures, ago) =
+                (count(self.failures as usize, "failure"), span(last.ago_ms as f64));
             format!("{failures} so far; the last, {ago} ago: {}", last.cause)
         }));
         Text {
@@ -103,10 +84,8 @@ impl Status {
 fn of_ranks(ranks: &[Who], what: String) -> Option<Problem> {
     let names: Vec<_> = ranks.iter().map(|who| who.rank.to_string()).collect();
     let noun = if ranks.len() == 1 { "rank" } else { "ranks" };
-    let mut places: Vec<_> = ranks
-        .iter()
-        .filter_map(|who| Some(server(who.server?, &who.host)))
-        .collect();
+    let mut places: Vec<_> =
+        ranks.iter().filter_map(|who| Some(server(who.server?, &who.host))).collect();
     places.dedup();
     (!ranks.is_empty()).then(|| Problem {
         headline: format!("{noun} {}: {what}", some(&names, MAX_NAMES)),
@@ -135,11 +114,7 @@ fn of_switch(switch: &SickSwitch) -> Problem {
             ("returns", returns(ailment)),
         ];
     }
-    Problem {
-        headline: format!("switch {} {what}", switch.switch),
-        details,
-        is_grave: false,
-    }
+    Problem { headline: format!("switch {} {what}", switch.switch), details, is_grave: false }
 }
 
 fn of_link(link: &SickLink) -> Problem {
@@ -158,19 +133,13 @@ fn of_link(link: &SickLink) -> Problem {
         Symptom::NoCarrier => "has no carrier".into(),
         Symptom::Drained => "is drained".into(),
     };
-    let interface = link
-        .interface
-        .as_ref()
-        .map_or(String::new(), |name| format!(" ({name})"));
+    let interface = link.interface.as_ref().map_or(String::new(), |name| format!(" ({name})"));
     let ends = [
         link.server
             .zip(link.nic)
             .map(|(it, nic)| format!("{} NIC {nic}{interface}", server(it, &link.host))),
         link.rank.map(|rank| format!("rank {rank}")),
-        link.switch
-            .as_ref()
-            .zip(link.port)
-            .map(|(switch, port)| format!("{switch} port {port}")),
+        link.switch.as_ref().zip(link.port).map(|(switch, port)| format!("{switch} port {port}")),
     ];
     let traffic = match link.in_use {
         true => "STILL ON IT, since there is no cleaner link".into(),
@@ -180,20 +149,10 @@ fn of_link(link: &SickLink) -> Problem {
     Problem {
         headline: format!("link {} {what}", link.link),
         details: vec![
-            (
-                "where",
-                ends.into_iter().flatten().collect::<Vec<_>>().join(", "),
-            ),
+            ("where", ends.into_iter().flatten().collect::<Vec<_>>().join(", ")),
             ("since", since(ailment)),
             ("traffic", traffic),
-            (
-                "returns",
-                if link.drained {
-                    undrain()
-                } else {
-                    returns(ailment)
-                },
-            ),
+            ("returns", if link.drained { undrain() } else { returns(ailment) }),
         ],
         is_grave: link.in_use,
     }
@@ -211,10 +170,7 @@ fn percent(rate: f64) -> String {
 }
 
 fn since(ailment: &Ailment) -> String {
-    let (clock, ago) = (
-        ailment.since.strftime("%H:%M:%S UTC"),
-        span(ailment.for_ms as f64),
-    );
+    let (clock, ago) = (ailment.since.strftime("%H:%M:%S UTC"), span(ailment.for_ms as f64));
     let judge = format!("{:?}", ailment.judge).to_lowercase();
     format!("{clock}, {ago} ago, on the {judge}'s word")
 }
@@ -237,14 +193,8 @@ impl fmt::Display for Text {
             writeln!(f)?;
         }
         if let Some(more @ 1..) = self.problems.len().checked_sub(MAX_PROBLEMS) {
-            writeln!(
-                f,
-                "! and {} more, which --json lists\n",
-                number(more as u64)
-            )?;
+            writeln!(f, "! and {} more, which --json lists\n", number(more as u64))?;
         }
-        self.footer
-            .iter()
-            .try_for_each(|line| writeln!(f, "{line}"))
+        self.footer.iter().try_for_each(|line| writeln!(f, "{line}"))
     }
 }

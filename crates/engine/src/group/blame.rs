@@ -44,21 +44,14 @@ impl Blame {
         match complaint {
             Complaint::Abandoned => self.note_cause(Cause::Abandoned(roster.culprit(by))),
             Complaint::Disagrees { number, with } => {
-                self.dispute.get_or_insert(Dispute {
-                    number,
-                    parties: [by, with],
-                });
+                self.dispute.get_or_insert(Dispute { number, parties: [by, with] });
             }
             Complaint::Silent(_) | Complaint::Late(_) => self.accusations.push(complaint),
         }
     }
 
     pub fn note_testimony(&mut self, rank: Rank, signature: u64, call: &str) {
-        self.testimony.push(Testimony {
-            rank,
-            signature,
-            call: call.into(),
-        });
+        self.testimony.push(Testimony { rank, signature, call: call.into() });
     }
 
     pub fn has_heard_enough(&self) -> bool {
@@ -78,16 +71,10 @@ impl Blame {
 
     /// Whether waiting for more entries could not change the cause.
     pub fn is_certain(&self, roster: &Roster) -> bool {
-        let has_spoken = |rank| {
-            self.testimony
-                .iter()
-                .any(|testimony| testimony.rank == rank)
-        };
+        let has_spoken = |rank| self.testimony.iter().any(|testimony| testimony.rank == rank);
         let witnesses = (0..WITNESSES.min(roster.size())).map(|member| roster.rank_of(member));
         self.certain.is_some()
-            || self
-                .dispute
-                .is_some_and(|dispute| witnesses.chain(dispute.parties).all(has_spoken))
+            || self.dispute.is_some_and(|dispute| witnesses.chain(dispute.parties).all(has_spoken))
     }
 
     pub fn cause(&self, roster: &Roster) -> Cause {
@@ -95,8 +82,7 @@ impl Blame {
         (self.mismatch(roster))
             .or_else(|| self.certain.clone())
             .or_else(|| {
-                self.dispute
-                    .map(|dispute| Cause::Misfit(roster.culprit(dispute.parties[1])))
+                self.dispute.map(|dispute| Cause::Misfit(roster.culprit(dispute.parties[1])))
             })
             .or_else(|| self.most_accused(roster))
             .unwrap_or(Cause::Deadline)
@@ -104,19 +90,10 @@ impl Blame {
 
     fn mismatch(&self, roster: &Roster) -> Option<Cause> {
         let allies = |of: &Testimony| {
-            self.testimony
-                .iter()
-                .filter(|other| other.signature == of.signature)
-                .count()
+            self.testimony.iter().filter(|other| other.signature == of.signature).count()
         };
-        let usual = self
-            .testimony
-            .iter()
-            .max_by_key(|each| (allies(each), Reverse(each.rank)))?;
-        let odd = self
-            .testimony
-            .iter()
-            .find(|each| each.signature != usual.signature)?;
+        let usual = self.testimony.iter().max_by_key(|each| (allies(each), Reverse(each.rank)))?;
+        let odd = self.testimony.iter().find(|each| each.signature != usual.signature)?;
         Some(Cause::Mismatch {
             odd: roster.culprit(odd.rank),
             called: odd.call.clone(),
@@ -127,11 +104,7 @@ impl Blame {
 
     fn most_accused(&self, roster: &Roster) -> Option<Cause> {
         let weight = |complaint: &&Complaint| {
-            let accusers = self
-                .accusations
-                .iter()
-                .filter(|other| other == complaint)
-                .count();
+            let accusers = self.accusations.iter().filter(|other| other == complaint).count();
             Reverse((matches!(complaint, Complaint::Silent(_)), accusers))
         };
         match *self.accusations.iter().min_by_key(weight)? {

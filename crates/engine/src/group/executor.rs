@@ -126,20 +126,14 @@ impl Executor {
         let Some(pending) = self.pending.get_mut((number - self.first) as usize) else {
             return;
         };
-        let call = if pending.call.is_rendezvous() {
-            &Call::RENDEZVOUS
-        } else {
-            &pending.call
-        };
+        let call = if pending.call.is_rendezvous() { &Call::RENDEZVOUS } else { &pending.call };
         let is_rooted = call.elements * call.dtype.bytes() < self.rooted_bytes;
         let turn = if is_rooted { 0 } else { number };
         let mut shape = call.shape(pen.roster, turn);
         // A scale model runs the plan of what it stands for.
         shape.element_bytes *= self.kit.network.scale;
         let tasks = planner.plan(pen.roster.me, &shape);
-        let run = pending
-            .run
-            .insert(Run::new(tasks, call.reduction(pen.roster)));
+        let run = pending.run.insert(Run::new(tasks, call.reduction(pen.roster)));
         let (input, signature) = (pending.buffers.input(), pending.stamp.signature);
         if !self.readers.is_empty()
             && input.len() >= LEAST_OFFERED_BYTES
@@ -148,16 +142,11 @@ impl Executor {
             let name = (pen.roster.id, pen.epoch, number, pen.roster.me);
             let lease = Lease::new(self.kit.key.tag("lease", &[&encode(&name)]));
             for (peer, offer) in run.offer(input, lease, &self.readers) {
-                pen.send(
-                    peer,
-                    Note::Offer { number, signature },
-                    encode(&offer).into(),
-                );
+                pen.send(peer, Note::Offer { number, signature }, encode(&offer).into());
             }
         }
         if run.is_finished() {
-            self.progress
-                .push_back(Progress::Held(number, pending.stamp));
+            self.progress.push_back(Progress::Held(number, pending.stamp));
         }
         self.planned += 1;
         for (from, note, body) in self.early.remove(&number).unwrap_or_default() {
@@ -167,43 +156,26 @@ impl Executor {
 
     /// Takes a piece or an offer.
     pub fn handle_data(&mut self, from: Member, note: Note, body: Bytes, pen: &mut Pen<'_>) {
-        let (Note::Piece(Label {
-            number, signature, ..
-        })
-        | Note::Offer { number, signature }) = note
+        let (Note::Piece(Label { number, signature, .. }) | Note::Offer { number, signature }) =
+            note
         else {
             return;
         };
         if number >= self.planned {
-            return self
-                .early
-                .entry(number)
-                .or_default()
-                .push((from, note, body));
+            return self.early.entry(number).or_default().push((from, note, body));
         }
         let index = number.checked_sub(self.first);
         let arrival = match index.and_then(|index| self.pending.get_mut(index as usize)) {
-            Some(Pending {
-                stamp,
-                run: Some(run),
-                ..
-            }) if stamp.signature == signature => match note {
-                Note::Piece(Label {
-                    tag,
-                    partial,
-                    staged,
-                    ..
-                }) => run.accept(
-                    from,
-                    tag,
-                    Piece {
-                        bytes: body,
-                        partial,
-                        staged_by: staged.then_some(from),
-                    },
-                ),
-                _ => run.accept_offer(from, pen.roster.rank_of(from), &body),
-            },
+            Some(Pending { stamp, run: Some(run), .. }) if stamp.signature == signature => {
+                match note {
+                    Note::Piece(Label { tag, partial, staged, .. }) => run.accept(
+                        from,
+                        tag,
+                        Piece { bytes: body, partial, staged_by: staged.then_some(from) },
+                    ),
+                    _ => run.accept_offer(from, pen.roster.rank_of(from), &body),
+                }
+            }
             Some(_) => Arrival::Foreign,
             None => Arrival::Duplicate,
         };
@@ -257,18 +229,11 @@ impl Executor {
 
     /// The place in `pending` of a call that can run a task of this pace now.
     fn find_ready(&self, pace: Pace, allowance: &Allowance) -> Option<usize> {
-        let mut runs = self
-            .pending
-            .iter()
-            .map_while(|pending| pending.run.as_ref())
-            .enumerate();
+        let mut runs = self.pending.iter().map_while(|pending| pending.run.as_ref()).enumerate();
         let (index, (task, has_inputs)) =
             runs.find_map(|(index, run)| Some((index, run.peek(pace)?)))?;
-        let has_credit = |peer| {
-            self.staged
-                .get(peer)
-                .is_none_or(|&bytes| bytes < self.staging_bytes)
-        };
+        let has_credit =
+            |peer| self.staged.get(peer).is_none_or(|&bytes| bytes < self.staging_bytes);
         let allowed = match pace {
             Pace::Stage => task.to.iter().all(has_credit),
             Pace::Feed => allowance.network_bytes > 0,
@@ -279,14 +244,7 @@ impl Executor {
 
     fn execute(&mut self, index: usize, pace: Pace, allowance: &mut Allowance, pen: &mut Pen<'_>) {
         let (number, me) = (self.first + index as u64, pen.roster.me);
-        let Pending {
-            run: Some(run),
-            call,
-            stamp,
-            buffers,
-            ..
-        } = &mut self.pending[index]
-        else {
+        let Pending { run: Some(run), call, stamp, buffers, .. } = &mut self.pending[index] else {
             return;
         };
         let repay = |piece: &Piece| {
@@ -294,11 +252,7 @@ impl Executor {
                 *self.owed.entry(peer).or_default() += piece.bytes.len();
             }
         };
-        let input = if call.is_rendezvous() {
-            &[0]
-        } else {
-            buffers.input()
-        };
+        let input = if call.is_rendezvous() { &[0] } else { buffers.input() };
         let (task, piece) = match run.execute(pace, input, &self.kit, &mut self.scratch, repay) {
             Ok(done) => done,
             Err(Halt::Malformed) => return self.progress.push_back(Progress::Misfit(number, me)),
@@ -308,20 +262,11 @@ impl Executor {
 
         let length = piece.bytes.len();
         let is_new = task.action != Action::Copy || matches!(task.inputs[0], Input::Own(_));
-        let touched_bytes = if is_new {
-            length * task.inputs.len()
-        } else {
-            0
-        };
+        let touched_bytes = if is_new { length * task.inputs.len() } else { 0 };
         allowance.work_bytes = allowance.work_bytes.saturating_sub(touched_bytes);
         let (tag, staged) = (task.tag, pace == Pace::Stage);
-        let label = Label {
-            number,
-            signature: stamp.signature,
-            tag,
-            partial: piece.partial,
-            staged,
-        };
+        let label =
+            Label { number, signature: stamp.signature, tag, partial: piece.partial, staged };
         for &to in task.to.iter().filter(|&&to| to != me) {
             if staged {
                 *self.staged.entry(to).or_default() += length;

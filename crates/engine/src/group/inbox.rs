@@ -64,24 +64,12 @@ impl Inbox {
         stream.sent = stream.sent.wrapping_add(1);
         let bodies = data.chunks(piece_bytes).map(|chunk| share(chunk, heap));
         for (index, body) in (0..).zip(bodies.chain(data.is_empty().then(Bytes::new))) {
-            pen.send(
-                to,
-                Note::Fragment(Fragment {
-                    message,
-                    index,
-                    tag,
-                    total_bytes,
-                }),
-                body,
-            );
+            pen.send(to, Note::Fragment(Fragment { message, index, tag, total_bytes }), body);
         }
     }
 
     pub fn receive(&mut self, receiver: Receiver, effects: &mut Effects) {
-        let found = self
-            .arrived
-            .iter()
-            .position(|parcel| receiver.wants(parcel));
+        let found = self.arrived.iter().position(|parcel| receiver.wants(parcel));
         match found.and_then(|index| self.arrived.remove(index)) {
             Some(parcel) => receiver.fill(&parcel, effects),
             None => self.waiting.push_back(receiver),
@@ -95,43 +83,26 @@ impl Inbox {
         body: Bytes,
         pen: &mut Pen<'_>,
     ) {
-        let Fragment {
-            message,
-            index,
-            tag,
-            total_bytes,
-        } = fragment;
+        let Fragment { message, index, tag, total_bytes } = fragment;
         let stream = self.streams.entry(from).or_default();
         if message.wrapping_sub(stream.released) > u32::MAX / 2 {
             pen.effects.stale_letters += 1;
             return;
         }
         let fragments = BTreeMap::new();
-        let empty = Parcel {
-            from,
-            epoch: pen.epoch,
-            tag,
-            total_bytes,
-            received_bytes: 0,
-            fragments,
-        };
+        let empty =
+            Parcel { from, epoch: pen.epoch, tag, total_bytes, received_bytes: 0, fragments };
         let parcel = stream.assembling.entry(message).or_insert(empty);
         parcel.fragments.entry(index).or_insert_with(|| {
             parcel.received_bytes += body.len() as u64;
             body
         });
         let is_whole = |parcel: &Parcel| parcel.received_bytes == parcel.total_bytes;
-        while stream
-            .assembling
-            .get(&stream.released)
-            .is_some_and(is_whole)
+        while stream.assembling.get(&stream.released).is_some_and(is_whole)
             && let Some(parcel) = stream.assembling.remove(&stream.released)
         {
             stream.released = stream.released.wrapping_add(1);
-            let found = self
-                .waiting
-                .iter()
-                .position(|receiver| receiver.wants(&parcel));
+            let found = self.waiting.iter().position(|receiver| receiver.wants(&parcel));
             match found.and_then(|index| self.waiting.remove(index)) {
                 Some(receiver) => receiver.fill(&parcel, pen.effects),
                 None => self.arrived.push_back(parcel),
@@ -140,34 +111,20 @@ impl Inbox {
     }
 
     pub fn next_wake(&self) -> Time {
-        self.waiting
-            .iter()
-            .map(Receiver::expires_at)
-            .min()
-            .unwrap_or(Time::NEVER)
+        self.waiting.iter().map(Receiver::expires_at).min().unwrap_or(Time::NEVER)
     }
 
     pub fn expire(&mut self, effects: &mut Effects) {
-        while let Some(index) = self
-            .waiting
-            .iter()
-            .position(|each| each.expires_at() <= effects.now)
-            && let Some(Receiver {
-                ticket,
-                buffers,
-                deadline,
-                ..
-            }) = self.waiting.remove(index)
+        while let Some(index) =
+            self.waiting.iter().position(|each| each.expires_at() <= effects.now)
+            && let Some(Receiver { ticket, buffers, deadline, .. }) = self.waiting.remove(index)
         {
             effects.complete(ticket, Err(Error::TimedOut(deadline)), Some(buffers));
         }
     }
 
     pub fn fail(&mut self, error: &Error, effects: &mut Effects) {
-        for Receiver {
-            ticket, buffers, ..
-        } in self.waiting.drain(..)
-        {
+        for Receiver { ticket, buffers, .. } in self.waiting.drain(..) {
             effects.complete(ticket, Err(error.clone()), Some(buffers));
         }
     }
@@ -193,12 +150,7 @@ impl Receiver {
     }
 
     fn fill(mut self, parcel: &Parcel, effects: &mut Effects) {
-        let (
-            output,
-            Parcel {
-                from, total_bytes, ..
-            },
-        ) = (self.buffers.output(), parcel);
+        let (output, Parcel { from, total_bytes, .. }) = (self.buffers.output(), parcel);
         let result = if output.len() as u64 == *total_bytes {
             let mut offset = 0;
             for fragment in parcel.fragments.values() {

@@ -25,25 +25,10 @@ pub(super) struct Landing {
 }
 
 impl Landing {
-    pub fn push(
-        &mut self,
-        seq: u64,
-        Pending {
-            ticket,
-            buffers,
-            call,
-            run,
-            ..
-        }: Pending,
-    ) {
+    pub fn push(&mut self, seq: u64, Pending { ticket, buffers, call, run, .. }: Pending) {
         let run = run.filter(|_| !call.is_rendezvous());
         let pieces = run.map(|run| run.kept).unwrap_or_default();
-        self.queue.push_back(Committed {
-            seq,
-            ticket,
-            buffers,
-            pieces,
-        });
+        self.queue.push_back(Committed { seq, ticket, buffers, pieces });
     }
 
     pub fn is_empty(&self) -> bool {
@@ -67,10 +52,7 @@ impl Landing {
             if !call.pieces.is_empty() {
                 return self.queue.push_front(call);
             }
-            effects.report(Event::Returned {
-                group,
-                seq: call.seq,
-            });
+            effects.report(Event::Returned { group, seq: call.seq });
             effects.complete(call.ticket, Ok(Done::Finished), Some(call.buffers));
         }
     }

@@ -119,13 +119,7 @@ impl Group {
             window_bytes: config.network.window_bytes() * config.network.scale,
             non_blocking: config.network.non_blocking,
         };
-        let kit = Kit {
-            heap,
-            neighbours,
-            key: config.key,
-            options,
-            network: config.network,
-        };
+        let kit = Kit { heap, neighbours, key: config.key, options, network: config.network };
         let tree = Tree::new(&roster.layout, roster.me);
         let participant = Participant::new(roster.me, config.incarnation, roster.size(), tree);
         Self {
@@ -155,11 +149,7 @@ impl Group {
                 let server = self.roster.server_for(server)?;
                 let lanes = (0..u64::BITS).zip(self.roster.layout.members_of(server));
                 let out = lanes.filter(|&(_, &it)| excluded.contains(&self.roster.rank_of(it)));
-                Some(Weak {
-                    server,
-                    permille,
-                    lanes_out: out.map(|(lane, _)| 1 << lane).sum(),
-                })
+                Some(Weak { server, permille, lanes_out: out.map(|(lane, _)| 1 << lane).sum() })
             };
             self.weak = servers.iter().filter_map(ours).collect();
             self.weak.sort_by_key(|weak| weak.server);
@@ -175,17 +165,8 @@ impl Group {
             effects.stale_letters += 1;
             return;
         };
-        let Epoch {
-            executor,
-            replan,
-            settlement,
-            ..
-        } = &mut self.epoch;
-        let pen = &mut Pen {
-            roster: &self.roster,
-            epoch: letter.epoch,
-            effects,
-        };
+        let Epoch { executor, replan, settlement, .. } = &mut self.epoch;
+        let pen = &mut Pen { roster: &self.roster, epoch: letter.epoch, effects };
         match letter.note {
             Note::Piece(_) | Note::Offer { .. } => {
                 executor.handle_data(from, letter.note, letter.body, pen)
@@ -203,10 +184,7 @@ impl Group {
             }
             Note::Ask { number, signature } => {
                 pen.say(from, Note::Answer(executor.next_number()));
-                if executor
-                    .get(number)
-                    .is_some_and(|call| call.stamp.signature != signature)
-                {
+                if executor.get(number).is_some_and(|call| call.stamp.signature != signature) {
                     self.dispute(number, from, effects);
                 }
             }
@@ -219,43 +197,29 @@ impl Group {
         if let Some(fact) = self.read(entry) {
             self.participant.handle_fact(fact);
             self.follow_outcome(effects);
-            self.epoch
-                .settlement
-                .observe(effects.now, &self.participant);
+            self.epoch.settlement.observe(effects.now, &self.participant);
         }
     }
 
     pub fn advance(&mut self, allowance: &mut Allowance, effects: &mut Effects) {
         let landing_bytes = allowance.work_bytes;
         self.plan(effects);
-        let pen = &mut Pen {
-            roster: &self.roster,
-            epoch: self.epoch.number,
-            effects,
-        };
+        let pen = &mut Pen { roster: &self.roster, epoch: self.epoch.number, effects };
         self.epoch.executor.work(allowance, pen);
         while let Some(progress) = self.epoch.executor.poll_progress() {
             match progress {
                 Progress::Misfit(number, with) => self.dispute(number, with, effects),
                 Progress::Held(number, stamp) => {
-                    effects.report(Event::Held {
-                        group: self.roster.id,
-                        seq: self.epoch.seq(number),
-                    });
+                    effects
+                        .report(Event::Held { group: self.roster.id, seq: self.epoch.seq(number) });
                     self.participant.hold(number, stamp);
                 }
             }
         }
         self.follow_outcome(effects);
 
-        let pen = &mut Pen {
-            roster: &self.roster,
-            epoch: self.epoch.number,
-            effects,
-        };
-        self.epoch
-            .settlement
-            .advance(&mut self.participant, &self.epoch.executor, pen);
+        let pen = &mut Pen { roster: &self.roster, epoch: self.epoch.number, effects };
+        self.epoch.settlement.advance(&mut self.participant, &self.epoch.executor, pen);
         self.follow_outcome(effects);
         self.expire_joiners(effects);
         self.inbox.expire(effects);
@@ -266,11 +230,7 @@ impl Group {
         if self.is_landing() {
             return Time::ZERO;
         }
-        let Epoch {
-            settlement,
-            executor,
-            ..
-        } = &self.epoch;
+        let Epoch { settlement, executor, .. } = &self.epoch;
         let settle = settlement.next_wake(now, &self.participant, executor, &self.roster);
         self.joiners
             .iter()
@@ -295,26 +255,15 @@ impl Group {
             epoch: self.epoch.number,
             joined: self.participant.standing() == Standing::Joined,
             called: self.epoch.seq(executor.next_number()),
-            committed: self
-                .epoch
-                .seq(oldest.map_or(executor.next_number(), |(number, _)| number)),
+            committed: self.epoch.seq(oldest.map_or(executor.next_number(), |(number, _)| number)),
             step: self.last_step,
             waiting_since: oldest.map(|(_, call)| call.called_at),
         }
     }
 
     fn plan(&mut self, effects: &mut Effects) {
-        let pen = &mut Pen {
-            roster: &self.roster,
-            epoch: self.epoch.number,
-            effects,
-        };
-        let Epoch {
-            executor,
-            replan,
-            first_seq,
-            ..
-        } = &mut self.epoch;
+        let pen = &mut Pen { roster: &self.roster, epoch: self.epoch.number, effects };
+        let Epoch { executor, replan, first_seq, .. } = &mut self.epoch;
         if self.roster.me == 0 && self.participant.standing() == Standing::Joined {
             replan.propose(&self.weak, executor, self.participant.tree(), pen);
         }
@@ -323,11 +272,7 @@ impl Group {
         {
             if let Some(weak) = news {
                 let seq = *first_seq + executor.next_unplanned() - 1;
-                pen.effects.report(Event::Replanned {
-                    group: self.roster.id,
-                    seq,
-                    weak,
-                });
+                pen.effects.report(Event::Replanned { group: self.roster.id, seq, weak });
             }
             executor.plan_next(planner, pen);
         }
@@ -345,32 +290,21 @@ impl Group {
             Entry::Replaced { rank, incarnation } => {
                 let member = roster.member_of(rank)?;
                 blame.note_cause(Cause::Restarted(roster.culprit(rank)));
-                Some(Fact::Replaced {
-                    member,
-                    incarnation,
-                })
+                Some(Fact::Replaced { member, incarnation })
             }
             Entry::Motion { group, epoch, .. }
                 if (group, epoch) != (roster.id, self.epoch.number) =>
             {
                 None
             }
-            Entry::Motion {
-                epoch,
-                by,
-                ref motion,
-                ..
-            } => match *motion {
+            Entry::Motion { epoch, by, ref motion, .. } => match *motion {
                 Motion::Freeze { vote, complaint } => {
                     if let Some(complaint) = complaint {
                         blame.note_complaint(by, complaint, roster);
                     }
                     Some(Fact::Frozen { epoch, vote })
                 }
-                Motion::Testify {
-                    signature,
-                    ref call,
-                } => {
+                Motion::Testify { signature, ref call } => {
                     blame.note_testimony(by, signature, call);
                     None
                 }
@@ -381,22 +315,12 @@ impl Group {
 
     fn dispute(&mut self, number: u64, with: Member, effects: &mut Effects) {
         if !self.epoch.settlement.blame.is_disputed() {
-            self.freeze(
-                Complaint::Disagrees {
-                    number,
-                    with: self.roster.rank_of(with),
-                },
-                effects,
-            );
+            self.freeze(Complaint::Disagrees { number, with: self.roster.rank_of(with) }, effects);
         }
     }
 
     fn freeze(&mut self, complaint: Complaint, effects: &mut Effects) {
-        let pen = &mut Pen {
-            roster: &self.roster,
-            epoch: self.epoch.number,
-            effects,
-        };
+        let pen = &mut Pen { roster: &self.roster, epoch: self.epoch.number, effects };
         settlement::freeze(&mut self.participant, Some(complaint), pen);
     }
 
@@ -404,12 +328,7 @@ impl Group {
         while let Some(output) = self.participant.poll() {
             match output {
                 Output::Send(to, epoch, ballot) => {
-                    Pen {
-                        roster: &self.roster,
-                        epoch,
-                        effects,
-                    }
-                    .say(to, Note::Ballot(ballot));
+                    Pen { roster: &self.roster, epoch, effects }.say(to, Note::Ballot(ballot));
                 }
                 Output::Committed(count) => {
                     while let Some((number, call)) = self.epoch.executor.pop_below(count) {
@@ -426,17 +345,9 @@ impl Group {
 
     fn begin_next_epoch(&mut self, record: Record, effects: &mut Effects) {
         let next = Epoch::new(&self.kit, &self.roster, &self.participant);
-        let cause = std::mem::replace(&mut self.epoch, next)
-            .settlement
-            .blame
-            .cause(&self.roster);
+        let cause = std::mem::replace(&mut self.epoch, next).settlement.blame.cause(&self.roster);
         let (group, committed) = (self.roster.id, self.epoch.first_seq);
-        effects.report(Event::Failed {
-            group,
-            epoch: record.epoch,
-            committed,
-            cause,
-        });
+        effects.report(Event::Failed { group, epoch: record.epoch, committed, cause });
         self.inbox.end_epoch();
         for letter in std::mem::take(&mut self.premature) {
             self.handle_letter(letter, effects);

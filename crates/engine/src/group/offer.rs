@@ -29,10 +29,7 @@ impl Lease {
     }
 
     pub fn guard(&self) -> Guard {
-        Guard {
-            address: self.0.as_ptr() as u64,
-            secret: self.0.load(Ordering::Relaxed),
-        }
+        Guard { address: self.0.as_ptr() as u64, secret: self.0.load(Ordering::Relaxed) }
     }
 }
 

@@ -89,10 +89,7 @@ impl Replan {
             return None;
         }
         let mut news = None;
-        while let Some(entry) = self
-            .upcoming
-            .first_entry()
-            .filter(|entry| entry.get().0 <= number)
+        while let Some(entry) = self.upcoming.first_entry().filter(|entry| entry.get().0 <= number)
         {
             let (version, (_, weak)) = entry.remove_entry();
             (self.in_use, news) = (version, Some(weak));
@@ -121,10 +118,7 @@ impl Replan {
         {
             return;
         }
-        let (version, next) = (
-            self.announced,
-            self.holding.values().copied().fold(next, u64::max),
-        );
+        let (version, next) = (self.announced, self.holding.values().copied().fold(next, u64::max));
         match tree.parent {
             Some(parent) => pen.say(parent, Note::Replan(Round::Holding { version, next })),
             None => {
@@ -140,11 +134,7 @@ impl Replan {
             && self.upcoming.insert(version, (first, weak)).is_none()
         {
             for &child in &tree.children {
-                pen.send(
-                    child,
-                    Note::Replan(Round::Adopt { version, first }),
-                    body.clone(),
-                );
+                pen.send(child, Note::Replan(Round::Adopt { version, first }), body.clone());
             }
         }
     }

@@ -37,11 +37,7 @@ impl Group {
         let (called_at, size) = (effects.now, self.roster.size());
         match request {
             Request::Join => {
-                self.joiners.push(Joiner {
-                    ticket,
-                    called_at,
-                    deadline,
-                });
+                self.joiners.push(Joiner { ticket, called_at, deadline });
                 match self.participant.standing() {
                     Standing::Joined => self.answer_joiners(Ok(self.joined()), effects),
                     Standing::Superseded => self.answer_joiners(Err(Error::Superseded), effects),
@@ -52,43 +48,25 @@ impl Group {
             Request::Collective(call, buffers) => {
                 self.call(ticket, call, buffers, deadline, effects)
             }
-            Request::Send {
-                to: peer, buffers, ..
-            }
-            | Request::Receive {
-                from: Some(peer),
-                buffers,
-                ..
-            } if peer >= size => {
+            Request::Send { to: peer, buffers, .. }
+            | Request::Receive { from: Some(peer), buffers, .. }
+                if peer >= size =>
+            {
                 let error = Error::Invalid(format!("there is no member {peer} among {size}"));
                 effects.complete(ticket, Err(error), Some(buffers));
             }
             Request::Send { to, tag, buffers } => {
                 let result = self.admit(self.next_step).map(|()| {
-                    let pen = &mut Pen {
-                        roster: &self.roster,
-                        epoch: self.epoch.number,
-                        effects,
-                    };
+                    let pen = &mut Pen { roster: &self.roster, epoch: self.epoch.number, effects };
                     let piece_bytes = self.kit.options.piece_bytes;
-                    self.inbox
-                        .send(to, tag, buffers.input(), piece_bytes, &*self.kit.heap, pen);
+                    self.inbox.send(to, tag, buffers.input(), piece_bytes, &*self.kit.heap, pen);
                     Done::Finished
                 });
                 effects.complete(ticket, result, Some(buffers));
             }
             Request::Receive { from, tag, buffers } => {
-                self.inbox.receive(
-                    Receiver {
-                        ticket,
-                        from,
-                        tag,
-                        buffers,
-                        called_at,
-                        deadline,
-                    },
-                    effects,
-                );
+                self.inbox
+                    .receive(Receiver { ticket, from, tag, buffers, called_at, deadline }, effects);
                 if let Err(error) = self.admit(self.next_step) {
                     self.inbox.fail(&error, effects);
                 }
@@ -102,36 +80,21 @@ impl Group {
         self.follow_outcome(effects);
         // A call that has committed must still end OK, and before its caller looks at the buffer.
         self.landing.work(usize::MAX, self.roster.id, effects);
-        self.answer_joiners(
-            Err(Error::Fenced {
-                step: self.next_step,
-            }),
-            effects,
-        );
+        self.answer_joiners(Err(Error::Fenced { step: self.next_step }), effects);
     }
 
     pub(super) fn finish_joining(&mut self, effects: &mut Effects) {
         self.next_step = self.epoch.first_seq;
-        let pen = &mut Pen {
-            roster: &self.roster,
-            epoch: self.epoch.number,
-            effects,
-        };
+        let pen = &mut Pen { roster: &self.roster, epoch: self.epoch.number, effects };
         self.epoch.executor.announce_reading(pen);
         self.inbox.join_epoch(self.epoch.number);
-        effects.report(Event::Joined {
-            group: self.roster.id,
-            epoch: self.epoch.number,
-        });
+        effects.report(Event::Joined { group: self.roster.id, epoch: self.epoch.number });
         self.answer_joiners(Ok(self.joined()), effects);
     }
 
     pub(super) fn expire_joiners(&mut self, effects: &mut Effects) {
         let now = effects.now;
-        for joiner in self
-            .joiners
-            .extract_if(.., |joiner| joiner.expires_at() <= now)
-        {
+        for joiner in self.joiners.extract_if(.., |joiner| joiner.expires_at() <= now) {
             effects.complete(joiner.ticket, Err(Error::TimedOut(joiner.deadline)), None);
         }
     }
@@ -140,20 +103,10 @@ impl Group {
     pub(super) fn fail_requests(&mut self, standing: Standing, effects: &mut Effects) {
         self.cause = self.epoch.settlement.blame.cause(&self.roster);
         if standing == Standing::Fenced {
-            effects.report(Event::Fenced {
-                group: self.roster.id,
-                epoch: self.epoch.number,
-            });
+            effects.report(Event::Fenced { group: self.roster.id, epoch: self.epoch.number });
         }
-        while let Some((
-            _,
-            Pending {
-                ticket,
-                step,
-                buffers,
-                ..
-            },
-        )) = self.epoch.executor.pop_below(u64::MAX)
+        while let Some((_, Pending { ticket, step, buffers, .. })) =
+            self.epoch.executor.pop_below(u64::MAX)
         {
             effects.complete(ticket, Err(self.refusal(step)), Some(buffers));
         }
@@ -178,16 +131,9 @@ impl Group {
         if let Err(error) = self.admit(step) {
             return effects.complete(ticket, Err(error), Some(buffers));
         }
-        let (seq, bytes) = (
-            self.epoch.seq(self.epoch.executor.next_number()),
-            buffers.input().len() as u64,
-        );
-        effects.report(Event::Called {
-            group: self.roster.id,
-            seq,
-            step,
-            bytes,
-        });
+        let (seq, bytes) =
+            (self.epoch.seq(self.epoch.executor.next_number()), buffers.input().len() as u64);
+        effects.report(Event::Called { group: self.roster.id, seq, step, bytes });
         let (stamp, called_at) = (call.stamp(self.roster.me, &self.kit.key), effects.now);
         self.epoch.executor.push(Pending {
             ticket,
@@ -218,20 +164,13 @@ impl Group {
             Standing::Superseded => Error::Superseded,
             Standing::Failed => {
                 let committed = self.participant.ledger().earlier_collectives();
-                Error::Failed {
-                    step,
-                    committed,
-                    cause: self.cause.clone(),
-                }
+                Error::Failed { step, committed, cause: self.cause.clone() }
             }
         }
     }
 
     fn joined(&self) -> Done {
-        Done::Joined {
-            epoch: self.epoch.number,
-            committed: self.snapshot().committed,
-        }
+        Done::Joined { epoch: self.epoch.number, committed: self.snapshot().committed }
     }
 
     fn answer_joiners(&mut self, result: Result<Done, Error>, effects: &mut Effects) {

@@ -20,11 +20,7 @@ pub(super) struct Reserve {
 
 impl Reserve {
     pub fn new(limit_bytes: usize) -> Self {
-        Self {
-            limit_bytes,
-            bytes: 0,
-            pieces: VecDeque::new(),
-        }
+        Self { limit_bytes, bytes: 0, pieces: VecDeque::new() }
     }
 
     pub fn push(&mut self, to: Member, label: Label, piece: Bytes) {

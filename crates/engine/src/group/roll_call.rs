@@ -47,13 +47,7 @@ impl RollCall {
                 question.insert(now);
                 let known = self.late.entry(neighbour).or_default();
                 *known = (number, *known == (number, true));
-                pen.say(
-                    neighbour,
-                    Note::Ask {
-                        number,
-                        signature: oldest.stamp.signature,
-                    },
-                );
+                pen.say(neighbour, Note::Ask { number, signature: oldest.stamp.signature });
             }
         }
     }
@@ -74,20 +68,13 @@ impl RollCall {
         roster: &Roster,
     ) -> Option<Complaint> {
         let is_silent = |member: &Member| {
-            self.asked
-                .get(member)
-                .is_some_and(|&at| now - at > interval(oldest) / 2)
+            self.asked.get(member).is_some_and(|&at| now - at > interval(oldest) / 2)
         };
         // When several servers fall silent at once and none answers, it is this one that is cut off.
         let remote = || self.late.keys().filter(|&&member| !roster.is_local(member));
         let is_cut_off = remote().count() > 1 && remote().all(is_silent);
-        let silent = is_cut_off
-            .then_some(roster.me)
-            .or(self.asked.keys().copied().find(is_silent));
-        let late = self
-            .late
-            .iter()
-            .find(|&(_, &answer)| answer == (number, true));
+        let silent = is_cut_off.then_some(roster.me).or(self.asked.keys().copied().find(is_silent));
+        let late = self.late.iter().find(|&(_, &answer)| answer == (number, true));
         (silent.map(|member| Complaint::Silent(roster.rank_of(member))))
             .or(late.map(|(&member, _)| Complaint::Late(roster.rank_of(member))))
     }

@@ -25,13 +25,7 @@ pub(crate) struct Roster {
 impl Roster {
     pub fn world(job: &Arc<Layout>, rank: Rank) -> Self {
         let (layout, job) = (Arc::clone(job), Arc::clone(job));
-        Self {
-            id: GroupId::WORLD,
-            me: rank,
-            layout,
-            job,
-            subset: None,
-        }
+        Self { id: GroupId::WORLD, me: rank, layout, job, subset: None }
     }
 
     pub fn subset(
@@ -49,9 +43,7 @@ impl Roster {
         }
         Ok(Self {
             id,
-            me: *members
-                .get(&rank)
-                .ok_or(format!("rank {rank} is not among the members"))?,
+            me: *members.get(&rank).ok_or(format!("rank {rank} is not among the members"))?,
             layout: Arc::new(job.subset(ranks)),
             job: Arc::clone(job),
             subset: Some((ranks.to_vec(), members)),
@@ -63,9 +55,7 @@ impl Roster {
     }
 
     pub fn rank_of(&self, member: Member) -> Rank {
-        self.subset
-            .as_ref()
-            .map_or(member, |(ranks, _)| ranks[member as usize])
+        self.subset.as_ref().map_or(member, |(ranks, _)| ranks[member as usize])
     }
 
     pub fn member_of(&self, rank: Rank) -> Option<Member> {
@@ -81,19 +71,12 @@ impl Roster {
 
     /// This communicator's number for one of the job's servers, if it has a member there.
     pub fn server_for(&self, job_server: u32) -> Option<u32> {
-        let member = self
-            .job
-            .members_of(job_server)
-            .iter()
-            .find_map(|&rank| self.member_of(rank));
+        let member = self.job.members_of(job_server).iter().find_map(|&rank| self.member_of(rank));
         member.map(|member| self.layout.server_of(member))
     }
 
     pub fn culprit(&self, rank: Rank) -> Culprit {
-        Culprit {
-            rank,
-            server: self.job.server_of(rank),
-        }
+        Culprit { rank, server: self.job.server_of(rank) }
     }
 
     pub fn letter(&self, to: Member, epoch: u32, note: Note, body: Bytes) -> Letter {
@@ -121,8 +104,6 @@ impl Pen<'_> {
     }
 
     pub fn send(&mut self, to: Member, note: Note, body: Bytes) {
-        self.effects
-            .letters
-            .push_back(self.roster.letter(to, self.epoch, note, body));
+        self.effects.letters.push_back(self.roster.letter(to, self.epoch, note, body));
     }
 }

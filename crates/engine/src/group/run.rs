@@ -24,11 +24,7 @@ pub(super) struct Piece {
 
 impl Piece {
     fn operand(&self) -> Operand<'_> {
-        if self.partial {
-            Operand::Partial(&self.bytes)
-        } else {
-            Operand::Raw(&self.bytes)
-        }
+        if self.partial { Operand::Partial(&self.bytes) } else { Operand::Raw(&self.bytes) }
     }
 }
 
@@ -115,10 +111,8 @@ impl Run {
         lease: Lease,
         readers: &BTreeSet<Member>,
     ) -> BTreeMap<Member, Offer> {
-        let (guard, element_bytes) = (
-            self.lease.insert(lease).guard(),
-            self.reduction.dtype.bytes(),
-        );
+        let (guard, element_bytes) =
+            (self.lease.insert(lease).guard(), self.reduction.dtype.bytes());
         let mut offers = BTreeMap::new();
         self.queues[Pace::Stage as usize].retain(|&index| {
             let task = &self.tasks[index];
@@ -130,10 +124,7 @@ impl Run {
                 return true;
             }
             let address = input[first * element_bytes..][..bytes].as_ptr() as u64;
-            let offer = offers.entry(*peer).or_insert(Offer {
-                guard,
-                slices: Vec::new(),
-            });
+            let offer = offers.entry(*peer).or_insert(Offer { guard, slices: Vec::new() });
             offer.slices.push((task.tag, address, bytes));
             self.unfinished -= 1;
             false
@@ -151,16 +142,7 @@ impl Run {
             return Arrival::Foreign;
         };
         let arrivals = slices.into_iter().map(|(tag, address, bytes)| {
-            self.fill(
-                from,
-                tag,
-                Some(bytes),
-                Slot::Offered(Offered {
-                    owner,
-                    address,
-                    guard,
-                }),
-            )
+            self.fill(from, tag, Some(bytes), Slot::Offered(Offered { owner, address, guard }))
         });
         arrivals.max().unwrap_or(Arrival::Foreign)
     }
@@ -214,29 +196,23 @@ impl Run {
         let element_bytes = self.reduction.dtype.bytes();
         let bytes = task.elements * element_bytes;
         scratch.resize(scratch.len().max(task.inputs.len() * bytes), 0);
-        let operands = task
-            .inputs
-            .iter()
-            .zip(scratch.chunks_mut(bytes))
-            .map(|(source, room)| {
-                let (from, tag) = match *source {
-                    Input::Own(first) => {
-                        let own = input
-                            .get(first * element_bytes..)
-                            .and_then(|rest| rest.get(..bytes));
-                        return own.map(Operand::Raw).ok_or(Halt::Malformed);
-                    }
-                    Input::Piece { from, tag } => (from, tag),
-                };
-                match self.slots.get(&(from, tag)) {
-                    Some((_, Slot::Filled(piece))) => Ok(piece.operand()),
-                    Some((_, Slot::Offered(slice))) => slice
-                        .fetch(&*kit.neighbours, room)
-                        .then_some(Operand::Raw(room))
-                        .ok_or(Halt::Withdrawn),
-                    _ => Err(Halt::Malformed),
+        let operands = task.inputs.iter().zip(scratch.chunks_mut(bytes)).map(|(source, room)| {
+            let (from, tag) = match *source {
+                Input::Own(first) => {
+                    let own = input.get(first * element_bytes..).and_then(|rest| rest.get(..bytes));
+                    return own.map(Operand::Raw).ok_or(Halt::Malformed);
                 }
-            });
+                Input::Piece { from, tag } => (from, tag),
+            };
+            match self.slots.get(&(from, tag)) {
+                Some((_, Slot::Filled(piece))) => Ok(piece.operand()),
+                Some((_, Slot::Offered(slice))) => slice
+                    .fetch(&*kit.neighbours, room)
+                    .then_some(Operand::Raw(room))
+                    .ok_or(Halt::Withdrawn),
+                _ => Err(Halt::Malformed),
+            }
+        });
         let operands: SmallVec<[_; 16]> = operands.collect::<Result<_, _>>()?;
         let is_passed_on = |source: &Input| match *source {
             Input::Piece { from, tag } => {
@@ -260,19 +236,9 @@ impl Run {
             }
         }
         let (bytes, partial) = product.ok_or(Malformed)?;
-        self.kept.extend(
-            task.keep
-                .map(|first| (first * element_bytes, bytes.clone())),
-        );
+        self.kept.extend(task.keep.map(|first| (first * element_bytes, bytes.clone())));
         self.unfinished -= 1;
-        Ok((
-            task,
-            Piece {
-                bytes,
-                partial,
-                staged_by: None,
-            },
-        ))
+        Ok((task, Piece { bytes, partial, staged_by: None }))
     }
 }
 

@@ -47,11 +47,7 @@ impl Settlement {
         calls: &Executor,
         roster: &Roster,
     ) -> Time {
-        let Agenda {
-            freeze,
-            close,
-            fence,
-        } = self.agenda(now, participant, calls, roster);
+        let Agenda { freeze, close, fence } = self.agenda(now, participant, calls, roster);
         let oldest = calls.pending().next();
         let ask = oldest.map_or(Time::NEVER, |(_, oldest)| self.roll_call.next_wake(oldest));
         freeze.min(close).min(fence).min(ask)
@@ -63,10 +59,7 @@ impl Settlement {
         if agenda.freeze.min(agenda.fence) <= now {
             freeze(participant, self.accusation(now, calls, pen.roster), pen);
         }
-        if let Some(pending) = self
-            .blame
-            .summons(pen.roster)
-            .and_then(|number| calls.get(number))
+        if let Some(pending) = self.blame.summons(pen.roster).and_then(|number| calls.get(number))
             && !std::mem::replace(&mut self.testified, true)
         {
             let (signature, call) = (pending.stamp.signature, pending.call.describe());
@@ -98,10 +91,8 @@ impl Settlement {
         calls: &Executor,
         roster: &Roster,
     ) -> Agenda {
-        let pressing = calls
-            .pending()
-            .map(|(_, call)| call)
-            .min_by_key(|call| call.called_at + call.deadline);
+        let pressing =
+            calls.pending().map(|(_, call)| call).min_by_key(|call| call.called_at + call.deadline);
         let alarm = pressing.map_or(Time::NEVER, Pending::alarm_at);
         let slots = Slots::new(pressing.map(|call| call.deadline), roster.size());
         let stagger = slots.stagger(roster.me);
@@ -128,24 +119,16 @@ impl Settlement {
                 let grace = slots.grace(roster.size(), false);
                 let end = match is_certain {
                     true if participant.ledger().is_decided() => at,
-                    false if self.blame.is_disputed() => (at + slots.grace(roster.size(), true))
-                        .min(alarm)
-                        .max(at + grace),
+                    false if self.blame.is_disputed() => {
+                        (at + slots.grace(roster.size(), true)).min(alarm).max(at + grace)
+                    }
                     _ => at + grace,
                 };
-                if participant.is_frozen() {
-                    end
-                } else {
-                    end + stagger
-                }
+                if participant.is_frozen() { end } else { end + stagger }
             }
             _ => Time::NEVER,
         };
-        Agenda {
-            freeze,
-            close,
-            fence: pressing.map_or(Time::NEVER, Pending::fence_at),
-        }
+        Agenda { freeze, close, fence: pressing.map_or(Time::NEVER, Pending::fence_at) }
     }
 }
 
@@ -162,10 +145,5 @@ pub(super) fn freeze(
 
 fn append(motion: Motion, pen: &mut Pen<'_>) {
     let (group, by) = (pen.roster.id, pen.roster.rank_of(pen.roster.me));
-    pen.effects.entries.push_back(Entry::Motion {
-        group,
-        epoch: pen.epoch,
-        by,
-        motion,
-    });
+    pen.effects.entries.push_back(Entry::Motion { group, epoch: pen.epoch, by, motion });
 }

@@ -16,10 +16,8 @@ impl Call {
             return Err(format!("{:?} is not defined for {:?}", self.op, self.dtype));
         }
         let (input, output) = self.elements_at(roster)?;
-        let sides = [
-            ("input", input, buffers.input().len()),
-            ("output", output, buffers.output().len()),
-        ];
+        let sides =
+            [("input", input, buffers.input().len()), ("output", output, buffers.output().len())];
         for (side, elements, bytes) in sides {
             let needed = elements.saturating_mul(self.dtype.bytes());
             if needed != 0 && needed != bytes {
@@ -52,12 +50,7 @@ impl Call {
     };
 
     pub(super) fn reduction(&self, roster: &Roster) -> Reduction {
-        Reduction {
-            dtype: self.dtype,
-            op: self.op,
-            mode: self.sum,
-            ranks: roster.size(),
-        }
+        Reduction { dtype: self.dtype, op: self.op, mode: self.sum, ranks: roster.size() }
     }
 
     pub(super) fn shape(&self, roster: &Roster, turn: u64) -> Shape {
@@ -93,10 +86,8 @@ impl Call {
             }
             other => (Some((other, self.elements)), 0),
         };
-        let signature = key.tag(
-            "call",
-            &[&encode(&(collective, self.dtype, arithmetic, self.step))],
-        );
+        let signature =
+            key.tag("call", &[&encode(&(collective, self.dtype, arithmetic, self.step))]);
         Stamp { signature, balance }
     }
 
@@ -140,9 +131,7 @@ impl Call {
             _ => Err(format!("the root is {root}, but there are {size} members")),
         };
         let total = |counts: &[usize]| {
-            counts
-                .iter()
-                .fold(0, |sum: usize, &count| sum.saturating_add(count))
+            counts.iter().fold(0, |sum: usize, &count| sum.saturating_add(count))
         };
         match &self.collective {
             Collective::Barrier => Ok((0, 0)),

@@ -49,9 +49,7 @@ pub(super) struct Slots(Duration);
 impl Slots {
     pub fn new(deadline: Option<Duration>, size: u32) -> Self {
         let wanted = SLOT * size.div_ceil(CROWD);
-        Self(deadline.map_or(wanted, |deadline| {
-            wanted.min(settling_margin(deadline) / 50)
-        }))
+        Self(deadline.map_or(wanted, |deadline| wanted.min(settling_margin(deadline) / 50)))
     }
 
     /// How long `member` lets others go first. The root waits for nobody.

@@ -88,11 +88,7 @@ pub(crate) enum Errand {
     /// Read this letter, or pass it to the rank of this server that it is for.
     Deliver(Letter),
     /// Send this letter out through your NIC, to the NIC `via`.
-    Carry {
-        letter: Letter,
-        via: Rank,
-        token: u64,
-    },
+    Carry { letter: Letter, via: Rank, token: u64 },
     /// The letter that you gave me to carry has arrived.
     Carried(u64),
     /// Stop trying to send that letter.
@@ -139,17 +135,9 @@ impl Note {
             Self::Replan(Round::Hold { version }) => (5, version, 0, 0),
             Self::Replan(Round::Holding { version, next }) => (6, version, next, 0),
             Self::Replan(Round::Adopt { version, first }) => (7, version, first, 0),
-            Self::Fragment(Fragment {
-                message,
-                index,
-                tag,
-                total_bytes,
-            }) => (
-                8,
-                tag,
-                u64::from(message) << 32 | u64::from(index),
-                total_bytes,
-            ),
+            Self::Fragment(Fragment { message, index, tag, total_bytes }) => {
+                (8, tag, u64::from(message) << 32 | u64::from(index), total_bytes)
+            }
             Self::Verdicts => (9, 0, 0, 0),
             Self::Reader => (13, 0, 0, 0),
             Self::Offer { number, signature } => (14, 0, number, signature),
@@ -163,28 +151,13 @@ impl Note {
     fn unpack(code: u8, small: u32, first: u64, second: u64) -> Option<Self> {
         Some(match code {
             0 => Self::Credit(first),
-            1 => Self::Ballot(Ballot::Vote(
-                first,
-                Stamp {
-                    signature: second,
-                    balance: small,
-                },
-            )),
+            1 => Self::Ballot(Ballot::Vote(first, Stamp { signature: second, balance: small })),
             2 => Self::Ballot(Ballot::Commit(first)),
-            3 => Self::Ask {
-                number: first,
-                signature: second,
-            },
+            3 => Self::Ask { number: first, signature: second },
             4 => Self::Answer(first),
             5 => Self::Replan(Round::Hold { version: small }),
-            6 => Self::Replan(Round::Holding {
-                version: small,
-                next: first,
-            }),
-            7 => Self::Replan(Round::Adopt {
-                version: small,
-                first,
-            }),
+            6 => Self::Replan(Round::Holding { version: small, next: first }),
+            7 => Self::Replan(Round::Adopt { version: small, first }),
             8 => Self::Fragment(Fragment {
                 message: (first >> 32) as u32,
                 index: first as u32,
@@ -193,10 +166,7 @@ impl Note {
             }),
             9 => Self::Verdicts,
             13 => Self::Reader,
-            14 => Self::Offer {
-                number: first,
-                signature: second,
-            },
+            14 => Self::Offer { number: first, signature: second },
             _ if code & !(PARTIAL | STAGED) == PIECE => Self::Piece(Label {
                 number: first,
                 signature: second,
@@ -222,12 +192,8 @@ impl From<Errand> for Message {
                 (4, None, 0, 0)
             }
         };
-        let mut head = Head {
-            errand,
-            via: U16::new(via as u16),
-            token: token.into(),
-            ..Head::new_zeroed()
-        };
+        let mut head =
+            Head { errand, via: U16::new(via as u16), token: token.into(), ..Head::new_zeroed() };
         if let Some(letter) = letter {
             let (note, small, first, second) = letter.note.pack();
             head = Head {
@@ -259,21 +225,12 @@ impl Errand {
             to: rank(head.to)?,
             group: GroupId(head.group.get()),
             epoch: head.epoch.get(),
-            note: Note::unpack(
-                head.note,
-                head.small.get(),
-                head.first.get(),
-                head.second.get(),
-            )?,
+            note: Note::unpack(head.note, head.small.get(), head.first.get(), head.second.get())?,
             body: message.body,
         };
         match head.errand {
             0 => Some(Self::Deliver(letter)),
-            1 => Some(Self::Carry {
-                letter,
-                via: rank(head.via)?,
-                token,
-            }),
+            1 => Some(Self::Carry { letter, via: rank(head.via)?, token }),
             2 => Some(Self::Carried(token)),
             3 => Some(Self::Recall(token)),
             4 => Some(Self::Hail(letter.body[..].try_into().ok()?)),

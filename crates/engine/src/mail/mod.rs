@@ -81,9 +81,7 @@ impl Mail {
         }
         let urgent = letter.note.is_urgent();
         let backlog_bytes = (!urgent).then(|| nic.backlog_bytes());
-        let path = self
-            .router
-            .choose(now, letter.to, letter.body.len(), backlog_bytes, health);
+        let path = self.router.choose(now, letter.to, letter.body.len(), backlog_bytes, health);
         let token = self.take_token();
         for courier in path.couriers(&letter) {
             self.watchdog.entrust(now, courier);
@@ -91,22 +89,9 @@ impl Mail {
         *self.unacknowledged_bytes.entry(letter.group).or_default() += letter.body.len();
         self.unacknowledged.insert(token, (letter.clone(), path));
         if path.out == self.rank {
-            nic.send(
-                now,
-                path.into,
-                token,
-                Errand::Deliver(letter).into(),
-                urgent,
-            );
+            nic.send(now, path.into, token, Errand::Deliver(letter).into(), urgent);
         } else {
-            self.ask(
-                path.out,
-                Errand::Carry {
-                    letter,
-                    via: path.into,
-                    token,
-                },
-            );
+            self.ask(path.out, Errand::Carry { letter, via: path.into, token });
         }
     }
 
@@ -127,14 +112,10 @@ impl Mail {
 
     /// Deals with a process that has ended, and with it all that it carried or was sent.
     pub fn forget(&mut self, now: Time, rank: Rank, nic: &mut Endpoint, health: &Health) {
-        self.recalled.extend(
-            self.carrying
-                .values()
-                .filter(|&&(author, _)| author == rank),
-        );
-        for letter in self.recall(nic, |letter, path| {
-            [letter.to, path.out, path.into].contains(&rank)
-        }) {
+        self.recalled.extend(self.carrying.values().filter(|&&(author, _)| author == rank));
+        for letter in
+            self.recall(nic, |letter, path| [letter.to, path.out, path.into].contains(&rank))
+        {
             if letter.to != rank {
                 self.send(now, letter, nic, health);
             }
@@ -176,8 +157,7 @@ impl Mail {
             }
         }
         if !self.recalled.is_empty() {
-            self.carrying
-                .retain(|_, errand| !self.recalled.contains(errand));
+            self.carrying.retain(|_, errand| !self.recalled.contains(errand));
             self.recalled.clear();
             self.withdraw_orphans(nic);
         }
@@ -212,19 +192,14 @@ impl Mail {
 
     /// Whether more than `bytes` of any communicator's letters are unacknowledged.
     pub fn exceeds(&self, bytes: usize) -> bool {
-        self.unacknowledged_bytes
-            .values()
-            .any(|&waiting| waiting > bytes)
+        self.unacknowledged_bytes.values().any(|&waiting| waiting > bytes)
     }
 
     /// Whether nothing that a communicator needs depends on this process any more.
     pub fn is_drained(&self) -> bool {
         self.local.is_empty()
             && self.carrying.is_empty()
-            && self
-                .unacknowledged
-                .values()
-                .all(|(letter, _)| letter.note == Note::Verdicts)
+            && self.unacknowledged.values().all(|(letter, _)| letter.note == Note::Verdicts)
     }
 
     fn is_local(&self, rank: Rank) -> bool {
@@ -233,11 +208,7 @@ impl Mail {
 
     fn deliver(&mut self, letter: Letter) {
         if letter.to == self.rank {
-            let source = if self.is_local(letter.from) {
-                Source::Local
-            } else {
-                Source::Remote
-            };
+            let source = if self.is_local(letter.from) { Source::Local } else { Source::Remote };
             self.received.push_back((letter, source));
         } else {
             self.ask(letter.to, Errand::Deliver(letter));
@@ -264,10 +235,7 @@ impl Mail {
 
     /// Takes back the letters that `pick` selects, in the order in which they were sent.
     fn recall(&mut self, nic: &mut Endpoint, pick: impl Fn(&Letter, Path) -> bool) -> Vec<Letter> {
-        let picked = self
-            .unacknowledged
-            .iter()
-            .filter(|(_, (letter, path))| pick(letter, *path));
+        let picked = self.unacknowledged.iter().filter(|(_, (letter, path))| pick(letter, *path));
         let mut tokens: Vec<u64> = picked.map(|(&token, _)| token).collect();
         tokens.sort_unstable();
         let mut letters = Vec::with_capacity(tokens.len());

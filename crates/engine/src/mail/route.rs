@@ -29,9 +29,7 @@ impl Path {
     /// The ranks on the way that neither wrote `letter` nor will read it.
     pub fn couriers(self, letter: &Letter) -> impl Iterator<Item = Rank> + use<> {
         let ends = [letter.from, letter.to];
-        [self.out, self.into]
-            .into_iter()
-            .filter(move |nic| !ends.contains(nic))
+        [self.out, self.into].into_iter().filter(move |nic| !ends.contains(nic))
     }
 }
 
@@ -94,18 +92,8 @@ impl Router {
         let place = self.layout.place_of(self.rank);
         let ours = self.layout.members_of(self.layout.server_of(self.rank));
         let theirs = self.layout.members_of(self.layout.server_of(to));
-        let rail = |n: usize| Path {
-            out: ours[n % ours.len()],
-            into: theirs[n % theirs.len()],
-        };
-        let home = if self.cross_rail {
-            Path {
-                out: self.rank,
-                into: to,
-            }
-        } else {
-            rail(place)
-        };
+        let rail = |n: usize| Path { out: ours[n % ours.len()], into: theirs[n % theirs.len()] };
+        let home = if self.cross_rail { Path { out: self.rank, into: to } } else { rail(place) };
         // Each list begins after this rank's place, so that ties do not all fall on one NIC.
         let turns = || place + 1..=place + ours.len().max(theirs.len());
         let rails = || turns().map(rail);
@@ -121,10 +109,7 @@ impl Router {
             let is_ahead = |out| out != self.rank && self.neighbours.backlog_of(out) < backlog / 4;
             let path = self.pick(rails().filter(|path| is_ahead(path.out)), health);
             self.behind_since = path.map(|_| self.behind_since.unwrap_or(now));
-            path.filter(|_| {
-                self.behind_since
-                    .is_some_and(|since| now - since >= SHED_AFTER)
-            })
+            path.filter(|_| self.behind_since.is_some_and(|since| now - since >= SHED_AFTER))
         } else {
             // A whole rail is the shortest way round, and its flows are already up to speed.
             let any_pair = rails().flat_map(|a| rails().map(move |b| Path { into: b.into, ..a }));

@@ -23,13 +23,8 @@ pub(crate) struct Watchdog {
 impl Watchdog {
     pub fn new(network: &Network) -> Self {
         let bytes = PATIENCE_WINDOWS * network.window_bytes();
-        let queueing = network
-            .rate
-            .map_or(Duration::ZERO, |rate| rate.time_for(bytes));
-        Self {
-            patience: LEAST_PATIENCE + queueing,
-            couriers: BTreeMap::new(),
-        }
+        let queueing = network.rate.map_or(Duration::ZERO, |rate| rate.time_for(bytes));
+        Self { patience: LEAST_PATIENCE + queueing, couriers: BTreeMap::new() }
     }
 
     pub fn entrust(&mut self, now: Time, courier: Rank) {
@@ -44,10 +39,8 @@ impl Watchdog {
 
     /// The couriers that have got nothing through for too long. Each is given as long again.
     pub fn take_overdue(&mut self, now: Time) -> Vec<Rank> {
-        let overdue = self
-            .couriers
-            .iter_mut()
-            .filter(|(_, (_, since))| *since + self.patience <= now);
+        let overdue =
+            self.couriers.iter_mut().filter(|(_, (_, since))| *since + self.patience <= now);
         let renew = |(&courier, (_, since)): (&Rank, &mut (usize, Time))| {
             *since = now;
             courier

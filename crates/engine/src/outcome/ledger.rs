@@ -125,10 +125,7 @@ impl Ledger {
     }
 
     fn end(&mut self, committed: u64) -> Record {
-        let record = Record {
-            epoch: self.epoch,
-            committed,
-        };
+        let record = Record { epoch: self.epoch, committed };
         *self = Self {
             epoch: self.epoch + 1,
             earlier_collectives: self.earlier_collectives + committed.saturating_sub(1),

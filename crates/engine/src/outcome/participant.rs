@@ -99,9 +99,7 @@ impl Participant {
 
     /// Whether closing the epoch now would be impossible, or would fence this member.
     pub fn is_behind(&self) -> bool {
-        self.ledger
-            .lowest_vote()
-            .is_none_or(|lowest| self.voter.held < lowest)
+        self.ledger.lowest_vote().is_none_or(|lowest| self.voter.held < lowest)
     }
 
     /// Votes to join this epoch and, if that ends first, each later one.
@@ -135,10 +133,7 @@ impl Participant {
 
     /// Takes the log's next fact.
     pub fn handle_fact(&mut self, fact: Fact) {
-        if let Fact::Replaced {
-            member,
-            incarnation,
-        } = fact
+        if let Fact::Replaced { member, incarnation } = fact
             && member == self.member
         {
             self.announced |= incarnation == self.incarnation;
@@ -162,13 +157,8 @@ impl Participant {
     /// Stops voting, and returns the vote that must now go in the log, unless that was done already.
     pub fn freeze(&mut self) -> Option<LastVote> {
         let first = self.is_seated() && !std::mem::replace(&mut self.voter.frozen, true);
-        let Voter {
-            voted, committed, ..
-        } = self.voter;
-        first.then_some(LastVote {
-            count: voted,
-            committed: voted == committed,
-        })
+        let Voter { voted, committed, .. } = self.voter;
+        first.then_some(LastVote { count: voted, committed: voted == committed })
     }
 
     /// Gives up on every call that is not OK yet. The vote must have been frozen.
@@ -187,18 +177,14 @@ impl Participant {
 
     fn vote(&mut self) {
         loop {
-            match self
-                .voter
-                .tally(self.tree.children.len(), self.tree.parent.is_none())
-            {
+            match self.voter.tally(self.tree.children.len(), self.tree.parent.is_none()) {
                 Tally::Waiting => break,
                 Tally::Disagrees(number, with) => {
                     self.outputs.push_back(Output::Disagrees(number, with));
                 }
                 Tally::Cast(number, stamp) => {
                     let (epoch, ballot) = (self.ledger.epoch(), Ballot::Vote(number, stamp));
-                    self.outputs
-                        .extend(self.tree.parent.map(|to| Output::Send(to, epoch, ballot)));
+                    self.outputs.extend(self.tree.parent.map(|to| Output::Send(to, epoch, ballot)));
                 }
             }
         }
@@ -213,12 +199,7 @@ impl Participant {
         }
         let is_join = std::mem::replace(&mut self.voter.committed, count) == 0;
         let (epoch, ballot) = (self.ledger.epoch(), Ballot::Commit(count));
-        self.outputs.extend(
-            self.tree
-                .children
-                .iter()
-                .map(|&to| Output::Send(to, epoch, ballot)),
-        );
+        self.outputs.extend(self.tree.children.iter().map(|&to| Output::Send(to, epoch, ballot)));
         if is_join && std::mem::take(&mut self.joining) {
             self.standing = Standing::Joined;
             self.outputs.push_back(Output::Joined);
@@ -230,8 +211,7 @@ impl Participant {
 
     fn obey(&mut self, record: Record) {
         if self.standing == Standing::Joined {
-            self.outputs
-                .push_back(Output::Committed(record.committed.min(self.voter.held)));
+            self.outputs.push_back(Output::Committed(record.committed.min(self.voter.held)));
         }
         // Missing a join loses nothing, since a join has no result.
         if record.committed > self.voter.held.max(1) {

@@ -19,20 +19,13 @@ impl Tree {
         let speaker = |server: u32| layout.members_of(server)[0];
         let server = layout.server_of(member);
         if member != speaker(server) {
-            return Self {
-                parent: Some(speaker(server)),
-                children: Vec::new(),
-            };
+            return Self { parent: Some(speaker(server)), children: Vec::new() };
         }
         let first_child = server * FAN_OUT + 1;
         let remote = (first_child..layout.servers().min(first_child + FAN_OUT)).map(speaker);
         Self {
-            parent: server
-                .checked_sub(1)
-                .map(|before| speaker(before / FAN_OUT)),
-            children: remote
-                .chain(layout.members_of(server)[1..].iter().copied())
-                .collect(),
+            parent: server.checked_sub(1).map(|before| speaker(before / FAN_OUT)),
+            children: remote.chain(layout.members_of(server)[1..].iter().copied()).collect(),
         }
     }
 

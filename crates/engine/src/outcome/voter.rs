@@ -53,10 +53,7 @@ impl Voter {
 
     pub fn handle_vote(&mut self, child: Member, number: u64, stamp: Stamp) {
         if number >= self.voted {
-            self.children
-                .entry(number)
-                .or_default()
-                .insert(child, stamp);
+            self.children.entry(number).or_default().insert(child, stamp);
         }
     }
 

@@ -8,17 +8,13 @@ use crate::harness::{Job, buffers, call};
 const N: usize = 70_001;
 
 fn input(member: usize, elements: usize) -> Vec<i32> {
-    (0..elements)
-        .map(|at| (member * 1_000_003 + at) as i32)
-        .collect()
+    (0..elements).map(|at| (member * 1_000_003 + at) as i32).collect()
 }
 
 fn sum(size: usize, elements: usize) -> Vec<i32> {
     (0..size)
         .map(|member| input(member, elements))
-        .fold(vec![0; elements], |sum, next| {
-            sum.iter().zip(next).map(|(a, b)| a + b).collect()
-        })
+        .fold(vec![0; elements], |sum, next| sum.iter().zip(next).map(|(a, b)| a + b).collect())
 }
 
 /// How many elements `member` gives, and what it must get.
@@ -36,12 +32,9 @@ fn expectation(collective: &Collective, member: usize, size: usize) -> (usize, V
         Collective::ReduceScatter => (size * N, share(sum(size, size * N))),
         Collective::Gather(root) => (N, if is(root) { everyone() } else { vec![] }),
         Collective::Scatter(root) => (size * N, share(input(*root as usize, size * N))),
-        Collective::AllToAll { .. } => (
-            size * N,
-            (0..size)
-                .flat_map(|each| share(input(each, size * N)))
-                .collect(),
-        ),
+        Collective::AllToAll { .. } => {
+            (size * N, (0..size).flat_map(|each| share(input(each, size * N))).collect())
+        }
     }
 }
 
@@ -49,10 +42,7 @@ fn expectation(collective: &Collective, member: usize, size: usize) -> (usize, V
 fn run_all_collectives(job: &mut Job, group: GroupId, ranks: &[u32]) {
     use Collective::*;
     let (size, root) = (ranks.len(), ranks.len() as u32 - 1);
-    let all_to_all = AllToAll {
-        send: vec![N; size],
-        receive: vec![N; size],
-    };
+    let all_to_all = AllToAll { send: vec![N; size], receive: vec![N; size] };
     let kinds = [
         AllReduce,
         Barrier,
@@ -78,11 +68,7 @@ fn run_all_collectives(job: &mut Job, group: GroupId, ranks: &[u32]) {
     for (ticket, kind, wanted) in expected {
         let ended = job.wait(ticket);
         assert_eq!(ended.result, Ok(Done::Finished), "{kind:?}");
-        assert!(
-            ended.output == wanted,
-            "{kind:?} is wrong at rank {}",
-            ticket.0
-        );
+        assert!(ended.output == wanted, "{kind:?} is wrong at rank {}", ticket.0);
     }
 }
 
@@ -127,27 +113,18 @@ fn a_subgroup_outlasts_the_pause_of_a_rank_that_only_relays_for_it() {
 fn a_link_that_dies_mid_step_is_left_and_all_ranks_change_plan_together() {
     let mut job = Job::new(3, 3);
     job.dead_links.insert(4);
-    let tickets: Vec<_> = job
-        .ranks()
-        .into_iter()
-        .map(|rank| job.all_reduce(rank, 20 * N))
-        .collect();
+    let tickets: Vec<_> =
+        job.ranks().into_iter().map(|rank| job.all_reduce(rank, 20 * N)).collect();
     job.run_for(Duration::from_millis(5));
     let now = job.now;
     job.engine(8).drain(now, 4, true, 1);
     job.run_for(Duration::from_millis(5));
-    let later: Vec<_> = job
-        .ranks()
-        .into_iter()
-        .map(|rank| job.all_reduce(rank, 20 * N))
-        .collect();
+    let later: Vec<_> = job.ranks().into_iter().map(|rank| job.all_reduce(rank, 20 * N)).collect();
     for ticket in tickets.into_iter().chain(later) {
         assert!(job.wait(ticket).output == vec![36; 20 * N]);
     }
-    let replans = job
-        .events
-        .iter()
-        .filter(|(_, event)| matches!(event, Event::Replanned { seq: 1, .. }));
+    let replans =
+        job.events.iter().filter(|(_, event)| matches!(event, Event::Replanned { seq: 1, .. }));
     assert_eq!(replans.count(), 9);
 }
 
@@ -155,29 +132,14 @@ fn a_link_that_dies_mid_step_is_left_and_all_ranks_change_plan_together() {
 fn messages_match_by_tag_and_keep_their_order() {
     let mut job = Job::new(2, 2);
     for (tag, data) in [(1, input(0, 3 * N)), (2, vec![]), (1, vec![5])] {
-        job.submit(
-            0,
-            GroupId::WORLD,
-            Request::Send {
-                to: 3,
-                tag,
-                buffers: buffers(&data, 0),
-            },
-        );
+        job.submit(0, GroupId::WORLD, Request::Send { to: 3, tag, buffers: buffers(&data, 0) });
     }
-    for (from, tag, data) in [
-        (Some(0), 2, vec![]),
-        (None, 1, input(0, 3 * N)),
-        (None, 1, vec![5]),
-    ] {
+    for (from, tag, data) in [(Some(0), 2, vec![]), (None, 1, input(0, 3 * N)), (None, 1, vec![5])]
+    {
         let ticket = job.submit(
             3,
             GroupId::WORLD,
-            Request::Receive {
-                from,
-                tag,
-                buffers: buffers(&[], data.len()),
-            },
+            Request::Receive { from, tag, buffers: buffers(&[], data.len()) },
         );
         let ended = job.wait(ticket);
         assert_eq!(ended.result, Ok(Done::Received(0)));
@@ -186,11 +148,7 @@ fn messages_match_by_tag_and_keep_their_order() {
     let ticket = job.submit(
         3,
         GroupId::WORLD,
-        Request::Receive {
-            from: None,
-            tag: 1,
-            buffers: buffers(&[], 1),
-        },
+        Request::Receive { from: None, tag: 1, buffers: buffers(&[], 1) },
     );
     assert!(matches!(job.wait(ticket).result, Err(Error::TimedOut(_))));
 }

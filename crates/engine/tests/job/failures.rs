@@ -9,10 +9,7 @@ use crate::harness::{DEADLINE, Job, buffers, call};
 const N: usize = 1000;
 
 fn start_all_but(job: &mut Job, absent: &[Rank]) -> Vec<(Rank, Ticket)> {
-    let ranks = job
-        .ranks()
-        .into_iter()
-        .filter(|rank| !absent.contains(rank));
+    let ranks = job.ranks().into_iter().filter(|rank| !absent.contains(rank));
     ranks.map(|rank| job.all_reduce(rank, N)).collect()
 }
 
@@ -20,16 +17,8 @@ fn start_all_but(job: &mut Job, absent: &[Rank]) -> Vec<(Rank, Ticket)> {
 fn assert_all_fail(job: &mut Job, tickets: Vec<(Rank, Ticket)>, message: &str) {
     for ticket in tickets {
         let ended = job.wait(ticket);
-        assert_eq!(
-            ended.result.unwrap_err().to_string(),
-            message,
-            "at rank {}",
-            ticket.0
-        );
-        assert!(
-            ended.output.iter().all(|&element| element == 0),
-            "a failed call wrote its output"
-        );
+        assert_eq!(ended.result.unwrap_err().to_string(), message, "at rank {}", ticket.0);
+        assert!(ended.output.iter().all(|&element| element == 0), "a failed call wrote its output");
     }
 }
 
@@ -48,10 +37,7 @@ fn an_exit_fails_the_step_at_once_and_a_replacement_resumes_it() {
         let mut job = Job::new(3, 3);
         let (tickets, killed_at) = (start_all_but(&mut job, &[victim]), job.now);
         job.kill(victim);
-        let message = format!(
-            "step 0 failed: rank {victim} (server {}) exited",
-            victim / 3
-        );
+        let message = format!("step 0 failed: rank {victim} (server {}) exited", victim / 3);
         assert_all_fail(&mut job, tickets, &message);
         assert!(job.now - killed_at < Duration::from_millis(50));
         job.start(victim);
@@ -65,9 +51,7 @@ fn a_root_that_dies_having_told_only_some_leaves_the_step_ok_everywhere() {
     job.muted.insert((0, 1));
     // It moves no piece, so the commit is all that rank 1 misses.
     let empty = || Request::Collective(call(Collective::Broadcast(0), 0), buffers(&[], 0));
-    let tickets: Vec<_> = (0..6)
-        .map(|rank| job.submit(rank, GroupId::WORLD, empty()))
-        .collect();
+    let tickets: Vec<_> = (0..6).map(|rank| job.submit(rank, GroupId::WORLD, empty())).collect();
     assert_eq!(job.wait(tickets[5]).result, Ok(Done::Finished));
     job.kill(0);
     assert_eq!(job.wait(tickets[1]).result, Ok(Done::Finished));
@@ -79,9 +63,7 @@ fn a_straggler_fails_nothing_inside_the_deadline_and_is_named_beyond_it() {
     let mut tickets = start_all_but(&mut job, &[5]);
     job.run_for(DEADLINE - settling_margin(DEADLINE) - Duration::from_millis(10));
     tickets.push(job.all_reduce(5, N));
-    tickets
-        .into_iter()
-        .for_each(|ticket| assert_eq!(job.wait(ticket).result, Ok(Done::Finished)));
+    tickets.into_iter().for_each(|ticket| assert_eq!(job.wait(ticket).result, Ok(Done::Finished)));
 
     let mut tickets = start_all_but(&mut job, &[5]);
     job.run_for(DEADLINE);
@@ -101,10 +83,8 @@ fn a_rank_paused_past_the_deadline_is_named() {
         let mut tickets = start_all_but(&mut job, &[]);
         let own = tickets.remove(victim as usize);
         job.set_paused(victim, true);
-        let message = format!(
-            "step 0 failed: rank {victim} (server {}) stopped answering",
-            victim / 3
-        );
+        let message =
+            format!("step 0 failed: rank {victim} (server {}) stopped answering", victim / 3);
         assert_all_fail(&mut job, tickets, &message);
         job.set_paused(victim, false);
         assert_all_fail(&mut job, vec![own], &message);
@@ -119,11 +99,7 @@ fn a_root_that_hears_no_other_server_names_itself() {
     let mut tickets = vec![job.all_reduce(0, N)];
     job.run_for(DEADLINE);
     tickets.extend(start_all_but(&mut job, &[0]));
-    assert_all_fail(
-        &mut job,
-        tickets,
-        "step 0 failed: rank 0 (server 0) stopped answering",
-    );
+    assert_all_fail(&mut job, tickets, "step 0 failed: rank 0 (server 0) stopped answering");
 }
 
 #[test]
@@ -149,17 +125,12 @@ fn splits_that_do_not_fit_never_commit() {
     let mut job = Job::new(2, 1);
     let splits = [(vec![0, 0], vec![0, 0]), (vec![1, 0], vec![0, 0])];
     let tickets = (0..).zip(splits).map(|(rank, (send, receive))| {
-        let request = Request::Collective(
-            call(Collective::AllToAll { send, receive }, 0),
-            buffers(&[1], 0),
-        );
+        let request =
+            Request::Collective(call(Collective::AllToAll { send, receive }, 0), buffers(&[1], 0));
         job.submit(rank, GroupId::WORLD, request)
     });
     for ticket in tickets.collect::<Vec<_>>() {
-        assert!(matches!(
-            job.wait(ticket).result,
-            Err(Error::Failed { step: 0, .. })
-        ));
+        assert!(matches!(job.wait(ticket).result, Err(Error::Failed { step: 0, .. })));
     }
 }
 
@@ -169,15 +140,8 @@ fn a_rank_that_gives_up_is_fenced_and_the_rest_fail() {
     let mut tickets = start_all_but(&mut job, &[1]);
     let now = job.now;
     job.engine(3).abandon(now, GroupId::WORLD);
-    assert_eq!(
-        job.wait(tickets.remove(2)).result,
-        Err(Error::Fenced { step: 0 })
-    );
-    assert_all_fail(
-        &mut job,
-        tickets,
-        "step 0 failed: rank 3 (server 1) abandoned the step",
-    );
+    assert_eq!(job.wait(tickets.remove(2)).result, Err(Error::Fenced { step: 0 }));
+    assert_all_fail(&mut job, tickets, "step 0 failed: rank 3 (server 1) abandoned the step");
     assert_recovers(&mut job);
 }
 
@@ -215,10 +179,7 @@ fn input_that_was_handed_back_is_never_folded() {
         }
         job.set_paused(1, false);
         job.run_for(Duration::from_millis(10));
-        let holds = job
-            .events
-            .iter()
-            .any(|seen| matches!(seen, (1, Event::Held { .. })));
+        let holds = job.events.iter().any(|seen| matches!(seen, (1, Event::Held { .. })));
         assert_eq!(holds, !gives_up);
     }
 }

@@ -92,21 +92,11 @@ impl Buffers for Pair {
 
 pub fn buffers(input: &[i32], output_elements: usize) -> Box<Pair> {
     let input = input.iter().flat_map(|value| value.to_le_bytes()).collect();
-    Box::new(Pair {
-        input,
-        output: vec![0; 4 * output_elements],
-    })
+    Box::new(Pair { input, output: vec![0; 4 * output_elements] })
 }
 
 pub fn call(collective: Collective, elements: usize) -> Call {
-    Call {
-        collective,
-        elements,
-        dtype: Dtype::I32,
-        op: Op::Sum,
-        sum: SumMode::Exact,
-        step: None,
-    }
+    Call { collective, elements, dtype: Dtype::I32, op: Op::Sum, sum: SumMode::Exact, step: None }
 }
 
 impl Job {
@@ -117,10 +107,7 @@ impl Job {
             incarnation: 0,
             layout: Arc::new(Layout::uniform(servers, nics, 32)),
             key: Key([7; 16]),
-            policy: Policy {
-                detection: Detection::Off,
-                ..Policy::default()
-            },
+            policy: Policy { detection: Detection::Off, ..Policy::default() },
             network: Network {
                 fabric: None,
                 rate: None,
@@ -158,27 +145,14 @@ impl Job {
     pub fn start(&mut self, rank: Rank) {
         let incarnation = self.incarnations[rank as usize];
         self.incarnations[rank as usize] += 1;
-        let config = Config {
-            rank,
-            incarnation,
-            ..self.config.clone()
-        };
+        let config = Config { rank, incarnation, ..self.config.clone() };
         // Only some ranks can read their peers, so that offers and staging are mixed.
         let memory = (rank % 64 == 1).then(|| File::open("/proc/self/mem").unwrap());
-        let engine = Engine::new(
-            config,
-            Arc::new(PrivateHeap),
-            Arc::new(SameProcess(memory)),
-            self.now,
-        );
+        let engine =
+            Engine::new(config, Arc::new(PrivateHeap), Arc::new(SameProcess(memory)), self.now);
         let inbox = VecDeque::new();
-        self.processes[rank as usize] = Some(Process {
-            engine,
-            inbox,
-            entries_read: 0,
-            wake: self.now,
-            paused: false,
-        });
+        self.processes[rank as usize] =
+            Some(Process { engine, inbox, entries_read: 0, wake: self.now, paused: false });
     }
 
     /// Ends a process, as seen by its server and by one rank of the next.
@@ -190,8 +164,7 @@ impl Job {
         let incarnation = self.incarnations[rank as usize] - 1;
         for &witness in layout.members_of(server).iter().chain([&buddy]) {
             if self.processes[witness as usize].is_some() {
-                self.engine(witness)
-                    .handle_exit(now, rank, incarnation, false);
+                self.engine(witness).handle_exit(now, rank, incarnation, false);
             }
         }
     }
@@ -208,10 +181,7 @@ impl Job {
 
     pub fn submit(&mut self, rank: Rank, group: GroupId, request: Request) -> (Rank, Ticket) {
         let now = self.now;
-        (
-            rank,
-            self.engine(rank).submit(now, group, request, DEADLINE),
-        )
+        (rank, self.engine(rank).submit(now, group, request, DEADLINE))
     }
 
     /// Starts an all-reduce in the world of `elements` copies of the rank's number.
@@ -225,10 +195,8 @@ impl Job {
     }
 
     pub fn join(&mut self, group: GroupId, ranks: &[Rank]) {
-        let tickets: Vec<_> = ranks
-            .iter()
-            .map(|&rank| self.submit(rank, group, Request::Join))
-            .collect();
+        let tickets: Vec<_> =
+            ranks.iter().map(|&rank| self.submit(rank, group, Request::Join)).collect();
         for ticket in tickets {
             self.wait(ticket).result.unwrap();
         }
@@ -255,9 +223,8 @@ impl Job {
     }
 
     fn due(&self, rank: Rank) -> Time {
-        let Some(process) = self.processes[rank as usize]
-            .as_ref()
-            .filter(|process| !process.paused)
+        let Some(process) =
+            self.processes[rank as usize].as_ref().filter(|process| !process.paused)
         else {
             return Time::NEVER;
         };
@@ -293,9 +260,7 @@ impl Job {
                 Input::Local(from, message) => engine.handle_local(now, from, message),
             }
         }
-        for (_, entry) in self.log[process.entries_read..]
-            .iter()
-            .take_while(|entry| entry.0 <= now)
+        for (_, entry) in self.log[process.entries_read..].iter().take_while(|entry| entry.0 <= now)
         {
             engine.handle_entry(now, &entry.value);
             process.entries_read += 1;
@@ -319,23 +284,11 @@ impl Job {
                 self.log.push((now + STORE, append));
             }
         }
-        while let Some(Completion {
-            ticket,
-            result,
-            buffers,
-        }) = engine.poll_completion()
-        {
+        while let Some(Completion { ticket, result, buffers }) = engine.poll_completion() {
             let pair = buffers.map(|buffers| (buffers as Box<dyn Any>).downcast::<Pair>().unwrap());
             let words = pair.iter().flat_map(|pair| pair.output.as_chunks().0);
             let output = words.copied().map(i32::from_le_bytes).collect();
-            self.completions.insert(
-                (rank, ticket),
-                Ended {
-                    at: now,
-                    result,
-                    output,
-                },
-            );
+            self.completions.insert((rank, ticket), Ended { at: now, result, output });
         }
         self.events
             .extend(std::iter::from_fn(|| engine.poll_event()).map(|(_, event)| (rank, event)));

@@ -75,11 +75,7 @@ impl Carrier {
                 addressee,
                 gaps: Gaps::default(),
                 receipts: Receipts::default(),
-                envelope: Envelope {
-                    link,
-                    boot: config.incarnation,
-                    ..Envelope::default()
-                },
+                envelope: Envelope { link, boot: config.incarnation, ..Envelope::default() },
             }
         };
         let mut carrier = Self {
@@ -111,23 +107,14 @@ impl Carrier {
         now: Time,
     ) -> Intake {
         let wall_ahead_ns = sys::wall_ahead_ns(now);
-        let mut intake = Intake {
-            complete_until: now,
-            datagrams: 0,
-            strangers: 0,
-            worst_stall: Duration::ZERO,
-        };
+        let mut intake =
+            Intake { complete_until: now, datagrams: 0, strangers: 0, worst_stall: Duration::ZERO };
         loop {
             let batch = self.inbox.receive();
             let (count, mut at) = (batch.len(), now);
             for datagram in batch {
-                let stamp = datagram
-                    .stamp_ns
-                    .map(|it| Time(it.wrapping_sub(wall_ahead_ns)));
-                at = stamp
-                    .filter(|&it| it < now + MOST_AHEAD)
-                    .unwrap_or(now)
-                    .max(earliest);
+                let stamp = datagram.stamp_ns.map(|it| Time(it.wrapping_sub(wall_ahead_ns)));
+                at = stamp.filter(|&it| it < now + MOST_AHEAD).unwrap_or(now).max(earliest);
                 match unpack(self.peers, (&self.key, self.own), chassis, at, &datagram) {
                     Some(stall) => intake.worst_stall = intake.worst_stall.max(stall),
                     None => intake.strangers += 1,
@@ -138,10 +125,7 @@ impl Carrier {
                 return intake;
             }
             if intake.datagrams >= MOST_DATAGRAMS || at - earliest > LONGEST_STRIDE {
-                return Intake {
-                    complete_until: at,
-                    ..intake
-                };
+                return Intake { complete_until: at, ..intake };
             }
         }
     }
@@ -174,8 +158,7 @@ impl Carrier {
     fn begin(&mut self, port: u32) {
         let peer = &self.peers[port as usize];
         self.outbox.open(peer.address);
-        self.outbox
-            .append(&peer.envelope.sealed(&self.key, peer.addressee).to_bytes());
+        self.outbox.append(&peer.envelope.sealed(&self.key, peer.addressee).to_bytes());
         self.open = Some(port);
     }
 }

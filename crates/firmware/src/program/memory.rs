@@ -91,17 +91,10 @@ impl Shared {
     /// used there.
     pub(super) unsafe fn map() -> Result<(&'static Mailbox, Self), Errno> {
         let (start, length) = sys::map_shared()?;
-        let rest = length
-            .checked_sub(size_of::<Mailbox>())
-            .ok_or(linux_raw_sys::errno::EINVAL)?;
+        let rest = length.checked_sub(size_of::<Mailbox>()).ok_or(linux_raw_sys::errno::EINVAL)?;
         let mailbox = ptr::with_exposed_provenance_mut::<Mailbox>(start);
         // SAFETY: the mapping is never unmapped. A mailbox is all atomics, and valid with any bits.
-        unsafe {
-            Ok((
-                &*mailbox,
-                Self(slice::from_raw_parts_mut(mailbox.add(1).cast(), rest)),
-            ))
-        }
+        unsafe { Ok((&*mailbox, Self(slice::from_raw_parts_mut(mailbox.add(1).cast(), rest)))) }
     }
 
     /// Moves a value off the stack for good.

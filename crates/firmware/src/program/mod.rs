@@ -41,10 +41,7 @@ pub unsafe extern "C" fn start(kernel_stack: *const usize, stack_bottom: *const 
     // SAFETY: the caller vouches for both stacks and for the launcher's file. This function never
     // returns, so its local lives as long as the process.
     let (switch, private, (mailbox, shared)) = unsafe {
-        need(
-            "unmap its first stack",
-            memory::unmap_kernel_stack(kernel_stack),
-        );
+        need("unmap its first stack", memory::unmap_kernel_stack(kernel_stack));
         let shared = need("map its packet buffer", Shared::map());
         (&mut *place, Private::at(stack_bottom), shared)
     };
@@ -80,10 +77,7 @@ fn assemble(
         mailbox,
         pace: Pace::new(&boot),
         private,
-        vitals: Vitals {
-            cap_enforced,
-            ..Vitals::default()
-        },
+        vitals: Vitals { cap_enforced, ..Vitals::default() },
         ports: boot.config.ports(),
         reached: now,
         excused_until: Time::ZERO,

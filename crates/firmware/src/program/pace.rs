@@ -46,19 +46,12 @@ impl Pace {
         // Half of a socket's buffer goes on the kernel's overhead; leave half of the rest for jitter.
         let rates = (0..config.ports()).map(|port| config.port_rate(port).0);
         let inflow = graywire_wire::Rate(rates.fold(0, u64::saturating_add));
-        let longest = inflow
-            .time_for(boot.socket_bytes / 4)
-            .clamp(us(50), LONGEST_SLEEP.max(batch));
+        let longest =
+            inflow.time_for(boot.socket_bytes / 4).clamp(us(50), LONGEST_SLEEP.max(batch));
         let least = if batch > LONGEST_SLEEP { batch } else { us(50) };
         Self {
-            heavy: frame_time
-                .saturating_mul(HEAVY_FRAMES)
-                .max(least.max(us(100)))
-                .min(longest),
-            light: frame_time
-                .saturating_mul(LIGHT_FRAMES)
-                .max(least)
-                .min(longest),
+            heavy: frame_time.saturating_mul(HEAVY_FRAMES).max(least.max(us(100))).min(longest),
+            light: frame_time.saturating_mul(LIGHT_FRAMES).max(least).min(longest),
             idle: config.link_delay.max(us(250)).min(longest),
             link_delay: config.link_delay.min(longest),
             last_payload_at: Time::ZERO,

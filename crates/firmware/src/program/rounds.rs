@@ -54,10 +54,7 @@ impl Rounds {
                 continue;
             }
 
-            match self
-                .pace
-                .rest(now, self.chassis.next_wake(), heard, payload)
-            {
+            match self.pace.rest(now, self.chassis.next_wake(), heard, payload) {
                 Rest::Until(time) => sys::sleep_until(time),
                 Rest::Listen(at_most) => sys::wait_for_datagram(at_most),
             }
@@ -128,8 +125,7 @@ impl Rounds {
     #[inline(never)]
     fn report(&mut self) {
         for (port, board) in (0..self.ports).zip(&self.mailbox.ports) {
-            self.carrier
-                .signal_carrier(port, self.chassis.carrier(port));
+            self.carrier.signal_carrier(port, self.chassis.carrier(port));
             board.post(&PortReport {
                 stats: self.chassis.stats(port),
                 telemetry: self.chassis.telemetry(port).unwrap_or_default(),
@@ -140,8 +136,6 @@ impl Rounds {
     }
 
     fn missed(&self) -> u64 {
-        (0..self.ports)
-            .map(|port| self.chassis.stats(port).inbound.missed)
-            .sum()
+        (0..self.ports).map(|port| self.chassis.stats(port).inbound.missed).sum()
     }
 }

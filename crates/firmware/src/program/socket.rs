@@ -102,11 +102,7 @@ impl Batch {
             msg_namelen: size_of::<Address>() as _,
             msg_iov: (&raw mut parts.bytes).cast(),
             msg_iovlen: 1,
-            msg_control: if stamped {
-                (&raw mut parts.stamp).cast()
-            } else {
-                ptr::null_mut()
-            },
+            msg_control: if stamped { (&raw mut parts.stamp).cast() } else { ptr::null_mut() },
             msg_controllen: if stamped { size_of::<Stamp>() } else { 0 },
             msg_flags: 0,
         };
@@ -139,8 +135,7 @@ impl Inbox {
     /// Takes up to a batch of what is waiting.
     pub(super) fn receive(&mut self) -> impl ExactSizeIterator<Item = Datagram<'_>> {
         for at in 0..self.filled {
-            self.batch
-                .describe(at, at * DATAGRAM_ROOM, DATAGRAM_ROOM, true);
+            self.batch.describe(at, at * DATAGRAM_ROOM, DATAGRAM_ROOM, true);
         }
         // SAFETY: every header points to its own parts and bytes, which nothing has borrowed.
         self.filled = unsafe { sys::receive(self.batch.headers) };
@@ -206,8 +201,7 @@ impl Outbox {
 
     fn close(&mut self) {
         if let Some(last) = self.count.checked_sub(1) {
-            self.batch
-                .describe(last, self.open_at, self.open_bytes(), false);
+            self.batch.describe(last, self.open_at, self.open_bytes(), false);
         }
         self.open_at = self.end;
     }

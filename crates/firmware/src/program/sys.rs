@@ -54,9 +54,7 @@ fn timespec_of(nanoseconds: u64) -> timespec {
 }
 
 pub(super) fn nanoseconds_of(time: timespec) -> u64 {
-    (time.tv_sec as u64)
-        .wrapping_mul(1_000_000_000)
-        .wrapping_add(time.tv_nsec as u64)
+    (time.tv_sec as u64).wrapping_mul(1_000_000_000).wrapping_add(time.tv_nsec as u64)
 }
 
 fn read_clock(clock: u32) -> u64 {
@@ -101,29 +99,16 @@ pub(super) fn ask_for_short_slices() {
 
 pub(super) fn sleep_until(time: Time) {
     let time = timespec_of(time.0);
-    let arguments = [
-        CLOCK_MONOTONIC as usize,
-        TIMER_ABSTIME as usize,
-        address(&time),
-    ];
+    let arguments = [CLOCK_MONOTONIC as usize, TIMER_ABSTIME as usize, address(&time)];
     // SAFETY: the kernel reads one timespec.
     let _ = unsafe { syscall(__NR_clock_nanosleep, arguments) };
 }
 
 pub(super) fn wait_for_datagram(at_most: Duration) {
-    let mut poll = pollfd {
-        fd: SOCKET as _,
-        events: POLLIN as _,
-        revents: 0,
-    };
+    let mut poll = pollfd { fd: SOCKET as _, events: POLLIN as _, revents: 0 };
     let mut timeout = timespec_of(at_most.as_nanos() as u64);
     // SAFETY: the kernel reads and writes one pollfd and one timespec.
-    let _ = unsafe {
-        syscall(
-            __NR_ppoll,
-            [address(&raw mut poll), 1, address(&raw mut timeout)],
-        )
-    };
+    let _ = unsafe { syscall(__NR_ppoll, [address(&raw mut poll), 1, address(&raw mut timeout)]) };
 }
 
 /// Returns how many messages were filled.
@@ -132,12 +117,7 @@ pub(super) fn wait_for_datagram(at_most: Duration) {
 ///
 /// Every pointer in `messages` must be to writable memory of the length beside it.
 pub(super) unsafe fn receive(messages: &mut [mmsghdr]) -> usize {
-    let arguments = [
-        SOCKET,
-        address(messages.as_mut_ptr()),
-        messages.len(),
-        MSG_DONTWAIT as usize,
-    ];
+    let arguments = [SOCKET, address(messages.as_mut_ptr()), messages.len(), MSG_DONTWAIT as usize];
     // SAFETY: the caller vouches for the buffers.
     unsafe { syscall(__NR_recvmmsg, arguments) }.unwrap_or(0)
 }
@@ -175,10 +155,7 @@ pub(super) fn map_shared() -> Result<(usize, usize), Errno> {
     // SAFETY: a mapping at an address of the kernel's choosing disturbs nothing.
     unsafe {
         let length = syscall(__NR_lseek, [SHARED_FILE, 0, SEEK_END as usize])?;
-        Ok((
-            syscall(__NR_mmap, [0, length, access, flags, SHARED_FILE])?,
-            length,
-        ))
+        Ok((syscall(__NR_mmap, [0, length, access, flags, SHARED_FILE])?, length))
     }
 }
 
@@ -187,10 +164,7 @@ pub(super) fn can_grow() -> bool {
     let (access, flags) = (PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
     // SAFETY: the page is new, and nothing refers to it.
     unsafe {
-        let page = syscall(
-            __NR_mmap,
-            [0, 4096, access as usize, flags as usize, usize::MAX],
-        );
+        let page = syscall(__NR_mmap, [0, 4096, access as usize, flags as usize, usize::MAX]);
         page.and_then(|page| unmap(page, 4096)).is_ok()
     }
 }
@@ -205,10 +179,7 @@ pub(super) unsafe fn unmap(start: usize, length: usize) -> Result<(), Errno> {
 
 /// Lowers a limit, soft and hard.
 pub(super) fn limit(resource: u32, bytes: usize) -> Result<(), Errno> {
-    let limit = rlimit {
-        rlim_cur: bytes as _,
-        rlim_max: bytes as _,
-    };
+    let limit = rlimit { rlim_cur: bytes as _, rlim_max: bytes as _ };
     // SAFETY: the kernel reads one rlimit.
     unsafe { syscall(__NR_setrlimit, [resource as usize, address(&limit)]) }.map(drop)
 }
@@ -225,12 +196,8 @@ pub(super) struct StandardError;
 impl fmt::Write for StandardError {
     fn write_str(&mut self, text: &str) -> fmt::Result {
         // SAFETY: the kernel reads the text.
-        let written = unsafe {
-            syscall(
-                __NR_write,
-                [STANDARD_ERROR, address(text.as_ptr()), text.len()],
-            )
-        };
+        let written =
+            unsafe { syscall(__NR_write, [STANDARD_ERROR, address(text.as_ptr()), text.len()]) };
         written.map(drop).map_err(|_| fmt::Error)
     }
 }

@@ -91,13 +91,7 @@ impl Job {
     }
 
     fn new(name: String, key: Key) -> Self {
-        Self {
-            name,
-            ranks: BTreeMap::new(),
-            monitors: BTreeSet::new(),
-            store_trouble: None,
-            key,
-        }
+        Self { name, ranks: BTreeMap::new(), monitors: BTreeSet::new(), store_trouble: None, key }
     }
 
     fn consult(&mut self, store: &str) -> Result<(), Error> {
@@ -126,10 +120,7 @@ impl Job {
             }
             let retry_at = until.min(Instant::now() + RETRY);
             while round.replies.len() < whom.len() && Instant::now() < retry_at {
-                let _ = poll(
-                    &mut [PollFd::new(round.socket.as_fd(), PollFlags::POLLIN)],
-                    10_u8,
-                );
+                let _ = poll(&mut [PollFd::new(round.socket.as_fd(), PollFlags::POLLIN)], 10_u8);
                 round.receive();
             }
         }
@@ -157,29 +148,14 @@ impl<T: DeserializeOwned> Round<T> {
         socket.set_nonblocking(true)?;
         setsockopt(&socket, sockopt::RcvBuf, &QUEUE_BYTES)?;
         let first_nonce = fresh_key().map_err(Error::other)?.tag("nonce", &[]);
-        Ok(Self {
-            key,
-            socket,
-            first_nonce,
-            queries: Vec::new(),
-            replies: BTreeMap::new(),
-        })
+        Ok(Self { key, socket, first_nonce, queries: Vec::new(), replies: BTreeMap::new() })
     }
 
     fn send(&mut self, to: SocketAddr, body: &[u8]) {
         if !self.replies.contains_key(&to) {
             let nonce = self.first_nonce.wrapping_add(self.queries.len() as u64);
-            self.queries.push(Query {
-                to,
-                asked: Instant::now(),
-                parts: BTreeMap::new(),
-            });
-            let packet = Packet {
-                nonce,
-                part: 0,
-                parts: 1,
-                body,
-            };
+            self.queries.push(Query { to, asked: Instant::now(), parts: BTreeMap::new() });
+            let packet = Packet { nonce, part: 0, parts: 1, body };
             // An unreachable rank is a silent one.
             let _ = self.socket.send_to(&packet.seal(self.key, QUESTION), to);
         }
@@ -200,14 +176,7 @@ impl<T: DeserializeOwned> Round<T> {
         if parts.len() == usize::from(packet.parts) {
             let bytes: Vec<u8> = std::mem::take(parts).into_values().flatten().collect();
             let answer = postcard::from_bytes(&bytes).ok()?;
-            self.replies.insert(
-                *to,
-                Reply {
-                    answer,
-                    asked: *asked,
-                    heard: Instant::now(),
-                },
-            );
+            self.replies.insert(*to, Reply { answer, asked: *asked, heard: Instant::now() });
         }
         Some(())
     }
@@ -216,9 +185,7 @@ impl<T: DeserializeOwned> Round<T> {
 fn choose(doors: Vec<Door>, wanted: Option<&str>) -> Result<(String, Vec<Door>), Error> {
     let mut jobs: BTreeMap<_, Vec<Door>> = BTreeMap::new();
     for door in doors {
-        jobs.entry((door.job.clone(), door.mark))
-            .or_default()
-            .push(door);
+        jobs.entry((door.job.clone(), door.mark)).or_default().push(door);
     }
     if let Some(wanted) = wanted {
         jobs.retain(|(name, _), doors| {
@@ -230,9 +197,8 @@ fn choose(doors: Vec<Door>, wanted: Option<&str>) -> Result<(String, Vec<Door>),
         jobs.retain(|_, doors| is_here(doors));
     }
     if jobs.len() > 1 {
-        let each = jobs
-            .iter()
-            .map(|((name, _), doors)| format!("{name} (process {})", doors[0].pid));
+        let each =
+            jobs.iter().map(|((name, _), doors)| format!("{name} (process {})", doors[0].pid));
         let listed = each.collect::<Vec<_>>().join(", ");
         return Err(Error::new(
             ErrorKind::InvalidInput,
@@ -248,16 +214,11 @@ fn choose(doors: Vec<Door>, wanted: Option<&str>) -> Result<(String, Vec<Door>),
 
 /// The first welcome from any of the doors.
 fn enter(doors: &[Door]) -> Option<(Key, String)> {
-    let spread = doors
-        .iter()
-        .step_by(doors.len().div_ceil(MAX_KNOCKS).max(1));
+    let spread = doors.iter().step_by(doors.len().div_ceil(MAX_KNOCKS).max(1));
     let streams: Vec<_> = spread.filter_map(|door| door.knock().ok()).collect();
     let until = Instant::now() + DOOR_PATIENCE;
     let welcome = |stream| door::welcome(stream, Duration::from_millis(1));
-    let turns = streams
-        .iter()
-        .cycle()
-        .take_while(|_| Instant::now() < until);
+    let turns = streams.iter().cycle().take_while(|_| Instant::now() < until);
     turns.filter_map(welcome).next()
 }
 
@@ -279,11 +240,6 @@ mod tests {
         assert_eq!(replies.unwrap()[&whom[0]].answer, long);
 
         let stranger = Job::new(job.name, Key([0; 16]));
-        assert!(
-            stranger
-                .ask::<Vec<u8>>(&whom, Question::Vitals, RETRY)
-                .unwrap()
-                .is_empty()
-        );
+        assert!(stranger.ask::<Vec<u8>>(&whom, Question::Vitals, RETRY).unwrap().is_empty());
     }
 }

@@ -63,13 +63,7 @@ impl Door {
     }
 
     fn name(&self) -> String {
-        let Self {
-            job,
-            mark,
-            pid,
-            address,
-            ..
-        } = self;
+        let Self { job, mark, pid, address, .. } = self;
         let rank = self.rank.map_or("-".into(), |rank| rank.to_string());
         format!("{}{job}/{mark}/{pid}/{rank}/{address}", prefix())
     }
@@ -95,15 +89,10 @@ impl Door {
     pub fn knock(&self) -> io::Result<UnixStream> {
         let flags = SockFlag::SOCK_NONBLOCK | SockFlag::SOCK_CLOEXEC;
         let stream = socket::socket(AddressFamily::Unix, SockType::Stream, flags, None)?;
-        socket::connect(
-            stream.as_raw_fd(),
-            &UnixAddr::new_abstract(self.name().as_bytes())?,
-        )?;
+        socket::connect(stream.as_raw_fd(), &UnixAddr::new_abstract(self.name().as_bytes())?)?;
         let stream = UnixStream::from(stream);
         stream.set_nonblocking(false)?;
-        is_same_user(&stream)
-            .then_some(stream)
-            .ok_or(io::ErrorKind::PermissionDenied.into())
+        is_same_user(&stream).then_some(stream).ok_or(io::ErrorKind::PermissionDenied.into())
     }
 }
 

@@ -50,10 +50,7 @@ impl Post {
         }
         let socket = Unshared::new(UdpSocket::bind((ip, 0))?);
         socket.set_nonblocking(true)?;
-        Ok(Self {
-            address: socket.local_addr()?,
-            socket,
-        })
+        Ok(Self { address: socket.local_addr()?, socket })
     }
 
     /// Where questions must be sent.
@@ -81,19 +78,10 @@ impl Post {
         };
         let (presence, owner) = UnixStream::pair()?;
         let (door, owner) = (Unshared::new(door.listen()?), Unshared::new(owner));
-        let mut clerk = Clerk {
-            socket,
-            door,
-            owner,
-            key,
-            store,
-            answer,
-        };
+        let mut clerk = Clerk { socket, door, owner, key, store, answer };
         let thread = std::thread::Builder::new().name("graywire-control".into());
         thread.spawn(move || while clerk.serve() {})?;
-        Ok(Endpoint {
-            _presence: Unshared::new(presence),
-        })
+        Ok(Endpoint { _presence: Unshared::new(presence) })
     }
 }
 
@@ -124,16 +112,9 @@ impl<F: FnMut(Question) -> Option<Vec<u8>>> Clerk<F> {
         let parts = u16::try_from(answer.len().div_ceil(PART_BYTES).max(1)).ok()?;
         let mut bodies = answer.chunks(PART_BYTES);
         for part in 0..parts {
-            let packet = Packet {
-                nonce,
-                part,
-                parts,
-                body: bodies.next().unwrap_or_default(),
-            };
+            let packet = Packet { nonce, part, parts, body: bodies.next().unwrap_or_default() };
             // The operator asks again for an answer that does not arrive whole.
-            self.socket
-                .send_to(&packet.seal(self.key, ANSWER), from)
-                .ok()?;
+            self.socket.send_to(&packet.seal(self.key, ANSWER), from).ok()?;
         }
         Some(())
     }

@@ -39,12 +39,7 @@ mod tests {
     #[test]
     fn opens_only_intact_under_its_own_key_and_direction() {
         let (key, body) = (Key([1; 16]), &[7; PART_BYTES]);
-        let packet = Packet {
-            nonce: u64::MAX,
-            part: u16::MAX,
-            parts: u16::MAX,
-            body,
-        };
+        let packet = Packet { nonce: u64::MAX, part: u16::MAX, parts: u16::MAX, body };
         let datagram = packet.seal(key, QUESTION);
         assert!(datagram.len() <= MAX_BYTES && Packet::open(&datagram, key, QUESTION).is_some());
         assert!(Packet::open(&datagram, key, ANSWER).is_none());

@@ -28,9 +28,7 @@ pub fn open(
         host: host.to_string_lossy().into(),
         pid: std::process::id(),
         interface,
-        monitor: std::env::var(MONITOR_VARIABLE)
-            .ok()
-            .and_then(|text| text.parse().ok()),
+        monitor: std::env::var(MONITOR_VARIABLE).ok().and_then(|text| text.parse().ok()),
         now: now(),
         snapshot: None,
         tally: Tally::default(),
@@ -41,8 +39,7 @@ pub fn open(
         (None, _) => None,
     };
     let (job, rank) = (settings.job.as_deref(), Some(settings.rank));
-    post.open(job, rank, home.key, home.store.clone(), answer)
-        .during("listening for an operator")
+    post.open(job, rank, home.key, home.store.clone(), answer).during("listening for an operator")
 }
 
 /// The engine is held only for as long as it takes to copy its state.
@@ -51,37 +48,16 @@ fn answer(driver: &Driver, own: &Vitals, question: Question) -> Option<Vec<u8>> 
         Question::Vitals => {
             let (snapshot, tally) = driver.vitals().ok()?;
             let (sick, excluded, exited) = Default::default();
-            let snapshot = Some(Snapshot {
-                sick,
-                excluded,
-                exited,
-                ..snapshot
-            });
-            postcard::to_allocvec(&Vitals {
-                now: now(),
-                snapshot,
-                tally,
-                ..own.clone()
-            })
-            .ok()
+            let snapshot = Some(Snapshot { sick, excluded, exited, ..snapshot });
+            postcard::to_allocvec(&Vitals { now: now(), snapshot, tally, ..own.clone() }).ok()
         }
         Question::Overview => postcard::to_allocvec(&overview(driver)?).ok(),
-        Question::Drain {
-            link,
-            drained,
-            version,
-        } => {
-            driver
-                .command(|engine, now| engine.drain(now, link, drained, version))
-                .ok()?;
+        Question::Drain { link, drained, version } => {
+            driver.command(|engine, now| engine.drain(now, link, drained, version)).ok()?;
             Some(Vec::new())
         }
         Question::Record => {
-            let path = driver
-                .flight()
-                .ok()?
-                .write()
-                .map_err(|error| error.to_string());
+            let path = driver.flight().ok()?.write().map_err(|error| error.to_string());
             postcard::to_allocvec(&path.map(|path| path.display().to_string())).ok()
         }
         Question::Switches => None,
@@ -89,24 +65,13 @@ fn answer(driver: &Driver, own: &Vitals, question: Question) -> Option<Vec<u8>> 
 }
 
 fn overview(driver: &Driver) -> Option<Overview> {
-    let Snapshot {
-        sick,
-        excluded,
-        exited,
-        ..
-    } = driver.inspect(|engine| engine.snapshot()).ok()?;
+    let Snapshot { sick, excluded, exited, .. } =
+        driver.inspect(|engine| engine.snapshot()).ok()?;
     let (layout, settings) = (&driver.identity().layout, &driver.identity().settings);
     Some(Overview {
-        servers: (0..layout.size())
-            .map(|rank| layout.server_of(rank))
-            .collect(),
-        topology: settings
-            .fabric
-            .and_then(|attachment| attachment.network.fabric),
-        sick: sick
-            .into_iter()
-            .map(|(verdict, since)| (verdict, now() - since))
-            .collect(),
+        servers: (0..layout.size()).map(|rank| layout.server_of(rank)).collect(),
+        topology: settings.fabric.and_then(|attachment| attachment.network.fabric),
+        sick: sick.into_iter().map(|(verdict, since)| (verdict, now() - since)).collect(),
         excluded,
         exited,
         spreads: settings.policy.detour == Detour::Spread,

@@ -103,14 +103,7 @@ impl Core {
             Header::Nap.of(self.parts.heap.mapping()).store(0, Relaxed);
         }
         let had_inbox = self.read_inbox(inbox);
-        let Parts {
-            engine,
-            nic,
-            peers,
-            heap,
-            store,
-            ..
-        } = &mut self.parts;
+        let Parts { engine, nic, peers, heap, store, .. } = &mut self.parts;
         let (at, had_frames) = nic.receive(engine);
         let had_mail = peers.receive(|rank, message| engine.handle_local(at, rank, message));
 
@@ -143,9 +136,7 @@ impl Core {
     pub fn announce_nap(&mut self) -> bool {
         self.naps += 1;
         self.is_napping = true;
-        Header::Nap
-            .of(self.parts.heap.mapping())
-            .store(self.naps, Relaxed);
+        Header::Nap.of(self.parts.heap.mapping()).store(self.naps, Relaxed);
         // The other half of the fence in `Peers::flush`.
         fence(SeqCst);
         !self.parts.peers.has_work()
@@ -173,16 +164,7 @@ impl Core {
     }
 
     pub fn stop(self, is_clean: bool) {
-        let Parts {
-            engine,
-            peers,
-            mut watch,
-            store,
-            mut home,
-            own,
-            size,
-            ..
-        } = self.parts;
+        let Parts { engine, peers, mut watch, store, mut home, own, size, .. } = self.parts;
         drop((engine, self.promises));
         if is_clean {
             peers.say_goodbye();
@@ -197,24 +179,11 @@ impl Core {
     }
 
     fn handle(&mut self, input: Input) {
-        let Parts {
-            engine,
-            nic,
-            peers,
-            watch,
-            own,
-            ..
-        } = &mut self.parts;
+        let Parts { engine, nic, peers, watch, own, .. } = &mut self.parts;
         let now = now();
         match input {
-            Input::Submit {
-                group,
-                request,
-                deadline,
-                promise,
-            } => {
-                self.promises
-                    .insert(engine.submit(now, group, request, deadline), promise);
+            Input::Submit { group, request, deadline, promise } => {
+                self.promises.insert(engine.submit(now, group, request, deadline), promise);
             }
             Input::Entry(value) => engine.handle_entry(now, &value),
             Input::Arrival(process, _) if process.rank == own.rank => {}
@@ -226,9 +195,8 @@ impl Core {
             }
             Input::Neighbour(link) => peers.connect(link),
             Input::NeighbourExit(process) => {
-                let clean = peers.disconnect(process, |rank, message| {
-                    engine.handle_local(now, rank, message)
-                });
+                let clean = peers
+                    .disconnect(process, |rank, message| engine.handle_local(now, rank, message));
                 engine.handle_exit(now, process.rank, process.incarnation, clean);
             }
             Input::Exit(process, clean) => {
@@ -242,17 +210,10 @@ impl Core {
 
     /// Events go first, so that a caller who has its result can count on having been shown them.
     fn report(&mut self) {
-        let Parts {
-            engine,
-            log,
-            recorder,
-            ..
-        } = &mut self.parts;
+        let Parts { engine, log, recorder, .. } = &mut self.parts;
         while let Some((time, event)) = engine.poll_event() {
             log.write(&event, engine);
-            self.observers
-                .iter_mut()
-                .for_each(|observer| observer(time, &event));
+            self.observers.iter_mut().for_each(|observer| observer(time, &event));
             recorder.note(time, event);
         }
         while let Some(completion) = engine.poll_completion() {

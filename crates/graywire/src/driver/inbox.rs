@@ -50,10 +50,7 @@ pub fn new_bell() -> io::Result<File> {
 
 impl Inbox {
     pub fn new() -> io::Result<Self> {
-        Ok(Self {
-            queue: Mutex::new(Some(VecDeque::new())),
-            bell: Arc::new(new_bell()?),
-        })
+        Ok(Self { queue: Mutex::new(Some(VecDeque::new())), bell: Arc::new(new_bell()?) })
     }
 
     /// Adds an input and wakes the driver.

@@ -28,12 +28,7 @@ pub struct Log {
 impl Log {
     pub fn new(rank: Rank, layout: Arc<Layout>) -> Self {
         let style = std::env::var("GRAYWIRE_LOG").unwrap_or_default();
-        Self {
-            rank,
-            layout,
-            style,
-            unfelt: BTreeMap::new(),
-        }
+        Self { rank, layout, style, unfelt: BTreeMap::new() }
     }
 
     pub fn write(&mut self, event: &Event, engine: &Engine) {
@@ -47,21 +42,11 @@ impl Log {
                 self.say(level, "verdict", self.describe(verdict));
             }
             Event::NoCleanPath { server } if is_first_of(server) => {
-                self.say(
-                    Level::WARN,
-                    "no-clean-link",
-                    vec![("server", json!(server))],
-                );
+                self.say(Level::WARN, "no-clean-link", vec![("server", json!(server))]);
             }
-            Event::Replanned {
-                group,
-                seq,
-                ref weak,
-            } if engine.speaks_for(group, None) => {
-                let each = weak
-                    .iter()
-                    .take(16)
-                    .map(|it| format!("s{}:{}%", it.server, it.permille / 10));
+            Event::Replanned { group, seq, ref weak } if engine.speaks_for(group, None) => {
+                let each =
+                    weak.iter().take(16).map(|it| format!("s{}:{}%", it.server, it.permille / 10));
                 let fields = vec![
                     ("group", json!(group.0)),
                     ("seq", json!(seq)),
@@ -70,12 +55,7 @@ impl Log {
                 ];
                 self.say(Level::INFO, "re-plan", fields);
             }
-            Event::Failed {
-                group,
-                epoch,
-                ref cause,
-                ..
-            } => {
+            Event::Failed { group, epoch, ref cause, .. } => {
                 self.unfelt.insert(group, (epoch, cause.clone()));
             }
             Event::Joined { group, .. } => drop(self.unfelt.remove(&group)),
@@ -109,20 +89,8 @@ impl Log {
         self.say(Level::ERROR, "breakdown", vec![("cause", json!(reason))]);
     }
 
-    fn describe(
-        &self,
-        Verdict {
-            link,
-            judge,
-            sickness,
-            ..
-        }: Verdict,
-    ) -> Fields {
-        let name = format!(
-            "s{}.n{}",
-            self.layout.server_of(link),
-            self.layout.place_of(link)
-        );
+    fn describe(&self, Verdict { link, judge, sickness, .. }: Verdict) -> Fields {
+        let name = format!("s{}.n{}", self.layout.server_of(link), self.layout.place_of(link));
         let mut fields = vec![("link", json!(name)), ("judge", json!(judge))];
         match sickness {
             None => fields.push(("state", json!("fit"))),
@@ -146,10 +114,8 @@ impl Log {
                 _ => tracing::info!("{}", logfmt(&fields)),
             };
         }
-        let (time, level) = (
-            format!("{:.3}", jiff::Timestamp::now()),
-            level.as_str().to_lowercase(),
-        );
+        let (time, level) =
+            (format!("{:.3}", jiff::Timestamp::now()), level.as_str().to_lowercase());
         fields.splice(..0, [("time", json!(time)), ("level", json!(level))]);
         let line = match self.style.as_str() {
             "off" => return,

@@ -148,12 +148,7 @@ impl Driver {
             return Slot::refused(request, inherited());
         }
         let (slot, promise, request) = self.desk.accept(request);
-        self.inbox.push(Input::Submit {
-            group,
-            request,
-            deadline,
-            promise,
-        });
+        self.inbox.push(Input::Submit { group, request, deadline, promise });
         slot
     }
 
@@ -284,7 +279,5 @@ fn inherited() -> Error {
 
 fn message_of(panic: &(dyn Any + Send)) -> &str {
     let owned = panic.downcast_ref::<String>().map(String::as_str);
-    owned
-        .or(panic.downcast_ref::<&str>().copied())
-        .unwrap_or("a panic")
+    owned.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic")
 }

@@ -60,17 +60,9 @@ pub fn furnish(socket: impl AsFd, bell: impl AsFd) -> std::io::Result<(Bed, Stan
         duty: Mutex::new(Duty::Thread),
     };
     standby.outer.add(&standby.reminder, edges)?;
-    standby
-        .outer
-        .add(&standby.bed, EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
+    standby.outer.add(&standby.bed, EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
     Ok((
-        Bed {
-            sources,
-            alarm,
-            set_for: Time::NEVER,
-            left_at: Time::ZERO,
-            reminder_at: Time::ZERO,
-        },
+        Bed { sources, alarm, set_for: Time::NEVER, left_at: Time::ZERO, reminder_at: Time::ZERO },
         standby,
     ))
 }
@@ -94,24 +86,18 @@ impl Bed {
     }
 
     pub fn sleep(&self) {
-        let _ = self
-            .sources
-            .wait(&mut [EpollEvent::empty(); 3], EpollTimeout::NONE);
+        let _ = self.sources.wait(&mut [EpollEvent::empty(); 3], EpollTimeout::NONE);
     }
 
     /// Discards past rings and alarms. Whatever they were for must be looked at afterwards.
     pub fn forget(&self) {
-        let _ = self
-            .sources
-            .wait(&mut [EpollEvent::empty(); 3], EpollTimeout::ZERO);
+        let _ = self.sources.wait(&mut [EpollEvent::empty(); 3], EpollTimeout::ZERO);
     }
 }
 
 impl Standby {
     pub fn wait(&self) {
-        let _ = self
-            .outer
-            .wait(&mut [EpollEvent::empty()], EpollTimeout::NONE);
+        let _ = self.outer.wait(&mut [EpollEvent::empty()], EpollTimeout::NONE);
     }
 
     /// Makes it a caller's duty to drive, unless it is another's already.
@@ -151,11 +137,7 @@ impl Standby {
     /// Returns whose duty it was.
     fn assign(&self, duty: &mut Duty, to: Duty) -> Duty {
         if (*duty == Duty::Thread) != (to == Duty::Thread) {
-            let heard = if to == Duty::Thread {
-                EpollFlags::EPOLLIN
-            } else {
-                EpollFlags::empty()
-            };
+            let heard = if to == Duty::Thread { EpollFlags::EPOLLIN } else { EpollFlags::empty() };
             let _ = self.outer.modify(&self.bed, &mut EpollEvent::new(heard, 0));
         }
         std::mem::replace(duty, to)

@@ -54,10 +54,7 @@ pub struct Desk {
 impl Slot {
     /// A request that never started.
     pub fn refused(mut request: Request, error: Error) -> Arc<Self> {
-        let slot = Self {
-            outcome: (Err(error), now()).into(),
-            ..Self::default()
-        };
+        let slot = Self { outcome: (Err(error), now()).into(), ..Self::default() };
         slot.held.lock().buffers = buffers_of(&mut request).map(take);
         Arc::new(slot)
     }
@@ -71,16 +68,13 @@ impl Slot {
     }
 
     pub fn take_buffers(&self) -> Option<Box<dyn Buffers>> {
-        self.outcome
-            .get()
-            .and_then(|_| self.held.lock().buffers.take())
+        self.outcome.get().and_then(|_| self.held.lock().buffers.take())
     }
 
     /// Blocks, without driving, until the request ends or `until`.
     pub fn wait(&self, until: Time) -> Option<Result<Done, Error>> {
         if !self.is_done() {
-            self.ended
-                .wait_while_for(&mut self.held.lock(), |_| !self.is_done(), until - now());
+            self.ended.wait_while_for(&mut self.held.lock(), |_| !self.is_done(), until - now());
         }
         self.result()
     }
@@ -100,10 +94,7 @@ impl Promise {
 impl Drop for Promise {
     fn drop(&mut self) {
         let Some(slot) = self.slot.take() else { return };
-        let result = self
-            .result
-            .take()
-            .unwrap_or_else(|| Err(self.desk.stopped()));
+        let result = self.result.take().unwrap_or_else(|| Err(self.desk.stopped()));
         let mut held = slot.held.lock();
         let _ = slot.outcome.set((result.clone(), now()));
         for callback in held.callbacks.drain(..) {
@@ -124,9 +115,7 @@ impl Buffers for Lent {
         self.buffers.as_ref().map_or(&[], |buffers| buffers.input())
     }
     fn output(&mut self) -> &mut [u8] {
-        self.buffers
-            .as_mut()
-            .map_or(&mut [], |buffers| buffers.output())
+        self.buffers.as_mut().map_or(&mut [], |buffers| buffers.output())
     }
 }
 
@@ -148,10 +137,7 @@ impl Desk {
             desk: self.clone(),
         });
         if let Some(buffers) = buffers_of(&mut request) {
-            *buffers = Box::new(Lent {
-                buffers: Some(take(buffers)),
-                promise: promise.clone(),
-            });
+            *buffers = Box::new(Lent { buffers: Some(take(buffers)), promise: promise.clone() });
         }
         (slot, promise, request)
     }
@@ -174,25 +160,17 @@ impl Desk {
 
     /// What a request that the engine will never finish ends with.
     pub fn stopped(&self) -> Error {
-        Error::Stopped(
-            self.why_closed
-                .get()
-                .map_or("its engine broke down", String::as_str)
-                .into(),
-        )
+        Error::Stopped(self.why_closed.get().map_or("its engine broke down", String::as_str).into())
     }
 
     fn defer(&self, chore: Chore) {
         let chores = self.chores.get_or_init(|| {
             let (chores, queue) = mpsc::channel::<Chore>();
             let work = move || {
-                queue
-                    .into_iter()
-                    .for_each(|chore| drop(catch_unwind(AssertUnwindSafe(chore))))
+                queue.into_iter().for_each(|chore| drop(catch_unwind(AssertUnwindSafe(chore))))
             };
-            if let Err(error) = std::thread::Builder::new()
-                .name("graywire-calls".into())
-                .spawn(work)
+            if let Err(error) =
+                std::thread::Builder::new().name("graywire-calls".into()).spawn(work)
             {
                 tracing::error!(%error, "there is no thread to run callbacks on");
             }

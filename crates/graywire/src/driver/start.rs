@@ -70,22 +70,10 @@ impl Driver {
         let (ports, post) = Ports::open(&settings)?;
         let (member, seat) = (Member::claim(settings, &ports.card)?, Seat::default());
         let interface = ports.interface.as_ref().map(|own| own.name.clone());
-        let control = control::rank::open(
-            post,
-            &member.settings,
-            &member.home,
-            interface,
-            seat.clone(),
-        )?;
-        let (
-            store,
-            Settings {
-                rank,
-                join_timeout,
-                fabric,
-                ..
-            },
-        ) = (member.store.clone(), member.settings.clone());
+        let control =
+            control::rank::open(post, &member.settings, &member.home, interface, seat.clone())?;
+        let (store, Settings { rank, join_timeout, fabric, .. }) =
+            (member.store.clone(), member.settings.clone());
         let (map, roster) = match fabric {
             Some(attachment) => (Map::of_fabric(attachment, &ports.card, rank)?, None),
             None => {
@@ -102,22 +90,14 @@ impl Driver {
         seat.get_or_init(|| Arc::downgrade(&driver));
         let serving = driver.clone();
         let thread = std::thread::Builder::new().name("graywire".into());
-        thread
-            .spawn(move || serving.serve())
-            .during("starting the engine's thread")?;
+        thread.spawn(move || serving.serve()).during("starting the engine's thread")?;
 
         // The engine is running by now, so that on the fabric its leaf hears from it meanwhile.
         if let Some(rank) = buddy {
-            let first = Process {
-                rank,
-                incarnation: 0,
-            };
+            let first = Process { rank, incarnation: 0 };
             let listed = roster.and_then(|roster| roster.contacts().nth(rank as usize));
             let contact = listed.map_or_else(|| join::contact_of(&store, first, join_timeout), Ok);
-            driver.inbox.post(Input::Arrival(
-                first,
-                contact.inspect_err(|_| driver.close())?,
-            ));
+            driver.inbox.post(Input::Arrival(first, contact.inspect_err(|_| driver.close())?));
         }
         Ok(driver)
     }
@@ -125,15 +105,9 @@ impl Driver {
 
 impl Ports {
     fn open(settings: &Settings) -> Result<(Self, Post), Error> {
-        let interface = settings
-            .fabric
-            .is_none()
-            .then(|| interface::choose(settings))
-            .transpose()?;
-        let socket = match (
-            settings.fabric.map(|attachment| attachment.socket),
-            &interface,
-        ) {
+        let interface =
+            settings.fabric.is_none().then(|| interface::choose(settings)).transpose()?;
+        let socket = match (settings.fabric.map(|attachment| attachment.socket), &interface) {
             (Some(settings::Socket::Inherited(number)), _) => Socket::inherit(number),
             (Some(settings::Socket::Bind(address)), _) => Socket::bind(address),
             (None, Some(interface)) => Socket::bind((interface.address, 0).into()),
@@ -141,17 +115,11 @@ impl Ports {
         };
         let socket = socket.during("opening the NIC's socket")?;
         let nic = socket.address().during("opening the NIC's socket")?;
-        let mtu = interface
-            .as_ref()
-            .map_or(Ok(usize::MAX), |interface| socket.mtu_of(&interface.name));
-        let mtu = mtu
-            .during("reading the MTU")?
-            .min(settings.mtu.unwrap_or(usize::MAX));
+        let mtu =
+            interface.as_ref().map_or(Ok(usize::MAX), |interface| socket.mtu_of(&interface.name));
+        let mtu = mtu.during("reading the MTU")?.min(settings.mtu.unwrap_or(usize::MAX));
         let lifelines = lifeline::listen(nic.ip()).during("listening for lifelines")?;
-        let lifeline_port = lifelines
-            .local_addr()
-            .during("listening for lifelines")?
-            .port();
+        let lifeline_port = lifelines.local_addr().during("listening for lifelines")?.port();
         let rail = interface.as_ref().filter(|_| settings.interfaces.len() > 1);
         let post = Post::bind(nic.ip(), &settings.master).during("listening for an operator")?;
         let card = Card {
@@ -170,24 +138,13 @@ impl Ports {
             size: settings.size,
             policy: settings.policy,
         };
-        Ok((
-            Self {
-                socket,
-                lifelines,
-                interface,
-                card,
-            },
-            post,
-        ))
+        Ok((Self { socket, lifelines, interface, card }, post))
     }
 
     /// Keeps a rail's traffic on its own interface, unless this host poses as several servers, whose
     /// traffic must be free to loop back.
     fn pin(&self, roster: &Roster, rank: Rank) {
-        let Some(interface) = self
-            .interface
-            .as_ref()
-            .filter(|_| self.card.rail_bits.is_some())
+        let Some(interface) = self.interface.as_ref().filter(|_| self.card.rail_bits.is_some())
         else {
             return;
         };
@@ -196,10 +153,9 @@ impl Ports {
         let is_posing = (0..).zip(roster.contacts()).any(|(other, contact)| {
             layout.server_of(other) != layout.server_of(rank) && is_here(contact)
         });
-        if let (false, Ok(index)) = (
-            is_posing,
-            nix::net::if_::if_nametoindex(interface.name.as_str()),
-        ) {
+        if let (false, Ok(index)) =
+            (is_posing, nix::net::if_::if_nametoindex(interface.name.as_str()))
+        {
             self.socket.leave_by(index);
         }
     }
@@ -212,11 +168,7 @@ impl Map {
             .fabric
             .ok_or(Error::Settings("the fabric has no topology".into()))?;
         Ok(Self {
-            layout: Arc::new(Layout::uniform(
-                fabric.servers,
-                fabric.nics,
-                fabric.servers_per_leaf,
-            )),
+            layout: Arc::new(Layout::uniform(fabric.servers, fabric.nics, fabric.servers_per_leaf)),
             network: attachment.network,
             route: Route::Leaf(attachment.leaf, fabric.attachment(rank).0, attachment.port),
             datagram_bytes: card.datagram_bytes,
@@ -233,11 +185,7 @@ impl Map {
             network: roster.network(),
             route: Route::Direct(addresses),
             datagram_bytes: roster.datagram_bytes,
-            spin: if roster.ranks_beside(rank) <= cores {
-                SPIN
-            } else {
-                Duration::ZERO
-            },
+            spin: if roster.ranks_beside(rank) <= cores { SPIN } else { Duration::ZERO },
         }
     }
 }
@@ -250,14 +198,7 @@ impl Member {
         let store = Arc::new(follow_log(&home.store, home.key, inbox.clone())?);
         let own = join::claim(&store, settings.rank, card, settings.join_timeout)?;
         let door = Door::open(home.key, own).during("listening for neighbours")?;
-        Ok(Self {
-            settings,
-            own,
-            inbox,
-            store,
-            home,
-            door,
-        })
+        Ok(Self { settings, own, inbox, store, home, door })
     }
 
     fn assemble(
@@ -267,21 +208,8 @@ impl Member {
         control: Endpoint,
         run_key: Key,
     ) -> Result<Driver, Error> {
-        let Self {
-            settings,
-            own,
-            inbox,
-            store,
-            home,
-            door,
-        } = self;
-        let Map {
-            layout,
-            network,
-            route,
-            datagram_bytes,
-            spin,
-        } = map;
+        let Self { settings, own, inbox, store, home, door } = self;
+        let Map { layout, network, route, datagram_bytes, spin } = map;
         let (key, Process { rank, incarnation }) = (home.key, own);
         let local_ranks = layout.members_of(layout.server_of(rank));
         let (heap, heap_file) =
@@ -309,14 +237,7 @@ impl Member {
         let frame_bytes = network.frame_bytes;
         let nic = Nic::new(
             ports.socket,
-            Wiring {
-                route,
-                key,
-                rank,
-                incarnation,
-                datagram_bytes,
-                frame_bytes,
-            },
+            Wiring { route, key, rank, incarnation, datagram_bytes, frame_bytes },
         );
         let (bed, standby) = sleep::furnish(&nic, &*inbox.bell).during("setting up epoll")?;
         let peers = Peers::new(heap.clone());
@@ -346,11 +267,7 @@ impl Member {
             size,
         };
         Ok(Driver {
-            identity: Identity {
-                settings,
-                layout,
-                incarnation,
-            },
+            identity: Identity { settings, layout, incarnation },
             core: Mutex::new(Some(Core::new(parts))),
             wheel: Mutex::new(bed),
             standby,

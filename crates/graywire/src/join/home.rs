@@ -57,12 +57,7 @@ type Post = OnceLock<Serving>;
 impl Home {
     pub fn find(settings: &Settings) -> Result<Self, Error> {
         if let (Some(key), Some(store)) = (settings.key, settings.store.clone()) {
-            return Ok(Self {
-                key,
-                store,
-                is_spread: false,
-                lodging: None,
-            });
+            return Ok(Self { key, store, is_spread: false, lodging: None });
         }
         let mut address = resolve((settings.master.as_str(), 0))?;
         let is_spread = !address.ip().is_loopback();
@@ -73,12 +68,7 @@ impl Home {
             let is_master = TcpListener::bind(address).is_ok();
             address.set_port(settings.master_port.wrapping_add(1));
             if !is_master {
-                return Ok(Self {
-                    key,
-                    store: address.to_string(),
-                    is_spread,
-                    lodging: None,
-                });
+                return Ok(Self { key, store: address.to_string(), is_spread, lodging: None });
             }
         }
         Self::lodge(settings, address, is_spread).during("setting up the embedded store")
@@ -89,20 +79,14 @@ impl Home {
         clear_abandoned(&root);
         let kind = if is_spread { SPREAD } else { LOCAL };
         let directory = root.join(format!("{kind}{:016x}", job_name(settings)));
-        DirBuilder::new()
-            .mode(0o700)
-            .recursive(true)
-            .create(&directory)?;
+        DirBuilder::new().mode(0o700).recursive(true).create(&directory)?;
         let presence = Unshared::new(open(&directory.join("key"))?);
         let log = directory.join("log");
         let post = Arc::<Post>::default();
         // A job that spans machines may live on at the others, and finds its log as it left it.
         if presence.try_lock().is_ok() {
             let lock = lock(&log)?;
-            let key = settings
-                .key
-                .map_or_else(fresh_key, Ok)
-                .map_err(io::Error::other)?;
+            let key = settings.key.map_or_else(fresh_key, Ok).map_err(io::Error::other)?;
             if settings.store.is_none() {
                 let serving = Serving::start(lock, &log, address, key)?;
                 address = post.get_or_init(|| serving).server.address();
@@ -117,19 +101,12 @@ impl Home {
         if settings.store.is_none() && post.get().is_none() {
             stand_by(&post, log, address, key)?;
         }
-        let store = settings
-            .store
-            .clone()
-            .unwrap_or_else(|| address.to_string());
+        let store = settings.store.clone().unwrap_or_else(|| address.to_string());
         Ok(Self {
             key,
             store,
             is_spread,
-            lodging: Some(Lodging {
-                directory,
-                presence,
-                _post: post,
-            }),
+            lodging: Some(Lodging { directory, presence, _post: post }),
         })
     }
 
@@ -158,20 +135,14 @@ pub fn private_root() -> io::Result<PathBuf> {
 fn enter_root() -> io::Result<(PathBuf, Unshared<File>)> {
     let user = nix::unistd::geteuid().as_raw();
     let root = std::env::temp_dir().join(format!("graywire-{user}"));
-    DirBuilder::new()
-        .mode(0o700)
-        .recursive(true)
-        .create(&root)?;
+    DirBuilder::new().mode(0o700).recursive(true).create(&root)?;
     let gate = File::options()
         .read(true)
         .custom_flags(libc::O_NOFOLLOW | libc::O_DIRECTORY)
         .open(&root)?;
     let (found, gate) = (gate.metadata()?, Unshared::new(gate));
     if found.uid() != user || found.mode() & 0o077 != 0 {
-        return Err(io::Error::other(format!(
-            "{} is not private to this user",
-            root.display()
-        )));
+        return Err(io::Error::other(format!("{} is not private to this user", root.display())));
     }
     patiently(|| gate.lock())?;
     Ok((root, gate))
@@ -194,10 +165,7 @@ fn job_name(settings: &Settings) -> u64 {
     let name = match settings.key {
         Some(key) => format!("{:x}", key.tag("home", &[])),
         None => {
-            let name = format!(
-                "{:?} {} {}",
-                settings.job, settings.master_port, settings.size
-            );
+            let name = format!("{:?} {} {}", settings.job, settings.master_port, settings.size);
             let mut joins = JOINS.lock();
             let count = joins.entry((name.clone(), settings.rank)).or_default();
             *count += 1;
@@ -208,13 +176,7 @@ fn job_name(settings: &Settings) -> u64 {
 }
 
 fn open(path: &Path) -> io::Result<File> {
-    File::options()
-        .read(true)
-        .write(true)
-        .create(true)
-        .truncate(false)
-        .mode(0o600)
-        .open(path)
+    File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
 }
 
 /// A server, and the lock that entitles it to the log.
@@ -229,11 +191,7 @@ impl Serving {
         // Opened afresh, since a copy of the locked descriptor would hold the lock in a child.
         let server = Server::start(address, key, open(log)?)
             .map_err(|error| io::Error::other(format!("serving on {address}: {error}")))?;
-        Ok(Self {
-            _port: UnsharedPort::new(server.address().port()),
-            server,
-            _lock: lock,
-        })
+        Ok(Self { _port: UnsharedPort::new(server.address().port()), server, _lock: lock })
     }
 }
 
@@ -268,8 +226,5 @@ fn stand_by(post: &Arc<Post>, log: PathBuf, address: SocketAddr, key: Key) -> io
             }
         }
     };
-    std::thread::Builder::new()
-        .name("graywire-heir".into())
-        .spawn(take_over)
-        .map(drop)
+    std::thread::Builder::new().name("graywire-heir".into()).spawn(take_over).map(drop)
 }

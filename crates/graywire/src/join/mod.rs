@@ -45,10 +45,7 @@ impl Process {
 
     pub fn from_bytes(bytes: [u8; 8]) -> Self {
         let word = u64::from_le_bytes(bytes);
-        Self {
-            rank: word as Rank,
-            incarnation: (word >> 32) as u32,
-        }
+        Self { rank: word as Rank, incarnation: (word >> 32) as u32 }
     }
 
     fn entry(self) -> String {
@@ -64,18 +61,8 @@ impl Contact {
 
 /// Becomes the next process to hold `rank`.
 pub fn claim(store: &Client, rank: Rank, card: &Card, timeout: Duration) -> Result<Process, Error> {
-    let (value, mut process) = (
-        encode(card)?,
-        Process {
-            rank,
-            incarnation: 0,
-        },
-    );
-    while store
-        .claim(&process.entry(), &value, timeout)
-        .during("claiming a rank")?
-        != value
-    {
+    let (value, mut process) = (encode(card)?, Process { rank, incarnation: 0 });
+    while store.claim(&process.entry(), &value, timeout).during("claiming a rank")? != value {
         process.incarnation += 1;
     }
     Ok(process)
@@ -97,17 +84,11 @@ pub fn control_addresses(
     let entries = store.wait_all("member/", 1, timeout)?;
     let read = |(name, value): &(String, Vec<u8>)| {
         let (incarnation, rank) = name.strip_prefix("member/")?.split_once('/')?;
-        let process = Process {
-            rank: rank.parse().ok()?,
-            incarnation: incarnation.parse().ok()?,
-        };
+        let process = Process { rank: rank.parse().ok()?, incarnation: incarnation.parse().ok()? };
         Some((process, decode::<Card>(value).ok()?.control))
     };
     let processes: BTreeMap<_, _> = entries.iter().filter_map(read).collect();
-    Ok(processes
-        .into_iter()
-        .map(|(process, address)| (process.rank, address))
-        .collect())
+    Ok(processes.into_iter().map(|(process, address)| (process.rank, address)).collect())
 }
 
 /// Tells the job where a replacement is.

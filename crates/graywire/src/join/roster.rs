@@ -66,11 +66,7 @@ struct Seat {
 /// Stands for this running kernel, and so for its cores.
 pub fn machine() -> u64 {
     let boot = std::fs::read("/proc/sys/kernel/random/boot_id");
-    let host = || {
-        nix::unistd::gethostname()
-            .unwrap_or_default()
-            .into_encoded_bytes()
-    };
+    let host = || nix::unistd::gethostname().unwrap_or_default().into_encoded_bytes();
     digest(&boot.unwrap_or_else(|_| host()))
 }
 
@@ -82,10 +78,7 @@ pub fn network_namespace() -> u64 {
 
 /// Stands for the ranks with which this one shares memory.
 pub fn server(settings: &Settings) -> u64 {
-    settings
-        .server
-        .as_ref()
-        .map_or_else(network_namespace, |name| digest(name.as_bytes()))
+    settings.server.as_ref().map_or_else(network_namespace, |name| digest(name.as_bytes()))
 }
 
 pub fn digest(bytes: &[u8]) -> u64 {
@@ -106,10 +99,7 @@ impl Roster {
             let mut cards = BTreeMap::new();
             for (name, value) in entries.during("waiting for the other ranks")? {
                 let rank = name.rsplit('/').next().unwrap_or_default().parse::<Rank>();
-                cards.insert(
-                    rank.during("reading the directory")?,
-                    decode::<Card>(&value)?,
-                );
+                cards.insert(rank.during("reading the directory")?, decode::<Card>(&value)?);
             }
             let cards: Vec<_> = cards.into_values().collect();
             store.claim("roster", &encode(&Self::of(&cards))?, timeout)
@@ -117,20 +107,15 @@ impl Roster {
             store.wait("roster", timeout)
         };
         let roster: Result<Self, String> = decode(&value.during("waiting for the other ranks")?)?;
-        roster
-            .and_then(|roster| roster.admit(card))
-            .map_err(Error::Settings)
+        roster.and_then(|roster| roster.admit(card)).map_err(Error::Settings)
     }
 
     fn of(cards: &[Card]) -> Result<Self, String> {
         let first = cards.first().ok_or("the job has no ranks")?;
-        if let Some(odd) = cards
-            .iter()
-            .position(|card| (card.size, card.policy) != (first.size, first.policy))
+        if let Some(odd) =
+            cards.iter().position(|card| (card.size, card.policy) != (first.size, first.policy))
         {
-            return Err(format!(
-                "ranks 0 and {odd} differ in the job's size or policy"
-            ));
+            return Err(format!("ranks 0 and {odd} differ in the job's size or policy"));
         }
         let (mut machines, mut servers) = (BTreeMap::new(), BTreeMap::new());
         let seats = cards.iter().map(|card| Seat {
@@ -176,11 +161,7 @@ impl Roster {
     }
 
     pub fn layout(&self) -> Layout {
-        Layout::new(
-            self.seats
-                .iter()
-                .map(|seat| (seat.server, seat.server / SERVERS_PER_GROUP)),
-        )
+        Layout::new(self.seats.iter().map(|seat| (seat.server, seat.server / SERVERS_PER_GROUP)))
     }
 
     pub fn network(&self) -> Network {
@@ -205,10 +186,7 @@ impl Roster {
     /// How many ranks compete for the cores of `rank`'s machine.
     pub fn ranks_beside(&self, rank: Rank) -> usize {
         let machine = self.seats[rank as usize].machine;
-        self.seats
-            .iter()
-            .filter(|seat| seat.machine == machine)
-            .count()
+        self.seats.iter().filter(|seat| seat.machine == machine).count()
     }
 }
 
@@ -229,10 +207,7 @@ mod tests {
         let address = SocketAddr::from(([127, 0, 0, 1], 9));
         Card {
             nonce: [nonce; 16],
-            contact: Contact {
-                nic: address,
-                lifeline_port: 9,
-            },
+            contact: Contact { nic: address, lifeline_port: 9 },
             control: address,
             machine: 0,
             server: nonce.into(),

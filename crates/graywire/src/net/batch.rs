@@ -134,11 +134,7 @@ impl Batch {
             return None;
         }
         let is_single = train.datagrams == 1;
-        let limit = if is_single {
-            self.datagram_bytes
-        } else {
-            train.segment_bytes
-        };
+        let limit = if is_single { self.datagram_bytes } else { train.segment_bytes };
         if train.last_bytes + bytes <= limit {
             return Some(Fit::LastDatagram);
         }

@@ -49,10 +49,9 @@ pub fn choose(settings: &Settings) -> Result<Interface, Error> {
     let address = wanted.parse::<IpAddr>().ok();
     let found = all().into_iter().find_map(|interface| match address {
         // All of 127/8 is the loopback's, though it lists one address.
-        Some(address) if address.is_loopback() && interface.is_near(address) => Some(Interface {
-            address,
-            ..interface
-        }),
+        Some(address) if address.is_loopback() && interface.is_near(address) => {
+            Some(Interface { address, ..interface })
+        }
         _ => (interface.name == wanted || Some(interface.address) == address).then_some(interface),
     });
     found.ok_or_else(|| Error::Settings(format!("no interface with an address is called {wanted}")))
@@ -60,9 +59,7 @@ pub fn choose(settings: &Settings) -> Result<Interface, Error> {
 
 /// The first address of `host`, IPv4 if it has one.
 pub fn resolve(host: impl ToSocketAddrs + std::fmt::Debug) -> Result<SocketAddr, Error> {
-    let addresses = host
-        .to_socket_addrs()
-        .during(&format!("looking up {host:?}"))?;
+    let addresses = host.to_socket_addrs().during(&format!("looking up {host:?}"))?;
     addresses
         .min_by_key(SocketAddr::is_ipv6)
         .ok_or_else(|| Error::Start(format!("{host:?} has no address")))
@@ -71,28 +68,18 @@ pub fn resolve(host: impl ToSocketAddrs + std::fmt::Debug) -> Result<SocketAddr,
 /// The address from which this machine reaches the master or, if none was named, the store.
 fn route_to_job(settings: &Settings) -> Result<IpAddr, Error> {
     let mut target = resolve((settings.master.as_str(), 1))?;
-    if let Some(store) = settings
-        .store
-        .as_ref()
-        .filter(|_| target.ip().is_loopback())
-    {
+    if let Some(store) = settings.store.as_ref().filter(|_| target.ip().is_loopback()) {
         let first = store.trim_start_matches("etcd://").split(',').next();
         target = first.and_then(|host| resolve(host).ok()).unwrap_or(target);
     }
     if target.ip().is_loopback() {
         return Ok(target.ip());
     }
-    let any: IpAddr = if target.is_ipv4() {
-        [0; 4].into()
-    } else {
-        [0_u16; 8].into()
-    };
+    let any: IpAddr = if target.is_ipv4() { [0; 4].into() } else { [0_u16; 8].into() };
     // Connecting a UDP socket consults the routing table, and sends nothing.
     let source =
         UdpSocket::bind((any, 0)).and_then(|probe| probe.connect(target).and(probe.local_addr()));
-    Ok(source
-        .during(&format!("finding a route to {}", target.ip()))?
-        .ip())
+    Ok(source.during(&format!("finding a route to {}", target.ip()))?.ip())
 }
 
 impl Interface {

@@ -68,11 +68,7 @@ impl Nic {
             Route::Leaf(_, leaf, port) => (port, 1, Some(leaf)),
             Route::Direct(_) => (wiring.rank, socket.max_segments(), None),
         };
-        let envelope = Envelope {
-            link,
-            boot: wiring.incarnation,
-            ..Envelope::default()
-        };
+        let envelope = Envelope { link, boot: wiring.incarnation, ..Envelope::default() };
         let frame_room = wiring.frame_bytes + MAX_OVERHEAD_BYTES;
         let mut batch = Batch::new(envelope, wiring.datagram_bytes, frame_room, segments);
         batch.seal = leaf.map(|leaf| (wiring.key, Addressee::Leaf(leaf)));
@@ -124,9 +120,7 @@ impl Nic {
                             engine.handle_missed(overflows.wrapping_sub(self.overflows));
                             self.overflows = overflows;
                         }
-                        arrival
-                            .datagrams()
-                            .for_each(|datagram| from_peer(engine, time, datagram));
+                        arrival.datagrams().for_each(|datagram| from_peer(engine, time, datagram));
                     }
                 }
             }
@@ -207,10 +201,7 @@ impl Cable {
 
 /// Anyone can forge an envelope, so nothing in one is believed.
 fn from_peer(engine: &mut Engine, now: Time, datagram: &[u8]) {
-    let mut frames = Envelope::open(datagram)
-        .into_iter()
-        .flat_map(|(_, frames)| frames)
-        .peekable();
+    let mut frames = Envelope::open(datagram).into_iter().flat_map(|(_, frames)| frames).peekable();
     if frames.peek().is_none() {
         // So that it is counted as invalid.
         engine.handle_frame(now, &[]);

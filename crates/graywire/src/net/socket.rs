@@ -76,11 +76,7 @@ impl Socket {
     pub fn inherit(number: RawFd) -> io::Result<Self> {
         // SAFETY: a bad number only makes the call fail, and a new descriptor has no other owner.
         Self::new(unsafe {
-            UdpSocket::from_raw_fd(Errno::result(libc::fcntl(
-                number,
-                libc::F_DUPFD_CLOEXEC,
-                3,
-            ))?)
+            UdpSocket::from_raw_fd(Errno::result(libc::fcntl(number, libc::F_DUPFD_CLOEXEC, 3))?)
         })
     }
 
@@ -95,11 +91,7 @@ impl Socket {
         socket.set(libc::SOL_UDP, libc::UDP_GRO, 1);
         socket.set(libc::SOL_SOCKET, libc::SO_RXQ_OVFL, 1);
         // If some hop's MTU is less than either end's, fragments are better than nothing.
-        socket.set(
-            libc::IPPROTO_IP,
-            libc::IP_MTU_DISCOVER,
-            libc::IP_PMTUDISC_DONT,
-        );
+        socket.set(libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_DONT);
         Ok(socket)
     }
 
@@ -112,16 +104,8 @@ impl Socket {
     /// Makes datagrams leave by this interface, even if the routing table prefers another.
     pub fn leave_by(&self, interface_index: u32) {
         const IP_UNICAST_IF: i32 = 50;
-        self.set(
-            libc::IPPROTO_IP,
-            IP_UNICAST_IF,
-            interface_index.to_be() as i32,
-        );
-        self.set(
-            libc::IPPROTO_IPV6,
-            libc::IPV6_UNICAST_IF,
-            interface_index.to_be() as i32,
-        );
+        self.set(libc::IPPROTO_IP, IP_UNICAST_IF, interface_index.to_be() as i32);
+        self.set(libc::IPPROTO_IPV6, libc::IPV6_UNICAST_IF, interface_index.to_be() as i32);
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {
@@ -135,11 +119,7 @@ impl Socket {
 
     /// How many datagrams one message may be cut into.
     pub fn max_segments(&self) -> usize {
-        if self.set(libc::SOL_UDP, libc::UDP_SEGMENT, 0) {
-            64
-        } else {
-            1
-        }
+        if self.set(libc::SOL_UDP, libc::UDP_SEGMENT, 0) { 64 } else { 1 }
     }
 
     /// The MTU of the interface of this name.
@@ -147,17 +127,12 @@ impl Socket {
         // SAFETY: zeros are a valid request, the name stays terminated, and success sets the field.
         unsafe {
             let mut request: libc::ifreq = std::mem::zeroed();
-            for (to, from) in request.ifr_name[..libc::IFNAMSIZ - 1]
-                .iter_mut()
-                .zip(interface.bytes())
+            for (to, from) in
+                request.ifr_name[..libc::IFNAMSIZ - 1].iter_mut().zip(interface.bytes())
             {
                 *to = from as _;
             }
-            Errno::result(libc::ioctl(
-                self.0.as_raw_fd(),
-                libc::SIOCGIFMTU as _,
-                &mut request,
-            ))?;
+            Errno::result(libc::ioctl(self.0.as_raw_fd(), libc::SIOCGIFMTU as _, &mut request))?;
             Ok(request.ifr_ifru.ifru_mtu as usize)
         }
     }
@@ -169,10 +144,7 @@ impl Socket {
             .map(|message| {
                 let first = pieces.len();
                 pieces.extend(
-                    message
-                        .spans
-                        .iter()
-                        .map(|span| io::IoSlice::new(&arena[span.clone()])),
+                    message.spans.iter().map(|span| io::IoSlice::new(&arena[span.clone()])),
                 );
                 (
                     SockaddrStorage::from(message.to),
@@ -199,12 +171,7 @@ impl Socket {
             .collect();
         // SAFETY: the headers point into `parts`, `pieces` and `arena`, which outlive the call.
         let result = unsafe {
-            libc::sendmmsg(
-                self.0.as_raw_fd(),
-                headers.as_mut_ptr(),
-                headers.len() as _,
-                0,
-            )
+            libc::sendmmsg(self.0.as_raw_fd(), headers.as_mut_ptr(), headers.len() as _, 0)
         };
         match Errno::result(result) {
             Ok(count) => Sent::Taken(count as usize),
@@ -249,11 +216,7 @@ impl Socket {
         let count = usize::try_from(result).unwrap_or(0);
         intake.arrived.clear();
         // SAFETY: the kernel has just filled these in, and their buffers are still alive.
-        intake.arrived.extend(
-            headers[..count]
-                .iter()
-                .map(|header| unsafe { details(header) }),
-        );
+        intake.arrived.extend(headers[..count].iter().map(|header| unsafe { details(header) }));
         count < INTAKE_SLOTS
     }
 }
@@ -288,9 +251,7 @@ fn set_segment_bytes(header: &mut libc::msghdr, control: &mut Control, bytes: u1
         (*message).cmsg_level = libc::SOL_UDP;
         (*message).cmsg_type = libc::UDP_SEGMENT;
         (*message).cmsg_len = libc::CMSG_LEN(2) as _;
-        libc::CMSG_DATA(message)
-            .cast::<u16>()
-            .write_unaligned(bytes);
+        libc::CMSG_DATA(message).cast::<u16>().write_unaligned(bytes);
     }
 }
 
@@ -301,12 +262,7 @@ unsafe fn details(header: &libc::mmsghdr) -> Details {
     // SAFETY: the kernel's lengths are true, and both kinds of control message hold one integer.
     unsafe {
         let from = SockaddrStorage::from_raw(header.msg_name.cast(), Some(header.msg_namelen));
-        let mut details = Details {
-            from,
-            bytes,
-            segment_bytes: bytes,
-            overflows: None,
-        };
+        let mut details = Details { from, bytes, segment_bytes: bytes, overflows: None };
         let mut message = libc::CMSG_FIRSTHDR(header);
         while !message.is_null() {
             let value = || libc::CMSG_DATA(message).cast::<u32>().read_unaligned();
@@ -323,22 +279,16 @@ unsafe fn details(header: &libc::mmsghdr) -> Details {
 
 impl Intake {
     pub fn new() -> Self {
-        Self {
-            bytes: vec![0; INTAKE_SLOTS * SLOT_BYTES],
-            arrived: Vec::new(),
-        }
+        Self { bytes: vec![0; INTAKE_SLOTS * SLOT_BYTES], arrived: Vec::new() }
     }
 
     pub fn arrivals(&self) -> impl Iterator<Item = Arrival<'_>> {
-        self.arrived
-            .iter()
-            .zip(self.bytes.chunks(SLOT_BYTES))
-            .map(|(details, slot)| Arrival {
-                from: details.from.as_ref(),
-                bytes: &slot[..details.bytes],
-                segment_bytes: details.segment_bytes,
-                overflows: details.overflows,
-            })
+        self.arrived.iter().zip(self.bytes.chunks(SLOT_BYTES)).map(|(details, slot)| Arrival {
+            from: details.from.as_ref(),
+            bytes: &slot[..details.bytes],
+            segment_bytes: details.segment_bytes,
+            overflows: details.overflows,
+        })
     }
 }
 

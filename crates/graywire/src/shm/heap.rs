@@ -73,10 +73,7 @@ impl SharedHeap {
         let inner = Inner {
             mapping,
             page_bytes: page_bytes.map_or(4096, |bytes| bytes as usize),
-            books: Mutex::new(Books {
-                frontier: HEADER_BYTES,
-                ..Books::default()
-            }),
+            books: Mutex::new(Books { frontier: HEADER_BYTES, ..Books::default() }),
         };
         Ok((Self(Arc::new(inner)), file))
     }
@@ -104,28 +101,18 @@ impl Heap for SharedHeap {
     fn allocate(&self, bytes: usize) -> Box<dyn Block> {
         let size = self.0.size_for(bytes);
         let offset = self.0.take(size);
-        Box::new(HeapBlock {
-            heap: self.0.clone(),
-            range: offset..offset + bytes,
-            size,
-        })
+        Box::new(HeapBlock { heap: self.0.clone(), range: offset..offset + bytes, size })
     }
 }
 
 impl Inner {
     fn size_for(&self, bytes: usize) -> usize {
-        let size = bytes
-            .max(1)
-            .next_multiple_of((bytes.next_power_of_two() / 16).max(LINE_BYTES));
+        let size = bytes.max(1).next_multiple_of((bytes.next_power_of_two() / 16).max(LINE_BYTES));
         size.next_multiple_of(self.alignment(size))
     }
 
     fn alignment(&self, size: usize) -> usize {
-        if size < LARGE_BYTES {
-            LINE_BYTES
-        } else {
-            self.page_bytes
-        }
+        if size < LARGE_BYTES { LINE_BYTES } else { self.page_bytes }
     }
 
     fn take(&self, size: usize) -> usize {
@@ -152,12 +139,7 @@ impl Inner {
             books.live_bytes -= size;
             books.warm_bytes += size;
         }
-        books
-            .sizes
-            .entry(size)
-            .or_default()
-            .warm
-            .push_back((books.frees, offset));
+        books.sizes.entry(size).or_default().warm.push_back((books.frees, offset));
         books.frees += 1;
     }
 
@@ -244,17 +226,11 @@ mod tests {
     fn live_blocks_survive_their_neighbours_going_cold() {
         let (heap, _) = SharedHeap::create(1).unwrap();
         let sizes = (0..200).map(|n| n * n * 7 + n % 3);
-        let mut blocks: Vec<_> = sizes
-            .map(|bytes| filled(&heap, bytes, bytes as u8))
-            .collect();
+        let mut blocks: Vec<_> = sizes.map(|bytes| filled(&heap, bytes, bytes as u8)).collect();
         blocks.retain(|block| block.len() % 2 == 0);
         heap.sweep();
         heap.sweep();
-        assert!(
-            blocks
-                .iter()
-                .all(|block| block.iter().all(|&byte| byte == block.len() as u8))
-        );
+        assert!(blocks.iter().all(|block| block.iter().all(|&byte| byte == block.len() as u8)));
         drop(heap.allocate(20 << 30));
     }
 
@@ -263,9 +239,8 @@ mod tests {
         let (heap, file) = SharedHeap::create(1).unwrap();
         let file = File::from(file);
         for kib in (64..1024).step_by(40) {
-            let blocks: Vec<_> = (0..(16 << 10) / kib)
-                .map(|_| filled(&heap, kib << 10, 1))
-                .collect();
+            let blocks: Vec<_> =
+                (0..(16 << 10) / kib).map(|_| filled(&heap, kib << 10, 1)).collect();
             drop(blocks);
             assert!(resident_mib(&file) <= 32, "each size kept its own peak");
         }

@@ -98,9 +98,8 @@ impl Lane {
         if acquire(word(other, self.theirs + POSTED)) == self.taken {
             return None;
         }
-        let descriptor = slot(other, self.theirs, self.taken)
-            .each_ref()
-            .map(|word| word.load(Relaxed));
+        let descriptor =
+            slot(other, self.theirs, self.taken).each_ref().map(|word| word.load(Relaxed));
         self.taken += 1;
         word(own, self.ours + TAKEN).store(self.taken, Release);
         Some(descriptor)

@@ -61,9 +61,7 @@ impl Mapping {
 
     /// Whether `bytes` at `offset` lie inside.
     pub fn covers(&self, offset: usize, bytes: usize) -> bool {
-        offset
-            .checked_add(bytes)
-            .is_some_and(|end| end <= self.bytes)
+        offset.checked_add(bytes).is_some_and(|end| end <= self.bytes)
     }
 
     /// Where `slice` begins, if it lies inside.
@@ -101,11 +99,8 @@ impl Mapping {
     pub unsafe fn discard(&self, range: &Range<usize>) {
         // SAFETY: the caller vouches for it. If the kernel refuses, the pages merely stay.
         unsafe {
-            let _ = madvise(
-                self.base.add(range.start).cast(),
-                range.len(),
-                MmapAdvise::MADV_REMOVE,
-            );
+            let _ =
+                madvise(self.base.add(range.start).cast(), range.len(), MmapAdvise::MADV_REMOVE);
         }
     }
 }

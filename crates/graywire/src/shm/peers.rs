@@ -122,9 +122,7 @@ impl Neighbours for Outlook {
 
     fn backlog_of(&self, peer: Rank) -> u64 {
         let lenders = self.lenders.lock();
-        lenders
-            .get(&peer)
-            .map_or(0, |lender| Header::Gauge.of(&lender.mapping).load(Relaxed))
+        lenders.get(&peer).map_or(0, |lender| Header::Gauge.of(&lender.mapping).load(Relaxed))
     }
 
     fn can_read(&self, peer: Rank) -> bool {
@@ -156,16 +154,8 @@ pub struct Peers {
 
 impl Peers {
     pub fn new(heap: SharedHeap) -> Self {
-        let outlook = Arc::new(Outlook {
-            heap: heap.clone(),
-            lenders: Mutex::default(),
-        });
-        Self {
-            heap,
-            outlook,
-            seats: FxHashMap::default(),
-            neighbours: Vec::new(),
-        }
+        let outlook = Arc::new(Outlook { heap: heap.clone(), lenders: Mutex::default() });
+        Self { heap, outlook, seats: FxHashMap::default(), neighbours: Vec::new() }
     }
 
     pub fn outlook(&self) -> Arc<Outlook> {
@@ -182,19 +172,9 @@ impl Peers {
 
     /// Starts talking to a neighbour, beginning with what was waiting for it.
     pub fn connect(&mut self, link: Link) {
-        let Link {
-            process,
-            mapping,
-            bell,
-            lane,
-            reach,
-        } = link;
+        let Link { process, mapping, bell, lane, reach } = link;
         self.expect(process);
-        let lender = Arc::new(Lender {
-            mapping,
-            reach,
-            returned: Mutex::default(),
-        });
+        let lender = Arc::new(Lender { mapping, reach, returned: Mutex::default() });
         let mut neighbour = Neighbour {
             process,
             lender,
@@ -208,13 +188,8 @@ impl Peers {
         };
         let seat = self.seats.entry(process.rank).or_default();
         if seat.incarnation == process.incarnation {
-            self.outlook
-                .lenders
-                .lock()
-                .insert(process.rank, neighbour.lender.clone());
-            seat.waiting
-                .drain(..)
-                .for_each(|message| neighbour.lend(&self.heap, message));
+            self.outlook.lenders.lock().insert(process.rank, neighbour.lender.clone());
+            seat.waiting.drain(..).for_each(|message| neighbour.lend(&self.heap, message));
         }
         self.neighbours.push(neighbour);
     }
@@ -222,18 +197,11 @@ impl Peers {
     /// Delivers the last words of a neighbour that has exited, reclaims its loans, and says whether
     /// it said goodbye.
     pub fn disconnect(&mut self, process: Process, mut deliver: impl FnMut(Rank, Message)) -> bool {
-        let Some(index) = self
-            .neighbours
-            .iter()
-            .position(|other| other.process == process)
-        else {
+        let Some(index) = self.neighbours.iter().position(|other| other.process == process) else {
             return false;
         };
         let mut gone = self.neighbours.remove(index);
-        self.outlook
-            .lenders
-            .lock()
-            .retain(|_, lender| !Arc::ptr_eq(lender, &gone.lender));
+        self.outlook.lenders.lock().retain(|_, lender| !Arc::ptr_eq(lender, &gone.lender));
         gone.receive(&self.heap, &mut deliver);
         Header::Goodbye.of(&gone.lender.mapping).load(Relaxed) != 0
     }
@@ -241,15 +209,8 @@ impl Peers {
     /// Queues a message for the next [`flush`](Self::flush).
     pub fn send(&mut self, rank: Rank, message: Message) {
         let seat = self.seats.entry(rank).or_default();
-        let process = Process {
-            rank,
-            incarnation: seat.incarnation,
-        };
-        match self
-            .neighbours
-            .iter_mut()
-            .find(|other| other.process == process)
-        {
+        let process = Process { rank, incarnation: seat.incarnation };
+        match self.neighbours.iter_mut().find(|other| other.process == process) {
             Some(neighbour) => neighbour.lend(&self.heap, message),
             None => seat.waiting.push_back(message),
         }
@@ -277,9 +238,7 @@ impl Peers {
 
     /// Whether a neighbour has posted anything, or made room for what waits.
     pub fn has_work(&self) -> bool {
-        self.neighbours
-            .iter()
-            .any(|other| other.lane.has_work(&other.lender.mapping))
+        self.neighbours.iter().any(|other| other.lane.has_work(&other.lender.mapping))
     }
 
     /// Whether every living neighbour could read all that it was sent even if this rank exited now.
@@ -324,21 +283,13 @@ impl Neighbour {
     }
 
     fn borrow(&self, descriptor: &Descriptor) -> Option<Bytes> {
-        let (loan, offset, bytes) = (
-            descriptor[1],
-            descriptor[2] as usize,
-            descriptor[3] as usize,
-        );
+        let (loan, offset, bytes) = (descriptor[1], descriptor[2] as usize, descriptor[3] as usize);
         if bytes == 0 {
             return Some(Bytes::new());
         }
         self.lender.mapping.covers(offset, bytes).then(|| {
             let lender = self.lender.clone();
-            Bytes::from_owner(Borrowed {
-                lender,
-                range: offset..offset + bytes,
-                loan,
-            })
+            Bytes::from_owner(Borrowed { lender, range: offset..offset + bytes, loan })
         })
     }
 

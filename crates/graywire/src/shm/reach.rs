@@ -36,19 +36,14 @@ impl Reach {
     /// Whether `memory` is of a kind that the kernel will read for others, as a device's is not.
     pub fn is_readable(memory: &[u8]) -> bool {
         let landmark = std::ptr::from_ref(&LANDMARK) as u64;
-        Self(getpid())
-            .read(memory.as_ptr() as u64, &mut [0], landmark)
-            .is_some()
+        Self(getpid()).read(memory.as_ptr() as u64, &mut [0], landmark).is_some()
     }
 
     /// Fills `out` from `address`, and then reads the word at `guard`: the kernel keeps that order.
     pub fn read(self, address: u64, out: &mut [u8], guard: u64) -> Option<u64> {
         let mut word = [0; 8];
         let spans = [(address, out.len()), (guard, word.len())];
-        let remote = spans.map(|(base, len)| RemoteIoVec {
-            base: base as usize,
-            len,
-        });
+        let remote = spans.map(|(base, len)| RemoteIoVec { base: base as usize, len });
         let wanted = out.len() + word.len();
         let mut local = [IoSliceMut::new(out), IoSliceMut::new(&mut word)];
         (process_vm_readv(self.0, &mut local, &remote) == Ok(wanted))

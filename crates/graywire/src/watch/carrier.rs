@@ -20,29 +20,20 @@ impl Carrier {
     /// Watches the interface that has `address`, if the kernel allows it.
     pub fn of(address: IpAddr) -> Option<Self> {
         let flags = SockFlag::SOCK_CLOEXEC | SockFlag::SOCK_NONBLOCK;
-        let notices = socket(
-            AddressFamily::Netlink,
-            SockType::Raw,
-            flags,
-            SockProtocol::NetlinkRoute,
-        )
-        .ok()?;
+        let notices =
+            socket(AddressFamily::Netlink, SockType::Raw, flags, SockProtocol::NetlinkRoute)
+                .ok()?;
         let groups = libc::RTMGRP_LINK | libc::RTMGRP_IPV4_IFADDR | libc::RTMGRP_IPV6_IFADDR;
         bind(notices.as_raw_fd(), &NetlinkAddr::new(0, groups as u32)).ok()?;
-        Some(Self {
-            notices,
-            address,
-            is_up: true,
-        })
+        Some(Self { notices, address, is_up: true })
     }
 
     /// A notice is only a prompt to look again, so that none need be parsed and none can be missed.
     pub fn serve(&mut self, inbox: &Inbox) {
         while recv(self.notices.as_raw_fd(), &mut [0; 1], MsgFlags::empty()).is_ok() {}
         let interfaces = interface::all();
-        let is_up = interfaces
-            .iter()
-            .any(|other| other.address == self.address && other.has_carrier);
+        let is_up =
+            interfaces.iter().any(|other| other.address == self.address && other.has_carrier);
         if !interfaces.is_empty() && std::mem::replace(&mut self.is_up, is_up) != is_up {
             inbox.post(Input::Carrier(is_up));
         }

@@ -38,15 +38,9 @@ type Nonce = [u8; NONCE_BYTES];
 #[derive(Clone, Copy)]
 enum Stage {
     Dialling(Process),
-    Proving {
-        peer: Process,
-        expected: [u8; PROOF_BYTES],
-    },
+    Proving { peer: Process, expected: [u8; PROOF_BYTES] },
     Challenging(Nonce),
-    Established {
-        peer: Process,
-        goodbye: bool,
-    },
+    Established { peer: Process, goodbye: bool },
 }
 
 struct Line {
@@ -99,10 +93,7 @@ impl Lifelines {
     }
 
     pub fn sockets(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
-        self.lines
-            .iter()
-            .map(|line| line.socket.as_fd())
-            .chain([self.listener.as_fd()])
+        self.lines.iter().map(|line| line.socket.as_fd()).chain([self.listener.as_fd()])
     }
 
     /// How long `serve` can wait if no socket is ready.
@@ -122,11 +113,7 @@ impl Lifelines {
 
     pub fn serve(&mut self, is_ready: &dyn Fn(&dyn AsFd) -> bool, inbox: &Inbox) {
         for mut line in std::mem::take(&mut self.lines) {
-            let result = if is_ready(&line.socket) {
-                line.hear(self.credentials)
-            } else {
-                Ok(())
-            };
+            let result = if is_ready(&line.socket) { line.hear(self.credentials) } else { Ok(()) };
             match result {
                 Ok(()) => self.lines.push(line),
                 Err(error) => self.hung_up(line.stage, error.kind(), inbox),
@@ -200,11 +187,7 @@ impl Lifelines {
 
 impl Line {
     fn new(socket: TcpStream, stage: Stage) -> Self {
-        Self {
-            socket: Unshared::new(socket),
-            stage,
-            heard: Vec::new(),
-        }
+        Self { socket: Unshared::new(socket), stage, heard: Vec::new() }
     }
 
     fn say(&self, bytes: &[u8]) -> io::Result<()> {
@@ -237,12 +220,7 @@ impl Line {
 
     fn answer(&self, Credentials { key, own }: Credentials, heard: &[u8]) -> io::Result<Stage> {
         let proofs = |nonces: [&[u8]; 2], dialler: Process, listener: Process| {
-            let parts = [
-                nonces[0],
-                nonces[1],
-                &dialler.to_bytes(),
-                &listener.to_bytes(),
-            ];
+            let parts = [nonces[0], nonces[1], &dialler.to_bytes(), &listener.to_bytes()];
             ["lifeline dialler", "lifeline listener"]
                 .map(|role| key.tag(role, &parts).to_le_bytes())
         };
@@ -263,20 +241,13 @@ impl Line {
                 }
                 // If this fails the dialler has gone, which the next read reports.
                 let _ = self.say(&reply);
-                Ok(Stage::Established {
-                    peer,
-                    goodbye: false,
-                })
+                Ok(Stage::Established { peer, goodbye: false })
             }
-            Stage::Proving { peer, expected } if heard == expected => Ok(Stage::Established {
-                peer,
-                goodbye: false,
-            }),
+            Stage::Proving { peer, expected } if heard == expected => {
+                Ok(Stage::Established { peer, goodbye: false })
+            }
             Stage::Proving { .. } => Err(ErrorKind::PermissionDenied.into()),
-            Stage::Established { peer, .. } => Ok(Stage::Established {
-                peer,
-                goodbye: true,
-            }),
+            Stage::Established { peer, .. } => Ok(Stage::Established { peer, goodbye: true }),
         }
     }
 }
@@ -287,11 +258,8 @@ fn nonce() -> io::Result<Nonce> {
 
 /// Starts connecting. The listener speaks first, so the socket turns readable on success or failure.
 fn connect(address: SocketAddr) -> io::Result<TcpStream> {
-    let family = if address.is_ipv4() {
-        socket::AddressFamily::Inet
-    } else {
-        socket::AddressFamily::Inet6
-    };
+    let family =
+        if address.is_ipv4() { socket::AddressFamily::Inet } else { socket::AddressFamily::Inet6 };
     let flags = SockFlag::SOCK_CLOEXEC | SockFlag::SOCK_NONBLOCK;
     let socket = socket::socket(family, SockType::Stream, flags, None)?;
     match socket::connect(socket.as_raw_fd(), &SockaddrStorage::from(address)) {

@@ -52,12 +52,7 @@ impl Watch {
         let heard = bell.clone();
         let thread = std::thread::Builder::new().name("graywire-watch".into());
         let thread = thread.spawn(move || watched.run(&received, &heard, &inbox))?;
-        Ok(Self {
-            orders,
-            bell,
-            thread: Some(thread),
-            goodbye: false,
-        })
+        Ok(Self { orders, bell, thread: Some(thread), goodbye: false })
     }
 
     /// Tells the thread of a process, and where that takes lifelines.
@@ -79,9 +74,7 @@ impl Watch {
 
 impl Drop for Watch {
     fn drop(&mut self) {
-        self.order(Order::Stop {
-            goodbye: self.goodbye,
-        });
+        self.order(Order::Stop { goodbye: self.goodbye });
         let _ = self.thread.take().map(JoinHandle::join);
     }
 }
@@ -112,19 +105,11 @@ impl Watched {
     }
 
     fn wait(&self, bell: &File) -> Vec<RawFd> {
-        let others = [bell.as_fd()]
-            .into_iter()
-            .chain(self.carrier.as_ref().map(AsFd::as_fd));
-        let sockets = others
-            .chain(self.neighbours.sockets())
-            .chain(self.lifelines.sockets());
-        let mut polled: Vec<_> = sockets
-            .map(|socket| PollFd::new(socket, PollFlags::POLLIN))
-            .collect();
-        let timeout = self
-            .lifelines
-            .patience()
-            .and_then(|span| span.try_into().ok());
+        let others = [bell.as_fd()].into_iter().chain(self.carrier.as_ref().map(AsFd::as_fd));
+        let sockets = others.chain(self.neighbours.sockets()).chain(self.lifelines.sockets());
+        let mut polled: Vec<_> =
+            sockets.map(|socket| PollFd::new(socket, PollFlags::POLLIN)).collect();
+        let timeout = self.lifelines.patience().and_then(|span| span.try_into().ok());
         // An interrupted poll finds nothing ready, and is repeated.
         let _ = poll(&mut polled, timeout.unwrap_or(PollTimeout::NONE));
         let ready = polled.iter().filter(|socket| socket.any().unwrap_or(true));

@@ -65,11 +65,7 @@ impl Door {
     pub fn open(key: Key, own: Process) -> io::Result<Self> {
         let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(name(&key, own))?)?;
         listener.set_nonblocking(true)?;
-        Ok(Self {
-            listener: Unshared::new(listener),
-            key,
-            own,
-        })
+        Ok(Self { listener: Unshared::new(listener), key, own })
     }
 }
 
@@ -83,11 +79,7 @@ impl Neighbours {
         bell: Arc<File>,
     ) -> Self {
         Self {
-            ranks: ranks
-                .iter()
-                .copied()
-                .filter(|&rank| rank != door.own.rank)
-                .collect(),
+            ranks: ranks.iter().copied().filter(|&rank| rank != door.own.rank).collect(),
             door,
             heap,
             heap_file: Unshared::new(heap_file),
@@ -98,19 +90,13 @@ impl Neighbours {
     }
 
     pub fn sockets(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
-        self.callers
-            .iter()
-            .map(|(socket, _)| socket.as_fd())
-            .chain([self.door.listener.as_fd()])
+        self.callers.iter().map(|(socket, _)| socket.as_fd()).chain([self.door.listener.as_fd()])
     }
 
     /// Greets each neighbour's first process. The log names the later ones.
     pub fn greet_all(&mut self) {
         for rank in self.ranks.clone() {
-            self.greet(Process {
-                rank,
-                incarnation: 0,
-            });
+            self.greet(Process { rank, incarnation: 0 });
         }
     }
 
@@ -141,17 +127,9 @@ impl Neighbours {
             reach::admit_siblings(),
         ];
         let files = [self.heap_file.as_raw_fd(), self.bell.as_raw_fd()];
-        let (body, rights) = (
-            [IoSlice::new(bytemuck::bytes_of(&offer))],
-            [ControlMessage::ScmRights(&files)],
-        );
-        socket::sendmsg::<()>(
-            socket.as_raw_fd(),
-            &body,
-            &rights,
-            MsgFlags::MSG_NOSIGNAL,
-            None,
-        )?;
+        let (body, rights) =
+            ([IoSlice::new(bytemuck::bytes_of(&offer))], [ControlMessage::ScmRights(&files)]);
+        socket::sendmsg::<()>(socket.as_raw_fd(), &body, &rights, MsgFlags::MSG_NOSIGNAL, None)?;
         Ok((socket, half))
     }
 
@@ -192,10 +170,7 @@ impl Neighbours {
         files: Vec<OwnedFd>,
         inbox: &Inbox,
     ) -> Option<Process> {
-        let process = Process {
-            rank: offer[0] as Rank,
-            incarnation: offer[1] as u32,
-        };
+        let process = Process { rank: offer[0] as Rank, incarnation: offer[1] as u32 };
         if offer[3] != proof(&self.door.key, process, self.door.own)
             || !self.ranks.contains(&process.rank)
         {
@@ -207,10 +182,8 @@ impl Neighbours {
             Ok(Some(link)) => inbox.post(Input::Neighbour(link)),
             // It has exited already, as its socket is about to say.
             Ok(None) => {}
-            Err(error) => inbox.post(Input::Broken(format!(
-                "mapping rank {}'s memory: {error}",
-                process.rank
-            ))),
+            Err(error) => inbox
+                .post(Input::Broken(format!("mapping rank {}'s memory: {error}", process.rank))),
         }
         Some(process)
     }
@@ -250,11 +223,7 @@ fn read_offer(socket: &UnixStream) -> nix::Result<Option<(Offer, Vec<OwnedFd>)>>
     for control in message.cmsgs().into_iter().flatten() {
         if let ControlMessageOwned::ScmRights(numbers) = control {
             // SAFETY: the kernel has just made these descriptors, and nothing else knows of them.
-            files.extend(
-                numbers
-                    .into_iter()
-                    .map(|number| unsafe { OwnedFd::from_raw_fd(number) }),
-            );
+            files.extend(numbers.into_iter().map(|number| unsafe { OwnedFd::from_raw_fd(number) }));
         }
     }
     Ok((message.bytes > 0).then_some((offer, files)))

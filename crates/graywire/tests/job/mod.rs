@@ -46,13 +46,7 @@ pub fn pause() {
 
 impl Job {
     pub fn of(servers: &'static [u32]) -> Self {
-        Self {
-            servers,
-            replaces: true,
-            pause: Duration::ZERO,
-            first: None,
-            adjust: |_| {},
-        }
+        Self { servers, replaces: true, pause: Duration::ZERO, first: None, adjust: |_| {} }
     }
 
     /// Passes if `body` returns on every rank that is not killed.
@@ -99,11 +93,7 @@ impl Job {
 
     fn settings(&self) -> Vec<Settings> {
         static JOBS: AtomicU32 = AtomicU32::new(0);
-        let name = format!(
-            "{}-{}",
-            std::process::id(),
-            JOBS.fetch_add(1, Ordering::Relaxed)
-        );
+        let name = format!("{}-{}", std::process::id(), JOBS.fetch_add(1, Ordering::Relaxed));
         let servers = self.servers.iter().enumerate();
         let seats = servers.flat_map(|(server, &ranks)| (0..ranks).map(move |_| server));
         let settings = (0..).zip(seats).map(|(rank, server)| {
@@ -141,10 +131,7 @@ pub fn input(rank: u32, step: u64, elements: usize) -> Vec<f32> {
 pub fn sum(ranks: &[u32], step: u64, elements: usize) -> Vec<f32> {
     let mut total = vec![0.0; elements];
     for &rank in ranks {
-        total
-            .iter_mut()
-            .zip(input(rank, step, elements))
-            .for_each(|(sum, value)| *sum += value);
+        total.iter_mut().zip(input(rank, step, elements)).for_each(|(sum, value)| *sum += value);
     }
     total
 }
@@ -154,14 +141,7 @@ pub fn step(group: &Communicator, step: u64, elements: usize) -> Result<(), gray
     let given = input(group.settings().rank, step, elements);
     let mut data = given.clone();
     let result = group.at_step(step).all_reduce(&mut data, graywire::Op::Sum);
-    let expected = if result.is_ok() {
-        sum(group.members(), step, elements)
-    } else {
-        given
-    };
-    assert!(
-        data == expected,
-        "wrong data after {result:?} in step {step}"
-    );
+    let expected = if result.is_ok() { sum(group.members(), step, elements) } else { given };
+    assert!(data == expected, "wrong data after {result:?} in step {step}");
     result
 }

@@ -23,8 +23,7 @@ impl Clock {
         let round_trip = received - sent;
         let midway = sent + round_trip / 2;
         self.samples.truncate(SAMPLES - 1);
-        self.samples
-            .push_front((round_trip, theirs.0.wrapping_sub(midway.0)));
+        self.samples.push_front((round_trip, theirs.0.wrapping_sub(midway.0)));
         self.offset_ns = self.samples.iter().min().map_or(0, |best| best.1);
     }
 

@@ -52,10 +52,7 @@ pub fn variables(
         ("GROUP_WORLD_SIZE", topology.servers),
         ("ROLE_RANK", rank),
         ("ROLE_WORLD_SIZE", topology.ranks()),
-        (
-            "TORCHELASTIC_MAX_RESTARTS",
-            launch.map_or(0, |launch| launch.max_restarts),
-        ),
+        ("TORCHELASTIC_MAX_RESTARTS", launch.map_or(0, |launch| launch.max_restarts)),
     ];
     let threads = std::env::var("OMP_NUM_THREADS").unwrap_or("1".into());
     let texts = [

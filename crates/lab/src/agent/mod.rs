@@ -92,11 +92,7 @@ pub fn prepare(setup: &Setup, scenario: &Scenario, placement: &Placement) -> Res
     for id in SwitchId::all(&placement.topology) {
         let bytes = graywire_switchd::check(&switches::config(scenario, id, 0, Key([0; 16])));
         let bytes = bytes.map_err(|misfit| Error::Input(format!("fabric: {misfit}")))?;
-        buffer_bytes += if placement.machine_of_switch(id) == machine {
-            bytes as u64
-        } else {
-            0
-        };
+        buffer_bytes += if placement.machine_of_switch(id) == machine { bytes as u64 } else { 0 };
     }
     if buffer_bytes > crate::os::memory_bytes() {
         return Err(Error::Input(format!(
@@ -152,9 +148,7 @@ fn dial(placement: &Placement) -> Result<TcpStream, Error> {
             Ok(stream) => return Ok(stream),
             Err(_) if now() < until => std::thread::sleep(REDIAL),
             Err(error) => {
-                return Err(Error::Broken(format!(
-                    "no coordinator at {address}: {error}"
-                )));
+                return Err(Error::Broken(format!("no coordinator at {address}: {error}")));
             }
         }
     }
@@ -170,9 +164,7 @@ fn greet(
 ) -> Result<(mpsc::Sender<Note>, Clock), Error> {
     let refused = |error| {
         let address = placement.coordinator();
-        Error::Input(format!(
-            "the coordinator at {address} hung up; do the keys match? ({error})"
-        ))
+        Error::Input(format!("the coordinator at {address} hung up; do the keys match? ({error})"))
     };
     let mut clock = Clock::default();
     for _ in 0..FIRST_PINGS {
@@ -187,9 +179,7 @@ fn greet(
     let inbox = inbox.clone();
     std::thread::spawn(move || {
         let orders = reader.map(|order| Input::Order(now(), order));
-        orders
-            .chain([Input::Orphaned])
-            .try_for_each(|input| inbox.send(input).ok())
+        orders.chain([Input::Orphaned]).try_for_each(|input| inbox.send(input).ok())
     });
     Ok((writer.spawn(), clock))
 }
@@ -224,11 +214,8 @@ impl Agent<'_> {
             };
             if now() >= next_tick {
                 next_tick = now() + TICK;
-                done = done.and(
-                    self.share
-                        .as_mut()
-                        .map_or(Ok(()), |share| share.tick(&self.context)),
-                );
+                done =
+                    done.and(self.share.as_mut().map_or(Ok(()), |share| share.tick(&self.context)));
             }
             if let Some(share) = self.share.take_if(|share| share.has_stopped()) {
                 self.context.tell(share.finish());
@@ -249,17 +236,7 @@ impl Agent<'_> {
                     context.clock.handle_pong(sent, now, at);
                 }
             }
-            (
-                Input::Order(
-                    _,
-                    Order::Begin {
-                        scenario,
-                        nonce,
-                        life,
-                    },
-                ),
-                share,
-            ) => {
+            (Input::Order(_, Order::Begin { scenario, nonce, life }), share) => {
                 *share = None;
                 let half = |purpose| self.key.tag(purpose, &[&nonce]).to_le_bytes();
                 let halves = [half("lab run, first half"), half("lab run, second half")];
@@ -270,10 +247,9 @@ impl Agent<'_> {
             (Input::Order(_, Order::Answer { ticket, answer }), _) => {
                 let _ = self.asking.remove(&ticket).map(|reply| reply.send(answer));
             }
-            (Input::Order(_, Order::End), None) => context.tell(Note::Down {
-                switch_bytes_max: 0,
-                carriage: Default::default(),
-            }),
+            (Input::Order(_, Order::End), None) => {
+                context.tell(Note::Down { switch_bytes_max: 0, carriage: Default::default() })
+            }
             (Input::Request(request, reply), _) => {
                 self.tickets += 1;
                 let ticket = self.tickets;

@@ -26,9 +26,7 @@ pub struct Proxy {
 impl Proxy {
     /// `store` is `HOST:PORT` or `etcd://HOST:PORT,...`.
     pub fn start(ranks: Range<Rank>, store: &str) -> io::Result<Self> {
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_io()
-            .build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
         let scheme = if store.starts_with(ETCD) { ETCD } else { "" };
         let mut ways = BTreeMap::new();
         for rank in ranks {
@@ -71,9 +69,7 @@ async fn relay(
     mut cut: watch::Receiver<Cut>,
 ) -> io::Result<()> {
     // A handshake needs both directions.
-    cut.wait_for(|cut| *cut == Cut::default())
-        .await
-        .map_err(io::Error::other)?;
+    cut.wait_for(|cut| *cut == Cut::default()).await.map_err(io::Error::other)?;
     let mut store = TcpStream::connect(store).await?;
     rank.set_nodelay(true)?;
     store.set_nodelay(true)?;

@@ -76,9 +76,7 @@ impl Ranks {
         Ok(Self {
             scenario: scenario.clone(),
             seats: ranks.map(|rank| (rank, seat(rank))).collect(),
-            reaper: is_launch
-                .then(|| Reaper::spawn(&context.setup.program))
-                .transpose()?,
+            reaper: is_launch.then(|| Reaper::spawn(&context.setup.program)).transpose()?,
             feed: is_launch.then(|| Feed::listen(key, relay)).transpose()?,
             is_stopping: false,
         })
@@ -110,11 +108,7 @@ impl Ranks {
         let is_vacant = |seat: &&mut Seat| {
             seat.holder.is_none() && !seat.is_retired && seat.wanted != Wanted::Dead
         };
-        let Some(seat) = self
-            .seats
-            .get_mut(&rank)
-            .filter(is_vacant)
-            .filter(|_| !self.is_stopping)
+        let Some(seat) = self.seats.get_mut(&rank).filter(is_vacant).filter(|_| !self.is_stopping)
         else {
             return Ok(());
         };
@@ -131,19 +125,13 @@ impl Ranks {
         command.env("TORCHELASTIC_RESTART_COUNT", seat.starts.to_string());
         crate::os::give_way_to_switches(&mut command);
         let group = Group::spawn(&mut command)?;
-        self.reaper
-            .iter_mut()
-            .for_each(|reaper| reaper.toggle(group.id()));
+        self.reaper.iter_mut().for_each(|reaper| reaper.toggle(group.id()));
         context.tell(Note::Spawned(rank));
         let words = line.as_ref().map(UnixStream::try_clone).transpose()?;
         attend(context, rank, group.id(), words);
         let mut holder = Holder {
             group,
-            cues: line
-                .as_ref()
-                .map(UnixStream::try_clone)
-                .transpose()?
-                .map(Writer::new),
+            cues: line.as_ref().map(UnixStream::try_clone).transpose()?.map(Writer::new),
             told_straggle: Duration::ZERO,
             was_killed: false,
         };
@@ -159,16 +147,11 @@ impl Ranks {
     }
 
     fn holders(&mut self) -> impl Iterator<Item = &mut Holder> {
-        self.seats
-            .values_mut()
-            .filter_map(|seat| seat.holder.as_mut())
+        self.seats.values_mut().filter_map(|seat| seat.holder.as_mut())
     }
 
     pub fn handle_hang_up(&mut self, rank: Rank, id: Pid) {
-        let holder = self
-            .seats
-            .get_mut(&rank)
-            .and_then(|seat| seat.holder.as_mut());
+        let holder = self.seats.get_mut(&rank).and_then(|seat| seat.holder.as_mut());
         if let Some(holder) = holder.filter(|holder| holder.group.id() == id) {
             holder.cues = None;
         }
@@ -209,9 +192,7 @@ impl Ranks {
 
     pub fn have_stopped(&self) -> bool {
         let is_done = |holder: &Holder| self.reaper.is_none() && holder.cues.is_none();
-        self.seats
-            .values()
-            .all(|seat| seat.holder.as_ref().is_none_or(is_done))
+        self.seats.values().all(|seat| seat.holder.as_ref().is_none_or(is_done))
     }
 }
 
@@ -220,9 +201,7 @@ impl Drop for Ranks {
     fn drop(&mut self) {
         for holder in self.seats.values().filter_map(|seat| seat.holder.as_ref()) {
             holder.group.signal(Signal::SIGKILL);
-            self.reaper
-                .iter_mut()
-                .for_each(|reaper| reaper.toggle(holder.group.id()));
+            self.reaper.iter_mut().for_each(|reaper| reaper.toggle(holder.group.id()));
         }
     }
 }

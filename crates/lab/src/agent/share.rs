@@ -135,11 +135,7 @@ impl Share {
         let events = || self.in_force.values();
         let mut wishes = BTreeMap::new();
         for event in events() {
-            let wanted = if event.kind == Kind::Kill {
-                Wanted::Dead
-            } else {
-                Wanted::Paused
-            };
+            let wanted = if event.kind == Kind::Kill { Wanted::Dead } else { Wanted::Paused };
             for process in event.processes(topology) {
                 let wish: &mut Wanted = wishes.entry(process).or_default();
                 *wish = wanted.max(*wish);
@@ -152,17 +148,10 @@ impl Share {
         if let Some(store) = &mut self.store {
             store.set(wanted(Process::Store))?;
         }
-        self.switches
-            .set(context, |id| wanted(Process::Switch(id)))?;
+        self.switches.set(context, |id| wanted(Process::Switch(id)))?;
         if let Some(ranks) = &mut self.ranks {
-            let straggle = |rank| {
-                events()
-                    .map(|event| event.extra_compute(rank, topology))
-                    .sum()
-            };
-            ranks.set(context, |rank| {
-                (wanted(Process::Rank(rank)), straggle(rank))
-            })?;
+            let straggle = |rank| events().map(|event| event.extra_compute(rank, topology)).sum();
+            ranks.set(context, |rank| (wanted(Process::Rank(rank)), straggle(rank)))?;
         }
         Ok(())
     }
@@ -174,10 +163,7 @@ impl Share {
 
     /// Ends every process.
     pub fn finish(self) -> Note {
-        Note::Down {
-            switch_bytes_max: self.switches.bytes_max,
-            carriage: self.switches.carriage,
-        }
+        Note::Down { switch_bytes_max: self.switches.bytes_max, carriage: self.switches.carriage }
     }
 }
 
@@ -188,19 +174,11 @@ fn open_monitor(
     store: String,
 ) -> Result<(SocketAddr, Endpoint), Error> {
     let (master, inbox) = (context.placement.master(), context.inbox.clone());
-    let post = Post::bind(
-        context.placement.listening(master).ip(),
-        &master.ip().to_string(),
-    )?;
+    let post = Post::bind(context.placement.listening(master).ip(), &master.ip().to_string())?;
     let answer = move |question| {
         let (reply, readings) = mpsc::channel();
-        inbox
-            .send((question == Question::Switches).then_some(Input::Read(reply))?)
-            .ok()?;
+        inbox.send((question == Question::Switches).then_some(Input::Read(reply))?).ok()?;
         postcard::to_stdvec(&readings.recv_timeout(READ_PATIENCE).ok()?).ok()
     };
-    Ok((
-        post.address(),
-        post.open(Some(&context.job), None, key, store, answer)?,
-    ))
+    Ok((post.address(), post.open(Some(&context.job), None, key, store, answer)?))
 }

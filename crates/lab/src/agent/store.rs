@@ -65,9 +65,7 @@ impl Store {
 /// The store's process: its file is its standard input.
 pub fn serve() -> io::Result<()> {
     let variable = |name| std::env::var(name).map_err(io::Error::other);
-    let address = variable(ADDRESS_VARIABLE)?
-        .parse()
-        .map_err(io::Error::other)?;
+    let address = variable(ADDRESS_VARIABLE)?.parse().map_err(io::Error::other)?;
     let key = graywire::derive_key(&variable(crate::KEY_VARIABLE)?);
     let file = io::stdin().as_fd().try_clone_to_owned()?.into();
     let _server = graywire_store::Server::start(address, key, file).map_err(io::Error::other)?;

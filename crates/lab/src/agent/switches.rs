@@ -98,11 +98,7 @@ impl Switches {
                 _ => {}
             }
             let switch = &mut self.switches[index];
-            match (
-                &mut switch.process,
-                std::mem::replace(&mut switch.state, wanted),
-                wanted,
-            ) {
+            match (&mut switch.process, std::mem::replace(&mut switch.state, wanted), wanted) {
                 (Some(process), _, Wanted::Paused) => process.pause()?,
                 (Some(process), Wanted::Paused, _) => process.resume()?,
                 _ => {}
@@ -112,12 +108,7 @@ impl Switches {
     }
 
     fn boot(&mut self, context: &Context<'_>, index: usize) -> Result<(), Error> {
-        let Switch {
-            config,
-            socket,
-            process,
-            ..
-        } = &mut self.switches[index];
+        let Switch { config, socket, process, .. } = &mut self.switches[index];
         let neighbours = context.placement.neighbours(config.id);
         let started = SwitchProcess::spawn(config, socket, &neighbours, self.datagram_bytes)?;
         *process = Some(started);
@@ -134,11 +125,7 @@ impl Switches {
         id: FaultId,
         faults: Vec<Fault>,
     ) -> Result<(), Error> {
-        for switch in self
-            .switches
-            .iter_mut()
-            .filter(|switch| switch.bears_any(&faults))
-        {
+        for switch in self.switches.iter_mut().filter(|switch| switch.bears_any(&faults)) {
             switch.sample(context);
             switch.impose(id, &faults)?;
         }
@@ -148,43 +135,24 @@ impl Switches {
 
     pub fn clear_faults(&mut self, context: &Context<'_>, id: FaultId) -> Result<(), Error> {
         let faults = self.faults.remove(&id).unwrap_or_default();
-        for switch in self
-            .switches
-            .iter_mut()
-            .filter(|switch| switch.bears_any(&faults))
-        {
-            switch
-                .process
-                .iter_mut()
-                .try_for_each(|process| process.clear_fault(id))?;
+        for switch in self.switches.iter_mut().filter(|switch| switch.bears_any(&faults)) {
+            switch.process.iter_mut().try_for_each(|process| process.clear_fault(id))?;
             switch.sample(context);
         }
         Ok(())
     }
 
     pub fn sample(&self, context: &Context<'_>) {
-        self.switches
-            .iter()
-            .for_each(|switch| switch.sample(context));
+        self.switches.iter().for_each(|switch| switch.sample(context));
     }
 
     pub fn read(&self, topology: Topology) -> Readings {
         let read = |switch: &Switch| {
-            let running = switch
-                .process
-                .as_ref()
-                .filter(|_| switch.state == Wanted::Running);
-            (
-                switch.config.id,
-                running.map(|it| it.stats().telemetry).unwrap_or_default(),
-            )
+            let running = switch.process.as_ref().filter(|_| switch.state == Wanted::Running);
+            (switch.config.id, running.map(|it| it.stats().telemetry).unwrap_or_default())
         };
         let switches = self.switches.iter().map(read).collect();
-        Readings {
-            topology,
-            now: now(),
-            switches,
-        }
+        Readings { topology, now: now(), switches }
     }
 
     /// Passes on what the switches have decided, and fails if one has died unbidden.
@@ -237,8 +205,7 @@ impl Switch {
     fn impose(&mut self, id: FaultId, faults: &[Fault]) -> Result<(), Error> {
         let own: Vec<_> = faults.iter().filter(|fault| self.bears(fault)).collect();
         if let Some(process) = &mut self.process {
-            own.iter()
-                .try_for_each(|fault| process.set_fault(id, fault))?;
+            own.iter().try_for_each(|fault| process.set_fault(id, fault))?;
         }
         Ok(())
     }
@@ -256,9 +223,7 @@ impl Switch {
     fn sample(&self, context: &Context<'_>) {
         let Some(process) = &self.process else { return };
         let mut ports = process.stats().ports;
-        let wires = ports
-            .iter_mut()
-            .flat_map(|port| [&mut port.inbound, &mut port.outbound]);
+        let wires = ports.iter_mut().flat_map(|port| [&mut port.inbound, &mut port.outbound]);
         for wire in wires.filter(|wire| wire.last_data_at > Time::ZERO) {
             wire.last_data_at = context.clock.shared(wire.last_data_at);
         }

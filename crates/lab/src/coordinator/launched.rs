@@ -45,9 +45,8 @@ impl Launched {
     }
 
     fn has_reached(&self, stage: &Stage<'_>, milestone: Milestone) -> bool {
-        let mut present = (0..)
-            .zip(&self.seats)
-            .filter(|(rank, _)| stage.absence(*rank) < Absence::Paused);
+        let mut present =
+            (0..).zip(&self.seats).filter(|(rank, _)| stage.absence(*rank) < Absence::Paused);
         let has_returned = |seat: &Seat, step: u32| seat.returned >= Some(step.into());
         match milestone {
             Milestone::Start | Milestone::Gap(0) => true,
@@ -63,11 +62,7 @@ impl Launched {
             stage.absence(rank) >= Absence::Away || seat.is_replacement && !seat.has_joined
         };
         let mut left = (0..).zip(&self.seats).filter(|(_, seat)| !seat.is_over);
-        match self
-            .seats
-            .iter()
-            .any(|seat| seat.is_over && seat.has_joined)
-        {
+        match self.seats.iter().any(|seat| seat.is_over && seat.has_joined) {
             true => left.all(is_stranded),
             false => left.all(|(rank, _)| stage.absence(rank) == Absence::ForGood),
         }
@@ -81,16 +76,10 @@ impl Job for Launched {
         };
         match *event {
             Seen::Joined { .. } => seat.has_joined = true,
-            Seen::Called {
-                group: GroupId::WORLD,
-                seq,
-                step,
-                ..
-            } => seat.called = Some((step, seq)),
-            Seen::Returned {
-                group: GroupId::WORLD,
-                seq,
-            } => {
+            Seen::Called { group: GroupId::WORLD, seq, step, .. } => {
+                seat.called = Some((step, seq))
+            }
+            Seen::Returned { group: GroupId::WORLD, seq } => {
                 let finished = seat.called.filter(|&(_, latest)| latest == seq);
                 seat.returned = finished.map(|(step, _)| step).or(seat.returned);
             }
@@ -141,14 +130,8 @@ impl Job for Launched {
             true => stage.scenario.job.deadline + GRACE,
             false => GRACE / 5,
         };
-        let is_late = self
-            .failure
-            .as_ref()
-            .is_some_and(|(at, _)| now() - *at > grace);
-        (is_late || self.is_over(stage)).then(|| {
-            self.failure
-                .take()
-                .map_or(Ending::Finished, |(_, why)| Ending::Failed(why))
-        })
+        let is_late = self.failure.as_ref().is_some_and(|(at, _)| now() - *at > grace);
+        (is_late || self.is_over(stage))
+            .then(|| self.failure.take().map_or(Ending::Finished, |(_, why)| Ending::Failed(why)))
     }
 }

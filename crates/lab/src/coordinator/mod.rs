@@ -79,10 +79,7 @@ pub fn run(
 fn muster(stage: &mut Stage<'_>) -> Result<(), Error> {
     let all = 0..stage.roster.placement.machines();
     let (mut missing, until) = (BTreeSet::from_iter(all), now() + MUSTER);
-    stage
-        .roster
-        .present()
-        .for_each(|machine| stage.brief(machine));
+    stage.roster.present().for_each(|machine| stage.brief(machine));
     while let Some(first) = missing.first().copied() {
         match stage.roster.receive(until).filter(|_| now() < until) {
             Some((machine, Arrival::Joined)) => {
@@ -158,10 +155,7 @@ fn dispatch(
 /// Stops every process, and takes what the agents still have to say.
 fn bring_down(stage: &mut Stage<'_>) {
     stage.roster.broadcast(&Order::End);
-    let heard = stage
-        .roster
-        .present()
-        .filter(|&machine| !stage.is_lost(machine));
+    let heard = stage.roster.present().filter(|&machine| !stage.is_lost(machine));
     let (mut busy, until) = (BTreeSet::from_iter(heard), now() + CURTAIN);
     while !busy.is_empty() && now() < until {
         match stage.roster.receive(until) {

@@ -71,9 +71,7 @@ impl Roster {
         let (accepting, count) = (listener.try_clone()?, placement.machines());
         std::thread::spawn(move || {
             let is_open = |result: &io::Result<_>| {
-                !result
-                    .as_ref()
-                    .is_err_and(|error| error.kind() == io::ErrorKind::InvalidInput)
+                !result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidInput)
             };
             for (number, stream) in (0..).zip(accepting.incoming().take_while(is_open).flatten()) {
                 let sender = sender.clone();
@@ -147,8 +145,7 @@ impl Roster {
     }
 
     pub fn broadcast(&self, order: &Order) {
-        self.present()
-            .for_each(|machine| self.send(machine, order.clone()));
+        self.present().for_each(|machine| self.send(machine, order.clone()));
     }
 
     /// Sends the farewell, and waits until the agents have hung up.
@@ -169,9 +166,7 @@ impl Roster {
 impl Drop for Roster {
     fn drop(&mut self) {
         stop_accepting(&self.listener);
-        self.machines
-            .iter_mut()
-            .for_each(|machine| drop(machine.hang_up()));
+        self.machines.iter_mut().for_each(|machine| drop(machine.hang_up()));
     }
 }
 

@@ -143,16 +143,9 @@ impl<'a> Stage<'a> {
             let is_news = event.is_fault()
                 && (event.pattern.is_empty()
                     || at >= self.timeline.ends_at(id)
-                    || !self
-                        .recording
-                        .changes
-                        .iter()
-                        .any(|change| change.event == id));
+                    || !self.recording.changes.iter().any(|change| change.event == id));
             let event = on.then_some(event);
-            self.roster.broadcast(&Order::Change {
-                id: id as u32,
-                event,
-            });
+            self.roster.broadcast(&Order::Change { id: id as u32, event });
             self.recording.changes.push(Change { event: id, on, at });
             self.hope_until = self.hope_until.max(match self.timeline.ends_at(id) {
                 Time::NEVER if id < self.scenario.events.len() => Time::ZERO,
@@ -167,17 +160,12 @@ impl<'a> Stage<'a> {
     }
 
     pub fn absence(&self, rank: Rank) -> Absence {
-        self.absences
-            .get(rank as usize)
-            .copied()
-            .unwrap_or_default()
+        self.absences.get(rank as usize).copied().unwrap_or_default()
     }
 
     /// A rank that the scenario has stopped to the end.
     pub fn gone_for_good(&self) -> Option<usize> {
-        self.absences
-            .iter()
-            .position(|&absence| absence == Absence::ForGood)
+        self.absences.iter().position(|&absence| absence == Absence::ForGood)
     }
 
     fn count_absences(&mut self) {
@@ -197,25 +185,16 @@ impl<'a> Stage<'a> {
                 Kind::Kill | Kind::Pause => Absence::Away,
                 _ => continue,
             };
-            let ranks = event
-                .targets
-                .iter()
-                .flat_map(|target| target.ranks(topology));
+            let ranks = event.targets.iter().flat_map(|target| target.ranks(topology));
             ranks.for_each(|rank| mark(rank, absence));
         }
         for &machine in self.lost.keys() {
-            self.roster
-                .placement
-                .ranks_on(machine)
-                .for_each(|rank| mark(rank, Absence::Away));
+            self.roster.placement.ranks_on(machine).for_each(|rank| mark(rank, Absence::Away));
         }
     }
 
     pub fn handle_note(&mut self, machine: u32, note: Note) -> Result<(), Error> {
-        let kind = self
-            .lost
-            .get(&machine)
-            .map(|&mishap| self.mishaps[mishap].event.kind);
+        let kind = self.lost.get(&machine).map(|&mishap| self.mishaps[mishap].event.kind);
         let is_heard = kind == Some(Kind::Partition) && !self.roster.is_silent(machine);
         if is_heard || kind.is_some() && matches!(note, Note::Up) {
             self.regain(machine);
@@ -243,10 +222,7 @@ impl<'a> Stage<'a> {
                 let answer = self.handle_request(request);
                 self.roster.send(machine, Order::Answer { ticket, answer });
             }
-            Note::Down {
-                switch_bytes_max,
-                carriage,
-            } => {
+            Note::Down { switch_bytes_max, carriage } => {
                 self.recording.switch_bytes_max =
                     self.recording.switch_bytes_max.max(switch_bytes_max);
                 self.recording.machine_kept_up &= carriage.switches_behind == 0;
@@ -265,11 +241,7 @@ impl<'a> Stage<'a> {
 
     /// No host hears of an uplink's verdict, so none logs it. Both its ends may speak.
     fn steer(&mut self, turn: Steering) {
-        let last = self
-            .recording
-            .steering
-            .iter()
-            .rfind(|it| it.link == turn.link);
+        let last = self.recording.steering.iter().rfind(|it| it.link == turn.link);
         if matches!(turn.link, Link::Uplink { .. }) && last.is_some_and(|it| it.sick) != turn.sick {
             let name = turn.link.name(&self.scenario.fabric.topology);
             self.notice(format!(
@@ -294,10 +266,7 @@ impl<'a> Stage<'a> {
             };
             if ranks.is_empty() != was_used {
                 let (leaf, _) = self.scenario.fabric.topology.attachment(link);
-                let machine = self
-                    .roster
-                    .placement
-                    .machine_of_switch(SwitchId::Leaf(leaf));
+                let machine = self.roster.placement.machine_of_switch(SwitchId::Leaf(leaf));
                 self.roster.send(machine, Order::Sample);
                 let name = Link::Access(link).name(&self.scenario.fabric.topology);
                 self.notice(format!(
@@ -316,17 +285,12 @@ impl<'a> Stage<'a> {
             "clear" => {
                 Err(Target::parse(target, topology).map_err(|why| format!("target: {why}"))?)
             }
-            _ => Ok(self
-                .scenario
-                .event(target, kind, keys)
-                .map_err(|error| error.to_string())?),
+            _ => Ok(self.scenario.event(target, kind, keys).map_err(|error| error.to_string())?),
         };
         let done = format!("{kind} on {target}");
         if self.is_twin {
             self.roster.deferred.push(request);
-            return Ok(format!(
-                "{done} waits until the fault-free twin has finished"
-            ));
+            return Ok(format!("{done} waits until the fault-free twin has finished"));
         }
         let answer = match event {
             Ok(event) => {
@@ -345,22 +309,15 @@ impl<'a> Stage<'a> {
         // A switch's links are not the switch, but a server's are the server.
         let parts = |targets: &[Target]| -> BTreeSet<Target> {
             let each = targets.iter().flat_map(|&target| match target {
-                Target::Rank(_) | Target::Server(_) => target
-                    .ranks(topology)
-                    .map(Link::Access)
-                    .map(Target::Link)
-                    .collect(),
+                Target::Rank(_) | Target::Server(_) => {
+                    target.ranks(topology).map(Link::Access).map(Target::Link).collect()
+                }
                 _ => vec![target],
             });
             each.collect()
         };
         let (named, at) = (parts(targets), now());
-        let begun: BTreeSet<_> = self
-            .recording
-            .changes
-            .iter()
-            .map(|change| change.event)
-            .collect();
+        let begun: BTreeSet<_> = self.recording.changes.iter().map(|change| change.event).collect();
         let ended: Vec<_> = (begun.into_iter())
             .filter(|&id| self.timeline.ends_at(id) > at)
             .filter(|&id| !parts(&self.timeline.events()[id].targets).is_disjoint(&named))
@@ -389,18 +346,10 @@ impl<'a> Stage<'a> {
     }
 
     fn mark_lost(&mut self, machine: u32, kind: Kind, news: &str) {
-        let (targets, from) = (
-            self.roster.placement.targets_on(machine),
-            self.roster.heard_at(machine),
-        );
+        let (targets, from) =
+            (self.roster.placement.targets_on(machine), self.roster.heard_at(machine));
         self.lost.insert(machine, self.mishaps.len());
-        self.add_mishap(
-            format!("machine{machine}"),
-            targets,
-            kind,
-            from,
-            Time::NEVER,
-        );
+        self.add_mishap(format!("machine{machine}"), targets, kind, from, Time::NEVER);
         self.hope_until = self.hope_until.max(now() + HUMAN_PATIENCE);
         self.count_absences();
         self.notice(format!("machine {machine} {news}"));
@@ -438,23 +387,14 @@ impl<'a> Stage<'a> {
     pub fn into_run(mut self, failure: Option<String>) -> Run {
         let mut events = self.timeline.events().to_vec();
         for Mishap { event, from, until } in self.mishaps {
-            let change = |on, at| Change {
-                event: events.len(),
-                on,
-                at,
-            };
+            let change = |on, at| Change { event: events.len(), on, at };
             self.recording.changes.push(change(true, from));
-            self.recording
-                .changes
-                .extend((until < Time::NEVER).then(|| change(false, until)));
+            self.recording.changes.extend((until < Time::NEVER).then(|| change(false, until)));
             events.push(event);
         }
         self.recording.started = self.recording.started.min(self.recording.ended);
         Run {
-            scenario: Scenario {
-                events,
-                ..self.scenario.clone()
-            },
+            scenario: Scenario { events, ..self.scenario.clone() },
             recording: self.recording,
             failure,
         }

@@ -77,9 +77,7 @@ impl Training {
                 return stage.roster.broadcast(&Order::Sample);
             }
         };
-        stage
-            .roster
-            .broadcast(&Order::Cue(Cue::Open { position, at }));
+        stage.roster.broadcast(&Order::Cue(Cue::Open { position, at }));
     }
 
     fn begin_gap(&mut self, stage: &mut Stage<'_>, step: u32) -> Time {
@@ -118,22 +116,14 @@ impl Training {
     fn stuck(&self, stage: &Stage<'_>) -> Option<String> {
         let (step, job) = (self.steps_done, &stage.scenario.job);
         if let Some(rank) = stage.gone_for_good()
-            && self
-                .barrier
-                .is_broken(|rank| stage.absence(rank) >= Absence::Away)
+            && self.barrier.is_broken(|rank| stage.absence(rank) >= Absence::Away)
         {
-            return Some(format!(
-                "step {step} needs rank {rank}, which will never be back"
-            ));
+            return Some(format!("step {step} needs rank {rank}, which will never be back"));
         }
-        let straggles = stage
-            .timeline
-            .events()
-            .iter()
-            .map(|event| match event.kind {
-                Kind::Straggle { by } => by,
-                _ => Duration::ZERO,
-            });
+        let straggles = stage.timeline.events().iter().map(|event| match event.kind {
+            Kind::Straggle { by } => by,
+            _ => Duration::ZERO,
+        });
         let gap = job.compute + job.jitter + straggles.sum::<Duration>();
         let patience = match self.barrier.opened()?.gate {
             Gate::Quiet => CHORE_PATIENCE,
@@ -160,10 +150,7 @@ impl Job for Training {
                 stage.roster.broadcast(&Order::Cue(Cue::Proceed(step)));
             }
             Word::Did(entry) => {
-                if let Act::Returned {
-                    id,
-                    outcome: Outcome::Failed { cause, .. },
-                } = &entry.act
+                if let Act::Returned { id, outcome: Outcome::Failed { cause, .. } } = &entry.act
                     && self.failed_epoch < Some(id.attempt)
                 {
                     self.failed_epoch = Some(id.attempt);
@@ -177,8 +164,7 @@ impl Job for Training {
     fn handle_exit(&mut self, _: &mut Stage<'_>, rank: Rank, exit: &Exit) {
         self.barrier.forget(rank);
         if let Exit::Failed(status) = exit {
-            self.crash
-                .get_or_insert(format!("rank {rank} broke down ({status})"));
+            self.crash.get_or_insert(format!("rank {rank} broke down ({status})"));
         }
     }
 

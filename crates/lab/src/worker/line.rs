@@ -33,10 +33,7 @@ pub fn open() -> io::Result<(Scenario, Mouth, Cues)> {
     std::thread::spawn(move || reader.try_for_each(|next| cue.send(next)));
     let (words, queue) = mpsc::channel();
     std::thread::spawn(move || write(&stream, &queue));
-    let mouth = Mouth {
-        words,
-        held: Arc::default(),
-    };
+    let mouth = Mouth { words, held: Arc::default() };
     let cues = Cues {
         inbox,
         opened: Cell::new(None),
@@ -77,10 +74,7 @@ impl Mouth {
     pub fn relay_events(&self, world: &Communicator) {
         let (words, held) = (self.words.clone(), self.held.clone());
         world.observe(move |at, event| match event {
-            Event::Called { .. }
-            | Event::Verdict {
-                firsthand: false, ..
-            } => {}
+            Event::Called { .. } | Event::Verdict { firsthand: false, .. } => {}
             Event::Held { .. } | Event::Returned { .. } => {
                 let mut held = held.lock().unwrap_or_else(PoisonError::into_inner);
                 held.push(Word::Saw(at, event.clone()));

@@ -62,11 +62,7 @@ pub fn serve() -> Result<(), crate::Error> {
     let mut slots = make_slots(&scenario)?;
     let world = Communicator::connect(settings).map_err(broken)?;
     mouth.relay_events(&world);
-    let worker = Worker {
-        scenario,
-        world,
-        mouth,
-    };
+    let worker = Worker { scenario, world, mouth };
     let halt = worker.train(&mut slots, &cues);
     worker.mouth.flush();
     match halt {
@@ -82,11 +78,7 @@ fn make_slots(scenario: &Scenario) -> std::io::Result<Vec<Slot>> {
             problem: Problem {
                 seed: scenario.seed,
                 ranks: scenario.fabric.topology.ranks(),
-                id: CallId {
-                    step: 0,
-                    attempt: 0,
-                    index,
-                },
+                id: CallId { step: 0, attempt: 0, index },
                 dtype: tensor.dtype,
                 elements: tensor.elements,
                 sum: scenario.job.sum,
@@ -117,8 +109,7 @@ impl Worker {
                 turn.step += 1;
                 continue;
             }
-            self.mouth
-                .say(Word::Arrived(now(), Position::left(turn.epoch)));
+            self.mouth.say(Word::Arrived(now(), Position::left(turn.epoch)));
             turn = std::thread::scope(|scope| {
                 scope.spawn(|| self.do_chores(slots, None));
                 self.rejoin(turn.step, cues)
@@ -143,19 +134,11 @@ impl Worker {
                 Ok(_) | Err(Failed { .. } | Fenced { .. } | TimedOut(_)) => continue,
                 Err(error) => return Err(Halt::Library(error)),
             };
-            self.mouth
-                .say(Word::Arrived(now(), Position::joined(epoch)));
+            self.mouth.say(Word::Arrived(now(), Position::joined(epoch)));
             let mut step = [i64::from(own_step)];
-            match self
-                .world
-                .with_deadline(deadline)
-                .all_reduce(&mut step, Op::Max)
-            {
+            match self.world.with_deadline(deadline).all_reduce(&mut step, Op::Max) {
                 Ok(()) => {
-                    return Ok(Turn {
-                        epoch,
-                        step: step[0] as u32,
-                    });
+                    return Ok(Turn { epoch, step: step[0] as u32 });
                 }
                 Err(Failed { .. } | Fenced { .. }) => {
                     self.mouth.say(Word::Arrived(now(), Position::left(epoch)));
@@ -185,17 +168,10 @@ impl Worker {
     }
 
     fn jitter(&self, turn: Turn) -> Duration {
-        let identity = [
-            self.scenario.seed,
-            self.world.rank().into(),
-            turn.step.into(),
-            turn.epoch.into(),
-        ];
+        let identity =
+            [self.scenario.seed, self.world.rank().into(), turn.step.into(), turn.epoch.into()];
         let draw = Key([0; 16]).tag("jitter", &[identity.map(u64::to_le_bytes).as_flattened()]);
-        self.scenario
-            .job
-            .jitter
-            .mul_f64(draw as f64 / u64::MAX as f64)
+        self.scenario.job.jitter.mul_f64(draw as f64 / u64::MAX as f64)
     }
 
     /// Makes the step's calls, and says whether all were OK.
@@ -206,22 +182,20 @@ impl Worker {
         let is_watched = self.scenario.events.iter().any(watched);
         let (buckets, scalars) = slots.split_at_mut(self.scenario.job.buckets.len());
         self.arrive(turn, Gate::Submitted);
-        std::iter::once(buckets)
-            .chain(scalars.chunks_mut(1))
-            .all(|overlapping| {
-                let handles: Vec<_> = overlapping.iter_mut().map(|slot| self.call(slot)).collect();
-                let mut all_ok = true;
-                for (slot, handle) in overlapping.iter_mut().zip(handles) {
-                    let result = handle.wait();
-                    if is_watched && result.is_ok() && slot.problem.id.index as usize == last {
-                        self.mouth.say(Word::Returning(turn.step));
-                        cues.await_proceed(turn.step);
-                    }
-                    all_ok &= result.is_ok();
-                    self.finish(slot, &handle, outcome_of(result));
+        std::iter::once(buckets).chain(scalars.chunks_mut(1)).all(|overlapping| {
+            let handles: Vec<_> = overlapping.iter_mut().map(|slot| self.call(slot)).collect();
+            let mut all_ok = true;
+            for (slot, handle) in overlapping.iter_mut().zip(handles) {
+                let result = handle.wait();
+                if is_watched && result.is_ok() && slot.problem.id.index as usize == last {
+                    self.mouth.say(Word::Returning(turn.step));
+                    cues.await_proceed(turn.step);
                 }
-                all_ok
-            })
+                all_ok &= result.is_ok();
+                self.finish(slot, &handle, outcome_of(result));
+            }
+            all_ok
+        })
     }
 
     fn call(&self, slot: &mut Slot) -> Handle {
@@ -235,13 +209,10 @@ impl Worker {
             step: Some(problem.id.step),
         };
         // A buffer that the library failed to give back makes the call invalid, which the judge sees.
-        let buffer = slot
-            .buffer
-            .take()
-            .map_or(Box::<Vec<u8>>::default() as Box<dyn Buffers>, |it| it);
+        let buffer =
+            slot.buffer.take().map_or(Box::<Vec<u8>>::default() as Box<dyn Buffers>, |it| it);
         self.record(now(), Act::Called { problem, deadline });
-        self.world
-            .submit_within(Request::Collective(call, buffer), deadline)
+        self.world.submit_within(Request::Collective(call, buffer), deadline)
     }
 
     fn finish(&self, slot: &mut Slot, handle: &Handle, outcome: Outcome) {
@@ -265,10 +236,9 @@ impl Worker {
 fn outcome_of(result: Result<Done, graywire::Error>) -> Outcome {
     match result {
         Ok(_) => Outcome::Ok,
-        Err(graywire::Error::Failed { step, cause, .. }) => Outcome::Failed {
-            step,
-            cause: cause.to_string(),
-        },
+        Err(graywire::Error::Failed { step, cause, .. }) => {
+            Outcome::Failed { step, cause: cause.to_string() }
+        }
         Err(graywire::Error::Fenced { step }) => Outcome::Fenced { step },
         Err(other) => Outcome::Other(other.to_string()),
     }

@@ -42,13 +42,7 @@ pub fn config() -> Config {
 pub fn data(to: u32, number: u32, length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];
     bytes[frame::HEADER_BYTES..][..4].copy_from_slice(&number.to_le_bytes());
-    frame::seal(
-        &mut bytes,
-        Kind::Data,
-        0,
-        to,
-        length - frame::HEADER_BYTES - frame::TRAILER_BYTES,
-    );
+    frame::seal(&mut bytes, Kind::Data, 0, to, length - frame::HEADER_BYTES - frame::TRAILER_BYTES);
     bytes
 }
 
@@ -86,17 +80,7 @@ impl Rig {
     }
 
     pub fn set(&mut self, id: u32, site: Site, direction: Direction, effect: Effect) {
-        self.chassis
-            .set_fault(
-                self.now,
-                id,
-                &Fault {
-                    site,
-                    direction,
-                    effect,
-                },
-            )
-            .unwrap();
+        self.chassis.set_fault(self.now, id, &Fault { site, direction, effect }).unwrap();
     }
 
     pub fn run(&mut self, span: Duration) {
@@ -117,8 +101,7 @@ impl Rig {
     /// Sends numbered frames at an access link's rate, and waits for the last.
     pub fn stream(&mut self, from: u32, to: u32, count: u32) {
         for number in 0..count {
-            self.chassis
-                .handle_frame(self.now, from, &data(to, number, LENGTH));
+            self.chassis.handle_frame(self.now, from, &data(to, number, LENGTH));
             self.run(FRAME_TIME);
         }
         self.run(100 * MS);
@@ -131,8 +114,5 @@ impl Rig {
 
 #[track_caller]
 pub fn assert_near(value: f64, expected: f64, tolerance: f64) {
-    assert!(
-        (value / expected - 1.0).abs() <= tolerance,
-        "{value} is not near {expected}"
-    );
+    assert!((value / expected - 1.0).abs() <= tolerance, "{value} is not near {expected}");
 }

@@ -16,11 +16,7 @@ fn is_found(config: Config, effect: Effect, symptom: Symptom, limit: Duration) -
             let case = format!("seed {seed}, load {load}, {direction:?}");
             let found = time_to_verdict(Config { seed, ..config }, load, direction, effect, limit);
             let (took, sickness) = found.unwrap_or_else(|| panic!("missed: {case}"));
-            assert_eq!(
-                (sickness.symptom, sickness.direction),
-                (symptom, direction),
-                "{case}"
-            );
+            assert_eq!((sickness.symptom, sickness.direction), (symptom, direction), "{case}");
             times.push(took);
         }
     }
@@ -36,10 +32,7 @@ fn half_a_percent_is_found_in_time() {
 #[test]
 fn half_a_percent_is_found_in_time_on_slow_links() {
     for mbit in [25, 100] {
-        let config = Config {
-            nic_rate: Rate(mbit * MBIT),
-            ..pair(0)
-        };
+        let config = Config { nic_rate: Rate(mbit * MBIT), ..pair(0) };
         assert!(is_found(config, Effect::loss(0.005), Symptom::Lossy, ms(200)) <= ms(100));
     }
 }
@@ -48,34 +41,21 @@ fn half_a_percent_is_found_in_time_on_slow_links() {
 fn half_a_percent_is_found_at_400_gbit_from_trains_of_probes() {
     for (seed, direction) in (0..10).zip([Up, Down].into_iter().cycle()) {
         let (nic_rate, link_delay) = (Rate(400_000 * MBIT), Duration::from_micros(2));
-        let mut rig = Rig::new(Config {
-            nic_rate,
-            link_delay,
-            frame_bytes: 4096,
-            ..pair(seed)
-        });
+        let mut rig = Rig::new(Config { nic_rate, link_delay, frame_bytes: 4096, ..pair(seed) });
         rig.switch(SwitchId::Leaf(0)).send_trains();
         rig.run(ms(24));
         let before = rig.access_stats(0).inbound.frames;
         rig.run(ms(800));
         assert!(rig.access_stats(0).inbound.frames - before <= 303);
         rig.inject(Site::Access(0), direction, Effect::loss(0.005));
-        assert!(
-            rig.run_until(ms(200), |rig| rig.view(1, 0).is_some())
-                .is_some()
-        );
+        assert!(rig.run_until(ms(200), |rig| rig.view(1, 0).is_some()).is_some());
         assert_eq!(rig.blamed(), [0]);
     }
 }
 
 #[test]
 fn corruption_is_loss() {
-    is_found(
-        pair(0),
-        Effect::Corrupt { rate: 0.005 },
-        Symptom::Lossy,
-        ms(200),
-    );
+    is_found(pair(0), Effect::Corrupt { rate: 0.005 }, Symptom::Lossy, ms(200));
 }
 
 #[test]
@@ -85,12 +65,7 @@ fn loss_in_runs_is_found() {
 
 #[test]
 fn loss_of_large_frames_alone_is_found() {
-    is_found(
-        pair(0),
-        loss_by_size(0.02, 1000, u32::MAX),
-        Symptom::Lossy,
-        ms(200),
-    );
+    is_found(pair(0), loss_by_size(0.02, 1000, u32::MAX), Symptom::Lossy, ms(200));
 }
 
 #[test]
@@ -126,27 +101,18 @@ fn a_slow_link_is_found_and_stays_out_until_it_is_fast_again() {
         let mut rig = Rig::new(pair(0));
         rig.load(1, 1.0);
         rig.inject(Site::Access(0), direction, Effect::Slow { fraction: 0.5 });
-        assert!(
-            rig.run_until(ms(200), |rig| rig.view(1, 0).is_some())
-                .is_some()
-        );
+        assert!(rig.run_until(ms(200), |rig| rig.view(1, 0).is_some()).is_some());
         let sickness = rig.view(1, 0).unwrap();
-        assert_eq!(
-            (sickness.symptom, sickness.direction),
-            (Symptom::Slow, direction)
-        );
+        assert_eq!((sickness.symptom, sickness.direction), (Symptom::Slow, direction));
         stays_out_then_returns(&mut rig);
     }
 }
 
 #[test]
 fn a_lossy_link_stays_out_until_it_heals() {
-    for effect in [
-        Effect::loss(0.005),
-        loss_by_size(0.005, 1000, u32::MAX),
-        Effect::CUT,
-        Effect::Down,
-    ] {
+    for effect in
+        [Effect::loss(0.005), loss_by_size(0.005, 1000, u32::MAX), Effect::CUT, Effect::Down]
+    {
         let mut rig = Rig::new(pair(0));
         rig.load(1, 1.0);
         rig.inject(Site::Access(0), Down, effect);
@@ -161,10 +127,7 @@ fn stays_out_then_returns(rig: &mut Rig) {
     assert_eq!(rig.changes.len(), 1, "{:?}", rig.changes);
     rig.heal();
     rig.run(ms(2000));
-    assert_eq!(
-        (rig.changes.len(), rig.view(1, 0), rig.view(0, 0)),
-        (2, None, None)
-    );
+    assert_eq!((rig.changes.len(), rig.view(1, 0), rig.view(0, 0)), (2, None, None));
     let own = rig.heard.iter().rfind(|it| it.verdict.judge == Judge::Host);
     assert!(own.is_none_or(|it| it.verdict.sickness.is_none()));
 }
@@ -188,14 +151,10 @@ fn a_flapping_link_is_removed_a_few_times_and_returns() {
 /// The worst case for the load test: only real traffic brings the fault on.
 #[test]
 fn a_link_that_fails_whenever_it_serves_is_tried_ever_less_often() {
-    let mut rig = Rig::new(Config {
-        nic_rate: Rate(25 * MBIT),
-        ..pair(0)
-    });
+    let mut rig = Rig::new(Config { nic_rate: Rate(25 * MBIT), ..pair(0) });
     while rig.now.0 < 60_000_000_000 {
         rig.inject(Site::Access(0), Down, Effect::loss(0.05));
-        rig.run_until(ms(200), |rig| rig.view(1, 0).is_some())
-            .unwrap();
+        rig.run_until(ms(200), |rig| rig.view(1, 0).is_some()).unwrap();
         rig.heal();
         rig.run_until(ms(40_000), |rig| rig.view(1, 0).is_none());
     }

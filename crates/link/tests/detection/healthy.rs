@@ -8,31 +8,12 @@ use crate::rig::*;
 
 /// Three hosts converge on a fourth, beside other tenants' traffic and background loss.
 fn congested(detection: Detection) -> Rig {
-    let mut rig = Rig::new(Config {
-        detection,
-        queue_frames: 128,
-        ..fabric(1)
-    });
+    let mut rig = Rig::new(Config { detection, queue_frames: 128, ..fabric(1) });
     rig.load(4, 1.0);
     (1..4).for_each(|rank| rig.hosts[rank].flow = Some((0, 1.0)));
     rig.inject(Site::AllAccess, Both, Effect::loss(1e-5));
-    rig.inject(
-        Site::AllUplinks,
-        Both,
-        Effect::Cross {
-            load: 0.3,
-            burst_time: ms(4),
-        },
-    );
-    rig.inject(
-        Site::Access(5),
-        Down,
-        Effect::Incast {
-            senders: 16,
-            frames: 64,
-            every: ms(40),
-        },
-    );
+    rig.inject(Site::AllUplinks, Both, Effect::Cross { load: 0.3, burst_time: ms(4) });
+    rig.inject(Site::Access(5), Down, Effect::Incast { senders: 16, frames: 64, every: ms(40) });
     rig.run(ms(2000));
     assert!(rig.access_stats(0).outbound.queue_drops > 100_000);
     rig
@@ -58,10 +39,7 @@ fn the_counted_loss_is_the_wires_loss_exactly() {
     rig.run(ms(50));
     for rank in 0..12 {
         let wire = rig.access_stats(rank);
-        let counted = rig
-            .switch(SwitchId::Leaf(rank / 4))
-            .telemetry(rank % 4)
-            .unwrap();
+        let counted = rig.switch(SwitchId::Leaf(rank / 4)).telemetry(rank % 4).unwrap();
         assert_eq!(
             (wire.inbound.lost, wire.outbound.lost),
             (counted.lost_in.into(), counted.lost_out.into())
@@ -72,19 +50,13 @@ fn the_counted_loss_is_the_wires_loss_exactly() {
 #[test]
 fn detection_takes_under_two_percent_of_a_busy_link() {
     for mbit in [5, 25, 100, 400, 4000] {
-        let mut rig = Rig::new(Config {
-            nic_rate: Rate(mbit * MBIT),
-            ..pair(0)
-        });
+        let mut rig = Rig::new(Config { nic_rate: Rate(mbit * MBIT), ..pair(0) });
         rig.load(1, 1.0);
         rig.run(ms(100));
         let before = rig.access_stats(0);
         rig.run(ms(500));
         let after = rig.access_stats(0);
-        for (from, to) in [
-            (before.inbound, after.inbound),
-            (before.outbound, after.outbound),
-        ] {
+        for (from, to) in [(before.inbound, after.inbound), (before.outbound, after.outbound)] {
             let payload = (to.data_bytes - from.data_bytes) as f64 / (to.bytes - from.bytes) as f64;
             assert!(payload >= 0.98, "{payload} at {mbit} Mbit/s");
         }
@@ -95,17 +67,10 @@ fn detection_takes_under_two_percent_of_a_busy_link() {
 #[test]
 fn frames_that_are_late_or_doubled_are_not_lost() {
     let late = |rate, by| Effect::Reorder { rate, by: ms(by) };
-    let doubled = Effect::Duplicate {
-        rate: 0.01,
-        by: ms(1),
-    };
-    for effect in [
-        late(0.001, 1),
-        late(0.01, 5),
-        late(0.1, 2),
-        doubled,
-        Effect::Delay { by: ms(20) },
-    ] {
+    let doubled = Effect::Duplicate { rate: 0.01, by: ms(1) };
+    for effect in
+        [late(0.001, 1), late(0.01, 5), late(0.1, 2), doubled, Effect::Delay { by: ms(20) }]
+    {
         for (seed, load) in (0..).zip([0.0, 1.0, 0.0, 0.5]) {
             let mut rig = Rig::new(pair(seed));
             rig.load(1, load);
@@ -122,20 +87,10 @@ fn frames_that_are_late_or_doubled_are_not_lost() {
 fn loss_is_found_on_a_link_that_also_reorders() {
     let mut rig = Rig::new(pair(0));
     rig.load(1, 1.0);
-    rig.inject(
-        Site::Access(0),
-        Up,
-        Effect::Reorder {
-            rate: 0.01,
-            by: ms(2),
-        },
-    );
+    rig.inject(Site::Access(0), Up, Effect::Reorder { rate: 0.01, by: ms(2) });
     rig.run(ms(200));
     rig.inject(Site::Access(0), Up, Effect::loss(0.005));
-    assert!(
-        rig.run_until(ms(200), |rig| rig.view(1, 0).is_some())
-            .is_some()
-    );
+    assert!(rig.run_until(ms(200), |rig| rig.view(1, 0).is_some()).is_some());
 }
 
 #[test]
@@ -198,15 +153,8 @@ fn a_leaf_that_has_been_stalling_gets_a_longer_lease_for_a_while() {
 
 #[test]
 fn other_tenants_may_swamp_a_link() {
-    let incast = |senders, frames, every| Effect::Incast {
-        senders,
-        frames,
-        every: ms(every),
-    };
-    let cross = |load, burst| Effect::Cross {
-        load,
-        burst_time: ms(burst),
-    };
+    let incast = |senders, frames, every| Effect::Incast { senders, frames, every: ms(every) };
+    let cross = |load, burst| Effect::Cross { load, burst_time: ms(burst) };
     for effect in [
         incast(64, 256, 100),
         incast(4, 8000, 500),
@@ -214,11 +162,9 @@ fn other_tenants_may_swamp_a_link() {
         cross(0.9, 100),
         cross(1.0, 4),
     ] {
-        for (site, load) in [
-            (Site::Access(0), 0.0),
-            (Site::Access(0), 1.0),
-            (Site::AllUplinks, 0.3),
-        ] {
+        for (site, load) in
+            [(Site::Access(0), 0.0), (Site::Access(0), 1.0), (Site::AllUplinks, 0.3)]
+        {
             let mut rig = Rig::new(fabric(0));
             rig.hosts[0].flow = (load > 0.0).then_some((4, load));
             rig.hosts[4].flow = (load > 0.0).then_some((0, load));

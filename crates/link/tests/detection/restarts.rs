@@ -9,9 +9,7 @@ use crate::rig::*;
 
 fn with_link_0_out(config: Config) -> Rig {
     let mut rig = Rig::new(config);
-    rig.hosts
-        .iter_mut()
-        .for_each(|host| host.recording = Some(Vec::new()));
+    rig.hosts.iter_mut().for_each(|host| host.recording = Some(Vec::new()));
     rig.inject(Site::Access(0), Down, Effect::loss(0.05));
     rig.run(ms(200));
     assert!(rig.view(1, 0).is_some());
@@ -31,10 +29,7 @@ fn a_restarted_leaf_does_not_readmit_a_link_that_is_still_sick() {
     let mut rig = with_link_0_out(pair(0));
     rig.start_switch(Leaf(0));
     rig.inject(Site::Access(0), Down, Effect::loss(0.005));
-    assert_eq!(
-        rig.run_until(ms(3000), |rig| rig.view(1, 0).is_none()),
-        None
-    );
+    assert_eq!(rig.run_until(ms(3000), |rig| rig.view(1, 0).is_none()), None);
 }
 
 #[test]
@@ -44,12 +39,7 @@ fn a_restarted_host_is_told_everything_again_and_withdraws_its_old_verdict() {
     rig.start_host(1);
     rig.run(ms(50));
     assert!(rig.view(1, 0).is_some());
-    let own = rig
-        .heard
-        .iter()
-        .find(|it| it.verdict.judge == Judge::Host)
-        .unwrap()
-        .verdict;
+    let own = rig.heard.iter().find(|it| it.verdict.judge == Judge::Host).unwrap().verdict;
     assert!(own.link == 1 && own.sickness.is_none() && own.version > u32::MAX.into());
 }
 
@@ -101,10 +91,7 @@ fn forged_trains_take_no_link_out_of_service() {
 
 #[test]
 fn another_jobs_frames_take_no_link_out_of_service() {
-    let mut other = with_link_0_out(Config {
-        key: Key([9; 16]),
-        ..pair(0)
-    });
+    let mut other = with_link_0_out(Config { key: Key([9; 16]), ..pair(0) });
     let mut rig = Rig::new(pair(0));
     replay(&mut rig, &other.hosts[0].recording.take().unwrap());
     assert_eq!((rig.removals(), rig.blamed()), (0, vec![]));

@@ -44,11 +44,8 @@ pub fn pair(seed: u64) -> Config {
 /// Three leaves of four hosts, and two spines.
 pub fn fabric(seed: u64) -> Config {
     let mut config = pair(seed);
-    (
-        config.topology.servers,
-        config.topology.servers_per_leaf,
-        config.topology.spines,
-    ) = (12, 4, 2);
+    (config.topology.servers, config.topology.servers_per_leaf, config.topology.spines) =
+        (12, 4, 2);
     config
 }
 
@@ -127,14 +124,8 @@ impl Rig {
     }
 
     pub fn start_host(&mut self, rank: Rank) {
-        let Config {
-            topology,
-            key,
-            nic_rate: rate,
-            link_delay: delay,
-            frame_bytes,
-            ..
-        } = self.config;
+        let Config { topology, key, nic_rate: rate, link_delay: delay, frame_bytes, .. } =
+            self.config;
         let host = &mut self.hosts[rank as usize];
         let incarnation = host.incarnation;
         let config = HostPortConfig {
@@ -191,11 +182,7 @@ impl Rig {
     }
 
     pub fn inject(&mut self, site: Site, direction: Direction, effect: Effect) -> Time {
-        let fault = Fault {
-            site,
-            direction,
-            effect,
-        };
+        let fault = Fault { site, direction, effect };
         for chassis in self.switches.iter_mut().filter_map(|it| it.1.as_mut()) {
             chassis.set_fault(self.now, 0, &fault).unwrap();
         }
@@ -233,12 +220,7 @@ impl Rig {
                 && it.verdict.link == link
                 && it.verdict.judge == graywire_wire::Judge::Switch
         };
-        self.heard
-            .iter()
-            .filter(about)
-            .max_by_key(|it| it.verdict.version)?
-            .verdict
-            .sickness
+        self.heard.iter().filter(about).max_by_key(|it| it.verdict.version)?.verdict.sickness
     }
 
     /// The links that any host has heard anything against, in order.
@@ -279,8 +261,7 @@ impl Rig {
             }
         }
         while let Some(change) = chassis.poll_change() {
-            self.changes
-                .push((self.now, id, change.port, change.sickness));
+            self.changes.push((self.now, id, change.port, change.sickness));
         }
         self.switches[index].1 = Some(chassis);
     }
@@ -304,11 +285,7 @@ impl Rig {
         let nic = host.port.as_mut().unwrap();
         nic.handle_carrier(now, chassis.is_none_or(|it| it.carrier(port)));
         let verdicts = std::iter::from_fn(|| nic.poll_verdict());
-        self.heard.extend(verdicts.map(|verdict| Heard {
-            at: now,
-            by: rank,
-            verdict,
-        }));
+        self.heard.extend(verdicts.map(|verdict| Heard { at: now, by: rank, verdict }));
     }
 }
 
@@ -375,19 +352,9 @@ pub fn time_to_verdict(
 }
 
 pub fn loss_in_runs(rate: f64, burst: f64) -> Effect {
-    Effect::Loss {
-        rate,
-        burst,
-        min_bytes: 0,
-        max_bytes: u32::MAX,
-    }
+    Effect::Loss { rate, burst, min_bytes: 0, max_bytes: u32::MAX }
 }
 
 pub fn loss_by_size(rate: f64, min_bytes: u32, max_bytes: u32) -> Effect {
-    Effect::Loss {
-        rate,
-        burst: 1.0,
-        min_bytes,
-        max_bytes,
-    }
+    Effect::Loss { rate, burst: 1.0, min_bytes, max_bytes }
 }

@@ -28,34 +28,20 @@ fn any_fabric_is_quiet_while_healthy_and_finds_a_gray_link() {
             rig.load(2, load);
             rig.run(ms(300));
         }
-        assert_eq!(
-            (&rig.changes, rig.blamed()),
-            (&vec![], vec![]),
-            "{config:?}"
-        );
-        rig.inject(
-            Site::Access(0),
-            random.choice([Up, Down]).unwrap(),
-            Effect::loss(0.005),
-        );
+        assert_eq!((&rig.changes, rig.blamed()), (&vec![], vec![]), "{config:?}");
+        rig.inject(Site::Access(0), random.choice([Up, Down]).unwrap(), Effect::loss(0.005));
         let found = rig.run_until(ms(60_000), |rig| rig.view(1, 0).is_some());
         let in_reach = mbit >= 25
             && config.frame_bytes <= 1024
             && config.link_delay <= ms(1)
             && config.queue_frames <= 256;
-        assert!(
-            found.is_some_and(|took| !in_reach || took <= ms(200)),
-            "{found:?} for {config:?}"
-        );
+        assert!(found.is_some_and(|took| !in_reach || took <= ms(200)), "{found:?} for {config:?}");
     }
 }
 
 #[test]
 fn a_leaf_with_every_port_in_use_tells_all_its_hosts_about_all_its_links() {
-    let mut config = Config {
-        nic_rate: Rate(100 * MBIT),
-        ..pair(0)
-    };
+    let mut config = Config { nic_rate: Rate(100 * MBIT), ..pair(0) };
     (config.topology.servers, config.topology.servers_per_leaf) = (128, 128);
     let mut rig = Rig::new(config);
     rig.inject(Site::Inside(SwitchId::Leaf(0)), Both, Effect::loss(0.01));

@@ -59,11 +59,7 @@ fn a_sick_uplink_is_avoided_both_ways_and_used_again_once_healed() {
         rig.load(8, 0.25);
         rig.run(ms(50));
         let after = payload_up(&mut rig);
-        assert_eq!(
-            after[0] - before[0],
-            after[1] - before[1],
-            "{direction:?} {effect:?}"
-        );
+        assert_eq!(after[0] - before[0], after[1] - before[1], "{direction:?} {effect:?}");
     }
 }
 

@@ -60,16 +60,10 @@ pub fn execute(layout: &Layout, mut plans: Vec<Vec<Task>>) -> Vec<Vec<Term>> {
         }
         assert!(progress, "deadlock");
     }
-    assert!(
-        executor.pieces.values().all(Option::is_none),
-        "a piece was never used"
-    );
+    assert!(executor.pieces.values().all(Option::is_none), "a piece was never used");
     let in_order = |mut output: Vec<(usize, Term)>| {
         output.sort_by_key(|&(index, _)| index);
-        assert!(
-            output.iter().map(|&(index, _)| index).eq(0..output.len()),
-            "a gap or an overlap"
-        );
+        assert!(output.iter().map(|&(index, _)| index).eq(0..output.len()), "a gap or an overlap");
         output.into_iter().map(|(_, term)| term).collect()
     };
     executor.outputs.into_iter().map(in_order).collect()
@@ -88,21 +82,12 @@ impl Executor<'_> {
         }
         assert!(task.elements > 0 && (task.keep.is_some() || !task.to.is_empty()));
         if task.pace == Pace::Stage {
-            assert!(matches!(
-                (&task.inputs[..], &task.to[..]),
-                ([Input::Own(_)], [_])
-            ));
+            assert!(matches!((&task.inputs[..], &task.to[..]), ([Input::Own(_)], [_])));
         }
-        let operands: Vec<_> = task
-            .inputs
-            .iter()
-            .map(|&input| self.take(member, task, input))
-            .collect();
+        let operands: Vec<_> =
+            task.inputs.iter().map(|&input| self.take(member, task, input)).collect();
         let element = |index: usize| {
-            let mut terms: Vec<_> = operands
-                .iter()
-                .map(|operand| operand[index].clone())
-                .collect();
+            let mut terms: Vec<_> = operands.iter().map(|operand| operand[index].clone()).collect();
             assert!(
                 task.action == Action::Copy
                     || !terms.iter().any(|term| matches!(term, Term::Final(_)))
@@ -116,9 +101,8 @@ impl Executor<'_> {
         };
         let piece: Vec<_> = (0..task.elements).map(element).collect();
         for &to in &task.to {
-            let earlier = self
-                .pieces
-                .insert((to, member, task.tag), Some((piece.clone(), task.pace)));
+            let earlier =
+                self.pieces.insert((to, member, task.tag), Some((piece.clone(), task.pace)));
             assert!(earlier.is_none(), "a tag was used twice");
         }
         if let Some(start) = task.keep {

@@ -23,10 +23,7 @@ struct Job {
 impl Job {
     fn run(&self, collective: impl Fn(Member) -> Collective) -> Vec<Vec<Term>> {
         let plan = |member| {
-            let shape = Shape {
-                collective: collective(member),
-                ..self.shape.clone()
-            };
+            let shape = Shape { collective: collective(member), ..self.shape.clone() };
             Planner::new(Arc::new(self.layout.clone()), self.options, &self.weak)
                 .plan(member, &shape)
         };
@@ -40,9 +37,7 @@ impl Job {
             for (term, index) in output.iter().zip(expected(member)) {
                 assert!(matches!(term, Term::Final(_)));
                 assert!(
-                    term.leaves()
-                        .into_iter()
-                        .eq((0..self.layout.size()).map(|from| (from, index)))
+                    term.leaves().into_iter().eq((0..self.layout.size()).map(|from| (from, index)))
                 );
             }
         }
@@ -57,13 +52,7 @@ impl Job {
         for (member, output) in (0..).zip(self.run(collective)) {
             let run =
                 |(from, start, len)| (start..start + len).map(move |index| Term::Leaf(from, index));
-            assert_eq!(
-                output,
-                expected(member)
-                    .into_iter()
-                    .flat_map(run)
-                    .collect::<Vec<_>>()
-            );
+            assert_eq!(output, expected(member).into_iter().flat_map(run).collect::<Vec<_>>());
         }
     }
 }
@@ -85,46 +74,26 @@ fn jobs(most_elements: usize) -> impl Strategy<Value = Job> {
     );
     let permille = prop_oneof![1..=1000u16, select(vec![500, 875])];
     let elements = prop_oneof![0..4usize, 0..most_elements];
-    let call = (
-        elements,
-        select(vec![100, 150, 200, 400]),
-        any::<bool>(),
-        any::<u32>(),
-    );
-    (
-        layouts(),
-        options,
-        btree_map(0..9u32, (permille, 0..8u64), 0..7),
-        call,
+    let call = (elements, select(vec![100, 150, 200, 400]), any::<bool>(), any::<u32>());
+    (layouts(), options, btree_map(0..9u32, (permille, 0..8u64), 0..7), call).prop_map(
+        |(layout, (schedule, piece_bytes, non_blocking), weak, call)| {
+            let (elements, partial_percent, fixed_order, turn) = call;
+            Job {
+                layout,
+                options: Options { schedule, piece_bytes, window_bytes: piece_bytes, non_blocking },
+                weak: weak
+                    .into_iter()
+                    .map(|(server, (permille, lanes_out))| Weak { server, permille, lanes_out })
+                    .collect(),
+                shape: Shape {
+                    partial_percent,
+                    fixed_order,
+                    turn,
+                    ..common::shape(Collective::Barrier, elements)
+                },
+            }
+        },
     )
-        .prop_map(
-            |(layout, (schedule, piece_bytes, non_blocking), weak, call)| {
-                let (elements, partial_percent, fixed_order, turn) = call;
-                Job {
-                    layout,
-                    options: Options {
-                        schedule,
-                        piece_bytes,
-                        window_bytes: piece_bytes,
-                        non_blocking,
-                    },
-                    weak: weak
-                        .into_iter()
-                        .map(|(server, (permille, lanes_out))| Weak {
-                            server,
-                            permille,
-                            lanes_out,
-                        })
-                        .collect(),
-                    shape: Shape {
-                        partial_percent,
-                        fixed_order,
-                        turn,
-                        ..common::shape(Collective::Barrier, elements)
-                    },
-                }
-            },
-        )
 }
 
 proptest! {
@@ -195,11 +164,7 @@ fn a_group_too_large_for_one_owner_is_split() {
                 window_bytes: 0,
                 non_blocking: true,
             },
-            weak: vec![Weak {
-                server: 69,
-                permille: 500,
-                lanes_out: 0,
-            }],
+            weak: vec![Weak { server: 69, permille: 500, lanes_out: 0 }],
             shape: common::shape(Collective::AllReduce, 100),
         };
         job.sums(Collective::AllReduce, |_| 0..100);

@@ -30,12 +30,7 @@ pub fn scenario(seed: u64) -> String {
         link_delay_us: pick(&mut rng, &[20, 100, 250, 500]),
         rng,
     };
-    let mut text = format!(
-        "seed = {}\n{}{}",
-        seed % (1 << 63),
-        draw.fabric(),
-        draw.job()
-    );
+    let mut text = format!("seed = {}\n{}{}", seed % (1 << 63), draw.fabric(), draw.job());
     // Faults that begin together are what overlapping failures are made of.
     let mut step = draw.rng.u32(0..draw.steps - 1);
     for _ in 0..pick(&mut draw.rng, &[0, 1, 1, 1, 2, 2, 2, 3, 3, 4, 6]) {
@@ -58,9 +53,8 @@ pub(crate) fn side_workloads(scenario: &Scenario) -> Vec<Workload> {
         if rng.bool() {
             members.sort_unstable();
         }
-        let calls: Vec<_> = (0..rng.u32(1..=3))
-            .map(|_| side_call(rng, members.len() as u32))
-            .collect();
+        let calls: Vec<_> =
+            (0..rng.u32(1..=3)).map(|_| side_call(rng, members.len() as u32)).collect();
         Workload {
             seed: rng.u64(..),
             name: Some(format!("beside {index}")),
@@ -121,23 +115,13 @@ impl Draw {
     }
 
     fn fabric(&mut self) -> String {
-        let Topology {
-            servers,
-            nics,
-            wiring,
-            servers_per_leaf,
-            spines,
-        } = self.topology;
+        let Topology { servers, nics, wiring, servers_per_leaf, spines } = self.topology;
         let link_delay_us = self.link_delay_us;
         format!(
             "\n[fabric]\nservers = {servers}\nnics = {nics}\nwiring = \"{}\"\n\
              servers_per_leaf = {servers_per_leaf}\nspines = {spines}\nnic_rate = \"{}Mbit\"\n\
              link_delay = \"{link_delay_us}us\"\nframe_bytes = {}\nqueue_frames = {}\n",
-            if wiring == Wiring::Rail {
-                "rail"
-            } else {
-                "packed"
-            },
+            if wiring == Wiring::Rail { "rail" } else { "packed" },
             self.pick(&[100, 400, 1000]),
             self.pick(&[200, 512, 1024]),
             self.pick(&[32, 64, 256]),
@@ -146,14 +130,11 @@ impl Draw {
 
     fn job(&mut self) -> String {
         let (buckets, scalars) = (self.rng.u32(1..=3), self.rng.u32(0..=2));
-        let buckets: Vec<_> = (0..buckets)
-            .map(|_| self.tensor(&[1, 10, 300, 3000, 3000, 20_000]))
-            .collect();
+        let buckets: Vec<_> =
+            (0..buckets).map(|_| self.tensor(&[1, 10, 300, 3000, 3000, 20_000])).collect();
         let scalars: Vec<_> = (0..scalars).map(|_| self.tensor(&[1, 3])).collect();
-        let mut text = format!(
-            "\n[job]\nsteps = {}\ndeadline = \"{}us\"\n",
-            self.steps, self.deadline_us
-        );
+        let mut text =
+            format!("\n[job]\nsteps = {}\ndeadline = \"{}us\"\n", self.steps, self.deadline_us);
         text += &format!("buckets = {buckets:?}\nscalars = {scalars:?}\n");
         text += &format!("authenticate_data = {}\n", self.rng.u32(0..8) == 0);
         let choices: [(&str, &[&str]); 8] = [
@@ -173,10 +154,8 @@ impl Draw {
     }
 
     fn tensor(&mut self, sizes: &[u32]) -> String {
-        let (dtype, most) = (
-            self.pick(&["f64", "f32", "bf16", "f16", "i64", "i32"]),
-            self.pick(sizes),
-        );
+        let (dtype, most) =
+            (self.pick(&["f64", "f32", "bf16", "f16", "i64", "i32"]), self.pick(sizes));
         format!("{dtype}[{}]", self.rng.u32(0..=most))
     }
 
@@ -184,18 +163,9 @@ impl Draw {
         let (target, kind) = match self.rng.u32(0..20) {
             0..=3 => (self.process(), "kind = \"kill\"".into()),
             4..=6 => (self.process(), "kind = \"pause\"".into()),
-            7..=9 => (
-                self.process(),
-                format!("kind = \"partition\"\n{}", self.direction()),
-            ),
-            10 => (
-                self.ranks(),
-                format!("kind = \"straggle\"\nby = \"{}us\"", self.span_us()),
-            ),
-            _ => (
-                self.wires(),
-                format!("{}\n{}", self.wire_kind(), self.direction()),
-            ),
+            7..=9 => (self.process(), format!("kind = \"partition\"\n{}", self.direction())),
+            10 => (self.ranks(), format!("kind = \"straggle\"\nby = \"{}us\"", self.span_us())),
+            _ => (self.wires(), format!("{}\n{}", self.wire_kind(), self.direction())),
         };
         let mut text = format!(
             "\n[[event]]\nat = \"{}\"\nfor = \"{}us\"\ntarget = \"{target}\"\n{kind}\n",
@@ -226,16 +196,12 @@ impl Draw {
     /// A blink, a while, about as long as the deadline, or well past it.
     fn span_us(&mut self) -> u32 {
         let percent = self.pick(&[0..2, 2..30, 2..30, 70..105, 100..160]);
-        self.rng
-            .u32(percent.start * self.deadline_us / 100..percent.end * self.deadline_us / 100)
+        self.rng.u32(percent.start * self.deadline_us / 100..percent.end * self.deadline_us / 100)
             + 1
     }
 
     fn direction(&mut self) -> String {
-        format!(
-            "direction = \"{}\"",
-            self.pick(&["up", "down", "both", "both"])
-        )
+        format!("direction = \"{}\"", self.pick(&["up", "down", "both", "both"]))
     }
 
     fn process(&mut self) -> String {
@@ -252,11 +218,7 @@ impl Draw {
         match self.rng.u32(0..8) {
             0..=1 => "rank0".into(),
             2..=3 => format!("s{}", self.rng.u32(0..self.topology.servers)),
-            4 => format!(
-                "rank{},rank{}",
-                self.rng.u32(ranks.clone()),
-                self.rng.u32(ranks)
-            ),
+            4 => format!("rank{},rank{}", self.rng.u32(ranks.clone()), self.rng.u32(ranks)),
             _ => format!("rank{}", self.rng.u32(ranks)),
         }
     }
@@ -294,23 +256,14 @@ impl Draw {
         let (kind, keys) = match self.rng.u32(0..14) {
             0..=2 => ("loss", format!("rate = {rate}")),
             3 => ("loss", format!("rate = {rate}\nburst = 8")),
-            4 => (
-                "loss",
-                format!("rate = {rate}\n{}_bytes = 150", self.pick(&["min", "max"])),
-            ),
+            4 => ("loss", format!("rate = {rate}\n{}_bytes = 150", self.pick(&["min", "max"]))),
             5..=6 => ("down", String::new()),
             7 => ("corrupt", format!("rate = {rate}")),
             8 => ("duplicate", format!("rate = {rate}\nby = \"{by_us}us\"")),
             9 => ("reorder", format!("rate = {rate}\nby = \"{by_us}us\"")),
             10 => ("delay", format!("by = \"{by_us}us\"")),
-            11 => (
-                "slow",
-                format!("fraction = {}", self.pick(&[0.01, 0.1, 0.5])),
-            ),
-            12 => (
-                "incast",
-                "senders = 8\nframes = 32\nevery = \"20ms\"".into(),
-            ),
+            11 => ("slow", format!("fraction = {}", self.pick(&[0.01, 0.1, 0.5]))),
+            12 => ("incast", "senders = 8\nframes = 32\nevery = \"20ms\"".into()),
             _ => ("cross", "load = 0.2\nburst_time = \"1ms\"".into()),
         };
         format!("kind = \"{kind}\"\n{keys}").trim_end().into()

@@ -61,26 +61,14 @@ pub fn run(seeds: Range<u64>, progress: &(dyn Fn(&Tally) + Sync)) -> Tally {
 
 /// Runs one seed. A panic counts as a violation.
 pub fn run_seed(seed: u64) -> Tally {
-    let mut tally = Tally {
-        seeds: 1,
-        ..Tally::default()
-    };
-    let trial = || {
-        Trial::run(seed)
-            .map_err(|error| error.to_string())?
-            .judge(&mut tally)
-    };
+    let mut tally = Tally { seeds: 1, ..Tally::default() };
+    let trial = || Trial::run(seed).map_err(|error| error.to_string())?.judge(&mut tally);
     let outcome = panic::catch_unwind(panic::AssertUnwindSafe(trial));
     let outcome = outcome.unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
-        Err(format!(
-            "panicked: {}",
-            text.or(panic.downcast_ref().copied()).unwrap_or("?")
-        ))
+        Err(format!("panicked: {}", text.or(panic.downcast_ref().copied()).unwrap_or("?")))
     });
-    tally
-        .violations
-        .extend(outcome.err().map(|what| (seed, what)));
+    tally.violations.extend(outcome.err().map(|what| (seed, what)));
     tally
 }
 
@@ -107,36 +95,21 @@ impl Trial {
         let stuck = world.stuck();
         let (recording, histories) = world.finish();
         let beside = beside.into_iter().zip(histories).collect();
-        Ok(Self {
-            scenario,
-            recording,
-            beside,
-            stuck,
-        })
+        Ok(Self { scenario, recording, beside, stuck })
     }
 
     fn judge(self, tally: &mut Tally) -> Result<(), String> {
-        let Self {
-            scenario,
-            recording,
-            beside,
-            stuck,
-        } = self;
+        let Self { scenario, recording, beside, stuck } = self;
         tally.simulated = recording.ended - recording.launched;
         tally.strikes = recording.changes.iter().filter(|change| change.on).count() as u64;
 
         let history = recording.history(&scenario);
         tally.admit(&Workload::of(&scenario), &history, recording.slack)?;
         for (index, (workload, entries)) in (1..).zip(beside) {
-            let disturbances = history
-                .disturbances
-                .iter()
-                .flat_map(|it| as_seen_by(&workload.members, it));
-            let history = History {
-                entries,
-                disturbances: disturbances.collect(),
-                ended: history.ended,
-            };
+            let disturbances =
+                history.disturbances.iter().flat_map(|it| as_seen_by(&workload.members, it));
+            let history =
+                History { entries, disturbances: disturbances.collect(), ended: history.ended };
             let admitted = tally.admit(&workload, &history, recording.slack);
             admitted.map_err(|what| format!("communicator {index}, {what}"))?;
         }
@@ -146,15 +119,13 @@ impl Trial {
             ));
         }
         let reroutes = false_reroutes(&scenario, &recording);
-        let (misplaced, baseless): (Vec<_>, _) = reroutes
-            .into_iter()
-            .partition(|it| confounds_hosts(&scenario, it));
+        let (misplaced, baseless): (Vec<_>, _) =
+            reroutes.into_iter().partition(|it| confounds_hosts(&scenario, it));
         tally.misplaced = u64::from(!misplaced.is_empty());
         match baseless.first() {
-            Some(reroute) => Err(format!(
-                "healthy {} was taken out at {} ms",
-                reroute.link, reroute.at_ms
-            )),
+            Some(reroute) => {
+                Err(format!("healthy {} was taken out at {} ms", reroute.link, reroute.at_ms))
+            }
             None => Ok(()),
         }
     }
@@ -172,8 +143,7 @@ fn confounds_hosts(scenario: &Scenario, reroute: &Reroute) -> bool {
         (0..topology.ranks()).find(|&rank| Link::Access(rank).name(topology) == reroute.link);
     let has_no_witness = blamed.is_some_and(|blamed| {
         let rail = (blamed % topology.nics..topology.ranks()).step_by(topology.nics as usize);
-        rail.filter(|&rank| rank != blamed)
-            .all(|rank| sick.contains(&Link::Access(rank)))
+        rail.filter(|&rank| rank != blamed).all(|rank| sick.contains(&Link::Access(rank)))
     });
     scenario.job.detection == Detection::Host && (is_above || has_no_witness)
 }
@@ -195,14 +165,7 @@ fn as_seen_by(members: &[Rank], disturbance: &Disturbance) -> Vec<Disturbance> {
         Harm::Paused(_) => Harm::Paused(inside),
         _ => Harm::CutOff(inside),
     });
-    inside
-        .into_iter()
-        .chain(outside)
-        .map(|harm| Disturbance {
-            harm,
-            ..*disturbance
-        })
-        .collect()
+    inside.into_iter().chain(outside).map(|harm| Disturbance { harm, ..*disturbance }).collect()
 }
 
 impl Tally {
@@ -219,17 +182,13 @@ impl Tally {
                 Collective::Barrier | Collective::AllReduce
             )
         };
-        findings
-            .inexact
-            .extend(overtakings(history).into_iter().filter(synchronises));
+        findings.inexact.extend(overtakings(history).into_iter().filter(synchronises));
         self.calls += findings.calls;
         self.failed += findings.failed;
         self.fenced += findings.fenced;
         self.elements_checked += findings.elements_checked;
         let mut violations = findings.inexact.iter().chain(&findings.disagreed);
-        violations
-            .next()
-            .map_or(Ok(()), |violation| Err(violation.to_string()))
+        violations.next().map_or(Ok(()), |violation| Err(violation.to_string()))
     }
 
     fn merge(mut self, other: Self) -> Self {
@@ -251,20 +210,8 @@ impl fmt::Display for Tally {
         for (seed, what) in &self.violations {
             writeln!(f, "seed {seed}: {what}")?;
         }
-        let Self {
-            seeds,
-            simulated,
-            strikes,
-            calls,
-            failed,
-            fenced,
-            elements_checked,
-            ..
-        } = self;
-        writeln!(
-            f,
-            "{seeds} seeds, {simulated:.0?} of virtual time, {strikes} faults"
-        )?;
+        let Self { seeds, simulated, strikes, calls, failed, fenced, elements_checked, .. } = self;
+        writeln!(f, "{seeds} seeds, {simulated:.0?} of virtual time, {strikes} faults")?;
         writeln!(
             f,
             "{calls} calls, of which {failed} failed and {fenced} were fenced; {elements_checked} elements checked"

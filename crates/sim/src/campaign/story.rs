@@ -8,14 +8,8 @@ use super::{Trial, run_seed, scenario};
 /// The scenario file of `seed`, followed by everything that happened as comments.
 pub fn story(seed: u64) -> String {
     let mut text = scenario(seed) + "\n";
-    let lines = Trial::run(seed)
-        .map(|trial| trial.lines())
-        .unwrap_or_default();
-    for line in lines
-        .iter()
-        .map(String::as_str)
-        .chain(run_seed(seed).to_string().lines())
-    {
+    let lines = Trial::run(seed).map(|trial| trial.lines()).unwrap_or_default();
+    for line in lines.iter().map(String::as_str).chain(run_seed(seed).to_string().lines()) {
         text += &format!("# {line}\n");
     }
     text
@@ -27,19 +21,10 @@ impl Trial {
         for change in &self.recording.changes {
             let event = &self.scenario.events[change.event];
             let turn = if change.on { "begins" } else { "ends" };
-            timed.push((
-                change.at,
-                format!("*** {} of {} {turn}", event.kind.name(), event.name),
-            ));
+            timed.push((change.at, format!("*** {} of {} {turn}", event.kind.name(), event.name)));
         }
         for seen in &self.recording.observations {
-            if !matches!(
-                seen.event,
-                Seen::Verdict {
-                    firsthand: false,
-                    ..
-                }
-            ) {
+            if !matches!(seen.event, Seen::Verdict { firsthand: false, .. }) {
                 timed.push((seen.at, format!("rank {}: {:?}", seen.rank, seen.event)));
             }
         }
@@ -48,20 +33,11 @@ impl Trial {
                 timed.push((entry.at, format!("rank {}: {id:?} {outcome:?}", entry.rank)));
             }
         }
-        timed.extend(
-            self.recording
-                .steering
-                .iter()
-                .map(|turn| (turn.at, format!("{turn:?}"))),
-        );
+        timed.extend(self.recording.steering.iter().map(|turn| (turn.at, format!("{turn:?}"))));
         timed.sort_by_key(|&(at, _)| at);
-        let beside = self
-            .beside
-            .iter()
-            .map(|(workload, _)| format!("{workload:?}"));
-        let timed = timed
-            .into_iter()
-            .map(|(at, line)| format!("{:10.3} ms  {line}", at.0 as f64 / 1e6));
+        let beside = self.beside.iter().map(|(workload, _)| format!("{workload:?}"));
+        let timed =
+            timed.into_iter().map(|(at, line)| format!("{:10.3} ms  {line}", at.0 as f64 / 1e6));
         beside.chain(timed).collect()
     }
 }

@@ -53,9 +53,7 @@ pub async fn admit(
     stream.read_exact(&mut theirs).await?;
     let transcript = [theirs, ours, identity].concat();
     let [up, down] = Direction::both(key, &transcript);
-    stream
-        .write_all(&[&ours[..], &identity, &down.proof().to_le_bytes()].concat())
-        .await?;
+    stream.write_all(&[&ours[..], &identity, &down.proof().to_le_bytes()].concat()).await?;
     if stream.read_u64_le().await? != up.proof() {
         return Err(invalid("the client does not hold the job's key"));
     }
@@ -64,19 +62,8 @@ pub async fn admit(
 
 fn split(stream: TcpStream, incoming: Direction, outgoing: Direction) -> (Reader, Writer) {
     let (read, write) = stream.into_split();
-    let reader = Reader {
-        stream: read,
-        direction: incoming,
-        buffer: BytesMut::new(),
-    };
-    (
-        reader,
-        Writer {
-            stream: write,
-            direction: outgoing,
-            buffer: Vec::new(),
-        },
-    )
+    let reader = Reader { stream: read, direction: incoming, buffer: BytesMut::new() };
+    (reader, Writer { stream: write, direction: outgoing, buffer: Vec::new() })
 }
 
 /// One direction of one connection, which has a key of its own.
@@ -90,10 +77,7 @@ impl Direction {
     fn both(key: Key, transcript: &[u8]) -> [Self; 2] {
         [0, 2].map(|first| {
             let half = |index: u8| u128::from(key.tag("store channel", &[&[index], transcript]));
-            Self {
-                key: Key((half(first) << 64 | half(first + 1)).to_le_bytes()),
-                messages: 0,
-            }
+            Self { key: Key((half(first) << 64 | half(first + 1)).to_le_bytes()), messages: 0 }
         })
     }
 
@@ -103,9 +87,7 @@ impl Direction {
 
     fn next_tag(&mut self, message: &[u8]) -> [u8; 8] {
         self.messages += 1;
-        self.key
-            .tag("store message", &[&self.messages.to_le_bytes(), message])
-            .to_le_bytes()
+        self.key.tag("store message", &[&self.messages.to_le_bytes(), message]).to_le_bytes()
     }
 }
 
@@ -120,10 +102,7 @@ impl Reader {
     pub async fn fill(&mut self) -> io::Result<()> {
         self.buffer.reserve(1024);
         match self.stream.read_buf(&mut self.buffer).await? {
-            0 => Err(io::Error::new(
-                io::ErrorKind::UnexpectedEof,
-                "the connection was closed",
-            )),
+            0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the connection was closed")),
             _ => Ok(()),
         }
     }
@@ -162,16 +141,10 @@ impl Writer {
         self.buffer.extend((message.len() as u32).to_le_bytes());
         self.buffer.extend(&message);
         self.buffer.extend(self.direction.next_tag(&message));
-        if self.buffer.len() >= FULL_BYTES {
-            self.flush().await
-        } else {
-            Ok(())
-        }
+        if self.buffer.len() >= FULL_BYTES { self.flush().await } else { Ok(()) }
     }
 
     pub async fn flush(&mut self) -> io::Result<()> {
-        self.stream
-            .write_all(&std::mem::take(&mut self.buffer))
-            .await
+        self.stream.write_all(&std::mem::take(&mut self.buffer)).await
     }
 }

@@ -26,10 +26,7 @@ pub struct Context {
 
 impl From<Key> for Context {
     fn from(key: Key) -> Self {
-        Self {
-            key,
-            identity: OnceCell::new(),
-        }
+        Self { key, identity: OnceCell::new() }
     }
 }
 
@@ -67,36 +64,23 @@ impl Drop for Exchange<'_> {
     fn drop(&mut self) {
         self.connection.waiting.borrow_mut().remove(&self.number);
         if self.is_watch {
-            let _ = self
-                .connection
-                .requests
-                .send((self.number, Request::Cancel));
+            let _ = self.connection.requests.send((self.number, Request::Cancel));
         }
     }
 }
 
 fn closed() -> io::Error {
-    io::Error::new(
-        io::ErrorKind::ConnectionAborted,
-        "the connection was closed",
-    )
+    io::Error::new(io::ErrorKind::ConnectionAborted, "the connection was closed")
 }
 
 impl Connection {
     fn send(&self, request: Request) -> io::Result<Exchange<'_>> {
         let number = self.requests_made.replace(self.requests_made.get() + 1);
         let is_watch = matches!(request, Request::Watch { .. });
-        self.requests
-            .send((number, request))
-            .map_err(|_| closed())?;
+        self.requests.send((number, request)).map_err(|_| closed())?;
         let (sender, replies) = unbounded_channel();
         self.waiting.borrow_mut().insert(number, sender);
-        Ok(Exchange {
-            connection: self,
-            number,
-            is_watch,
-            replies,
-        })
+        Ok(Exchange { connection: self, number, is_watch, replies })
     }
 }
 
@@ -106,9 +90,7 @@ impl Backend for Connection {
     async fn open(stream: TcpStream, context: Rc<Context>) -> io::Result<Self> {
         let (reader, writer, identity) = channel::greet(stream, context.key).await?;
         if *context.identity.get_or_init(|| identity) != identity {
-            return Err(invalid(
-                "the store has lost its file, and with it the job's history",
-            ));
+            return Err(invalid("the store has lost its file, and with it the job's history"));
         }
         let (requests, queued) = unbounded_channel();
         let waiting = Rc::<Waiting>::default();
@@ -118,12 +100,7 @@ impl Backend for Connection {
             tracing::debug!(%error, "the connection to the store ended");
             shared.take();
         });
-        Ok(Self {
-            requests,
-            requests_made: Cell::new(0),
-            waiting,
-            pump,
-        })
+        Ok(Self { requests, requests_made: Cell::new(0), waiting, pump })
     }
 
     async fn ping(&self) -> io::Result<()> {
@@ -138,9 +115,7 @@ impl Backend for Connection {
     }
 
     async fn put_some(&self, entries: &[Entry]) -> io::Result<usize> {
-        let sent = entries
-            .iter()
-            .map(|entry| self.send(Request::Put(entry.clone())));
+        let sent = entries.iter().map(|entry| self.send(Request::Put(entry.clone())));
         for mut exchange in sent.collect::<io::Result<Vec<_>>>()? {
             exchange.reply().await?;
         }
@@ -153,10 +128,7 @@ impl Backend for Connection {
         after: u64,
         mut sink: impl FnMut(u64, Vec<Entry>) -> ControlFlow<()>,
     ) -> io::Result<()> {
-        let mut exchange = self.send(Request::Watch {
-            prefix: prefix.into(),
-            after,
-        })?;
+        let mut exchange = self.send(Request::Watch { prefix: prefix.into(), after })?;
         let mut batch = Vec::new();
         while let Reply::Entries { entries, reached } = exchange.reply().await? {
             batch.extend(entries);
@@ -184,9 +156,7 @@ async fn write(
     mut queued: UnboundedReceiver<(u64, Request)>,
 ) -> io::Result<Infallible> {
     loop {
-        writer
-            .push(&queued.recv().await.ok_or_else(closed)?)
-            .await?;
+        writer.push(&queued.recv().await.ok_or_else(closed)?).await?;
         if queued.is_empty() {
             writer.flush().await?;
         }

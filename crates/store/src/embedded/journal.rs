@@ -33,16 +33,10 @@ impl Journal {
             file.rewind()?;
             file.read_to_end(&mut bytes)?;
         }
-        let mut journal = Self {
-            file,
-            key,
-            length: 0,
-        };
+        let mut journal = Self { file, key, length: 0 };
         let identity = journal.read(&bytes);
         if identity.is_none() && bytes.len() > FIRST_RECORD_BYTES {
-            return Err(invalid(
-                "the store's file belongs to another job, or is not a store's",
-            ));
+            return Err(invalid("the store's file belongs to another job, or is not a store's"));
         }
         let entries = std::iter::from_fn(|| journal.read(&bytes)).collect();
         journal.file.set_len(journal.length)?;
@@ -69,16 +63,13 @@ impl Journal {
     fn read<T: DeserializeOwned>(&mut self, file: &[u8]) -> Option<T> {
         let (length, rest) = file.get(self.length as usize..)?.split_first_chunk()?;
         let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-        rest.first_chunk()
-            .filter(|&tag| *tag == self.tag(self.length, body))?;
+        rest.first_chunk().filter(|&tag| *tag == self.tag(self.length, body))?;
         let record = postcard::from_bytes(body).ok()?;
         self.length += (4 + body.len() + 8) as u64;
         Some(record)
     }
 
     fn tag(&self, offset: u64, body: &[u8]) -> [u8; 8] {
-        self.key
-            .tag("store record", &[&offset.to_le_bytes(), body])
-            .to_le_bytes()
+        self.key.tag("store record", &[&offset.to_le_bytes(), body]).to_le_bytes()
     }
 }

@@ -57,10 +57,7 @@ impl Server {
                 tracing::error!(%error, "the store has stopped");
             }
         })?;
-        Ok(Self {
-            address,
-            _worker: worker,
-        })
+        Ok(Self { address, _worker: worker })
     }
 
     /// Where it listens.
@@ -71,13 +68,7 @@ impl Server {
 
 fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
     let maximum = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: maximum,
-            maximum,
-        },
-    );
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     let listener = std::net::TcpListener::bind(address)?;
     // A whole job connects at once. The kernel caps this at what it allows.
     rustix::net::listen(&listener, i32::from(i16::MAX))?;
@@ -115,17 +106,12 @@ impl Table {
     /// The places in `span` whose keys begin with `prefix`, in order.
     fn find(&self, prefix: &str, span: Range<usize>) -> Vec<usize> {
         // The index wins unless the prefix has more entries than the span, which trying it shows.
-        let from = self
-            .places
-            .range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
-        let mut under = from
-            .take_while(|(key, _)| key.starts_with(prefix))
-            .map(|(_, &place)| place);
+        let from = self.places.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
+        let mut under =
+            from.take_while(|(key, _)| key.starts_with(prefix)).map(|(_, &place)| place);
         let mut places: Vec<_> = under.by_ref().take(span.len()).collect();
         if under.next().is_some() {
-            return span
-                .filter(|&place| self.entries[place].key.starts_with(prefix))
-                .collect();
+            return span.filter(|&place| self.entries[place].key.starts_with(prefix)).collect();
         }
         places.retain(|place| span.contains(place));
         places.sort_unstable();
@@ -149,13 +135,7 @@ impl Store {
             table.put(entry);
         }
         let durable = watch::Sender::new(table.entries.len());
-        Self {
-            key,
-            identity,
-            table: RefCell::new(table),
-            grown: Notify::new(),
-            durable,
-        }
+        Self { key, identity, table: RefCell::new(table), grown: Notify::new(), durable }
     }
 
     /// Syncs entries as they come. It stops only between writes, since another server may be given the
@@ -204,14 +184,7 @@ async fn serve(store: Rc<Store>, stream: TcpStream) -> io::Result<Infallible> {
                     store.grown.notify_one();
                 }
                 Request::Watch { prefix, after } => {
-                    watches.insert(
-                        number,
-                        Watch {
-                            prefix,
-                            after: after as usize,
-                            fresh: true,
-                        },
-                    );
+                    watches.insert(number, Watch { prefix, after: after as usize, fresh: true });
                 }
                 Request::Cancel => drop(watches.remove(&number)),
             }
@@ -248,25 +221,9 @@ async fn advance(
         bytes += entry.key.len() + entry.value.len();
         entries.push(entry);
         if bytes >= FULL_BYTES {
-            writer
-                .push(&(
-                    number,
-                    Reply::Entries {
-                        entries,
-                        reached: None,
-                    },
-                ))
-                .await?;
+            writer.push(&(number, Reply::Entries { entries, reached: None })).await?;
             (entries, bytes) = (Vec::new(), 0);
         }
     }
-    writer
-        .push(&(
-            number,
-            Reply::Entries {
-                entries,
-                reached: Some(watch.after as u64),
-            },
-        ))
-        .await
+    writer.push(&(number, Reply::Entries { entries, reached: Some(watch.after as u64) })).await
 }

@@ -38,11 +38,7 @@ impl Channel {
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .handshake(stream);
         let (requests, connection) = handshake.await.map_err(io::Error::other)?;
-        Ok(Self {
-            origin,
-            requests,
-            driver: spawn_local(connection),
-        })
+        Ok(Self { origin, requests, driver: spawn_local(connection) })
     }
 
     /// Calls a method that has one reply.
@@ -76,22 +72,13 @@ impl Channel {
         frame.put_u32(request.encoded_len() as u32);
         request.encode(&mut frame)?;
         let exchange = async {
-            let (response, mut sending) = self
-                .requests
-                .clone()
-                .ready()
-                .await?
-                .send_request(head, false)?;
+            let (response, mut sending) =
+                self.requests.clone().ready().await?.send_request(head, false)?;
             sending.send_data(frame.freeze(), last)?;
             Ok::<_, h2::Error>((response.await?.into_parts(), sending))
         };
         let ((head, body), sending) = exchange.await.map_err(io::Error::other)?;
-        Ok(Replies {
-            headers: head.headers,
-            body,
-            buffer: BytesMut::new(),
-            _sending: sending,
-        })
+        Ok(Replies { headers: head.headers, body, buffer: BytesMut::new(), _sending: sending })
     }
 }
 
@@ -119,10 +106,7 @@ impl Replies {
                 return Err(self.refusal().await);
             };
             let data = data.map_err(io::Error::other)?;
-            self.body
-                .flow_control()
-                .release_capacity(data.len())
-                .map_err(io::Error::other)?;
+            self.body.flow_control().release_capacity(data.len()).map_err(io::Error::other)?;
             self.buffer.put(data);
         }
         Ok(())
@@ -131,15 +115,9 @@ impl Replies {
     /// Why the replies ended.
     async fn refusal(&mut self) -> io::Error {
         let trailers = self.body.trailers().await.ok().flatten();
-        let reason = trailers
-            .as_ref()
-            .unwrap_or(&self.headers)
-            .get("grpc-message");
+        let reason = trailers.as_ref().unwrap_or(&self.headers).get("grpc-message");
         io::Error::other(
-            reason
-                .and_then(|text| text.to_str().ok())
-                .unwrap_or("no reply")
-                .to_owned(),
+            reason.and_then(|text| text.to_str().ok()).unwrap_or("no reply").to_owned(),
         )
     }
 }

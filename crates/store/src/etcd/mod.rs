@@ -49,14 +49,8 @@ impl Connection {
         pairs.sort_by_key(|pair| pair.create_revision);
         *cursor = pairs.last().map_or(*cursor, |pair| pair.create_revision);
         let entry = |pair: KeyValue| {
-            let key = str::from_utf8(&pair.key)
-                .ok()?
-                .strip_prefix(&self.root.0)?
-                .into();
-            Some(Entry {
-                key,
-                value: pair.value,
-            })
+            let key = str::from_utf8(&pair.key).ok()?.strip_prefix(&self.root.0)?.into();
+            Some(Entry { key, value: pair.value })
         };
         pairs.into_iter().filter_map(entry).collect()
     }
@@ -66,49 +60,25 @@ impl Backend for Connection {
     type Context = Root;
 
     async fn open(stream: TcpStream, root: Rc<Root>) -> io::Result<Self> {
-        let connection = Self {
-            channel: grpc::Channel::open(stream).await?,
-            root,
-        };
+        let connection = Self { channel: grpc::Channel::open(stream).await?, root };
         connection.ping().await?;
         Ok(connection)
     }
 
     /// A read is linearizable, so a member that is cut off from its peers cannot answer it.
     async fn ping(&self) -> io::Result<()> {
-        let request = RangeRequest {
-            key: self.path(""),
-            ..Default::default()
-        };
-        self.channel
-            .call::<RangeResponse>("KV/Range", &request)
-            .await
-            .map(drop)
+        let request = RangeRequest { key: self.path(""), ..Default::default() };
+        self.channel.call::<RangeResponse>("KV/Range", &request).await.map(drop)
     }
 
     async fn put(&self, entry: &Entry) -> io::Result<Bytes> {
         let key = self.path(&entry.key);
-        let put = PutRequest {
-            key: key.clone(),
-            value: entry.value.clone(),
-        };
-        let get = RangeRequest {
-            key: key.clone(),
-            ..Default::default()
-        };
+        let put = PutRequest { key: key.clone(), value: entry.value.clone() };
+        let get = RangeRequest { key: key.clone(), ..Default::default() };
         let request = TxnRequest {
-            compare: vec![Compare {
-                key,
-                version: Some(0),
-            }],
-            success: vec![RequestOp {
-                put: Some(put),
-                range: None,
-            }],
-            failure: vec![RequestOp {
-                put: None,
-                range: Some(get),
-            }],
+            compare: vec![Compare { key, version: Some(0) }],
+            success: vec![RequestOp { put: Some(put), range: None }],
+            failure: vec![RequestOp { put: None, range: Some(get) }],
         };
         let mut patience = PUT_PATIENCE;
         let mut response: TxnResponse = loop {
@@ -121,9 +91,7 @@ impl Backend for Connection {
             return Ok(entry.value.clone());
         }
         let standing = response.responses.pop().and_then(|op| op.range?.kvs.pop());
-        Ok(standing
-            .ok_or_else(|| io::Error::other("a key is taken, yet has no value"))?
-            .value)
+        Ok(standing.ok_or_else(|| io::Error::other("a key is taken, yet has no value"))?.value)
     }
 
     /// One at a time, since keys that are written together share a revision and so have no order.
@@ -145,29 +113,15 @@ impl Backend for Connection {
         let key = self.path(prefix);
         // No UTF-8 contains this byte.
         let range_end = Bytes::from([&key[..], &[0xff]].concat());
-        let create = Some(WatchCreateRequest {
-            key: key.clone(),
-            range_end: range_end.clone(),
-        });
-        let mut replies = self
-            .channel
-            .subscribe("Watch/Watch", &WatchRequest { create })
-            .await?;
+        let create = Some(WatchCreateRequest { key: key.clone(), range_end: range_end.clone() });
+        let mut replies = self.channel.subscribe("Watch/Watch", &WatchRequest { create }).await?;
         let mut next_events = async || match replies.next().await? {
             WatchResponse { canceled: true, .. } => Err(io::Error::other("etcd ended the watch")),
             WatchResponse { events, .. } => Ok(events.into_iter().filter_map(|event| event.kv)),
         };
         let _created = next_events().await?;
-        let past = RangeRequest {
-            key,
-            range_end,
-            min_create_revision: after.saturating_add(1),
-        };
-        let mut pairs = self
-            .channel
-            .call::<RangeResponse>("KV/Range", &past)
-            .await?
-            .kvs;
+        let past = RangeRequest { key, range_end, min_create_revision: after.saturating_add(1) };
+        let mut pairs = self.channel.call::<RangeResponse>("KV/Range", &past).await?.kvs;
         loop {
             let batch = self.fresh(pairs, &mut after);
             if sink(after, batch).is_break() {

@@ -21,12 +21,7 @@ pub const FOREVER: Duration = Duration::from_secs(60);
 
 /// A listener on a loopback address of its own, so that nothing else takes the port while it is shut.
 fn listener() -> TcpListener {
-    let host = [
-        127,
-        fastrand::u8(1..),
-        fastrand::u8(..),
-        fastrand::u8(1..255),
-    ];
+    let host = [127, fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255)];
     let own = TcpListener::bind(SocketAddr::from((host, 0)));
     own.or_else(|_| TcpListener::bind("127.0.0.1:0")).unwrap()
 }
@@ -56,11 +51,7 @@ pub struct Embedded {
 impl Embedded {
     pub fn start() -> Option<Self> {
         let file = tempfile::tempfile().unwrap();
-        let mut store = Self {
-            address: free_address(),
-            file,
-            server: None,
-        };
+        let mut store = Self { address: free_address(), file, server: None };
         store.crash();
         Some(store)
     }
@@ -104,41 +95,25 @@ pub struct Etcd {
 
 impl Etcd {
     pub fn start() -> Option<Self> {
-        if ["etcd", "etcdctl"]
-            .iter()
-            .any(|name| Command::new(name).arg("-h").output().is_err())
-        {
+        if ["etcd", "etcdctl"].iter().any(|name| Command::new(name).arg("-h").output().is_err()) {
             // Written directly, since the harness hides what a passing test prints.
-            let _ = writeln!(
-                std::io::stderr(),
-                "SKIPPED: etcd and etcdctl are not installed"
-            );
+            let _ = writeln!(std::io::stderr(), "SKIPPED: etcd and etcdctl are not installed");
             return None;
         }
         let [clients, peers] = [(); 2].map(|()| (0..3).map(|_| free_address()).collect());
-        let mut etcd = Self {
-            clients,
-            peers,
-            processes: vec![],
-            directory: TempDir::new().unwrap(),
-        };
+        let mut etcd =
+            Self { clients, peers, processes: vec![], directory: TempDir::new().unwrap() };
         etcd.processes = (0..3).map(|member| etcd.spawn(member)).collect();
         etcd.leader();
         Some(etcd)
     }
 
     fn spawn(&self, member: usize) -> Child {
-        let peers = self
-            .peers
-            .iter()
-            .enumerate()
-            .map(|(index, at)| format!("m{index}=http://{at}"));
+        let peers =
+            self.peers.iter().enumerate().map(|(index, at)| format!("m{index}=http://{at}"));
         let (client, peer) = (self.clients[member], self.peers[member]);
         let mut command = Command::new("etcd");
-        command
-            .current_dir(&self.directory)
-            .stdout(Stdio::null())
-            .stderr(Stdio::null());
+        command.current_dir(&self.directory).stdout(Stdio::null()).stderr(Stdio::null());
         command.args([
             format!("--name=m{member}"),
             format!("--listen-client-urls=http://{client}"),
@@ -152,9 +127,7 @@ impl Etcd {
 
     pub fn control(&self, member: usize, arguments: &[&str]) -> String {
         let mut command = Command::new("etcdctl");
-        command
-            .arg(format!("--endpoints={}", self.clients[member]))
-            .args(arguments);
+        command.arg(format!("--endpoints={}", self.clients[member])).args(arguments);
         String::from_utf8(command.output().unwrap().stdout).unwrap()
     }
 
@@ -213,10 +186,7 @@ impl Member {
             shared.0.lock().unwrap().push((entry, Instant::now()));
             shared.1.notify_all();
         };
-        Self {
-            client: Client::connect(address, KEY, Box::new(on_entry)).unwrap(),
-            log,
-        }
+        Self { client: Client::connect(address, KEY, Box::new(on_entry)).unwrap(), log }
     }
 
     /// Appends an entry whose value is its name.
@@ -226,14 +196,8 @@ impl Member {
 
     fn when_it_has<T>(&self, count: usize, look: impl FnOnce(&Log) -> T) -> T {
         let (log, grown) = (self.log.0.lock().unwrap(), &self.log.1);
-        let (log, _) = grown
-            .wait_timeout_while(log, FOREVER, |log| log.len() < count)
-            .unwrap();
-        assert!(
-            log.len() >= count,
-            "the log has {} entries of {count}",
-            log.len()
-        );
+        let (log, _) = grown.wait_timeout_while(log, FOREVER, |log| log.len() < count).unwrap();
+        assert!(log.len() >= count, "the log has {} entries of {count}", log.len());
         look(&log)
     }
 
@@ -260,23 +224,14 @@ impl Relay {
     pub fn to(member: SocketAddr) -> Self {
         let listener = listener();
         let (heard, era) = Default::default();
-        let relay = Self {
-            address: listener.local_addr().unwrap(),
-            heard,
-            era,
-        };
+        let relay = Self { address: listener.local_addr().unwrap(), heard, era };
         let (heard, era) = (relay.heard.clone(), relay.era.clone());
         thread::spawn(move || {
             for client in listener.incoming().flatten() {
                 let Ok(store) = TcpStream::connect(member) else {
                     continue;
                 };
-                pump(
-                    client.try_clone().unwrap(),
-                    store.try_clone().unwrap(),
-                    &era,
-                    heard.clone(),
-                );
+                pump(client.try_clone().unwrap(), store.try_clone().unwrap(), &era, heard.clone());
                 pump(store, client, &era, Arc::default());
             }
         });

@@ -49,23 +49,15 @@ impl Data {
 
     /// The exact partial over `ranks` contributions, from `first` on.
     pub fn partial(self, dtype: Dtype, first: usize, ranks: usize, elements: usize) -> Vec<u8> {
-        let inputs: Vec<_> = (first..first + ranks)
-            .map(|rank| self.input(dtype, rank, elements))
-            .collect();
+        let inputs: Vec<_> =
+            (first..first + ranks).map(|rank| self.input(dtype, rank, elements)).collect();
         let operands: Vec<_> = inputs.iter().map(|input| Operand::Raw(input)).collect();
         let mut out = vec![0; 64 * elements];
-        let length = sum(dtype, SumMode::Exact)
-            .combine(&operands, elements, &mut out)
-            .unwrap();
+        let length = sum(dtype, SumMode::Exact).combine(&operands, elements, &mut out).unwrap();
         out[..length].to_vec()
     }
 }
 
 pub fn sum(dtype: Dtype, mode: SumMode) -> Reduction {
-    Reduction {
-        dtype,
-        op: Op::Sum,
-        mode,
-        ranks: 64,
-    }
+    Reduction { dtype, op: Op::Sum, mode, ranks: 64 }
 }

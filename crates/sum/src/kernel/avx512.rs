@@ -53,11 +53,7 @@ fn same(up: Tile, down: Tile) -> bool {
 #[inline]
 #[target_feature(enable = "avx512bw,avx512dq,f16c")]
 pub fn sum<T: Float>(inputs: &[&[u8]], sums: &mut Layer) -> bool {
-    let mut unfinished = if T::DTYPE == Dtype::Bf16 {
-        sum_bf16(inputs, sums)
-    } else {
-        !0
-    };
+    let mut unfinished = if T::DTYPE == Dtype::Bf16 { sum_bf16(inputs, sums) } else { !0 };
     while unfinished != 0 {
         let index = unfinished.trailing_zeros() as usize;
         unfinished &= unfinished - 1;
@@ -90,9 +86,7 @@ fn widen<T: Float>(bytes: &[u8], first: usize) -> __m512d {
     let offset = first * T::BYTES;
     _mm512_cvtps_pd(match T::DTYPE {
         Dtype::F16 => _mm256_cvtph_ps(read(bytes, offset)),
-        Dtype::Bf16 => cast(_mm256_slli_epi32::<16>(_mm256_cvtepu16_epi32(read(
-            bytes, offset,
-        )))),
+        Dtype::Bf16 => cast(_mm256_slli_epi32::<16>(_mm256_cvtepu16_epi32(read(bytes, offset)))),
         _ => read(bytes, offset),
     })
 }
@@ -134,10 +128,8 @@ fn sum_bf16(inputs: &[&[u8]], sums: &mut Layer) -> u8 {
 #[inline]
 #[target_feature(enable = "avx512dq")]
 pub fn add_while_exact(sums: &mut Layer, words: &Layer) -> usize {
-    for (index, (sums, &words)) in tiles(sums)
-        .iter_mut()
-        .zip(words.0.as_chunks::<TILE>().0)
-        .enumerate()
+    for (index, (sums, &words)) in
+        tiles(sums).iter_mut().zip(words.0.as_chunks::<TILE>().0).enumerate()
     {
         let (mut up, mut down, words): (_, _, Tile) = (*sums, *sums, cast(words));
         for at in 0..TILE / 8 {
@@ -190,9 +182,8 @@ pub fn look_up(codes: &Codes, table: [u8; 4], stride: usize) -> Bytes {
 #[inline]
 #[target_feature(enable = "avx512bw")]
 fn kept_bytes(lengths: &Bytes) -> [u64; BLOCK / 8] {
-    const LEADING: [u8; 16] = [
-        0, 0x80, 0xc0, 0xe0, 0xf0, 0xf8, 0xfc, 0xfe, 0xff, 0, 0, 0, 0, 0, 0, 0,
-    ];
+    const LEADING: [u8; 16] =
+        [0, 0x80, 0xc0, 0xe0, 0xf0, 0xf8, 0xfc, 0xfe, 0xff, 0, 0, 0, 0, 0, 0, 0];
     let mut masks: [__m512i; BLOCK / 64] = cast(*lengths);
     for mask in &mut masks {
         *mask = _mm512_shuffle_epi8(cast([LEADING; 4]), *mask);
@@ -214,18 +205,11 @@ pub fn squeeze(words: &[u64; BLOCK], lengths: &Bytes, body: &mut Body) {
 #[inline]
 #[target_feature(enable = "avx512bw,avx512vbmi2,popcnt")]
 pub fn spread(body: &Body, lengths: &Bytes, window: Window, words: &mut Layer) -> usize {
-    let (shift, base) = (
-        cast([u64::from(window.shift()); 8]),
-        cast([window.offset(); 8]),
-    );
+    let (shift, base) = (cast([u64::from(window.shift()); 8]), cast([window.offset(); 8]));
     // Shifting the sign along with the rest, then clearing its copies, saves taking the word apart.
     let magnitude = !SIGN >> window.shift();
     let mut end = 0;
-    for (eight, &kept) in tiles(words)
-        .as_flattened_mut()
-        .iter_mut()
-        .zip(&kept_bytes(lengths))
-    {
+    for (eight, &kept) in tiles(words).as_flattened_mut().iter_mut().zip(&kept_bytes(lengths)) {
         let shifted = _mm512_srav_epi64(_mm512_maskz_expand_epi8(kept, read(body, end)), shift);
         let nonzero = _mm512_test_epi64_mask(shifted, cast([magnitude; 8]));
         let word = _mm512_and_si512(shifted, cast([SIGN | magnitude; 8]));

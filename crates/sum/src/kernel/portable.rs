@@ -20,19 +20,14 @@ pub fn sum<T: Float>(inputs: &[&[u8]], sums: &mut Layer) -> bool {
             below_least.iter_mut().zip(&mut most).zip(elements.clone())
         {
             // Zero wraps round, and so does not count as the least.
-            *below_least = T::magnitude(bytes)
-                .wrapping_sub(&One::one())
-                .min(*below_least);
+            *below_least = T::magnitude(bytes).wrapping_sub(&One::one()).min(*below_least);
             *most = T::magnitude(bytes).max(*most);
         }
         for (sum, bytes) in sums.0.iter_mut().zip(elements) {
             *sum += T::load(bytes).into();
         }
     }
-    let spans = most
-        .iter()
-        .zip(&below_least)
-        .map(|(most, &below)| most.saturating_sub(below));
+    let spans = most.iter().zip(&below_least).map(|(most, &below)| most.saturating_sub(below));
     let carries = inputs.len().next_power_of_two().ilog2();
     let binades = u64::from(52 - T::FRACTION_BITS - carries);
     spans.fold(T::Bits::zero(), Ord::max).into() <= binades << T::FRACTION_BITS
@@ -57,16 +52,9 @@ pub fn occupancy(words: &[u64; BLOCK]) -> Bytes {
 #[inline(always)]
 pub fn count_clear(bytes: &Bytes, mask: u8) -> usize {
     // Counting in a byte is fast, and half a block cannot overflow one.
-    let count = |half: &[u8]| {
-        half.iter()
-            .map(|byte| u8::from(byte & mask == 0))
-            .fold(0, u8::wrapping_add)
-    };
-    bytes
-        .chunks_exact(BLOCK / 2)
-        .map(count)
-        .map(usize::from)
-        .sum()
+    let count =
+        |half: &[u8]| half.iter().map(|byte| u8::from(byte & mask == 0)).fold(0, u8::wrapping_add);
+    bytes.chunks_exact(BLOCK / 2).map(count).map(usize::from).sum()
 }
 
 #[inline(always)]

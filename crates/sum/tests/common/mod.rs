@@ -12,11 +12,7 @@ pub struct Format {
 }
 
 const fn format(dtype: Dtype, exponent_bits: u32, fraction_bits: u32) -> Format {
-    Format {
-        dtype,
-        exponent_bits,
-        fraction_bits,
-    }
+    Format { dtype, exponent_bits, fraction_bits }
 }
 
 pub const FORMATS: [Format; 4] = [
@@ -56,10 +52,7 @@ impl Format {
     /// The true sum of `terms` over `divisor`, rounded to nearest even.
     pub fn true_quotient(self, terms: &[u64], divisor: u32) -> u64 {
         let (sign, infinity) = (self.sign(), self.infinity());
-        match (
-            terms.contains(&infinity),
-            terms.contains(&(sign | infinity)),
-        ) {
+        match (terms.contains(&infinity), terms.contains(&(sign | infinity))) {
             _ if terms.iter().any(|term| term & !sign > infinity) => return self.nan(),
             _ if terms.iter().all(|&term| term == sign) => return sign,
             (true, true) => return self.nan(),
@@ -68,18 +61,12 @@ impl Format {
             (false, false) => {}
         }
         let signed = |term: &u64| {
-            let side = if term & sign == 0 {
-                Sign::Plus
-            } else {
-                Sign::Minus
-            };
+            let side = if term & sign == 0 { Sign::Plus } else { Sign::Minus };
             BigInt::from_biguint(side, self.units(term & !sign))
         };
         let (side, sum) = terms.iter().map(signed).sum::<BigInt>().into_parts();
         let whole = &sum / divisor;
-        let shift = whole
-            .bits()
-            .saturating_sub(u64::from(self.fraction_bits) + 1);
+        let shift = whole.bits().saturating_sub(u64::from(self.fraction_bits) + 1);
         let below = (shift << self.fraction_bits) + u64::try_from(whole >> shift).unwrap();
         let midpoint = (self.units(below) + self.units(below + 1)) * divisor;
         let up = (sum * 2u32, below % 2) > (midpoint, 0);
@@ -93,10 +80,7 @@ pub fn combine(how: &Reduction, isa: Isa, operands: &[Operand<'_>], elements: us
     let length = how.combine_on(isa, operands, elements, &mut out).unwrap();
     if length > out.len() {
         out = vec![0xaa; length];
-        assert_eq!(
-            how.combine_on(isa, operands, elements, &mut out),
-            Ok(length)
-        );
+        assert_eq!(how.combine_on(isa, operands, elements, &mut out), Ok(length));
     }
     out.truncate(length);
     out
@@ -107,15 +91,7 @@ pub fn combine(how: &Reduction, isa: Isa, operands: &[Operand<'_>], elements: us
 pub fn reduce(how: &Reduction, isas: &[Isa], inputs: &[Vec<u8>], fan_ins: &[usize]) -> Vec<u8> {
     fn operands(nodes: &[(bool, Vec<u8>)]) -> Vec<Operand<'_>> {
         let nodes = nodes.iter();
-        nodes
-            .map(|(raw, x)| {
-                if *raw {
-                    Operand::Raw(x)
-                } else {
-                    Operand::Partial(x)
-                }
-            })
-            .collect()
+        nodes.map(|(raw, x)| if *raw { Operand::Raw(x) } else { Operand::Partial(x) }).collect()
     }
 
     let elements = inputs[0].len() / how.dtype.bytes();
@@ -126,7 +102,6 @@ pub fn reduce(how: &Reduction, isas: &[Isa], inputs: &[Vec<u8>], fan_ins: &[usiz
         nodes.push((false, combine(how, isa, &operands(&taken), elements)));
     }
     let mut out = vec![0xaa; inputs[0].len()];
-    how.finish_on(isas.next().unwrap(), &operands(&nodes), &mut out)
-        .unwrap();
+    how.finish_on(isas.next().unwrap(), &operands(&nodes), &mut out).unwrap();
     out
 }

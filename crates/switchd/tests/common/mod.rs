@@ -62,10 +62,7 @@ impl Host {
         let mut datagram = [0; MAX_BYTES];
         while let Ok(length) = self.socket.recv(&mut datagram) {
             let (envelope, frames) = Envelope::open(&datagram[..length]).unwrap();
-            each(
-                envelope,
-                frames.filter(|it| Kind::of(it) == Some(Kind::Data)).count(),
-            );
+            each(envelope, frames.filter(|it| Kind::of(it) == Some(Kind::Data)).count());
         }
     }
 }
@@ -87,26 +84,16 @@ impl Bench {
             Host {
                 socket: host,
                 config: *config,
-                envelope: Envelope {
-                    link,
-                    ..Envelope::default()
-                },
+                envelope: Envelope { link, ..Envelope::default() },
             }
         };
         let hosts: Vec<_> = (0..config.ports()).map(host).collect();
-        Self {
-            switch: spawn(config, &socket, &hosts),
-            socket,
-            hosts,
-        }
+        Self { switch: spawn(config, &socket, &hosts), socket, hosts }
     }
 }
 
 pub fn spawn(config: &Config, socket: &UdpSocket, hosts: &[Host]) -> SwitchProcess {
-    let addresses: Vec<_> = hosts
-        .iter()
-        .map(|it| it.socket.local_addr().unwrap())
-        .collect();
+    let addresses: Vec<_> = hosts.iter().map(|it| it.socket.local_addr().unwrap()).collect();
     let switch = SwitchProcess::spawn(config, socket, &addresses, MAX_BYTES).unwrap();
     eventually("the switch starts", || switch.is_ready());
     switch
@@ -116,10 +103,7 @@ pub fn spawn(config: &Config, socket: &UdpSocket, hosts: &[Host]) -> SwitchProce
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     let start = Instant::now();
     while !holds() {
-        assert!(
-            start.elapsed() < Duration::from_secs(20),
-            "timed out until {what}"
-        );
+        assert!(start.elapsed() < Duration::from_secs(20), "timed out until {what}");
         sleep(Duration::from_millis(1));
     }
 }

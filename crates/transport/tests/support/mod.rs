@@ -22,10 +22,7 @@ pub fn message(token: u64, bytes: usize) -> Message {
     head[8..16].copy_from_slice(&(bytes as u64).to_le_bytes());
     let mut body = vec![0; bytes];
     fastrand::Rng::with_seed(token).fill(&mut body);
-    Message {
-        head,
-        body: body.into(),
-    }
+    Message { head, body: body.into() }
 }
 
 /// An endpoint, and a record of what it has reported.
@@ -39,12 +36,7 @@ pub struct Peer {
 impl Peer {
     pub fn new(config: Config) -> Self {
         let endpoint = Endpoint::new(config, Arc::new(PrivateHeap));
-        Self {
-            config,
-            endpoint,
-            delivered: BTreeSet::new(),
-            received: Vec::new(),
-        }
+        Self { config, endpoint, delivered: BTreeSet::new(), received: Vec::new() }
     }
 
     /// Loses all of the endpoint's state, but not the record.
@@ -63,10 +55,7 @@ impl Host for Peer {
                 Event::Received(_, got) => {
                     let word =
                         |at: usize| u64::from_le_bytes(got.head[at..][..8].try_into().unwrap());
-                    assert!(
-                        got.body == message(word(0), word(8) as usize).body,
-                        "a wrong body"
-                    );
+                    assert!(got.body == message(word(0), word(8) as usize).body, "a wrong body");
                     self.received.push(word(0));
                 }
             }
@@ -89,26 +78,18 @@ impl Star<Peer> {
     }
 
     pub fn send(&mut self, from: Rank, to: Rank, token: u64, bytes: usize, urgent: bool) {
-        self.hosts[from as usize]
-            .endpoint
-            .send(self.now, to, token, message(token, bytes), urgent);
+        self.hosts[from as usize].endpoint.send(self.now, to, token, message(token, bytes), urgent);
     }
 
     /// Runs until all is delivered, and returns how long that took.
     pub fn drain(&mut self) -> Duration {
         let began = self.now;
         let drained = |star: &mut Self| star.hosts.iter().all(|peer| peer.endpoint.is_drained());
-        assert!(
-            self.run_until(Duration::from_secs(600), drained),
-            "the flows stalled"
-        );
+        assert!(self.run_until(Duration::from_secs(600), drained), "the flows stalled");
         self.now - began
     }
 
     pub fn resent(&self) -> u64 {
-        self.hosts
-            .iter()
-            .map(|peer| peer.endpoint.counters().frames_resent)
-            .sum()
+        self.hosts.iter().map(|peer| peer.endpoint.counters().frames_resent).sum()
     }
 }

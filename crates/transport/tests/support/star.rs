@@ -115,14 +115,9 @@ impl<H: Host> Star<H> {
     pub fn run_until(&mut self, span: Duration, mut done: impl FnMut(&mut Self) -> bool) -> bool {
         let end = self.now + span;
         while !done(self) {
-            let (wake, rank) = (0..self.hosts.len())
-                .map(|rank| (self.wake(rank), rank))
-                .min()
-                .unwrap();
-            let arrival = self
-                .moving
-                .first_key_value()
-                .map_or(Time::NEVER, |(key, _)| key.0);
+            let (wake, rank) =
+                (0..self.hosts.len()).map(|rank| (self.wake(rank), rank)).min().unwrap();
+            let arrival = self.moving.first_key_value().map_or(Time::NEVER, |(key, _)| key.0);
             self.now = self.now.max(wake.min(arrival).min(end));
             if self.now == end {
                 return false;
@@ -156,18 +151,13 @@ impl<H: Host> Star<H> {
     fn wake(&self, rank: usize) -> Time {
         let host = &self.hosts[rank];
         let spare = host.next_wake(true).max(self.ports[rank].up_free_at);
-        spare
-            .min(host.next_wake(false))
-            .max(self.faults[rank].paused_until)
+        spare.min(host.next_wake(false)).max(self.faults[rank].paused_until)
     }
 
     fn poll(&mut self, rank: usize) {
         let spare = self.ports[rank].up_free_at <= self.now;
         let Some((to, length)) = self.hosts[rank].poll_frame(self.now, spare, &mut self.out) else {
-            assert!(
-                self.hosts[rank].next_wake(spare) > self.now,
-                "host {rank} would spin"
-            );
+            assert!(self.hosts[rank].next_wake(spare) > self.now, "host {rank} would spin");
             return;
         };
         let frame = self.out[..length].to_vec();
@@ -205,13 +195,7 @@ impl<H: Host> Star<H> {
     }
 
     fn forward(&mut self, to: Rank, mut frame: Vec<u8>) {
-        let Links {
-            rate,
-            delay,
-            frame_bytes,
-            queue_frames,
-            managed,
-        } = self.links;
+        let Links { rate, delay, frame_bytes, queue_frames, managed } = self.links;
         let port = &mut self.ports[to as usize];
         let queued_frames = rate.bytes_in(port.down_free_at - self.now) / frame_bytes;
         if queued_frames >= queue_frames {
@@ -231,12 +215,7 @@ impl<H: Host> Star<H> {
         if twice {
             self.schedule(at + 9 * delay, Stop::Socket, to, frame.clone());
         }
-        self.schedule(
-            if late { at + 3 * delay } else { at },
-            Stop::Socket,
-            to,
-            frame,
-        );
+        self.schedule(if late { at + 3 * delay } else { at }, Stop::Socket, to, frame);
     }
 
     fn schedule(&mut self, at: Time, stop: Stop, to: Rank, frame: Vec<u8>) {

@@ -40,10 +40,7 @@ const fn x_to_the(power: u32) -> i64 {
 /// The multipliers that move the two halves of a 16-byte lane forward by `BYTES`.
 #[target_feature(enable = "sse2")]
 fn forward<const BYTES: u32>() -> __m128i {
-    _mm_set_epi64x(
-        const { x_to_the(8 * BYTES - 33) },
-        const { x_to_the(8 * BYTES + 31) },
-    )
+    _mm_set_epi64x(const { x_to_the(8 * BYTES - 33) }, const { x_to_the(8 * BYTES + 31) })
 }
 
 #[target_feature(enable = "pclmulqdq")]
@@ -110,15 +107,9 @@ fn by_128_bytes(crc: u32, bytes: &[u8]) -> u32 {
         (a, b) = (fold_pair(a, by, next[0]), fold_pair(b, by, next[1]));
         (c, d) = (fold_pair(c, by, next[2]), fold_pair(d, by, next[3]));
     }
-    let sums = [
-        fold_pair(a, forward::<64>(), c),
-        fold_pair(b, forward::<64>(), d),
-    ];
+    let sums = [fold_pair(a, forward::<64>(), c), fold_pair(b, forward::<64>(), d)];
     // SAFETY: both types are 64 bytes, and any bits are valid in either.
-    finish(
-        unsafe { core::mem::transmute::<[__m256i; 2], [__m128i; 4]>(sums) },
-        tail,
-    )
+    finish(unsafe { core::mem::transmute::<[__m256i; 2], [__m128i; 4]>(sums) }, tail)
 }
 
 #[target_feature(enable = "sse4.2,pclmulqdq")]
@@ -149,11 +140,7 @@ fn finish(mut sums: [__m128i; 4], rest: &[u8]) -> u32 {
         }
     }
     let [a, b, c, d] = sums;
-    let sum = fold(
-        fold(a, forward::<16>(), b),
-        forward::<32>(),
-        fold(c, forward::<16>(), d),
-    );
+    let sum = fold(fold(a, forward::<16>(), b), forward::<32>(), fold(c, forward::<16>(), d));
     let crc = _mm_crc32_u64(0, _mm_extract_epi64::<0>(sum) as u64);
     let crc = _mm_crc32_u64(crc, _mm_extract_epi64::<1>(sum) as u64);
     by_words(crc as u32, tail)
@@ -163,9 +150,8 @@ fn finish(mut sums: [__m128i; 4], rest: &[u8]) -> u32 {
 #[inline]
 fn by_words(crc: u32, bytes: &[u8]) -> u32 {
     let (words, tail) = bytes.as_chunks();
-    let crc = (words.iter()).fold(crc.into(), |crc, word| {
-        _mm_crc32_u64(crc, u64::from_le_bytes(*word))
-    });
+    let crc =
+        (words.iter()).fold(crc.into(), |crc, word| _mm_crc32_u64(crc, u64::from_le_bytes(*word)));
     (tail.iter()).fold(crc as u32, |crc, &byte| _mm_crc32_u8(crc, byte))
 }
 

@@ -11,11 +11,7 @@ struct End {
 
 fn end(rank: Rank, incarnation: u32) -> End {
     let (heap, file) = SharedHeap::create(8).unwrap();
-    End {
-        process: Process { rank, incarnation },
-        file,
-        peers: Peers::new(heap),
-    }
+    End { process: Process { rank, incarnation }, file, peers: Peers::new(heap) }
 }
 
 fn connect(a: &mut End, b: &mut End) {
@@ -33,13 +29,7 @@ fn connect(a: &mut End, b: &mut End) {
 
 fn post(from: &mut End, to: Rank, number: u32) {
     let body = Bytes::from(number.to_le_bytes().repeat(100));
-    from.peers.send(
-        to,
-        Message {
-            head: [number as u8; HEAD_BYTES],
-            body,
-        },
-    );
+    from.peers.send(to, Message { head: [number as u8; HEAD_BYTES], body });
     from.peers.flush();
 }
 
@@ -66,11 +56,7 @@ fn a_full_ring_loses_nothing_and_every_loan_returns() {
         collect(&mut a);
     }
     assert_eq!(messages.len(), 5000);
-    assert!(
-        (0..)
-            .zip(&messages)
-            .all(|(number, message)| holds(message, number))
-    );
+    assert!((0..).zip(&messages).all(|(number, message)| holds(message, number)));
     drop(messages);
     for _ in 0..5 {
         collect(&mut b);
@@ -87,10 +73,7 @@ fn a_dead_neighbours_last_words_outlive_it() {
     let process = a.process;
     drop(a);
     let mut messages = Vec::new();
-    assert!(
-        !b.peers
-            .disconnect(process, |_, message| messages.push(message))
-    );
+    assert!(!b.peers.disconnect(process, |_, message| messages.push(message)));
     drop(b);
     assert!(holds(&messages[0], 7));
 }
