@@ -1,0 +1,114 @@
+# Tests that were changed
+
+A fault test that is itself wrong may be replaced only by one as strict, and someone who did not write the
+change must check it. This is that check, of `26b7ee9`. It was made by reading the history: nothing was run.
+
+| Change | Verdict |
+|---|---|
+| Cross traffic against a paced sender | Sound |
+| A paused switch's backlog | Sound |
+| A root that dies having told only some | Sound |
+| False blame by hosts alone, counted apart | **Looser** |
+| A failure needs a cause | **Looser** in two clauses |
+| False reroutes: dating by the verdict, and drains | **Looser** in one case |
+| The envelope, and the comparison's smaller step | Sound |
+| The mismatched twin; strangers at a switch | Sound |
+| Audit: step labels, survivors that are recovering, a slow etcd | Sound |
+| Audit: blame for a late call, the 15%, links in turn | **Looser** |
+| 4,096 ranks | Sound in tests and judge; `grace` is a new limit of P3 |
+
+## The emulator and the engine
+
+**Cross traffic** (`cb3273f`, `ffa16de`, `e2777b5`). The first test sent at exactly the link's rate, and asked
+that one frame in 10,000 be crowded out. At that rate each place in a full queue comes free just as the next
+frame arrives, so only the tenants lose: the test was wrong. Its second replacement slowed the sender to 80%,
+raised the limit to 9,800 and dropped the check for missed frames, which was looser. Now that check is back, and
+a sender at 99% must lose over 500. Together they ask more than the first did.
+
+**A paused switch's backlog** (`76eee41`, `3fcf964`, `e2777b5`). Payload that had waited out a pause was dated
+at the waking, and so looked like a leak onto an excluded link. The judge's exception for pauses is gone, and
+the emulator records when each frame was sent, with a test. What still goes undated is what a switch forwards
+while it works off its backlog, and what a driver hands over with no time but that of waking.
+
+**A root that dies having told only some** (`4d9293b`). The test mutes the root towards one rank, so that it
+misses the commit and nothing else. A barrier now moves a byte, which would be muted too. An empty broadcast
+restores the case, with the same assertions, and the campaign checks barriers. Neither version asserts that
+the rank is still waiting when the root dies, which would be worth a line.
+
+**The mismatched twin** (`342cb71`). A twin of another length is now accepted on purpose, so the test alters
+the compute gap, by little, and expects the same refusal.
+
+**Strangers at a switch** (`edad0b8`). Stricter: it adds a forged envelope from a true neighbour's address, and
+asks that the switch still forwards.
+
+## The campaign
+
+**False blame by hosts alone.** With `detection = "host"`, 214 seeds of 100,000 blamed a healthy link. The system
+was not mended: the campaign counts them apart. That is a narrower promise, not a wrong test.
+[The guarantees](../docs/guarantees.md) admit it, but without the rate, and without saying that direct mode
+judges this way.
+
+The excuse is also wider than they say. `confounds_hosts` takes every fault of the scenario, even one that
+begins after the reroute or ended long before. It counts a paused rank's link as sick, and any fault of a leaf
+as one above the leaves. *To mend:* take only faults in force from a second before the verdict until the
+reroute, and only the links that the judge's `sickened` gives for them.
+
+## The judge
+
+**A failure needs a cause** (`ec3d6eb`, `cb1033c`, `e5bd4a9`, `7cffb90`). Patience went from three quarters of
+the deadline to the stated margin, which is stricter. Looking back to an attempt that all ranks began is right,
+as is counting a delay until its last frame has landed. Two clauses about joining excuse too much:
+
+- After any failure, another that comes a deadline later is excused, with no fault in between. A recovery
+  that hangs is thus its own cause.
+- In the first attempt, any disturbance that began a deadline earlier is a cause, however brief.
+
+*To mend:* in `has_cause`, let `joining_from` count only if a network fault, a cut or the store's outage
+overlaps the wait, or pauses fill it as `was_held_up` reckons. Add both histories to `tests/histories.rs`.
+A kill or a timeout also excuses a failure of the next attempt, so one needless failure straight after a
+justified one goes unseen.
+
+**False reroutes** (`687e85f`, `caeb416`). A server with no clean link acts on a verdict late, so a reroute is
+judged by when its verdict was given. A drain is an operator's order, and no false reroute. Both are right. But
+`date_verdicts` takes the latest verdict of sickness however old, even one since withdrawn. An exclusion with
+no fresh verdict would inherit an old fault's excuse, or an old drain's. *To mend:* pass over a verdict once a
+later, healthy one from the same judge has been heard, and test that a link left after its drain has ended is false.
+
+**The envelope** (`410391f`). Stricter. Outside the envelope any ratio used to pass, and now there is a limit;
+the envelope itself has not moved. `bound > 1.7` rested on sums twice as wide as results, which integers are
+not. It became 4/3 to three places, beside a new run that must fail.
+
+**The comparison's step** (`7d65cfd`) shrank from 16 MB to 8 MB, in a commit about speed that does not mention
+it. Nothing passes or fails by that file, the published tables came later, and a short step makes the 15% harder
+([fault-cost.md](fault-cost.md)). Figures from before and after must not be compared.
+
+## The audit
+
+These changed after the audit had seen failures. "Stalled" gives exit status 3, which is no pass.
+
+- **Ranks that disagree on the step** may each be told their own. Sound: the cause must still be the same, and
+  each error must now carry its own call's step, where any rank's would do before.
+- **Survivors that are already recovering** are left out of an exit's timing. Sound: they have no call to fail.
+- **Fencing while etcd is slow** is stalled. Sound: the audit times writes of its own, and the guarantees count
+  such a store as down.
+- **Blame for a rank that called late** is accepted. The idea is right, but late is taken as half a deadline,
+  where the guarantees protect a rank until the margin. *To mend:* in `causes`, call a rank prompt if it began
+  before `since + 2 * deadline_s - margin_s(deadline_s) - ROOT_LOST_S`, and ask that the text names it.
+- **A miss of the 15% on an unsteady baseline** is stalled. Timing against the steps just before is sound, as
+  each episode waits for its link to return. But one empty baseline excuses every episode, and a fault under which
+  no step finished, which was always broken, can now be stalled. The planted lie grew from 30% to half a second,
+  and counts as caught when merely stalled. *To mend:* excuse only the episode whose own baseline is empty, never
+  one whose `after` is, and plant 30% in a record with a steady baseline, where it must come out broken.
+- **Link faults take the links in turn,** since one that relapses is held out for longer. That is by design, but
+  it changed the workload, and no trial sets out to strike a link twice. *To mend:* add an episode that strikes a
+  link again once it has returned, and asks for the same 200 ms.
+
+## 4,096 ranks
+
+In `26b7ee9`, tests gain only `grace: Duration::ZERO`, and the judge only reports more figures. No limit moved.
+The lab lets a host run four batches further ahead before the emulator counts a frame as missed.
+
+P4 broke on machines that stall, and held once the scenario set `grace` to 1.5 s. That is a setting of the
+system, off by default, and the failing report is kept. But a dead leaf or spine is then left that much later, which
+no event of the scenario tries, and which P3's limits should state. Those runs missed P3's figures while their
+reports say "held", since the machines did not keep up; [the guide](../docs/clusters.md) says so.
