@@ -74,8 +74,11 @@ a dead link.
 - **One lost link costs 1.4x at 512 and 4,096 ranks,** and 1.04x at 64. This is not the machines: the simulator gives
   1.50 for 512 ranks and says that P3 is broken. Nor is it the balance, since the busiest server moves only 7% more
   bytes; nor drops, since queues of 256 frames drop nothing and give 1.73. Static striping gives 1.64, and ordered
-  sums 1.65. One group of 32 servers gives 1.015 and two groups of 8 give 1.049, so we suspect the uneven cut
-  that two large groups get. To reproduce it, in a few minutes:
+  sums 1.65. One group of 32 servers gives 1.015 and two groups of 8 give 1.049, so it takes large
+  groups. Most of it is the uneven shares of the *roots*, probably because they make each pass over the owners
+  uneven: on the large bucket alone, equal roots took 1.38 to 0.97. Keeping roots equal whenever that is within 1%
+  of the best took the whole scenario from about 1.5 to 1.21, but four groups of 16 from 1.16 to 1.18, and was not
+  tried at 4,096 ranks, so we have not adopted it. To reproduce the miss, in a few minutes:
 
       graywire sim scenarios/4096-ranks.toml --set fabric.servers=64 --set job.steps=4 \
           --set 'event=[{at="1s", target="s5.n5", kind="loss", rate=1.0}]'
