@@ -5,6 +5,7 @@ moment when the audit's own threads were kept from running for long enough to ex
 either way. A wrong answer, a touched buffer or a split outcome is never put down to a stall.
 """
 
+import re
 import sys
 from collections import Counter, defaultdict
 from pathlib import Path
@@ -216,13 +217,13 @@ class Checker:
         if grave and not store_down:
             culprits = {rank for fault in grave for rank in fault["ranks"]}
             # A rank that a fault held up in another communicator has truly not made this call.
-            prompt = {
-                c["rank"] for c in calls if c.get("began", until) < since + 1.5 * self.deadline_s
-            }
+            # It is late only from about when the margin begins: until then the guarantees protect it.
+            late_from = since + 2 * self.deadline_s - margin_s(self.deadline_s) - ROOT_LOST_S
+            prompt = {c["rank"] for c in calls if c.get("began", until) < late_from}
             for call in having("failed", calls)[:1]:
-                if "had not made the call" in call["text"] and call["blame"] not in prompt:
-                    continue
-                named = call["blame"] in culprits and f"rank {call['blame']}" in call["text"]
+                late = "had not made the call" in call["text"] and call["blame"] not in prompt
+                guilty = late or call["blame"] in culprits
+                named = guilty and bool(re.search(rf"rank {call['blame']}\b", call["text"]))
                 stalled = stalled_s > ROOT_LOST_S
                 self.verdict.judge(
                     "P2 the error names the culprit", named, f"{story}, of {culprits}", stalled

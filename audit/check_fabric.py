@@ -72,13 +72,16 @@ def slowdowns(collectives: dict, gray: list[dict], verdict: Verdict) -> None:
         return statistics.median(within or [math.nan])
 
     clean = [median_s(fault["clean_since"], fault["at"]) for fault in gray]
+    measured = [before for before in clean if not math.isnan(before)]
+    least, most = min(measured, default=math.nan), max(measured, default=math.nan)
     for fault, before in zip(gray, clean, strict=True):
         after = median_s(fault["struck"] + REROUTE_S, fault["until"])
         story = f"{fault['name']}: {before * 1e3:.0f} ms, then {after * 1e3:.0f} ms"
         # If fault-free steps themselves differ by more than is allowed, the machine cannot show 15%.
-        unsteady = max(clean) > min(clean) * SLOWDOWN and not after > max(clean) * SLOWDOWN
-        unsteady |= any(map(math.isnan, clean))  # Not one fault-free step fitted in its window.
-        verdict.judge("P3 then within 15%", after <= before * SLOWDOWN, story, unsteady)
+        unsteady = most > least * SLOWDOWN and after <= most * SLOWDOWN
+        # An empty baseline excuses its own episode. Nothing excuses finishing no step under the fault.
+        stalled = not math.isnan(after) and (unsteady or math.isnan(before))
+        verdict.judge("P3 then within 15%", after <= before * SLOWDOWN, story, stalled)
         verdict.figures["communication time over the fault-free"].append(after / before)
         verdict.figures["fault-free communication, ms"].append(before * 1e3)
 

@@ -17,6 +17,7 @@ from record import Record
 from verdict import Verdict
 
 KEPT = 60  # Collectives whose results are worked out again for each lie.
+STEP_S = 0.1  # What a step takes in a record whose baseline has been levelled.
 
 
 def find(record: Record, outcome: str, kind: str = "all_reduce") -> tuple[dict, dict]:
@@ -99,12 +100,18 @@ def forget_faults(record: Record) -> None:
     record.of("fault").clear()
 
 
-def slow_gray_steps(record: Record) -> None:
+def slow_gray_steps(record: Record, factor: float = 1.3) -> None:
+    """Levels every step first, so that the baseline is steady whatever the machine did."""
     if not record.job.get("timed"):
         raise LookupError
-    onset = record.of("fault")[0]["at"]
-    for end in record.of("return"):
-        end["at"] += 0.5 * (onset < end["began"] < onset + 2.5)
+    healed = {line["fault"]: line["at"] for line in record.of("healed")}
+    ends = {(end["life"], end["call"]): end for end in record.of("return")}
+    for calls in check.pair_calls(record).values():
+        if all(call["outcome"] == "ok" for call in calls):
+            began = max(call["began"] for call in calls)
+            gray = any(onset < began < until for onset, until in healed.items())
+            for call in calls:
+                ends[call["life"], call["call"]]["at"] = began + STEP_S * (factor if gray else 1)
 
 
 def leave_links(record: Record) -> None:
@@ -162,8 +169,8 @@ def abridge(record: Record) -> Record:
 
 
 def alarms(verdict: Verdict, name: str) -> set[str]:
-    """Only the 15% can be put down to the machine here: the stalls have been taken out."""
-    return {*verdict.broken[name], *verdict.stalled[name]}
+    """A lie that is put down to the machine has not been caught."""
+    return set(verdict.broken[name])
 
 
 def examine(records: list[Record], verdict: Verdict) -> None:

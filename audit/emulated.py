@@ -164,15 +164,17 @@ def processes(harness: Harness, share: float, **job: str) -> None:
 
 
 def gray_links(harness: Harness, share: float) -> None:
-    """P3: one link after another goes gray under a steady job, or an idle one."""
+    """P3: one link after another goes gray under a steady job, or an idle one. The last relapses."""
     fabric = Fabric(
         harness, 4 if harness.job["timed"] else 3, 8 if harness.job["timed"] else 2, "100Mbit"
     )
     harness.await_progress("the start", 60)
 
-    def episode(rate: float, direction: str, idle: bool) -> None:
-        target, link = fabric.link()
-        name = f"{rate:.1%} {direction}, {'idle' if idle else 'busy'}"
+    def episode(
+        rate: float, direction: str, idle: bool, again: tuple[str, int] | None = None
+    ) -> tuple[str, int]:
+        target, link = again or fabric.link()
+        name = f"{rate:.1%} {direction}, {'idle' if idle else 'busy'}{', relapse' if again else ''}"
         clean_since = now()
         time.sleep(1.8)
         if idle:
@@ -185,12 +187,17 @@ def gray_links(harness: Harness, share: float) -> None:
             time.sleep(2)
             fabric.apply(target, "clear")
         harness.wait(harness.no_link_is_out, f"{name}: the link never returned")
+        return target, link
 
     cases = [(0.005, way, idle) for way in ("up", "down") for idle in (False, False, True)]
     harness.play(
         [partial(episode, *case) for case in [*cases, (0.05, "both", False), (1, "both", False)]],
         share,
     )
+    # A relapse: the link that has just returned goes gray again, and is owed the same 200 ms.
+    returned = episode(0.005, "up", False)
+    episode(0.005, "up", False, again=returned)
+    harness.await_progress("a relapse")
     fabric.finish()
 
 

@@ -14,7 +14,7 @@ change must check it. This is that check, of `26b7ee9`. It was made by reading t
 | The envelope, and the comparison's smaller step | Sound |
 | The mismatched twin; strangers at a switch | Sound |
 | Audit: step labels, survivors that are recovering, a slow etcd | Sound |
-| Audit: blame for a late call, the 15%, links in turn | **Looser** |
+| Audit: blame for a late call, the 15%, links in turn | **Looser**; since mended |
 | 4,096 ranks | Sound in tests and judge; `grace` is a new limit of P3 |
 
 ## The emulator and the engine
@@ -102,6 +102,17 @@ These changed after the audit had seen failures. "Stalled" gives exit status 3, 
 - **Link faults take the links in turn,** since one that relapses is held out for longer. That is by design, but
   it changed the workload, and no trial sets out to strike a link twice. *To mend:* add an episode that strikes a
   link again once it has returned, and asks for the same 200 ms.
+
+**All three have since been mended** as asked, and tried on records already made. No new trial was run.
+
+- *Late calls.* Blame for a late call is now judged, where it was skipped, and the text must name that very rank.
+  Ten old records gave 13 more judgements, and no new break.
+- *The 15%.* In one old record, an episode in which no step finished (661 ms a step before it) went from stalled
+  to broken. The doctor levels a record's steps and plants 30%: all 8 episodes come out broken, and none does
+  without the 30%. No lie counts as caught when stalled, and all 18 are caught.
+- *A relapse.* `gray-links` ends by striking one link twice with 0.5% loss, the second time 1.8 s after it has
+  returned. Both are held to the 200 ms, and to the 15% where that is judged. They come last, so a seed's other
+  episodes are unchanged. `direct-links` has no such episode.
 
 ## 4,096 ranks
 
