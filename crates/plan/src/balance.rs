@@ -17,6 +17,11 @@ use std::collections::BTreeMap;
 /// No server takes longer than this, in the time that a healthy one needs to send one buffer.
 const LONGEST_TIME: f64 = 1e9;
 
+/// Roots stay evenly shared among the groups unless that costs more bytes than this. In a large group
+/// they hardly matter, so evening out a trifle would move nearly all of them. The chunks of one pass
+/// would then be large and those of the next tiny, and no pass could hide the other's hops.
+const EVEN_ROOTS_WORTH: f64 = 1.01;
+
 /// The time that a server of full bandwidth takes.
 pub(crate) fn load(width: f64, root: f64, fan: f64) -> f64 {
     f64::max(width * (1.0 - root) + fan, 1.0 - root + width * fan)
@@ -64,8 +69,10 @@ pub(crate) fn weigh(groups: &[Vec<u16>], width: f64) -> Weights {
         let roots = kinds.iter().map(|&(kind, count)| model(kind).most_root(time) * count as f64);
         roots.sum::<f64>() >= 1.0
     });
-    let most: BTreeMap<_, _> =
-        kinds.iter().map(|&(kind, _)| (kind, model(kind).most_root(time))).collect();
+    let even = 1.0 / groups.len() as f64;
+    let stay_even = kinds.iter().all(|&(kind, _)| model(kind).copes(even, time * EVEN_ROOTS_WORTH));
+    let most_root = |kind| if stay_even { even } else { model(kind).most_root(time) };
+    let most: BTreeMap<_, _> = kinds.iter().map(|&(kind, _)| (kind, most_root(kind))).collect();
     let roots: Vec<f64> = censuses.iter().map(|kind| most[kind]).collect();
     let total: f64 = roots.iter().sum();
 
