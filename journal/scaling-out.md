@@ -74,14 +74,27 @@ a dead link.
 - **One lost link costs 1.4x at 512 and 4,096 ranks,** and 1.04x at 64. This is not the machines: the simulator gives
   1.50 for 512 ranks and says that P3 is broken. Nor is it the balance, since the busiest server moves only 7% more
   bytes; nor drops, since queues of 256 frames drop nothing and give 1.73. Static striping gives 1.64, and ordered
-  sums 1.65. One group of 32 servers gives 1.015 and two groups of 8 give 1.049, so it takes large
-  groups. Most of it is the uneven shares of the *roots*, probably because they make each pass over the owners
-  uneven: on the large bucket alone, equal roots took 1.38 to 0.97. Keeping roots equal whenever that is within 1%
-  of the best took the whole scenario from about 1.5 to 1.21, but four groups of 16 from 1.16 to 1.18, and was not
-  tried at 4,096 ranks, so we have not adopted it. To reproduce the miss, in a few minutes:
+  sums 1.65. One group of 32 servers gives 1.015 and two groups of 8 give 1.049.
+
+  Most of the cause was found after the machines were given back. In a large group the roots hardly affect the bytes, so
+  the solver moved nearly all of them to even out a trifle, and the uneven cut pipelined badly. Simulated, at 512
+  ranks with one bucket and a twin of 3,159 ms:
+
+  | | One link out | Three links of one group |
+  |---|---|---|
+  | As run above | 4,471 | |
+  | No re-plan of owners or roots | 3,439 | |
+  | **Even roots unless that costs 1% in bytes** | 3,153 | **4,224** |
+  | The same with 4% | | 3,306, but it fails the planner's tests of balance |
+  | 1%, and more rounds when the cut is uneven | | 3,858, with 875 drops |
+
+  The row in bold is what ships. It is only part of a cure: with the scenario's small second bucket too, it takes
+  about 1.5 to 1.21, and four groups of 16 from 1.16 to 1.18. It has not been run across machines. To reproduce:
 
       graywire sim scenarios/4096-ranks.toml --set fabric.servers=64 --set job.steps=4 \
           --set 'event=[{at="1s", target="s5.n5", kind="loss", rate=1.0}]'
 
 - **The machines never kept up** by the report's standard, which one switch missing 1 frame in 10,000 fails. At
   4,096 ranks 36 of 132 did not meet it, though only 1 payload frame in 80,000 was late.
+- **Two settings were changed after runs failed:** the deadline, from 20 s to 60 s, and `grace`. So these runs do
+  not show P2 at a 20 s deadline, nor P4 at the default settings; both failed there, and were not tried again.
