@@ -8,9 +8,9 @@ change must check it. This is that check, of `26b7ee9`. It was made by reading t
 | Cross traffic against a paced sender | Sound |
 | A paused switch's backlog | Sound |
 | A root that dies having told only some | Sound |
-| False blame by hosts alone, counted apart | **Looser** |
-| A failure needs a cause | **Looser** in two clauses |
-| False reroutes: dating by the verdict, and drains | **Looser** in one case |
+| False blame by hosts alone, counted apart | **Looser**; the excuse has since been narrowed |
+| A failure needs a cause | **Looser** in two clauses; both since mended |
+| False reroutes: dating by the verdict, and drains | **Looser** in one case; since mended |
 | The envelope, and the comparison's smaller step | Sound |
 | The mismatched twin; strangers at a switch | Sound |
 | Audit: step labels, survivors that are recovering, a slow etcd | Sound |
@@ -53,6 +53,10 @@ begins after the reroute or ended long before. It counts a paused rank's link as
 as one above the leaves. *To mend:* take only faults in force from a second before the verdict until the
 reroute, and only the links that the judge's `sickened` gives for them.
 
+*Mended* so, with a test, and a leaf's own fault no longer counts as one above the leaves. The guarantees give the
+rate and name direct mode. With this and the judge's two mends below, seeds 0 to 8,000 pass, 18 of them counted
+apart. The system still blames those links.
+
 ## The judge
 
 **A failure needs a cause** (`ec3d6eb`, `cb1033c`, `e5bd4a9`, `7cffb90`). Patience went from three quarters of
@@ -68,11 +72,15 @@ overlaps the wait, or pauses fill it as `was_held_up` reckons. Add both historie
 A kill or a timeout also excuses a failure of the next attempt, so one needless failure straight after a
 justified one goes unseen.
 
+*Mended* in `join_timed_out`, with both histories. A recovery's wait runs from the earlier failure, and the first
+join's is the last deadline before its own. The needless failure straight after a justified one still goes unseen.
+
 **False reroutes** (`687e85f`, `caeb416`). A server with no clean link acts on a verdict late, so a reroute is
 judged by when its verdict was given. A drain is an operator's order, and no false reroute. Both are right. But
 `date_verdicts` takes the latest verdict of sickness however old, even one since withdrawn. An exclusion with
 no fresh verdict would inherit an old fault's excuse, or an old drain's. *To mend:* pass over a verdict once a
 later, healthy one from the same judge has been heard, and test that a link left after its drain has ended is false.
+*Mended* so, with tests of an ended drain and of a withdrawn verdict.
 
 **The envelope** (`410391f`). Stricter. Outside the envelope any ratio used to pass, and now there is a limit;
 the envelope itself has not moved. `bound > 1.7` rested on sums twice as wide as results, which integers are
@@ -121,5 +129,5 @@ The lab lets a host run four batches further ahead before the emulator counts a 
 
 P4 broke on machines that stall, and held once the scenario set `grace` to 1.5 s. That is a setting of the
 system, off by default, and the failing report is kept. But a dead leaf or spine is then left that much later, which
-no event of the scenario tries, and which P3's limits should state. Those runs missed P3's figures while their
+no event of the scenario tries, and which P3's limits now state. Those runs missed P3's figures while their
 reports say "held", since the machines did not keep up; [the guide](../docs/clusters.md) says so.

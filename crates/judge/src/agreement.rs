@@ -160,13 +160,33 @@ impl<'a> Court<'a> {
             || self.during(from, until).any(|it| matches!(it.harm, Harm::Killed(_)));
         // Joining and catching up are calls too, though histories leave them out.
         let errors = earlier.flatten().filter(|part| part.is_failed());
+        let deadline = parts[0].deadline;
         let joining_from = match before {
             Some(_) => errors.filter_map(Part::returned_at).min(),
-            None => self.during(from, until).map(|it| it.from).min(),
+            // No history says when the first join began, but it cannot have outlasted its deadline.
+            None => (self.during(from, until).map(|it| it.from).min())
+                .map(|at| at.max(until - (deadline + self.slack))),
         };
         lost_a_member
-            || joining_from.is_some_and(|at| until - at + self.slack >= patience(parts[0].deadline))
+            || joining_from.is_some_and(|at| self.join_timed_out(at, until, patience(deadline)))
             || recent.any(|parts| self.timed_out(parts, until))
+    }
+
+    /// Whether a join that waited `from` `until` had run out of `patience`, and with reason.
+    fn join_timed_out(&self, from: Time, until: Time, patience: Duration) -> bool {
+        let mut pauses = Vec::new();
+        let mut was_hindered = false;
+        for disturbance in self.during(from, until) {
+            match disturbance.harm {
+                Harm::Network | Harm::CutOff(_) | Harm::StoreOut => was_hindered = true,
+                Harm::Paused(_) => pauses.push((disturbance.from, disturbance.until)),
+                Harm::Killed(_) => {}
+            }
+        }
+        let work = 2 * self.usual.unwrap_or_default();
+        let was_stalled =
+            !pauses.is_empty() && covered(pauses, from, until) + work + self.slack >= patience;
+        until - from + self.slack >= patience && (was_hindered || was_stalled)
     }
 
     /// Whether a rank had waited out its patience by `until`, and with reason.
@@ -190,13 +210,19 @@ impl<'a> Court<'a> {
                 Harm::Killed(_) | Harm::StoreOut => {}
             }
         }
-        stalls.sort_unstable();
-        let (mut stalled, mut covered) = (Duration::ZERO, from);
-        for (start, end) in stalls {
-            stalled += end.min(until) - start.max(covered);
-            covered = covered.max(end);
-        }
+        let stalled = covered(stalls, from, until);
         // Work that is interrupted may have to be done twice.
         self.usual.is_none_or(|usual| stalled + 2 * usual + self.slack >= patience)
     }
+}
+
+/// How much of the time `from` `until` lies in any of `spans`.
+fn covered(mut spans: Vec<(Time, Time)>, from: Time, until: Time) -> Duration {
+    spans.sort_unstable();
+    let (mut total, mut reached) = (Duration::ZERO, from);
+    for (start, end) in spans {
+        total += end.min(until) - start.max(reached);
+        reached = reached.max(end);
+    }
+    total
 }

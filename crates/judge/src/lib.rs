@@ -26,9 +26,10 @@ mod report;
 mod table;
 mod traffic;
 
-pub use case::false_reroutes;
+pub use case::{FalseReroute, false_reroutes};
 pub use check::{Findings, Violation, check, overtakings};
 pub use history::{Act, Disturbance, Entry, Harm, History, Line, Outcome};
+pub use outages::sickened;
 pub use problem::{CallId, Inspection, Problem};
 pub use recording::{Observation, Recording, Sample, Steering};
 pub use report::{Carriage, Fault, LinkLoad, Promises, Report, Reroute, Step, Twin};

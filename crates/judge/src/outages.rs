@@ -98,22 +98,28 @@ fn of_access_link(
     outages
 }
 
+/// Traces each outage to the latest verdict of sickness that still stood when it began.
 fn date_verdicts(outages: &mut [Outage], recording: &Recording) {
     let mut first_heard = BTreeMap::new();
     for seen in &recording.observations {
-        if let Seen::Verdict { verdict, .. } = seen.event
-            && verdict.sickness.is_some()
-        {
+        if let Seen::Verdict { verdict, .. } = seen.event {
             let key = (Link::Access(verdict.link), verdict.judge, verdict.version);
-            let at = first_heard.entry(key).or_insert(seen.at);
+            let (at, _) = first_heard.entry(key).or_insert((seen.at, verdict.sickness.is_some()));
             *at = seen.at.min(*at);
         }
     }
     for outage in outages {
         let own = first_heard
             .range((outage.link, Judge::Switch, 0)..=(outage.link, Judge::Operator, u64::MAX));
-        let latest =
-            own.map(|(&(_, judge, _), &at)| (at, judge)).filter(|&(at, _)| at <= outage.from).max();
+        let mut standing = Vec::new();
+        for (&(_, judge, _), &(at, is_sick)) in own.filter(|(_, (at, _))| *at <= outage.from) {
+            if is_sick {
+                standing.push((at, judge));
+            } else {
+                standing.retain(|&(_, earlier)| earlier != judge);
+            }
+        }
+        let latest = standing.into_iter().max();
         outage.judged = latest.map_or(outage.from, |(at, _)| at);
         outage.is_drain = latest.is_some_and(|(_, judge)| judge == Judge::Operator);
     }
@@ -154,7 +160,7 @@ fn of_uplinks(recording: &Recording) -> Vec<Outage> {
 
 /// The links that `event` makes worse than healthy. A leaf's sickness is that of its hosts' links,
 /// and a spine's that of its uplinks.
-pub(crate) fn sickened(event: &Event, topology: &Topology) -> BTreeSet<Link> {
+pub fn sickened(event: &Event, topology: &Topology) -> BTreeSet<Link> {
     match event.kind {
         Kind::Incast { .. } | Kind::Cross { .. } | Kind::Straggle { .. } => return BTreeSet::new(),
         Kind::Loss { rate, .. } | Kind::Corrupt { rate } if rate <= HEALTHY_LOSS => {
@@ -169,12 +175,16 @@ pub(crate) fn sickened(event: &Event, topology: &Topology) -> BTreeSet<Link> {
 }
 
 impl Outage {
+    /// The events that were in force from [`AFTERMATH`] before the verdict until the reroute.
+    pub fn suspects<'a>(&self, spells: &[Spell<'a>], slack: Duration) -> Vec<&'a Event> {
+        let (from, until) = (self.judged - AFTERMATH, self.from + slack);
+        spells.iter().filter(|spell| spell.overlaps(from, until)).map(|spell| spell.event).collect()
+    }
+
     /// Whether the link was healthy, and so were its leaf and at least one way up from there.
     pub fn is_false(&self, topology: &Topology, spells: &[Spell<'_>], slack: Duration) -> bool {
-        let recent = spells
-            .iter()
-            .filter(|spell| spell.overlaps(self.judged - AFTERMATH, self.from + slack));
-        let sick: BTreeSet<_> = recent.flat_map(|spell| sickened(spell.event, topology)).collect();
+        let suspects = self.suspects(spells, slack).into_iter();
+        let sick: BTreeSet<_> = suspects.flat_map(|event| sickened(event, topology)).collect();
         let (leaf, _) = self.link.leaf_port(topology);
         let mut links = Target::Switch(SwitchId::Leaf(leaf)).links(topology).into_iter();
         let has_way_up =

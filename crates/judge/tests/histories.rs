@@ -180,6 +180,42 @@ fn a_failure_needs_a_cause() {
     fails(300).with(Harm::Network, 105, 990).breaks("explains");
 }
 
+/// Every rank calls `attempt` of step 1 at `called_ms`, and fails 10 ms later.
+fn fails_at_once(mut story: Story, attempt: u32, called_ms: u64) -> Story {
+    let problem = Problem { id: CallId { attempt, ..problem(1).id }, ..problem(1) };
+    let deadline = Duration::from_millis(DEADLINE_MS);
+    for rank in 0..RANKS {
+        story.note(rank, called_ms, Act::Called { problem, deadline });
+        story.note(rank, called_ms + 10, Act::Returned { id: problem.id, outcome: failed() });
+    }
+    story
+}
+
+#[test]
+fn a_recovery_that_hangs_is_not_its_own_cause() {
+    // A death before the first failed attempt explains that one, and not the next.
+    let first = || Story::new().with(Harm::Killed(vec![2]), 50, 60).errs(&[0, 1, 2], 120, failed());
+    first().holds();
+    let hangs = || fails_at_once(first(), 1, 1120);
+    hangs().breaks("explains");
+    hangs().with(Harm::Network, 70, 80).breaks("explains");
+    hangs().with(Harm::Paused(vec![1]), 200, 300).breaks("explains");
+    hangs().with(Harm::Paused(vec![1]), 200, 1100).holds();
+    for harm in [Harm::Network, Harm::CutOff(vec![1]), Harm::StoreOut] {
+        hangs().with(harm, 200, 1100).holds();
+    }
+}
+
+#[test]
+fn an_old_disturbance_does_not_explain_a_failed_first_attempt() {
+    let fails = || fails_at_once(Story(History { ended: at(5000), ..History::default() }), 0, 3000);
+    for harm in [Harm::Network, Harm::CutOff(vec![1]), Harm::StoreOut, Harm::Paused(vec![1])] {
+        fails().with(harm.clone(), 100, 110).breaks("explains");
+        fails().with(harm, 2100, 3000).holds();
+    }
+    fails().with(Harm::Paused(vec![1]), 2100, 2110).breaks("explains");
+}
+
 #[test]
 fn nobody_may_finish_before_all_have_begun() {
     let mut story = Story::new().ok(&[0, 1], 110);

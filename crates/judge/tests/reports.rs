@@ -8,11 +8,13 @@ use graywire_judge::{
 };
 use graywire_link::{PortStats, SwitchId};
 use graywire_scenario::{Change, Options, Scenario};
-use graywire_wire::Time;
+use graywire_wire::{Direction, Judge, Sickness, Symptom, Time, Verdict};
 
 const GRAY: &str = "target = \"s1.n2\"\nkind = \"loss\"\nrate = 0.005";
 const LINK: u32 = 10;
 const ONSET_MS: u64 = 1050;
+const SICKNESS: Sickness =
+    Sickness { symptom: Symptom::Lossy, direction: Direction::Both, loss_ppm: 5000, hold_ms: 0 };
 
 fn at(ms: u64) -> Time {
     Time(ms * 1_000_000)
@@ -135,6 +137,35 @@ fn a_reroute_is_false_unless_its_link_or_leaf_is_sick() {
     assert_eq!(false_reroutes(&GRAY.replace("s1.n2", "spine0"), LINK), 1);
     assert_eq!(false_reroutes(&GRAY.replace("s1.n2", "leaf2"), LINK), 0);
     assert_eq!(false_reroutes("target = \"s1\"\nkind = \"partition\"", LINK), 0);
+}
+
+/// False reroutes, when the fault lasts 50 ms and the link is left 1.5 s after its onset. Each of
+/// `words` is a judge, and whether it calls the link sick; they come 10 ms apart, during the fault.
+fn false_reroutes_after(link: u32, words: &[(Judge, bool)]) -> u64 {
+    let edit = |run: &mut Recording| {
+        run.changes.push(Change { event: 0, on: false, at: at(ONSET_MS + 50) });
+        for (version, &(judge, is_sick)) in (1..).zip(words) {
+            let verdict = Verdict { link, judge, version, sickness: is_sick.then_some(SICKNESS) };
+            let event = Event::Verdict { verdict, firsthand: true };
+            run.observations.push(Observation { rank: 0, at: at(ONSET_MS + 10 * version), event });
+        }
+    };
+    judge(GRAY, 100, link, 1500, edit).false_reroutes
+}
+
+#[test]
+fn a_drain_excuses_a_reroute_only_until_it_ends() {
+    let (drain, undrain) = ((Judge::Operator, true), (Judge::Operator, false));
+    assert_eq!(false_reroutes_after(LINK + 1, &[drain]), 0);
+    assert_eq!(false_reroutes_after(LINK + 1, &[drain, undrain]), 1);
+    assert_eq!(false_reroutes_after(LINK + 1, &[drain, undrain, drain]), 0);
+    assert_eq!(false_reroutes_after(LINK + 1, &[drain, (Judge::Switch, false)]), 0);
+}
+
+#[test]
+fn a_withdrawn_verdict_excuses_nothing() {
+    assert_eq!(false_reroutes_after(LINK, &[(Judge::Switch, true)]), 0);
+    assert_eq!(false_reroutes_after(LINK, &[(Judge::Switch, true), (Judge::Switch, false)]), 1);
 }
 
 #[test]

@@ -13,11 +13,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use graywire_judge::{
-    Disturbance, Entry, Harm, History, Recording, Reroute, Violation, check, false_reroutes,
-    overtakings,
+    Disturbance, Entry, FalseReroute, Harm, History, Recording, Violation, check, false_reroutes,
+    overtakings, sickened,
 };
 use graywire_plan::Collective;
-use graywire_scenario::{Detection, Link, Options, Scenario};
+use graywire_scenario::{Detection, Event, Link, Options, Scenario, SwitchId, Target};
 use graywire_wire::Rank;
 use rayon::prelude::*;
 
@@ -124,7 +124,8 @@ impl Trial {
         tally.misplaced = u64::from(!misplaced.is_empty());
         match baseless.first() {
             Some(reroute) => {
-                Err(format!("healthy {} was taken out at {} ms", reroute.link, reroute.at_ms))
+                let link = reroute.link.name(&scenario.fabric.topology);
+                Err(format!("healthy {link} was taken out at {} ms", reroute.at_ms))
             }
             None => Ok(()),
         }
@@ -133,19 +134,19 @@ impl Trial {
 
 /// Whether hosts alone judged `reroute`'s link, and all their evidence may have crossed a fault that
 /// is not on it: one above the leaves, or one on every other link of its rail.
-fn confounds_hosts(scenario: &Scenario, reroute: &Reroute) -> bool {
+fn confounds_hosts(scenario: &Scenario, reroute: &FalseReroute<'_>) -> bool {
+    let (Detection::Host, Link::Access(blamed)) = (scenario.job.detection, reroute.link) else {
+        return false;
+    };
     let topology = &scenario.fabric.topology;
-    let faults = scenario.events.iter().filter(|event| event.is_fault());
-    let targets = faults.flat_map(|event| &event.targets);
-    let sick: BTreeSet<_> = targets.flat_map(|target| target.links(topology)).collect();
-    let is_above = sick.iter().any(|link| matches!(link, Link::Uplink { .. }));
-    let blamed =
-        (0..topology.ranks()).find(|&rank| Link::Access(rank).name(topology) == reroute.link);
-    let has_no_witness = blamed.is_some_and(|blamed| {
-        let rail = (blamed % topology.nics..topology.ranks()).step_by(topology.nics as usize);
-        rail.filter(|&rank| rank != blamed).all(|rank| sick.contains(&Link::Access(rank)))
+    let is_above = reroute.suspects.iter().any(|&event| {
+        let mut beyond_leaves = Event::clone(event);
+        beyond_leaves.targets.retain(|it| !matches!(it, Target::Switch(SwitchId::Leaf(_))));
+        sickened(&beyond_leaves, topology).iter().any(|link| matches!(link, Link::Uplink { .. }))
     });
-    scenario.job.detection == Detection::Host && (is_above || has_no_witness)
+    let sick: BTreeSet<_> = reroute.suspects.iter().flat_map(|it| sickened(it, topology)).collect();
+    let rail = (blamed % topology.nics..topology.ranks()).step_by(topology.nics as usize);
+    is_above || rail.filter(|&rank| rank != blamed).all(|rank| sick.contains(&Link::Access(rank)))
 }
 
 /// A disturbance in the numbering of a communicator's `members`. Other ranks are only its couriers.
@@ -224,5 +225,31 @@ impl fmt::Display for Tally {
             )?;
         }
         writeln!(f, "{} seeds broke a promise", self.violations.len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether blame for `s0.n0` is excused by an event, given whether it was in force at the time.
+    fn excuses(target: &str, kind: &str, in_force: bool) -> bool {
+        let text = format!(
+            "[fabric]\nservers = 2\nservers_per_leaf = 1\n[job]\ndetection = \"host\"\n\
+             [[event]]\ntarget = \"{target}\"\n{kind}"
+        );
+        let scenario = Scenario::parse(&text, &Options::default()).unwrap();
+        let suspects = scenario.events.iter().filter(|_| in_force).collect();
+        confounds_hosts(&scenario, &FalseReroute { link: Link::Access(0), at_ms: 0.0, suspects })
+    }
+
+    #[test]
+    fn hosts_are_excused_only_by_a_present_fault_that_all_their_probes_cross() {
+        let loss = "kind = \"loss\"\nrate = 0.1";
+        assert!(excuses("spine0", loss, true) && excuses("s1.n0", loss, true));
+        assert!(!excuses("spine0", loss, false));
+        assert!(!excuses("s1.n1", loss, true));
+        assert!(!excuses("leaf1", loss, true));
+        assert!(!excuses("s1", "kind = \"pause\"\nfor = \"1s\"", true));
     }
 }
