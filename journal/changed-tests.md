@@ -57,6 +57,11 @@ reroute, and only the links that the judge's `sickened` gives for them.
 rate and name direct mode. With this and the judge's two mends below, seeds 0 to 8,000 pass, 18 of them counted
 apart. The system still blames those links.
 
+Seeds 8,000 to 60,000, run just before `ce8df73`, count 107 more apart, and **seed 37445 now fails.** There `s0.n0`
+corrupts 30% while `leaf2`, which holds `s2.n0` and `s3.n0`, drops 30%, and `s1.n0` convicts itself. The old check took
+the leaf for a fault above the leaves. The new one is right and the system is wrong: `s4.n0` was clean, and could have
+acquitted it. The likely cause is that a trial hears only three witnesses. *To mend:* ask others before convicting.
+
 ## The judge
 
 **A failure needs a cause** (`ec3d6eb`, `cb1033c`, `e5bd4a9`, `7cffb90`). Patience went from three quarters of
