@@ -118,13 +118,14 @@ impl Sender {
 
     /// The order of the message that this flow would work on, if it may send now.
     pub fn turn(&self, config: &Config) -> Option<u64> {
-        let Progress { flight, unasked_bytes, .. } = &self.progress;
         if self.probe_due {
             return self.outbox.oldest();
         }
-        if self.window.pace.resumes_at().is_some() {
-            return None;
-        }
+        self.turn_once_rested(config).filter(|_| self.window.pace.resumes_at().is_none())
+    }
+
+    fn turn_once_rested(&self, config: &Config) -> Option<u64> {
+        let Progress { flight, unasked_bytes, .. } = &self.progress;
         // A window that has just shrunk must not strand frames that nobody was asked to acknowledge.
         let flying = flight.flying_bytes();
         if flying + self.segment_bytes(config) > self.window.bytes() && flying > *unasked_bytes {
@@ -142,7 +143,10 @@ impl Sender {
     /// When to end a rest, or else to probe if nothing is sent or heard before then.
     pub fn deadline(&self, config: &Config) -> Option<Time> {
         let Progress { flight, unanswered_probes, .. } = &self.progress;
-        if let Some(at) = self.window.pace.resumes_at() {
+        // The end of a rest is worth a wake-up only if there will be something to send.
+        if let Some(at) = self.window.pace.resumes_at()
+            && self.turn_once_rested(config).is_some()
+        {
             return Some(at);
         }
         let mut timeout = self.rtt.timeout(*unanswered_probes);
