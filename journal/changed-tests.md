@@ -60,7 +60,8 @@ apart. The system still blames those links.
 Seeds 8,000 to 60,000, run just before `ce8df73`, count 107 more apart, and **seed 37445 now fails.** There `s0.n0`
 corrupts 30% while `leaf2`, which holds `s2.n0` and `s3.n0`, drops 30%, and `s1.n0` convicts itself. The old check took
 the leaf for a fault above the leaves. The new one is right and the system is wrong: `s4.n0` was clean, and could have
-acquitted it. The likely cause is that a trial hears only three witnesses. *To mend:* ask others before convicting.
+acquitted it. A trial keeps a juror that is found sick after it has opened. Dropping such a trial, in `Scout::weigh`,
+cures this seed, but two of the scout's own tests failed with that change, so it is not made yet.
 
 ## The judge
 
