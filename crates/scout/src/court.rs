@@ -113,12 +113,12 @@ impl Court {
         }
     }
 
-    /// Ends the trials that can be ended, and drops those with a juror who `is_mute`.
-    pub fn deliberate(&mut self, now: Time, is_mute: impl Fn(usize) -> bool) {
+    /// Ends the trials that can be ended, and drops those with a juror who `is_unreliable`.
+    pub fn deliberate(&mut self, now: Time, is_unreliable: impl Fn(usize) -> bool) {
         let proving = self.is_proving();
         for size in Size::BOTH {
             let docket = &mut self.dockets[size as usize];
-            docket.trial.take_if(|trial| trial.jury().any(&is_mute));
+            docket.trial.take_if(|trial| trial.jury().any(&is_unreliable));
             match docket
                 .trial
                 .as_mut()

@@ -237,7 +237,12 @@ impl Scout {
                 }
             }
         }
-        self.court.deliberate(now, |index| self.witnesses[index].is_mute(now, &self.cadence));
+        // A juror that has been found sick since the trial opened would not be chosen now.
+        let is_fit = self.court.is_fit();
+        self.court.deliberate(now, |index| {
+            let juror = &self.witnesses[index];
+            juror.is_mute(now, &self.cadence) || (juror.excluded && is_fit)
+        });
         for size in self.court.unproven() {
             self.open_trial(now, size, None);
         }

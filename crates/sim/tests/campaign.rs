@@ -17,3 +17,9 @@ fn a_seed_tells_the_same_story_every_time() {
         assert_eq!(campaign::story(seed), campaign::story(seed), "seed {seed}");
     }
 }
+
+#[test]
+fn a_witness_found_sick_during_a_trial_convicts_nobody() {
+    let tally = campaign::run_seed(37_445);
+    assert!(tally.violations.is_empty() && tally.misplaced == 0, "{tally}");
+}
