@@ -61,7 +61,10 @@ Seeds 8,000 to 60,000, run just before `ce8df73`, count 107 more apart, and **se
 corrupts 30% while `leaf2`, which holds `s2.n0` and `s3.n0`, drops 30%, and `s1.n0` convicts itself. The old check took
 the leaf for a fault above the leaves. The new one is right and the system is wrong: `s4.n0` was clean, and could have
 acquitted it. A trial keeps a juror that is found sick after it has opened. Dropping such a trial, in `Scout::weigh`,
-cures this seed, but two of the scout's own tests failed with that change, so it is not made yet.
+cures it, and the seed is now a test. Seed 67865, another false reroute by hosts alone, fails too and is not mended.
+
+The scout's table of times to a verdict was regenerated after flows were paced: on a busy link, 0.5% loss of large
+frames alone went from 360 to 535 ms at the median. It records performance and sets no limit.
 
 ## The judge
 

@@ -95,3 +95,10 @@ A second campaign, from seed 0 at `def55ad`, **did not pass**. No result was wro
   store or the scheduler is enough to break P2's letter at that deadline.
 
 These are open.
+
+## A restarted rank's port
+
+On some machines a campaign stopped because a restarted rank could not bind its port. **Wrong guess:** that a
+process still starting held a copy of the old socket, so the rank should wait; waiting changed nothing. Those machines
+hand out ephemeral ports from 16,384, exactly where runs looked for room, and another socket took the port while its
+rank was dead. Runs now read that range from the kernel and keep clear of it.

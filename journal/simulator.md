@@ -57,7 +57,7 @@ SEED` prints its scenario and story.
 | A link stayed slow for seconds after its fault had ended | 1 of 100,000 | The emulator retimes queued frames |
 | With `detection = "host"`, a healthy link is blamed when a spine or uplink is sick, or every other link of its rail | 214 of 100,000 | **None.** All of such a host's evidence can cross the fault. These seeds are counted apart and do not fail the campaign; with switches judging, any false reroute does |
 
-The checks have since been [tightened](changed-tests.md), and seed 37445 fails them. Before that,
+The checks have since been [tightened](changed-tests.md), and seed 67865 fails them. Before that,
 seeds 0 to 100,000 passed: 19,444 s of virtual time, 314,087 faults, 10.5 million calls of which
 581,170 failed and 23,714 were fenced, in 1,600 CPU seconds. Not drawn: send and receive, calls that
 disagree, draining, faults before the first join, and a kill between two outputs of one wake-up.

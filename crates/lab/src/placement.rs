@@ -21,8 +21,12 @@ use graywire_wire::{Rank, Topology, Wiring, datagram};
 use crate::Error;
 
 const FIRST_UDP_PORT: u32 = 8;
-/// Where a run on one machine looks for room: above fixed services, below the kernel's own choices.
-const ROAMING_PORTS: Range<u32> = 16_384..32_768;
+/// Where a run on one machine may look for room: above fixed services.
+const ROAMING_PORTS: Range<u32> = 16_384..65_536;
+/// The ports that Linux hands out by itself, unless it is told otherwise.
+const USUAL_EPHEMERAL_PORTS: (u32, u32) = (32_768, 60_999);
+/// With fewer than this clear of the kernel's choices, sharing them is the lesser evil.
+const LEAST_ROAMING_PORTS: usize = 1024;
 const PORT_PATIENCE: Duration = Duration::from_secs(5);
 const BLOCK_PORTS: u32 = 64;
 pub const UDP_HEADER_BYTES: usize = 28;
@@ -56,10 +60,11 @@ impl Placement {
     /// Taking the lowest that fit keeps room for a large run beside small ones.
     pub fn alone(topology: Topology) -> Result<(Self, Vec<TcpListener>), Error> {
         let ports = ports_needed(&topology);
-        let blocks = (ROAMING_PORTS.len() as u32).saturating_sub(ports) / BLOCK_PORTS;
+        let room = roaming_ports();
+        let blocks = (room.len() as u32).saturating_sub(ports) / BLOCK_PORTS;
         let here = |port: u32| (Ipv4Addr::LOCALHOST, port as u16);
         let claim = |block: u32| {
-            let base = ROAMING_PORTS.start + block * BLOCK_PORTS;
+            let base = room.start + block * BLOCK_PORTS;
             let firsts = (base..base + ports).step_by(BLOCK_PORTS as usize);
             let claims = firsts.map(|port| TcpListener::bind(here(port)).ok());
             let claims = claims.collect::<Option<Vec<_>>>()?;
@@ -213,6 +218,18 @@ impl Placement {
         let mtu = crate::os::path_mtu(next).unwrap_or(1500);
         (mtu - UDP_HEADER_BYTES).min(datagram::MAX_BYTES)
     }
+}
+
+/// The longest run of ports that the kernel never hands out. Any other could be taken by a stranger's
+/// socket while its rank is dead.
+fn roaming_ports() -> Range<u32> {
+    let setting = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range");
+    let mut ends = setting.iter().flat_map(|text| text.split_whitespace()).flat_map(str::parse);
+    let (first, last) = ends.next().zip(ends.next()).unwrap_or(USUAL_EPHEMERAL_PORTS);
+    let above = (last + 1).next_multiple_of(BLOCK_PORTS).max(ROAMING_PORTS.start);
+    let sides = [ROAMING_PORTS.start..first, above..ROAMING_PORTS.end];
+    let longest = sides.into_iter().max_by_key(Range::len);
+    longest.filter(|side| side.len() >= LEAST_ROAMING_PORTS).unwrap_or(ROAMING_PORTS)
 }
 
 fn ports_needed(topology: &Topology) -> u32 {

@@ -103,28 +103,13 @@ impl Driver {
     }
 }
 
-/// Binds a port that was set aside for this rank. A process that its launcher is still starting may
-/// hold a copy of an earlier socket there for a moment.
-fn bind_patiently(address: SocketAddr) -> std::io::Result<Socket> {
-    const PATIENCE: Duration = Duration::from_secs(2);
-    let until = crate::now() + PATIENCE;
-    loop {
-        match Socket::bind(address) {
-            Err(error) if error.kind() == std::io::ErrorKind::AddrInUse && crate::now() < until => {
-                std::thread::sleep(Duration::from_millis(5));
-            }
-            result => return result,
-        }
-    }
-}
-
 impl Ports {
     fn open(settings: &Settings) -> Result<(Self, Post), Error> {
         let interface =
             settings.fabric.is_none().then(|| interface::choose(settings)).transpose()?;
         let socket = match (settings.fabric.map(|attachment| attachment.socket), &interface) {
             (Some(settings::Socket::Inherited(number)), _) => Socket::inherit(number),
-            (Some(settings::Socket::Bind(address)), _) => bind_patiently(address),
+            (Some(settings::Socket::Bind(address)), _) => Socket::bind(address),
             (None, Some(interface)) => Socket::bind((interface.address, 0).into()),
             (None, None) => Err(std::io::ErrorKind::AddrNotAvailable.into()),
         };
