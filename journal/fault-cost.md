@@ -45,6 +45,11 @@ it made the twin 14% faster, but it fills two thirds of the uplinks, and losing 
 2.2x (measured before pacing; the bytes alone say 1.33x) where two levels pay 1.04x. A healthy job keeps that
 slack for a spine fault, and spends it on a NIC fault. Both at once will cost more than 15%.
 
+On real processes this backfired, which the simulator could not show. An emulated spine is one thread, and on
+`dead-link` one level asks 0.9 million frames a second of each. In 19 runs the machine never kept up, and the ratios
+were 1.06 to 1.64. So the lab calls a fabric non-blocking only if its spines' processes can carry the load, and
+`graywire run` and `graywire sim` may now plan the same scenario differently.
+
 **Pace each flow** (`transport/pace.rs`). One level at first made 8 (4) *worse*, 1.35, with 1,300 queue drops.
 The receiver's grants add up only if each window is spread along its path, and a collective's flows keep
 stopping, so that each restarts with a whole window at line rate. Pacing also lets a flow begin a step with its
