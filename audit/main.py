@@ -33,6 +33,10 @@ TRIALS = {
     "embedded": (direct.embedded, {"final_size": 4}),
     "storm": (direct.storm, {}),
     "congestion": (emulated.congestion, EMULATED | STEADY),
+    "long-congestion": (
+        lambda harness, share: emulated.congestion(harness, 8 * share),
+        EMULATED | STEADY,
+    ),
     "replay": (partial(emulated.hostile, how="replay"), EMULATED | STEADY),
     "junk": (partial(emulated.hostile, how="junk"), EMULATED | STEADY),
     "direct-links": (direct.gray_links, STEADY | {"deadline_s": 2}),
