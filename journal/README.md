@@ -8,6 +8,7 @@ chosen. A figure is as it was measured then, on the code of that time.
 - [memory-cap.md](memory-cap.md): having the kernel hold a switch to 32 KB.
 - [transport.md](transport.md): streams with no handshake, finding losses, and sharing a receiver's link.
 - [schedules.md](schedules.md): trees and rings, and giving a weak server less to move.
+- [fault-cost.md](fault-cost.md): making the time that a fault costs as small as its bytes.
 - [exact-sums.md](exact-sums.md): rounding once, without doubling the bytes on the wire.
 - [engine.md](engine.md): ranks that share memory and NICs, and survive each other's deaths.
 - [shared-memory.md](shared-memory.md): a heap for each rank, so that a death leaves nothing to repair.
@@ -15,6 +16,7 @@ chosen. A figure is as it was measured then, on the code of that time.
 - [fabric-speed.md](fabric-speed.md): keeping 64 emulated links full, in virtual time and on 32 cores.
 - [outcome-protocol.md](outcome-protocol.md): one outcome for each step, with no store on a healthy step's path.
 - [store.md](store.md): one write-once log, on etcd or embedded.
+- [hostile-input.md](hostile-input.md): fuzzing, and what a stranger can and cannot do.
 - [pytorch.md](pytorch.md): what kind of backend, and recovering several groups at once.
 - [operator.md](operator.md): naming the culprit while the job is stuck.
 - [link-carrier.md](link-carrier.md): emulated links that keep exact time over UDP.
