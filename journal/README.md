@@ -25,3 +25,4 @@ chosen. A figure is as it was measured then, on the code of that time.
 - [simulator.md](simulator.md): virtual time, the judge, and the campaign of random faults.
 - [changed-tests.md](changed-tests.md): which tests were changed after they failed, and whether each is as strict.
 - [baseline.md](baseline.md): the first version that ran end to end, and its figures.
+- [results.md](results.md): where the figures stand now, the worse runs included.

@@ -1,0 +1,50 @@
+# Where the figures stand
+
+Real processes on a virtual machine with 32 Intel cores, whose own speed varied by about a tenth from minute to
+minute. Go-back-N and exact sums unless stated. The sweeps' data is in `benchmarks/reports`.
+
+## Twenty seeds
+
+Median, with the worst in brackets. Every run kept up, and none had a wrong element or a false reroute.
+
+| | Commit | Twin over floor | Rerouted, ms | Settled ratio | Weak server, MB a step (twin) |
+|---|---|--:|--:|--:|--:|
+| `gray-link` | dc1e9f2 | 1.45 (2.32) | 41 (73) | 1.021 (1.063) | 116 (133) |
+| `dead-link`, the dead one | 5d30a6e | 1.54 (1.72) | 75 (79) | 1.089 (1.137) | 119 (133) |
+| and then the gray one | | | 45 (98) | 1.089 (1.145) | 119 (132) |
+
+A twin serves seven seeds. `gray-link`'s first met a build that was running, took 324 ms, and so flatters seeds 1 to
+7. The other thirteen have a median of **1.026**, which is the figure to quote. `dead-link`'s ratio is only just within 1.09.
+
+Two earlier sweeps were worse, and are kept beside these.
+
+- `gray-link` while other work shared the machine: median 1.043, but three seeds broke P3, at 1.23, 1.26 and 1.49.
+  Their reports said that the machine had kept up, because that looks at the switches and not at starved ranks.
+- `dead-link` with a plan that overloaded the emulated spines: see [fault-cost.md](fault-cost.md). That was mended.
+
+## One run each, at 5d30a6e
+
+| | Result |
+|---|---|
+| `gray-link` | 35 ms; 1.045; twin 197 ms. This is the README's picture |
+| The same with two NICs | 48 ms; 1.102 |
+| The same with selective repeat, 18 steps | 35 ms; 1.016 |
+| The same on a static ring with no detector, 14 steps | 1.69 |
+| `sick-switch` | 24 links left in 34 ms, each once; 1.077 |
+| `flapping`, 70 steps | One removal; back 1.0 s after it last lost a frame |
+| `congestion` | 411,168 queue drops; no reroute |
+| `killed-rank` | All steps finished; the kill cost 0.28 s beyond its 1 s of downtime |
+| `floor`, 12 steps | 1.18 of the floor, and 1.35 with exact sums. Earlier runs on a less quiet machine gave 1.26 to 1.56 |
+| `congestion-hour` (8 ranks, at 40c6c15) | 3,709 s and 4.9 million queue drops; no reroute |
+
+## Against `baseline`
+
+Three alternating runs of shortened scenarios on an idle 32-core AMD EPYC, a slower machine. Twin's communication, ms.
+
+| | `baseline` | dc1e9f2 |
+|---|--:|--:|
+| `gray-link` | 310, 314, 324 | 247, 254, 268 |
+| `floor` | 298, 306, 365 | 203, 215, 216 |
+| `congestion` | 123, 124, 140 | 106, 108, 120 |
+
+There, detection cost 0.7%, 1.4% and 4.5% of a whole step of `congestion`.
