@@ -13,7 +13,7 @@ Median, with the worst in brackets. Every run kept up, and none had a wrong elem
 | `dead-link`, the dead one | 5d30a6e | 1.54 (1.72) | 75 (79) | 1.089 (1.137) | 119 (133) |
 | and then the gray one | | | 45 (98) | 1.089 (1.145) | 119 (132) |
 
-A twin serves seven seeds. `gray-link`'s first met a build that was running, took 324 ms, and so flatters seeds 1 to
+A twin serves seven seeds. `gray-link`'s first ran while other work shared the machine, took 324 ms, and so flatters seeds 1 to
 7. The other thirteen have a median of **1.026**, which is the figure to quote. `dead-link`'s ratio is only just within 1.09.
 
 Two earlier sweeps were worse, and are kept beside these.
