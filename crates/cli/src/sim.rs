@@ -1,6 +1,7 @@
 //! `graywire sim`.
 
 use clap::Args;
+use graywire_scenario::Scale;
 
 use crate::Failure;
 use crate::options::{Output, Source};
@@ -16,13 +17,16 @@ pub struct Sim {
     /// only where a step is over 16 GiB on all ranks together
     #[arg(long, value_name = "FACTOR", value_parser = clap::value_parser!(u32).range(1..))]
     scale: Option<u32>,
+    /// In that model, let a frame stand for a train of up to this many
+    #[arg(long, value_name = "FRAMES", default_value_t = 16, requires = "scale")]
+    train: u32,
 }
 
 impl Sim {
     pub fn execute(self) -> Result<u8, Failure> {
         let scenario = self.source.load(None)?;
         let scenario = match self.scale {
-            Some(factor) => scenario.scale_model(factor),
+            Some(bytes) => scenario.scale_model(Scale { bytes, frames: self.train }),
             None => graywire_sim::fit(&scenario),
         };
         self.output.check()?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use graywire_plan::{Layout, Schedule};
 use graywire_transport::Recovery;
 use graywire_wire::datagram::batch_time;
-use graywire_wire::{Key, Rank, Rate, Topology};
+use graywire_wire::{Key, Rank, Rate, Scale, Topology};
 use serde::{Deserialize, Serialize};
 
 /// Who an engine is, and what it is plugged into.
@@ -98,8 +98,8 @@ pub struct Network {
     pub cross_rail: bool,
     /// Whether the uplinks are known to carry all that the NICs can.
     pub non_blocking: bool,
-    /// 1, except in a scale model, where each byte stands for this many and limits shrink to suit.
-    pub scale: usize,
+    /// In a scale model, limits that are counted in bytes or frames shrink to suit.
+    pub scale: Scale,
 }
 
 /// What a process may lose to the scheduler without its link running dry.
@@ -122,8 +122,8 @@ impl Network {
         match self.rate {
             Some(rate) => rate
                 .bytes_in(PIECE_TIME)
-                .max(8 * self.frame_bytes / self.scale)
-                .min(MAX_PIECE_BYTES / self.scale),
+                .max(self.scale.frames_bytes(8, self.frame_bytes))
+                .min(self.scale.shrink(MAX_PIECE_BYTES)),
             None => {
                 UNPACED_PIECE_BYTES
                     - UNPACED_PIECE_BYTES % self.frame_bytes.clamp(1, UNPACED_PIECE_BYTES)
@@ -131,12 +131,17 @@ impl Network {
         }
     }
 
+    /// The speed of the NIC, or of the one that it stands for in a scale model.
+    pub(crate) fn original_rate(&self) -> Option<Rate> {
+        self.rate.map(|rate| Rate(rate.0.saturating_mul(self.scale.bytes.into())))
+    }
+
     /// How many unacknowledged bytes keep a NIC busy, even by the longest path.
     pub(crate) fn window_bytes(&self) -> usize {
-        let batches = self.rate.map_or(Duration::ZERO, batch_time) * 8;
+        let batches = self.original_rate().map_or(Duration::ZERO, batch_time) * 8;
         let span = self.link_delay * 8 + SCHEDULING_SLACK.max(batches);
         let bytes = self.rate.map_or(UNPACED_WINDOW_BYTES, |rate| rate.bytes_in(span));
-        bytes.min(MAX_WINDOW_BYTES / self.scale) + 4 * self.piece_bytes()
+        bytes.min(self.scale.shrink(MAX_WINDOW_BYTES)) + 4 * self.piece_bytes()
     }
 
     /// How many bytes of results to hold back. Without pacing the processor is the limit, and they are
@@ -148,9 +153,9 @@ impl Network {
     /// How many bytes a rank may have staged for one peer.
     pub(crate) fn staging_bytes(&self) -> usize {
         match self.rate {
-            Some(_) => {
-                (4 * self.piece_bytes()).max(self.window_bytes() / 4).min((1 << 20) / self.scale)
-            }
+            Some(_) => (4 * self.piece_bytes())
+                .max(self.window_bytes() / 4)
+                .min(self.scale.shrink(1 << 20)),
             // Two pieces, with room for their being a little short.
             None => self.piece_bytes() * 3 / 2,
         }

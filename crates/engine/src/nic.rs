@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use graywire_detect::{HostPort, HostPortConfig};
 use graywire_scout::Scout;
-use graywire_transport::{Endpoint, Heap};
+use graywire_transport::{Endpoint, Heap, original_bytes};
 use graywire_wire::datagram::batch_time;
-use graywire_wire::{Frame, Kind, Rank, Rate, Time, Verdict};
+use graywire_wire::{Frame, Kind, Rank, Rate, Scale, Time, Verdict};
 
-use crate::{Config, Detection};
+use crate::{Config, Detection, Network};
 
 /// How far ahead of the wire a NIC runs, so that the link stays busy while its process sleeps.
 const LEAD: Duration = Duration::from_millis(2);
@@ -41,6 +41,7 @@ impl Nic {
             queue_bytes: network.queue_bytes,
             authenticate_data: policy.authenticate_data,
             repath: policy.detection == Detection::Host,
+            scale: network.scale,
         };
         let port = match (policy.detection, network.fabric, network.rate) {
             (Detection::Switch, Some(topology), Some(rate)) => {
@@ -67,7 +68,7 @@ impl Nic {
             transport: Endpoint::new(transport, heap),
             port,
             scout,
-            pacer: Pacer::new(network.rate, network.frame_bytes),
+            pacer: Pacer::new(&network),
             frames_invalid: 0,
             frames_missed: 0,
         }
@@ -140,7 +141,7 @@ impl Nic {
                 Some((to, length))
             })
             .or_else(|| room.then(|| self.poll_detector(now, true, out))?)?;
-        self.pacer.charge(now, frame.1);
+        self.pacer.charge(now, &out[..frame.1]);
         self.transport.set_link_free_at(self.pacer.free_at);
         Some(frame)
     }
@@ -170,19 +171,24 @@ impl Nic {
 
 /// Holds a NIC to its line rate.
 struct Pacer {
+    /// In a scale model, that of the original.
     rate: Option<Rate>,
+    scale: Scale,
+    frame_bytes: usize,
     lead: Duration,
     /// When the last frame sent will have left.
     free_at: Time,
 }
 
 impl Pacer {
-    fn new(rate: Option<Rate>, frame_bytes: usize) -> Self {
-        let frames = |count| rate.map_or(LEAD, |rate| rate.time_for(count * frame_bytes));
+    fn new(network: &Network) -> Self {
+        let (rate, Network { scale, frame_bytes, .. }) = (network.original_rate(), *network);
+        let bytes = |count| scale.grow(scale.frames_bytes(count, frame_bytes));
+        let frames = |count| rate.map_or(LEAD, |rate| rate.time_for(bytes(count)));
         let lead = LEAD
             .max(2 * rate.map_or(Duration::ZERO, batch_time))
             .clamp(frames(LEAD_FRAMES.0), frames(LEAD_FRAMES.1));
-        Self { rate, lead, free_at: Time::ZERO }
+        Self { rate, scale, frame_bytes, lead, free_at: Time::ZERO }
     }
 
     fn has_room(&self, now: Time) -> bool {
@@ -194,8 +200,12 @@ impl Pacer {
         self.free_at - self.lead / 2
     }
 
-    fn charge(&mut self, now: Time, bytes: usize) {
+    fn charge(&mut self, now: Time, frame: &[u8]) {
         if let Some(rate) = self.rate {
+            let bytes = match self.scale {
+                Scale::FULL => frame.len(),
+                scale => original_bytes(frame, scale, self.frame_bytes),
+            };
             self.free_at = self.free_at.max(now) + rate.time_for(bytes);
         }
     }

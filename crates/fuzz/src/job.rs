@@ -235,7 +235,7 @@ fn engine(rank: Rank, policy: Policy) -> Engine {
             queue_bytes: QUEUE_FRAMES as usize * FRAME_BYTES,
             cross_rail: true,
             non_blocking: true,
-            scale: 1,
+            scale: Default::default(),
         },
     };
     let memory = File::open("/proc/self/mem").ok().filter(|_| rank < 2);

@@ -19,7 +19,15 @@ impl fmt::Display for Report {
             self.floor_ms,
         )?;
         if self.scale != Scale::FULL {
-            writeln!(f, "This was {}.", self.scale)?;
+            let Scale { bytes, frames } = self.scale;
+            writeln!(
+                f,
+                "This was a scale model: a byte of payload stood for {bytes}, and a frame for up to {frames}."
+            )?;
+            writeln!(
+                f,
+                "Buckets, pieces, delays and the wire time of headers were those of the original."
+            )?;
         }
         if !self.finished {
             writeln!(f, "The job could not go on to its last step.")?;

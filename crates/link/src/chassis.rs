@@ -11,7 +11,7 @@ use crate::background::Filler;
 use crate::dice::Dice;
 use crate::pool::{Pool, Slot};
 use crate::port::{KEEPALIVE_EVERY, Port};
-use crate::{Config, Detection, Fault, FaultId, Memory, Misfit, PortStats, SwitchId};
+use crate::{Config, Detection, Fault, FaultId, Memory, Misfit, PortStats, SwitchId, Tariff};
 
 /// The switch's timers run no more often than this, so that time passes whatever they ask for.
 const TIMER_GRAIN: Duration = Duration::from_nanos(100);
@@ -193,6 +193,13 @@ impl<M: Memory> Chassis<M> {
     /// simulate. Such a train loses frames one by one, but takes the wire's time of only one.
     pub fn send_trains(&mut self) {
         self.switch.send_trains();
+    }
+
+    /// Makes its wires those of a scale model.
+    pub fn set_tariff(&mut self, tariff: Tariff) {
+        for port in self.ports.iter_mut() {
+            (port.inbound.tariff, port.outbound.tariff) = (Some(tariff), Some(tariff));
+        }
     }
 
     /// Starts this chassis's part of a fault, if it has one.

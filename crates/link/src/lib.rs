@@ -33,6 +33,7 @@ mod memory;
 mod pool;
 mod port;
 mod stats;
+mod tariff;
 mod wire;
 
 pub use cabling::{Neighbour, SwitchId};
@@ -45,3 +46,4 @@ pub use hazards::MAX_FAULTS;
 pub use memory::Heap;
 pub use memory::Memory;
 pub use stats::{PortStats, WireStats};
+pub use tariff::Tariff;

@@ -11,7 +11,7 @@ use graywire_wire::{Rate, Time, frame};
 
 use crate::hazards::{Fate, Hazards};
 use crate::pool::{Line, Pool, Slot};
-use crate::{Memory, WireStats};
+use crate::{Memory, Tariff, WireStats};
 
 /// Serialisation is reckoned in 2^-20 ns, or rounding would change a fast link's rate.
 const FRACTION_BITS: u32 = 20;
@@ -23,6 +23,7 @@ pub(crate) struct Wire {
     /// does. It must not reach the switch ahead of a report that was sent before them.
     pub(crate) missed_entering: u32,
     pub(crate) missed_arrived: u32,
+    pub(crate) tariff: Option<Tariff>,
     rate: Rate,
     delay: Duration,
     full_frame_bytes: u64,
@@ -45,6 +46,7 @@ impl Wire {
             stats: WireStats::default(),
             missed_entering: 0,
             missed_arrived: 0,
+            tariff: None,
             rate,
             delay,
             full_frame_bytes: full_frame_bytes as u64,
@@ -102,14 +104,14 @@ impl Wire {
 
     /// Puts a frame on the wire behind those already there.
     pub(crate) fn push<M: Memory>(&mut self, pool: &mut Pool<M>, now: Time, slot: Slot) {
-        self.occupy(now, pool.wire_bytes(slot));
+        self.occupy(now, pool, slot);
         self.append(pool, slot, self.free_at);
     }
 
     /// As [`Self::push`], for a frame that another chassis has serialised already. It waits only if
     /// that chassis released it in a batch, which this undoes.
     pub(crate) fn relay<M: Memory>(&mut self, pool: &mut Pool<M>, now: Time, slot: Slot) {
-        self.occupy(Time::ZERO, pool.wire_bytes(slot));
+        self.occupy(Time::ZERO, pool, slot);
         self.free_at = self.free_at.max(now);
         self.append(pool, slot, self.free_at);
     }
@@ -196,8 +198,15 @@ impl Wire {
         survivor.unwrap_or(Fate { lost: true, ..Fate::default() })
     }
 
-    fn occupy(&mut self, now: Time, bytes: usize) {
-        let fractions = self.fractions_per_byte.saturating_mul(bytes as u64);
+    fn occupy<M: Memory>(&mut self, now: Time, pool: &Pool<M>, slot: Slot) {
+        let mut bytes = pool.wire_bytes(slot);
+        let mut fractions = self.fractions_per_byte.saturating_mul(bytes as u64);
+        if let Some(tariff) = &self.tariff {
+            let original_bytes = tariff.weigh(pool.frame(slot), bytes);
+            fractions = (self.fractions_per_byte / u64::from(tariff.scale.bytes))
+                .saturating_mul(original_bytes as u64);
+            bytes = tariff.scale.shrink(original_bytes);
+        }
         let fractions = fractions.saturating_add(self.free_at_fraction);
         self.free_at = Time(self.free_at.max(now).0.saturating_add(fractions >> FRACTION_BITS));
         self.free_at_fraction = fractions % (1 << FRACTION_BITS);

@@ -25,8 +25,8 @@ pub use document::Error;
 pub use event::{Event, Kind, Milestone, When};
 pub use fabric::Fabric;
 pub use graywire_link::SwitchId;
+pub use graywire_wire::Scale;
 pub use job::{Detection, Job, Tensor, UNTIMED_STEPS};
-pub use model::Scale;
 pub use reach::{Cut, Process};
 pub use target::{Link, Target};
 pub use timeline::{Change, Timeline};
@@ -145,7 +145,7 @@ impl Scenario {
             queue_bytes: fabric.frame_bytes * fabric.queue_frames as usize,
             cross_rail: true,
             non_blocking: fabric.is_non_blocking(),
-            scale: self.scale.pieces as usize,
+            scale: self.scale,
         }
     }
 

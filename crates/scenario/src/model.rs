@@ -1,67 +1,30 @@
-//! Scale models: the same ranks, wiring and events, with fewer bytes on slower links.
+//! Scale models: the same ranks, wiring, buckets and events, with fewer bytes on slower links.
 //!
-//! Buffers and rates shrink alike, so a step takes as long as at full size, and times need no
-//! conversion. Pieces shrink with them until headers would outweigh the payload. Beyond that there
-//! are fewer pieces instead: neighbouring buckets are merged, so that each is still planned as at
-//! full size, and the links are lengthened to hold as many pieces. Filling and draining the pipeline
-//! then takes a larger share of the step, and so do headers, so a model errs on the slow side.
+//! Buffers, rates, queues and every limit that is counted in bytes shrink alike. So each bucket has the
+//! plan that it has at full size, each link holds as many pieces, and a step takes as long. A frame may
+//! stand for a train of the original's, which is stored, forwarded and lost whole.
 
-use std::fmt;
-
-use graywire_wire::Rate;
-use serde::{Deserialize, Serialize};
+use graywire_wire::{Rate, Scale};
 
 use crate::{Fabric, Job, Kind, Scenario, Tensor};
 
-/// No model aims for smaller pieces than this.
-const LEAST_PIECE_BYTES: usize = 2048;
-/// Nor has it smaller frames, unless the original does.
-const LEAST_FRAME_BYTES: usize = 1024;
-
-/// How a model relates to its original.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Scale {
-    /// By how much buffers and rates are divided.
-    pub bytes: u32,
-    /// By how much pieces are. The rest of `bytes` is made up by merging buckets.
-    pub pieces: u32,
-}
-
-impl Scale {
-    /// The original itself.
-    pub const FULL: Self = Self { bytes: 1, pieces: 1 };
-
-    fn merged(self) -> u32 {
-        self.bytes.div_ceil(self.pieces)
-    }
-}
-
-impl Default for Scale {
-    fn default() -> Self {
-        Self::FULL
-    }
-}
-
-impl fmt::Display for Scale {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "a scale model, with buffers and link rates divided by {}", self.bytes)?;
-        match self.merged() {
-            1 => Ok(()),
-            merged => write!(f, " and buckets merged up to {merged} at a time"),
-        }
-    }
-}
+/// No model has smaller frames, since a switch's notices must fit one.
+const LEAST_FRAME_BYTES: usize = 64;
+/// Trains are no longer than lets a queue hold this many, unless frames would be too small.
+const LEAST_QUEUE_TRAINS: u32 = 8;
 
 impl Scenario {
-    /// A model of this scenario in which one byte stands for `factor`.
-    pub fn scale_model(&self, factor: u32) -> Self {
-        let most = (self.network().piece_bytes() / LEAST_PIECE_BYTES) as u32;
-        let bytes = factor.max(1);
-        let scale = Scale { bytes, pieces: most.next_power_of_two().min(bytes) };
+    /// A model of this scenario, as near to `scale` as its frames and queues allow.
+    pub fn scale_model(&self, scale: Scale) -> Self {
+        let Fabric { frame_bytes, queue_frames, .. } = self.fabric;
+        let bytes = scale.bytes.max(1);
+        let least = (LEAST_FRAME_BYTES * bytes as usize).div_ceil(frame_bytes) as u32;
+        let frames = scale.frames.min(bytes).min(queue_frames / LEAST_QUEUE_TRAINS).max(least);
+        let scale = Scale { bytes, frames };
         let fabric = self.fabric.shrink(scale);
         let mut events = self.events.clone();
         for event in &mut events {
-            event.kind.shrink(scale, self.fabric.frame_bytes, fabric.frame_bytes);
+            event.kind.shrink(scale, frame_bytes, fabric.frame_bytes);
         }
         Self { seed: self.seed, fabric, job: self.job.shrink(scale), events, scale }
     }
@@ -70,12 +33,11 @@ impl Scenario {
 impl Fabric {
     fn shrink(&self, scale: Scale) -> Self {
         let slower = |rate: Rate| Rate(rate.0.div_ceil(scale.bytes.into()));
-        let least_frame_bytes = LEAST_FRAME_BYTES.min(self.frame_bytes);
         Self {
             nic_rate: slower(self.nic_rate),
             uplink_rate: slower(self.uplink_rate),
-            link_delay: self.link_delay * scale.merged(),
-            frame_bytes: (self.frame_bytes / scale.pieces as usize).max(least_frame_bytes),
+            frame_bytes: scale.shrink(self.frame_bytes * scale.frames as usize),
+            queue_frames: self.queue_frames.div_ceil(scale.frames),
             ..*self
         }
     }
@@ -83,21 +45,13 @@ impl Fabric {
 
 impl Job {
     fn shrink(&self, scale: Scale) -> Self {
-        let mut buckets = Vec::new();
-        for alike in self.buckets.chunk_by(|a, b| a.dtype == b.dtype) {
-            let runs = alike.len().div_ceil(scale.merged() as usize);
-            for run in 0..runs {
-                let run = &alike[run * alike.len() / runs..(run + 1) * alike.len() / runs];
-                let elements: usize = run.iter().map(|bucket| bucket.elements).sum();
-                buckets
-                    .push(Tensor { elements: elements.div_ceil(scale.bytes as usize), ..run[0] });
-            }
+        let smaller =
+            |&tensor: &Tensor| Tensor { elements: scale.shrink(tensor.elements), ..tensor };
+        Self {
+            buckets: self.buckets.iter().map(smaller).collect(),
+            scalars: self.scalars.iter().map(smaller).collect(),
+            ..self.clone()
         }
-        let smaller = |&scalar: &Tensor| Tensor {
-            elements: scalar.elements.div_ceil(scale.bytes as usize),
-            ..scalar
-        };
-        Self { buckets, scalars: self.scalars.iter().map(smaller).collect(), ..self.clone() }
     }
 }
 
@@ -107,14 +61,12 @@ impl Kind {
         match self {
             Self::Loss { min_bytes, max_bytes, .. } => {
                 for limit in [min_bytes, max_bytes] {
-                    let in_payload = (*limit as usize).min(frame_bytes);
-                    *limit -= (in_payload - in_payload * model_frame_bytes / frame_bytes) as u32;
+                    let in_payload = (*limit as usize).min(frame_bytes) as u32;
+                    let shrunk = in_payload as usize * model_frame_bytes / frame_bytes;
+                    *limit = (*limit - in_payload).saturating_add(shrunk as u32);
                 }
             }
-            Self::Incast { frames, .. } => {
-                let bytes = *frames as usize * frame_bytes / scale.bytes as usize;
-                *frames = bytes.div_ceil(model_frame_bytes).max(1) as u32;
-            }
+            Self::Incast { frames, .. } => *frames = frames.div_ceil(scale.frames),
             _ => {}
         }
     }

@@ -1,6 +1,6 @@
 //! Whether a scenario fits, and what to do if it does not.
 
-use graywire_scenario::Scenario;
+use graywire_scenario::{Scale, Scenario};
 
 use crate::Error;
 
@@ -21,7 +21,7 @@ pub fn fit(scenario: &Scenario) -> Scenario {
         return scenario.clone();
     }
     let factor = bytes.div_ceil(MODEL_STEP_BYTES).next_power_of_two();
-    scenario.scale_model(factor.try_into().unwrap_or(u32::MAX))
+    scenario.scale_model(Scale { bytes: factor.try_into().unwrap_or(u32::MAX), frames: 16 })
 }
 
 pub(crate) fn is_large(scenario: &Scenario) -> bool {

@@ -50,8 +50,9 @@ impl Setup {
             scenario: scenario.clone(),
             workloads: workloads.map(Arc::new).collect(),
             key: Key(luck::stream(scenario.seed, "key", &[]).u128(..).to_le_bytes()),
-            nap: (fabric.nic_rate.time_for(fabric.frame_bytes) * FRAMES_PER_WAKE)
-                .clamp(Duration::from_nanos(1), LONGEST_NAP),
+            nap: (fabric.nic_rate.time_for(fabric.frame_bytes) * FRAMES_PER_WAKE
+                / scenario.scale.frames.min(FRAMES_PER_WAKE))
+            .clamp(Duration::from_nanos(1), LONGEST_NAP),
             round: fabric.link_delay.clamp(SHORTEST_ROUND, LONGEST_ROUND),
             awaited_returns: returns.collect(),
             memory: None,

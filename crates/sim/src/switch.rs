@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use graywire_judge::{Sample, Steering};
-use graywire_link::{Chassis, Heap, Misfit, Neighbour, SwitchId};
+use graywire_link::{Chassis, Heap, Misfit, Neighbour, SwitchId, Tariff};
 use graywire_scenario::Link;
-use graywire_wire::Time;
+use graywire_transport::original_bytes;
+use graywire_wire::{Scale, Time};
 
 use crate::batch::Batch;
 use crate::host::Life;
@@ -63,6 +64,11 @@ impl Switch {
         let chassis = self.chassis.insert(Chassis::new(&config, now)?);
         if config.topology.ranks() >= TRAIN_RANKS {
             chassis.send_trains();
+        }
+        if let scale = setup.scenario.scale
+            && scale != Scale::FULL
+        {
+            chassis.set_tariff(Tariff { scale, frame_bytes: config.frame_bytes, original_bytes });
         }
         self.incarnation += 1;
         self.ports.iter_mut().for_each(|port| port.inbound.clear());

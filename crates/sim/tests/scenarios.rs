@@ -114,7 +114,8 @@ fn a_scale_model_takes_about_as_long_as_its_original() {
     let buckets = r#"job.buckets=["8 x f32[500000]"]"#;
     let original = load("floor", &[buckets, "fabric.servers=4", "fabric.nics=2", "job.steps=3"]);
     let comm_ms = |scenario: &Scenario| graywire_sim::report(scenario).unwrap().twin.comm_ms_p50;
-    let ratio = comm_ms(&original.scale_model(16)) / comm_ms(&original);
+    let ratio = comm_ms(&original.scale_model(graywire_scenario::Scale { bytes: 16, frames: 1 }))
+        / comm_ms(&original);
     assert!((0.98..1.15).contains(&ratio), "{ratio}");
 }
 

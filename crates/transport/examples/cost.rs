@@ -37,6 +37,7 @@ fn measure(frame_bytes: usize, authenticate_data: bool) -> Duration {
             queue_bytes: 1 << 20,
             authenticate_data,
             repath: false,
+            scale: Default::default(),
         };
         Endpoint::new(config, Arc::new(PrivateHeap))
     });

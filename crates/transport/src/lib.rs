@@ -41,11 +41,12 @@ mod window;
 use std::time::Duration;
 
 use bytes::Bytes;
-use graywire_wire::{Key, Rank, Rate};
+use graywire_wire::{Key, Rank, Rate, Scale};
 use serde::{Deserialize, Serialize};
 
 pub use endpoint::Endpoint;
 pub use heap::{Block, Heap, PrivateHeap};
+pub use segment::original_bytes;
 
 /// The size of a message's head.
 pub const HEAD_BYTES: usize = 48;
@@ -95,6 +96,8 @@ pub struct Config {
     pub authenticate_data: bool,
     /// Whether a flow in trouble tries other spines, because the switches will not move it.
     pub repath: bool,
+    /// In a scale model, limits that are counted in bytes or frames shrink to suit.
+    pub scale: Scale,
 }
 
 /// Something that the layer above must act on.

@@ -9,8 +9,8 @@
 //! ```
 
 use bytes::{Buf, BufMut};
-use graywire_wire::frame::{HEADER_BYTES, seal_on_path};
-use graywire_wire::{Kind, Rank};
+use graywire_wire::frame::{HEADER_BYTES, TRAILER_BYTES, seal_on_path};
+use graywire_wire::{Kind, Rank, Scale};
 
 use crate::signer::{Signer, Stream, TAG_BYTES};
 use crate::{Config, HEAD_BYTES, MAX_BODY_BYTES};
@@ -21,6 +21,23 @@ const FIRST: u8 = 1 << 2;
 const ASK: u8 = 1 << 3;
 const HUNGRY: u8 = 1 << 4;
 const BARE: u8 = 1 << 5;
+
+/// All of a frame that has none of the optional fields, but for its payload.
+const LEAST_OVERHEAD_BYTES: usize = HEADER_BYTES + 11 + TRAILER_BYTES;
+
+/// The bytes on the original's wire that a frame of a scale model stands for, if the model's full
+/// frames hold `frame_bytes`. Only bulk payload has shrunk, and each frame of a train has a header.
+pub fn original_bytes(frame: &[u8], scale: Scale, frame_bytes: usize) -> usize {
+    let flags = match (Kind::of(frame), frame.get(HEADER_BYTES)) {
+        (Some(Kind::Data), Some(&flags)) if flags & URGENT == 0 => flags,
+        _ => return frame.len(),
+    };
+    let field = |bit: u8, bytes: usize| if flags & bit != 0 { bytes } else { 0 };
+    let optional_bytes = field(NAMED, 8 + TAG_BYTES) + field(FIRST, 4 + HEAD_BYTES);
+    let payload_bytes = frame.len().saturating_sub(LEAST_OVERHEAD_BYTES + optional_bytes);
+    let frames = (payload_bytes * scale.frames as usize).div_ceil(frame_bytes).max(1);
+    scale.grow(payload_bytes) + frames * LEAST_OVERHEAD_BYTES + optional_bytes
+}
 
 /// What the first segment of a message says of it.
 #[derive(Clone, Copy, Debug)]

@@ -19,7 +19,7 @@ use crate::{Config, Event, FlowId, Recovery};
 
 /// A probe repeats its segment if that is no larger, which saves a round trip when it was lost.
 /// Larger repeats could overflow the socket of a peer that is only descheduled.
-const MAX_PROBE_BYTES: u32 = 4096;
+const MAX_PROBE_BYTES: usize = 4096;
 /// The most full frames between requests for an acknowledgement.
 const MAX_UNASKED_FRAMES: usize = 32;
 /// How many messages a paced NIC works on at once. One at a time, each would be a burst at line rate
@@ -186,7 +186,8 @@ impl Sender {
         let ask = self.should_ask(config, cut, reason);
         let Progress { stream, origin, flight, receiver, unanswered_probes, .. } = &self.progress;
         let bare = reason == Reason::Probe
-            && (cut.bytes > MAX_PROBE_BYTES || cut.bytes > 0 && *unanswered_probes > 2);
+            && (cut.bytes as usize > config.scale.shrink(MAX_PROBE_BYTES)
+                || cut.bytes > 0 && *unanswered_probes > 2);
         let (opening, payload) = if bare { (None, &[][..]) } else { self.outbox.read(cut) };
         // A receiver that may not know the stream, being new or restarted, must be told its name.
         let named = opening.is_some() || receiver.is_none() || reason == Reason::Probe;
@@ -232,9 +233,9 @@ impl Sender {
 
     fn should_ask(&mut self, config: &Config, cut: Cut, reason: Reason) -> bool {
         let window = self.window.bytes();
-        let interval = (window / 8)
-            .max((window / 2).min(4 * config.frame_bytes))
-            .min(MAX_UNASKED_FRAMES * config.frame_bytes);
+        let frames = |count| config.scale.frames_bytes(count, config.frame_bytes);
+        let interval =
+            (window / 8).max((window / 2).min(frames(4))).min(frames(MAX_UNASKED_FRAMES));
         let unasked = &mut self.progress.unasked_bytes;
         *unasked += weight_bytes(config, cut);
         let ask = cut.last

@@ -48,7 +48,7 @@ fn queue_allowance_bytes(config: &Config) -> usize {
 
 /// The least that a segment counts for, since even an empty one takes a place in a queue.
 pub(crate) fn grain_bytes(config: &Config) -> usize {
-    config.frame_bytes.clamp(1, GRAIN_BYTES)
+    config.frame_bytes.clamp(1, config.scale.shrink(GRAIN_BYTES))
 }
 
 /// The congestion signals of one round trip.

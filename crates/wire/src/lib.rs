@@ -8,12 +8,14 @@ mod crc;
 pub mod datagram;
 pub mod frame;
 mod key;
+mod scale;
 mod time;
 mod topology;
 mod verdict;
 
 pub use frame::{Frame, Kind};
 pub use key::Key;
+pub use scale::Scale;
 pub use time::{Rate, Time};
 pub use topology::{Topology, Wiring};
 pub use verdict::{Direction, Judge, Sickness, Symptom, Verdict};

@@ -131,7 +131,7 @@ impl Executor {
         let turn = if is_rooted { 0 } else { number };
         let mut shape = call.shape(pen.roster, turn);
         // A scale model runs the plan of what it stands for.
-        shape.element_bytes *= self.kit.network.scale;
+        shape.element_bytes = self.kit.network.scale.grow(shape.element_bytes);
         let tasks = planner.plan(pen.roster.me, &shape);
         let run = pending.run.insert(Run::new(tasks, call.reduction(pen.roster)));
         let (input, signature) = (pending.buffers.input(), pending.stamp.signature);

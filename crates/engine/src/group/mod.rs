@@ -115,8 +115,8 @@ impl Group {
     ) -> Self {
         let options = Options {
             schedule: config.policy.schedule,
-            piece_bytes: config.network.piece_bytes() * config.network.scale,
-            window_bytes: config.network.window_bytes() * config.network.scale,
+            piece_bytes: config.network.scale.grow(config.network.piece_bytes()),
+            window_bytes: config.network.scale.grow(config.network.window_bytes()),
             non_blocking: config.network.non_blocking,
         };
         let kit = Kit { heap, neighbours, key: config.key, options, network: config.network };

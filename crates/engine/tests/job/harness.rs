@@ -117,7 +117,7 @@ impl Job {
                 queue_bytes: 1 << 20,
                 cross_rail: true,
                 non_blocking: true,
-                scale: 1,
+                scale: Default::default(),
             },
         };
         let mut job = Self {

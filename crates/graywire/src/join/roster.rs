@@ -174,7 +174,7 @@ impl Roster {
             queue_bytes: self.queue_bytes,
             cross_rail: self.cross_rail,
             non_blocking: false,
-            scale: 1,
+            scale: Default::default(),
         }
     }
 

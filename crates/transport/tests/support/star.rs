@@ -47,6 +47,7 @@ impl Links {
             queue_bytes: self.queue_frames * self.frame_bytes,
             authenticate_data: false,
             repath: true,
+            scale: Default::default(),
         }
     }
 }
