@@ -72,3 +72,23 @@ was the most tried: one process holding both ends runs out of descriptors before
 - An append into a connection that has become a black hole is read back in 204 to 220 ms.
 - With nftables dropping all of the store's packets for 2 to 4 s, 100 clients had all caught up within
   31 ms (embedded) and 56 ms (etcd) of the command that lifted it returning.
+
+## Where the embedded store runs
+
+At first it ran on a thread of whichever rank came first, and another rank took over its file if that one died.
+That covers a kill and not a pause: the [audit](../docs/audit.md) paused a rank past the deadline, and in 9 of 32
+runs all the others were fenced. The PyTorch backend had its own process for the store, written in Python, which
+nothing restarted. Both are now one *keeper* (`crates/graywire/src/join/keeper.rs`).
+
+The difficulty is that a Rust library has no program to start.
+
+| Option | Verdict |
+|---|---|
+| Require the `graywire` command on the path | Then it no longer starts by itself, and may be of another version |
+| `fork` with no `exec` | The child keeps a copy-on-write image of the trainer, and any lock that another thread held |
+| Embed a second program, as the switch's is | Every user's build would run Cargo again and compile tokio twice |
+| Run the caller's own program again, and take it over in a constructor | Chosen. For Python the extension module is preloaded into a second interpreter, which never starts |
+
+Only the last was built. Ranks restart the keeper, and not a supervisor of its own, since whoever kills one process
+called `graywire-store` is likely to kill both. A rank does not hold the log's lock while it starts one, or a pause
+just then would be the old fault again; so several may start at once, and all but one exit.

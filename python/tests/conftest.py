@@ -3,6 +3,10 @@
 import multiprocessing
 import os
 import signal
+import socket
+import subprocess
+import sys
+import tempfile
 import time
 import traceback
 from collections.abc import Callable, Iterator
@@ -10,8 +14,6 @@ from multiprocessing.connection import Connection
 from typing import Any
 
 import pytest
-
-from graywire._keeper import Keeper
 
 #: Only a hang takes this long.
 PATIENCE_S = 120
@@ -26,14 +28,19 @@ class Job:
 
     def __init__(self) -> None:
         key = os.urandom(16).hex()
-        keeper = Keeper.spawn("127.0.0.1", key)
-        self._lease = keeper.lease(key)
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            address = f"127.0.0.1:{probe.getsockname()[1]}"
         self._ranks: dict[int, tuple[Any, Connection]] = {}
         self.variables = {
             "GRAYWIRE_KEY": key,
-            "GRAYWIRE_STORE": keeper.store,
+            "GRAYWIRE_STORE": address,
             "GRAYWIRE_DEADLINE": "60",
         }
+        with tempfile.TemporaryFile() as log:
+            command = [sys.executable, "-m", "graywire", "internal", "store"]
+            self._store = subprocess.Popen(
+                command, stdin=log, stdout=subprocess.DEVNULL, env=os.environ | self.variables
+            )
 
     def start(self, main: Callable[[], Any], *ranks: int) -> None:
         for rank in ranks or range(self.size):
@@ -69,7 +76,8 @@ class Job:
         for process, _ in self._ranks.values():
             process.kill()
             process.join()
-        self._lease.close()
+        self._store.kill()
+        self._store.wait()
 
     def _rank(self, main: Callable[[], Any], rank: int, pipe: Connection) -> None:
         place = {

@@ -15,7 +15,7 @@ use graywire_wire::{Key, Rank, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::control::Tally;
-use crate::join::{Process, home};
+use crate::join::{Process, quarters};
 use crate::{Settings, now};
 
 const DIRECTORY_VARIABLE: &str = "GRAYWIRE_FLIGHTS";
@@ -46,7 +46,7 @@ impl Flight {
     pub(crate) fn write(&self) -> io::Result<PathBuf> {
         let directory = match std::env::var_os(DIRECTORY_VARIABLE) {
             Some(given) => PathBuf::from(given),
-            None => home::private_root()?.join(format!("flights-{:08x}", self.job)),
+            None => quarters::private_root()?.join(format!("flights-{:08x}", self.job)),
         };
         DirBuilder::new().mode(0o700).recursive(true).create(&directory)?;
         let path = directory.join(format!("rank{}.{}.json", self.rank, self.incarnation));

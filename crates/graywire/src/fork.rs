@@ -11,14 +11,7 @@ use std::sync::Once;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-use nix::errno::Errno;
-use nix::sys::socket::{SockaddrStorage, getsockname};
-
-/// Descriptors are handed out lowest first, so this many unused ones in a row are the end.
-const GAP: RawFd = 1024;
-
 static DESCRIPTORS: Marks = Marks::new();
-static PORTS: Marks = Marks::new();
 static DEPTH: AtomicU32 = AtomicU32::new(0);
 
 /// A set of small numbers. The handler may take no lock, and allocate nothing.
@@ -61,17 +54,6 @@ pub fn depth() -> u32 {
 
 extern "C" fn in_child() {
     DEPTH.fetch_add(1, Relaxed);
-    for port in PORTS.drain() {
-        let (mut number, mut last_open) = (0, 0);
-        while number < last_open + GAP {
-            let bound = getsockname::<SockaddrStorage>(number);
-            last_open = if bound == Err(Errno::EBADF) { last_open } else { number };
-            if bound.ok().and_then(port_of) == Some(port as u16) {
-                DESCRIPTORS.set(number as usize, true);
-            }
-            number += 1;
-        }
-    }
     // SAFETY: the path is a C string. Each number stays open, so its owner can still close it.
     unsafe {
         let null = libc::open(c"/dev/null".as_ptr(), libc::O_RDWR | libc::O_CLOEXEC);
@@ -79,28 +61,6 @@ extern "C" fn in_child() {
             libc::dup3(null, number as RawFd, libc::O_CLOEXEC);
         }
         libc::close(null);
-    }
-}
-
-fn port_of(address: SockaddrStorage) -> Option<u16> {
-    let v4 = address.as_sockaddr_in().map(|v4| v4.port());
-    v4.or(address.as_sockaddr_in6().map(|v6| v6.port()))
-}
-
-/// Keeps from children every socket on a server's port: its listener, and all that it has accepted.
-pub struct UnsharedPort(u16);
-
-impl UnsharedPort {
-    pub fn new(port: u16) -> Self {
-        depth();
-        PORTS.set(port.into(), true);
-        Self(port)
-    }
-}
-
-impl Drop for UnsharedPort {
-    fn drop(&mut self) {
-        PORTS.set(self.0.into(), false);
     }
 }
 

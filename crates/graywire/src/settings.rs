@@ -36,7 +36,7 @@ pub struct Settings {
     pub job: Option<String>,
     /// The job's secret. A job on one machine makes its own if it has none.
     pub key: Option<Key>,
-    /// The store's address. Without one, the ranks on the master serve an embedded store.
+    /// The store's address. Without one, the ranks on the master start an embedded store.
     pub store: Option<String>,
     /// Interface names or addresses, indexed by local rank. If empty, the route to the master decides.
     pub interfaces: Vec<String>,

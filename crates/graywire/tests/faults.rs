@@ -47,7 +47,7 @@ fn a_killed_rank_is_replaced() {
     Job::of(&[2, 2]).run(|world| outlive(&world, &[3], || ()));
 }
 
-/// One of these ranks serves the store, and whichever it is, it is killed in its turn.
+/// One of these ranks has started the store, and whichever it is, it is killed in its turn.
 #[test]
 fn every_rank_is_killed_in_turn() {
     Job::of(&[1, 1, 1]).run(|world| {
@@ -126,7 +126,6 @@ fn a_pause_past_the_deadline_fails_the_step_everywhere() {
             std::thread::sleep(Duration::from_millis(300));
             pause();
         }
-        // If the paused rank serves the store, the others cannot learn the outcome either.
         match step(&world.with_deadline(Duration::from_secs(2)), 1, ELEMENTS) {
             Err(Error::Failed { step: 1, committed: 1, .. } | Error::Fenced { step: 1 }) => {}
             other => panic!("{other:?}"),

@@ -7,7 +7,6 @@ mod communicator;
 mod error;
 mod handle;
 mod memory;
-mod store;
 
 use pyo3::prelude::*;
 
@@ -18,7 +17,7 @@ mod native {
     use pyo3::prelude::*;
 
     #[pymodule_export]
-    use crate::{communicator::Communicator, handle::Handle, memory::Memory, store::Store};
+    use crate::{communicator::Communicator, handle::Handle, memory::Memory};
 
     /// Runs the `graywire` command. `program` is how it may start more of itself.
     #[pyfunction]

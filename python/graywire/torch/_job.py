@@ -104,15 +104,12 @@ def _start_job(group: Any, is_default: bool) -> GraywireBackend:
     variables = {"RANK": str(rank), "WORLD_SIZE": str(size)}
     if not os.environ.get("GRAYWIRE_JOIN_TIMEOUT"):
         variables["GRAYWIRE_JOIN_TIMEOUT"] = str(group.timeout.total_seconds())
-    lease = None
     if not (is_default and os.environ.get("GRAYWIRE_STORE")):
         attempt = os.environ.get("TORCHELASTIC_RESTART_COUNT", "0")
         prefix = f"graywire/{attempt}/{next(_jobs) if is_default else 'subgroup'}"
-        found, lease = meet(dist.PrefixStore(prefix, group.store), rank, size)
+        found = meet(dist.PrefixStore(prefix, group.store), rank, size)
         variables |= {**found, "GRAYWIRE_FABRIC": ""}
     world = graywire.init(variables=variables)
     backend = GraywireBackend(world, group.timeout, is_default=is_default)
-    if lease:
-        backend.resources.enter_context(lease)
     backend.resources.enter_context(world)
     return backend

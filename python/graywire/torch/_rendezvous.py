@@ -8,11 +8,9 @@ import socket
 
 import torch.distributed as dist
 
-from graywire._keeper import Keeper
 
-
-def meet(store: dist.Store, rank: int, size: int) -> tuple[dict[str, str], socket.socket]:
-    """Returns the variables that name the job's store and key, and this rank's lease on that store.
+def meet(store: dist.Store, rank: int, size: int) -> dict[str, str]:
+    """Returns the variables that name the job's key, and say where its ranks are to start a store.
 
     A key from ``GRAYWIRE_KEY`` is used as it is. Otherwise rank 0 makes one, and it crosses PyTorch's
     store, which anyone who can reach may read.
@@ -20,19 +18,24 @@ def meet(store: dist.Store, rank: int, size: int) -> tuple[dict[str, str], socke
     given = os.environ.get("GRAYWIRE_KEY")
     # Ranks in different network namespaces share a name but not a loopback.
     store.set(f"host/{rank}", f"{socket.gethostname()} {os.stat('/proc/self/ns/net').st_ino}")
-    lease = None
     if rank == 0 and not store.check(["job"]):
         hosts = set(store.multi_get([f"host/{other}" for other in range(size)]))
-        secret = given or secrets.token_hex(16)
-        keeper = Keeper.spawn("127.0.0.1" if len(hosts) == 1 else _own_address(store), secret)
-        lease = keeper.lease(secret)
-        store.set("job", json.dumps([None if given else secret, keeper]))
-    shared, place = json.loads(store.get("job"))
-    key, keeper = shared or given, Keeper(*place)
-    if not key:
+        host = "127.0.0.1" if len(hosts) == 1 else _own_address(store)
+        store.set("job", json.dumps([None if given else secrets.token_hex(16), host, _port(host)]))
+    shared, host, port = json.loads(store.get("job"))
+    if not (key := shared or given):
         raise ValueError("GRAYWIRE_KEY is set on rank 0, and so must be set on every rank")
-    variables = {"GRAYWIRE_KEY": key, "GRAYWIRE_STORE": keeper.store, "MASTER_ADDR": keeper.host}
-    return variables, lease or keeper.lease(key)
+    # The store takes the port after the launcher's.
+    place = {"MASTER_ADDR": host, "MASTER_PORT": str(port - 1), "GRAYWIRE_STORE": ""}
+    # These count the launcher's ranks, and would make a subgroup of as many seem to be all here.
+    return {"GRAYWIRE_KEY": key, "LOCAL_WORLD_SIZE": "", "OMPI_COMM_WORLD_LOCAL_SIZE": "", **place}
+
+
+def _port(host: str) -> int:
+    """A port that is free on this machine."""
+    with socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET) as probe:
+        probe.bind((host, 0))
+        return int(probe.getsockname()[1])
 
 
 def _own_address(store: dist.Store) -> str:

@@ -174,7 +174,7 @@ impl Core {
         if is_clean {
             home.leave(&store, own.rank, size);
         }
-        // The client lingers over its last appends, and this rank may be the one that serves them.
+        // The client lingers over its last appends, and the keeper stays only as long as a rank does.
         drop((store, home));
     }
 

@@ -6,7 +6,10 @@
 //! ahead of anything that its engine writes there.
 
 pub mod home;
+mod keeper;
+pub mod quarters;
 pub mod roster;
+mod twin;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

@@ -22,7 +22,7 @@ pub struct Job {
     pub replaces: bool,
     /// How long a rank that stops itself stays stopped.
     pub pause: Duration,
-    /// A rank that starts ahead of the rest, and so serves the store.
+    /// A rank that starts ahead of the rest, and so starts the store.
     pub first: Option<usize>,
     pub adjust: fn(&mut Settings),
 }
@@ -40,6 +40,17 @@ pub fn die() {
     raise(Signal::SIGKILL).unwrap();
 }
 
+/// The processes that keep the store of the job that `settings` are for.
+pub fn keepers(settings: &Settings) -> Vec<Pid> {
+    let mark = format!("GRAYWIRE_JOB={}\0", settings.job.as_ref().unwrap());
+    let keeper = |entry: std::fs::DirEntry| {
+        let read = |name| std::fs::read_to_string(entry.path().join(name)).unwrap_or_default();
+        let is_keeper = read("comm") == "graywire-store\n" && read("environ").contains(&mark);
+        entry.file_name().to_str()?.parse().ok().filter(|_| is_keeper).map(Pid::from_raw)
+    };
+    std::fs::read_dir("/proc").unwrap().flatten().filter_map(keeper).collect()
+}
+
 pub fn pause() {
     kill(Pid::this(), Signal::SIGSTOP).unwrap();
 }
@@ -49,20 +60,21 @@ impl Job {
         Self { servers, replaces: true, pause: Duration::ZERO, first: None, adjust: |_| {} }
     }
 
-    /// Passes if `body` returns on every rank that is not killed.
+    /// Passes if `body` returns on every rank that is not killed, and the store then goes away.
     pub fn run(self, body: impl FnOnce(Communicator)) {
         if std::env::var_os(IS_RANK).is_some() {
             nix::sys::prctl::set_pdeathsig(Signal::SIGKILL).unwrap();
             return body(Communicator::from_env().unwrap());
         }
         let (mut ranks, mut settings) = (Ranks(Vec::new()), self.settings());
+        let any = settings[0].clone();
         if let Some(first) = self.first {
             ranks.0.push(spawn(settings.remove(first)));
             std::thread::sleep(Duration::from_millis(500));
         }
         ranks.0.extend(settings.into_iter().map(spawn));
         let start = Instant::now();
-        while !ranks.0.is_empty() {
+        while !ranks.0.is_empty() || !keepers(&any).is_empty() {
             assert!(start.elapsed() < PATIENCE, "the job hangs");
             std::thread::sleep(Duration::from_millis(5));
             for index in (0..ranks.0.len()).rev() {

@@ -12,9 +12,11 @@ use std::io;
 use std::net::SocketAddr;
 use std::ops::{Bound, Range};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use graywire_wire::Key;
+use rustix::net::sockopt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, watch};
@@ -30,10 +32,14 @@ use crate::worker::{Stop, Worker};
 
 /// How long a connection may stay without proving that it holds the key.
 const GREETING_PATIENCE: Duration = Duration::from_secs(10);
+/// A client whose machine has answered nothing for about ten of these is no longer counted.
+const KEEPALIVE: Duration = Duration::from_secs(60);
 
 /// The embedded store, serving one job on a thread of its own until dropped.
 pub struct Server {
     address: SocketAddr,
+    /// Each connection that has proved itself holds a weak reference.
+    census: Arc<()>,
     _worker: Worker,
 }
 
@@ -47,8 +53,10 @@ impl Server {
         let listener = listen(address)?;
         let address = listener.local_addr()?;
         let (journal, identity, entries) = Journal::recover(file, key)?;
+        let census = Arc::new(());
+        let counted = census.clone();
         let worker = Worker::start("graywire-stored", async move |stop| {
-            let store = Rc::new(Store::new(key, identity, entries));
+            let store = Rc::new(Store::new(key, identity, entries, counted));
             let ended = tokio::select! {
                 Err(error) = accept(&store, listener) => Err(error),
                 ended = store.commit(journal, stop) => ended,
@@ -57,12 +65,17 @@ impl Server {
                 tracing::error!(%error, "the store has stopped");
             }
         })?;
-        Ok(Self { address, _worker: worker })
+        Ok(Self { address, census, _worker: worker })
     }
 
     /// Where it listens.
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+
+    /// How many connections holders of the key have open.
+    pub fn clients(&self) -> usize {
+        Arc::weak_count(&self.census)
     }
 }
 
@@ -123,19 +136,20 @@ struct Store {
     key: Key,
     identity: Identity,
     table: RefCell<Table>,
+    census: Arc<()>,
     grown: Notify,
     /// How many entries are on disk. No client hears of the others.
     durable: watch::Sender<usize>,
 }
 
 impl Store {
-    fn new(key: Key, identity: Identity, entries: Vec<Entry>) -> Self {
+    fn new(key: Key, identity: Identity, entries: Vec<Entry>, census: Arc<()>) -> Self {
         let mut table = Table::default();
         for entry in entries {
             table.put(entry);
         }
         let durable = watch::Sender::new(table.entries.len());
-        Self { key, identity, table: RefCell::new(table), grown: Notify::new(), durable }
+        Self { key, identity, table: RefCell::new(table), census, grown: Notify::new(), durable }
     }
 
     /// Syncs entries as they come. It stops only between writes, since another server may be given the
@@ -167,8 +181,12 @@ struct Watch {
 
 async fn serve(store: Rc<Store>, stream: TcpStream) -> io::Result<Infallible> {
     stream.set_nodelay(true)?;
+    sockopt::set_socket_keepalive(&stream, true)?;
+    sockopt::set_tcp_keepidle(&stream, KEEPALIVE)?;
+    sockopt::set_tcp_keepintvl(&stream, KEEPALIVE)?;
     let admitted = channel::admit(stream, store.key, store.identity);
     let (mut reader, mut writer) = timeout(GREETING_PATIENCE, admitted).await??;
+    let _counted = Arc::downgrade(&store.census);
     let mut committed = store.durable.subscribe();
     let (mut puts, mut watches) = (VecDeque::new(), BTreeMap::new());
     loop {

@@ -1,0 +1,58 @@
+//! The store of a job that was given none is no rank's to lose.
+
+mod job;
+
+use std::time::Duration;
+
+use graywire::{Cause, Error};
+use job::{Job, die, keepers, pause, step};
+use nix::sys::signal::{Signal, kill};
+
+const ELEMENTS: usize = 1000;
+
+#[test]
+fn pausing_the_rank_that_started_the_store_fences_no_other() {
+    Job { pause: Duration::from_secs(8), first: Some(2), ..Job::of(&[2, 2]) }.run(|world| {
+        step(&world, 0, ELEMENTS).unwrap();
+        if world.rank() == 2 {
+            std::thread::sleep(Duration::from_millis(300));
+            pause();
+        }
+        match step(&world.with_deadline(Duration::from_secs(6)), 1, ELEMENTS) {
+            Err(Error::Failed { step: 1, cause: Cause::Silent(who), .. }) if who.rank == 2 => {}
+            Err(Error::Fenced { step: 1 }) if world.rank() == 2 => {}
+            other => panic!("{other:?}"),
+        }
+        assert_eq!(world.recover(), Ok(1));
+    });
+}
+
+#[test]
+fn a_store_that_is_killed_comes_back_with_its_log() {
+    Job::of(&[1, 1, 1]).run(|world| {
+        let mut next = if world.is_replacement() { world.rank() } else { 0 };
+        while next < 3 {
+            if next == world.rank() && !world.is_replacement() {
+                std::thread::sleep(Duration::from_millis(300));
+                let keepers = keepers(world.settings());
+                assert!(!keepers.is_empty());
+                keepers.into_iter().for_each(|keeper| _ = kill(keeper, Signal::SIGKILL));
+                die();
+            }
+            match step(&world, next.into(), ELEMENTS) {
+                Ok(()) => next += 1,
+                Err(Error::Failed { .. }) => assert_eq!(world.recover(), Ok(next.into())),
+                Err(other) => panic!("{other:?}"),
+            }
+        }
+    });
+}
+
+#[test]
+fn the_store_goes_when_every_rank_has_been_killed() {
+    Job { replaces: false, ..Job::of(&[1, 1]) }.run(|world| {
+        assert_eq!(keepers(world.settings()).len(), 1);
+        let _ = world.barrier();
+        die();
+    });
+}
