@@ -33,6 +33,34 @@ given its priority back. With 512 ranks, 15 s saw two steps of about 2 s each, a
 as far as their first step. The order is now by weight alone: switches, ranks at nice 10, chores at 15.
 The one run since did start. The cost to a quiet machine's timings has not been measured.
 
+## Starved ranks
+
+**The problem.** `machine_kept_up` looked at the switches alone, and ranks give way to those. In one sweep beside other
+work, three seeds broke P3 and a twin that was 60% slow flattered seven more, all with "kept up".
+
+Each rank now reads how long its threads waited for a processor during an attempt (`schedstat`), and its agent reads
+what share of the machine's work meanwhile was not the job's. Short runs on 32 cores; the twin's figures:
+
+| | Ranks waiting | Others' share | Product | Communication, ms |
+|---|--:|--:|--:|--:|
+| `gray-link`, nearly alone | 14% | 6% | 0.8% | 203 |
+| with 3.5 cores of other work | 13% | 18% | 2.3% | 201 |
+| and 4 spinning processes | 19% | 31% | 5.9% | 205 |
+| and 12 | 41% | 54% | 22% | 279 |
+| and 32 | 60% | 83% | 50% | 906 |
+| `sick-switch` (192 ranks), alone | 16% | 0% | 0 | 241 |
+| `compare` (32 ranks), with 3.5 cores of other work | 10% | 36% | 3.6% | 52 |
+
+| Rule | |
+|---|---|
+| Waiting alone | A job waits for itself, and more so on fewer cores or with slower code. That would void the very runs that show it slow |
+| Others' share alone | A small job on a large, half-idle machine would never count |
+| **Their product, up to 5%** | Chosen. At 4 spinners the twin had hardly slowed, but the ratio read 1.078 against 1.028 |
+
+Starvation turns a pass of P3 into `UNSURE`, and leaves a miss `BROKEN`, so no run passes that failed before. Switches that
+fell behind leave P3's times unjudged as they always did, but the report no longer calls that "held". What other work
+does to caches and memory bandwidth is not seen. Nor are a launched command's ranks measured.
+
 ## One design for one machine and a thousand
 
 One machine is the case of one agent, over the same authenticated TCP, so every test exercises the cluster's code.

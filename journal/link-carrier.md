@@ -80,8 +80,8 @@ at a load of 100 to 200:
 | Unchanged | 46%, 41% | 14.4, 9.9 ms | 904,590 and 20,402 |
 | Lowered | 4.6%, 1.4% | 1.5, 0.9 ms | none |
 
-The steps were no faster for it. So `kept_up` speaks for the emulator only: ranks that are short of processor time
-show in the twin's distance from the bandwidth floor.
+The steps were no faster for it. So a switch's `kept_up` speaks for the emulator only. Ranks that are short of
+processor time are [measured apart](lab.md#starved-ranks).
 
 ## Queues and other tenants
 

@@ -1,19 +1,20 @@
 //! `graywire campaign`.
 
-use std::ops::Range;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use clap::Args;
 use graywire_sim::campaign;
 
 use crate::Failure;
+use crate::options::parse_seeds;
 use crate::progress::Display;
 
 #[derive(Args)]
 pub struct Campaign {
-    /// The seeds to run, up to but not including the second
-    #[arg(long, default_value = "0..1000", value_name = "A..B", value_parser = parse_seeds)]
-    seeds: Range<u64>,
+    /// The seeds to run, both ends included
+    #[arg(long, default_value = "0..999", value_name = "A..B", value_parser = parse_seeds)]
+    seeds: RangeInclusive<u64>,
     /// Print one seed's scenario file instead, with all that happened in its run as comments
     #[arg(long, value_name = "SEED", conflicts_with = "seeds")]
     tell: Option<u64>,
@@ -25,20 +26,13 @@ impl Campaign {
             crate::say(campaign::story(seed));
             return Ok(0);
         }
-        let display = Display::new("seeds", self.seeds.end - self.seeds.start);
+        let seeds = *self.seeds.start()..self.seeds.end().saturating_add(1);
+        let display = Display::new("seeds", seeds.end - seeds.start);
         let done = AtomicU64::new(0);
         let progress = |_: &_| display.advance(done.fetch_add(1, Ordering::Relaxed) + 1, "");
-        let tally = campaign::run(self.seeds, &progress);
+        let tally = campaign::run(seeds, &progress);
         drop(display);
         crate::say(&tally);
         Ok(u8::from(!tally.violations.is_empty()))
-    }
-}
-
-fn parse_seeds(text: &str) -> Result<Range<u64>, &'static str> {
-    let (first, end) = text.split_once("..").unwrap_or_default();
-    match (first.parse(), end.parse()) {
-        (Ok(first), Ok(end)) if first < end => Ok(first..end),
-        _ => Err("expected a range that is not empty, such as 0..100000"),
     }
 }

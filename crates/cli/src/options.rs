@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use clap::Args;
@@ -10,6 +11,7 @@ use graywire_console::page;
 use graywire_judge::{History, Report};
 use graywire_lab::{Cluster, KEY_VARIABLE, Launch, Program, Setup};
 use graywire_scenario::{Limits, Options, Scenario};
+use serde::de::DeserializeOwned;
 
 use crate::Failure;
 
@@ -187,4 +189,18 @@ pub fn read_key(flag: &str, file: Option<&Path>) -> io::Result<Key> {
         "" => Err(refuse(format!("{flag} needs the job's key, in {KEY_VARIABLE} or --key-file"))),
         secret => Ok(graywire::derive_key(secret)),
     }
+}
+
+/// One seed, or a range with both its ends.
+pub fn parse_seeds(text: &str) -> Result<RangeInclusive<u64>, &'static str> {
+    let (first, last) = text.split_once("..").unwrap_or((text, text));
+    match (first.parse(), last.trim_start_matches('=').parse()) {
+        (Ok(first), Ok(last)) if first <= last => Ok(first..=last),
+        _ => Err("expected a seed, or a range such as 1..20"),
+    }
+}
+
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Failure> {
+    let text = fs::read_to_string(path).map_err(Failure::file(path))?;
+    serde_json::from_str(&text).map_err(Failure::file(path))
 }

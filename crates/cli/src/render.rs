@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use clap::Args;
 
 use crate::Failure;
-use crate::options::Pictures;
+use crate::options::{Pictures, read_json};
 
 #[derive(Args)]
 pub struct Render {
@@ -18,9 +18,7 @@ pub struct Render {
 
 impl Render {
     pub fn execute(self) -> Result<u8, Failure> {
-        let path = &self.report;
-        let text = std::fs::read_to_string(path).map_err(Failure::file(path))?;
-        let report = serde_json::from_str(&text).map_err(Failure::file(path))?;
+        let report = read_json(&self.report)?;
         crate::say(&report);
         self.pictures.write(&report).map(|()| 0)
     }

@@ -9,7 +9,7 @@ use graywire_lab::{Farewell, Lab, Program, Setup};
 use graywire_scenario::Scenario;
 
 use crate::Failure;
-use crate::options::{Output, Site, Source};
+use crate::options::{Output, Site, Source, read_json};
 use crate::progress::Display;
 
 /// A twin that a lost machine has spoilt is run again, this often at most.
@@ -55,7 +55,9 @@ impl Run {
         })?;
         let report: Report =
             serde_json::from_str(&report.unwrap_or_default()).map_err(Failure::broken)?;
-        if !report.machine_kept_up {
+        if report.carriage.frames_missed + report.twin.carriage.frames_missed > 0
+            && !report.machine_kept_up
+        {
             advise_on_sockets();
         }
         self.output.deliver(&report)
@@ -107,8 +109,7 @@ fn advise_on_sockets() {
 }
 
 fn read_twin(path: &Path, scenario: &Scenario) -> Result<Twin, Failure> {
-    let text = std::fs::read_to_string(path).map_err(Failure::file(path))?;
-    let report: Report = serde_json::from_str(&text).map_err(Failure::file(path))?;
+    let report: Report = read_json(path)?;
     match report.simulated || report.twin.fingerprint != Twin::fingerprint(scenario) {
         true => {
             Err(Failure::file(path)("--twin needs a real run with this fabric, job and conditions"))

@@ -7,12 +7,15 @@ use std::path::{Path, PathBuf};
 use clap::Args;
 use graywire_lab::Program;
 use graywire_scenario::{Options, Scenario};
-use graywire_study::{Bench, Comparison, Driver, Part, Trial};
+use graywire_study::{Bench, Case, Comparison, Driver, Part, Twinning};
 
 use crate::Failure;
+use crate::options::{parse_seeds, read_json};
 use crate::progress::Display;
 
 const DEFAULT_BASE: &str = include_str!("../../../scenarios/compare.toml");
+/// How many jobs that only wait to be given up on run at once.
+const HOPELESS_JOBS: u32 = 8;
 
 /// How the runs are made.
 #[derive(Args)]
@@ -29,6 +32,12 @@ struct Runs {
     /// Run the twin afresh after this many runs. One that fell behind is never used again
     #[arg(long, value_name = "RUNS", default_value_t = 10)]
     twin_every: u32,
+    /// Cut each twin short after this many steps
+    #[arg(long, value_name = "STEPS", value_parser = clap::value_parser!(u32).range(3..))]
+    twin_steps: Option<u32>,
+    /// How many runs go on at once. Real ones slow each other, and may then not keep up
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=256))]
+    jobs: u32,
 }
 
 #[derive(Args)]
@@ -40,6 +49,9 @@ pub struct Sweep {
     /// Write each run's figures here, as they come
     #[arg(long, value_name = "OUT.json")]
     json: Option<PathBuf>,
+    /// Keep the seeds that are already there, and run the rest
+    #[arg(long, requires = "json")]
+    resume: bool,
 }
 
 #[derive(Args)]
@@ -54,7 +66,7 @@ pub struct Compare {
     /// Where the tables, plots and figures go
     #[arg(long, value_name = "DIR", default_value = "comparison")]
     out: PathBuf,
-    /// Keep the cases that are already there, and run the rest
+    /// Keep the runs that are already there, and run the rest
     #[arg(long)]
     resume: bool,
 }
@@ -65,7 +77,8 @@ impl Runs {
             true => Driver::Simulator,
             false => Driver::Lab(program),
         };
-        Bench::new(driver, self.twin_every)
+        let steps = self.twin_steps.unwrap_or(u32::MAX);
+        Bench::new(driver, Twinning { runs: self.twin_every, steps })
     }
 
     fn load(
@@ -82,37 +95,32 @@ impl Runs {
         })
     }
 
-    /// Runs `scenario` with every seed, and shows `each` the sweep so far.
-    fn sweep(
-        &self,
-        bench: &mut Bench,
-        mut scenario: Scenario,
-        mut each: impl FnMut(&graywire_study::Sweep) -> Result<(), Failure>,
-    ) -> Result<graywire_study::Sweep, Failure> {
-        let mut sweep = graywire_study::Sweep::default();
-        for seed in self.seeds.clone() {
-            scenario.seed = seed;
-            sweep.0.push(Trial::new(&bench.report(&scenario)?));
-            each(&sweep)?;
-        }
-        Ok(sweep)
+    fn count(&self) -> u64 {
+        (self.seeds.end() - self.seeds.start()).saturating_add(1)
     }
 }
 
 impl Sweep {
     pub fn execute(self, program: Program) -> Result<u8, Failure> {
-        let mut bench = self.runs.bench(program);
+        let bench = self.runs.bench(program);
         let scenario = self.runs.load(Some(&self.file), &bench, &[])?;
+        let earlier: graywire_study::Sweep = match &self.json {
+            Some(path) if self.resume && path.exists() => read_json(path)?,
+            _ => Default::default(),
+        };
         let save = |sweep: &graywire_study::Sweep| match &self.json {
             Some(path) => write(path, &serde_json::to_string(sweep).map_err(Failure::broken)?),
             None => Ok(()),
         };
-        save(&Default::default())?;
-        let (first, last) = self.runs.seeds.clone().into_inner();
-        let display = Display::new("seeds", (last - first).saturating_add(1));
-        let sweep = self.runs.sweep(&mut bench, scenario, |sweep| {
-            display.advance(sweep.0.len() as u64, &format!("{} kept up", sweep.kept_up()));
-            save(sweep)
+        save(&earlier)?;
+        let seeds = self.runs.seeds.clone().filter(|&seed| !earlier.has(seed));
+        let work = seeds.map(|seed| ((), Scenario { seed, ..scenario.clone() }));
+        let (display, mut sweep) = (Display::new("seeds", self.runs.count()), earlier.clone());
+        bench.run_all(work, self.runs.jobs, |(), trial| {
+            sweep.add(trial);
+            let done = sweep.0.iter().filter(|it| self.runs.seeds.contains(&it.seed)).count();
+            display.advance(done as u64, &format!("{} kept up", sweep.kept_up()));
+            save(&sweep)
         })?;
         drop(display);
         crate::say(&sweep);
@@ -121,31 +129,50 @@ impl Sweep {
 }
 
 impl Compare {
+    /// Runs every case with one seed before any with the next, so an early stop leaves a whole table.
     pub fn execute(self, program: Program) -> Result<u8, Failure> {
-        let (mut bench, file) = (self.runs.bench(program), self.file.as_deref());
-        let mut comparison = self.begin(self.runs.load(file, &bench, &[])?)?;
-        let is_wanted = |part: &&Part| self.only.is_empty() || self.only.contains(part);
-        let mut work = Vec::new();
-        for part in Part::ALL.iter().filter(is_wanted) {
-            for case in part.cases(&comparison.base) {
-                let mut scenario = self.runs.load(file, &bench, &case.design.settings())?;
-                case.trouble.strike(&mut scenario)?;
-                work.push((case, scenario));
-            }
-        }
+        let bench = self.runs.bench(program);
+        let mut comparison = self.begin(self.runs.load(self.file.as_deref(), &bench, &[])?)?;
+        let cases = self.cases(&bench, &comparison.base)?;
         self.publish(&comparison)?;
-        let display = Display::new("cases", work.len() as u64);
-        for (done, (case, scenario)) in (0..).zip(work) {
-            display.advance(done, &format!("{}: {}", case.trouble, case.design));
-            if comparison.sweep(&case).is_none() {
-                let sweep = self.runs.sweep(&mut bench, scenario, |_| Ok(()))?;
-                comparison.sweeps.push((case, sweep));
-                self.publish(&comparison)?;
+        let display = Display::new("runs", self.runs.count().saturating_mul(cases.len() as u64));
+        let mut done = 0;
+        for seed in self.runs.seeds.clone() {
+            let is_new =
+                |(case, _): &&(Case, _)| comparison.sweep(case).is_none_or(|it| !it.has(seed));
+            let seeded =
+                |(case, it): &(Case, Scenario)| (case.clone(), Scenario { seed, ..it.clone() });
+            let (hopeless, rest): (Vec<_>, Vec<_>) =
+                cases.iter().filter(is_new).map(seeded).partition(|(case, _)| case.is_hopeless());
+            done += cases.len() - hopeless.len() - rest.len();
+            for (work, jobs) in [(rest, self.runs.jobs), (hopeless, HOPELESS_JOBS)] {
+                let jobs = jobs.min(work.len() as u32);
+                bench.run_all(work.into_iter(), jobs, |case, trial| {
+                    done += 1;
+                    display.advance(done as u64, &format!("{}: {}", case.trouble, case.design));
+                    comparison.add(case, trial);
+                    self.publish(&comparison)
+                })?;
             }
         }
         drop(display);
         crate::say(comparison.markdown());
         Ok(0)
+    }
+
+    /// Those of the wanted parts, each once.
+    fn cases(&self, bench: &Bench, base: &Scenario) -> Result<Vec<(Case, Scenario)>, Failure> {
+        let is_wanted = |part: &&Part| self.only.is_empty() || self.only.contains(part);
+        let mut cases: Vec<(Case, Scenario)> = Vec::new();
+        for case in Part::ALL.iter().filter(is_wanted).flat_map(|part| part.cases(base)) {
+            if cases.iter().all(|(known, _)| *known != case) {
+                let settings = case.design.settings();
+                let mut scenario = self.runs.load(self.file.as_deref(), bench, &settings)?;
+                case.trouble.strike(&mut scenario)?;
+                cases.push((case, scenario));
+            }
+        }
+        Ok(cases)
     }
 
     fn begin(&self, base: Scenario) -> Result<Comparison, Failure> {
@@ -155,8 +182,7 @@ impl Compare {
             let sweeps = Vec::new();
             return Ok(Comparison { base, sweeps });
         }
-        let text = fs::read_to_string(path).map_err(Failure::file(path))?;
-        let earlier: Comparison = serde_json::from_str(&text).map_err(Failure::file(path))?;
+        let earlier: Comparison = read_json(path)?;
         let mut trials = earlier.sweeps.iter().flat_map(|(_, sweep)| &sweep.0);
         match earlier.base == base && trials.all(|trial| trial.simulated == self.runs.sim) {
             true => Ok(earlier),
@@ -176,12 +202,4 @@ impl Compare {
 
 fn write(path: &Path, text: &str) -> Result<(), Failure> {
     fs::write(path, text).map_err(Failure::file(path))
-}
-
-fn parse_seeds(text: &str) -> Result<RangeInclusive<u64>, &'static str> {
-    let (first, last) = text.split_once("..").unwrap_or((text, text));
-    match (first.parse(), last.trim_start_matches('=').parse()) {
-        (Ok(first), Ok(last)) if first <= last => Ok(first..=last),
-        _ => Err("expected a seed, or a range such as 1..20"),
-    }
 }

@@ -12,8 +12,8 @@ use crate::outages::{self, Outage};
 use crate::recording::Spell;
 use crate::traffic::Traffic;
 use crate::{
-    Act, Findings, LinkLoad, Promises, Recording, Report, Reroute, Step, Twin, Violation, check,
-    faults,
+    Act, Findings, LinkLoad, Promises, Recording, Report, Reroute, Ruling, Step, Twin, Violation,
+    check, faults,
 };
 
 /// P5's limit.
@@ -66,7 +66,7 @@ impl Report {
             simulated: run.simulated,
             scale: scenario.scale,
             floor_ms: scenario.floor_ms(),
-            machine_kept_up: run.machine_kept_up && twin.machine_kept_up,
+            machine_kept_up: run.carriage.kept_up() && twin.machine_kept_up,
             carriage: run.carriage,
             finished: case.is_finished(),
             startup_ms: millis(run.started - run.launched),
@@ -84,10 +84,11 @@ impl Report {
             promises: Promises {
                 exact: case.findings.inexact.is_empty(),
                 agreed: case.findings.disagreed.is_empty(),
-                rerouted,
+                rerouted: rerouted != Ruling::Broken,
                 quiet,
                 bounded: (1..=SWITCH_BYTES).contains(&switch_bytes_max),
             },
+            unjudged: Promises { rerouted: rerouted == Ruling::Unjudged, ..Promises::default() },
             evidence: Promises {
                 exact: case.findings.exactness(),
                 agreed: case.findings.agreement(),
@@ -126,14 +127,13 @@ pub fn false_reroutes<'a>(
     case.outages.iter().filter(|outage| case.is_false(outage)).map(reroute).collect()
 }
 
-fn sum_up(verdicts: Vec<Result<String, String>>) -> (bool, String) {
-    let held = verdicts.iter().all(Result::is_ok);
-    let telling = verdicts.into_iter().filter(|verdict| verdict.is_ok() == held);
-    let lines: Vec<_> = telling.map(|(Ok(line) | Err(line))| line).collect();
-    if lines.is_empty() {
-        return (true, "no link lost 0.5% for 200 ms".into());
-    }
-    (held, lines.join("; "))
+/// The gravest of the faults' rulings, with the evidence of those that share it.
+fn sum_up(verdicts: Vec<(Ruling, String)>) -> (Ruling, String) {
+    let Some(gravest) = verdicts.iter().map(|&(ruling, _)| ruling).max() else {
+        return (Ruling::Held, "no link lost 0.5% for 200 ms".into());
+    };
+    let telling = verdicts.into_iter().filter(|&(ruling, _)| ruling == gravest);
+    (gravest, Vec::from_iter(telling.map(|(_, line)| line)).join("; "))
 }
 
 impl<'a> Case<'a> {
@@ -204,7 +204,7 @@ impl<'a> Case<'a> {
             step_ms_p50: self.usual(Attempt::whole).map_or(0.0, millis),
             steps: self.steps(),
             false_reroutes: self.false_reroutes(),
-            machine_kept_up: self.recording.machine_kept_up,
+            machine_kept_up: self.recording.carriage.kept_up(),
             carriage: self.recording.carriage,
             fingerprint: Twin::fingerprint(self.scenario),
         }

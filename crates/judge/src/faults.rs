@@ -12,12 +12,13 @@ use crate::case::Case;
 use crate::envelope::RATIO_LIMIT;
 use crate::outages::{Outage, sickened};
 use crate::recording::{Spell, queue_time};
-use crate::{Fault, Twin, envelope};
+use crate::{Carriage, Fault, Ruling, Twin, envelope};
 
 /// P3's time to leave a link, after which steps count as settled.
 const REROUTE_LIMIT: Duration = Duration::from_millis(200);
 /// What a job that cannot go on pays to reload its checkpoint.
 const RELOAD_S: f64 = 2400.0;
+const STARVED: &str = ", while other work starved the ranks";
 
 /// One fault, from its onset to the next fault's.
 pub(crate) struct Era<'a> {
@@ -174,8 +175,8 @@ impl Era<'_> {
         (lost * 1e6).round() / 1e6 + if stalled { RELOAD_S } else { 0.0 }
     }
 
-    /// What P3 makes of this fault: `None` if it does not speak of it, and an error if it broke.
-    pub fn verdict(&self, fault: &Fault) -> Option<Result<String, String>> {
+    /// What P3 makes of this fault: `None` if it does not speak of it.
+    pub fn verdict(&self, fault: &Fault) -> Option<(Ruling, String)> {
         let (case, name) = (self.case, &fault.target);
         let is_gray = |spell: &Spell<'_>| envelope::is_gray(spell.event, case.scenario);
         let lasted = self.spell.until.min(case.recording.ended) - self.spell.from;
@@ -189,34 +190,47 @@ impl Era<'_> {
             return None;
         }
         let Some(limit) = envelope::limit(case.scenario, &self.sick_links()) else {
-            return Some(Ok(format!("{name} left no clean path to move to")));
+            return Some((Ruling::Held, format!("{name} left no clean path to move to")));
         };
-        let timely = case.recording.machine_kept_up && self.twin.machine_kept_up;
-        let left = match (fault.rerouted_ms, fault.leaked_ms) {
-            (None, _) => return Some(Err(format!("{name} was never routed around"))),
+        let ms = match (fault.rerouted_ms, fault.leaked_ms) {
+            (None, _) => return Some((Ruling::Broken, format!("{name} was never routed around"))),
             (_, Some(ms)) => {
-                return Some(Err(format!("payload still entered {name} after {ms:.0} ms")));
+                let why = format!("payload still entered {name} after {ms:.0} ms");
+                return Some((Ruling::Broken, why));
             }
-            (Some(ms), _) if !timely => {
-                return Some(Ok(format!(
-                    "{name} left in {ms:.0} ms, on a machine too slow to judge"
-                )));
-            }
-            (Some(ms), _) if ms > millis(REROUTE_LIMIT) => {
-                return Some(Err(format!("{name} took {ms:.0} ms to leave")));
-            }
-            (Some(ms), _) => format!("{name} left in {ms:.0} ms"),
+            (Some(ms), None) => ms,
         };
-        Some(match fault.settled_comm_ratio {
-            None => Ok(left),
-            Some(ratio) if ratio <= RATIO_LIMIT => Ok(format!("{left}, then {ratio:.3}x")),
-            Some(ratio) if ratio <= limit => Ok(format!(
-                "{left}, then {ratio:.3}x with too few links left to promise less than {limit:.2}x"
-            )),
-            Some(ratio) if !self.company().all(is_gray) => {
-                Ok(format!("{left}, then {ratio:.3}x beside another fault"))
-            }
-            Some(ratio) => Err(format!("{left}, but then cost {ratio:.3}x")),
+        let carriages = [case.recording.carriage, self.twin.carriage];
+        if carriages.iter().any(|it| it.switches_behind > 0) {
+            let why = format!("{name} left in {ms:.0} ms, on a machine too slow to judge");
+            return Some((Ruling::Unjudged, why));
+        }
+        let is_alone = self.company().all(is_gray);
+        let is_starved = !carriages.iter().all(Carriage::kept_up);
+        // A starved twin flatters the ratio, so starvation spoils a pass. It excuses no miss.
+        Some(match (timeliness(fault, ms, limit, is_alone), is_starved) {
+            (Ok(why), false) => (Ruling::Held, why),
+            (Ok(why), true) => (Ruling::Unjudged, why + STARVED),
+            (Err(why), false) => (Ruling::Broken, why),
+            (Err(why), true) => (Ruling::Broken, why + STARVED),
         })
+    }
+}
+
+/// Judges the times of a fault that was left after `ms`. It `is_alone` if all beside it are gray too.
+fn timeliness(fault: &Fault, ms: f64, limit: f64, is_alone: bool) -> Result<String, String> {
+    let name = &fault.target;
+    if ms > millis(REROUTE_LIMIT) {
+        return Err(format!("{name} took {ms:.0} ms to leave"));
+    }
+    let left = format!("{name} left in {ms:.0} ms");
+    match fault.settled_comm_ratio {
+        None => Ok(left),
+        Some(ratio) if ratio <= RATIO_LIMIT => Ok(format!("{left}, then {ratio:.3}x")),
+        Some(ratio) if ratio <= limit => Ok(format!(
+            "{left}, then {ratio:.3}x with too few links left to promise less than {limit:.2}x"
+        )),
+        Some(ratio) if !is_alone => Ok(format!("{left}, then {ratio:.3}x beside another fault")),
+        Some(ratio) => Err(format!("{left}, but then cost {ratio:.3}x")),
     }
 }

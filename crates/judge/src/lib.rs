@@ -9,6 +9,7 @@
 
 mod agreement;
 mod attempts;
+mod carriage;
 mod case;
 mod check;
 mod envelope;
@@ -26,10 +27,11 @@ mod report;
 mod table;
 mod traffic;
 
+pub use carriage::{Carriage, Crowding};
 pub use case::{FalseReroute, false_reroutes};
 pub use check::{Findings, Violation, check, overtakings};
 pub use history::{Act, Disturbance, Entry, Harm, History, Line, Outcome};
 pub use outages::sickened;
 pub use problem::{CallId, Inspection, Problem};
 pub use recording::{Observation, Recording, Sample, Steering};
-pub use report::{Carriage, Fault, LinkLoad, Promises, Report, Reroute, Step, Twin};
+pub use report::{Fault, LinkLoad, Promises, Report, Reroute, Ruling, Step, Twin};

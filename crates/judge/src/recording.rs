@@ -37,9 +37,7 @@ pub struct Recording {
     pub steering: Vec<Steering>,
     /// The most private writable memory that any switch had.
     pub switch_bytes_max: u64,
-    /// Whether the emulator kept to its link rates.
-    pub machine_kept_up: bool,
-    /// The figures behind that.
+    /// Whether the machines kept up.
     pub carriage: Carriage,
     /// Whether time was virtual.
     pub simulated: bool,

@@ -3,6 +3,8 @@
 use graywire_scenario::{Scale, Scenario};
 use serde::{Deserialize, Serialize};
 
+use crate::Carriage;
+
 /// The findings of one run, as `--report` writes them. Times count from the start of the job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
@@ -19,7 +21,8 @@ pub struct Report {
     pub scale: Scale,
     /// The least time in which the NICs could carry one step.
     pub floor_ms: f64,
-    /// If false, the emulator fell behind its link rates, and times and ratios are no evidence.
+    /// If false, the emulator fell behind its link rates or other work starved the ranks, here or in
+    /// the twin. Times and ratios are then no evidence.
     pub machine_kept_up: bool,
     /// What the machines and their own network added, in this run but not its twin.
     #[serde(default)]
@@ -50,45 +53,17 @@ pub struct Report {
     pub congestion_drops: u64,
     /// The most private writable memory that any switch had.
     pub switch_bytes_max: u64,
-    /// Whether each promise held.
+    /// Whether each promise went unbroken.
     pub promises: Promises<bool>,
+    /// Which of those cannot be said to have held, since the machine did not keep up.
+    #[serde(default)]
+    pub unjudged: Promises<bool>,
     /// A line on why, for each.
     pub evidence: Promises<String>,
     /// Payload bytes that each server sent and received, headers included.
     pub server_bytes: Vec<u64>,
     /// What each link carried.
     pub links: Vec<LinkLoad>,
-}
-
-/// How well the emulator was served, over all its switches. All zero in virtual time.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Carriage {
-    /// Frames of any kind that reached a switch.
-    pub frames_received: u64,
-    /// Frames that were lost on their way to one, and not by any fault.
-    pub frames_missed: u64,
-    /// Payload frames that left a switch.
-    pub payload_frames: u64,
-    /// Those that left late.
-    pub payload_frames_late: u64,
-    /// The longest that any was overdue.
-    pub worst_lag_us: u64,
-    /// The longest that a switch's datagrams to one neighbour were all held up.
-    pub worst_stall_us: u64,
-    /// How many switches had too many frames missed or late to have kept up.
-    pub switches_behind: u32,
-}
-
-impl std::ops::AddAssign for Carriage {
-    fn add_assign(&mut self, other: Self) {
-        self.frames_received += other.frames_received;
-        self.frames_missed += other.frames_missed;
-        self.payload_frames += other.payload_frames;
-        self.payload_frames_late += other.payload_frames_late;
-        self.worst_lag_us = self.worst_lag_us.max(other.worst_lag_us);
-        self.worst_stall_us = self.worst_stall_us.max(other.worst_stall_us);
-        self.switches_behind += other.switches_behind;
-    }
 }
 
 /// The fault-free run.
@@ -104,7 +79,7 @@ pub struct Twin {
     pub steps: Vec<Step>,
     /// How often a link left service in it.
     pub false_reroutes: u64,
-    /// Whether the emulator kept up with its link rates.
+    /// Whether its times are evidence.
     pub machine_kept_up: bool,
     /// The figures behind that.
     #[serde(default)]
@@ -195,7 +170,7 @@ pub struct Reroute {
 }
 
 /// One thing for each of the five promises.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Promises<T> {
     /// P1: a completed all-reduce is the exact sum.
     pub exact: T,
@@ -237,8 +212,32 @@ pub struct LinkLoad {
     pub congestion_drops: u64,
 }
 
+/// What a run showed of one promise. The later is the graver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Ruling {
+    /// It held.
+    Held,
+    /// It speaks of times, and the run's are no evidence.
+    Unjudged,
+    /// It broke.
+    Broken,
+}
+
 impl Report {
-    /// Whether every promise held.
+    /// Each promise's name, ruling and evidence, from P1 to P5.
+    pub fn rulings(&self) -> [(&'static str, Ruling, &str); 5] {
+        std::array::from_fn(|at| {
+            let (name, why) = self.evidence.named()[at];
+            let ruling = match (self.promises.named()[at].1, self.unjudged.named()[at].1) {
+                (false, _) => Ruling::Broken,
+                (true, true) => Ruling::Unjudged,
+                (true, false) => Ruling::Held,
+            };
+            (name, ruling, why.as_str())
+        })
+    }
+
+    /// Whether no promise broke.
     pub fn held(&self) -> bool {
         self.promises.named().iter().all(|(_, held)| **held)
     }

@@ -4,7 +4,7 @@ use std::fmt;
 
 use graywire_scenario::Scale;
 
-use crate::Report;
+use crate::{Report, Ruling};
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -32,25 +32,39 @@ impl fmt::Display for Report {
         if !self.finished {
             writeln!(f, "The job could not go on to its last step.")?;
         }
-        if !self.machine_kept_up {
-            writeln!(
-                f,
-                "This machine fell behind the link rates, so times and ratios are no evidence."
-            )?;
+        if let Some(excuse) = self.why_no_evidence() {
+            writeln!(f, "{excuse}")?;
         }
         self.write_faults(f)?;
         self.write_failures(f)?;
         writeln!(f)?;
-        let lines = self.promises.named().into_iter().zip(self.evidence.named());
-        for (number, ((name, held), (_, why))) in (1..).zip(lines) {
-            let verdict = if *held { "held" } else { "BROKEN" };
-            writeln!(f, "P{number} {name:<9}{verdict:<7}{why}")?;
+        for (number, (name, ruling, why)) in (1..).zip(self.rulings()) {
+            let word = match ruling {
+                Ruling::Held => "held",
+                Ruling::Unjudged => "UNSURE",
+                Ruling::Broken => "BROKEN",
+            };
+            writeln!(f, "P{number} {name:<9}{word:<7}{why}")?;
         }
         Ok(())
     }
 }
 
 impl Report {
+    /// A sentence on how the machine failed to keep up, if it did.
+    pub fn why_no_evidence(&self) -> Option<String> {
+        let mut both = self.carriage;
+        both += self.twin.carriage;
+        let cause = match both.switches_behind {
+            0 if !both.kept_up() => format!(
+                "Other work on this machine took {:.0}% of the ranks' time",
+                both.crowding.starved_percent()
+            ),
+            _ => "This machine fell behind the link rates".into(),
+        };
+        (!self.machine_kept_up).then(|| cause + ", so times and ratios are no evidence.")
+    }
+
     fn write_faults(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let names = self.faults.iter().map(|fault| format!("{} {}", fault.target, fault.kind));
         let Some(width) = names.clone().map(|name| name.len()).max() else {

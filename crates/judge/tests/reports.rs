@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use graywire_engine::Event;
 use graywire_judge::{
-    Act, CallId, Entry, Observation, Outcome, Problem, Recording, Report, Sample,
+    Act, CallId, Crowding, Entry, Observation, Outcome, Problem, Recording, Report, Ruling, Sample,
 };
 use graywire_link::{PortStats, SwitchId};
 use graywire_scenario::{Change, Options, Scenario};
@@ -27,8 +27,7 @@ fn scenario(event: &str) -> Scenario {
 
 /// Steps of 200 ms compute and 100 ms communication, or `slowed_ms` from step 3 on.
 fn recording(scenario: &Scenario, slowed_ms: u64) -> Recording {
-    let mut recording =
-        Recording { switch_bytes_max: 32_768, machine_kept_up: true, ..Recording::default() };
+    let mut recording = Recording { switch_bytes_max: 32_768, ..Recording::default() };
     let (tensor, deadline) = (scenario.job.buckets[0], scenario.job.deadline);
     for step in 0..10 {
         let called = recording.ended + Duration::from_millis(200);
@@ -103,6 +102,25 @@ fn the_third_promise_breaks_in_four_ways() {
     for (report, why) in reports {
         assert!(!report.promises.rerouted && report.evidence.rerouted.contains(why), "{report}");
     }
+}
+
+#[test]
+fn times_on_a_machine_that_fell_behind_are_not_said_to_have_held() {
+    let report = judge(GRAY, 110, LINK, 20, |run| run.carriage.switches_behind = 1);
+    assert!(!report.machine_kept_up && report.rulings()[2].1 == Ruling::Unjudged, "{report}");
+    assert!(report.to_string().contains("P3 rerouted UNSURE"), "{report}");
+}
+
+#[test]
+fn starved_ranks_spoil_a_pass_and_excuse_no_miss() {
+    let third = |slowed_ms, strangers_percent| {
+        let crowding = Crowding { queued_percent: 40, strangers_percent };
+        let report = judge(GRAY, slowed_ms, LINK, 20, |run| run.carriage.crowding = crowding);
+        (report.machine_kept_up, report.rulings()[2].1)
+    };
+    assert_eq!(third(110, 2), (true, Ruling::Held), "a job may wait for itself");
+    assert_eq!(third(110, 30), (false, Ruling::Unjudged));
+    assert_eq!(third(116, 30), (false, Ruling::Broken));
 }
 
 #[test]

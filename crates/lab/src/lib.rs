@@ -19,6 +19,7 @@ mod channel;
 pub mod chaos;
 mod control;
 mod coordinator;
+mod crowd;
 pub mod monitor;
 mod os;
 mod placement;

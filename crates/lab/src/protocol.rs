@@ -122,13 +122,15 @@ pub enum Word {
     Saw(Time, graywire::Event),
     /// It is about to return from this step, and waits for [`Cue::Proceed`].
     Returning(u32),
+    /// How long it waited for a processor in its last attempt. This goes no further than the agent.
+    Waited(crate::crowd::Wait),
 }
 
 impl Word {
     pub fn time_mut(&mut self) -> Option<&mut Time> {
         match self {
             Self::Arrived(at, _) | Self::Did(Entry { at, .. }) | Self::Saw(at, _) => Some(at),
-            Self::Returning(_) => None,
+            Self::Returning(_) | Self::Waited(_) => None,
         }
     }
 }

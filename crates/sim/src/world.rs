@@ -62,7 +62,6 @@ impl World {
             recording: Recording {
                 slack: setup.nap + setup.round,
                 switch_bytes_max: size_of::<graywire_switch::Switch>() as u64,
-                machine_kept_up: true,
                 simulated: true,
                 ..Recording::default()
             },

@@ -135,6 +135,13 @@ impl FromStr for Part {
     }
 }
 
+impl Case {
+    /// Whether nothing can save the job. Its run is then mostly a wait for the lab to give up.
+    pub fn is_hopeless(&self) -> bool {
+        self.design.detection == "off" && self.trouble == Trouble::Loss(1_000_000)
+    }
+}
+
 impl Design {
     /// As arguments to `--set`.
     pub fn settings(&self) -> [String; 4] {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::plot::{Axis, Panel, Series, draw};
 use crate::sweep::figure;
-use crate::{Case, Design, Part, Spread, Sweep, Trouble};
+use crate::{Case, Design, Part, Spread, Sweep, Trial, Trouble};
 
 /// The cases that have been run so far on one fabric and job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -69,6 +69,14 @@ impl Comparison {
     pub fn sweep(&self, case: &Case) -> Option<&Sweep> {
         let found = self.sweeps.iter().find(|(known, _)| known == case);
         found.map(|(_, sweep)| sweep)
+    }
+
+    /// Adds one run of `case`.
+    pub fn add(&mut self, case: Case, trial: Trial) {
+        match self.sweeps.iter_mut().find(|(known, _)| *known == case) {
+            Some((_, sweep)) => sweep.add(trial),
+            None => self.sweeps.push((case, Sweep(vec![trial]))),
+        }
     }
 
     /// All tables, in Markdown, with links to the [`plots`](Self::plots) beside them.

@@ -11,7 +11,7 @@ mod plot;
 mod sweep;
 mod trial;
 
-pub use bench::{Bench, Driver, Error};
+pub use bench::{Bench, Driver, Error, Twinning};
 pub use case::{Case, Design, Part, Trouble};
 pub use comparison::Comparison;
 pub use sweep::{Spread, Sweep};

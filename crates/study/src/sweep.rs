@@ -40,12 +40,22 @@ pub(crate) fn figure(value: f64, digits: usize) -> String {
 }
 
 impl Sweep {
+    /// Whether `seed` has been run.
+    pub fn has(&self, seed: u64) -> bool {
+        self.0.iter().any(|trial| trial.seed == seed)
+    }
+
+    /// Keeps the trials in the order of their seeds.
+    pub fn add(&mut self, trial: Trial) {
+        self.0.insert(self.0.partition_point(|it| it.seed < trial.seed), trial);
+    }
+
     /// How many trials kept up.
     pub fn kept_up(&self) -> usize {
         self.0.iter().filter(|trial| trial.kept_up).count()
     }
 
-    /// Whether every promise held in every trial.
+    /// Whether no promise broke in any trial.
     pub fn held(&self) -> bool {
         self.0.iter().all(|trial| trial.broken.is_empty())
     }

@@ -1,6 +1,6 @@
 //! The figures of one report that speak of cost.
 
-use graywire_judge::{Fault, Report, Step};
+use graywire_judge::{Fault, Report, Ruling, Step};
 use graywire_scenario::UNTIMED_STEPS;
 use serde::{Deserialize, Serialize};
 
@@ -11,8 +11,14 @@ pub struct Trial {
     pub seed: u64,
     /// Whether time was virtual.
     pub simulated: bool,
-    /// Whether the emulator kept up, here and in the twin. If not, the times are no evidence.
+    /// Whether the machine kept up, here and in the twin. If not, the times are no evidence.
     pub kept_up: bool,
+    /// Whether the last step succeeded.
+    #[serde(default)]
+    pub finished: bool,
+    /// The share of the ranks' time that other work took, in this run alone.
+    #[serde(default)]
+    pub starved_percent: f64,
     /// The evidence against each promise that broke.
     pub broken: Vec<String>,
     /// The twin's median communication time.
@@ -57,14 +63,15 @@ pub struct Cost {
 impl Trial {
     /// Keeps what matters of `report`.
     pub fn new(report: &Report) -> Self {
-        let verdicts = report.promises.named().into_iter();
-        let broken = (verdicts.zip(report.evidence.named())).filter(|((_, held), _)| !**held);
+        let broken = report.rulings().into_iter().filter(|&(_, it, _)| it == Ruling::Broken);
         let timed = (report.steps.iter()).filter(|it| it.step >= UNTIMED_STEPS.into());
         Self {
             seed: report.seed,
             simulated: report.simulated,
             kept_up: report.machine_kept_up,
-            broken: broken.map(|(_, (_, why))| why.clone()).collect(),
+            finished: report.finished,
+            starved_percent: report.carriage.crowding.starved_percent(),
+            broken: broken.map(|(.., why)| why.to_owned()).collect(),
             twin_ms: round(report.twin.comm_ms_p50),
             twin_over_floor: round(report.twin.comm_ms_p50 / report.floor_ms.max(1e-6)),
             twin_step_ms: round(report.twin.step_ms_p50),

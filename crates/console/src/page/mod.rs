@@ -3,7 +3,7 @@
 mod chart;
 mod map;
 
-use graywire_judge::{Fault, Report, Reroute, Step};
+use graywire_judge::{Fault, Report, Reroute, Ruling, Step};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use crate::words::{count, number, span};
@@ -50,10 +50,13 @@ pub fn html(report: &Report) -> String {
 }
 
 fn headline(report: &Report) -> String {
-    let promises = report.promises.named();
-    match promises.iter().filter(|(_, held)| !**held).count() {
+    let ruled = |wanted| report.rulings().iter().filter(|&&(_, it, _)| it == wanted).count();
+    match ruled(Ruling::Broken) {
+        0 if report.finished && ruled(Ruling::Unjudged) > 0 => {
+            "No promise broke, but the times could not be judged".into()
+        }
         0 if report.finished => "All five promises held".into(),
-        0 => "All five promises held, but the job did not finish".into(),
+        0 => "No promise broke, but the job did not finish".into(),
         broken => format!("{} broke", count(broken, "promise")),
     }
 }
@@ -93,8 +96,8 @@ fn header(report: &Report) -> Markup {
         header {
             p.quiet { b { "Graywire" } " · " (setting(report)) " · seed " (report.seed) }
             h1.bad[!report.held()] { (headline(report)) }
-            @if !report.machine_kept_up {
-                p.warning { "The machine fell behind the emulated link rates, so these times and ratios are no evidence." }
+            @if let Some(excuse) = report.why_no_evidence() {
+                p.warning { (excuse) }
             }
             div.figures {
                 @for (value, label) in figures {
@@ -106,12 +109,17 @@ fn header(report: &Report) -> Markup {
 }
 
 fn promises(report: &Report) -> Markup {
-    let rows = report.promises.named().into_iter().zip(report.evidence.named()).zip(PROMISES);
+    let rows = report.rulings().into_iter().zip(PROMISES);
+    let badge = |ruling| match ruling {
+        Ruling::Held => "held",
+        Ruling::Unjudged => "unsure",
+        Ruling::Broken => "broke",
+    };
     html! {
         table.promises {
-            @for (index, (((name, &held), (_, evidence)), words)) in (1..).zip(rows) {
+            @for (index, ((name, ruling, evidence), words)) in (1..).zip(rows) {
                 tr {
-                    td { span.badge.broke[!held] { (if held { "held" } else { "broke" }) } }
+                    td { span.badge.(badge(ruling)) { (badge(ruling)) } }
                     td { b { "P" (index) " " (name) } br; span.quiet { (words) } }
                     td { (evidence) }
                 }

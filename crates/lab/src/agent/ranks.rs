@@ -146,6 +146,10 @@ impl Ranks {
         self.holders().for_each(|holder| holder.cue(cue.clone()));
     }
 
+    pub fn process_ids(&self) -> impl Iterator<Item = Pid> {
+        self.seats.values().filter_map(|seat| Some(seat.holder.as_ref()?.group.id()))
+    }
+
     fn holders(&mut self) -> impl Iterator<Item = &mut Holder> {
         self.seats.values_mut().filter_map(|seat| seat.holder.as_mut())
     }

@@ -9,6 +9,7 @@ use graywire::control::{Endpoint, MONITOR_VARIABLE, Post, Question};
 use graywire::now;
 use graywire_scenario::{Cut, Event, Kind, Process, Scenario};
 use graywire_wire::{Key, Time};
+use nix::unistd::Pid;
 
 use super::proxy::Proxy;
 use super::ranks::Ranks;
@@ -16,7 +17,8 @@ use super::store::Store;
 use super::switches::Switches;
 use super::{Context, Input, Wanted};
 use crate::Error;
-use crate::protocol::{Cue, Note, Order};
+use crate::crowd::Meter;
+use crate::protocol::{Cue, Note, Order, Word};
 
 /// How long workers have to finish their checking, once the run has ended.
 const LAST_WORDS: Duration = Duration::from_secs(10);
@@ -36,6 +38,7 @@ pub struct Share {
     proxy: Proxy,
     monitor: (SocketAddr, Endpoint),
     stop_by: Option<Time>,
+    meter: Meter,
 }
 
 impl Share {
@@ -59,6 +62,7 @@ impl Share {
             ranks: None,
             in_force: BTreeMap::new(),
             stop_by: None,
+            meter: Meter::default(),
             scenario,
             key,
             life,
@@ -66,6 +70,12 @@ impl Share {
     }
 
     pub fn handle(&mut self, context: &Context<'_>, input: Input) -> Result<(), Error> {
+        // Samples are ordered as a step is submitted, and a gate opens when it has ended.
+        match input {
+            Input::Order(_, Order::Sample) => self.meter.open(&self.process_ids()),
+            Input::Order(_, Order::Cue(Cue::Open { .. })) => self.meter.close(&self.process_ids()),
+            _ => {}
+        }
         match (input, &mut self.ranks) {
             (Input::Order(_, Order::Change { id, event }), _) => self.change(context, id, event)?,
             (Input::Order(_, Order::Sample), _) => self.switches.sample(context),
@@ -90,6 +100,7 @@ impl Share {
                 }
                 ranks.cue_all(&cue);
             }
+            (Input::Word(_, Word::Waited(wait)), _) => self.meter.add(wait),
             (Input::Word(rank, mut word), _) => {
                 if let Some(at) = word.time_mut() {
                     *at = context.clock.shared(*at);
@@ -101,6 +112,11 @@ impl Share {
             _ => {}
         }
         Ok(())
+    }
+
+    fn process_ids(&self) -> Vec<Pid> {
+        let ranks = self.ranks.iter().flat_map(Ranks::process_ids);
+        ranks.chain(self.switches.process_ids()).collect()
     }
 
     pub fn tick(&mut self, context: &Context<'_>) -> Result<(), Error> {
@@ -163,7 +179,9 @@ impl Share {
 
     /// Ends every process.
     pub fn finish(self) -> Note {
-        Note::Down { switch_bytes_max: self.switches.bytes_max, carriage: self.switches.carriage }
+        let mut carriage = self.switches.carriage;
+        carriage.crowding = self.meter.crowding();
+        Note::Down { switch_bytes_max: self.switches.bytes_max, carriage }
     }
 }
 

@@ -10,6 +10,7 @@ use graywire_link::{Config, Fault, FaultId, SwitchId};
 use graywire_scenario::{Link, Scenario};
 use graywire_switchd::SwitchProcess;
 use graywire_wire::{Key, Time, Topology};
+use nix::unistd::Pid;
 
 use super::{Context, Wanted};
 use crate::Error;
@@ -146,6 +147,10 @@ impl Switches {
         self.switches.iter().for_each(|switch| switch.sample(context));
     }
 
+    pub fn process_ids(&self) -> impl Iterator<Item = Pid> {
+        self.switches.iter().filter_map(|it| Some(Pid::from_raw(it.process.as_ref()?.pid() as i32)))
+    }
+
     pub fn read(&self, topology: Topology) -> Readings {
         let read = |switch: &Switch| {
             let running = switch.process.as_ref().filter(|_| switch.state == Wanted::Running);
@@ -188,6 +193,7 @@ impl Switches {
                 worst_lag_us: stats.worst_lag_ns / 1000,
                 worst_stall_us: stats.worst_stall_ns / 1000,
                 switches_behind: (!stats.kept_up()).into(),
+                ..Carriage::default()
             };
         }
     }

@@ -78,7 +78,6 @@ impl<'a> Stage<'a> {
                 launched: now(),
                 started: Time::NEVER,
                 slack: SLACK,
-                machine_kept_up: true,
                 ..Recording::default()
             },
             hope_until: Time::ZERO,
@@ -225,7 +224,6 @@ impl<'a> Stage<'a> {
             Note::Down { switch_bytes_max, carriage } => {
                 self.recording.switch_bytes_max =
                     self.recording.switch_bytes_max.max(switch_bytes_max);
-                self.recording.machine_kept_up &= carriage.switches_behind == 0;
                 self.recording.carriage += carriage;
             }
             Note::Trouble(what) if self.roster.placement.machines() == 1 => {

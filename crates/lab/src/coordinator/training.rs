@@ -157,7 +157,7 @@ impl Job for Training {
                     stage.notice(format!("step {} failed: {cause}", id.step));
                 }
             }
-            Word::Returning(_) | Word::Saw(..) => {}
+            Word::Returning(_) | Word::Saw(..) | Word::Waited(_) => {}
         }
     }
 

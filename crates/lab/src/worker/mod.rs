@@ -21,6 +21,7 @@ use graywire_scenario::{Milestone, Scenario};
 use graywire_wire::Key;
 
 use crate::barrier::{Gate, Position, Turn};
+use crate::crowd::Stopwatch;
 use crate::protocol::Word;
 use chores::{Buffer, quietly};
 use line::{Cues, Mouth, Stopped};
@@ -93,9 +94,13 @@ fn make_slots(scenario: &Scenario) -> std::io::Result<Vec<Slot>> {
 impl Worker {
     fn train(&self, slots: &mut [Slot], cues: &Cues) -> Result<(), Halt> {
         let mut turn = self.rejoin(0, cues)?;
+        let mut stopwatch: Option<Stopwatch> = None;
         loop {
             let is_over = turn.step >= self.scenario.job.steps;
             let quiet = cues.await_gate(self.arrive(turn, Gate::Quiet));
+            if let Some(stopwatch) = stopwatch.take() {
+                self.mouth.say(Word::Waited(stopwatch.stop()));
+            }
             self.mouth.flush();
             self.do_chores(slots, (quiet.is_ok() && !is_over).then_some(turn));
             quiet?;
@@ -105,7 +110,9 @@ impl Worker {
                 return Ok(());
             }
             cues.compute(ready, self.jitter(turn))?;
+            let started = Stopwatch::start();
             if self.communicate(slots, turn, cues) {
+                stopwatch = Some(started);
                 turn.step += 1;
                 continue;
             }
