@@ -29,8 +29,6 @@ pub struct HostPortConfig {
     pub rate: Rate,
     /// The link's delay, one way.
     pub delay: Duration,
-    /// Lengthens the lease, for a fabric that is known to stall.
-    pub grace: Duration,
     /// The payload of a full frame.
     pub frame_bytes: usize,
 }
@@ -67,9 +65,7 @@ impl HostPort {
     /// A port that has seen nothing yet.
     pub fn new(config: HostPortConfig, now: Time) -> Self {
         let HostPortConfig { topology, rate, delay, frame_bytes, .. } = config;
-        let mut tuning =
-            Tuning::new(&topology, Tuning::tick_for(rate), rate, delay, frame_bytes, 0);
-        tuning.lease_ticks = (tuning.lease_ticks).saturating_add(tuning.ticks_in(config.grace));
+        let tuning = Tuning::new(&topology, Tuning::tick_for(rate), rate, delay, frame_bytes, 0);
         Self {
             config,
             attachment: topology.attachment(config.rank),
@@ -99,6 +95,11 @@ impl HostPort {
     /// Takes the PHY's word on the carrier.
     pub fn handle_carrier(&mut self, _now: Time, up: bool) {
         self.lease.handle_carrier(up, &self.tuning);
+    }
+
+    /// Learns that what carries the emulated link is held up, so the leaf's silence says nothing.
+    pub fn handle_stall(&mut self) {
+        self.lease.excuse();
     }
 
     /// Counts any valid frame that arrived, and acts on those that are meant for this layer.
@@ -141,24 +142,23 @@ impl HostPort {
 
     /// The next verdict: the leaf's on any of its links, or this host's on a leaf that fell silent.
     pub fn poll_verdict(&mut self) -> Option<Verdict> {
-        let version = |boot: u32, change: u32| u64::from(boot) << 32 | u64::from(change);
         if let Some((change, sickness)) = self.lease.poll_change() {
             return Some(Verdict {
                 link: self.config.rank,
                 judge: Judge::Host,
-                version: version(self.config.incarnation, change),
+                version: notice::version(self.config.incarnation, change),
                 sickness,
             });
         }
         let port = self.unpolled.trailing_zeros();
         let (boot, entry) = self.inbox.get_mut(port as usize)?.take()?;
         self.unpolled &= !(1 << port);
-        Some(Verdict {
-            link: self.config.topology.rank_at(self.attachment.0, port),
-            judge: Judge::Switch,
-            version: version(boot, entry.change),
-            sickness: entry.sickness,
-        })
+        Some(entry.verdict(&self.config.topology, self.attachment.0, boot))
+    }
+
+    /// The verdicts in another leaf's bulletin. There are none in a forged one.
+    pub fn read_bulletin<'f>(&self, frame: &Frame<'f>) -> impl Iterator<Item = Verdict> + use<'f> {
+        notice::read_bulletin(frame, &self.config.key, self.config.topology).into_iter().flatten()
     }
 
     /// When `poll_frame` next has something to do, if the link stays `spare` or not.

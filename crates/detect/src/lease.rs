@@ -3,6 +3,8 @@
 //! The lease runs out if the leaf is silent for too long. On an overloaded machine a live leaf is
 //! silent too, and to leave it would only add to the load. So a silence that ends just in time lengthens
 //! the lease for a while: a leaf that has been stalling is given longer than one that has not.
+//!
+//! Time for which the driver knows that an emulated link was not being carried does not count at all.
 
 use core::time::Duration;
 
@@ -24,6 +26,8 @@ pub(crate) struct Lease {
     stall_ticks: u16,
     age_ticks: u8,
     no_carrier: bool,
+    /// Whether this tick's silence is not the leaf's doing.
+    excused: bool,
     /// Changes of mind made, and how many of them have been polled.
     changes: u32,
     polled: u32,
@@ -33,10 +37,15 @@ impl Lease {
     /// A frame has come from the leaf.
     #[inline]
     pub fn renew(&mut self, met_before: bool) {
+        self.excused = false;
         let quiet_ticks = core::mem::take(&mut self.quiet_ticks);
         if quiet_ticks > self.stall_ticks && met_before && self.standing.is_fit() {
             self.stall_ticks = quiet_ticks;
         }
+    }
+
+    pub fn excuse(&mut self) {
+        self.excused = true;
     }
 
     pub fn handle_carrier(&mut self, up: bool, tuning: &Tuning) {
@@ -53,6 +62,9 @@ impl Lease {
 
     /// Ends a tick. While the leaf is silent, a host's ticks are a quarter longer than the leaf's.
     pub fn tick(&mut self, met_before: bool, tuning: &Tuning) {
+        if core::mem::take(&mut self.excused) {
+            return;
+        }
         let usual = tuning.lease_ticks - tuning.lease_ticks.div_ceil(5);
         let wanted =
             if met_before { self.stall_ticks.saturating_mul(STALL_MARGIN) } else { u16::MAX };

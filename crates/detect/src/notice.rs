@@ -4,12 +4,15 @@
 //! port whose latest change is numbered after `after`, up to the last one listed". Every report from the
 //! host says how far it has read, and the leaf repeats what lies beyond. So the leaf keeps two numbers
 //! for each host, and no queue.
+//!
+//! A *bulletin* says the same to the hosts of other leaves, once and unacknowledged.
 
-use graywire_wire::frame::HEADER_BYTES;
-use graywire_wire::{Direction, Frame, Kind, Sickness, Symptom};
+use graywire_wire::frame::{self, HEADER_BYTES};
+use graywire_wire::{Direction, Frame, Judge, Key, Kind, Sickness, Symptom, Topology, Verdict};
 use zerocopy::little_endian::U32;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+use crate::seal::TAG_BYTES;
 use crate::{Rider, Seal};
 
 /// Few enough that a notice is a small frame, which fits any link and escapes faults by size.
@@ -51,6 +54,23 @@ pub struct Entry {
     pub change: u32,
     /// What is wrong, if anything.
     pub sickness: Option<Sickness>,
+}
+
+impl Entry {
+    /// As hosts pass it on, given the leaf that made it and in which boot.
+    pub(crate) fn verdict(self, topology: &Topology, leaf: u32, boot: u32) -> Verdict {
+        Verdict {
+            link: topology.rank_at(leaf, self.port.into()),
+            judge: Judge::Switch,
+            version: version(boot, self.change),
+            sickness: self.sickness,
+        }
+    }
+}
+
+/// The version of a judge's verdict, which grows across its restarts.
+pub(crate) fn version(boot: u32, change: u32) -> u64 {
+    u64::from(boot) << 32 | u64::from(change)
 }
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -105,6 +125,44 @@ pub fn write(
     seal: &Seal<'_>,
     out: &mut [u8],
 ) -> (usize, u32) {
+    let (body_bytes, last) = write_body(after, entries, out);
+    (seal.close(Kind::Notice, out, body_bytes), last)
+}
+
+/// As [`write`], for a bulletin from `leaf`.
+pub fn write_bulletin(
+    after: Place,
+    entries: impl Iterator<Item = Entry>,
+    key: &Key,
+    leaf: u32,
+    out: &mut [u8],
+) -> (usize, u32) {
+    let (body_bytes, last) = write_body(after, entries, out);
+    let (body, rest) = out[HEADER_BYTES..].split_at_mut(body_bytes);
+    rest[..TAG_BYTES].copy_from_slice(&bulletin_tag(key, leaf, body));
+    (frame::seal(out, Kind::Bulletin, leaf, 0, body_bytes + TAG_BYTES), last)
+}
+
+/// The verdicts in a bulletin, if it is authentic.
+pub(crate) fn read_bulletin<'f>(
+    frame: &Frame<'f>,
+    key: &Key,
+    topology: Topology,
+) -> Option<impl Iterator<Item = Verdict> + use<'f>> {
+    let (leaf, (body, tag)) = (frame.source, frame.body.split_last_chunk()?);
+    if leaf >= topology.leaves() || *tag != bulletin_tag(key, leaf, body) {
+        return None;
+    }
+    let (after, entries) = read_body(body)?;
+    let entries = entries.filter(move |it| u32::from(it.port) < topology.host_ports(leaf));
+    Some(entries.map(move |it| it.verdict(&topology, leaf, after.boot)))
+}
+
+fn bulletin_tag(key: &Key, leaf: u32, body: &[u8]) -> [u8; TAG_BYTES] {
+    key.tag("bulletin", &[&leaf.to_le_bytes(), body]).to_le_bytes()
+}
+
+fn write_body(after: Place, entries: impl Iterator<Item = Entry>, out: &mut [u8]) -> (usize, u32) {
     let mut body_bytes = 0;
     let mut put = |bytes: &[u8]| {
         out[HEADER_BYTES + body_bytes..][..bytes.len()].copy_from_slice(bytes);
@@ -116,7 +174,7 @@ pub fn write(
         put(Packed::new(entry).as_bytes());
         last = entry.change;
     }
-    (seal.close(Kind::Notice, out, body_bytes), last)
+    (body_bytes, last)
 }
 
 /// The place that an authentic notice follows, and its entries.
@@ -124,7 +182,11 @@ pub(crate) fn read<'f>(
     frame: &Frame<'f>,
     seal: &Seal<'_>,
 ) -> Option<(Place, impl Iterator<Item = Entry> + use<'f>)> {
-    let ([boot, change], rest) = <[U32; 2]>::read_from_prefix(seal.open(frame)?).ok()?;
+    read_body(seal.open(frame)?)
+}
+
+fn read_body(body: &[u8]) -> Option<(Place, impl Iterator<Item = Entry>)> {
+    let ([boot, change], rest) = <[U32; 2]>::read_from_prefix(body).ok()?;
     let entries = <[Packed]>::ref_from_bytes(rest).ok()?;
     let after = Place { boot: boot.get(), change: change.get() };
     Some((after, entries.iter().map(Packed::entry)))

@@ -1,15 +1,15 @@
 //! Fills a link with just enough frames to judge it by.
 //!
 //! Evidence is counted in frames, not in time, so each tick tops the last one's traffic up to a quota.
-//! Most probes are as small as a frame can be. A judge that has seen a loss *orders* many more.
+//! Most probes are small, and on a slow link they are pips of one byte. A judge that has seen a loss *orders* many more.
 
 use graywire_wire::Kind;
-use graywire_wire::frame::{self, HEADER_BYTES, TRAILER_BYTES};
+use graywire_wire::frame::{self, HEADER_BYTES, PIP, TRAILER_BYTES};
 
 use crate::Tuning;
 use crate::pace::MEASURABLE;
 
-/// The length of a small probe.
+/// The length of a small probe that is not a pip.
 pub const SMALL_PROBE_BYTES: usize = HEADER_BYTES + 2 + TRAILER_BYTES;
 
 /// What a link has room for just now, besides reports.
@@ -46,6 +46,10 @@ impl Order {
 
 /// Writes a probe of `length` bytes that stands for `count` of its kind, and returns its length.
 pub fn write_probe(out: &mut [u8], length: usize, count: u16) -> usize {
+    if length == PIP.len() {
+        out[..length].copy_from_slice(&PIP);
+        return length;
+    }
     // The filler is cleared so that no earlier frame leaks onto another link.
     let body = &mut out[HEADER_BYTES..length - TRAILER_BYTES];
     body.fill(0);
@@ -90,7 +94,7 @@ impl Prober {
         // Taking only half of what traffic left unused lets the traffic win it back.
         let unused_frames = usize::from(tuning.busy_frames.saturating_sub(self.full_traffic));
         let room = usize::from(tuning.busy_probes)
-            + unused_frames * tuning.full_bytes / 2 / SMALL_PROBE_BYTES;
+            + unused_frames * tuning.full_bytes / 2 / tuning.small_bytes().max(2);
         self.full = tuning.full_frames.saturating_sub(self.full_traffic);
         self.small = (tuning.evidence_frames)
             .saturating_sub(self.traffic)
@@ -124,9 +128,11 @@ impl Prober {
             Probe::Ruler if tuning.rate.time_for(SMALL_PROBE_BYTES) < MEASURABLE => {
                 (tuning.full_bytes, take(&mut self.full))
             }
-            Probe::Ruler | Probe::Small => (SMALL_PROBE_BYTES, take(&mut self.small)),
+            // A pip has no room for a train's count.
+            Probe::Ruler | Probe::Small if trains => (SMALL_PROBE_BYTES, take(&mut self.small)),
+            Probe::Ruler | Probe::Small => (tuning.small_bytes(), take(&mut self.small)),
             Probe::Full => (tuning.full_bytes, take(&mut self.full)),
-            Probe::OrderedSmall => (SMALL_PROBE_BYTES, 1),
+            Probe::OrderedSmall => (tuning.small_bytes(), 1),
             Probe::OrderedFull => (tuning.full_bytes, 1),
         }
     }

@@ -10,7 +10,7 @@
 //! milliseconds. The probes change how soon a case ends, and not how it ends.
 
 use crate::tuning::REPORT_EVERY_FRAMES;
-use crate::{Order, Sample};
+use crate::{Order, Sample, Tuning};
 
 /// The most that a healthy link loses.
 pub(crate) const HEALTHY_LOSS: f64 = 1e-5;
@@ -22,6 +22,8 @@ const MOST_FRAMES_FOR_A_GAP: u32 = 65_536;
 /// The last of an allowance is spent on full-size probes, or small ones would clear a link that loses
 /// only large frames.
 const FULL_SIZE_RESERVE: u32 = 1536;
+/// On a slow link that many would take seconds, and each further order for pips a long round trip.
+const SLOW_FULL_SIZE_RESERVE: u32 = 512;
 /// Bounds a burst of probes.
 const MOST_ORDERED: u32 = 4096;
 /// A verdict waits for a report that was sent a whole tick after the last loss, so that frames which are
@@ -101,11 +103,12 @@ impl Score {
     }
 
     /// The probes that would settle the case.
-    pub fn order(&self, gaps_to_convict: u8) -> Order {
-        if self.disorder > 0 || self.gaps >= gaps_to_convict {
+    pub fn order(&self, tuning: &Tuning) -> Order {
+        if self.disorder > 0 || self.gaps >= tuning.gaps_to_convict {
             return Order::default();
         }
-        let small = self.allowance.saturating_sub(FULL_SIZE_RESERVE);
+        let reserve = if tuning.pips { SLOW_FULL_SIZE_RESERVE } else { FULL_SIZE_RESERVE };
+        let small = self.allowance.saturating_sub(reserve);
         Order {
             small: small.min(MOST_ORDERED) as u16,
             full: self.allowance.min(MOST_ORDERED) as u16,

@@ -2,6 +2,7 @@
 
 use core::time::Duration;
 
+use graywire_wire::frame::PIP;
 use graywire_wire::{Rate, Topology};
 
 use crate::prober::SMALL_PROBE_BYTES;
@@ -17,6 +18,8 @@ const TICK: Duration = Duration::from_millis(8);
 const EVIDENCE_FRAMES_PER_S: u64 = 12_500;
 /// How many of those should be full-size, for faults that spare small frames.
 const FULL_FRAMES_PER_S: u64 = 3_000;
+/// So many pips in a tick, with a slow link's traffic, need no report but the tick's own.
+const UNREPORTED_PIPS: usize = REPORT_EVERY_FRAMES as usize * 3 / 4;
 /// Hardware keeps a link talking while its software is stalled, so this can be short.
 const SILENCE: Duration = Duration::from_millis(40);
 /// Nothing speaks for a stalled switch, so this is as long as a reroute within 200 ms allows.
@@ -35,6 +38,8 @@ pub struct Tuning {
     pub full_bytes: usize,
     /// How many separate losses in one case convict a link.
     pub gaps_to_convict: u8,
+    /// Whether small probes are pips, because a busy link has no room for enough of the usual kind.
+    pub pips: bool,
     /// The frames that a link should carry in each tick, probes included, if it has room.
     pub evidence_frames: u16,
     /// How many of them should be full-size.
@@ -77,22 +82,32 @@ impl Tuning {
         let full_queue = rate.time_for(queue_frames as usize * full_bytes);
         let evidence = each_tick(EVIDENCE_FRAMES_PER_S).min(tick_bytes / 2 / SMALL_PROBE_BYTES);
         let busy_bytes = (tick_bytes / 55).saturating_sub(REPORT_BYTES);
+        // Each probe also costs its share of a report, which is about a byte.
+        let usual_probes = busy_bytes / (SMALL_PROBE_BYTES + 1);
+        let pips = usual_probes < evidence;
+        let busy_pips = (busy_bytes / (PIP.len() + 1)).max(busy_bytes.min(UNREPORTED_PIPS));
         Self {
             rate,
             tick,
             full_bytes,
             gaps_to_convict: gaps_to_convict(topology, rate, frame_bytes),
+            pips,
             evidence_frames: narrow(evidence),
             full_frames: narrow(
                 each_tick(FULL_FRAMES_PER_S).min(tick_bytes.div_ceil(16 * full_bytes)),
             ),
-            busy_probes: narrow(busy_bytes / (SMALL_PROBE_BYTES + 1)),
+            busy_probes: narrow(if pips { busy_pips } else { usual_probes }),
             busy_frames: narrow(tick_bytes / 8 * 7 / full_bytes),
             silence_ticks: ticks(silence),
             unreported_ticks: ticks(silence + full_queue),
             lease_ticks: ticks(LEASE.max(silence + tick)),
             proof_ticks: ticks(rate.time_for(1024 * full_bytes)).clamp(24, 256),
         }
+    }
+
+    /// The length of a small probe.
+    pub fn small_bytes(&self) -> usize {
+        if self.pips { PIP.len() } else { SMALL_PROBE_BYTES }
     }
 
     /// How many ticks `span` takes, rounded up.

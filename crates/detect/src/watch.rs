@@ -1,6 +1,6 @@
 //! The judge of both directions of one link.
 
-use graywire_wire::{Direction, Frame, Symptom, Time, frame};
+use graywire_wire::{Direction, Frame, Symptom, Time};
 
 use crate::ledger::Tally;
 use crate::pace::Pace;
@@ -57,8 +57,7 @@ impl Watch {
     #[inline]
     pub fn handle_arrival(&mut self, now: Time, frame: &Frame<'_>, tuning: &Tuning) {
         self.silence.handle_frame(!frame.is_keepalive());
-        let length = frame::HEADER_BYTES + frame.body.len() + frame::TRAILER_BYTES;
-        self.pace.handle_arrival(now, length, tuning);
+        self.pace.handle_arrival(now, frame.length(), tuning);
     }
 
     /// Takes note of any frame that joins the egress queue behind `queued_frames`.
@@ -151,8 +150,8 @@ impl Watch {
     pub fn order_probes(&self, end: &mut LinkEnd, tuning: &Tuning) {
         let proving = self.standing.returns_within(tuning.proof_ticks);
         let order = |score: &Score| match (proving, self.standing.is_fit()) {
-            (true, _) => score.order(tuning.gaps_to_convict).max(PROOF),
-            (false, true) => score.order(tuning.gaps_to_convict),
+            (true, _) => score.order(tuning).max(PROOF),
+            (false, true) => score.order(tuning),
             (false, false) => Order::default(),
         };
         end.order_peer(order(&self.inbound));

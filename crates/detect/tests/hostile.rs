@@ -8,7 +8,6 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 
 const CONFIG: HostPortConfig = HostPortConfig {
-    grace: Duration::ZERO,
     rank: 0,
     incarnation: 0,
     topology: Topology {

@@ -87,9 +87,6 @@ pub struct Network {
     pub rate: Option<Rate>,
     /// One link's delay, one way.
     pub link_delay: Duration,
-    /// How much longer than usual a leaf may be silent before its hosts leave it.
-    #[serde(default)]
-    pub grace: Duration,
     /// The payload of a full frame.
     pub frame_bytes: usize,
     /// How much the last queue before a NIC holds: a switch port's, or the socket's.

@@ -159,6 +159,11 @@ impl Engine {
         self.links.nic.handle_carrier(now, up);
     }
 
+    /// Learns that the emulated link is not being carried just now, which is no fault of its leaf's.
+    pub fn handle_stall(&mut self) {
+        self.links.nic.handle_stall();
+    }
+
     /// Takes a message from a rank of this server. They must come in the order sent.
     pub fn handle_local(&mut self, now: Time, from: Rank, message: Message) {
         self.links.mail.handle_local(now, from, message, &mut self.links.nic.transport);

@@ -85,6 +85,11 @@ impl Entry {
             Self::Exited { rank, incarnation } => format!("exited/{rank}/{incarnation}"),
             Self::Replaced { rank, incarnation } => format!("replaced/{rank}/{incarnation}"),
             Self::Motion { group: GroupId(group), epoch, by, motion } => match motion {
+                // The record needs each vote once, whoever cast it. So however many ranks freeze at
+                // the same moment, the store has only a few entries to tell everyone of.
+                Motion::Freeze { vote: LastVote { count, committed }, complaint: None } => {
+                    format!("{group:x}/{epoch}/vote/{count}/{committed}")
+                }
                 Motion::Freeze { .. } => format!("{group:x}/{epoch}/freeze/{by}"),
                 Motion::Testify { .. } => format!("{group:x}/{epoch}/testify/{by}"),
                 Motion::Close => format!("{group:x}/{epoch}/close"),
@@ -96,4 +101,21 @@ impl Entry {
 /// Serialises one of this crate's own plain types, which cannot fail.
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_allocvec(value).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn ranks_that_freeze_together_make_one_entry_for_each_vote() {
+        let name = |by: Rank| {
+            let vote = LastVote { count: 7 + u64::from(by % 2), committed: by.is_multiple_of(3) };
+            let motion = Motion::Freeze { vote, complaint: None };
+            Entry::Motion { group: GroupId::WORLD, epoch: 0, by, motion }.name()
+        };
+        assert_eq!((0..4096).map(name).collect::<BTreeSet<_>>().len(), 4);
+    }
 }

@@ -7,6 +7,9 @@
 //! That depends on no rank but the one that has the news, but 512 servers are nine hops. So the ranks
 //! of a server also share out *shortcuts*: with eight, each takes one digit of the distance in base
 //! nine, and three hops are enough.
+//!
+//! A leaf's verdict usually comes sooner still, in a bulletin that the switches copy to every host. But
+//! that may be lost, so it is passed on like any other news.
 
 use graywire_plan::Layout;
 use graywire_wire::Rank;

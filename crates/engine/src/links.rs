@@ -75,6 +75,8 @@ impl Links {
         }
         let verdicts = self.nic.take_verdicts(effects.now);
         self.learn(verdicts, Origin::Firsthand, effects);
+        let hearsay = std::mem::take(&mut self.nic.hearsay);
+        self.learn(hearsay, Origin::Hearsay(Source::Remote), effects);
     }
 
     pub fn next_wake(&self) -> Time {

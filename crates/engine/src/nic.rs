@@ -22,6 +22,8 @@ pub(crate) struct Nic {
     pub transport: Endpoint,
     port: Option<HostPort>,
     pub scout: Option<Scout>,
+    /// What other leaves' bulletins have said since it was last taken.
+    pub hearsay: Vec<Verdict>,
     pacer: Pacer,
     pub frames_invalid: u64,
     pub frames_missed: u64,
@@ -46,16 +48,8 @@ impl Nic {
         let port = match (policy.detection, network.fabric, network.rate) {
             (Detection::Switch, Some(topology), Some(rate)) => {
                 let (delay, frame_bytes) = (network.link_delay, network.frame_bytes);
-                let config = HostPortConfig {
-                    rank,
-                    incarnation,
-                    topology,
-                    key,
-                    rate,
-                    delay,
-                    grace: network.grace,
-                    frame_bytes,
-                };
+                let config =
+                    HostPortConfig { rank, incarnation, topology, key, rate, delay, frame_bytes };
                 Some(HostPort::new(config, now))
             }
             _ => None,
@@ -68,6 +62,7 @@ impl Nic {
             transport: Endpoint::new(transport, heap),
             port,
             scout,
+            hearsay: Vec::new(),
             pacer: Pacer::new(&network),
             frames_invalid: 0,
             frames_missed: 0,
@@ -81,10 +76,13 @@ impl Nic {
         };
         if let Some(port) = &mut self.port {
             port.handle_frame(now, &frame);
+            if frame.kind == Kind::Bulletin {
+                return self.hearsay.extend(port.read_bulletin(&frame));
+            }
         }
         let is_ours = frame.destination == self.rank && frame.source < self.ranks;
         match (frame.kind, &mut self.scout) {
-            (Kind::Report | Kind::Probe | Kind::Notice | Kind::Background, _) => {}
+            (Kind::Report | Kind::Probe | Kind::Pip | Kind::Notice | Kind::Background, _) => {}
             (Kind::Data | Kind::Ack, _) if is_ours => self.transport.handle_frame(now, &frame),
             (Kind::Scout, Some(scout)) if is_ours => scout.handle_frame(now, &frame),
             _ => self.frames_invalid += 1,
@@ -107,6 +105,12 @@ impl Nic {
         }
         if let Some(scout) = self.scout.as_mut().filter(|_| !up) {
             scout.handle_carrier_loss();
+        }
+    }
+
+    pub fn handle_stall(&mut self) {
+        if let Some(port) = &mut self.port {
+            port.handle_stall();
         }
     }
 
@@ -155,9 +159,11 @@ impl Nic {
         wake(false).min(wake(true).max(self.pacer.refill_at()))
     }
 
-    /// How long a busy link can go unattended; zero without pacing.
+    /// How long a busy link can go unattended; zero without pacing. A slow one is attended once a batch,
+    /// since each wake-up also costs a datagram.
     pub fn batch_interval(&self) -> Duration {
-        self.pacer.rate.map_or(Duration::ZERO, |_| (self.pacer.lead / 2).min(LEAD / 2))
+        let longest = |rate| (LEAD / 2).max(batch_time(rate));
+        self.pacer.rate.map_or(Duration::ZERO, |rate| (self.pacer.lead / 2).min(longest(rate)))
     }
 
     fn poll_detector(&mut self, now: Time, spare: bool, out: &mut [u8]) -> Option<(Rank, usize)> {

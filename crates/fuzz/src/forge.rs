@@ -73,7 +73,11 @@ impl Forger {
                 let parts = [&link[..], &[kind as u8, from_leaf.into()], fields];
                 *tag = KEY.tag("link", &parts).to_le_bytes();
             }
-            Kind::Probe | Kind::Background => {}
+            Kind::Bulletin => {
+                let (fields, tag) = body.split_last_chunk_mut()?;
+                *tag = KEY.tag("bulletin", &[&source.to_le_bytes(), fields]).to_le_bytes();
+            }
+            Kind::Probe | Kind::Pip | Kind::Background => {}
         }
         checksum(frame)
     }

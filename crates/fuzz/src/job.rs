@@ -8,7 +8,7 @@ use std::time::Duration;
 use graywire_engine::*;
 use graywire_plan::{Collective, Layout};
 use graywire_sum::{Dtype, Op, SumMode};
-use graywire_switch::{Role, Switch};
+use graywire_switch::{Onward, Role, Switch};
 use graywire_transport::Recovery;
 use graywire_wire::{Rank, Rate, Time, Topology, Wiring, frame};
 
@@ -127,8 +127,9 @@ impl Job {
         let now = self.now;
         match hop {
             Hop::Up(port) => {
-                let out = self.leaf.ingress(now, port, &bytes);
-                if let Some(port) = out.filter(|&port| self.leaf.egress(now, port, &mut bytes, 0)) {
+                if let Some(Onward::One(port)) = self.leaf.ingress(now, port, &bytes)
+                    && self.leaf.egress(now, port, &mut bytes, 0)
+                {
                     self.send(Hop::Down(port), bytes);
                 }
             }
@@ -227,7 +228,6 @@ fn engine(rank: Rank, policy: Policy) -> Engine {
         key: KEY,
         policy,
         network: Network {
-            grace: std::time::Duration::ZERO,
             fabric: Some(TOPOLOGY),
             rate: Some(RATE),
             link_delay: TICK,

@@ -25,6 +25,7 @@ fn main() {
         (25, "0.5%", Effect::loss(0.005)),
         (10, "0.5%", Effect::loss(0.005)),
         (5, "0.5%", Effect::loss(0.005)),
+        (2, "0.5%", Effect::loss(0.005)),
         (5, "5%", Effect::loss(0.05)),
         (400, "0.05%", Effect::loss(0.0005)),
         (400, "0.1%", Effect::loss(0.001)),

@@ -3,7 +3,7 @@
 use core::fmt;
 use core::time::Duration;
 
-use graywire_switch::{Change, Emitted, PortTelemetry, Switch};
+use graywire_switch::{Change, Emitted, Onward, PortTelemetry, Switch};
 use graywire_wire::{Kind, Time, frame};
 
 use crate::agenda::Agenda;
@@ -189,6 +189,13 @@ impl<M: Memory> Chassis<M> {
         }
     }
 
+    /// Learns that the driver could not have heard the switch on `port` until `now`, were it alive.
+    pub fn handle_stall_from(&mut self, now: Time, port: u32) {
+        if let Some(it) = self.ports.get_mut(port as usize) {
+            it.deaf_at = now;
+        }
+    }
+
     /// Lets one frame stand for each batch of routine probes, which makes a large fabric cheap to
     /// simulate. Such a train loses frames one by one, but takes the wire's time of only one.
     pub fn send_trains(&mut self) {
@@ -310,10 +317,23 @@ impl<M: Memory> Chassis<M> {
             if !self.ports[port as usize].to_host {
                 self.switch.ingress(self.clock, port, &self.filler.full);
             }
-        } else if let Some(to) = self.switch.ingress(self.clock, port, frame) {
-            return self.cross(to, slot);
+            return self.pool.free(slot);
+        }
+        match self.switch.ingress(self.clock, port, frame) {
+            Some(Onward::One(to)) => return self.cross(to, slot),
+            Some(Onward::Each(ports)) => self.flood(ports.filter(|&to| to != port), slot),
+            None => {}
         }
         self.pool.free(slot);
+    }
+
+    #[cold]
+    fn flood(&mut self, ports: impl Iterator<Item = u32>, slot: Slot) {
+        for port in ports {
+            if let Some(copy) = self.pool.copy(slot) {
+                self.cross(port, copy);
+            }
+        }
     }
 
     /// Carries a frame across the switch and offers it to `port`'s queue.

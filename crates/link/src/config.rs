@@ -44,8 +44,6 @@ pub struct Config {
     pub uplink_rate: Rate,
     /// The delay of every link, one way.
     pub link_delay: Duration,
-    /// How much longer than usual a quiet neighbouring switch is taken to be held up, and not dead.
-    pub grace: Duration,
     /// The payload of a full frame.
     pub frame_bytes: usize,
     /// The depth of each egress queue.

@@ -25,6 +25,8 @@ pub(crate) struct Port {
     pub(crate) last_heard_at: Time,
     /// Until then, silence on this port may be the driver's doing.
     pub(crate) stalled_until: Time,
+    /// When the driver last said that it could not have heard the neighbour.
+    pub(crate) deaf_at: Time,
     pub(crate) frame_times: FrameTimes,
     pub(crate) inbound: Wire,
     pub(crate) outbound: Wire,
@@ -32,7 +34,6 @@ pub(crate) struct Port {
     pub(crate) inside: Hazards,
     /// Those on the way in that can stop a keepalive, wherever that direction is emulated.
     on_keepalives: Hazards,
-    grace: Duration,
 }
 
 impl Port {
@@ -47,6 +48,7 @@ impl Port {
             carrier: true,
             last_heard_at: now,
             stalled_until: Time::ZERO,
+            deaf_at: now,
             frame_times: FrameTimes {
                 on_nic: config.nic_rate.time_for(filler_bytes).max(least),
                 on_link: rate.time_for(filler_bytes).max(least),
@@ -55,7 +57,6 @@ impl Port {
             outbound: Wire::new(rate, config.link_delay * u32::from(to_host), filler_bytes),
             inside: Hazards::default(),
             on_keepalives: Hazards::default(),
-            grace: SWITCH_GRACE.saturating_add(config.grace),
         }
     }
 
@@ -69,7 +70,8 @@ impl Port {
     /// Whether the neighbour's hardware sends a keepalive now, and it survives the wire.
     pub(crate) fn keepalive_arrives(&mut self, now: Time) -> bool {
         let quiet = now - self.last_heard_at;
-        if quiet < KEEPALIVE_EVERY || (!self.to_host && quiet > self.grace) {
+        let is_dead = !self.to_host && quiet.min(now - self.deaf_at) > SWITCH_GRACE;
+        if quiet < KEEPALIVE_EVERY || is_dead {
             return false;
         }
         let fate = self.on_keepalives.fate(KEEPALIVE_BYTES);

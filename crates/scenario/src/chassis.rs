@@ -25,7 +25,6 @@ impl Scenario {
             nic_rate: fabric.nic_rate,
             uplink_rate: fabric.uplink_rate,
             link_delay: fabric.link_delay,
-            grace: fabric.grace,
             frame_bytes: fabric.frame_bytes,
             queue_frames: fabric.queue_frames,
             detection: match self.job.detection {

@@ -28,8 +28,6 @@ pub struct Fabric {
     pub frame_bytes: usize,
     /// What each egress port holds before it drops.
     pub queue_frames: u32,
-    /// How much longer than usual a switch may be silent before it is taken for dead.
-    pub grace: Duration,
 }
 
 impl Fabric {
@@ -51,7 +49,6 @@ impl Fabric {
             "link_delay",
             "frame_bytes",
             "queue_frames",
-            "grace",
         ])?;
         let topology = read_topology(keys)?;
         if let Some(limits) = limits {
@@ -67,7 +64,6 @@ impl Fabric {
             link_delay: (keys.duration("link_delay")?).unwrap_or(Duration::from_millis(1)),
             frame_bytes: keys.whole("frame_bytes", FRAME_BYTES)?.unwrap_or(1024),
             queue_frames: keys.whole("queue_frames", 1..=1 << 20)?.unwrap_or(256),
-            grace: keys.duration("grace")?.unwrap_or_default(),
         })
     }
 

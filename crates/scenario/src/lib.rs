@@ -140,7 +140,6 @@ impl Scenario {
             fabric: Some(fabric.topology),
             rate: Some(fabric.nic_rate),
             link_delay: fabric.link_delay,
-            grace: fabric.grace,
             frame_bytes: fabric.frame_bytes,
             queue_bytes: fabric.frame_bytes * fabric.queue_frames as usize,
             cross_rail: true,

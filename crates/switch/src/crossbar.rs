@@ -78,7 +78,7 @@ impl Crossbar {
         self.score.add(Sample { frames, lost: lost as i32, gaps });
         (self.entered, self.left) = (0, 0);
         if self.standing.is_fit() || self.standing.returns_within(tuning.proof_ticks) {
-            let Order { full, .. } = self.score.order(tuning.gaps_to_convict);
+            let Order { full, .. } = self.score.order(tuning);
             self.due = self.due.max(full);
         }
     }

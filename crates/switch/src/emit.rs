@@ -2,7 +2,7 @@
 
 use core::time::Duration;
 
-use graywire_detect::{Room, SMALL_PROBE_BYTES, write_probe};
+use graywire_detect::{Room, write_probe};
 use graywire_wire::Time;
 
 use crate::port::Neighbour;
@@ -44,7 +44,7 @@ pub(crate) struct Turns {
 }
 
 impl Switch {
-    /// Runs timers, and writes the next report, probe or notice into `out`, which must hold
+    /// Runs timers, and writes the next report, probe, notice or bulletin into `out`, which must hold
     /// `frame_bytes + MAX_OVERHEAD_BYTES`. Call it until it returns `None`, after all waiting input.
     ///
     /// `queued_frames` gives the length of a port's egress queue. Probes are made only for a short
@@ -138,15 +138,16 @@ impl Switch {
         if queued >= limit.saturating_add(HEADROOM_FRAMES) {
             return None;
         }
+        let tuning = self.tuning(port);
         let room = if queued < SPARE_FRAMES.min(limit.div_ceil(4)) {
             Room::Spare
-        } else if queued < limit / 2 {
+        } else if queued < if tuning.pips { limit - limit / 8 } else { limit / 2 } {
             Room::Small
         } else {
             Room::None
         };
-        let tuning = self.tuning(port);
-        let length = self.write_notice(port, out).or_else(|| {
+        let news = self.write_notice(port, out).or_else(|| self.write_bulletin(port, out));
+        let length = news.or_else(|| {
             let (own, seal) = ((self.config.boot, &self.rider(port)), self.config.seal(port));
             (self.ports[port as usize].end).poll_frame(room, own, &seal, &tuning, out)
         })?;
@@ -157,12 +158,13 @@ impl Switch {
     fn end_turn(&mut self, now: Time, port: u32) {
         let cut_short = core::mem::take(&mut self.turns.taken) == TURN_FRAMES;
         self.turns.ready.set(port, false);
-        if !self.ports[port as usize].end.wants(Room::Spare) && !self.owes_notice(port) {
+        let owes_news = self.owes_notice(port) || self.owed_bulletin(port).is_some();
+        if !self.ports[port as usize].end.wants(Room::Spare) && !owes_news {
             return;
         }
         let tuning = self.tuning(port);
         let drain_bytes = if cut_short {
-            2 * usize::from(TURN_FRAMES) * SMALL_PROBE_BYTES
+            2 * usize::from(TURN_FRAMES) * tuning.small_bytes()
         } else {
             SPARE_FRAMES as usize / 2 * tuning.full_bytes
         };

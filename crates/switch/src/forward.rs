@@ -1,27 +1,40 @@
 //! What the switch does for every frame: check, count, route, and count again.
 
+use core::ops::Range;
+
 use graywire_detect::Room;
 use graywire_wire::{Frame, Kind, Time, frame};
 
 use crate::port::Neighbour;
 use crate::{Detection, Switch};
 
+/// Where a frame goes from its ingress port.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Onward {
+    /// To this port.
+    One(u32),
+    /// As a copy to each of these, but for the one that it came by.
+    Each(Range<u32>),
+}
+
 impl Switch {
-    /// Checks and counts a frame whose last bit reached `port` at `now`, and returns the port that it
-    /// must cross to, if any. It must reach [`egress`](Self::egress) before any other call is made, or
+    /// Checks and counts a frame whose last bit reached `port` at `now`, and returns where it must
+    /// cross to, if anywhere. It must reach [`egress`](Self::egress) before any other call is made, or
     /// it is taken for lost inside the switch.
     #[inline]
-    pub fn ingress(&mut self, now: Time, port: u32, frame: &[u8]) -> Option<u32> {
+    pub fn ingress(&mut self, now: Time, port: u32, frame: &[u8]) -> Option<Onward> {
         let frame = Frame::parse(frame).filter(|_| port < self.port_count)?;
         self.count_arrival(now, port, &frame);
-        if matches!(frame.kind, Kind::Report | Kind::Probe | Kind::Notice) {
-            return None;
+        match frame.kind {
+            Kind::Report | Kind::Probe | Kind::Pip | Kind::Notice => return None,
+            Kind::Bulletin => return self.audience(port).map(Onward::Each),
+            Kind::Data | Kind::Ack | Kind::Scout | Kind::Background => {}
         }
         let to = self.route(&frame)?;
         if is_conserved(Some(frame.kind)) {
             self.crossbar.enter(&self.access);
         }
-        Some(to)
+        Some(Onward::One(to))
     }
 
     /// Admits a frame that crossed the switch to `port`'s queue, where `queued_frames` wait already.
@@ -107,6 +120,7 @@ impl Switch {
 }
 
 /// Another tenant's frames may enter by ports that are not this job's, and so are left out of the count.
+/// So are bulletins, of which more leave than enter.
 fn is_conserved(kind: Option<Kind>) -> bool {
-    kind != Some(Kind::Background)
+    !matches!(kind, Some(Kind::Background | Kind::Bulletin))
 }

@@ -9,11 +9,12 @@
 //!                       poll_frame ----------'   reports, probes and notices
 //! ```
 //!
-//! A leaf tells its hosts when an access link, or the leaf itself, is sick. A sick uplink or spine is
-//! no host's concern: the leaves steer around it.
+//! A leaf tells its hosts when an access link, or the leaf itself, is sick, and sends a bulletin to all
+//! others. A sick uplink or spine is no host's concern: the leaves steer around it.
 
 #![no_std]
 
+mod bulletins;
 mod config;
 mod crossbar;
 mod emit;
@@ -33,6 +34,7 @@ use graywire_wire::{Direction, Sickness, Time};
 
 pub use config::{Config, Detection, Role};
 pub use emit::{Emitted, HEADROOM_FRAMES};
+pub use forward::Onward;
 pub use telemetry::{Change, PortTelemetry};
 
 use crate::crossbar::Crossbar;
@@ -66,6 +68,8 @@ pub struct Switch {
     cut_off_ticks: u8,
     /// How many verdicts it has given on access links.
     changes: u32,
+    /// The last of them in each copy of its bulletins.
+    published: [u32; bulletins::COPIES],
     /// The links that are out of service, and those whose leaving or return is yet to be polled.
     sick: PortSet,
     unpolled: PortSet,
@@ -109,6 +113,7 @@ impl Switch {
                 own_sickness: None,
                 cut_off_ticks: 0,
                 changes: 0,
+                published: [0; bulletins::COPIES],
                 sick: PortSet::default(),
                 unpolled: PortSet::default(),
                 unreachable: PortSet::first(config.ports()),

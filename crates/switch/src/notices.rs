@@ -101,8 +101,10 @@ impl Switch {
         let Neighbour::Host(mut reader) = self.ports[port as usize].neighbour else {
             return None;
         };
-        let first = self.entry_after(reader.told)?;
-        let entries = core::iter::successors(Some(first), |it| self.entry_after(it.change));
+        if reader.told >= self.changes {
+            return None;
+        }
+        let entries = self.entries_after(reader.told);
         let after = Place { boot: self.config.boot, change: reader.told };
         let (length, told) = notice::write(after, entries, &self.config.seal(port), out);
         reader.told = told;
@@ -110,6 +112,11 @@ impl Switch {
         it.neighbour = Neighbour::Host(reader);
         it.end.count_sent(length, &self.access);
         Some(length)
+    }
+
+    /// The verdicts that stand and were given after `change`, in order.
+    pub(crate) fn entries_after(&self, change: u32) -> impl Iterator<Item = Entry> {
+        core::iter::successors(self.entry_after(change), |it| self.entry_after(it.change))
     }
 
     fn entry_after(&self, change: u32) -> Option<Entry> {

@@ -153,6 +153,11 @@ impl SwitchProcess {
         self.mailbox.vitals.read().is_some()
     }
 
+    /// How often it has gone round its loop, which it does every few milliseconds while it runs.
+    pub fn rounds(&self) -> u64 {
+        self.mailbox.vitals.read().map_or(0, |vitals| vitals.rounds)
+    }
+
     /// The process's id.
     pub fn pid(&self) -> u32 {
         self.child.id()

@@ -13,6 +13,10 @@
 //!
 //! Between machines the carrier can also stall in one direction, which would look like a dead link. So
 //! an envelope holds a *receipt*, from which the other end's [`Receipts`] tell the two apart.
+//!
+//! A stall on the way in would look like a dead switch. So a switch's machine is never quiet toward a
+//! neighbour: it sends empty envelopes over a dead link, and [`BEACON`]s for a switch that is not
+//! running. If not even those come, the neighbour's [`Pulse`] knows that it is the carrier.
 
 use core::time::Duration;
 
@@ -24,6 +28,17 @@ pub const ENVELOPE_BYTES: usize = 16;
 pub const PREFIX_BYTES: usize = 2;
 /// The largest UDP payload over IPv4.
 pub const MAX_BYTES: usize = 65_507;
+
+/// A whole datagram, which says only that the carrier works. It needs no seal: a forged one can do no
+/// more than make a real silence count.
+pub const BEACON: &[u8] = b"graywire";
+/// How long a switch's machine lets pass without sending a neighbour anything.
+pub const LONGEST_LULL: Duration = Duration::from_millis(16);
+
+/// A lull, a batch, and as much again as the lull for the scheduler.
+const SHORTEST_STALL: Duration = Duration::from_millis(40);
+/// After this the far machine is taken to be lost. Tunnels between virtual machines stalled for 1.7 s.
+const LONGEST_STALL: Duration = Duration::from_secs(3);
 
 const NO_CARRIER: u32 = 1;
 
@@ -179,9 +194,44 @@ impl Receipts {
     }
 }
 
+/// Finds the times when the carrier holds up all that comes from a switch's machine.
+#[derive(Clone, Copy, Debug)]
+pub struct Pulse {
+    heard_at: Time,
+}
+
+impl Pulse {
+    /// For a link that starts `now`.
+    pub fn new(now: Time) -> Self {
+        Self { heard_at: now }
+    }
+
+    /// Takes note of a genuine envelope, however empty, or of a [`BEACON`].
+    pub fn handle_datagram(&mut self, now: Time) {
+        self.heard_at = now;
+    }
+
+    /// Whether the link's silence is, for now, the carrier's doing.
+    pub fn is_stalled(&self, now: Time) -> bool {
+        (SHORTEST_STALL..LONGEST_STALL).contains(&(now - self.heard_at))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_stall_is_longer_than_a_lull_and_does_not_last_for_ever() {
+        let at = |ms| Time::ZERO + Duration::from_millis(ms);
+        let mut pulse = Pulse::new(at(0));
+        assert_eq!(
+            [30, 50, 2900, 3100].map(|ms| pulse.is_stalled(at(ms))),
+            [false, true, true, false]
+        );
+        pulse.handle_datagram(at(4000));
+        assert_eq!([4030, 4050].map(|ms| pulse.is_stalled(at(ms))), [false, true]);
+    }
 
     #[test]
     fn only_frames_that_were_sent_and_have_not_come_are_a_stall() {

@@ -4,7 +4,8 @@
 //! kind:u8  flags:u8  source:u16  destination:u16  body...  crc32c:u32      (little endian)
 //! ```
 //!
-//! The lowest bit of the flags is the congestion mark, and the other seven are the path.
+//! The lowest bit of the flags is the congestion mark, and the other seven are the path. One frame is
+//! shorter than that: a [`PIP`].
 
 use crate::Rank;
 use crate::crc::crc32c;
@@ -15,6 +16,10 @@ pub const HEADER_BYTES: usize = 6;
 pub const TRAILER_BYTES: usize = 4;
 /// The most by which a frame may exceed the payload that it carries, all layers' headers included.
 pub const MAX_OVERHEAD_BYTES: usize = 128;
+
+/// The least that can be counted: a kind and nothing else. It needs no check, since any damage makes it
+/// something else.
+pub const PIP: [u8; 1] = [Kind::Pip as u8];
 
 const CONGESTED: u8 = 1;
 
@@ -36,6 +41,10 @@ pub enum Kind {
     Notice = 6,
     /// Another tenant's traffic, which switches route and hosts discard.
     Background = 7,
+    /// Filler for a link too slow to carry enough probes.
+    Pip = 8,
+    /// A leaf's verdicts, which switches copy to the hosts of all other leaves.
+    Bulletin = 9,
 }
 
 impl Kind {
@@ -50,6 +59,8 @@ impl Kind {
             5 => Self::Probe,
             6 => Self::Notice,
             7 => Self::Background,
+            8 => Self::Pip,
+            9 => Self::Bulletin,
             _ => return None,
         })
     }
@@ -76,7 +87,11 @@ impl<'a> Frame<'a> {
     /// Checks `bytes`; `None` if they are truncated, corrupt or of no known kind.
     #[inline]
     pub fn parse(bytes: &'a [u8]) -> Option<Self> {
-        let (covered, check) = bytes.split_last_chunk::<TRAILER_BYTES>()?;
+        let Some((covered, check)) = bytes.split_last_chunk::<TRAILER_BYTES>() else {
+            let (kind, body) = (Kind::Pip, &[]);
+            let pip = Self { kind, congested: false, path: 0, source: 0, destination: 0, body };
+            return (bytes == PIP).then_some(pip);
+        };
         let (header, body) = covered.split_first_chunk::<HEADER_BYTES>()?;
         (crc32c(covered) == u32::from_le_bytes(*check)).then_some(Self {
             kind: Kind::of(header)?,
@@ -86,6 +101,15 @@ impl<'a> Frame<'a> {
             destination: u16::from_le_bytes([header[4], header[5]]).into(),
             body,
         })
+    }
+
+    /// How long it was on the wire.
+    #[inline]
+    pub fn length(&self) -> usize {
+        match self.kind {
+            Kind::Pip => PIP.len(),
+            _ => HEADER_BYTES + self.body.len() + TRAILER_BYTES,
+        }
     }
 
     /// Whether this is a [`keepalive`].

@@ -112,7 +112,6 @@ impl Job {
                 fabric: None,
                 rate: None,
                 link_delay: WIRE / 2,
-                grace: Duration::ZERO,
                 frame_bytes: 4096,
                 queue_bytes: 1 << 20,
                 cross_rail: true,

@@ -3,8 +3,10 @@
 use core::net::SocketAddr;
 use core::time::Duration;
 
-use graywire_link::{Chassis, Memory, Neighbour};
-use graywire_wire::datagram::{Addressee, Envelope, Gaps, MAX_BYTES, PREFIX_BYTES, Receipts};
+use graywire_link::{Chassis, Detection, Memory, Neighbour};
+use graywire_wire::datagram::{
+    Addressee, BEACON, Envelope, Gaps, LONGEST_LULL, MAX_BYTES, PREFIX_BYTES, Pulse, Receipts,
+};
 use graywire_wire::{Key, Time};
 
 use super::memory::Shared;
@@ -30,6 +32,8 @@ struct Peer {
     addressee: Addressee,
     gaps: Gaps,
     receipts: Receipts,
+    pulse: Pulse,
+    sent_at: Time,
     /// For the next datagram to it.
     envelope: Envelope,
 }
@@ -58,13 +62,15 @@ pub(super) struct Carrier {
     inbox: Inbox,
     outbox: Outbox,
     datagram_bytes: usize,
+    /// Whether neighbours take silence for death.
+    is_watched: bool,
     /// The port that the open datagram is for.
     open: Option<u32>,
 }
 
 impl Carrier {
     pub(super) fn new(shared: &mut Shared, boot: &Boot) -> Self {
-        let config = &boot.config;
+        let (config, now) = (&boot.config, sys::now());
         let peer = |port| {
             let (addressee, link) = match config.id.neighbour(&config.topology, port as u32) {
                 Neighbour::Host(rank) => (Addressee::Host(rank), 0),
@@ -75,6 +81,8 @@ impl Carrier {
                 addressee,
                 gaps: Gaps::default(),
                 receipts: Receipts::default(),
+                pulse: Pulse::new(now),
+                sent_at: now,
                 envelope: Envelope { link, boot: config.incarnation, ..Envelope::default() },
             }
         };
@@ -85,6 +93,7 @@ impl Carrier {
             inbox: Inbox::new(shared),
             outbox: Outbox::new(shared),
             datagram_bytes: boot.datagram_bytes.min(MAX_BYTES),
+            is_watched: config.detection != Detection::Off,
             open: None,
         };
         // The socket outlives a switch, and what was sent to a dead one is gone.
@@ -133,7 +142,7 @@ impl Carrier {
     pub(super) fn send(&mut self, now: Time, port: u32, frame: &[u8]) {
         let bytes = self.outbox.open_bytes() + PREFIX_BYTES + frame.len();
         if self.open != Some(port) || bytes > self.datagram_bytes {
-            self.begin(port);
+            self.begin(now, port);
         }
         self.outbox.append(&(frame.len() as u16).to_le_bytes());
         self.outbox.append(frame);
@@ -142,12 +151,19 @@ impl Carrier {
         peer.receipts.handle_sent(now);
     }
 
-    /// Tells a neighbour that its carrier is down, again and again, or once that it is back.
-    pub(super) fn signal_carrier(&mut self, port: u32, up: bool) {
-        let was_down = core::mem::replace(&mut self.peers[port as usize].envelope.no_carrier, !up);
-        if was_down || !up {
-            self.begin(port);
+    /// Tells a neighbour that its carrier is down, again and again, or once that it is back. One that
+    /// has been sent nothing for a while is shown that this is no stall.
+    pub(super) fn signal_carrier(&mut self, now: Time, port: u32, up: bool) {
+        let peer = &mut self.peers[port as usize];
+        let was_down = core::mem::replace(&mut peer.envelope.no_carrier, !up);
+        if was_down || !up || (self.is_watched && now - peer.sent_at >= LONGEST_LULL) {
+            self.begin(now, port);
         }
+    }
+
+    /// Whether what the neighbour on `port` sends is being held up.
+    pub(super) fn is_stalled(&self, now: Time, port: u32) -> bool {
+        self.peers[port as usize].pulse.is_stalled(now)
     }
 
     pub(super) fn flush(&mut self) {
@@ -155,8 +171,9 @@ impl Carrier {
         self.open = None;
     }
 
-    fn begin(&mut self, port: u32) {
-        let peer = &self.peers[port as usize];
+    fn begin(&mut self, now: Time, port: u32) {
+        let peer = &mut self.peers[port as usize];
+        peer.sent_at = now;
         self.outbox.open(peer.address);
         self.outbox.append(&peer.envelope.sealed(&self.key, peer.addressee).to_bytes());
         self.open = Some(port);
@@ -171,11 +188,16 @@ fn unpack(
     at: Time,
     datagram: &Datagram<'_>,
 ) -> Option<Duration> {
+    if datagram.bytes == BEACON {
+        peers.iter_mut().find(|it| it.is(datagram.from))?.pulse.handle_datagram(at);
+        return Some(Duration::ZERO);
+    }
     let (envelope, frames) = Envelope::open(datagram.bytes)?;
     let port = envelope.link;
     let peer = peers
         .get_mut(port as usize)
         .filter(|it| it.is(datagram.from) && envelope.sealed(key, own) == envelope)?;
+    peer.pulse.handle_datagram(at);
     let mut stall = Duration::ZERO;
     if let Some(missed) = peer.gaps.admit(&envelope, frames.clone().count() as u32) {
         peer.envelope.receipt = peer.gaps.receipt();

@@ -48,7 +48,7 @@ impl Rounds {
             }
             if now >= report_at {
                 report_at = now + REPORT_EVERY;
-                self.report();
+                self.report(now);
             }
             if self.reached < now {
                 continue;
@@ -123,9 +123,12 @@ impl Rounds {
     }
 
     #[inline(never)]
-    fn report(&mut self) {
+    fn report(&mut self, now: Time) {
         for (port, board) in (0..self.ports).zip(&self.mailbox.ports) {
-            self.carrier.signal_carrier(port, self.chassis.carrier(port));
+            self.carrier.signal_carrier(now, port, self.chassis.carrier(port));
+            if self.carrier.is_stalled(self.reached, port) {
+                self.chassis.handle_stall_from(self.reached, port);
+            }
             board.post(&PortReport {
                 stats: self.chassis.stats(port),
                 telemetry: self.chassis.telemetry(port).unwrap_or_default(),

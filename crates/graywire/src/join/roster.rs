@@ -169,7 +169,6 @@ impl Roster {
             fabric: None,
             rate: None,
             link_delay: LINK_DELAY,
-            grace: Duration::ZERO,
             frame_bytes: net::frame_bytes(self.datagram_bytes),
             queue_bytes: self.queue_bytes,
             cross_rail: self.cross_rail,

@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 
 use graywire_engine::Engine;
-use graywire_wire::datagram::{self, Addressee, Envelope, Gaps};
+use graywire_wire::datagram::{self, Addressee, Envelope, Gaps, Pulse};
 use graywire_wire::frame::MAX_OVERHEAD_BYTES;
 use graywire_wire::{Key, Rank, Time};
 
@@ -81,6 +81,7 @@ impl Nic {
                 key: wiring.key,
                 rank: wiring.rank,
                 gaps: Gaps::default(),
+                pulse: Pulse::new(now()),
                 carrier: true,
             },
             overflows: 0,
@@ -128,6 +129,9 @@ impl Nic {
                 break;
             }
         }
+        if matches!(self.route, Route::Leaf(..)) && self.cable.pulse.is_stalled(time) {
+            engine.handle_stall();
+        }
         (time, any)
     }
 
@@ -171,11 +175,15 @@ struct Cable {
     key: Key,
     rank: Rank,
     gaps: Gaps,
+    pulse: Pulse,
     carrier: bool,
 }
 
 impl Cable {
     fn take(&mut self, engine: &mut Engine, now: Time, datagram: &[u8]) {
+        if datagram == datagram::BEACON {
+            return self.pulse.handle_datagram(now);
+        }
         let is_genuine = |envelope: &Envelope| {
             envelope.sealed(&self.key, Addressee::Host(self.rank)) == *envelope
         };
@@ -185,6 +193,7 @@ impl Cable {
             // So that it is counted as invalid.
             return engine.handle_frame(now, &[]);
         };
+        self.pulse.handle_datagram(now);
         let Some(missed) = self.gaps.admit(&envelope, frames.clone().count() as u32) else {
             return;
         };

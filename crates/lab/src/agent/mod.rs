@@ -1,5 +1,6 @@
 //! One machine's part of the lab: it does as the coordinator says, and reports what it sees.
 
+mod beacon;
 mod clock;
 mod environment;
 mod proxy;
@@ -33,8 +34,9 @@ pub use store::serve as serve_store;
 const PATIENCE: Duration = Duration::from_secs(300);
 const REDIAL: Duration = Duration::from_millis(200);
 const FIRST_PINGS: usize = 8;
-/// How often the switches are looked at.
-const TICK: Duration = Duration::from_millis(20);
+/// How often the switches are looked at: so that a stopped one's beacons begin before its silence passes
+/// for a stall.
+const TICK: Duration = Duration::from_millis(8);
 
 /// What the events in force ask of a process. The later is the stronger.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

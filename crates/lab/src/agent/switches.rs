@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use graywire::now;
 use graywire_judge::{Carriage, Sample, Steering};
-use graywire_link::{Config, Fault, FaultId, SwitchId};
+use graywire_link::{Config, Detection, Fault, FaultId, SwitchId};
 use graywire_scenario::{Link, Scenario};
 use graywire_switchd::SwitchProcess;
 use graywire_wire::{Key, Time, Topology};
 use nix::unistd::Pid;
 
+use super::beacon::Beacon;
 use super::{Context, Wanted};
 use crate::Error;
 use crate::monitor::Readings;
@@ -39,6 +40,7 @@ pub struct Switches {
 struct Switch {
     config: Config,
     socket: UdpSocket,
+    beacon: Beacon,
     state: Wanted,
     process: Option<SwitchProcess>,
 }
@@ -62,6 +64,7 @@ impl Switches {
             Ok(Switch {
                 config: config(scenario, id, life * BOOTS_PER_LIFE, key),
                 socket: UdpSocket::bind(address)?,
+                beacon: Beacon::new(placement.neighbours(id)),
                 state: Wanted::Dead,
                 process: None,
             })
@@ -164,6 +167,10 @@ impl Switches {
     pub fn watch(&mut self, context: &Context<'_>) -> Result<(), Error> {
         for switch in &mut self.switches {
             switch.report_steering(context);
+            if switch.config.detection != Detection::Off {
+                let rounds = switch.process.as_ref().map(SwitchProcess::rounds);
+                switch.beacon.tick(now(), rounds, &switch.socket);
+            }
             if let Some(status) = switch.process.as_mut().and_then(SwitchProcess::exit_status) {
                 switch.process = None;
                 let id = switch.config.id;

@@ -30,7 +30,6 @@ pub fn config() -> Config {
         nic_rate: Rate(400_000_000),
         uplink_rate: Rate(800_000_000),
         link_delay: DELAY,
-        grace: Duration::ZERO,
         frame_bytes: LENGTH - frame::HEADER_BYTES - frame::TRAILER_BYTES,
         queue_frames: 32,
         detection: Detection::Off,

@@ -38,6 +38,15 @@ fn half_a_percent_is_found_in_time_on_slow_links() {
 }
 
 #[test]
+fn half_a_percent_is_found_from_pips_on_links_too_slow_for_probes() {
+    let config = |mbit| Config { nic_rate: Rate(mbit * MBIT), ..pair(0) };
+    assert!(is_found(config(10), Effect::loss(0.005), Symptom::Lossy, ms(200)) <= ms(100));
+    is_found(config(10), loss_by_size(0.1, 1000, u32::MAX), Symptom::Lossy, ms(1000));
+    is_found(config(10), Effect::Corrupt { rate: 0.005 }, Symptom::Lossy, ms(200));
+    is_found(config(10), Effect::Slow { fraction: 0.5 }, Symptom::Slow, ms(200));
+}
+
+#[test]
 fn half_a_percent_is_found_at_400_gbit_from_trains_of_probes() {
     for (seed, direction) in (0..10).zip([Up, Down].into_iter().cycle()) {
         let (nic_rate, link_delay) = (Rate(400_000 * MBIT), Duration::from_micros(2));

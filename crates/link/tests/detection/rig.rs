@@ -32,7 +32,6 @@ pub fn pair(seed: u64) -> Config {
         nic_rate: Rate(400 * MBIT),
         uplink_rate: Rate(800 * MBIT),
         link_delay: ms(1),
-        grace: Duration::ZERO,
         frame_bytes: 1024,
         queue_frames: 256,
         detection: Detection::Counters,
@@ -65,6 +64,8 @@ pub struct Host {
     pub flow: Option<(Rank, f64)>,
     pub payload_sent: u64,
     pub payload_received: u64,
+    /// What other leaves' bulletins have told it, and when.
+    pub bulletins: Vec<(Time, Verdict)>,
     /// Every report and notice that it has sent or been sent.
     pub recording: Option<Vec<(Direction, Vec<u8>)>>,
     incarnation: u32,
@@ -104,6 +105,7 @@ impl Rig {
             flow: None,
             payload_sent: 0,
             payload_received: 0,
+            bulletins: Vec::new(),
             recording: None,
             incarnation: 0,
             inbox: Vec::new(),
@@ -128,16 +130,7 @@ impl Rig {
             self.config;
         let host = &mut self.hosts[rank as usize];
         let incarnation = host.incarnation;
-        let config = HostPortConfig {
-            grace: Duration::ZERO,
-            rank,
-            incarnation,
-            topology,
-            key,
-            rate,
-            delay,
-            frame_bytes,
-        };
+        let config = HostPortConfig { rank, incarnation, topology, key, rate, delay, frame_bytes };
         host.port = Some(HostPort::new(config, self.now));
         host.incarnation += 1;
     }
@@ -298,6 +291,9 @@ impl Host {
         if let Some((port, frame)) = self.port.as_mut().zip(Frame::parse(bytes)) {
             port.handle_frame(now, &frame);
             self.payload_received += u64::from(frame.kind == Kind::Data);
+            if frame.kind == Kind::Bulletin {
+                self.bulletins.extend(port.read_bulletin(&frame).map(|verdict| (now, verdict)));
+            }
         }
     }
 

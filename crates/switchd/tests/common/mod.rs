@@ -26,7 +26,6 @@ pub fn leaf(hosts: u32, spines: u32) -> Config {
         nic_rate: Rate(400_000_000),
         uplink_rate: Rate(400_000_000),
         link_delay: Duration::from_millis(1),
-        grace: Duration::ZERO,
         frame_bytes: FRAME_BYTES,
         queue_frames: 256,
         detection: Detection::Counters,
