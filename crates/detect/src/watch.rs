@@ -57,7 +57,10 @@ impl Watch {
     #[inline]
     pub fn handle_arrival(&mut self, now: Time, frame: &Frame<'_>, tuning: &Tuning) {
         self.silence.handle_frame(!frame.is_keepalive());
-        self.pace.handle_arrival(now, frame.length(), tuning);
+        // A keepalive does not wait its turn, and would pass for one of a pair.
+        if !frame.is_keepalive() {
+            self.pace.handle_arrival(now, frame.length(), tuning);
+        }
     }
 
     /// Takes note of any frame that joins the egress queue behind `queued_frames`.

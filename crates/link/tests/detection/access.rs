@@ -43,7 +43,11 @@ fn half_a_percent_is_found_from_pips_on_links_too_slow_for_probes() {
     assert!(is_found(config(10), Effect::loss(0.005), Symptom::Lossy, ms(200)) <= ms(100));
     is_found(config(10), loss_by_size(0.1, 1000, u32::MAX), Symptom::Lossy, ms(1000));
     is_found(config(10), Effect::Corrupt { rate: 0.005 }, Symptom::Lossy, ms(200));
-    is_found(config(10), Effect::Slow { fraction: 0.5 }, Symptom::Slow, ms(200));
+    // Only the way up is timed by pairs of frames, and so depends on the pips.
+    for load in [0.0, 1.0] {
+        let slow = Effect::Slow { fraction: 0.5 };
+        assert!(time_to_verdict(config(10), load, Up, slow, ms(200)).is_some());
+    }
 }
 
 #[test]
