@@ -95,6 +95,16 @@ def blame_another(record: Record) -> None:
         end["blame"] = -1
 
 
+def blame_the_prompt(record: Record) -> None:
+    """Has each error call the rank that raised it late, which its own record of the call refutes."""
+    if not check.check(record, 0).judged["P2 the error names the culprit"]:
+        raise LookupError
+    ranks = {(call["life"], call["call"]): call["rank"] for call in record.of("call")}
+    for end in record.of("return"):
+        rank = ranks[end["life"], end["call"]]
+        end |= {"blame": rank, "text": f"step 0 failed: rank {rank} had not made the call"}
+
+
 def forget_faults(record: Record) -> None:
     find(record, "failed")
     record.of("fault").clear()
@@ -140,6 +150,7 @@ LIES: list[tuple[str, Callable[[Record], object]]] = [
     ("P2 OK only once all have called", change("ok", at=0)),
     ("P2 fenced only if cut off", change("ok", outcome="fenced", step=0)),
     ("P2 no failure without cause", forget_faults),
+    ("P2 the error names the culprit", blame_the_prompt),
     ("a mismatch fails all, and is named", blame_another),
     ("an exit is told in 500 ms", delay_errors),
     ("the job recovers", lambda record: record.of("end").pop()),

@@ -124,10 +124,12 @@ pub enum Done {
     Received(Member),
 }
 
-/// Why a request did not succeed.
+/// Why a request did not succeed. Whatever the error, the caller's buffers are as they were.
+///
+/// The last three come from a driver, and never from the engine.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum Error {
-    /// The step failed, and succeeded on no rank.
+    /// The step failed, and succeeded on no rank. The communicator must recover, by joining again.
     #[error("step {step} failed: {cause}")]
     Failed {
         /// The call's label.
@@ -153,6 +155,16 @@ pub enum Error {
     /// The request made no sense, and was not started.
     #[error("invalid request: {0}")]
     Invalid(String),
+    /// A setting is missing or malformed.
+    #[error("bad settings: {0}")]
+    Settings(String),
+    /// The store, the network or the operating system did not let this rank start.
+    #[error("could not start: {0}")]
+    Start(String),
+    /// The communicator was closed, or its engine broke down. The outcome of a call that was under
+    /// way is unknown.
+    #[error("the communicator has stopped: {0}")]
+    Stopped(String),
 }
 
 /// A rank, as an error names it.

@@ -32,4 +32,4 @@ pub use entry::Append;
 pub use event::{Event, GroupSnapshot, Snapshot};
 pub use graywire_transport::{Block, HEAD_BYTES, Heap, Message, PrivateHeap};
 pub use group::settling_margin;
-pub use neighbours::Neighbours;
+pub use neighbours::{Neighbours, SameProcess};

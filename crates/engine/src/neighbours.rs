@@ -1,3 +1,8 @@
+//! The other ranks of a server, as far as they can be seen without a message.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
 use graywire_wire::Rank;
 
 /// What a rank can see of the other ranks of its server without asking them.
@@ -22,5 +27,34 @@ pub trait Neighbours: Send + Sync {
     /// `None` if either is not to be had.
     fn read(&self, _peer: Rank, _address: u64, _out: &mut [u8], _guard: u64) -> Option<u64> {
         None
+    }
+}
+
+/// For a driver that runs all ranks in its own process, and steers by no backlog.
+///
+/// It holds `/proc/self/mem` if ranks may read each other. An address may be stale or forged, and
+/// through that file a wild one is an error, as it would be in another process.
+pub struct SameProcess(pub Option<File>);
+
+impl Neighbours for SameProcess {
+    fn publish_backlog(&self, _: u64) {}
+
+    fn backlog_of(&self, _: Rank) -> u64 {
+        0
+    }
+
+    fn can_read(&self, _: Rank) -> bool {
+        self.0.is_some()
+    }
+
+    fn is_readable(&self, _: &[u8]) -> bool {
+        true
+    }
+
+    fn read(&self, _: Rank, address: u64, out: &mut [u8], guard: u64) -> Option<u64> {
+        let (memory, mut word) = (self.0.as_ref()?, [0; 8]);
+        memory.read_exact_at(out, address).ok()?;
+        memory.read_exact_at(&mut word, guard).ok()?;
+        Some(u64::from_ne_bytes(word))
     }
 }

@@ -1,7 +1,6 @@
 //! Four engines and their leaf, with a meddler between them.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,29 +40,6 @@ pub fn stranger(input: &[u8]) {
 /// any promise but that nothing panics, hangs or runs out of memory.
 pub fn insider(input: &[u8]) {
     Job::run(input, true);
-}
-
-/// All ranks are in this process, where a wild address is an error as it would be in another.
-struct SameProcess(Option<File>);
-
-impl Neighbours for SameProcess {
-    fn publish_backlog(&self, _: u64) {}
-    fn backlog_of(&self, _: Rank) -> u64 {
-        0
-    }
-    fn can_read(&self, _: Rank) -> bool {
-        self.0.is_some()
-    }
-    fn is_readable(&self, _: &[u8]) -> bool {
-        true
-    }
-    fn read(&self, _: Rank, address: u64, out: &mut [u8], guard: u64) -> Option<u64> {
-        let mut word = [0; 8];
-        for (room, from) in [(out, address), (&mut word, guard)] {
-            self.0.as_ref()?.read_exact_at(room, from).ok()?;
-        }
-        Some(u64::from_ne_bytes(word))
-    }
 }
 
 struct Job {

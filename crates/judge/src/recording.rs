@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use graywire_link::{PortStats, SwitchId};
-use graywire_scenario::{Change, Event, Fabric, Kind, Link, Process, Scenario};
+use graywire_scenario::{Change, Event, Fabric, Kind, Link, Process, Scenario, When};
 use graywire_wire::frame::MAX_OVERHEAD_BYTES;
 use graywire_wire::{Rank, Time, Topology};
 use serde::{Deserialize, Serialize};
 
-use crate::{Carriage, Disturbance, Entry, Harm, History};
+use crate::{Carriage, Disturbance, Entry, Harm, History, sickened};
 
 /// One run, real or simulated. All times are on one clock, and no list needs to be in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -167,9 +167,16 @@ fn harms(event: &Event, topology: &Topology) -> Vec<Harm> {
     } else if !cut_off.is_empty() {
         harms.push(Harm::CutOff(cut_off));
     }
-    if !event.faults(topology).is_empty() {
+    if !event.faults(topology).is_empty() && !is_climate(event, topology) {
         harms.push(Harm::Network);
     }
     harms.dedup();
     harms
+}
+
+/// Whether `event` leaves every link healthy, and is in force from start to end. Then the job's usual
+/// times include it, and it explains no failure. Otherwise any congested run could time out unblamed.
+fn is_climate(event: &Event, topology: &Topology) -> bool {
+    let is_constant = event.at == When::START && event.lasts.is_none() && event.pattern.is_empty();
+    is_constant && !event.is_fault() && sickened(event, topology).is_empty()
 }

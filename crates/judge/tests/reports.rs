@@ -190,3 +190,16 @@ fn a_withdrawn_verdict_excuses_nothing() {
 fn a_switch_one_byte_too_large_breaks_the_fifth() {
     assert!(!judge(GRAY, 100, LINK, 20, |run| run.switch_bytes_max += 1).promises.bounded);
 }
+
+#[test]
+fn constant_congestion_disturbs_nothing() {
+    let disturbs = |keys: &str| {
+        let changes = vec![Change { event: 0, on: true, at: Time::ZERO }];
+        let scenario = scenario(&format!("target = \"access\"\n{}", keys.replace(", ", "\n")));
+        !Recording { changes, ..Recording::default() }.history(&scenario).disturbances.is_empty()
+    };
+    assert!(!disturbs(r#"kind = "cross""#));
+    assert!(!disturbs(r#"kind = "loss", rate = 1e-5, background = true"#));
+    assert!(disturbs(r#"kind = "loss", rate = 0.1, background = true"#));
+    assert!(disturbs(r#"kind = "cross", at = "1s""#));
+}

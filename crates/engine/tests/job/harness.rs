@@ -4,7 +4,6 @@
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,28 +15,6 @@ use graywire_wire::{Key, Rank, Time};
 pub const DEADLINE: Duration = Duration::from_secs(2);
 const WIRE: Duration = Duration::from_micros(100);
 const STORE: Duration = Duration::from_millis(2);
-
-/// All ranks are in this process, so they read each other as a debugger would.
-struct SameProcess(Option<File>);
-
-impl Neighbours for SameProcess {
-    fn publish_backlog(&self, _: u64) {}
-    fn backlog_of(&self, _: Rank) -> u64 {
-        0
-    }
-    fn can_read(&self, _: Rank) -> bool {
-        self.0.is_some()
-    }
-    fn is_readable(&self, _: &[u8]) -> bool {
-        true
-    }
-    fn read(&self, _: Rank, address: u64, out: &mut [u8], guard: u64) -> Option<u64> {
-        let (memory, mut word) = (self.0.as_ref()?, [0; 8]);
-        memory.read_exact_at(out, address).ok()?;
-        memory.read_exact_at(&mut word, guard).ok()?;
-        Some(u64::from_ne_bytes(word))
-    }
-}
 
 enum Input {
     Frame(Vec<u8>),

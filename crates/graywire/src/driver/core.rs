@@ -223,7 +223,7 @@ impl Core {
                 {
                     recorder.save();
                 }
-                promise.keep(completion.result.map_err(Into::into));
+                promise.keep(completion.result);
             }
         }
     }

@@ -146,7 +146,8 @@ fn confounds_hosts(scenario: &Scenario, reroute: &FalseReroute<'_>) -> bool {
     });
     let sick: BTreeSet<_> = reroute.suspects.iter().flat_map(|it| sickened(it, topology)).collect();
     let rail = (blamed % topology.nics..topology.ranks()).step_by(topology.nics as usize);
-    is_above || rail.filter(|&rank| rank != blamed).all(|rank| sick.contains(&Link::Access(rank)))
+    let mut others = rail.filter(|&rank| rank != blamed);
+    is_above || topology.servers > 1 && others.all(|rank| sick.contains(&Link::Access(rank)))
 }
 
 /// A disturbance in the numbering of a communicator's `members`. Other ranks are only its couriers.
