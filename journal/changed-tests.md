@@ -140,3 +140,25 @@ P4 broke on machines that stall, and held once the scenario set `grace` to 1.5 s
 system, off by default, and the failing report is kept. But a dead leaf or spine is then left that much later, which
 no event of the scenario tries, and which P3's limits now state. Those runs missed P3's figures while their
 reports say "held", since the machines did not keep up; [the guide](../docs/clusters.md) says so.
+
+## The mends, read by a second person
+
+The tightenings above were read at `ea8d329` by someone who had written none of them. **Each does what was asked, and none
+is looser than what it replaced.** Two could not fail where they were most needed.
+
+| Mend | Verdict |
+|---|---|
+| `join_timed_out` | Sound, and its two histories test it. But see *constant congestion* |
+| `date_verdicts` | Sound: a withdrawal cancels only its own judge's earlier verdicts, and every doubt counts against the system |
+| `confounds_hosts` | Sound, but with one server "every other link of the rail" was true of none, and excused any blame. Mended. A fault on *any* uplink still excuses, whether or not the probes crossed it |
+| Audit: late calls | Sound. No planted lie tried it. One now does, and is caught |
+| Audit: the 15% | Sound. One unsteady baseline still makes a small miss in any episode stalled, which is no pass |
+| Audit: a relapse | Sound. But `needless_reroutes` excuses a link for ever once it has been struck, even after it has returned |
+
+**Constant congestion.** Any event on the wire counted as a cause of a timeout, even a healthy one. Every job of
+`graywire chaos` has cross traffic and a loss of 1e-5 from start to end, so there *any* failure that came at the deadline
+was explained, before the mend and after it. Its earlier counts show one outcome and right sums, but not that each
+timeout had a cause. A condition that harms no link and never changes is now no disturbance. With that, 349 strikes on 14 jobs
+(seeds 0 to 13) broke nothing.
+
+Those three mends were written by their reader. Each only removes an excuse or adds a lie.

@@ -61,6 +61,21 @@ Starvation turns a pass of P3 into `UNSURE`, and leaves a miss `BROKEN`, so no r
 fell behind leave P3's times unjudged as they always did, but the report no longer calls that "held". What other work
 does to caches and memory bandwidth is not seen. Nor are a launched command's ranks measured.
 
+## What a sweep's time goes on
+
+Twenty seeds of every shipped fault under both transports take about an hour, and the guess was that much of it was the
+lab's. It is not. On 32 cores no run had any hold, and starting, stopping and judging took 0.2 s for 32 ranks, 0.7 s for 64 and 1.2 s
+for 192. `flapping` takes twice its 42 s under `graywire run` only because its twin is as long as itself.
+
+| | Cores, on average | |
+|---|--:|---|
+| `gray-link`, `sick-switch` | 16 | Nearly all 32 while they communicate, so one at a time |
+| `congestion` | 9.5 | Two at once for the count of reroutes; alone, in short pairs, for the cost of detection |
+| `flapping` | 3.8 | Five at once, since its targets are a count and 20 s |
+| A case of `compare` | 5.5 | Two at once was tried: 2 runs of 18 kept up. Only the four that wait to be given up on overlap |
+
+So `benchmarks/faults/run` saves only on twins, which serve ten seeds and are cut short, and on those overlaps.
+
 ## One design for one machine and a thousand
 
 One machine is the case of one agent, over the same authenticated TCP, so every test exercises the cluster's code.
