@@ -41,6 +41,19 @@ fn a_dead_link_is_left_and_the_twin_and_history_serve_again() {
 }
 
 #[test]
+fn a_sweep_includes_both_ends_and_resumes_without_repeating_a_seed() {
+    let bench = Bench::new(&[r#"at = "step 2", target = "s1.n0", kind = "down""#]);
+    let sweep = |options: &str| {
+        bench.output(&format!("sweep s.toml --sim --json s.json --resume {options}"));
+        serde_json::from_str::<graywire_study::Sweep>(&bench.read("s.json")).unwrap().0
+    };
+    let first = sweep("--seeds 2..3");
+    let all = sweep("--seeds 1..4 --jobs 2 --twin-steps 3 --set job.compute=50ms");
+    assert_eq!(Vec::from_iter(all.iter().map(|trial| trial.seed)), [1, 2, 3, 4]);
+    assert_eq!(all[1..3], first);
+}
+
+#[test]
 fn ranks_log_only_when_asked() {
     let bench = Bench::new(&[r#"at = "step 2", target = "s1.n0", kind = "down""#]);
     let stderr = |style| {
