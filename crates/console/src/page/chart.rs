@@ -99,7 +99,7 @@ pub fn draw(report: &Report) -> Markup {
             (whole.draw(x))
             @if !report.machine_kept_up {
                 text x=(RIGHT) y=(bottom + 37.0) text-anchor="end" fill=(AMBER) {
-                    "the machine fell behind the emulated link rates"
+                    "the machine did not keep up"
                 }
             }
             @for ms in ticks(end_ms, 8.0) {

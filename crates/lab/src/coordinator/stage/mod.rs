@@ -1,8 +1,9 @@
 //! What is being done to the job, and the record of it.
 //!
-//! Most events are ordered: by the scenario, or by an operator. But machines are also lost, and
-//! processes killed, by others. Those *mishaps* are only observed, and join the scenario's events in
-//! the end so that they are judged alike.
+//! Most events are ordered: by the scenario, or by an [`operator`]. The rest are [`mishap`]s.
+
+mod mishap;
+mod operator;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,13 +11,13 @@ use std::time::Duration;
 use graywire::{Event as Seen, now};
 use graywire_judge::{Observation, Recording, Steering};
 use graywire_link::SwitchId;
-use graywire_scenario::{Change, Event, Kind, Link, Milestone, Scenario, Target, Timeline, When};
-use graywire_wire::{Direction, Rank, Time};
+use graywire_scenario::{Change, Kind, Link, Milestone, Scenario, Target, Timeline};
+use graywire_wire::{Rank, Time};
 
 use super::{Progress, Roster};
-use crate::control::{Answer, Request};
+use crate::Error;
 use crate::protocol::{Exit, Note, Order, Word};
-use crate::{Error, Run};
+use mishap::Mishap;
 
 /// How late a busy machine may be in waking a rank, or in applying an event.
 const SLACK: Duration = Duration::from_millis(100);
@@ -37,12 +38,6 @@ pub enum Absence {
     Away,
     /// The scenario has killed or paused it to the end.
     ForGood,
-}
-
-struct Mishap {
-    event: Event,
-    from: Time,
-    until: Time,
 }
 
 pub struct Stage<'a> {
@@ -274,127 +269,5 @@ impl<'a> Stage<'a> {
             }
         }
         self.recording.observations.push(seen);
-    }
-
-    fn handle_request(&mut self, request: Request) -> Answer {
-        let Request::Fault { target, kind, keys } = &request;
-        let topology = &self.scenario.fabric.topology;
-        let event = match kind.as_str() {
-            "clear" => {
-                Err(Target::parse(target, topology).map_err(|why| format!("target: {why}"))?)
-            }
-            _ => Ok(self.scenario.event(target, kind, keys).map_err(|error| error.to_string())?),
-        };
-        let done = format!("{kind} on {target}");
-        if self.is_twin {
-            self.roster.deferred.push(request);
-            return Ok(format!("{done} waits until the fault-free twin has finished"));
-        }
-        let answer = match event {
-            Ok(event) => {
-                self.timeline.add(now(), event);
-                done
-            }
-            Err(targets) => format!("cleared {} events on {target}", self.clear(&targets)),
-        };
-        self.apply_changes();
-        Ok(answer)
-    }
-
-    /// Ends every event that has begun on any part of `targets`, and counts them.
-    fn clear(&mut self, targets: &[Target]) -> usize {
-        let topology = &self.scenario.fabric.topology;
-        // A switch's links are not the switch, but a server's are the server.
-        let parts = |targets: &[Target]| -> BTreeSet<Target> {
-            let each = targets.iter().flat_map(|&target| match target {
-                Target::Rank(_) | Target::Server(_) => {
-                    target.ranks(topology).map(Link::Access).map(Target::Link).collect()
-                }
-                _ => vec![target],
-            });
-            each.collect()
-        };
-        let (named, at) = (parts(targets), now());
-        let begun: BTreeSet<_> = self.recording.changes.iter().map(|change| change.event).collect();
-        let ended: Vec<_> = (begun.into_iter())
-            .filter(|&id| self.timeline.ends_at(id) > at)
-            .filter(|&id| !parts(&self.timeline.events()[id].targets).is_disjoint(&named))
-            .collect();
-        ended.iter().for_each(|&id| self.timeline.end(at, id));
-        ended.len()
-    }
-
-    pub fn is_lost(&self, machine: u32) -> bool {
-        self.lost.contains_key(&machine)
-    }
-
-    pub fn notice_silence(&mut self) {
-        let is_silent = |&machine: &u32| !self.is_lost(machine) && self.roster.is_silent(machine);
-        for machine in Vec::from_iter(self.roster.present().filter(is_silent)) {
-            self.mark_lost(machine, Kind::Partition, "has fallen silent");
-        }
-    }
-
-    /// A machine's agent has gone, and its processes with it. If it fell silent first, that was why.
-    pub fn lose(&mut self, machine: u32) {
-        match self.lost.get(&machine) {
-            Some(&mishap) => self.mishaps[mishap].event.kind = Kind::Kill,
-            None => self.mark_lost(machine, Kind::Kill, "is lost"),
-        }
-    }
-
-    fn mark_lost(&mut self, machine: u32, kind: Kind, news: &str) {
-        let (targets, from) =
-            (self.roster.placement.targets_on(machine), self.roster.heard_at(machine));
-        self.lost.insert(machine, self.mishaps.len());
-        self.add_mishap(format!("machine{machine}"), targets, kind, from, Time::NEVER);
-        self.hope_until = self.hope_until.max(now() + HUMAN_PATIENCE);
-        self.count_absences();
-        self.notice(format!("machine {machine} {news}"));
-    }
-
-    fn regain(&mut self, machine: u32) {
-        if let Some(mishap) = self.lost.remove(&machine) {
-            self.mishaps[mishap].until = now();
-            self.count_absences();
-            self.notice(format!("machine {machine} is back"));
-        }
-    }
-
-    fn add_mishap(
-        &mut self,
-        name: String,
-        targets: Vec<Target>,
-        kind: Kind,
-        from: Time,
-        until: Time,
-    ) {
-        let event = Event {
-            at: When::START,
-            lasts: None,
-            pattern: Vec::new(),
-            name,
-            targets,
-            direction: Direction::Both,
-            background: false,
-            kind,
-        };
-        self.mishaps.push(Mishap { event, from, until });
-    }
-
-    pub fn into_run(mut self, failure: Option<String>) -> Run {
-        let mut events = self.timeline.events().to_vec();
-        for Mishap { event, from, until } in self.mishaps {
-            let change = |on, at| Change { event: events.len(), on, at };
-            self.recording.changes.push(change(true, from));
-            self.recording.changes.extend((until < Time::NEVER).then(|| change(false, until)));
-            events.push(event);
-        }
-        self.recording.started = self.recording.started.min(self.recording.ended);
-        Run {
-            scenario: Scenario { events, ..self.scenario.clone() },
-            recording: self.recording,
-            failure,
-        }
     }
 }
