@@ -30,6 +30,7 @@ pub use config::{Config, Detection, Detour, Network, Policy, Striping};
 pub use engine::Engine;
 pub use entry::Append;
 pub use event::{Event, GroupSnapshot, Snapshot};
+pub use graywire_scout::Carriage;
 pub use graywire_transport::{Block, HEAD_BYTES, Heap, Message, PrivateHeap};
 pub use group::settling_margin;
 pub use neighbours::{Neighbours, SameProcess};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use graywire_detect::{HostPort, HostPortConfig};
-use graywire_scout::Scout;
+use graywire_scout::{Reach, Scout};
 use graywire_transport::{Endpoint, Heap, original_bytes};
 use graywire_wire::datagram::batch_time;
 use graywire_wire::{Frame, Kind, Rank, Rate, Scale, Time, Verdict};
@@ -54,8 +54,9 @@ impl Nic {
             }
             _ => None,
         };
+        let reach = Reach { cross_rail: network.cross_rail, steered: network.fabric.is_some() };
         let scout = (policy.detection != Detection::Off && port.is_none())
-            .then(|| Scout::new(transport, Arc::clone(&config.layout), network.cross_rail, now));
+            .then(|| Scout::new(transport, Arc::clone(&config.layout), reach, now));
         Self {
             rank,
             ranks: config.layout.size(),
@@ -83,7 +84,10 @@ impl Nic {
         let is_ours = frame.destination == self.rank && frame.source < self.ranks;
         match (frame.kind, &mut self.scout) {
             (Kind::Report | Kind::Probe | Kind::Pip | Kind::Notice | Kind::Background, _) => {}
-            (Kind::Data | Kind::Ack, _) if is_ours => self.transport.handle_frame(now, &frame),
+            (Kind::Data | Kind::Ack, scout) if is_ours => {
+                scout.iter_mut().for_each(|scout| scout.handle_traffic(now, bytes.len()));
+                self.transport.handle_frame(now, &frame);
+            }
             (Kind::Scout, Some(scout)) if is_ours => scout.handle_frame(now, &frame),
             _ => self.frames_invalid += 1,
         }
@@ -137,13 +141,7 @@ impl Nic {
         let room = self.pacer.has_room(now);
         // What the detectors must send goes first, and their probes only where no payload would.
         let frame = (self.poll_detector(now, false, out))
-            .or_else(|| {
-                let (to, length) = self.transport.poll_frame(now, room, out)?;
-                if let Some(port) = &mut self.port {
-                    port.count_sent(now, length);
-                }
-                Some((to, length))
-            })
+            .or_else(|| self.poll_transport(now, room, out))
             .or_else(|| room.then(|| self.poll_detector(now, true, out))?)?;
         self.pacer.charge(now, &out[..frame.1]);
         self.transport.set_link_free_at(self.pacer.free_at);
@@ -154,7 +152,7 @@ impl Nic {
         let wake = |room| {
             let port = self.port.as_ref().map_or(Time::NEVER, |port| port.next_wake(room));
             let scout = self.scout.as_ref().map_or(Time::NEVER, |scout| scout.next_wake(room));
-            self.transport.next_wake(room).min(port).min(scout)
+            self.transport.next_wake(room).max(self.hushed_until()).min(port).min(scout)
         };
         wake(false).min(wake(true).max(self.pacer.refill_at()))
     }
@@ -164,6 +162,24 @@ impl Nic {
     pub fn batch_interval(&self) -> Duration {
         let longest = |rate| (LEAD / 2).max(batch_time(rate));
         self.pacer.rate.map_or(Duration::ZERO, |rate| (self.pacer.lead / 2).min(longest(rate)))
+    }
+
+    fn hushed_until(&self) -> Time {
+        self.scout.as_ref().map_or(Time::ZERO, Scout::hushed_until)
+    }
+
+    fn poll_transport(&mut self, now: Time, room: bool, out: &mut [u8]) -> Option<(Rank, usize)> {
+        if now < self.hushed_until() {
+            return None;
+        }
+        let (to, length) = self.transport.poll_frame(now, room, out)?;
+        if let Some(port) = &mut self.port {
+            port.count_sent(now, length);
+        }
+        if let Some(scout) = &mut self.scout {
+            scout.handle_traffic(now, length);
+        }
+        Some((to, length))
     }
 
     fn poll_detector(&mut self, now: Time, spare: bool, out: &mut [u8]) -> Option<(Rank, usize)> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use graywire_engine::Event as Seen;
-use graywire_scenario::{Event, Link, Scenario};
+use graywire_scenario::{Link, Scenario};
 use graywire_wire::Time;
 
 use crate::attempts::{self, Attempt, median, millis};
@@ -104,26 +104,18 @@ impl Report {
 
 /// One time that a healthy link was taken out of service.
 #[derive(Clone, Debug)]
-pub struct FalseReroute<'a> {
+pub struct FalseReroute {
     /// Which.
     pub link: Link,
     /// When the first sender excluded it.
     pub at_ms: f64,
-    /// The events that were in force from a second before the verdict until then.
-    pub suspects: Vec<&'a Event>,
 }
 
 /// The times that a healthy link was taken out of service. They need no twin.
-pub fn false_reroutes<'a>(
-    scenario: &'a Scenario,
-    recording: &'a Recording,
-) -> Vec<FalseReroute<'a>> {
+pub fn false_reroutes(scenario: &Scenario, recording: &Recording) -> Vec<FalseReroute> {
     let case = Case::new(scenario, recording);
-    let reroute = |outage: &Outage| FalseReroute {
-        link: outage.link,
-        at_ms: case.clock_ms(outage.from),
-        suspects: outage.suspects(&case.spells, recording.slack),
-    };
+    let reroute =
+        |outage: &Outage| FalseReroute { link: outage.link, at_ms: case.clock_ms(outage.from) };
     case.outages.iter().filter(|outage| case.is_false(outage)).map(reroute).collect()
 }
 

@@ -31,7 +31,6 @@ pub use carriage::{Carriage, Crowding};
 pub use case::{FalseReroute, false_reroutes};
 pub use check::{Findings, Violation, check, overtakings};
 pub use history::{Act, Disturbance, Entry, Harm, History, Line, Outcome};
-pub use outages::sickened;
 pub use problem::{CallId, Inspection, Problem};
 pub use recording::{Observation, Recording, Sample, Steering};
 pub use report::{Fault, LinkLoad, Promises, Report, Reroute, Ruling, Step, Twin};

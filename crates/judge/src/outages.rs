@@ -160,7 +160,7 @@ fn of_uplinks(recording: &Recording) -> Vec<Outage> {
 
 /// The links that `event` makes worse than healthy. A leaf's sickness is that of its hosts' links,
 /// and a spine's that of its uplinks.
-pub fn sickened(event: &Event, topology: &Topology) -> BTreeSet<Link> {
+pub(crate) fn sickened(event: &Event, topology: &Topology) -> BTreeSet<Link> {
     match event.kind {
         Kind::Incast { .. } | Kind::Cross { .. } | Kind::Straggle { .. } => return BTreeSet::new(),
         Kind::Loss { rate, .. } | Kind::Corrupt { rate } if rate <= HEALTHY_LOSS => {
@@ -176,7 +176,7 @@ pub fn sickened(event: &Event, topology: &Topology) -> BTreeSet<Link> {
 
 impl Outage {
     /// The events that were in force from [`AFTERMATH`] before the verdict until the reroute.
-    pub fn suspects<'a>(&self, spells: &[Spell<'a>], slack: Duration) -> Vec<&'a Event> {
+    fn suspects<'a>(&self, spells: &[Spell<'a>], slack: Duration) -> Vec<&'a Event> {
         let (from, until) = (self.judged - AFTERMATH, self.from + slack);
         spells.iter().filter(|spell| spell.overlaps(from, until)).map(|spell| spell.event).collect()
     }

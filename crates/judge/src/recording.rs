@@ -8,7 +8,8 @@ use graywire_wire::frame::MAX_OVERHEAD_BYTES;
 use graywire_wire::{Rank, Time, Topology};
 use serde::{Deserialize, Serialize};
 
-use crate::{Carriage, Disturbance, Entry, Harm, History, sickened};
+use crate::outages::sickened;
+use crate::{Carriage, Disturbance, Entry, Harm, History};
 
 /// One run, real or simulated. All times are on one clock, and no list needs to be in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

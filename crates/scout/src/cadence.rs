@@ -1,8 +1,8 @@
 //! How fast a scout probes and how long it waits, derived from what its link is.
 //!
-//! A link of known rate is charged by the byte, so probes go in batches and an idle link is patrolled.
-//! A link of unknown rate belongs to a kernel that charges by the datagram and loses a batch as one,
-//! so probes go singly and an idle link gets only a heartbeat.
+//! A link of known rate is charged by the byte, so probes take a small share of it, traffic or none. A
+//! link of unknown rate belongs to a kernel that charges by the datagram and by the wake-up. There a
+//! resting rank gets the probes that fit in 1% of a core, and one that is at work gets what P3 needs.
 
 use std::time::Duration;
 
@@ -12,12 +12,15 @@ use graywire_transport::Config;
 use graywire_wire::frame::MAX_OVERHEAD_BYTES;
 use graywire_wire::{Rate, Topology, Wiring};
 
-use crate::panel::JURY;
+use crate::panel::Reach;
 use crate::signal::SMALL_BYTES;
 
+const US: Duration = Duration::from_micros(1);
 const MS: Duration = Duration::from_millis(1);
 /// No Ethernet frame is larger, and padding for loopback's 64 KiB would only waste time.
 const MOST_FULL_BYTES: usize = 9000;
+/// The full-size probes of one round are a burst, which the shortest of queues must hold.
+const TRIAL_FULL_BYTES: usize = 16 << 10;
 /// What an unknown link is taken for when setting thresholds. A faster guess only makes them stricter.
 const PRESUMED_RATE: Rate = Rate(100_000_000_000);
 
@@ -26,10 +29,12 @@ const PRESUMED_RATE: Rate = Rate(100_000_000_000);
 pub(crate) struct Pace {
     /// The time until the next round.
     pub interval: Duration,
-    /// Small probes for each juror.
+    /// Small probes, all for one witness.
     pub small: usize,
     /// How many of those follow a full-size one.
     pub full: usize,
+    /// None are sent while the jury owes this many answers.
+    pub most_unanswered: usize,
 }
 
 impl Pace {
@@ -42,12 +47,12 @@ impl Pace {
         per_s: u64,
         [small_part, full_part]: [usize; 2],
     ) -> Self {
-        let interval = least.max(rate.time_for(4 * JURY * SMALL_BYTES * small_part));
-        let bytes = rate.bytes_in(interval) / JURY;
-        let most = (per_s * interval.as_micros() as u64 / 1_000_000) as usize / JURY;
+        let interval = least.max(rate.time_for(12 * SMALL_BYTES * small_part));
+        let bytes = rate.bytes_in(interval);
+        let most = (per_s * interval.as_micros() as u64 / 1_000_000) as usize;
         let small = (bytes / small_part / SMALL_BYTES).min(most).max(1);
         let full = (bytes / full_part / tuning.full_bytes).clamp(1, small.div_ceil(2));
-        Self { interval, small, full }
+        Self { interval, small, full, most_unanswered: 1024 }
     }
 }
 
@@ -58,18 +63,18 @@ pub(crate) struct Cadence {
     pub tuning: Tuning,
     /// The body of a full-size probe.
     pub full_bytes: usize,
-    /// The time between rounds when there is nothing to find out but that the link lives.
-    pub heartbeat: Duration,
-    /// For a link with no traffic to learn from, if it can be afforded.
-    pub patrol: Option<Pace>,
+    /// For a link with too little traffic to learn from.
+    pub patrol: Pace,
+    /// For one that has had none for a while.
+    pub rest: Pace,
     /// For a link that is out of service, or whose trial can learn little for now.
     pub probation: Pace,
     /// For a link under suspicion.
     pub trial: Pace,
     /// For a link that has lost one of its trial's probes too.
     pub pursuit: Pace,
-    /// The most probes that may go to a witness after the last that it answered.
-    pub most_unanswered: usize,
+    /// For the last stage of a trial, if queues drop without marking. It must not fill one itself.
+    pub confirmation: Option<Pace>,
     /// An echo vouches for the queues that a probe met if its own probe left at most this much later,
     pub vouch_within: Duration,
     /// and came back at most this much later.
@@ -83,18 +88,21 @@ pub(crate) struct Cadence {
 }
 
 impl Cadence {
-    pub fn new(config: &Config, layout: &Layout) -> Self {
+    pub fn new(config: &Config, layout: &Layout, reach: Reach) -> Self {
         let tuning = tuning(config, layout);
-        let single = |interval| Pace { interval, small: 1, full: 1 };
+        let full_bytes = (config.frame_bytes + MAX_OVERHEAD_BYTES / 2).min(MOST_FULL_BYTES);
+        let full = (TRIAL_FULL_BYTES / full_bytes).clamp(4, 16);
+        let pace = |interval, small, full| Pace { interval, small, full, most_unanswered: 48 };
+        let trial = pace(400 * US, 32, full);
         let unpaced = Self {
             tuning,
-            full_bytes: (config.frame_bytes + MAX_OVERHEAD_BYTES / 2).min(MOST_FULL_BYTES),
-            heartbeat: 25 * MS,
-            patrol: None,
-            probation: single(tuning.tick),
-            trial: single(Duration::from_micros(100)),
-            pursuit: single(Duration::from_micros(100)),
-            most_unanswered: 32,
+            full_bytes,
+            patrol: pace(10 * MS, 48, 0),
+            rest: pace(60 * MS, 32, 0),
+            probation: pace(tuning.tick, 3, 3),
+            trial,
+            pursuit: trial,
+            confirmation: Some(Pace { most_unanswered: 1, ..pace(100 * US, 16, 3) }),
             vouch_within: 2 * tuning.tick,
             vouch_round_trip: 2 * MS + 2 * config.round_trip,
             reordering: 2 * MS + config.round_trip,
@@ -105,14 +113,17 @@ impl Cadence {
             return unpaced;
         };
         let queue = rate.time_for(config.queue_bytes);
-        let patrol = Pace::budgeted(rate, &tuning, tuning.tick, 6000, [32, 32]);
+        // A mirror's probes need no echoes, so twice as many cost the same.
+        let share = if reach.steered { 2 } else { 1 };
+        let patrol =
+            Pace::budgeted(rate, &tuning, tuning.tick, 6000 * share as u64, [32 / share; 2]);
         Self {
-            heartbeat: tuning.tick,
-            patrol: Some(patrol),
+            patrol,
+            rest: patrol,
             probation: patrol,
             trial: Pace::budgeted(rate, &tuning, MS, 48_000, [8, 4]),
             pursuit: Pace::budgeted(rate, &tuning, MS, 144_000, [8, 4]),
-            most_unanswered: 1024,
+            confirmation: None,
             // A queue that was full goes on marking until half of it has drained.
             vouch_within: queue / 3,
             vouch_round_trip: 2 * (unpaced.vouch_round_trip + queue),

@@ -7,9 +7,10 @@ use graywire_detect::{Finding, Standing, Tuning};
 use graywire_transport::Config;
 use graywire_wire::{Judge, Rank, Time, Verdict};
 
+use crate::cadence::Cadence;
 use crate::signal::Size;
 use crate::trial::{Outcome, Trial};
-use crate::witness::Fate;
+use crate::witness::Settled;
 
 /// For this long after an acquittal, more losses with the same peer are taken as that peer's.
 const REST: Duration = Duration::from_millis(100);
@@ -70,21 +71,21 @@ impl Court {
         self.standing.returns_within(self.tuning.proof_ticks)
     }
 
-    pub fn is_trying(&self, size: Size) -> bool {
-        self.dockets[size as usize].trial.is_some()
+    pub fn trial(&self, size: Size) -> Option<&Trial> {
+        self.dockets[size as usize].trial.as_ref()
+    }
+
+    pub fn is_sitting(&self) -> bool {
+        self.trials().next().is_some()
+    }
+
+    pub fn awaits_quiet(&self) -> bool {
+        self.trials().any(Trial::awaits_quiet)
     }
 
     /// Whether a trial has lost a probe of its own.
     pub fn has_lead(&self) -> bool {
         self.trials().any(Trial::has_lead)
-    }
-
-    /// The witnesses of the open trials.
-    pub fn jurors(&self) -> Vec<usize> {
-        let mut jurors: Vec<_> = self.trials().flat_map(Trial::jury).collect();
-        jurors.sort_unstable();
-        jurors.dedup();
-        jurors
     }
 
     /// Whether a loss between this NIC and `accuser` would open a trial.
@@ -107,23 +108,31 @@ impl Court {
             Docket { trial: Some(Trial::new(jury)), accuser, ..Docket::default() };
     }
 
-    pub fn hear(&mut self, witness: usize, size: Size, fate: Fate) {
-        if let Some(trial) = &mut self.dockets[size as usize].trial {
-            trial.hear(witness, fate);
+    pub fn hear(&mut self, witness: usize, probe: Settled) {
+        if let Some(trial) = &mut self.dockets[probe.size as usize].trial {
+            trial.hear(witness, probe);
+        }
+    }
+
+    /// Drops the trials that `witness` has misled.
+    pub fn dismiss(&mut self, witness: usize) {
+        for docket in &mut self.dockets {
+            docket.trial.take_if(|trial| trial.jury().any(|juror| juror == witness));
         }
     }
 
     /// Ends the trials that can be ended, and drops those with a juror who `is_unreliable`.
-    pub fn deliberate(&mut self, now: Time, is_unreliable: impl Fn(usize) -> bool) {
+    pub fn deliberate(
+        &mut self,
+        now: Time,
+        cadence: &Cadence,
+        is_unreliable: impl Fn(usize) -> bool,
+    ) {
         let proving = self.is_proving();
         for size in Size::BOTH {
             let docket = &mut self.dockets[size as usize];
             docket.trial.take_if(|trial| trial.jury().any(&is_unreliable));
-            match docket
-                .trial
-                .as_mut()
-                .and_then(|trial| trial.deliberate(self.tuning.gaps_to_convict))
-            {
+            match docket.trial.as_mut().and_then(|trial| trial.deliberate(cadence)) {
                 Some(Outcome::Guilty(finding)) => self.convict(finding),
                 Some(Outcome::Innocent) => {
                     (docket.trial, docket.rest_until, docket.cleared) = (None, now + REST, proving);

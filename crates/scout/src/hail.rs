@@ -2,11 +2,14 @@
 //!
 //! Silence alone cannot tell a dead link from peers that are paused, gone or not yet started. A hail
 //! can: it passes to another rank of this server, crosses to the rank at the same place in the
-//! witness's server, passes to the witness, and returns the same way.
+//! witness's server, passes to the witness, and returns the same way. To show that the witness's link can
+//! be reached as well, it crosses at the witness's own place.
 
 use bytes::{Buf, BufMut};
 use graywire_plan::Layout;
 use graywire_wire::{Rank, Time};
+
+use crate::silence::Scope;
 
 /// The size of what the scouts of one server pass each other.
 pub const HAIL_BYTES: usize = 24;
@@ -26,12 +29,26 @@ pub(crate) struct Hail {
 
 impl Hail {
     /// The `attempt`th of the places that could carry a hail, if there is any.
-    pub fn place_for(layout: &Layout, asker: Rank, witness: Rank, attempt: usize) -> Option<u16> {
-        let nics = |rank| layout.members_of(layout.server_of(rank)).len();
-        let avoided = [layout.place_of(asker), layout.place_of(witness)];
-        let places = (0..nics(asker).min(nics(witness))).filter(|place| !avoided.contains(place));
+    pub fn place_for(
+        layout: &Layout,
+        ends: [Rank; 2],
+        scope: Scope,
+        attempt: usize,
+    ) -> Option<u16> {
+        let [ours, theirs] = ends.map(|rank| layout.place_of(rank));
+        let nics = ends.map(|rank| layout.members_of(layout.server_of(rank)).len());
+        let suits =
+            |&place: &usize| place != ours && (place == theirs) == (scope == Scope::BeyondTheLeaf);
+        let places = (0..nics[0].min(nics[1])).filter(suits);
         let index = attempt.checked_rem(places.clone().count())?;
         places.clone().nth(index)?.try_into().ok()
+    }
+
+    /// Whose silence it speaks to.
+    pub fn scope(&self, layout: &Layout) -> Scope {
+        let crosses_link =
+            self.witness < layout.size() && layout.place_of(self.witness) == self.place.into();
+        if crosses_link { Scope::BeyondTheLeaf } else { Scope::Everybody }
     }
 
     /// Who gets it after `here`; `None` at its end, or if it makes no sense.

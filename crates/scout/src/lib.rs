@@ -3,17 +3,18 @@
 //! A host sees only whole paths, and a path's losses may be the far link's, a queue's, or a stalled
 //! peer's. So each NIC judges just its own link, and only by probes:
 //!
-//! - Any loss that the transport or a patrol notices opens a *trial*, in which three witnesses echo
-//!   probes. The link is gray if all three paths lose some, with no congestion to explain it.
-//! - If nobody echoes at all, a witness is *hailed* through the server's other NICs. The link is dead
-//!   if the witness is running.
+//! - Any loss that the transport or a patrol notices opens a *trial*. Where the leaf will *mirror* a
+//!   probe, it alone is asked. Otherwise witnesses in three servers echo the probes, and the link is gray
+//!   if all three paths lose some. No loss counts that congestion could explain.
+//! - If nobody echoes at all, or nobody beyond the leaf, a witness is *hailed* through the server's other
+//!   NICs. The link is dead if the witness is running.
 //!
 //! | Module | Mechanism |
 //! |---|---|
 //! | `signal` | The frames |
 //! | `cadence` | Rates and waits |
 //! | `panel`, `witness` | Whom to probe, and what became of each probe |
-//! | `trial` | Gray links |
+//! | `trial`, `traffic` | Gray links, and how they differ from full queues |
 //! | `silence`, `hail`, `stalls` | Dead links |
 //! | `court` | Verdicts, holds and return to service |
 //! | `scout` | What to send next |
@@ -26,8 +27,11 @@ mod scout;
 mod signal;
 mod silence;
 mod stalls;
+mod traffic;
 mod trial;
 mod witness;
 
 pub use hail::HAIL_BYTES;
+pub use panel::Reach;
 pub use scout::Scout;
+pub use signal::Carriage;

@@ -1,21 +1,23 @@
 //! The body of a `Scout` frame.
 //!
 //! ```text
-//! tag:u64  0:u8  incarnation:u32  number:u32  full:u8                          padding...   probe
-//! tag:u64  1:u8  incarnation:u32  number:u32  full:u8  heard:u16  marked:u8    padding...   echo
-//! tag:u64  2:u8  hail:[u8; 24]                                                              hail
+//! tag:u64  0:u8  incarnation:u32  number:u32  full:u8  purpose:u8                        padding...   probe
+//! tag:u64  1:u8  incarnation:u32  number:u32  full:u8  purpose:u8  heard:u16  queues:u8  padding...   echo
+//! tag:u64  2:u8  hail:[u8; 24]                                                                        hail
 //! ```
 //!
 //! The tag covers both addresses and all but the padding. An echo repeats its probe's incarnation and
 //! number, and counts only while that probe awaits it, so a replay proves nothing.
 
 use bytes::{Buf, BufMut};
-use graywire_wire::frame::{HEADER_BYTES, seal};
+use graywire_wire::frame::{HEADER_BYTES, seal_on_path};
 use graywire_wire::{Frame, Key, Kind, Rank};
 
 use crate::HAIL_BYTES;
 
 const TAG_BYTES: usize = 8;
+const MARKED: u8 = 1;
+const TROUBLED: u8 = 2;
 /// About the length of a frame with no padding.
 pub(crate) const SMALL_BYTES: usize = 32;
 
@@ -30,12 +32,54 @@ impl Size {
     pub const BOTH: [Self; 2] = [Self::Small, Self::Full];
 }
 
+/// Why a probe is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// To look for a first loss.
+    Patrol,
+    /// To decide something.
+    Evidence,
+    /// To confirm an indictment, at a pace that fills no queue.
+    Confirmation,
+    /// To tell the witness that a patrol's probe was lost, perhaps on its link.
+    Warning,
+}
+
+/// How a frame must ride on UDP. A wire loses datagrams, so probes that shared one would be one probe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Carriage {
+    /// With any others.
+    Shared,
+    /// In a datagram of its own, which segmentation offload may cut from a train.
+    OwnDatagram,
+    /// In a message of its own. A virtual link may lose a train whole, and a trial must not take that
+    /// link's many clean probes for many chances.
+    OwnMessage,
+}
+
+impl Carriage {
+    /// For a frame that this process has written.
+    #[inline]
+    pub fn of(frame: &[u8]) -> Self {
+        if Kind::of(frame) != Some(Kind::Scout) {
+            return Self::Shared;
+        }
+        let mut fields = frame.get(HEADER_BYTES + TAG_BYTES..).unwrap_or_default();
+        match Signal::read_fields(&mut fields).as_ref().and_then(Signal::probe) {
+            Some(Probe { purpose: Purpose::Patrol, .. }) => Self::OwnDatagram,
+            Some(_) => Self::OwnMessage,
+            None => Self::Shared,
+        }
+    }
+}
+
 /// Asks a witness for an echo of the same size.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Probe {
     pub incarnation: u32,
     pub number: u32,
     pub size: Size,
+    pub purpose: Purpose,
 }
 
 /// A witness's answer.
@@ -46,6 +90,8 @@ pub(crate) struct Echo {
     pub heard: u16,
     /// Whether the probe met a long queue.
     pub marked: bool,
+    /// Whether the witness's own traffic may be overflowing one.
+    pub troubled: bool,
 }
 
 /// What scouts say to each other.
@@ -57,12 +103,20 @@ pub(crate) enum Signal {
 }
 
 impl Signal {
+    /// The probe that this is, or that it answers.
+    pub fn probe(&self) -> Option<Probe> {
+        match *self {
+            Self::Probe(probe) | Self::Echo(Echo { probe, .. }) => Some(probe),
+            Self::Hail(_) => None,
+        }
+    }
+
     /// Writes the whole frame, with a body of at least `least_bytes`, and returns its length.
     pub fn write(
         &self,
         key: &Key,
-        from: Rank,
-        to: Rank,
+        [from, to]: [Rank; 2],
+        path: u8,
         least_bytes: usize,
         out: &mut [u8],
     ) -> usize {
@@ -71,7 +125,7 @@ impl Signal {
         tag.copy_from_slice(&tag_of(key, from, to, &fields[..length]));
         let padded = length.max(least_bytes.saturating_sub(TAG_BYTES));
         fields[length..padded].fill(0);
-        seal(out, Kind::Scout, from, to, TAG_BYTES + padded)
+        seal_on_path(out, Kind::Scout, path, from, to, TAG_BYTES + padded)
     }
 
     fn write_fields(&self, mut out: &mut [u8]) -> usize {
@@ -81,13 +135,14 @@ impl Signal {
             out.put_u32_le(probe.incarnation);
             out.put_u32_le(probe.number);
             out.put_u8(probe.size as u8);
+            out.put_u8(probe.purpose as u8);
         };
         match self {
             Self::Probe(probe) => put_probe(0, probe),
             Self::Echo(echo) => {
                 put_probe(1, &echo.probe);
                 out.put_u16_le(echo.heard);
-                out.put_u8(echo.marked.into());
+                out.put_u8(u8::from(echo.marked) * MARKED + u8::from(echo.troubled) * TROUBLED);
             }
             Self::Hail(hail) => {
                 out.put_u8(2);
@@ -101,18 +156,23 @@ impl Signal {
     pub fn parse(key: &Key, frame: &Frame<'_>) -> Option<Self> {
         let (tag, fields) = frame.body.split_first_chunk::<TAG_BYTES>()?;
         let mut rest = fields;
-        let signal = match rest.try_get_u8().ok()? {
-            0 => Self::Probe(read_probe(&mut rest)?),
-            1 => Self::Echo(Echo {
-                probe: read_probe(&mut rest)?,
-                heard: rest.try_get_u16_le().ok()?,
-                marked: rest.try_get_u8().ok()? != 0,
-            }),
-            2 => Self::Hail(rest.split_off(..HAIL_BYTES)?.try_into().ok()?),
-            _ => return None,
-        };
+        let signal = Self::read_fields(&mut rest)?;
         let covered = &fields[..fields.len() - rest.len()];
         (*tag == tag_of(key, frame.source, frame.destination, covered)).then_some(signal)
+    }
+
+    fn read_fields(rest: &mut &[u8]) -> Option<Self> {
+        Some(match rest.try_get_u8().ok()? {
+            0 => Self::Probe(read_probe(rest)?),
+            1 => {
+                let (probe, heard) = (read_probe(rest)?, rest.try_get_u16_le().ok()?);
+                let queues = rest.try_get_u8().ok()?;
+                let [marked, troubled] = [MARKED, TROUBLED].map(|flag| queues & flag != 0);
+                Self::Echo(Echo { probe, heard, marked, troubled })
+            }
+            2 => Self::Hail(rest.split_off(..HAIL_BYTES)?.try_into().ok()?),
+            _ => return None,
+        })
     }
 }
 
@@ -121,6 +181,8 @@ fn read_probe(rest: &mut &[u8]) -> Option<Probe> {
         incarnation: rest.try_get_u32_le().ok()?,
         number: rest.try_get_u32_le().ok()?,
         size: *Size::BOTH.get(usize::from(rest.try_get_u8().ok()?))?,
+        purpose: *[Purpose::Patrol, Purpose::Evidence, Purpose::Confirmation, Purpose::Warning]
+            .get(usize::from(rest.try_get_u8().ok()?))?,
     })
 }
 

@@ -3,6 +3,9 @@
 //! It is dead if a witness was running both before and after a whole *grace* in which probes went to
 //! it and nobody answered any. Two answered hails prove that. Without them, silence convicts nobody,
 //! however long it lasts.
+//!
+//! The same goes for a leaf whose every uplink is dead, which leaves its hosts' links as useless. There
+//! the silence is that of the witnesses beyond it, asked by way of each spine in turn.
 
 use std::time::Duration;
 
@@ -11,6 +14,7 @@ use graywire_wire::{Rank, Time};
 use crate::cadence::Cadence;
 use crate::hail::Hail;
 use crate::stalls::Stalls;
+use crate::witness::Vantage;
 
 /// The time between rounds of probes and hails when nobody answers.
 const ALARMED_INTERVAL: Duration = Duration::from_millis(4);
@@ -21,6 +25,19 @@ const GRACE_ROUNDS: usize = 6;
 /// A grace also lasts this many times the worst recent stall.
 const GRACE_STALLS: u32 = 4;
 
+/// Whose silence is listened to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Scope {
+    Everybody,
+    BeyondTheLeaf,
+}
+
+impl Scope {
+    pub fn includes(self, vantage: Vantage) -> bool {
+        self == Self::Everybody || vantage == Vantage::Beyond
+    }
+}
+
 /// When a witness was first known to be running.
 struct Sighting {
     witness: Rank,
@@ -29,16 +46,22 @@ struct Sighting {
 }
 
 /// The time since the last echo.
-#[derive(Default)]
 pub(crate) struct Silence {
+    pub scope: Scope,
     /// When the first probe after that echo left.
     since: Option<Time>,
     rounds: usize,
+    round_at: Time,
     sightings: Vec<Sighting>,
     pub stalls: Stalls,
 }
 
 impl Silence {
+    pub fn new(scope: Scope) -> Self {
+        let (sightings, stalls) = Default::default();
+        Self { scope, since: None, rounds: 0, round_at: Time::ZERO, sightings, stalls }
+    }
+
     pub fn handle_probe(&mut self, now: Time) {
         self.since.get_or_insert(now);
     }
@@ -48,26 +71,28 @@ impl Silence {
         if let Some(since) = self.since.take() {
             self.stalls.note(now, round_trip.min(now - since));
         }
-        self.rounds = 0;
+        (self.rounds, self.round_at) = (0, Time::ZERO);
         self.sightings.clear();
     }
 
-    /// When everybody must be asked, unless an echo comes first.
+    /// When everybody must next be asked, unless an echo comes first.
+    pub fn next_round(&self, cadence: &Cadence) -> Time {
+        self.alarm_at(cadence).max(self.round_at)
+    }
+
     pub fn alarm_at(&self, cadence: &Cadence) -> Time {
         self.since.map_or(Time::NEVER, |since| since + cadence.patience)
     }
 
-    pub fn rounds(&self) -> usize {
-        self.rounds
-    }
-
-    /// Counts a round in which everybody is asked, and returns the time until the next.
-    pub fn count_round(&mut self, cadence: &Cadence) -> Duration {
+    /// Counts a round in which everybody is asked, and returns its number.
+    pub fn count_round(&mut self, now: Time, cadence: &Cadence) -> usize {
         self.rounds += 1;
-        match self.rounds {
+        let interval = match self.rounds {
             ..ALARMED_ROUNDS => ALARMED_INTERVAL.max(cadence.trial.interval),
-            _ => 4 * cadence.heartbeat,
-        }
+            _ => 4 * cadence.patrol.interval,
+        };
+        self.round_at = now + interval;
+        self.rounds
     }
 
     /// Takes the answer to a hail, and says whether the link is dead.

@@ -3,11 +3,18 @@
 //! Every probe crosses this link and one witness's. So the link is guilty if the probes are lost too
 //! often in all, by the same [`Score`] that a switch keeps, *and* every juror has lost some. One juror
 //! with a long clean record acquits it, however badly the others fare.
+//!
+//! Jurors are examined one at a time, always the one who is nearest to acquitting. That clears a healthy
+//! link with a third of the probes, and spends none on a juror who has shown losses enough.
+//!
+//! Where queues drop without marking, that only *indicts* the link. Each juror must also lose a probe at a
+//! quiet moment, and from then on no other moment counts.
 
 use graywire_detect::{Finding, Sample, Score};
 use graywire_wire::{Direction, Symptom};
 
-use crate::witness::Fate;
+use crate::cadence::Cadence;
+use crate::witness::{Fate, Settled};
 
 /// A juror acquits once it has this many clean probes to its credit. At 0.5% loss, that many in a row
 /// happen once in a thousand trials.
@@ -17,6 +24,8 @@ const LOSS_DEBIT: i64 = 1024;
 /// The separate losses that the jurors other than the worst must show between them, in equal parts.
 /// The worst may be sick itself; healthy ones reach this in fewer than one trial in 10,000.
 const CORROBORATION: u32 = 4;
+/// The fewest losses that confirm an indictment, whatever the jury. They count toward the verdict.
+const LEAST_QUIET_GAPS: u8 = 2;
 /// A trial is blind once its doubtful probes outnumber its useful ones by this many. Probing hard then
 /// would only add to the congestion or the overload that blinds it.
 const BLINDING_DOUBT: u32 = 256;
@@ -33,6 +42,7 @@ struct Juror {
     witness: usize,
     credit: i64,
     gaps: u32,
+    quiet_gaps: u32,
 }
 
 /// One case, from the loss that opened it.
@@ -42,6 +52,7 @@ pub(crate) struct Trial {
     /// Separate losses toward the host, and away from it.
     gaps: [u32; 2],
     doubt: u32,
+    indictment: Option<Finding>,
 }
 
 impl Trial {
@@ -50,8 +61,9 @@ impl Trial {
     pub fn new(jury: &[usize]) -> Self {
         let mut score = Score::default();
         score.add(Sample { frames: 1, lost: 1, gaps: 1 });
-        let jurors = jury.iter().map(|&witness| Juror { witness, credit: 0, gaps: 0 });
-        Self { jurors: jurors.collect(), score, gaps: [0; 2], doubt: 0 }
+        let jurors =
+            jury.iter().map(|&witness| Juror { witness, credit: 0, gaps: 0, quiet_gaps: 0 });
+        Self { jurors: jurors.collect(), score, gaps: [0; 2], doubt: 0, indictment: None }
     }
 
     pub fn jury(&self) -> impl Iterator<Item = usize> {
@@ -60,24 +72,45 @@ impl Trial {
 
     /// Whether any of its own probes has been lost.
     pub fn has_lead(&self) -> bool {
-        self.gaps != [0; 2]
+        self.jurors.iter().any(|juror| juror.gaps > 0)
+    }
+
+    pub fn awaits_quiet(&self) -> bool {
+        self.indictment.is_some()
     }
 
     pub fn is_blind(&self) -> bool {
         self.doubt >= BLINDING_DOUBT
     }
 
+    /// The witness to probe next, of those who are `ready` and have something to add.
+    pub fn examinee(&self, is_ready: impl Fn(usize) -> bool) -> Option<usize> {
+        let is_wanted = |juror: &&Juror| !self.has_shown_enough(juror) || self.is_corroborated();
+        let candidates = self.jurors.iter().filter(is_wanted).filter(|it| is_ready(it.witness));
+        candidates.min_by_key(|juror| -juror.credit).map(|juror| juror.witness)
+    }
+
+    fn has_shown_enough(&self, juror: &Juror) -> bool {
+        let each = CORROBORATION.div_ceil((self.jurors.len() as u32).max(2) - 1);
+        if self.awaits_quiet() { juror.quiet_gaps >= each / 2 } else { juror.gaps >= each }
+    }
+
+    fn is_corroborated(&self) -> bool {
+        self.jurors.iter().all(|juror| self.has_shown_enough(juror))
+    }
+
     /// Weighs one probe.
-    pub fn hear(&mut self, witness: usize, fate: Fate) {
+    pub fn hear(&mut self, witness: usize, Settled { fate, quiet, .. }: Settled) {
+        let fate = if quiet || !self.awaits_quiet() { fate } else { Fate::Doubtful };
         let Some(juror) = self.jurors.iter_mut().find(|juror| juror.witness == witness) else {
             return;
         };
         self.doubt = match fate {
-            Fate::Doubtful => (self.doubt + 1).min(MOST_DOUBT),
+            Fate::Doubtful | Fate::Unexplained => (self.doubt + 1).min(MOST_DOUBT),
             _ => self.doubt.saturating_sub(1),
         };
         match fate {
-            Fate::Doubtful => {}
+            Fate::Doubtful | Fate::Unexplained => {}
             Fate::Clean => {
                 juror.credit += 1;
                 self.score.add(Sample { frames: 1, lost: 0, gaps: 0 });
@@ -85,19 +118,35 @@ impl Trial {
             Fate::Lost { gap, outbound } => {
                 juror.credit -= LOSS_DEBIT;
                 juror.gaps += u32::from(gap);
-                self.gaps[usize::from(outbound)] += u32::from(gap);
+                juror.quiet_gaps += u32::from(gap && self.indictment.is_some());
+                if let Some(outbound) = outbound {
+                    self.gaps[usize::from(outbound)] += u32::from(gap);
+                }
                 self.score.add(Sample { frames: 1, lost: 1, gaps: gap.into() });
             }
         }
     }
 
     /// The outcome, if the evidence is enough for one.
-    pub fn deliberate(&mut self, gaps_to_convict: u8) -> Option<Outcome> {
-        if self.score.gaps() == 0 || self.jurors.iter().any(|juror| juror.credit >= CLEAN_RECORD) {
+    pub fn deliberate(&mut self, cadence: &Cadence) -> Option<Outcome> {
+        let is_closed = self.score.gaps() == 0 && !self.awaits_quiet();
+        if is_closed || self.jurors.iter().any(|juror| juror.credit >= CLEAN_RECORD) {
             return Some(Outcome::Innocent);
         }
-        let each = CORROBORATION.div_ceil((self.jurors.len() as u32).max(2) - 1);
-        if self.jurors.iter().any(|juror| juror.gaps < each) {
+        if !self.awaits_quiet() {
+            let still_to_come = cadence.confirmation.map_or(0, |_| LEAST_QUIET_GAPS);
+            let finding = self.find(cadence.tuning.gaps_to_convict - still_to_come)?;
+            if cadence.confirmation.is_none() {
+                return Some(Outcome::Guilty(finding));
+            }
+            self.indictment = Some(finding);
+            self.jurors.iter_mut().for_each(|juror| juror.credit = 0);
+        }
+        self.indictment.filter(|_| self.is_corroborated()).map(Outcome::Guilty)
+    }
+
+    fn find(&mut self, gaps_to_convict: u8) -> Option<Finding> {
+        if !self.is_corroborated() {
             return None;
         }
         // The tick's number only ages disorder, and witnesses have waited that out already.
@@ -107,6 +156,6 @@ impl Trial {
             [down, up] if up > 4 * down => Direction::Up,
             _ => Direction::Both,
         };
-        Some(Outcome::Guilty(Finding { symptom: Symptom::Lossy, direction, loss_ppm }))
+        Some(Finding { symptom: Symptom::Lossy, direction, loss_ppm })
     }
 }

@@ -3,6 +3,7 @@
 //! A probe is lost only if a later one is answered, so a witness that is paused or gone loses none.
 //! A loss is held against the wire only if the next echo *vouches* for the path: it left soon after,
 //! and met no long queue, so no queue can have been full just before it.
+//! An echo that turns up after all shows how long this path may keep one, and the next is given longer.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,9 +12,36 @@ use graywire_wire::{Rank, Time};
 
 use crate::cadence::Cadence;
 use crate::signal::{Echo, Size};
+use crate::stalls::Stalls;
 
 /// A witness that stays silent is remembered for this many probes.
 const MOST_PENDING: usize = 4096;
+const NUDGE_AFTER: Duration = Duration::from_millis(1);
+/// How many lost probes are remembered, in case they were only late.
+const MOST_MISSED: usize = 64;
+
+/// Where a witness stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Vantage {
+    /// It is this NIC, by way of its leaf.
+    Mirror,
+    /// In this leaf group.
+    Near,
+    /// In another.
+    Beyond,
+}
+
+/// What an echo turned out to be.
+pub(crate) enum Heard {
+    /// It was awaited.
+    InTime {
+        round_trip: Duration,
+        /// Whether it has overtaken others, which may be lost.
+        is_early: bool,
+    },
+    /// Its probe had been given up for lost.
+    Late,
+}
 
 /// What became of one probe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,11 +52,22 @@ pub(crate) enum Fate {
     Lost {
         /// Whether it is the first of a run.
         gap: bool,
-        /// Whether the probe was lost, as opposed to its echo.
-        outbound: bool,
+        /// Whether the probe was lost, as opposed to its echo. A mirror cannot tell.
+        outbound: Option<bool>,
     },
+    /// It is lost and nothing says why, which is grounds for a trial but no evidence in one.
+    Unexplained,
     /// Congestion or a stall may have been at work, so it is no evidence either way.
     Doubtful,
+}
+
+/// A probe whose fate is known.
+#[derive(Clone, Copy)]
+pub(crate) struct Settled {
+    pub size: Size,
+    pub fate: Fate,
+    /// Whether neither end had traffic that could have filled a queue.
+    pub quiet: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -36,6 +75,7 @@ struct Answer {
     at: Time,
     heard: u16,
     marked: bool,
+    busy: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -45,11 +85,14 @@ struct Pending {
     answer: Option<Answer>,
     /// Whether this host dropped frames while the echo was awaited.
     excused: bool,
+    busy: bool,
 }
 
 /// One NIC that this one probes.
 pub(crate) struct Witness {
     pub rank: Rank,
+    pub server: u32,
+    pub vantage: Vantage,
     pub excluded: bool,
     pending: VecDeque<Pending>,
     first_number: u32,
@@ -59,23 +102,26 @@ pub(crate) struct Witness {
     deficit: u16,
     /// For each size, whether one has been lost since the last answer.
     in_gap: [bool; 2],
+    /// The latest probes to be given up: their numbers, and when they were overtaken.
+    missed: VecDeque<(u32, Time)>,
+    lateness: Stalls,
 }
 
 impl Witness {
-    pub fn new(rank: Rank) -> Self {
+    pub fn new(rank: Rank, server: u32, vantage: Vantage) -> Self {
         Self {
             rank,
+            server,
+            vantage,
             excluded: false,
             pending: VecDeque::new(),
             first_number: 0,
             unanswered: 0,
             deficit: 0,
             in_gap: [false; 2],
+            missed: VecDeque::new(),
+            lateness: Stalls::default(),
         }
-    }
-
-    pub fn unanswered(&self) -> usize {
-        self.unanswered
     }
 
     /// Whether it has owed an answer for longer than any running process would.
@@ -83,9 +129,19 @@ impl Witness {
         self.owed_for(now) > 2 * cadence.grace
     }
 
-    /// Whether its echoes now take too long to vouch for anything.
-    pub fn is_behind(&self, now: Time, cadence: &Cadence) -> bool {
-        self.owed_for(now) > cadence.vouch_round_trip
+    /// Whether to send it a batch. If its echoes take too long to vouch for anything, that would prove
+    /// nothing, and add to what holds it up.
+    pub fn is_ready(&self, now: Time, cadence: &Cadence) -> bool {
+        self.owed_for(now) <= cadence.vouch_round_trip && self.pending.len() < MOST_PENDING / 8 * 7
+    }
+
+    pub fn unanswered(&self) -> usize {
+        self.unanswered
+    }
+
+    /// Whether its last probes may be lost, which only the answer to another can show.
+    pub fn needs_nudge(&self, now: Time) -> bool {
+        self.unanswered > 0 && self.pending.back().is_some_and(|it| now - it.sent >= NUDGE_AFTER)
     }
 
     fn owed_for(&self, now: Time) -> Duration {
@@ -93,24 +149,44 @@ impl Witness {
         oldest.map_or(Duration::ZERO, |probe| now - probe.sent)
     }
 
-    /// Records a probe, and returns its number.
-    pub fn send(&mut self, now: Time, size: Size) -> u32 {
+    /// Records a probe, and returns its number. `busy` is said of this NIC's traffic.
+    pub fn send(&mut self, now: Time, size: Size, busy: bool) -> u32 {
         if self.pending.len() == MOST_PENDING {
             self.pop();
         }
-        self.pending.push_back(Pending { sent: now, size, answer: None, excused: false });
+        self.pending.push_back(Pending { sent: now, size, answer: None, excused: false, busy });
         self.unanswered += 1;
         self.first_number.wrapping_add(self.pending.len() as u32 - 1)
     }
 
-    /// Records an echo, and returns its round trip if it was awaited.
-    pub fn hear(&mut self, now: Time, echo: &Echo, marked: bool) -> Option<Duration> {
-        let index = echo.probe.number.wrapping_sub(self.first_number) as usize;
-        let probe = self.pending.get_mut(index).filter(|it| it.answer.is_none())?;
+    /// Records an echo; `None` if it is no news.
+    pub fn hear(&mut self, now: Time, echo: &Echo, busy: bool) -> Option<Heard> {
+        let number = echo.probe.number;
+        let index = number.wrapping_sub(self.first_number) as usize;
+        let Some(probe) = self.pending.get_mut(index) else {
+            let place = self.missed.iter().position(|&(missed, _)| missed == number)?;
+            self.lateness.note(now, now - self.missed.remove(place)?.1);
+            return Some(Heard::Late);
+        };
+        if probe.answer.is_some() {
+            return None;
+        }
         let round_trip = now - probe.sent;
-        probe.answer = Some(Answer { at: now, heard: echo.heard, marked: marked || echo.marked });
-        self.unanswered = self.unanswered.min(self.pending.len() - 1 - index);
-        Some(round_trip)
+        probe.answer = Some(Answer {
+            at: now,
+            heard: echo.heard,
+            marked: echo.marked,
+            busy: busy || echo.troubled,
+        });
+        let following = self.pending.len() - 1 - index;
+        let is_early = following + 1 < self.unanswered;
+        self.unanswered = self.unanswered.min(following);
+        Some(Heard::InTime { round_trip, is_early })
+    }
+
+    /// How long an overtaken probe is waited for.
+    pub fn reordering(&self, now: Time, cadence: &Cadence) -> Duration {
+        cadence.reordering + 2 * self.lateness.worst(now)
     }
 
     /// Takes note that any echo still awaited may have reached this host and found no room.
@@ -119,32 +195,36 @@ impl Witness {
     }
 
     /// The fate of the oldest probe, once it is known.
-    pub fn settle(&mut self, now: Time, cadence: &Cadence) -> Option<(Size, Fate)> {
+    pub fn settle(&mut self, now: Time, cadence: &Cadence) -> Option<Settled> {
         let answered = self.pending.range(..self.pending.len() - self.unanswered);
         let mut answered =
             answered.zip(0_u32..).filter_map(|(it, ahead)| Some((ahead, it.sent, it.answer?)));
         let (ahead, sent, answer) = answered.next()?;
-        if ahead > 0 && now - answer.at < cadence.reordering {
+        if ahead > 0 && now - answer.at < self.reordering(now, cadence) {
             return None;
         }
-        let deficit = (self.first_number.wrapping_add(ahead + 1) as u16).wrapping_sub(answer.heard);
+        let number = self.first_number;
+        let deficit = (number.wrapping_add(ahead + 1) as u16).wrapping_sub(answer.heard);
         let probe = self.pop()?;
-        let vouched = !answer.marked
-            && !probe.excused
-            && sent - probe.sent <= cadence.vouch_within
-            && answer.at - sent <= cadence.vouch_round_trip;
         if ahead == 0 {
             (self.deficit, self.in_gap) = (deficit, [false; 2]);
+        } else {
+            self.missed.truncate(MOST_MISSED - 1);
+            self.missed.push_front((number, answer.at));
         }
-        let fate = match (vouched, ahead) {
-            (false, _) => Fate::Doubtful,
+        let is_prompt = sent - probe.sent <= cadence.vouch_within
+            && answer.at - sent <= cadence.vouch_round_trip;
+        let fate = match (is_prompt, ahead) {
+            _ if answer.marked || probe.excused => Fate::Doubtful,
+            (false, 0) => Fate::Doubtful,
+            (false, _) => Fate::Unexplained,
             (true, 0) => Fate::Clean,
             (true, _) => Fate::Lost {
                 gap: !std::mem::replace(&mut self.in_gap[probe.size as usize], true),
-                outbound: deficit != self.deficit,
+                outbound: (self.vantage != Vantage::Mirror).then_some(deficit != self.deficit),
             },
         };
-        Some((probe.size, fate))
+        Some(Settled { size: probe.size, fate, quiet: !probe.busy && !answer.busy })
     }
 
     fn pop(&mut self) -> Option<Pending> {

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use graywire_plan::Layout;
-use graywire_scout::Scout;
-use graywire_transport::{Endpoint, HEAD_BYTES, Message, PrivateHeap, Recovery};
+use graywire_scout::{Reach, Scout};
+use graywire_transport::{Config, Endpoint, HEAD_BYTES, Message, PrivateHeap, Recovery};
 use graywire_wire::{Direction, Frame, Kind, Rank, Rate, Symptom, Time, Verdict};
 use star::{Fault, Host, Links, Star};
 
@@ -26,14 +26,24 @@ const DIRECT: Links = Links {
 struct Nic {
     transport: Endpoint,
     scout: Scout,
-    scout_frames: u64,
+    /// When the scout sent each of its frames.
+    probed_at: Vec<Time>,
+}
+
+impl Nic {
+    fn transport_wake(&self, spare: bool) -> Time {
+        self.transport.next_wake(spare).max(self.scout.hushed_until())
+    }
 }
 
 impl Host for Nic {
     fn handle_frame(&mut self, now: Time, frame: &Frame<'_>) {
         match frame.kind {
             Kind::Scout => self.scout.handle_frame(now, frame),
-            _ => self.transport.handle_frame(now, frame),
+            _ => {
+                self.scout.handle_traffic(now, frame.body.len());
+                self.transport.handle_frame(now, frame);
+            }
         }
         while self.transport.poll_event().is_some() {}
         self.scout.observe(now, &mut self.transport);
@@ -41,14 +51,18 @@ impl Host for Nic {
 
     fn poll_frame(&mut self, now: Time, spare: bool, out: &mut [u8]) -> Option<(Rank, usize)> {
         // As in the engine, full-size probes get only the room that payload leaves.
-        let spare_for_probes = spare && self.transport.next_wake(true) > now;
+        let spare_for_probes = spare && self.transport_wake(true) > now;
         let probe = self.scout.poll_frame(now, spare_for_probes, out);
-        self.scout_frames += u64::from(probe.is_some());
-        probe.or_else(|| self.transport.poll_frame(now, spare, out))
+        self.probed_at.extend(probe.map(|_| now));
+        if probe.is_some() || now < self.scout.hushed_until() {
+            return probe;
+        }
+        let frame = self.transport.poll_frame(now, spare, out);
+        frame.inspect(|&(_, bytes)| self.scout.handle_traffic(now, bytes))
     }
 
     fn next_wake(&self, spare: bool) -> Time {
-        self.scout.next_wake(spare).min(self.transport.next_wake(spare))
+        self.scout.next_wake(spare).min(self.transport_wake(spare))
     }
 }
 
@@ -62,13 +76,22 @@ struct Job {
 
 impl Job {
     fn new(links: Links, servers: u32, seed: u64) -> Self {
+        Self::with_mirrors(false, links, servers, seed)
+    }
+
+    fn with_mirrors(steered: bool, links: Links, servers: u32, seed: u64) -> Self {
         let layout = Arc::new(Layout::uniform(servers, 2, servers));
         let nic = |rank| {
             let config = links.config(rank, Recovery::Selective);
             Nic {
                 transport: Endpoint::new(config, Arc::new(PrivateHeap)),
-                scout: Scout::new(config, layout.clone(), false, Time::ZERO),
-                scout_frames: 0,
+                scout: Scout::new(
+                    config,
+                    layout.clone(),
+                    Reach { cross_rail: false, steered },
+                    Time::ZERO,
+                ),
+                probed_at: Vec::new(),
             }
         };
         let star = Star::new(links, (0..2 * servers).map(nic).collect(), seed);
@@ -154,13 +177,22 @@ fn time_to_a_verdict() {
         ("all large", large(up(1.0)), Symptom::Lossy, Direction::Up),
     ];
     let mut table = String::from("ms, of 7 seeds              median  worst\n");
-    for (name, links, busy) in
-        [("idle", Links::LONG, false), ("busy", Links::LONG, true), ("direct", DIRECT, true)]
-    {
-        for (what, fault, symptom, direction) in faults {
+    for (name, links, busy, mirrors) in [
+        ("idle", Links::LONG, false, false),
+        ("busy", Links::LONG, true, false),
+        ("direct", DIRECT, true, false),
+        ("resting", DIRECT, false, false),
+        ("mirror", Links::LONG, false, true),
+        ("+ busy", Links::LONG, true, true),
+    ] {
+        // A resting NIC in direct mode sends no full-size probes.
+        let tried = if busy || links.managed { &faults[..] } else { &faults[..5] };
+        for &(what, fault, symptom, direction) in tried {
+            // A mirror's probe goes both ways.
+            let direction = if mirrors { Direction::Both } else { direction };
             let mut times: Vec<_> = (0..7)
                 .map(|seed| {
-                    let mut job = Job { busy, ..Job::new(links, 4, seed) };
+                    let mut job = Job { busy, ..Job::with_mirrors(mirrors, links, 4, seed) };
                     let took = job.detect(fault);
                     assert_eq!(job.blamed(), [0].into(), "{name} {what}");
                     let sickness = job.verdicts[0].1.sickness.unwrap();
@@ -230,6 +262,22 @@ fn congestion_noise_and_disorder_take_no_link_out() {
 }
 
 #[test]
+fn short_queues_that_drop_without_marking_take_no_link_out() {
+    let mut job = Job { busy: true, ..Job::new(Links { queue_frames: 32, ..DIRECT }, 4, 1) };
+    for nic in job.star.hosts.iter_mut().zip(0..) {
+        // As in direct mode, the windows are made to fit the socket, and know nothing of the switch.
+        let config = DIRECT.config(nic.1, Recovery::Selective);
+        let config = Config { queue_bytes: 4 << 20, ..config };
+        nic.0.transport = Endpoint::new(config, Arc::new(PrivateHeap));
+    }
+    job.run(2000 * MS);
+    assert!(job.star.queue_drops > 10_000, "{}", job.star.queue_drops);
+    assert_eq!(job.verdicts, []);
+    assert!(job.detect(down(0.005)) < 500);
+    assert_eq!(job.blamed(), [0].into());
+}
+
+#[test]
 fn a_flapping_link_stays_out_and_returns_once_healed() {
     for links in [Links::LONG, DIRECT] {
         let mut job = Job::new(links, 4, 1);
@@ -252,5 +300,9 @@ fn a_flapping_link_stays_out_and_returns_once_healed() {
 fn an_idle_nic_in_direct_mode_sends_little() {
     let mut job = Job::new(DIRECT, 8, 1);
     job.run(1000 * MS);
-    assert!(job.star.hosts.iter().all(|nic| nic.scout_frames <= 90));
+    // A wake-up costs as much as some twenty datagrams.
+    for nic in &job.star.hosts {
+        let wakes = nic.probed_at.chunk_by(|&earlier, &later| later - earlier < MS).count();
+        assert!(wakes <= 40 && nic.probed_at.len() <= 1200, "{wakes}, {}", nic.probed_at.len());
+    }
 }

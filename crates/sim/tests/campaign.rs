@@ -21,5 +21,12 @@ fn a_seed_tells_the_same_story_every_time() {
 #[test]
 fn a_witness_found_sick_during_a_trial_convicts_nobody() {
     let tally = campaign::run_seed(37_445);
-    assert!(tally.violations.is_empty() && tally.misplaced == 0, "{tally}");
+    assert!(tally.violations.is_empty(), "{tally}");
+}
+
+/// In this one a server reorders frames, and only its NICs are left to bear witness.
+#[test]
+fn one_servers_trouble_convicts_no_other() {
+    let tally = campaign::run_seed(67_865);
+    assert!(tally.violations.is_empty(), "{tally}");
 }

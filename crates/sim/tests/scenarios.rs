@@ -109,6 +109,18 @@ fn hosts_alone_get_around_a_dead_link_and_a_dead_uplink() {
     }
 }
 
+/// A mirror shows that the links are sound, and they are of no use all the same.
+#[test]
+fn hosts_alone_leave_a_leaf_with_no_way_up_and_no_other() {
+    let both = r#"event.0.target=["leaf2-spine0", "leaf2-spine1"]"#;
+    let set = ["job.detection=host", "job.steps=5", "event.0.at=step 2 + 2ms", both];
+    let report = report("faults/dead-uplink", &set);
+    assert_right_and_quiet(&report);
+    let mut links: Vec<_> = report.reroutes.iter().map(|it| &it.link).collect();
+    links.sort();
+    assert_eq!(links, ["s0.n2", "s1.n2"]);
+}
+
 #[test]
 fn a_scale_model_takes_about_as_long_as_its_original() {
     let buckets = r#"job.buckets=["8 x f32[500000]"]"#;

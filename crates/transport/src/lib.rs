@@ -46,6 +46,7 @@ use serde::{Deserialize, Serialize};
 
 pub use endpoint::Endpoint;
 pub use heap::{Block, Heap, PrivateHeap};
+pub use path::reverse as reverse_path;
 pub use segment::original_bytes;
 
 /// The size of a message's head.

@@ -17,7 +17,7 @@ const AWAY: Duration = Duration::from_secs(10);
 
 /// The path that acknowledgements take when data takes `path`. It changes half as often, so that
 /// successive paths try every pairing even of two spines.
-pub(crate) fn reverse(path: u8) -> u8 {
+pub fn reverse(path: u8) -> u8 {
     path / 2
 }
 

@@ -7,6 +7,7 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
+use graywire_engine::Carriage;
 use graywire_wire::datagram::{Addressee, ENVELOPE_BYTES, Envelope, MAX_BYTES, PREFIX_BYTES};
 
 use graywire_wire::Key;
@@ -102,7 +103,13 @@ impl Batch {
     fn place(&mut self, to: SocketAddr, frame: Range<usize>, free: &mut Range<usize>) {
         let mut recent = self.trains.iter().enumerate().rev().take(OPEN_TRAINS);
         let latest = recent.find(|(_, train)| train.to == to);
-        let found = latest.and_then(|(index, train)| Some((index, self.fit(train, frame.len())?)));
+        // An emulated link loses frames one by one, however they ride.
+        let carriage = self.seal.map_or_else(
+            || Carriage::of(&self.arena[frame.start + PREFIX_BYTES..frame.end]),
+            |_| Carriage::Shared,
+        );
+        let found = latest
+            .and_then(|(index, train)| Some((index, self.fit(train, frame.len(), carriage)?)));
         let (index, fit) = found.unwrap_or_else(|| {
             self.trains.push(Train {
                 to,
@@ -129,13 +136,16 @@ impl Batch {
         self.envelope.frames_before = self.envelope.frames_before.wrapping_add(1);
     }
 
-    fn fit(&self, train: &Train, bytes: usize) -> Option<Fit> {
-        if train.bytes + ENVELOPE_BYTES + bytes > MAX_BYTES - 20 || train.spans.len() >= MAX_SPANS {
+    fn fit(&self, train: &Train, bytes: usize, carriage: Carriage) -> Option<Fit> {
+        if carriage == Carriage::OwnMessage
+            || train.bytes + ENVELOPE_BYTES + bytes > MAX_BYTES - 20
+            || train.spans.len() >= MAX_SPANS
+        {
             return None;
         }
         let is_single = train.datagrams == 1;
         let limit = if is_single { self.datagram_bytes } else { train.segment_bytes };
-        if train.last_bytes + bytes <= limit {
+        if carriage == Carriage::Shared && train.last_bytes + bytes <= limit {
             return Some(Fit::LastDatagram);
         }
         let is_even = is_single || train.last_bytes == train.segment_bytes;

@@ -3,7 +3,6 @@
 mod draw;
 mod story;
 
-use std::collections::BTreeSet;
 use std::error::Error;
 use std::fmt;
 use std::fs::File;
@@ -13,11 +12,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use graywire_judge::{
-    Disturbance, Entry, FalseReroute, Harm, History, Recording, Violation, check, false_reroutes,
-    overtakings, sickened,
+    Disturbance, Entry, Harm, History, Recording, Violation, check, false_reroutes, overtakings,
 };
 use graywire_plan::Collective;
-use graywire_scenario::{Detection, Event, Link, Options, Scenario, SwitchId, Target};
+use graywire_scenario::{Options, Scenario};
 use graywire_wire::Rank;
 use rayon::prelude::*;
 
@@ -45,8 +43,6 @@ pub struct Tally {
     pub fenced: u64,
     /// Elements of all-reduces that were compared with the oracle.
     pub elements_checked: u64,
-    /// Seeds in which hosts, with no help from switches, blamed an access link for a fault elsewhere.
-    pub misplaced: u64,
     /// Each seed that broke a promise, with how, in order.
     pub violations: Vec<(u64, String)>,
 }
@@ -118,11 +114,7 @@ impl Trial {
                 "communicator {index} never got past step {step}, though all faults had ended"
             ));
         }
-        let reroutes = false_reroutes(&scenario, &recording);
-        let (misplaced, baseless): (Vec<_>, _) =
-            reroutes.into_iter().partition(|it| confounds_hosts(&scenario, it));
-        tally.misplaced = u64::from(!misplaced.is_empty());
-        match baseless.first() {
+        match false_reroutes(&scenario, &recording).first() {
             Some(reroute) => {
                 let link = reroute.link.name(&scenario.fabric.topology);
                 Err(format!("healthy {link} was taken out at {} ms", reroute.at_ms))
@@ -130,24 +122,6 @@ impl Trial {
             None => Ok(()),
         }
     }
-}
-
-/// Whether hosts alone judged `reroute`'s link, and all their evidence may have crossed a fault that
-/// is not on it: one above the leaves, or one on every other link of its rail.
-fn confounds_hosts(scenario: &Scenario, reroute: &FalseReroute<'_>) -> bool {
-    let (Detection::Host, Link::Access(blamed)) = (scenario.job.detection, reroute.link) else {
-        return false;
-    };
-    let topology = &scenario.fabric.topology;
-    let is_above = reroute.suspects.iter().any(|&event| {
-        let mut beyond_leaves = Event::clone(event);
-        beyond_leaves.targets.retain(|it| !matches!(it, Target::Switch(SwitchId::Leaf(_))));
-        sickened(&beyond_leaves, topology).iter().any(|link| matches!(link, Link::Uplink { .. }))
-    });
-    let sick: BTreeSet<_> = reroute.suspects.iter().flat_map(|it| sickened(it, topology)).collect();
-    let rail = (blamed % topology.nics..topology.ranks()).step_by(topology.nics as usize);
-    let mut others = rail.filter(|&rank| rank != blamed);
-    is_above || topology.servers > 1 && others.all(|rank| sick.contains(&Link::Access(rank)))
 }
 
 /// A disturbance in the numbering of a communicator's `members`. Other ranks are only its couriers.
@@ -201,7 +175,6 @@ impl Tally {
         self.failed += other.failed;
         self.fenced += other.fenced;
         self.elements_checked += other.elements_checked;
-        self.misplaced += other.misplaced;
         self.violations.extend(other.violations);
         self
     }
@@ -218,39 +191,6 @@ impl fmt::Display for Tally {
             f,
             "{calls} calls, of which {failed} failed and {fenced} were fenced; {elements_checked} elements checked"
         )?;
-        if self.misplaced > 0 {
-            writeln!(
-                f,
-                "in {} seeds, hosts judging alone blamed an access link for a fault elsewhere",
-                self.misplaced
-            )?;
-        }
         writeln!(f, "{} seeds broke a promise", self.violations.len())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Whether blame for `s0.n0` is excused by an event, given whether it was in force at the time.
-    fn excuses(target: &str, kind: &str, in_force: bool) -> bool {
-        let text = format!(
-            "[fabric]\nservers = 2\nservers_per_leaf = 1\n[job]\ndetection = \"host\"\n\
-             [[event]]\ntarget = \"{target}\"\n{kind}"
-        );
-        let scenario = Scenario::parse(&text, &Options::default()).unwrap();
-        let suspects = scenario.events.iter().filter(|_| in_force).collect();
-        confounds_hosts(&scenario, &FalseReroute { link: Link::Access(0), at_ms: 0.0, suspects })
-    }
-
-    #[test]
-    fn hosts_are_excused_only_by_a_present_fault_that_all_their_probes_cross() {
-        let loss = "kind = \"loss\"\nrate = 0.1";
-        assert!(excuses("spine0", loss, true) && excuses("s1.n0", loss, true));
-        assert!(!excuses("spine0", loss, false));
-        assert!(!excuses("s1.n1", loss, true));
-        assert!(!excuses("leaf1", loss, true));
-        assert!(!excuses("s1", "kind = \"pause\"\nfor = \"1s\"", true));
     }
 }

@@ -1,0 +1,169 @@
+#!/usr/bin/env python3
+"""How soon direct mode leaves a lossy link, and what a rank costs meanwhile, on real processes.
+
+Each server is a network namespace, and this program's own namespace is the router, which drops
+datagrams by nftables. It needs root or user namespaces, and no packet leaves them.
+
+    cargo build --release -p graywire --example watch_links
+    benchmarks/direct-links/measure.py --load idle
+"""
+
+import argparse
+import json
+import os
+import queue
+import random
+import secrets
+import statistics
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+# The elements of each all-reduce, and the milliseconds between them.
+LOADS = {"busy": (1 << 20, 0), "steps": (200_003, 50), "idle": (1, 3_600_000)}
+PATIENCE_S = 5
+
+
+def arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--program", default="target/release/examples/watch_links")
+    parser.add_argument("--load", choices=LOADS, default="busy")
+    parser.add_argument("--servers", type=int, default=4)
+    parser.add_argument("--nics", type=int, default=3)
+    parser.add_argument("--loss", type=float, default=0.005)
+    parser.add_argument("--seconds", type=float, default=20)
+    parser.add_argument(
+        "--offload", action="store_true", help="let the router lose a whole GSO train as one"
+    )
+    parser.add_argument(
+        "--congest", metavar="RATE", help="lose nothing, but overflow a queue of this rate"
+    )
+    parser.add_argument("--queue", type=int, default=64, help="how many packets that queue holds")
+    return parser.parse_args()
+
+
+def shell(script: str, inside: int | None = None) -> str:
+    prefix = ["nsenter", "-n", "-t", str(inside)] if inside else []
+    command = [*prefix, "sh", "-ec", script]
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def wire_up(server: int, args: argparse.Namespace) -> subprocess.Popen:
+    """Makes a server, whose last NIC is only for the store."""
+    host = subprocess.Popen(["unshare", "-n", "sh", "-c", "echo; cat"], stdin=-1, stdout=-1)
+    host.stdout.readline()
+    outer, inner = [], ["ip link set lo up"]
+    for nic in range(args.nics + 1):
+        net, port, table = f"10.{server + 1}.{nic}", f"s{server}n{nic}", f"table {nic + 1}"
+        outer += [f"ip link add {port} up type veth peer n{nic} netns {host.pid}"]
+        outer += [f"ip address add {net}.1/24 dev {port}"]
+        if args.congest and nic < args.nics:
+            add = f"tc qdisc add dev {port}"
+            outer += [f"{add} root handle 1: tbf rate {args.congest} burst 16k limit 1"]
+            outer += [f"{add} parent 1:1 pfifo limit {args.queue}"]
+        inner += [f"ip link set n{nic} up" + ("" if args.offload else " gso_max_segs 1")]
+        inner += [f"ip address add {net}.2/24 dev n{nic}", f"ip rule add from {net}.2 {table}"]
+        inner += [f"ip route add default via {net}.1 {it}" for it in (table, f"metric {99 - nic}")]
+    shell("\n".join(outer))
+    shell("\n".join(inner), inside=host.pid)
+    return host
+
+
+class Job:
+    def __init__(self, hosts: list[subprocess.Popen], args: argparse.Namespace):
+        self.lines: queue.Queue[list[str]] = queue.Queue()
+        self.leavers: dict[int, list[float]] = {}
+        shared = os.environ | {
+            "MASTER_ADDR": f"10.1.{args.nics}.2",
+            "MASTER_PORT": str(random.randrange(10_000, 30_000)),
+            "WORLD_SIZE": str(len(hosts) * args.nics),
+            "GRAYWIRE_KEY": secrets.token_hex(16),
+            "GRAYWIRE_INTERFACES": ",".join(f"n{nic}" for nic in range(args.nics)),
+        }
+        self.ranks = []
+        for rank in range(len(hosts) * args.nics):
+            server, nic = divmod(rank, args.nics)
+            place = {"RANK": str(rank), "LOCAL_RANK": str(nic), "GRAYWIRE_SERVER": str(server)}
+            command = f"nsenter -n -t {hosts[server].pid} {args.program}".split()
+            command += map(str, LOADS[args.load])
+            process = subprocess.Popen(command, env=shared | place, stdout=-1, stderr=-3, text=True)
+            self.ranks.append(process)
+            threading.Thread(target=self.listen, args=[process], daemon=True).start()
+        for _ in self.ranks:
+            self.lines.get(timeout=20)
+
+    def listen(self, process: subprocess.Popen) -> None:
+        for word, *rest in map(str.split, process.stdout):
+            if word == "left":
+                self.leavers.setdefault(int(rest[0]), []).append(int(rest[1]) / 1e9)
+            else:
+                self.lines.put([word])
+
+    def cpu_percent(self, span_s: float) -> float:
+        """The mean of the ranks."""
+
+        def used_ns() -> int:
+            tasks = (Path(f"/proc/{rank.pid}/task").glob("*/schedstat") for rank in self.ranks)
+            return sum(int(file.read_text().split()[0]) for files in tasks for file in files)
+
+        before = used_ns()
+        time.sleep(span_s)
+        return (used_ns() - before) / 1e7 / span_s / len(self.ranks)
+
+    def time_to_leave_ms(self, link: int, port: str, way: str, loss: float) -> float:
+        """From just before the rule is added until the last rank has left the link."""
+        chance = f"numgen random mod 100000 lt {round(loss * 100_000)}" if loss < 1 else ""
+        nft = subprocess.Popen(["nft", "-f", "-"], stdin=-1, text=True)
+        time.sleep(random.uniform(0.05, 0.12))
+        onset = time.monotonic()
+        nft.communicate(f"add rule ip faults {way} {way[0]}ifname {port} {chance} drop\n")
+        while len(self.leavers.get(link, [])) < len(self.ranks):
+            if time.monotonic() > onset + PATIENCE_S:
+                return float("inf")
+            time.sleep(0.01)
+        return 1000 * (max(self.leavers[link][: len(self.ranks)]) - onset)
+
+    def end(self) -> None:
+        for rank in self.ranks:
+            rank.kill()
+        for rank in self.ranks:
+            rank.wait()
+
+
+def main() -> None:
+    args = arguments()
+    if "INSIDE" not in os.environ:
+        os.execvpe("unshare", ["unshare", "-rn", *sys.orig_argv], os.environ | {"INSIDE": "1"})
+    shell("""ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward; nft add table ip faults
+        nft add chain ip faults in '{ type filter hook prerouting priority 0; }'
+        nft add chain ip faults out '{ type filter hook postrouting priority 0; }'""")
+    hosts = [wire_up(server, args) for server in range(args.servers)]
+    times, needless, cpu, until = [], 0, None, time.monotonic() + args.seconds
+    while time.monotonic() < until:
+        job, struck = Job(hosts, args), set()
+        try:
+            time.sleep(0.2)
+            cpu = cpu or job.cpu_percent(args.seconds if args.congest else 1.5)
+            # A job that is started afresh owes no hold. One NIC a server is spared, for detours.
+            for nic in range(0 if args.congest else args.nics - 1):
+                server, way = random.randrange(args.servers), ("in", "out")[len(times) % 2]
+                struck.add(link := server * args.nics + nic)
+                times.append(job.time_to_leave_ms(link, f"s{server}n{nic}", way, args.loss))
+            needless += len(set(job.leavers) - struck)
+        finally:
+            job.end()
+        shell("nft flush table ip faults")
+    print(f"{args.load}: a rank takes {cpu:.2f}% of a core; {needless} healthy links were left")
+    if args.congest:
+        queues = json.loads(shell("tc -s -j qdisc"))
+        print(sum(queue["drops"] for queue in queues if queue["kind"] == "pfifo"), "queue drops")
+    else:
+        late = sum(took > 200 for took in times)
+        print(f"{len(times)} onsets, median {statistics.median(times):.0f} ms, {late} over 200:")
+        print(*(f"{took:.0f}" for took in sorted(times)))
+
+
+if __name__ == "__main__":
+    main()

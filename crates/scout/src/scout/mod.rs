@@ -1,0 +1,237 @@
+//! What a scout is told and what it says. What it decides to send is in `round`.
+
+mod round;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use graywire_detect::Finding;
+use graywire_plan::Layout;
+use graywire_transport::{Config, Endpoint, reverse_path};
+use graywire_wire::{Direction, Frame, Rank, Symptom, Time, Verdict};
+
+use self::round::Order;
+use crate::cadence::Cadence;
+use crate::court::Court;
+use crate::hail::{HAIL_BYTES, Hail};
+use crate::panel::{self, Reach};
+use crate::signal::{Echo, Probe, Purpose, Signal, Size};
+use crate::silence::{Scope, Silence};
+use crate::traffic::Traffic;
+use crate::witness::{Heard, Vantage, Witness};
+
+/// Full-size probes cost real bandwidth, so traffic must lose two frames this close to call for them.
+const SECOND_LOSS_WITHIN: Duration = Duration::from_millis(50);
+/// Bounds the queues of answers, whatever is replayed at this NIC.
+const MOST_QUEUED: usize = 4096;
+
+/// One NIC's detector, for fabrics whose switches say nothing.
+pub struct Scout {
+    config: Config,
+    layout: Arc<Layout>,
+    cadence: Cadence,
+    witnesses: Vec<Witness>,
+    court: Court,
+    silences: Vec<Silence>,
+    round_at: Time,
+    beat_at: Time,
+    /// Rotates the witness of a heartbeat.
+    turn: usize,
+    /// The transport's count of frames, now and at the last round.
+    frames_sent: [u64; 2],
+    traffic: Traffic,
+    at_work_until: Time,
+    /// How many probes each asker has had echoed.
+    heard: BTreeMap<Rank, u16>,
+    /// For each size.
+    probes: [VecDeque<Order>; 2],
+    /// With each, whom it is for and by which path.
+    answers: VecDeque<(Rank, u8, Signal)>,
+    local: VecDeque<(Rank, [u8; HAIL_BYTES])>,
+}
+
+impl Scout {
+    /// A scout for the NIC that `config` describes.
+    pub fn new(config: Config, layout: Arc<Layout>, reach: Reach, now: Time) -> Self {
+        let cadence = Cadence::new(&config, &layout, reach);
+        let witnesses = panel::witnesses(&layout, config.rank, reach);
+        let scopes =
+            [Scope::Everybody].into_iter().chain(reach.steered.then_some(Scope::BeyondTheLeaf));
+        Self {
+            round_at: if witnesses.is_empty() { Time::NEVER } else { now },
+            court: Court::new(&config, cadence.tuning, now),
+            config,
+            layout,
+            cadence,
+            witnesses,
+            silences: scopes.map(Silence::new).collect(),
+            beat_at: now,
+            turn: 0,
+            frames_sent: [0; 2],
+            traffic: Traffic::default(),
+            at_work_until: now,
+            heard: BTreeMap::new(),
+            probes: Default::default(),
+            answers: VecDeque::new(),
+            local: VecDeque::new(),
+        }
+    }
+
+    /// Takes what the transport has seen since the last call.
+    pub fn observe(&mut self, now: Time, transport: &mut Endpoint) {
+        self.frames_sent[0] = transport.counters().frames_sent;
+        while let Some((peer, lost)) = transport.poll_loss() {
+            let earlier = self.traffic.note_loss(now, peer);
+            self.suspect(now, Size::Small, peer);
+            if lost > 1 || earlier.is_some_and(|at| now - at < SECOND_LOSS_WITHIN) {
+                self.suspect(now, Size::Full, peer);
+            }
+        }
+    }
+
+    /// Learns of one of the transport's frames, sent or received.
+    #[inline]
+    pub fn handle_traffic(&mut self, now: Time, bytes: usize) {
+        self.traffic.note_frame(now, bytes);
+    }
+
+    /// The transport must send nothing before this.
+    #[inline]
+    pub fn hushed_until(&self) -> Time {
+        self.traffic.hushed_until()
+    }
+
+    /// Learns that a NIC is, or is no longer, known to be sick or gone, and so no use as a witness.
+    pub fn set_excluded(&mut self, nic: Rank, excluded: bool) {
+        if let Some(witness) = self.witnesses.iter_mut().find(|it| it.rank == nic) {
+            witness.excluded = excluded && witness.vantage != Vantage::Mirror;
+        }
+    }
+
+    /// Takes the PHY's word that the carrier is down. Only probes can bring the link back.
+    pub fn handle_carrier_loss(&mut self) {
+        self.court.convict(Finding::dead(Symptom::NoCarrier, Direction::Both));
+    }
+
+    /// Learns that frames reached this host and found no room, which is no fault of the link's.
+    pub fn handle_overflow(&mut self) {
+        self.witnesses.iter_mut().for_each(Witness::excuse);
+    }
+
+    /// Takes a `Scout` frame.
+    pub fn handle_frame(&mut self, now: Time, frame: &Frame<'_>) {
+        if frame.destination != self.config.rank || self.answers.len() >= MOST_QUEUED {
+            return;
+        }
+        let signal = Signal::parse(&self.config.key, frame);
+        if signal.and_then(|it| it.probe()).is_some_and(|it| it.purpose == Purpose::Evidence) {
+            self.traffic.note_probe(now, frame.body.len());
+        }
+        match signal {
+            Some(Signal::Probe(probe)) if frame.source == self.config.rank => {
+                self.handle_echo(
+                    now,
+                    frame,
+                    Echo { probe, heard: 0, marked: false, troubled: false },
+                );
+            }
+            Some(Signal::Probe(probe)) => self.handle_probe(now, frame, probe),
+            Some(Signal::Echo(echo)) => self.handle_echo(now, frame, echo),
+            Some(Signal::Hail(hail)) => self.handle_local(now, hail),
+            None => {}
+        }
+    }
+
+    fn handle_probe(&mut self, now: Time, frame: &Frame<'_>, probe: Probe) {
+        let heard = self.heard.entry(frame.source).or_default();
+        *heard = heard.wrapping_add(1);
+        let troubled = self.traffic.is_troubled(now, frame.source);
+        let echo = Echo { probe, heard: *heard, marked: frame.congested, troubled };
+        self.answers.push_back((frame.source, reverse_path(frame.path), Signal::Echo(echo)));
+        if probe.purpose == Purpose::Warning {
+            self.suspect(now, Size::Small, frame.source);
+        }
+    }
+
+    fn handle_echo(&mut self, now: Time, frame: &Frame<'_>, mut echo: Echo) {
+        echo.marked |= frame.congested;
+        let index = self.witnesses.iter().position(|it| it.rank == frame.source);
+        let Some(index) = index.filter(|_| echo.probe.incarnation == self.config.incarnation)
+        else {
+            return;
+        };
+        let witness = &mut self.witnesses[index];
+        match witness.hear(now, &echo, self.traffic.is_busy(now)) {
+            Some(Heard::InTime { round_trip, is_early }) => {
+                if is_early {
+                    self.round_at = self.round_at.min(now + witness.reordering(now, &self.cadence));
+                }
+                let ended =
+                    self.silences.iter_mut().filter(|it| it.scope.includes(witness.vantage));
+                ended.for_each(|silence| silence.handle_echo(now, round_trip));
+                self.court.credit(now);
+            }
+            Some(Heard::Late) => self.court.dismiss(index),
+            None => {}
+        }
+    }
+
+    /// Takes what another scout of this server gave out by [`poll_local`](Self::poll_local).
+    pub fn handle_local(&mut self, now: Time, hail: [u8; HAIL_BYTES]) {
+        let mut hail = Hail::from_bytes(hail);
+        hail.answered |= hail.witness == self.config.rank;
+        if hail.asker != self.config.rank {
+            self.forward(hail);
+        } else if hail.incarnation == self.config.incarnation
+            && let Some(silence) = self.silences.get_mut(hail.scope(&self.layout) as usize)
+            && silence.handle_answer(now, &hail, &self.cadence)
+        {
+            self.court.convict(Finding::dead(Symptom::Silent, Direction::Both));
+        }
+    }
+
+    /// Writes the next frame and returns its destination and length. Full-size probes are made only
+    /// if the link is `spare`.
+    pub fn poll_frame(&mut self, now: Time, spare: bool, out: &mut [u8]) -> Option<(Rank, usize)> {
+        if now >= self.next_round() {
+            self.run_timers(now);
+        }
+        let (to, path, signal) =
+            self.answers.pop_front().or_else(|| self.next_probe(now, spare))?;
+        let is_full = signal.probe().is_some_and(|probe| probe.size == Size::Full);
+        let least_bytes = if is_full { self.cadence.full_bytes } else { 0 };
+        Some((to, signal.write(&self.config.key, [self.config.rank, to], path, least_bytes, out)))
+    }
+
+    /// The next thing to pass to another scout of this server. Call it after `poll_frame` too.
+    pub fn poll_local(&mut self) -> Option<(Rank, [u8; HAIL_BYTES])> {
+        self.local.pop_front()
+    }
+
+    /// The next verdict.
+    pub fn poll_verdict(&mut self) -> Option<Verdict> {
+        self.court.poll_verdict()
+    }
+
+    /// When `poll_frame` next has something to do, if the link stays `spare` or not.
+    pub fn next_wake(&self, spare: bool) -> Time {
+        let [small, full] = &self.probes;
+        if self.answers.is_empty() && small.is_empty() && (full.is_empty() || !spare) {
+            self.next_round()
+        } else {
+            Time::ZERO
+        }
+    }
+
+    fn forward(&mut self, hail: Hail) {
+        let Some(to) = hail.next_hop(&self.layout, self.config.rank) else {
+            return;
+        };
+        if self.layout.server_of(to) != self.layout.server_of(self.config.rank) {
+            self.answers.push_back((to, 0, Signal::Hail(hail.to_bytes())));
+        } else if self.local.len() < MOST_QUEUED {
+            self.local.push_back((to, hail.to_bytes()));
+        }
+    }
+}
