@@ -216,12 +216,11 @@ impl Engine {
         }
 
         self.has_work = false;
+        // A rank with no link has all its letters wait behind other ranks' windows, and so needs more.
+        let windows = if links.health.is_usable(self.config.rank) { 1 } else { 2 };
+        let window_bytes = windows * self.config.network.window_bytes();
         for (&id, group) in groups {
-            let network_bytes = self
-                .config
-                .network
-                .window_bytes()
-                .saturating_sub(links.mail.unacknowledged_bytes(id));
+            let network_bytes = window_bytes.saturating_sub(links.mail.unacknowledged_bytes(id));
             let mut allowance = Allowance { work_bytes: TURN_BYTES, network_bytes };
             group.advance(&mut allowance, effects);
             self.has_work |= allowance.work_bytes == 0;

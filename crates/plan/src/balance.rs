@@ -18,8 +18,7 @@ use std::collections::BTreeMap;
 const LONGEST_TIME: f64 = 1e9;
 
 /// Roots stay evenly shared among the groups unless that costs more bytes than this. In a large group
-/// they hardly matter, so evening out a trifle would move nearly all of them. The chunks of one pass
-/// would then be large and those of the next tiny, and no pass could hide the other's hops.
+/// they hardly matter, so evening out a trifle would move nearly all of them, and cut every cell finer.
 const EVEN_ROOTS_WORTH: f64 = 1.01;
 
 /// The time that a server of full bandwidth takes.

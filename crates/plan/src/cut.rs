@@ -4,18 +4,27 @@
 //! and a cell into one chunk for each variant. Cutting exactly where the weights say balances every
 //! collective by itself. Where that would make chunks too small the cut is left out, and the
 //! undivided chunk goes to one side or the other by turns, which balances a run of collectives.
+//!
+//! A server sends in *passes* over the owners. However uneven the variants are, each pass takes an
+//! equal portion of every cell, or half the owners would be swamped while the rest waited.
+
+use std::ops::Range;
 
 use crate::Shape;
+use crate::axis::{Axis, Cells};
 use crate::direct::shifted;
 use crate::lanes::Lanes;
-use crate::shares::{Shares, Span, even_part, golden};
+use crate::shares::{Span, even_part, golden};
 use crate::tree::{Grid, Pick};
 
 /// Below this size, the cost of one more message outweighs what is gained by sharing the work.
 const SMALL_BYTES: usize = 4096;
 
-/// The most cells for each owner, however many groups want the lane cut in different places.
-const CELLS_PER_OWNER: usize = 4;
+/// A smaller sliver than this makes is not worth its message.
+const SLIVERS_PER_PIECE: f64 = 32.0;
+
+/// So many pieces can be dealt whole to a lane's couriers, as one more or less hardly shows.
+const PIECES_TO_SHARE: usize = 28;
 
 /// So few variants are worth small chunks: taking turns among them would be visibly uneven.
 const FEW_VARIANTS: usize = 4;
@@ -51,33 +60,45 @@ impl Sizes {
 
 /// How one buffer is cut.
 pub(crate) struct Cut<'a> {
+    grid: &'a Grid,
     elements: usize,
     rounds: usize,
     lanes: usize,
-    cells: Shares,
-    variants: &'a Shares,
-    /// The chunks in a cell: one for each variant, or one in all.
-    parts: usize,
+    cells: Cells,
+    /// How a cell is cut for the variants, unless they take turns at having all of it.
+    parts: Option<Cells>,
+    /// For each pass over the owners that a round makes, the parts that add up to an equal portion.
+    portions: Vec<Range<usize>>,
     /// The fewest elements that are worth a chunk.
     small: usize,
 }
 
 impl<'a> Cut<'a> {
     pub fn new(elements: usize, most_lanes: usize, grid: &'a Grid, sizes: Sizes) -> Self {
-        let lanes = (elements / sizes.small / grid.owners).clamp(1, most_lanes);
-        let per_owner = elements / lanes / grid.owners;
-        let variants = grid.variants.count();
+        let (owners, variants) = (grid.owners.places, grid.variants.places);
+        let lanes = (elements / sizes.small / owners).clamp(1, most_lanes);
+        let per_owner = elements / lanes / owners;
         let least =
             if variants <= FEW_VARIANTS { sizes.small } else { sizes.small.max(sizes.usual / 4) };
-        let parts = if per_owner / variants >= least { variants } else { 1 };
-        let rounds = (per_owner / parts).div_ceil(sizes.usual).max(1);
-        let cells = if per_owner < sizes.small {
-            Shares::equal(elements / sizes.small)
-        } else {
-            let sliver = (sizes.small * parts * lanes * rounds) as f64 / 4.0;
-            cells(grid, sliver / elements as f64)
+        let is_parted = per_owner / variants >= least;
+        let passes = if is_parted { variants } else { 1 };
+        let rounds = (per_owner / passes).div_ceil(sizes.usual).max(1);
+        let cut = |axis: &Axis, across: usize| {
+            let width = |chunk: usize| (chunk * across * lanes * rounds) as f64 / elements as f64;
+            let least = width(sizes.small) / 4.0;
+            axis.cells(least, least.max(width(sizes.usual) / SLIVERS_PER_PIECE))
         };
-        Self { elements, rounds, lanes, cells, variants: &grid.variants, parts, small: sizes.small }
+        let cells = match per_owner < sizes.small {
+            true => Cells::by_turns(elements / sizes.small),
+            false => cut(&grid.owners, passes),
+        };
+        let parts = is_parted.then(|| cut(&grid.variants, owners));
+        let first_part = |pass: usize| match &parts {
+            Some(parts) => parts.shares.nearest_bound(pass as f64 / passes as f64),
+            None => pass,
+        };
+        let portions = (0..passes).map(|pass| first_part(pass)..first_part(pass + 1)).collect();
+        Self { grid, elements, rounds, lanes, cells, parts, portions, small: sizes.small }
     }
 
     /// The chunks in the order in which a server should send them. It begins each pass over the
@@ -88,20 +109,26 @@ impl<'a> Cut<'a> {
         turn: u32,
         first_lane: usize,
     ) -> impl Iterator<Item = (Chunk, Pick)> {
-        let (cells, start) = (self.cells.count(), self.cells.find(home) + 1);
-        (0..self.rounds * self.parts * cells * self.lanes).filter_map(move |index| {
+        let (cells, start) = (self.cells.shares.count(), self.cells.shares.find(home) + 1);
+        let (passes, parts) = (self.portions.len(), self.portions.last().map_or(1, |it| it.end));
+        (0..self.passes() * cells * self.lanes).flat_map(move |index| {
             let (lane, visit) = (index % self.lanes, index / self.lanes);
             let (pass, cell) = (visit / cells, (start + visit) % cells);
-            let (span, pick) = self.chunk(pass, cell, lane, turn);
-            let id = (pass * cells + cell) * self.lanes + lane;
-            (!span.is_empty()).then_some((Chunk { id, lane: first_lane + lane, span }, pick))
+            // Neighbouring cells and lanes take different variants, so that no pass burdens one group.
+            let portion = self.portions[(pass + cell + lane) % passes].clone();
+            portion.filter_map(move |part| {
+                let (span, pick) = self.chunk(pass, cell, part, lane, turn);
+                let id = ((pass / passes * parts + part) * cells + cell) * self.lanes + lane;
+                (!span.is_empty()).then_some((Chunk { id, lane: first_lane + lane, span }, pick))
+            })
         })
     }
 
     /// Puts `chunk` in one of `lanes`, in enough slices for all that lane's couriers to have some.
     pub fn deal(&self, chunk: Chunk, lanes: &Lanes) -> impl Iterator<Item = Chunk> {
         let (lane, Span { start, end }) = (lanes.nth(chunk.lane), chunk.span);
-        let wanted = lanes.couriers(lane).div_ceil(self.rounds * self.parts);
+        let wanted = (lanes.couriers(lane).div_ceil(self.passes()))
+            .min(PIECES_TO_SHARE.div_ceil(self.passes() * self.grid.owners.places));
         let slices = wanted.min((end - start) / self.small).max(1);
         let first_id = chunk.id * lanes.most_couriers();
         (0..slices).map(move |index| Chunk {
@@ -116,37 +143,23 @@ impl<'a> Cut<'a> {
         self.lanes < most_lanes
     }
 
-    fn chunk(&self, pass: usize, cell: usize, lane: usize, turn: u32) -> (Span, Pick) {
-        let round = pass / self.parts;
+    fn passes(&self) -> usize {
+        self.rounds * self.portions.len()
+    }
+
+    fn chunk(&self, pass: usize, cell: usize, part: usize, lane: usize, turn: u32) -> (Span, Pick) {
+        let round = pass / self.portions.len();
         let strip = even_part(self.elements, self.rounds * self.lanes, round * self.lanes + lane);
-        let span = self.cells.of(&strip, cell);
-        let count = turn as usize * self.rounds + round;
-        let owner = self.cells.point(cell, golden(count + lane));
-        // Neighbouring cells and lanes take different variants, so that no pass burdens one group.
-        let (variants, stagger) = (self.variants.count(), cell + lane);
-        if self.parts == variants {
-            let part = (pass + stagger) % variants;
-            let variant = self.variants.point(part, 0.5);
-            return (self.variants.of(&span, part), Pick { owner, variant });
+        let span = self.cells.shares.of(&strip, cell);
+        let owner = self.cells.point(cell, turn as usize * self.passes() + pass + lane);
+        let (count, stagger) = (turn as usize * self.rounds + round, cell + lane);
+        if let Some(parts) = &self.parts {
+            let variant = parts.point(part, count + stagger);
+            return (parts.shares.of(&span, part), Pick { owner, variant });
         }
+        let variants = self.grid.variants.places;
         let stratum = (count + stagger) % variants;
         let variant = (stratum as f64 + golden(count / variants + stagger)) / variants as f64;
         (span, Pick { owner, variant })
     }
-}
-
-/// Cuts wherever the owners change, except where a cell would be narrower than `least`.
-fn cells(grid: &Grid, mut least: f64) -> Shares {
-    let most = grid.owners * CELLS_PER_OWNER;
-    if grid.owner_bounds.len() > most {
-        least = least.max(1.0 / most as f64);
-    }
-    let mut bounds = vec![0.0, 1.0];
-    for &bound in &grid.owner_bounds {
-        let next = bounds.partition_point(|&other| other < bound).clamp(1, bounds.len() - 1);
-        if bound - bounds[next - 1] >= least && bounds[next] - bound >= least {
-            bounds.insert(next, bound);
-        }
-    }
-    Shares::between(bounds)
 }

@@ -4,10 +4,9 @@
 //! are made in the order of the servers and then of the groups, whoever makes them, so a change of
 //! owner changes no bit of the result.
 
-use std::cmp::Reverse;
-
-use crate::balance::{census, weigh};
-use crate::shares::Shares;
+use crate::axis::Axis;
+use crate::balance::weigh;
+use crate::holdings::Holdings;
 use crate::tree::{Grid, Node, Pick, Trees};
 
 #[derive(Debug)]
@@ -15,57 +14,56 @@ pub(crate) struct Forest {
     groups: Vec<Group>,
     /// Each server's group, and its place there.
     seats: Vec<(usize, usize)>,
-    /// Its variants are the groups' shares of the roots.
+    /// The group that is the root, by [`Pick::variant`].
+    roots: Holdings,
     grid: Grid,
 }
 
 #[derive(Debug)]
 struct Group {
+    /// In the order of their sum.
     servers: Vec<u32>,
-    owned: Shares,
-}
-
-impl Group {
-    fn owner(&self, point: f64) -> u32 {
-        self.servers[self.owned.find(point)]
-    }
+    owners: Holdings,
 }
 
 impl Forest {
     /// `permille` is indexed by server, and `width` is a partial sum's size over a result's.
     pub fn new(groups: Vec<Vec<u32>>, permille: &[u16], width: f64) -> Self {
+        // The weakest are seated first, so that all groups want their cuts in the same few cells.
+        let mut seatings = groups.clone();
         let mut seats = vec![(0, 0); permille.len()];
-        for (group, servers) in groups.iter().enumerate() {
-            for (place, &server) in servers.iter().enumerate() {
+        for (group, seating) in seatings.iter_mut().enumerate() {
+            seating.sort_by_key(|&server| permille[server as usize]);
+            for (place, &server) in seating.iter().enumerate() {
                 seats[server as usize] = (group, place);
             }
         }
         let bandwidths =
             |servers: &Vec<u32>| servers.iter().map(|&s| permille[s as usize]).collect();
-        let weights = weigh(&groups.iter().map(bandwidths).collect::<Vec<_>>(), width);
-        let owned = weights.owners.iter().map(|weights| Shares::weighted(weights));
+        let bandwidths: Vec<Vec<u16>> = seatings.iter().map(bandwidths).collect();
+        let weights = weigh(&bandwidths, width);
+        let are_alike = bandwidths.iter().all(|group| *group == bandwidths[0]);
+        let lay_out = if are_alike { Holdings::end_to_end } else { Holdings::handing_over };
+        let owners = seatings.iter().zip(&weights.owners).map(|(seating, it)| lay_out(seating, it));
         let groups: Vec<_> = groups
             .into_iter()
-            .zip(owned)
-            .map(|(servers, owned)| Group { servers, owned })
+            .zip(owners)
+            .map(|(servers, owners)| Group { servers, owners })
             .collect();
 
-        let mut bounds = census(
-            groups.iter().flat_map(|group| group.owned.bounds()).map(|bound| bound.to_bits()),
-        );
-        bounds.sort_by_key(|&(_, groups)| Reverse(groups));
+        let roots = Holdings::handing_over(&Vec::from_iter(0..groups.len() as u32), &weights.roots);
+        let largest = groups.iter().map(|group| group.servers.len()).max().unwrap_or(1);
         let grid = Grid {
-            owners: groups.iter().map(|group| group.servers.len()).max().unwrap_or(1),
-            owner_bounds: bounds.into_iter().map(|(bits, _)| f64::from_bits(bits)).collect(),
-            variants: Shares::weighted(&weights.roots),
+            owners: Axis::of(largest, groups.iter().map(|group| &group.owners)),
+            variants: Axis::of(groups.len(), [&roots].into_iter()),
         };
-        Self { groups, seats, grid }
+        Self { groups, seats, roots, grid }
     }
 
     fn node_in(&self, server: u32, root: u32, point: f64) -> Node {
         let root_group = self.seats[root as usize].0;
         let owner_in = |group: usize| {
-            if group == root_group { root } else { self.groups[group].owner(point) }
+            if group == root_group { root } else { self.groups[group].owners.at(point) }
         };
         let group = self.seats[server as usize].0;
         let mut node = Node::default();
@@ -101,7 +99,7 @@ impl Trees for Forest {
     }
 
     fn root(&self, pick: Pick) -> u32 {
-        self.groups[self.grid.variants.find(pick.variant)].owner(pick.owner)
+        self.groups[self.roots.at(pick.variant) as usize].owners.at(pick.owner)
     }
 
     fn node(&self, server: u32, pick: Pick) -> Node {

@@ -9,6 +9,7 @@
 //! |---|---|
 //! | `forest`, `ring` | Which trees are there? |
 //! | `balance` | How much of the buffer should each carry? |
+//! | `holdings`, `axis` | Where in the buffer does a server's share lie? |
 //! | `bundled` | How does one level keep the order of two? |
 //! | `lanes` | What if a lane has no link? |
 //! | `cut` | Which elements go along which? |
@@ -18,11 +19,13 @@
 //! Members plan apart and must agree to the element. So the floating-point arithmetic here keeps to
 //! the operations that IEEE 754 defines exactly, which give the same bits on every machine.
 
+mod axis;
 mod balance;
 mod bundled;
 mod cut;
 mod direct;
 mod forest;
+mod holdings;
 mod lanes;
 mod layout;
 mod planner;

@@ -4,8 +4,8 @@
 //! server is relieved by *hanging* it off the path for some of the chunks. The strongest servers take
 //! turns as the root and as the hosts of those that hang, which spreads the extra load evenly.
 
+use crate::axis::Axis;
 use crate::balance::{census, least_time, load, most_fan};
-use crate::shares::Shares;
 use crate::tree::{Grid, Node, Pick, Trees};
 
 #[derive(Debug)]
@@ -36,11 +36,8 @@ impl Ring {
         {
             places[server as usize] = place;
         }
-        let grid = Grid {
-            owners: strong.len(),
-            owner_bounds: Shares::equal(strong.len()).bounds().to_vec(),
-            variants: Shares::between(weak.iter().map(|&(_, fraction)| fraction)),
-        };
+        let variants = Axis::even(1, weak.iter().map(|&(_, fraction)| fraction));
+        let grid = Grid { owners: Axis::even(strong.len(), []), variants };
         Self { strong, weak, places, grid }
     }
 

@@ -24,11 +24,8 @@ impl Shares {
         Self { bounds: [0.0].into_iter().chain(ends).collect() }
     }
 
-    /// The shares between these points, which may come in any order and repeat.
-    pub fn between(points: impl IntoIterator<Item = f64>) -> Self {
-        let mut bounds: Vec<f64> = points.into_iter().chain([0.0, 1.0]).collect();
-        bounds.sort_by(f64::total_cmp);
-        bounds.dedup();
+    /// The shares between `bounds`, which never descend on their way from 0 to 1.
+    pub fn ascending(bounds: Vec<f64>) -> Self {
         Self { bounds }
     }
 
@@ -45,9 +42,19 @@ impl Shares {
         self.bounds[1..self.count()].partition_point(|&bound| bound <= point)
     }
 
+    /// The index of the bound that is nearest to `point`.
+    pub fn nearest_bound(&self, point: f64) -> usize {
+        let share = self.find(point);
+        share + usize::from(point > self.point(share, 0.5))
+    }
+
+    pub fn width(&self, index: usize) -> f64 {
+        self.bounds[index + 1] - self.bounds[index]
+    }
+
     /// The point that lies `fraction` of the way through share `index`.
     pub fn point(&self, index: usize, fraction: f64) -> f64 {
-        self.bounds[index] + (self.bounds[index + 1] - self.bounds[index]) * fraction
+        self.bounds[index] + self.width(index) * fraction
     }
 
     /// The part of `whole` that share `index` covers.

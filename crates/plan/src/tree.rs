@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use crate::shares::Shares;
+use crate::axis::Axis;
 
 /// Picks one tree of a family, by two points of the unit interval.
 ///
@@ -41,12 +41,10 @@ impl Node {
 /// Where a family wants a buffer cut, so that every tree gets exactly its share.
 #[derive(Debug)]
 pub(crate) struct Grid {
-    /// How many owners a round has.
-    pub owners: usize,
-    /// The values of [`Pick::owner`] at which the tree changes, those that matter most first.
-    pub owner_bounds: Vec<f64>,
-    /// The ranges of [`Pick::variant`] within which it does not.
-    pub variants: Shares,
+    /// Along [`Pick::owner`].
+    pub owners: Axis,
+    /// Along [`Pick::variant`].
+    pub variants: Axis,
 }
 
 /// A family of trees, weighted to suit the servers' bandwidths.

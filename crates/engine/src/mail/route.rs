@@ -94,8 +94,13 @@ impl Router {
         let theirs = self.layout.members_of(self.layout.server_of(to));
         let rail = |n: usize| Path { out: ours[n % ours.len()], into: theirs[n % theirs.len()] };
         let home = if self.cross_rail { Path { out: self.rank, into: to } } else { rail(place) };
-        // Each list begins after this rank's place, so that ties do not all fall on one NIC.
-        let turns = || place + 1..=place + ours.len().max(theirs.len());
+        // Each author's list begins elsewhere, or all that write to one server would pick one courier.
+        let others = ours.len().max(theirs.len()) - 1;
+        let skipped = match self.detour {
+            Detour::Spread => self.layout.server_of(self.rank) as usize,
+            Detour::Backup => 0,
+        };
+        let turns = || (0..others).map(|turn| place + 1 + (skipped + turn) % others).chain([place]);
         let rails = || turns().map(rail);
 
         let diverted = if home.is_usable(health) {

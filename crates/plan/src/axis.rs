@@ -1,0 +1,86 @@
+//! Where to cut the unit interval, along one of the two coordinates that pick a tree.
+
+use std::cmp::Reverse;
+
+use crate::balance::census;
+use crate::holdings::Holdings;
+use crate::shares::{Shares, golden};
+
+/// The most cells for each place, however many cuts are wanted.
+const CELLS_PER_PLACE: usize = 4;
+
+/// Slivers are joined until at most this many would fill a place.
+const SLIVERS_PER_PLACE: f64 = 32.0;
+
+/// A cell that fills this much of a place is nearly all one holder's.
+const NEARLY_ALL: f64 = 0.6;
+
+/// The points at which the tree changes.
+#[derive(Debug)]
+pub(crate) struct Axis {
+    /// How many equal cells there would be if all servers were alike.
+    pub places: usize,
+    /// Those that matter most come first.
+    firm_bounds: Vec<f64>,
+    /// Those between slivers, ascending.
+    loose_bounds: Vec<f64>,
+}
+
+impl Axis {
+    /// Equal places, cut again at `bounds`.
+    pub fn even(places: usize, bounds: impl IntoIterator<Item = f64>) -> Self {
+        let even = (1..places).map(|place| place as f64 / places as f64);
+        Self { places, firm_bounds: even.chain(bounds).collect(), loose_bounds: Vec::new() }
+    }
+
+    /// Cut wherever any of `all` is.
+    pub fn of<'a>(places: usize, all: impl Iterator<Item = &'a Holdings> + Clone) -> Self {
+        let tally = |kind: fn(&Holdings) -> &[f64]| {
+            census(all.clone().flat_map(kind).map(|bound| bound.to_bits()))
+        };
+        let bounds = |all: Vec<(u64, _)>| all.into_iter().map(|it| f64::from_bits(it.0)).collect();
+        let mut firm = tally(|it| &it.firm_bounds);
+        firm.sort_by_key(|&(_, wanted_by)| Reverse(wanted_by));
+        let loose = tally(|it| &it.loose_bounds);
+        Self { places, firm_bounds: bounds(firm), loose_bounds: bounds(loose) }
+    }
+
+    /// Makes the cuts, except where a cell would be narrower than `least`, or one of slivers than
+    /// `least_sliver`, or there would be too many.
+    pub fn cells(&self, least: f64, least_sliver: f64) -> Cells {
+        let least_sliver = least_sliver.max(1.0 / (self.places as f64 * SLIVERS_PER_PLACE));
+        let firm = self.firm_bounds.iter().map(|&bound| (bound, least));
+        let loose = self.loose_bounds.iter().map(|&bound| (bound, least_sliver));
+        let mut bounds = vec![0.0, 1.0];
+        for (bound, least) in firm.chain(loose) {
+            let next = bounds.partition_point(|&other| other < bound).clamp(1, bounds.len() - 1);
+            if bound - bounds[next - 1] >= least && bounds[next] - bound >= least {
+                bounds.insert(next, bound);
+            }
+            if bounds.len() - 1 > self.places * CELLS_PER_PLACE {
+                return self.cells(2.0 * least_sliver, 2.0 * least_sliver);
+            }
+        }
+        Cells { shares: Shares::ascending(bounds), widest_shared: NEARLY_ALL / self.places as f64 }
+    }
+}
+
+/// An axis, cut. Those who hold parts of one cell take turns at having all of it.
+pub(crate) struct Cells {
+    pub shares: Shares,
+    /// A wider cell stays with its main holder, as it would swamp another whose turn it was.
+    widest_shared: f64,
+}
+
+impl Cells {
+    /// `count` equal cells, whoever holds what.
+    pub fn by_turns(count: usize) -> Self {
+        Self { shares: Shares::equal(count), widest_shared: 1.0 }
+    }
+
+    /// The point that stands for `cell` on this `turn`.
+    pub fn point(&self, cell: usize, turn: usize) -> f64 {
+        let is_shared = self.shares.width(cell) <= self.widest_shared;
+        self.shares.point(cell, if is_shared { golden(turn) } else { 0.5 })
+    }
+}
