@@ -59,18 +59,21 @@ direction, from onset until another host of the leaf has the verdict. Telling ev
 | 400 | 0.5% | full | 28 | 42 | 48 | 0 of 500 |
 | 100 | 0.5% | idle | 37 | 80 | 120 | 0 of 500 |
 | 100 | 0.5% | full | 38 | 83 | 128 | 0 of 500 |
-| 25 | 0.5% | idle | 44 | 88 | 120 | 0 of 500 |
-| 25 | 0.5% | 60% full | 45 | 90 | 128 | 0 of 500 |
-| 25 | 0.5% | full | 60 | 143 | 224 | 2 of 500 |
-| 10 | 0.5% | idle | 53 | 103 | 136 | 0 of 500 |
-| 10 | 0.5% | 60% full | 60 | 111 | 145 | 0 of 500 |
-| 10 | 0.5% | full | 109 | 339 | 568 | 81 of 500 |
-| 5 | 0.5% | idle | 67 | 130 | 172 | 0 of 500 |
-| 5 | 0.5% | 60% full | 97 | 227 | 330 | 6 of 500 |
-| 5 | 0.5% | full | 211 | 771 | 1378 | 265 of 500 |
-| 5 | 5% | idle | 36 | 47 | 49 | 0 of 500 |
-| 5 | 5% | 60% full | 47 | 69 | 80 | 0 of 500 |
-| 5 | 5% | full | 65 | 134 | 183 | 0 of 500 |
+| 25 | 0.5% | idle | 37 | 80 | 120 | 0 of 500 |
+| 25 | 0.5% | 60% full | 37 | 79 | 120 | 0 of 500 |
+| 25 | 0.5% | full | 35 | 79 | 120 | 0 of 500 |
+| 10 | 0.5% | idle | 37 | 80 | 120 | 0 of 500 |
+| 10 | 0.5% | 60% full | 39 | 87 | 120 | 0 of 500 |
+| 10 | 0.5% | full | 44 | 103 | 152 | 0 of 500 |
+| 5 | 0.5% | idle | 40 | 89 | 130 | 0 of 500 |
+| 5 | 0.5% | 60% full | 46 | 101 | 156 | 0 of 500 |
+| 5 | 0.5% | full | 68 | 175 | 296 | 3 of 500 |
+| 2 | 0.5% | idle | 80 | 143 | 184 | 0 of 500 |
+| 2 | 0.5% | 60% full | 85 | 160 | 187 | 0 of 500 |
+| 2 | 0.5% | full | 146 | 435 | 728 | 144 of 500 |
+| 5 | 5% | idle | 28 | 39 | 41 | 0 of 500 |
+| 5 | 5% | 60% full | 31 | 46 | 54 | 0 of 500 |
+| 5 | 5% | full | 43 | 63 | 70 | 0 of 500 |
 | 400 | 0.05% | idle | 235 | 1094 | 1964 | 292 of 500 |
 | 400 | 0.05% | full | 121 | 643 | 1308 | 128 of 500 |
 | 400 | 0.1% | idle | 85 | 432 | 765 | 70 of 500 |
@@ -94,15 +97,33 @@ direction, from onset until another host of the leaf has the verdict. Telling ev
 | 400 | half the rate | idle | 41 | 103 | 103 | 0 of 500 |
 | 400 | half the rate | full | 66 | 106 | 106 | 0 of 500 |
 
-So the promise holds for independent loss at 100 Mbit/s and up, and down to 5 Mbit/s on an idle link. **It does not always hold:**
+So the promise holds for independent loss at 10 Mbit/s and up, and down to 2 Mbit/s on a link that is not full. **It does not always hold:**
 
-- on a link of 25 Mbit/s or less that is completely full. Probes are held to 2% of a busy link, and there that is too few. Meeting the
-  deadline at 10 Mbit/s would take over 10% of the link, all the time;
+- on a link of 5 Mbit/s or less that is completely full. Probes are held to 2% of a busy link, and there that is too few;
 - when 0.5% comes in runs. Runs of 2 are nearly always in time; runs of 5 nearly always on a busy link; runs of 10 at the median only. Rarer events
   need proportionally more routine probes;
 - when an idle link loses 0.5% of its large frames only. Once traffic comes, it is found in time.
 
 All of these are found, only later. Between 1e-5 and 0.05% nothing is promised either way.
+
+### Pips
+
+With probes of 12 bytes, a full link of 25, 10 and 5 Mbit/s was late in 2, 81 and 265 of 500 trials, with medians of 60, 109 and 211 ms.
+What a slow link lacks is frames, and its 2% buys twelve times as many of one byte. Those are *pips*, used only where the usual probes
+do not fit, so faster links are as they were. The table above is with them.
+
+| Option | |
+|---|---|
+| More probes of 12 bytes | Over 10% of a link of 10 Mbit/s, all the time. Not built |
+| Trains, as the simulator sends | As cheap, but it is the emulator that thins a train, so it would prove nothing about a wire |
+| **Pips** | Each is carried, counted and lost by itself |
+
+No Ethernet has a frame of one byte. But no Ethernet is this slow either: a scaled-down link has lost frames a second along with its
+bytes, and pips give some back. They say nothing of a fault that grows with a frame's length, which full-size probes are still for. Since
+those take so long here, a case keeps 512 frames of its allowance for them and not 1,536, and one order of pips is then usually enough to convict.
+
+Testing them showed that a keepalive could land beside a real frame and pass for one of a pair, which hid a slow idle link. That is mended. Still
+open, with pips or without: a link of 50 Mbit/s or less that is halved on the way *down* is not found while idle, and takes 0.2 to 1.5 s when full.
 
 ### What it costs
 

@@ -112,9 +112,9 @@ with detection off: 24,000 wake-ups a second in the ranks, and the probes themse
 limits the ranks on one machine. Letting a switch on slow links sleep 3 ms in place of 1 saved 17% of a run's
 CPU time, but made its frames late enough to fail `machine_kept_up`, so it was dropped.
 
-**512 ranks with switch detection have not yet finished on one machine.** They used 17 cores while steps were
-succeeding. Whenever their neighbours left them fewer, leaves were starved past their leases, hosts left them, and
-steps timed out. `scenarios/512-ranks.toml` needs a quiet machine, or several; in the simulator its step takes 694 ms.
+**512 ranks with switch detection need a quiet machine.** They used 17 cores while steps were succeeding. Whenever their
+neighbours left them fewer, leaves were starved past their leases, hosts left them, and steps timed out. With the machine to
+themselves they keep up, at 698 ms a step against the simulator's 694; see [scaling-out.md](scaling-out.md).
 
 ## Chaos
 

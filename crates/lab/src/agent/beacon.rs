@@ -33,3 +33,27 @@ impl Beacon {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn it_speaks_only_for_a_switch_that_stands_still() {
+        let [switch, host] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let address = host.local_addr().unwrap();
+        let mut beacon = Beacon::new(vec![address]);
+        let mut sent = |ms, rounds| {
+            beacon.tick(Time::ZERO + Duration::from_millis(ms), rounds, &switch);
+            switch.send_to(b"end", address).unwrap();
+            std::iter::repeat_with(|| host.recv(&mut [0; 16]).unwrap())
+                .take_while(|&length| length == BEACON.len())
+                .count()
+        };
+        assert_eq!([0, 8, 16, 24].map(|ms| sent(ms, Some(ms))), [0; 4], "running");
+        assert_eq!([32, 40, 48].map(|ms| sent(ms, Some(24))), [0, 1, 1], "paused");
+        assert_eq!([56, 64, 72, 80].map(|ms| sent(ms, None)), [0, 0, 1, 1], "killed");
+    }
+}

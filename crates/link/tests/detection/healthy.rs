@@ -178,3 +178,23 @@ fn other_tenants_may_swamp_a_link() {
         }
     }
 }
+
+#[test]
+fn pips_convict_no_slow_link_that_is_only_congested_or_disorderly() {
+    let conditions = [
+        Effect::Incast { senders: 16, frames: 64, every: ms(1500) },
+        Effect::Cross { load: 0.9, burst_time: ms(100) },
+        Effect::Reorder { rate: 0.01, by: ms(5) },
+    ];
+    for (effect, mbit) in conditions.into_iter().flat_map(|it| [(it, 4), (it, 25)]) {
+        let (nic_rate, uplink_rate) = (Rate(mbit * MBIT), Rate(2 * mbit * MBIT));
+        let mut rig = Rig::new(Config { nic_rate, uplink_rate, queue_frames: 64, ..fabric(2) });
+        (1..4).for_each(|rank| rig.hosts[rank].flow = Some((0, 1.0)));
+        rig.inject(Site::AllAccess, Both, Effect::loss(1e-5));
+        rig.inject(Site::Access(5), Both, effect);
+        rig.inject(Site::Uplink { leaf: 1, spine: 0 }, Both, effect);
+        rig.run(ms(4000));
+        assert!(rig.access_stats(0).outbound.queue_drops > 1000);
+        assert_eq!((&rig.changes, rig.blamed()), (&vec![], vec![]), "{effect:?} at {mbit} Mbit/s");
+    }
+}
