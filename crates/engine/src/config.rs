@@ -108,8 +108,12 @@ const PIECE_TIME: Duration = Duration::from_micros(1300);
 const MAX_PIECE_BYTES: usize = 256 << 10;
 const MAX_WINDOW_BYTES: usize = 4 << 20;
 /// Without pacing the limit is memory's speed, so all that is in flight should fit in the cache.
-const UNPACED_PIECE_BYTES: usize = 128 << 10;
+const UNPACED_PIECE_BYTES: usize = 64 << 10;
 const UNPACED_WINDOW_BYTES: usize = 1 << 20;
+/// What one turn may copy or fold for each communicator, so that the NIC is never left for long.
+const TURN_BYTES: usize = 1 << 20;
+/// Without pacing, a turn makes only what can be sent while it is still in the core's own cache.
+const UNPACED_TURN_BYTES: usize = 256 << 10;
 /// A call this small is one piece.
 const ROOTED_BYTES: usize = 8 << 10;
 
@@ -139,6 +143,11 @@ impl Network {
         let span = self.link_delay * 8 + SCHEDULING_SLACK.max(batches);
         let bytes = self.rate.map_or(UNPACED_WINDOW_BYTES, |rate| rate.bytes_in(span));
         bytes.min(self.scale.shrink(MAX_WINDOW_BYTES)) + 4 * self.piece_bytes()
+    }
+
+    /// How many bytes one turn may copy or fold for each communicator.
+    pub(crate) fn turn_bytes(&self) -> usize {
+        self.rate.map_or(UNPACED_TURN_BYTES, |_| TURN_BYTES)
     }
 
     /// How many bytes of results to hold back. Without pacing the processor is the limit, and they are

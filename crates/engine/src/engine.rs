@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use graywire_transport::{Heap, Message};
+use graywire_transport::{Heap, Message, Outbound};
 use graywire_wire::{Direction, Judge, Rank, Sickness, Symptom, Time, Verdict};
 
 use crate::effects::Effects;
@@ -17,8 +17,6 @@ use crate::{
     Snapshot, Ticket,
 };
 
-/// What one turn may copy or fold for each communicator, so that the NIC is never left for long.
-const TURN_BYTES: usize = 1 << 20;
 /// How long a goodbye goes unreported. When a job ends, its ranks are gone by then, and the store is
 /// spared an entry for each.
 const GOODBYE_GRACE: Duration = Duration::from_millis(200);
@@ -221,7 +219,8 @@ impl Engine {
         let window_bytes = windows * self.config.network.window_bytes();
         for (&id, group) in groups {
             let network_bytes = window_bytes.saturating_sub(links.mail.unacknowledged_bytes(id));
-            let mut allowance = Allowance { work_bytes: TURN_BYTES, network_bytes };
+            let mut allowance =
+                Allowance { work_bytes: self.config.network.turn_bytes(), network_bytes };
             group.advance(&mut allowance, effects);
             self.has_work |= allowance.work_bytes == 0;
         }
@@ -240,6 +239,11 @@ impl Engine {
     /// Writes the next frame into `out`, which must hold `frame_bytes + MAX_OVERHEAD_BYTES`, and
     /// returns the NIC that it is for (this one, if it is for the leaf) and its length.
     pub fn poll_frame(&mut self, now: Time, out: &mut [u8]) -> Option<(Rank, usize)> {
+        self.poll_outbound(now, out).map(|frame| frame.fill(out))
+    }
+
+    /// As [`poll_frame`](Self::poll_frame), for a driver that can send a payload from where it lies.
+    pub fn poll_outbound(&mut self, now: Time, out: &mut [u8]) -> Option<Outbound> {
         if self.is_superseded() {
             return None;
         }

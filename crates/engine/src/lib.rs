@@ -31,6 +31,6 @@ pub use engine::Engine;
 pub use entry::Append;
 pub use event::{Event, GroupSnapshot, Snapshot};
 pub use graywire_scout::Carriage;
-pub use graywire_transport::{Block, HEAD_BYTES, Heap, Message, PrivateHeap};
+pub use graywire_transport::{Block, HEAD_BYTES, Heap, Message, Outbound, PrivateHeap};
 pub use group::settling_margin;
 pub use neighbours::{Neighbours, SameProcess};

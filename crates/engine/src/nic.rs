@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use graywire_detect::{HostPort, HostPortConfig};
 use graywire_scout::{Reach, Scout};
-use graywire_transport::{Endpoint, Heap, original_bytes};
+use graywire_transport::{Endpoint, Heap, Outbound, original_bytes};
 use graywire_wire::datagram::batch_time;
 use graywire_wire::{Frame, Kind, Rank, Rate, Scale, Time, Verdict};
 
@@ -137,13 +137,13 @@ impl Nic {
         verdicts
     }
 
-    pub fn poll_frame(&mut self, now: Time, out: &mut [u8]) -> Option<(Rank, usize)> {
+    pub fn poll_frame(&mut self, now: Time, out: &mut [u8]) -> Option<Outbound> {
         let room = self.pacer.has_room(now);
         // What the detectors must send goes first, and their probes only where no payload would.
         let frame = (self.poll_detector(now, false, out))
             .or_else(|| self.poll_transport(now, room, out))
             .or_else(|| room.then(|| self.poll_detector(now, true, out))?)?;
-        self.pacer.charge(now, &out[..frame.1]);
+        self.pacer.charge(now, &out[..frame.length]);
         self.transport.set_link_free_at(self.pacer.free_at);
         Some(frame)
     }
@@ -168,24 +168,24 @@ impl Nic {
         self.scout.as_ref().map_or(Time::ZERO, Scout::hushed_until)
     }
 
-    fn poll_transport(&mut self, now: Time, room: bool, out: &mut [u8]) -> Option<(Rank, usize)> {
+    fn poll_transport(&mut self, now: Time, room: bool, out: &mut [u8]) -> Option<Outbound> {
         if now < self.hushed_until() {
             return None;
         }
-        let (to, length) = self.transport.poll_frame(now, room, out)?;
+        let frame = self.transport.poll_outbound(now, room, out)?;
         if let Some(port) = &mut self.port {
-            port.count_sent(now, length);
+            port.count_sent(now, frame.length);
         }
         if let Some(scout) = &mut self.scout {
-            scout.handle_traffic(now, length);
+            scout.handle_traffic(now, frame.length);
         }
-        Some((to, length))
+        Some(frame)
     }
 
-    fn poll_detector(&mut self, now: Time, spare: bool, out: &mut [u8]) -> Option<(Rank, usize)> {
+    fn poll_detector(&mut self, now: Time, spare: bool, out: &mut [u8]) -> Option<Outbound> {
         match (&mut self.port, &mut self.scout) {
-            (Some(port), _) => Some((self.rank, port.poll_frame(now, spare, out)?)),
-            (_, Some(scout)) => scout.poll_frame(now, spare, out),
+            (Some(port), _) => Some((self.rank, port.poll_frame(now, spare, out)?).into()),
+            (_, Some(scout)) => scout.poll_frame(now, spare, out).map(Outbound::from),
             (None, None) => None,
         }
     }

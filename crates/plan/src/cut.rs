@@ -138,6 +138,11 @@ impl<'a> Cut<'a> {
         })
     }
 
+    /// The most elements in a round. All servers send a round's chunks before any of the next.
+    pub fn round_elements(&self) -> usize {
+        self.elements.div_ceil(self.rounds * self.lanes) * self.lanes
+    }
+
     /// Whether some of `most_lanes` carry nothing.
     pub fn leaves_idle(&self, most_lanes: usize) -> bool {
         self.lanes < most_lanes

@@ -111,6 +111,8 @@ pub struct Options {
     pub window_bytes: usize,
     /// Whether the uplinks could carry all that the NICs can.
     pub non_blocking: bool,
+    /// Whether the limit is the processor, by what each message costs it and by its cache, and not the wire.
+    pub processor_bound: bool,
 }
 
 /// A server that has lost some of its bandwidth.

@@ -14,13 +14,19 @@ use crate::ring::Ring;
 use crate::shares::golden;
 use crate::tree::{Node, Pick, Trees};
 use crate::writer::{Audience, Writer};
-use crate::{Collective, Layout, Member, Options, Schedule, Shape, Task, Weak};
+use crate::{Collective, Layout, Member, Options, Pace, Schedule, Shape, Task, Weak};
 
 /// The most servers that one owner hears from within a group; larger groups are split.
 const LARGEST_GROUP: usize = 64;
 
 /// The most servers for which one level is better than two once some are weak.
 const LARGEST_FLAT_JOB: usize = 32;
+
+/// With fewer servers, two more hops cost a small sum more than one owner's messages do.
+const SMALLEST_SQUARE_JOB: usize = 12;
+
+/// A member may always be this many rounds ahead of its results, so that its peers are never idle.
+const LEAST_LEAD_ROUNDS: usize = 3;
 
 /// A server with less than this is relieved even in a ring that is all hops and no pipeline.
 const SLIGHTLY_WEAK_PERMILLE: u16 = 875;
@@ -56,6 +62,8 @@ struct Family {
 enum Form {
     TwoLevel,
     OneLevel,
+    /// Two levels with as many groups as each has servers, so that nobody handles many messages.
+    Square,
     /// One level that adds in the order of two.
     Bundled,
     Ring,
@@ -118,18 +126,35 @@ impl Planner {
         let plain = Lanes::plain(self.lanes);
         let (turn, lanes) = match form {
             Form::PlainRing => (0, &plain),
+            // Turn 0 falls to the root of the votes, which has as many messages again to handle.
+            Form::Square => (shape.turn.max(1), &self.open_lanes),
             _ => (shape.turn, &self.open_lanes),
         };
         let cut = Cut::new(shape.elements, lanes.count(), trees.grid(), sizes);
         let first_lane =
             if cut.leaves_idle(lanes.count()) { turn as usize % lanes.count() } else { 0 };
         let server = writer.server;
+        let (lead, mut fed) = (self.lead(form, shape, &cut), 0_usize);
         for (chunk, pick) in cut.chunks(trees.home(server), turn, first_lane) {
             for chunk in cut.deal(chunk, lanes) {
-                let keep = chunk.span.start;
+                let (keep, first) = (chunk.span.start, writer.tasks.len());
                 writer.sum(&chunk, || trees.node(server, pick), Audience::All, keep);
+                for task in writer.tasks[first..].iter_mut().filter(|it| it.pace == Pace::Feed) {
+                    task.after_kept = fed.saturating_sub(lead);
+                }
+                fed += chunk.span.len();
             }
         }
+    }
+
+    /// How many elements of an all-reduce a server may have fed beyond the results that it has. One that
+    /// ran further ahead would only fill its peers' memory with pieces that go cold before their fold.
+    fn lead(&self, form: Form, shape: &Shape, cut: &Cut<'_>) -> usize {
+        if !self.options.processor_bound || !matches!(form, Form::TwoLevel | Form::OneLevel) {
+            return usize::MAX;
+        }
+        let window = self.options.window_bytes / shape.element_bytes.max(1);
+        (window * self.lanes).max(LEAST_LEAD_ROUNDS * cut.round_elements())
     }
 
     /// Reduce and broadcast. The root's server must move the whole buffer once, so when that is large
@@ -194,11 +219,20 @@ impl Planner {
             Schedule::Ring if shape.fixed_order => Form::PlainRing,
             Schedule::Ring if self.is_relief_futile(shape) => Form::EvenRing,
             Schedule::Ring => Form::Ring,
+            Schedule::Auto if self.is_worth_squaring(shape, sizes) => Form::Square,
             Schedule::Auto if is_small(shape, sizes) => Form::OneLevel,
             Schedule::Auto if self.spends_spines() && shape.fixed_order => Form::Bundled,
             Schedule::Auto if self.spends_spines() => Form::OneLevel,
             Schedule::Auto | Schedule::Tree => Form::TwoLevel,
         }
+    }
+
+    /// Whether the call is one piece, whose owner would spend longer on its messages than on the wire.
+    fn is_worth_squaring(&self, shape: &Shape, sizes: Sizes) -> bool {
+        self.options.processor_bound
+            && shape.collective == Collective::AllReduce
+            && shape.elements < 2 * sizes.small
+            && self.permille.len() >= SMALLEST_SQUARE_JOB
     }
 
     /// A relieved ring has its weak servers at one depth in every path. If all chunks set out at
@@ -247,6 +281,7 @@ impl Planner {
                     width,
                 ));
             }
+            Form::Square => groups = square(&order),
             Form::OneLevel if order.len() <= LARGEST_GROUP => groups = vec![order],
             // Servers that share no leaves may be grouped in any way.
             _ if groups.len() == order.len() => groups = vec![order],
@@ -283,8 +318,12 @@ fn absorb_short_group(groups: &mut Vec<Vec<u32>>) {
     }
 }
 
-/// Splits a group that is too large into about as many groups as each then has servers.
-fn split(group: &[u32]) -> impl Iterator<Item = Vec<u32>> {
-    let count = if group.len() <= LARGEST_GROUP { 1 } else { group.len().isqrt() };
-    group.chunks(group.len().div_ceil(count)).map(<[u32]>::to_vec)
+/// Splits a group that is too large.
+fn split(group: &[u32]) -> Vec<Vec<u32>> {
+    if group.len() <= LARGEST_GROUP { vec![group.to_vec()] } else { square(group) }
+}
+
+/// About as many groups as each then has servers.
+fn square(servers: &[u32]) -> Vec<Vec<u32>> {
+    servers.chunks(servers.len().div_ceil(servers.len().isqrt())).map(<[u32]>::to_vec).collect()
 }

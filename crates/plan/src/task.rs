@@ -23,6 +23,9 @@ pub struct Task {
     pub keep: Option<usize>,
     /// What may hold the task back once its inputs are there.
     pub pace: Pace,
+    /// How many elements of the result its member must have kept first. Only a `Feed` task waits so, and
+    /// only for what earlier ones bring.
+    pub after_kept: usize,
 }
 
 /// Where an operand comes from.

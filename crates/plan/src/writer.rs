@@ -43,6 +43,7 @@ impl Step {
             to: SmallVec::new(),
             keep: None,
             pace: Pace::Free,
+            after_kept: 0,
         }
     }
 }

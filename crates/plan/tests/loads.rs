@@ -28,6 +28,7 @@ impl Job {
                 // Bytes decide the time only in a long pipeline.
                 window_bytes: 0,
                 non_blocking: false,
+                processor_bound: false,
             },
             weak: Vec::new(),
         }

@@ -18,7 +18,7 @@ use crate::segment::Segment;
 use crate::sender::Sender;
 use crate::shares::Shares;
 use crate::signer::{Signer, Stream};
-use crate::{Config, Counters, Event, FlowId, Heap, MAX_BODY_BYTES, Message};
+use crate::{Config, Counters, Event, FlowId, Heap, MAX_BODY_BYTES, Message, Outbound};
 
 /// Set in the order of every bulk message, which puts it after all urgent ones.
 const BULK: u64 = 1 << 63;
@@ -223,9 +223,14 @@ impl Endpoint {
     ///
     /// `out` must hold `frame_bytes + MAX_OVERHEAD_BYTES`.
     pub fn poll_frame(&mut self, now: Time, data: bool, out: &mut [u8]) -> Option<(Rank, usize)> {
+        self.poll_outbound(now, data, out).map(|frame| frame.fill(out))
+    }
+
+    /// As [`poll_frame`](Self::poll_frame), but a large payload is not copied.
+    pub fn poll_outbound(&mut self, now: Time, data: bool, out: &mut [u8]) -> Option<Outbound> {
         if let Some(id) = self.acks_due.pop_front().or_else(|| self.held.overdue(now)) {
             self.held.release(id);
-            return Some(self.receivers.get_mut(&id)?.write_ack(&self.context, out));
+            return Some(self.receivers.get_mut(&id)?.write_ack(&self.context, out).into());
         }
         if !data {
             return None;

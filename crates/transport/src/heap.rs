@@ -4,6 +4,11 @@ use bytes::Bytes;
 pub trait Heap: Send + Sync {
     /// A block of exactly `bytes`, with any contents.
     fn allocate(&self, bytes: usize) -> Box<dyn Block>;
+
+    /// `bytes` without a copy, if they arrived in a block of this heap that can be spared.
+    fn adopt(&self, _bytes: &[u8]) -> Option<Bytes> {
+        None
+    }
 }
 
 /// Memory that is still being written.

@@ -14,6 +14,7 @@
 //! |---|---|
 //! | `segment`, `ack`, `signer` | The two frames, and how they are authenticated |
 //! | `outbox` | Cuts messages into segments |
+//! | `outbound` | Spares a large payload the copy into its frame |
 //! | `flight` | Finds the lost ones, under either [`Recovery`] |
 //! | `rtt`, `pipe` | Round trips: when to probe, and how much fills the path |
 //! | `shares`, `window` | Congestion control: the receiver's half and the sender's |
@@ -26,6 +27,7 @@ mod endpoint;
 mod flight;
 mod heap;
 mod held;
+mod outbound;
 mod outbox;
 mod pace;
 mod path;
@@ -46,6 +48,7 @@ use serde::{Deserialize, Serialize};
 
 pub use endpoint::Endpoint;
 pub use heap::{Block, Heap, PrivateHeap};
+pub use outbound::Outbound;
 pub use path::reverse as reverse_path;
 pub use segment::original_bytes;
 

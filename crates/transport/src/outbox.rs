@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
+
 use crate::Message;
 use crate::segment::Opening;
 
@@ -81,6 +83,12 @@ impl Outbox {
         let opening = (cut.offset == 0)
             .then(|| Opening { body_bytes: message.body.len() as u32, head: message.head });
         (opening, &message.body[cut.offset as usize..][..cut.bytes as usize])
+    }
+
+    /// The same payload, to keep.
+    pub fn share(&self, cut: Cut) -> Bytes {
+        let body = &self.letters[(cut.letter - self.delivered) as usize].message.body;
+        body.slice(cut.offset as usize..(cut.offset + cut.bytes) as usize)
     }
 
     /// Drops the oldest message, whose last cut has been acknowledged, and returns its token.

@@ -171,7 +171,7 @@ impl Receiver {
     fn append(&mut self, context: &mut Context, opening: Option<Opening>, payload: &[u8]) -> bool {
         match (opening, &self.assembly) {
             (Some(opening), None) if payload.len() <= opening.body_bytes as usize => {
-                self.begin(context, opening);
+                self.begin(context, opening, payload);
             }
             (None, Some(it)) if payload.len() <= it.body_bytes - it.filled_bytes => {}
             _ => return false,
@@ -188,10 +188,15 @@ impl Receiver {
         true
     }
 
-    fn begin(&mut self, context: &mut Context, Opening { body_bytes, head }: Opening) {
+    fn begin(&mut self, context: &mut Context, opening: Opening, payload: &[u8]) {
+        let Opening { body_bytes, head } = opening;
         let body_bytes = body_bytes as usize;
         if body_bytes == 0 {
             self.deliver(context, Message { head, body: bytes::Bytes::new() });
+        } else if body_bytes == payload.len()
+            && let Some(body) = context.heap.adopt(payload)
+        {
+            self.deliver(context, Message { head, body });
         } else {
             let block = context.heap.allocate(body_bytes);
             self.assembly = Some(Assembly { head, block, body_bytes, filled_bytes: 0 });

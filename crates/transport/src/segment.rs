@@ -9,9 +9,10 @@
 //! ```
 
 use bytes::{Buf, BufMut};
-use graywire_wire::frame::{HEADER_BYTES, TRAILER_BYTES, seal_on_path};
-use graywire_wire::{Kind, Rank, Scale};
+use graywire_wire::frame::{HEADER_BYTES, TRAILER_BYTES, seal_around};
+use graywire_wire::{Kind, Scale};
 
+use crate::outbound::LEAST_HOLE_BYTES;
 use crate::signer::{Signer, Stream, TAG_BYTES};
 use crate::{Config, HEAD_BYTES, MAX_BODY_BYTES};
 
@@ -74,7 +75,12 @@ pub(crate) struct Unverified<'a> {
 }
 
 impl<'a> Segment<'a> {
-    /// Writes the whole frame, and returns its destination and length.
+    /// Whether [`write`](Self::write) leaves the payload out.
+    pub fn leaves_hole(&self) -> bool {
+        self.payload.len() >= LEAST_HOLE_BYTES
+    }
+
+    /// Writes the frame, and returns its length.
     pub fn write(
         &self,
         config: &Config,
@@ -82,7 +88,7 @@ impl<'a> Segment<'a> {
         stream: Stream,
         path: u8,
         out: &mut [u8],
-    ) -> (Rank, usize) {
+    ) -> usize {
         let body = &mut out[HEADER_BYTES..];
         let mut length = self.write_header(body);
         if self.is_tagged(config) {
@@ -90,10 +96,11 @@ impl<'a> Segment<'a> {
             body[length..][..TAG_BYTES].copy_from_slice(&tag);
             length += TAG_BYTES;
         }
-        body[length..][..self.payload.len()].copy_from_slice(self.payload);
-        length += self.payload.len();
-        let to = stream.destination;
-        (to, seal_on_path(out, Kind::Data, path, stream.source, to, length))
+        let (copied, rest) =
+            self.payload.split_at(if self.leaves_hole() { 0 } else { self.payload.len() });
+        body[length..][..copied.len()].copy_from_slice(copied);
+        length += copied.len();
+        seal_around(out, Kind::Data, path, stream.source, stream.destination, length, rest)
     }
 
     fn write_header(&self, mut out: &mut [u8]) -> usize {

@@ -15,7 +15,7 @@ use crate::rtt::Rtt;
 use crate::segment::Segment;
 use crate::signer::Stream;
 use crate::window::{Window, grain_bytes};
-use crate::{Config, Event, FlowId, Recovery};
+use crate::{Config, Event, FlowId, Outbound, Recovery};
 
 /// A probe repeats its segment if that is no larger, which saves a round trip when it was lost.
 /// Larger repeats could overflow the socket of a peer that is only descheduled.
@@ -171,12 +171,7 @@ impl Sender {
     }
 
     /// Writes the frame that [`turn`](Self::turn) promised.
-    pub fn poll(
-        &mut self,
-        now: Time,
-        context: &mut Context,
-        out: &mut [u8],
-    ) -> Option<(Rank, usize)> {
+    pub fn poll(&mut self, now: Time, context: &mut Context, out: &mut [u8]) -> Option<Outbound> {
         let config = &context.config;
         let (place, reason) = self.choose(config)?;
         let (cut, serial) =
@@ -209,7 +204,11 @@ impl Sender {
         }
         let probes = if reason == Reason::Probe { *unanswered_probes } else { 0 };
         let path = if config.repath { self.path.choose(now, probes) } else { 0 };
-        Some(segment.write(config, &context.signer, *stream, path, out))
+        Some(Outbound {
+            to: self.id.peer,
+            length: segment.write(config, &context.signer, *stream, path, out),
+            payload: segment.leaves_hole().then(|| self.outbox.share(cut)),
+        })
     }
 
     fn choose(&mut self, config: &Config) -> Option<(u64, Reason)> {

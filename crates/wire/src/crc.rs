@@ -12,11 +12,23 @@ static PORTABLE: crc::Crc<u32, crc::Table<16>> =
 
 #[inline]
 pub(crate) fn crc32c(bytes: &[u8]) -> u32 {
+    extend(0, bytes)
+}
+
+/// The check of `bytes` after others whose check was `crc`.
+#[inline]
+pub(crate) fn extend(crc: u32, bytes: &[u8]) -> u32 {
     #[cfg(all(target_arch = "x86_64", target_feature = "sse2"))]
-    if let Some(crc) = x86::crc32c(bytes) {
+    if let Some(crc) = x86::extend(crc, bytes) {
         return crc;
     }
-    PORTABLE.checksum(bytes)
+    extend_by_table(crc, bytes)
+}
+
+fn extend_by_table(crc: u32, bytes: &[u8]) -> u32 {
+    let mut digest = PORTABLE.digest_with_initial((!crc).reverse_bits());
+    digest.update(bytes);
+    digest.finalize()
 }
 
 #[cfg(test)]
@@ -26,6 +38,15 @@ mod tests {
     #[test]
     fn matches_the_standard_check_value() {
         assert_eq!(crc32c(b"123456789"), 0xE306_9283);
+    }
+
+    #[test]
+    fn may_be_taken_in_two_parts() {
+        let bytes: [u8; 700] = core::array::from_fn(|at| (at * at / 7) as u8);
+        for (head, tail) in (0..bytes.len()).map(|at| bytes.split_at(at)) {
+            assert_eq!(extend(crc32c(head), tail), crc32c(&bytes));
+            assert_eq!(extend_by_table(crc32c(head), tail), crc32c(&bytes));
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@
 //! shorter than that: a [`PIP`].
 
 use crate::Rank;
-use crate::crc::crc32c;
+use crate::crc::{crc32c, extend};
 
 /// Bytes before the body.
 pub const HEADER_BYTES: usize = 6;
@@ -149,12 +149,30 @@ pub fn seal_on_path(
     destination: Rank,
     body_bytes: usize,
 ) -> usize {
+    seal_around(out, kind, path, source, destination, body_bytes, &[])
+}
+
+/// As [`seal_on_path`], for a body that goes on with `rest`. Its place in `out` is left as it was.
+#[inline]
+pub fn seal_around(
+    out: &mut [u8],
+    kind: Kind,
+    path: u8,
+    source: Rank,
+    destination: Rank,
+    body_bytes: usize,
+    rest: &[u8],
+) -> usize {
     out[..2].copy_from_slice(&[kind as u8, path << 1]);
     out[2..4].copy_from_slice(&(source as u16).to_le_bytes());
     out[4..6].copy_from_slice(&(destination as u16).to_le_bytes());
-    let length = HEADER_BYTES + body_bytes + TRAILER_BYTES;
-    write_check(&mut out[..length]);
-    length
+    let written = HEADER_BYTES + body_bytes;
+    let mut check = crc32c(&out[..written]);
+    if !rest.is_empty() {
+        check = extend(check, rest);
+    }
+    out[written + rest.len()..][..TRAILER_BYTES].copy_from_slice(&check.to_le_bytes());
+    written + rest.len() + TRAILER_BYTES
 }
 
 /// Bytes in a keepalive.

@@ -1,6 +1,7 @@
 //! Runs one epoch's collectives side by side, and bounds what they have in flight.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,6 +10,7 @@ use graywire_wire::Time;
 use rustc_hash::FxHashMap;
 
 use super::Kit;
+use super::kept::{Kept, LEAST_STOWED_BYTES};
 use super::offer::{LEAST_OFFERED_BYTES, Lease};
 use super::reserve::Reserve;
 use super::roster::{Pen, Roster};
@@ -68,6 +70,17 @@ pub(super) struct Executor {
     scratch: Vec<u8>,
     reserve: Reserve,
     progress: VecDeque<Progress>,
+}
+
+impl Kit {
+    /// Local peers share one copy of a result, which each would multiply by stowing it.
+    fn keeper(&self, result_bytes: usize, roster: &Roster) -> Kept {
+        let is_alone = roster.layout.members_of(roster.layout.server_of(roster.me)).len() == 1;
+        match is_alone && self.options.processor_bound && result_bytes >= LEAST_STOWED_BYTES {
+            true => Kept::stowed_in(Arc::clone(&self.heap)),
+            false => Kept::default(),
+        }
+    }
 }
 
 impl Executor {
@@ -133,7 +146,9 @@ impl Executor {
         // A scale model runs the plan of what it stands for.
         shape.element_bytes = self.kit.network.scale.grow(shape.element_bytes);
         let tasks = planner.plan(pen.roster.me, &shape);
-        let run = pending.run.insert(Run::new(tasks, call.reduction(pen.roster)));
+        let reduction = call.reduction(pen.roster);
+        let kept = self.kit.keeper(pending.buffers.output().len(), pen.roster);
+        let run = pending.run.insert(Run::new(tasks, reduction, kept));
         let (input, signature) = (pending.buffers.input(), pending.stamp.signature);
         if !self.readers.is_empty()
             && input.len() >= LEAST_OFFERED_BYTES

@@ -27,7 +27,7 @@ pub(super) struct Landing {
 impl Landing {
     pub fn push(&mut self, seq: u64, Pending { ticket, buffers, call, run, .. }: Pending) {
         let run = run.filter(|_| !call.is_rendezvous());
-        let pieces = run.map(|run| run.kept).unwrap_or_default();
+        let pieces = run.map(|run| run.kept.into_pieces()).unwrap_or_default();
         self.queue.push_back(Committed { seq, ticket, buffers, pieces });
     }
 

@@ -9,12 +9,13 @@
 //! | [`crate::outcome`] | Whether it committed |
 //! | [`settlement`], [`timing`] | When to end an epoch |
 //! | [`roll_call`], [`blame`] | Whose fault that was |
-//! | [`landing`] | Handing results over |
+//! | [`kept`], [`landing`] | Holding results, and handing them over |
 //! | [`inbox`] | Send and receive |
 
 mod blame;
 mod executor;
 mod inbox;
+mod kept;
 mod landing;
 mod offer;
 mod replan;
@@ -118,6 +119,7 @@ impl Group {
             piece_bytes: config.network.scale.grow(config.network.piece_bytes()),
             window_bytes: config.network.scale.grow(config.network.window_bytes()),
             non_blocking: config.network.non_blocking,
+            processor_bound: config.network.rate.is_none(),
         };
         let kit = Kit { heap, neighbours, key: config.key, options, network: config.network };
         let tree = Tree::new(&roster.layout, roster.me);

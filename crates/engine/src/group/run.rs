@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::Kit;
+use super::kept::Kept;
 use super::offer::{LEAST_OFFERED_BYTES, Lease, Offer, Offered};
 
 /// A task's product.
@@ -68,12 +69,11 @@ pub(super) struct Run {
     queues: [VecDeque<usize>; 3],
     unfinished: usize,
     lease: Option<Lease>,
-    /// The result so far, by byte offset in the output.
-    pub kept: Vec<(usize, Bytes)>,
+    pub kept: Kept,
 }
 
 impl Run {
-    pub fn new(tasks: Vec<Task>, reduction: Reduction) -> Self {
+    pub fn new(tasks: Vec<Task>, reduction: Reduction, kept: Kept) -> Self {
         let mut slots = FxHashMap::with_capacity_and_hasher(2 * tasks.len(), Default::default());
         let mut missing = vec![0; tasks.len()];
         let mut queues: [VecDeque<usize>; 3] = Default::default();
@@ -96,7 +96,7 @@ impl Run {
             missing,
             queues,
             lease: None,
-            kept: Vec::new(),
+            kept,
         }
     }
 
@@ -177,10 +177,12 @@ impl Run {
         Arrival::Accepted
     }
 
-    /// The next task of this pace, and whether its inputs are there.
+    /// The next task of this pace, and whether all that it waits for is there.
     pub fn peek(&self, pace: Pace) -> Option<(&Task, bool)> {
         let &index = self.queues[pace as usize].front()?;
-        Some((&self.tasks[index], self.missing[index] == 0))
+        let task = &self.tasks[index];
+        let is_due = self.kept.bytes() >= task.after_kept * self.reduction.dtype.bytes();
+        Some((task, is_due && self.missing[index] == 0))
     }
 
     /// Runs the task that [`peek`](Self::peek) showed to be ready. `used` is told of each piece consumed.
@@ -236,7 +238,9 @@ impl Run {
             }
         }
         let (bytes, partial) = product.ok_or(Malformed)?;
-        self.kept.extend(task.keep.map(|first| (first * element_bytes, bytes.clone())));
+        if let Some(first) = task.keep {
+            self.kept.push(first * element_bytes, &bytes);
+        }
         self.unfinished -= 1;
         Ok((task, Piece { bytes, partial, staged_by: None }))
     }

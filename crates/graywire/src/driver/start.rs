@@ -238,6 +238,7 @@ impl Member {
         let nic = Nic::new(
             ports.socket,
             Wiring { route, key, rank, incarnation, datagram_bytes, frame_bytes },
+            heap.clone(),
         );
         let (bed, standby) = sleep::furnish(&nic, &*inbox.bell).during("setting up epoll")?;
         let peers = Peers::new(heap.clone());

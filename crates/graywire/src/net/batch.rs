@@ -1,16 +1,17 @@
 //! Packs frames into as few trips through the kernel's stack as it can.
 //!
-//! The engine writes frames one after another into an arena, and they are never moved: a *train*
-//! lists the spans that go to one address. A train is one datagram, or with segmentation offload
+//! The engine writes frames one after another into an arena, except for large payloads, which stay in
+//! their messages. Nothing is moved: a *train* lists the spans that go to one address. A train is one datagram, or with segmentation offload
 //! many of equal size, which the kernel carries as one for as long as it can.
 
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use graywire_engine::Carriage;
-use graywire_wire::datagram::{Addressee, ENVELOPE_BYTES, Envelope, MAX_BYTES, PREFIX_BYTES};
-
+use bytes::Bytes;
+use graywire_engine::{Carriage, Outbound};
 use graywire_wire::Key;
+use graywire_wire::datagram::{Addressee, ENVELOPE_BYTES, Envelope, MAX_BYTES, PREFIX_BYTES};
+use smallvec::SmallVec;
 
 use super::socket::{Outgoing, Sent, Socket};
 
@@ -21,9 +22,14 @@ const MAX_SPANS: usize = 512;
 /// How far back to look for a train to the same address.
 const OPEN_TRAINS: usize = 32;
 
+enum Span {
+    Arena(Range<usize>),
+    Payload(Bytes),
+}
+
 struct Train {
     to: SocketAddr,
-    spans: Vec<Range<usize>>,
+    spans: SmallVec<[Span; 4]>,
     bytes: usize,
     datagrams: usize,
     /// The size of every datagram but the last, once there are two.
@@ -82,25 +88,31 @@ impl Batch {
     /// Takes frames from `poll` until it has none, or returns true if the arena fills first.
     pub fn fill(
         &mut self,
-        mut poll: impl FnMut(&mut [u8]) -> Option<(Option<SocketAddr>, usize)>,
+        mut poll: impl FnMut(&mut [u8]) -> Option<(Option<SocketAddr>, Outbound)>,
     ) -> bool {
         let mut free = 0..self.arena.len();
         while free.len() >= PREFIX_BYTES + self.frame_room + ENVELOPE_BYTES {
             let (prefix, out) = self.arena[free.start..].split_at_mut(PREFIX_BYTES);
-            let Some((to, length)) = poll(&mut out[..self.frame_room]) else {
+            let Some((to, frame)) = poll(&mut out[..self.frame_room]) else {
                 return false;
             };
-            prefix.copy_from_slice(&(length as u16).to_le_bytes());
-            let frame = free.start..free.start + PREFIX_BYTES + length;
-            free.start = frame.end;
+            prefix.copy_from_slice(&(frame.length as u16).to_le_bytes());
+            let span = free.start..free.start + PREFIX_BYTES + frame.length;
+            free.start = span.end;
             if let Some(to) = to {
-                self.place(to, frame, &mut free);
+                self.place(to, &span, &mut free).append_frame(span, frame);
             }
         }
         true
     }
 
-    fn place(&mut self, to: SocketAddr, frame: Range<usize>, free: &mut Range<usize>) {
+    /// A train whose last datagram has room for the frame at this place in the arena.
+    fn place(
+        &mut self,
+        to: SocketAddr,
+        frame: &Range<usize>,
+        free: &mut Range<usize>,
+    ) -> &mut Train {
         let mut recent = self.trains.iter().enumerate().rev().take(OPEN_TRAINS);
         let latest = recent.find(|(_, train)| train.to == to);
         // An emulated link loses frames one by one, however they ride.
@@ -113,7 +125,7 @@ impl Batch {
         let (index, fit) = found.unwrap_or_else(|| {
             self.trains.push(Train {
                 to,
-                spans: Vec::new(),
+                spans: SmallVec::new(),
                 bytes: 0,
                 datagrams: 0,
                 segment_bytes: 0,
@@ -132,8 +144,8 @@ impl Batch {
             train.datagrams += 1;
             train.append(envelope);
         }
-        train.append(frame);
         self.envelope.frames_before = self.envelope.frames_before.wrapping_add(1);
+        train
     }
 
     fn fit(&self, train: &Train, bytes: usize, carriage: Carriage) -> Option<Fit> {
@@ -159,10 +171,10 @@ impl Batch {
         while self.sent < self.trains.len() {
             let outgoing = self.trains[self.sent..].iter().map(|train| Outgoing {
                 to: train.to,
-                spans: &train.spans,
+                spans: train.slices(&self.arena),
                 segment_bytes: train.segment_bytes,
             });
-            match socket.send(&self.arena, outgoing) {
+            match socket.send(outgoing) {
                 Sent::Taken(count) => self.sent += count,
                 Sent::Blocked => return,
                 Sent::Refused => self.sent += 1,
@@ -178,12 +190,30 @@ impl Batch {
 }
 
 impl Train {
+    /// `span` is the frame's place in the arena, with its prefix.
+    fn append_frame(&mut self, span: Range<usize>, frame: Outbound) {
+        let (hole, start) = (frame.hole(), span.start + PREFIX_BYTES);
+        let Some(payload) = frame.payload else { return self.append(span) };
+        self.append(span.start..start + hole.start);
+        self.bytes += payload.len();
+        self.last_bytes += payload.len();
+        self.spans.push(Span::Payload(payload));
+        self.append(start + hole.end..span.end);
+    }
+
+    fn slices<'a>(&'a self, arena: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
+        self.spans.iter().map(|span| match span {
+            Span::Arena(range) => &arena[range.clone()],
+            Span::Payload(bytes) => &bytes[..],
+        })
+    }
+
     fn append(&mut self, span: Range<usize>) {
         self.bytes += span.len();
         self.last_bytes += span.len();
         match self.spans.last_mut() {
-            Some(last) if last.end == span.start => last.end = span.end,
-            _ => self.spans.push(span),
+            Some(Span::Arena(last)) if last.end == span.start => last.end = span.end,
+            _ => self.spans.push(Span::Arena(span)),
         }
     }
 }
@@ -206,11 +236,14 @@ mod tests {
             batch.fill(|out| {
                 let (&(port, length), number) = source.next()?;
                 out[..length].fill(number);
-                Some((Some(([127, 0, 0, 1], port).into()), length))
+                let payload = (number % 2 == 0 && length > 20).then(|| vec![number; length - 20].into());
+                let frame = Outbound { to: 0, length, payload };
+                out[frame.hole()].fill(!number);
+                Some((Some(([127, 0, 0, 1], port).into()), frame))
             });
             let mut arrived = Vec::new();
             for train in &batch.trains {
-                let bytes: Vec<u8> = train.spans.iter().flat_map(|span| batch.arena[span.clone()].to_vec()).collect();
+                let bytes: Vec<u8> = train.slices(&batch.arena).flatten().copied().collect();
                 let cut = if train.segment_bytes == 0 { bytes.len() } else { train.segment_bytes };
                 prop_assert!(cut <= 1472 && bytes.len() <= MAX_BYTES && bytes.len().div_ceil(cut) <= max_segments);
                 for datagram in bytes.chunks(cut) {

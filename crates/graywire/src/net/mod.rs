@@ -17,6 +17,7 @@ use graywire_wire::frame::MAX_OVERHEAD_BYTES;
 use graywire_wire::{Key, Rank, Time};
 
 use crate::now;
+use crate::shm::heap::SharedHeap;
 use batch::Batch;
 use socket::{Intake, Socket};
 
@@ -63,7 +64,7 @@ pub fn frame_bytes(datagram_bytes: usize) -> usize {
 }
 
 impl Nic {
-    pub fn new(socket: Socket, wiring: Wiring) -> Self {
+    pub fn new(socket: Socket, wiring: Wiring, heap: SharedHeap) -> Self {
         let (link, segments, leaf) = match wiring.route {
             Route::Leaf(_, leaf, port) => (port, 1, Some(leaf)),
             Route::Direct(_) => (wiring.rank, socket.max_segments(), None),
@@ -76,7 +77,7 @@ impl Nic {
             batch,
             socket,
             route: wiring.route,
-            intake: Intake::new(),
+            intake: Intake::new(heap, wiring.frame_bytes),
             cable: Cable {
                 key: wiring.key,
                 rank: wiring.rank,
@@ -106,7 +107,7 @@ impl Nic {
         for _ in 0..MAX_READS {
             time = now();
             let is_drained = self.socket.receive(&mut self.intake);
-            for arrival in self.intake.arrivals() {
+            self.intake.drain(|arrival| {
                 any = true;
                 match self.route {
                     Route::Leaf(leaf, ..) if arrival.is_from(leaf) => {
@@ -124,7 +125,7 @@ impl Nic {
                         arrival.datagrams().for_each(|datagram| from_peer(engine, time, datagram));
                     }
                 }
-            }
+            });
             if is_drained {
                 break;
             }
@@ -141,8 +142,8 @@ impl Nic {
         if !self.is_blocked() {
             self.batch.set_receipt(self.cable.gaps.receipt());
             more = self.batch.fill(|out| {
-                let (rank, length) = engine.poll_frame(now, out)?;
-                Some((self.route.address_of(rank), length))
+                let frame = engine.poll_outbound(now, out)?;
+                Some((self.route.address_of(frame.to), frame))
             });
         }
         self.batch.send(&self.socket);

@@ -7,19 +7,25 @@
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
-use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, RawFd};
 use std::ptr;
 
+use graywire_engine::{Block, Heap};
 use nix::errno::Errno;
 use nix::sys::socket::{SockaddrLike, SockaddrStorage, getsockopt, setsockopt, sockopt};
 
 use crate::fork::Unshared;
+use crate::shm::heap::SharedHeap;
 
 /// What to ask for each way. The kernel grants at most `net.core.rmem_max` and `wmem_max`.
 const BUFFER_BYTES: usize = 8 << 20;
 const INTAKE_SLOTS: usize = 4;
 const SLOT_BYTES: usize = 1 << 16;
+/// Where in its slot a datagram begins. That puts the payload of a message's first frame at the
+/// start of a cache line, and just leaves room for the largest datagram.
+const SKEW_BYTES: usize = 25;
+/// An arrival this large fills enough of its slot to be worth keeping there.
+const LEAST_KEPT_BYTES: usize = SLOT_BYTES / 4 * 3;
 
 /// Room for two control messages of one integer each, suitably aligned.
 type Control = [u64; 8];
@@ -27,9 +33,9 @@ type Control = [u64; 8];
 pub struct Socket(Unshared<UdpSocket>);
 
 /// One message: datagrams of `segment_bytes` each, or a single one if that is zero.
-pub struct Outgoing<'a> {
+pub struct Outgoing<Spans> {
     pub to: SocketAddr,
-    pub spans: &'a [Range<usize>],
+    pub spans: Spans,
     pub segment_bytes: usize,
 }
 
@@ -45,9 +51,11 @@ pub enum Sent {
     CannotSegment,
 }
 
-/// Room for one call's arrivals.
+/// Room for one call's arrivals. It is in the heap, so that a message of one frame need not be copied.
 pub struct Intake {
-    bytes: Vec<u8>,
+    heap: SharedHeap,
+    has_large_frames: bool,
+    slots: [Box<dyn Block>; INTAKE_SLOTS],
     arrived: Vec<Details>,
 }
 
@@ -137,15 +145,15 @@ impl Socket {
         }
     }
 
-    /// Sends messages whose spans lie in `arena`.
-    pub fn send<'a>(&self, arena: &[u8], messages: impl Iterator<Item = Outgoing<'a>>) -> Sent {
+    pub fn send<'a>(
+        &self,
+        messages: impl Iterator<Item = Outgoing<impl Iterator<Item = &'a [u8]>>>,
+    ) -> Sent {
         let mut pieces = Vec::new();
         let mut parts: Vec<_> = messages
             .map(|message| {
                 let first = pieces.len();
-                pieces.extend(
-                    message.spans.iter().map(|span| io::IoSlice::new(&arena[span.clone()])),
-                );
+                pieces.extend(message.spans.map(io::IoSlice::new));
                 (
                     SockaddrStorage::from(message.to),
                     first..pieces.len(),
@@ -169,7 +177,7 @@ impl Socket {
                 header
             })
             .collect();
-        // SAFETY: the headers point into `parts`, `pieces` and `arena`, which outlive the call.
+        // SAFETY: the headers point into `parts`, `pieces` and the spans, which outlive the call.
         let result = unsafe {
             libc::sendmmsg(self.0.as_raw_fd(), headers.as_mut_ptr(), headers.len() as _, 0)
         };
@@ -187,10 +195,9 @@ impl Socket {
     pub fn receive(&self, intake: &mut Intake) -> bool {
         let mut senders = [[0_u64; 4]; INTAKE_SLOTS];
         let mut controls = [Control::default(); INTAKE_SLOTS];
-        let base = intake.bytes.as_mut_ptr();
-        let mut slots: [_; INTAKE_SLOTS] = std::array::from_fn(|n| libc::iovec {
-            iov_base: base.wrapping_add(n * SLOT_BYTES).cast(),
-            iov_len: SLOT_BYTES,
+        let mut slots = intake.slots.each_mut().map(|slot| {
+            let room = &mut (**slot).as_mut()[SKEW_BYTES..];
+            libc::iovec { iov_base: room.as_mut_ptr().cast(), iov_len: room.len() }
         });
         let mut headers: [_; INTAKE_SLOTS] = std::array::from_fn(|n| {
             let mut header = header(
@@ -278,17 +285,27 @@ unsafe fn details(header: &libc::mmsghdr) -> Details {
 }
 
 impl Intake {
-    pub fn new() -> Self {
-        Self { bytes: vec![0; INTAKE_SLOTS * SLOT_BYTES], arrived: Vec::new() }
+    pub fn new(heap: SharedHeap, frame_bytes: usize) -> Self {
+        let slots = std::array::from_fn(|_| heap.allocate(SLOT_BYTES));
+        Self { heap, has_large_frames: frame_bytes >= LEAST_KEPT_BYTES, slots, arrived: Vec::new() }
     }
 
-    pub fn arrivals(&self) -> impl Iterator<Item = Arrival<'_>> {
-        self.arrived.iter().zip(self.bytes.chunks(SLOT_BYTES)).map(|(details, slot)| Arrival {
-            from: details.from.as_ref(),
-            bytes: &slot[..details.bytes],
-            segment_bytes: details.segment_bytes,
-            overflows: details.overflows,
-        })
+    /// Shows `take` each arrival. A large one's slot is up for adoption meanwhile, and is replaced.
+    pub fn drain(&mut self, mut take: impl FnMut(Arrival<'_>)) {
+        for (details, slot) in self.arrived.drain(..).zip(&mut self.slots) {
+            let Details { from, bytes, segment_bytes, overflows } = details;
+            let mut take = |slot: &[u8]| {
+                let bytes = &slot[SKEW_BYTES..][..bytes];
+                take(Arrival { from: from.as_ref(), bytes, segment_bytes, overflows });
+            };
+            if !self.has_large_frames || segment_bytes < LEAST_KEPT_BYTES {
+                take((**slot).as_mut());
+            } else {
+                let full = std::mem::replace(slot, Box::new(Vec::new())).freeze(SLOT_BYTES);
+                self.heap.while_adoptable(full, take);
+                *slot = self.heap.allocate(SLOT_BYTES);
+            }
+        }
     }
 }
 

@@ -37,6 +37,8 @@ struct Inner {
     mapping: Mapping,
     page_bytes: usize,
     books: Mutex<Books>,
+    /// The block that the NIC is reading frames from, if they may stay there.
+    adoptable: Mutex<Bytes>,
 }
 
 #[derive(Default)]
@@ -74,6 +76,7 @@ impl SharedHeap {
             mapping,
             page_bytes: page_bytes.map_or(4096, |bytes| bytes as usize),
             books: Mutex::new(Books { frontier: HEADER_BYTES, ..Books::default() }),
+            adoptable: Mutex::default(),
         };
         Ok((Self(Arc::new(inner)), file))
     }
@@ -85,6 +88,13 @@ impl SharedHeap {
     /// The offset of `bytes` of zeros that are never freed.
     pub fn reserve(&self, bytes: usize) -> usize {
         self.0.extend(&mut self.0.books.lock(), bytes, LINE_BYTES)
+    }
+
+    /// Shows `block` to `reader`, who may meanwhile [`adopt`](Heap::adopt) parts of it.
+    pub fn while_adoptable(&self, block: Bytes, reader: impl FnOnce(&[u8])) {
+        *self.0.adoptable.lock() = block.clone();
+        reader(&block);
+        *self.0.adoptable.lock() = Bytes::new();
     }
 
     /// Returns the pages of the blocks that have lain unused since the last sweep.
@@ -102,6 +112,14 @@ impl Heap for SharedHeap {
         let size = self.0.size_for(bytes);
         let offset = self.0.take(size);
         Box::new(HeapBlock { heap: self.0.clone(), range: offset..offset + bytes, size })
+    }
+
+    fn adopt(&self, bytes: &[u8]) -> Option<Bytes> {
+        let block = self.0.adoptable.lock();
+        let start = bytes.as_ptr().addr().checked_sub(block.as_ptr().addr())?;
+        // A small part would keep much more memory than it uses.
+        let is_most = start + bytes.len() <= block.len() && bytes.len() > block.len() / 2;
+        is_most.then(|| block.slice(start..start + bytes.len()))
     }
 }
 
@@ -232,6 +250,18 @@ mod tests {
         heap.sweep();
         assert!(blocks.iter().all(|block| block.iter().all(|&byte| byte == block.len() as u8)));
         drop(heap.allocate(20 << 30));
+    }
+
+    #[test]
+    fn only_most_of_the_block_on_show_is_adopted() {
+        let (heap, _) = SharedHeap::create(1).unwrap();
+        let (other, mut adopted) = (filled(&heap, 1000, 1), None);
+        heap.while_adoptable(filled(&heap, 1000, 2), |block| {
+            assert_eq!((heap.adopt(&other), heap.adopt(&block[..100])), (None, None));
+            adopted = heap.adopt(&block[100..]);
+        });
+        drop(filled(&heap, 1000, 3));
+        assert_eq!(adopted.unwrap(), [2; 900][..]);
     }
 
     #[test]

@@ -76,6 +76,7 @@ impl Executor<'_> {
             Input::Piece { from, tag } => self.pieces.contains_key(&(member, from, tag)),
         };
         if !task.inputs.iter().all(present)
+            || self.outputs[member as usize].len() < task.after_kept
             || task.pace == Pace::Stage && !self.staged.insert((member, task.to[0]))
         {
             return false;

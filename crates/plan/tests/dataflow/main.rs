@@ -63,24 +63,31 @@ fn layouts() -> impl Strategy<Value = Layout> {
     let ragged = (vec(0..9u32, 1..16), 1..6u32).prop_map(|(servers, per_leaf)| {
         Layout::new(servers.into_iter().map(|s| (s, s / per_leaf)))
     });
-    prop_oneof![uniform, ragged]
+    let wide = (12..20u32, 1..3u32).prop_map(|(servers, nics)| Layout::uniform(servers, nics, 1));
+    prop_oneof![4 => uniform, 4 => ragged, 1 => wide]
 }
 
 fn jobs(most_elements: usize) -> impl Strategy<Value = Job> {
     let options = (
         select(vec![Schedule::Auto, Schedule::Ring, Schedule::Tree]),
         select(vec![1, 16, 64, 256, 1 << 16]),
-        any::<bool>(),
+        any::<(bool, bool)>(),
     );
     let permille = prop_oneof![1..=1000u16, select(vec![500, 875])];
     let elements = prop_oneof![0..4usize, 0..most_elements];
     let call = (elements, select(vec![100, 150, 200, 400]), any::<bool>(), any::<u32>());
     (layouts(), options, btree_map(0..9u32, (permille, 0..8u64), 0..7), call).prop_map(
-        |(layout, (schedule, piece_bytes, non_blocking), weak, call)| {
+        |(layout, (schedule, piece_bytes, (non_blocking, processor_bound)), weak, call)| {
             let (elements, partial_percent, fixed_order, turn) = call;
             Job {
                 layout,
-                options: Options { schedule, piece_bytes, window_bytes: piece_bytes, non_blocking },
+                options: Options {
+                    schedule,
+                    piece_bytes,
+                    window_bytes: piece_bytes,
+                    non_blocking,
+                    processor_bound,
+                },
                 weak: weak
                     .into_iter()
                     .map(|(server, (permille, lanes_out))| Weak { server, permille, lanes_out })
@@ -163,6 +170,7 @@ fn a_group_too_large_for_one_owner_is_split() {
                 piece_bytes: 16,
                 window_bytes: 0,
                 non_blocking: true,
+                processor_bound: false,
             },
             weak: vec![Weak { server: 69, permille: 500, lanes_out: 0 }],
             shape: common::shape(Collective::AllReduce, 100),

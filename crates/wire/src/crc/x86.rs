@@ -12,16 +12,16 @@ cpufeatures::new!(wide, "sse4.2", "pclmulqdq", "avx512f", "vpclmulqdq");
 
 /// `None` if this processor lacks the instructions.
 #[inline]
-pub(super) fn crc32c(bytes: &[u8]) -> Option<u32> {
+pub(super) fn extend(crc: u32, bytes: &[u8]) -> Option<u32> {
     if bytes.len() >= 256 && wide::get() {
         // SAFETY: the processor has every feature that the function enables.
-        Some(!unsafe { by_256_bytes(!0, bytes) })
+        Some(!unsafe { by_256_bytes(!crc, bytes) })
     } else if bytes.len() >= 256 && medium::get() {
         // SAFETY: as above.
-        Some(!unsafe { by_128_bytes(!0, bytes) })
+        Some(!unsafe { by_128_bytes(!crc, bytes) })
     } else if narrow::get() {
         // SAFETY: as above.
-        Some(!unsafe { by_64_bytes(!0, bytes) })
+        Some(!unsafe { by_64_bytes(!crc, bytes) })
     } else {
         None
     }
