@@ -9,6 +9,7 @@ mod batch;
 pub mod campaign;
 mod host;
 mod luck;
+mod prelude;
 mod room;
 mod server;
 mod setup;

@@ -15,6 +15,7 @@ use graywire_sum::{Dtype, Op, SumMode};
 use graywire_wire::Time;
 
 use crate::luck;
+use crate::prelude::Place;
 use crate::workload::{Operands, Workload};
 
 /// What a process's workers use, and where they leave their traces.
@@ -33,6 +34,7 @@ enum Phase {
     Joining(Ticket),
     CatchingUp(Ticket),
     Computing { until: Time },
+    Prelude { turn: usize, ticket: Ticket },
     Calling { made: usize, failed: bool },
     Finished,
 }
@@ -82,7 +84,7 @@ impl Worker {
 
     pub fn owns(&self, ticket: Ticket) -> bool {
         match self.phase {
-            Phase::Joining(own) | Phase::CatchingUp(own) => own == ticket,
+            Phase::Joining(own) | Phase::CatchingUp(own) | Phase::Prelude { ticket: own, .. } => own == ticket,
             _ => self.in_flight.iter().any(|&(own, _)| own == ticket),
         }
     }
@@ -132,6 +134,19 @@ impl Worker {
         }
         self.do_chores();
         self.is_filled = false;
+        let drains = self.workload.prelude.drains.iter();
+        for drain in drains.filter(|it| (it.step, it.through) == (self.step, self.member)) {
+            context.engine.drain(context.now, drain.link, drain.drained, context.now.0);
+        }
+        self.play(0, context);
+    }
+
+    /// Takes this turn of the prelude, or makes the step's first calls if there is none left.
+    fn play(&mut self, turn: usize, context: &mut Context<'_>) {
+        if let Some(request) = self.workload.prelude.request(self.place(), turn) {
+            self.phase = Phase::Prelude { turn, ticket: self.submit(request, context) };
+            return;
+        }
         self.pass(Milestone::Step(self.step as u32), context);
         let made = self.workload.overlapping;
         (0..made).for_each(|index| self.call(index, context));
@@ -139,6 +154,12 @@ impl Worker {
     }
 
     pub fn handle_completion(&mut self, completion: Completion, context: &mut Context<'_>) {
+        if let Phase::Prelude { turn, .. } = self.phase {
+            return match self.workload.prelude.after(self.place(), turn, completion) {
+                Some(turn) => self.play(turn, context),
+                None => self.join(context),
+            };
+        }
         let outcome = Outcome::of(&completion.result);
         let operands = completion.buffers.and_then(reclaim);
         match (self.phase, completion.result) {
@@ -236,6 +257,11 @@ impl Worker {
 
     fn submit(&self, request: Request, context: &mut Context<'_>) -> Ticket {
         context.engine.submit(context.now, self.group, request, context.job.deadline)
+    }
+
+    fn place(&self) -> Place {
+        let size = self.workload.members.len() as u32;
+        Place { member: self.member, size, step: self.step, attempt: self.attempt }
     }
 
     fn id(&self, index: usize) -> CallId {

@@ -9,6 +9,8 @@ use graywire_scenario::{Scenario, Tensor};
 use graywire_sum::{Op, SumMode};
 use graywire_wire::Rank;
 
+use crate::prelude::Prelude;
+
 /// What an output holds until a call writes it.
 const UNWRITTEN: u8 = 0x5a;
 
@@ -24,6 +26,7 @@ pub(crate) struct Workload {
     /// How many of them are made at once; the rest follow one after another.
     pub overlapping: usize,
     pub sum: SumMode,
+    pub prelude: Prelude,
 }
 
 /// One call's memory.
@@ -61,6 +64,7 @@ impl Workload {
             calls: job.tensors().map(|tensor| (Collective::AllReduce, tensor)).collect(),
             overlapping: job.buckets.len().max(1),
             sum: job.sum,
+            prelude: Prelude::default(),
         }
     }
 

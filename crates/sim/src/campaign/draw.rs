@@ -10,7 +10,15 @@ use graywire_sum::Dtype;
 use graywire_wire::{Topology, Wiring};
 
 use crate::luck;
+use crate::prelude::{Difference, Drain, Prelude, Quarrel};
 use crate::workload::Workload;
+
+/// Whether `seed` draws the `twist`, and the stream to draw it from. Each has its own, so that to add
+/// one changes nothing else that a seed draws.
+fn twist(seed: u64, twist: &str) -> Option<Rng> {
+    let mut rng = luck::stream(seed, twist, &[]);
+    (rng.u32(0..5) == 0).then_some(rng)
+}
 
 /// The scenario file of `seed`.
 pub fn scenario(seed: u64) -> String {
@@ -37,7 +45,14 @@ pub fn scenario(seed: u64) -> String {
         if draw.rng.u32(0..3) == 0 {
             step = draw.rng.u32(0..draw.steps - 1);
         }
-        text += &draw.event(step);
+        text += &draw.event(|draw| draw.onset(step));
+    }
+    if let Some(rng) = twist(seed, "early faults") {
+        draw.rng = rng;
+        text += "\n# The campaign counts these times from the launch, and not from the first join.";
+        for _ in 0..draw.rng.u32(1..=2) {
+            text += &draw.event(|draw| format!("{}us", draw.offset_us()));
+        }
     }
     text
 }
@@ -46,25 +61,60 @@ pub fn scenario(seed: u64) -> String {
 pub(crate) fn side_workloads(scenario: &Scenario) -> Vec<Workload> {
     let rng = &mut luck::stream(scenario.seed, "beside", &[]);
     let count = pick(rng, &[0, 0, 1, 2]);
-    let workload = |index: u64| {
-        let mut members: Vec<_> = (0..scenario.fabric.topology.ranks()).collect();
-        rng.shuffle(&mut members);
-        members.truncate(rng.usize(1..=members.len()));
-        if rng.bool() {
-            members.sort_unstable();
-        }
-        let calls: Vec<_> =
-            (0..rng.u32(1..=3)).map(|_| side_call(rng, members.len() as u32)).collect();
-        Workload {
-            seed: rng.u64(..),
-            name: Some(format!("beside {index}")),
-            members,
-            overlapping: rng.usize(1..=calls.len()),
-            calls,
-            sum: scenario.job.sum,
-        }
+    let mut workloads: Vec<_> = (0..count).map(|index| side_workload(rng, scenario, index)).collect();
+    let twists = ["messages", "quarrel", "operator"].map(|name| twist(scenario.seed, name));
+    if twists.iter().any(Option::is_some) {
+        let workload = side_workload(&mut luck::stream(scenario.seed, "twists", &[]), scenario, count);
+        let prelude = prelude(twists, scenario, workload.members.len() as u32);
+        workloads.push(Workload { prelude, ..workload });
+    }
+    workloads
+}
+
+fn side_workload(rng: &mut Rng, scenario: &Scenario, index: u64) -> Workload {
+    let mut members: Vec<_> = (0..scenario.fabric.topology.ranks()).collect();
+    rng.shuffle(&mut members);
+    members.truncate(rng.usize(1..=members.len()));
+    if rng.bool() {
+        members.sort_unstable();
+    }
+    let calls: Vec<_> = (0..rng.u32(1..=3)).map(|_| side_call(rng, members.len() as u32)).collect();
+    Workload {
+        seed: rng.u64(..),
+        name: Some(format!("beside {index}")),
+        members,
+        overlapping: rng.usize(1..=calls.len()),
+        calls,
+        sum: scenario.job.sum,
+        prelude: Prelude::default(),
+    }
+}
+
+fn prelude([messages, quarrel, drains]: [Option<Rng>; 3], scenario: &Scenario, size: u32) -> Prelude {
+    use Difference::*;
+    let steps = u64::from(scenario.job.steps);
+    let message = |rng: &mut Rng| {
+        let most = pick(rng, &[0, 10, 3000, 50_000]);
+        rng.usize(0..=most)
     };
-    (0..count).map(workload).collect()
+    let message_bytes = |mut rng: Rng| (0..rng.u32(1..=3)).map(|_| message(&mut rng)).collect();
+    let draw_quarrel = |mut rng: Rng| Quarrel {
+        step: rng.u64(0..steps - 1),
+        odd: rng.u32(0..size),
+        elements: pick(&mut rng, &[1, 100, 5000]),
+        over: pick(&mut rng, &[Size, Type, Operation, Collective]),
+    };
+    let drain = |rng: &mut Rng| {
+        let (step, link) = (rng.u64(0..steps), rng.u32(0..scenario.fabric.topology.ranks()));
+        [(step, true), (step + rng.u64(1..=3), false)]
+            .map(|(step, drained)| Drain { step, through: rng.u32(0..size), link, drained })
+    };
+    let draw_drains = |mut rng: Rng| (0..rng.u32(1..=3)).flat_map(|_| drain(&mut rng)).collect();
+    Prelude {
+        message_bytes: messages.map(message_bytes).unwrap_or_default(),
+        quarrel: quarrel.filter(|_| size > 1).map(draw_quarrel),
+        drains: drains.map(draw_drains).unwrap_or_default(),
+    }
 }
 
 fn side_call(rng: &mut Rng, size: u32) -> (Collective, Tensor) {
@@ -159,7 +209,7 @@ impl Draw {
         format!("{dtype}[{}]", self.rng.u32(0..=most))
     }
 
-    fn event(&mut self, step: u32) -> String {
+    fn event(&mut self, onset: impl FnOnce(&mut Self) -> String) -> String {
         let (target, kind) = match self.rng.u32(0..20) {
             0..=3 => (self.process(), "kind = \"kill\"".into()),
             4..=6 => (self.process(), "kind = \"pause\"".into()),
@@ -169,7 +219,7 @@ impl Draw {
         };
         let mut text = format!(
             "\n[[event]]\nat = \"{}\"\nfor = \"{}us\"\ntarget = \"{target}\"\n{kind}\n",
-            self.onset(step),
+            onset(self),
             self.span_us()
         );
         if self.rng.u32(0..6) == 0 {
@@ -181,8 +231,7 @@ impl Draw {
 
     /// Mostly while a step's pieces and votes are in flight, and often at its very commit.
     fn onset(&mut self, step: u32) -> String {
-        let hops = self.pick(&[1, 4, 12, 40]);
-        let offset_us = self.rng.u32(0..=hops * self.link_delay_us);
+        let offset_us = self.offset_us();
         match self.rng.u32(0..12) {
             0..=3 => format!("step {step} + {offset_us}us"),
             4..=6 => format!("return {step}"),
@@ -191,6 +240,11 @@ impl Draw {
             // While an earlier fault is being settled, or recovered from.
             _ => format!("step {step} + {}us", self.span_us()),
         }
+    }
+
+    fn offset_us(&mut self) -> u32 {
+        let hops = self.pick(&[1, 4, 12, 40]);
+        self.rng.u32(0..=hops * self.link_delay_us)
     }
 
     /// A blink, a while, about as long as the deadline, or well past it.

@@ -1,6 +1,7 @@
 //! Many small jobs under random faults. Each must keep P1, P2 and P4, and finish.
 
 mod draw;
+mod naming;
 mod story;
 
 use std::error::Error;
@@ -15,8 +16,8 @@ use graywire_judge::{
     Disturbance, Entry, Harm, History, Recording, Violation, check, false_reroutes, overtakings,
 };
 use graywire_plan::Collective;
-use graywire_scenario::{Options, Scenario};
-use graywire_wire::Rank;
+use graywire_scenario::{Milestone, Options, Scenario};
+use graywire_wire::{Rank, Time};
 use rayon::prelude::*;
 
 pub use draw::scenario;
@@ -87,6 +88,7 @@ impl Trial {
             setup.memory = File::open("/proc/self/mem").ok().map(Arc::new);
         }
         let mut world = World::new(setup)?;
+        world.timeline.handle_milestone(Time::ZERO, Milestone::Start);
         world.run(&|_| {})?;
         let stuck = world.stuck();
         let (recording, histories) = world.finish();
@@ -95,6 +97,7 @@ impl Trial {
     }
 
     fn judge(self, tally: &mut Tally) -> Result<(), String> {
+        let misnaming = self.misnaming();
         let Self { scenario, recording, beside, stuck } = self;
         tally.simulated = recording.ended - recording.launched;
         tally.strikes = recording.changes.iter().filter(|change| change.on).count() as u64;
@@ -119,7 +122,7 @@ impl Trial {
                 let link = reroute.link.name(&scenario.fabric.topology);
                 Err(format!("healthy {link} was taken out at {} ms", reroute.at_ms))
             }
-            None => Ok(()),
+            None => misnaming.map_or(Ok(()), Err),
         }
     }
 }
