@@ -38,16 +38,39 @@ pub(crate) enum Motion {
         signature: u64,
         call: String,
     },
-    Close,
+    /// This rank has read that it accuses or is accused.
+    Plead {
+        was_fenced: bool,
+    },
+    /// With how many of the hearings had had time to be answered.
+    Close {
+        hearings: u8,
+    },
 }
 
 /// What a rank knows of why the epoch has to end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Complaint {
-    Silent(Rank),
+    Silent(Rank, View),
     Late(Rank),
-    Disagrees { number: u64, with: Rank },
+    Disagrees {
+        number: u64,
+        with: Rank,
+    },
     Abandoned,
+    /// It was itself not running.
+    Away,
+}
+
+/// What a rank could hear while it could not hear one neighbour.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum View {
+    /// Other servers answered, or no network lies between the two.
+    Clear,
+    /// It had no other server to ask, or all were silent alike and are back.
+    Narrow,
+    /// No other server answers either.
+    Dark,
 }
 
 impl Entry {
@@ -70,9 +93,9 @@ impl Entry {
             Self::Exited { rank, .. } | Self::Replaced { rank, .. } => rank < ranks,
             Self::Motion { by, motion: Motion::Freeze { vote, complaint }, .. } => {
                 let accused = match complaint {
-                    Some(Complaint::Silent(rank) | Complaint::Late(rank)) => rank,
+                    Some(Complaint::Silent(rank, _) | Complaint::Late(rank)) => rank,
                     Some(Complaint::Disagrees { with, .. }) => with,
-                    Some(Complaint::Abandoned) | None => by,
+                    Some(Complaint::Abandoned | Complaint::Away) | None => by,
                 };
                 by.max(accused) < ranks && vote.count < MAX_VOTE
             }
@@ -92,7 +115,8 @@ impl Entry {
                 }
                 Motion::Freeze { .. } => format!("{group:x}/{epoch}/freeze/{by}"),
                 Motion::Testify { .. } => format!("{group:x}/{epoch}/testify/{by}"),
-                Motion::Close => format!("{group:x}/{epoch}/close"),
+                Motion::Plead { .. } => format!("{group:x}/{epoch}/plead/{by}"),
+                Motion::Close { .. } => format!("{group:x}/{epoch}/close"),
             },
         }
     }

@@ -242,8 +242,9 @@ impl Model for Protocol {
             }),
             Property::<Self>::always("closing early fences nobody", |_, state| {
                 let mut participants = state.processes.iter().map(|process| &process.participant);
-                !participants
-                    .any(|each| each.ledger().is_decided() && each.is_seated() && each.is_behind())
+                !participants.any(|each| {
+                    each.ledger().is_decided() && each.is_seated() && each.has_lower_vote()
+                })
             }),
             Property::<Self>::sometimes("the last call commits", |model, state| {
                 state.ok.contains(&(model.epochs - 1, model.calls))

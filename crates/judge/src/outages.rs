@@ -121,8 +121,30 @@ fn date_verdicts(outages: &mut [Outage], recording: &Recording) {
         }
         let latest = standing.into_iter().max();
         outage.judged = latest.map_or(outage.from, |(at, _)| at);
-        outage.is_drain = latest.is_some_and(|(_, judge)| judge == Judge::Operator);
+        outage.is_drain = latest.map_or_else(
+            || obeys_old_order(outage, recording),
+            |(_, judge)| judge == Judge::Operator,
+        );
     }
+}
+
+/// Whether the rank that began `outage` knew of a drain, and not yet that it had been called off.
+fn obeys_old_order(outage: &Outage, recording: &Recording) -> bool {
+    let until_then = || recording.observations.iter().filter(|seen| seen.at <= outage.from);
+    let is_own = |link| Link::Access(link) == outage.link;
+    let mut excluding = until_then().filter(|seen| {
+        seen.at == outage.from && matches!(seen.event, Seen::Excluded { link } if is_own(link))
+    });
+    excluding.any(|first| {
+        let orders = until_then().filter(|seen| seen.rank == first.rank).filter_map(|seen| {
+            let Seen::Verdict { verdict, .. } = seen.event else { return None };
+            (verdict.judge == Judge::Operator && is_own(verdict.link)).then_some((seen.at, verdict))
+        });
+        // What is read in the same instant may come before the exclusion or after it.
+        let (now, before): (Vec<_>, Vec<_>) = orders.partition(|&(at, _)| at == outage.from);
+        let standing = before.into_iter().max_by_key(|(_, verdict)| verdict.version);
+        standing.into_iter().chain(now).any(|(_, verdict)| verdict.sickness.is_some())
+    })
 }
 
 fn absent_at(at: Time, disturbances: &[Disturbance]) -> BTreeSet<Rank> {

@@ -65,7 +65,8 @@ impl Prelude {
             let from = turn.is_multiple_of(2).then_some(place.sender());
             Some(Request::Receive { from, tag, buffers: Box::new(vec![0; bytes]) })
         } else {
-            let is_due = |it: &Quarrel| (it.step, 0, 2 * count) == (place.step, place.attempt, turn);
+            let is_due =
+                |it: &Quarrel| (it.step, 0, 2 * count) == (place.step, place.attempt, turn);
             self.quarrel.filter(is_due).map(|quarrel| quarrel.request(place.member))
         }
     }

@@ -84,7 +84,9 @@ impl Worker {
 
     pub fn owns(&self, ticket: Ticket) -> bool {
         match self.phase {
-            Phase::Joining(own) | Phase::CatchingUp(own) | Phase::Prelude { ticket: own, .. } => own == ticket,
+            Phase::Joining(own) | Phase::CatchingUp(own) | Phase::Prelude { ticket: own, .. } => {
+                own == ticket
+            }
             _ => self.in_flight.iter().any(|&(own, _)| own == ticket),
         }
     }

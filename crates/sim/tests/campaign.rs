@@ -30,3 +30,11 @@ fn one_servers_trouble_convicts_no_other() {
     let tally = campaign::run_seed(67_865);
     assert!(tally.violations.is_empty(), "{tally}");
 }
+
+#[test]
+fn seeds_that_once_named_the_wrong_rank_or_none_or_fenced_a_newcomer() {
+    for seed in [544, 714, 1577, 1698, 1801, 2682, 4761, 8991, 9686] {
+        let tally = campaign::run_seed(seed);
+        assert!(tally.violations.is_empty(), "{tally}");
+    }
+}

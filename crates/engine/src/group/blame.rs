@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use graywire_wire::Rank;
 
+use super::inquest::Inquest;
 use super::roster::Roster;
 use crate::Cause;
 use crate::entry::Complaint;
@@ -11,8 +12,6 @@ use crate::entry::Complaint;
 /// Besides the two that disagree, this many members say what they called: enough for a majority, and
 /// too few to trouble the store.
 const WITNESSES: u32 = 7;
-/// So many accusations show trouble all over the job, and more would only trouble the store as well.
-const MOST_ACCUSATIONS: usize = 64;
 
 #[derive(Clone, Copy)]
 struct Dispute {
@@ -32,7 +31,7 @@ pub(super) struct Blame {
     certain: Option<Cause>,
     dispute: Option<Dispute>,
     testimony: Vec<Testimony>,
-    accusations: Vec<Complaint>,
+    pub inquest: Inquest,
 }
 
 impl Blame {
@@ -40,22 +39,20 @@ impl Blame {
         self.certain.get_or_insert(cause);
     }
 
-    pub fn note_complaint(&mut self, by: Rank, complaint: Complaint, roster: &Roster) {
+    pub fn note_freeze(&mut self, by: Rank, complaint: Option<Complaint>, roster: &Roster) {
         match complaint {
-            Complaint::Abandoned => self.note_cause(Cause::Abandoned(roster.culprit(by))),
-            Complaint::Disagrees { number, with } => {
+            Some(Complaint::Abandoned) => self.note_cause(Cause::Abandoned(roster.culprit(by))),
+            Some(Complaint::Disagrees { number, with }) => {
                 self.dispute.get_or_insert(Dispute { number, parties: [by, with] });
             }
-            Complaint::Silent(_) | Complaint::Late(_) => self.accusations.push(complaint),
+            _ if self.certain.is_some() => {}
+            Some(complaint) => self.inquest.note_complaint(by, complaint),
+            None => self.inquest.note_timeout(by, roster.rank_of(0)),
         }
     }
 
     pub fn note_testimony(&mut self, rank: Rank, signature: u64, call: &str) {
         self.testimony.push(Testimony { rank, signature, call: call.into() });
-    }
-
-    pub fn has_heard_enough(&self) -> bool {
-        self.accusations.len() >= MOST_ACCUSATIONS
     }
 
     pub fn is_disputed(&self) -> bool {
@@ -84,7 +81,7 @@ impl Blame {
             .or_else(|| {
                 self.dispute.map(|dispute| Cause::Misfit(roster.culprit(dispute.parties[1])))
             })
-            .or_else(|| self.most_accused(roster))
+            .or_else(|| self.inquest.cause(roster))
             .unwrap_or(Cause::Deadline)
     }
 
@@ -100,17 +97,5 @@ impl Blame {
             other: roster.culprit(usual.rank),
             expected: usual.call.clone(),
         })
-    }
-
-    fn most_accused(&self, roster: &Roster) -> Option<Cause> {
-        let weight = |complaint: &&Complaint| {
-            let accusers = self.accusations.iter().filter(|other| other == complaint).count();
-            Reverse((matches!(complaint, Complaint::Silent(_)), accusers))
-        };
-        match *self.accusations.iter().min_by_key(weight)? {
-            Complaint::Silent(rank) => Some(Cause::Silent(roster.culprit(rank))),
-            Complaint::Late(rank) => Some(Cause::Late(roster.culprit(rank))),
-            Complaint::Disagrees { .. } | Complaint::Abandoned => None,
-        }
     }
 }

@@ -8,13 +8,14 @@
 //! | [`replan`] | Which plan a collective runs |
 //! | [`crate::outcome`] | Whether it committed |
 //! | [`settlement`], [`timing`] | When to end an epoch |
-//! | [`roll_call`], [`blame`] | Whose fault that was |
+//! | [`roll_call`], [`blame`], [`inquest`] | Whose fault that was |
 //! | [`kept`], [`landing`] | Holding results, and handing them over |
 //! | [`inbox`] | Send and receive |
 
 mod blame;
 mod executor;
 mod inbox;
+mod inquest;
 mod kept;
 mod landing;
 mod offer;
@@ -176,7 +177,10 @@ impl Group {
             Note::Reader => executor.handle_reader(from),
             Note::Credit(bytes) => executor.handle_credit(from, bytes),
             Note::Ballot(ballot) => self.participant.handle_ballot(from, letter.epoch, ballot),
-            Note::Answer(called) => settlement.roll_call.handle_answer(from, called),
+            Note::Answer(called) => {
+                let oldest = executor.pending().next().map(|(_, call)| call);
+                settlement.roll_call.handle_answer(pen.effects.now, from, called, oldest)
+            }
             Note::Fragment(fragment) => {
                 self.inbox.handle_fragment(from, fragment, letter.body, pen)
             }
@@ -301,16 +305,21 @@ impl Group {
             }
             Entry::Motion { epoch, by, ref motion, .. } => match *motion {
                 Motion::Freeze { vote, complaint } => {
-                    if let Some(complaint) = complaint {
-                        blame.note_complaint(by, complaint, roster);
-                    }
+                    blame.note_freeze(by, complaint, roster);
                     Some(Fact::Frozen { epoch, vote })
                 }
                 Motion::Testify { signature, ref call } => {
                     blame.note_testimony(by, signature, call);
                     None
                 }
-                Motion::Close => Some(Fact::Closed(epoch)),
+                Motion::Plead { was_fenced } => {
+                    blame.inquest.note_plea(by, was_fenced);
+                    None
+                }
+                Motion::Close { hearings } => {
+                    blame.inquest.note_close(hearings.into());
+                    Some(Fact::Closed(epoch))
+                }
             },
         }
     }
@@ -346,7 +355,8 @@ impl Group {
     }
 
     fn begin_next_epoch(&mut self, record: Record, effects: &mut Effects) {
-        let next = Epoch::new(&self.kit, &self.roster, &self.participant);
+        let mut next = Epoch::new(&self.kit, &self.roster, &self.participant);
+        next.settlement.deadline = self.epoch.settlement.deadline;
         let cause = std::mem::replace(&mut self.epoch, next).settlement.blame.cause(&self.roster);
         let (group, committed) = (self.roster.id, self.epoch.first_seq);
         effects.report(Event::Failed { group, epoch: record.epoch, committed, cause });

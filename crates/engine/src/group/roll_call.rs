@@ -3,8 +3,11 @@
 //! In an all-reduce everybody waits for everybody, so missing pieces and votes point at nobody. A member
 //! that has waited long asks its neighbours in the tree how far they have got. That also brings together
 //! members whose calls differ so much that they would never exchange a piece.
+//!
+//! Whoever used up a call's time may be back when it runs out. So a member remembers how long each
+//! neighbour has kept it waiting, and how long it was itself not running.
 
-use std::collections::btree_map::{BTreeMap, Entry};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use graywire_plan::Member;
@@ -12,7 +15,7 @@ use graywire_wire::Time;
 
 use super::executor::Pending;
 use super::roster::{Pen, Roster};
-use crate::entry::Complaint;
+use crate::entry::{Complaint, View};
 use crate::mail::Note;
 use crate::outcome::Tree;
 
@@ -21,19 +24,55 @@ const LONGEST_INTERVAL: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(super) struct RollCall {
     last_round: Time,
-    /// When each question that is still open was put.
-    asked: BTreeMap<Member, Time>,
-    /// The number that each neighbour was last asked about, and whether it said it had not got there.
-    late: BTreeMap<Member, (u64, bool)>,
+    neighbours: BTreeMap<Member, Neighbour>,
+    /// When this member should have called the roll, and did not run.
+    absence: Spells,
 }
+
+#[derive(Default)]
+struct Neighbour {
+    /// When the question that is still open was put.
+    asked_at: Option<Time>,
+    /// The number that it was last asked about, and whether it said it had not got there.
+    late: (u64, bool),
+    /// When it last said so of any number.
+    late_at: Time,
+    silence: Spells,
+}
+
+/// Stretches of time, in order, each from and until.
+#[derive(Default)]
+struct Spells(VecDeque<(Time, Time)>);
 
 fn interval(oldest: &Pending) -> Duration {
     (oldest.deadline / 8).clamp(Duration::from_millis(1), LONGEST_INTERVAL)
 }
 
+/// A wait that is longer than this is no accident of scheduling.
+fn tolerance(oldest: &Pending) -> Duration {
+    interval(oldest) / 2
+}
+
+/// Whether a delay that is over was long enough to be blamed for a missed deadline.
+fn is_grave(delay: Duration, oldest: &Pending) -> bool {
+    delay >= oldest.deadline / 8
+}
+
 impl RollCall {
     pub fn next_wake(&self, oldest: &Pending) -> Time {
         self.last_round.max(oldest.called_at) + interval(oldest)
+    }
+
+    /// Notices a pause of this member's own, during which the others' silence proves nothing.
+    pub fn wake(&mut self, now: Time, oldest: &Pending) {
+        let due = self.next_wake(oldest);
+        if now - due > tolerance(oldest) {
+            self.absence.add(due, now, oldest);
+            self.last_round = now - interval(oldest);
+            for neighbour in self.neighbours.values_mut() {
+                neighbour.asked_at = neighbour.asked_at.and(Some(now));
+            }
+        }
     }
 
     pub fn ask(&mut self, number: u64, oldest: &Pending, tree: &Tree, pen: &mut Pen<'_>) {
@@ -42,24 +81,37 @@ impl RollCall {
             return;
         }
         self.last_round = now;
-        for neighbour in tree.neighbours() {
-            if let Entry::Vacant(question) = self.asked.entry(neighbour) {
-                question.insert(now);
-                let known = self.late.entry(neighbour).or_default();
-                *known = (number, *known == (number, true));
-                pen.say(neighbour, Note::Ask { number, signature: oldest.stamp.signature });
+        for member in tree.neighbours() {
+            let neighbour = self.neighbours.entry(member).or_default();
+            if neighbour.asked_at.is_none() {
+                neighbour.asked_at = Some(now);
+                neighbour.late = (number, neighbour.late == (number, true));
+                pen.say(member, Note::Ask { number, signature: oldest.stamp.signature });
             }
         }
     }
 
-    pub fn handle_answer(&mut self, from: Member, called: u64) {
-        self.asked.remove(&from);
-        if let Some((number, is_late)) = self.late.get_mut(&from) {
-            *is_late = called <= *number;
+    pub fn handle_answer(
+        &mut self,
+        now: Time,
+        from: Member,
+        called: u64,
+        oldest: Option<&Pending>,
+    ) {
+        if let Some(oldest) = oldest {
+            self.wake(now, oldest);
+        }
+        let Some(neighbour) = self.neighbours.get_mut(&from) else { return };
+        if let Some((asked_at, oldest)) = neighbour.asked_at.take().zip(oldest) {
+            neighbour.silence.add(asked_at, now, oldest);
+        }
+        neighbour.late.1 = called <= neighbour.late.0;
+        if neighbour.late.1 {
+            neighbour.late_at = now;
         }
     }
 
-    /// The neighbour to blame for the oldest call, if there is one.
+    /// Who is to blame for the oldest call, if this member knows of anyone.
     pub fn accusation(
         &self,
         now: Time,
@@ -67,15 +119,58 @@ impl RollCall {
         oldest: &Pending,
         roster: &Roster,
     ) -> Option<Complaint> {
-        let is_silent = |member: &Member| {
-            self.asked.get(member).is_some_and(|&at| now - at > interval(oldest) / 2)
+        if is_grave(self.absence.since(oldest.called_at), oldest) {
+            return Some(Complaint::Away);
+        }
+        self.silent(now, oldest, roster).or_else(|| {
+            let lateness =
+                |it: &Neighbour| (it.late == (number, true), it.late_at - oldest.called_at);
+            let all = self.neighbours.iter().map(|(&member, it)| (lateness(it), member));
+            let ((is_late, by), member) = all.rev().max_by_key(|&(lateness, _)| lateness)?;
+            (is_late || is_grave(by, oldest)).then(|| Complaint::Late(roster.rank_of(member)))
+        })
+    }
+
+    fn silent(&self, now: Time, oldest: &Pending, roster: &Roster) -> Option<Complaint> {
+        let all = || self.neighbours.iter().map(|(&member, it)| (member, it.silence(now, oldest)));
+        // One that is silent still can be shown to be, and one of this server may be the others' courier.
+        let silent = all().filter(|&(_, silence)| !silence.is_zero()).rev();
+        let is_open = |member| self.neighbours[&member].open_wait(now, oldest).is_some();
+        let (member, worst) =
+            silent.max_by_key(|&(it, silence)| (is_open(it), roster.is_local(it), silence))?;
+        let others = all().filter(|&(it, _)| it != member && !roster.is_local(it));
+        let view = match others.map(|(_, silence)| silence).min() {
+            _ if roster.is_local(member) => View::Clear,
+            Some(least) if least < worst / 2 => View::Clear,
+            Some(_) if is_open(member) => View::Dark,
+            // If it was this member that was cut off, those who waited for it will outvote it.
+            _ => View::Narrow,
         };
-        // When several servers fall silent at once and none answers, it is this one that is cut off.
-        let remote = || self.late.keys().filter(|&&member| !roster.is_local(member));
-        let is_cut_off = remote().count() > 1 && remote().all(is_silent);
-        let silent = is_cut_off.then_some(roster.me).or(self.asked.keys().copied().find(is_silent));
-        let late = self.late.iter().find(|&(_, &answer)| answer == (number, true));
-        (silent.map(|member| Complaint::Silent(roster.rank_of(member))))
-            .or(late.map(|(&member, _)| Complaint::Late(roster.rank_of(member))))
+        Some(Complaint::Silent(roster.rank_of(member), view))
+    }
+}
+
+impl Neighbour {
+    /// How long the question that is still open has been, if that is too long.
+    fn open_wait(&self, now: Time, oldest: &Pending) -> Option<Duration> {
+        self.asked_at.map(|at| now - at).filter(|&wait| wait > tolerance(oldest))
+    }
+
+    /// For how much of the oldest call it has been silent; zero if that is nothing to speak of.
+    fn silence(&self, now: Time, oldest: &Pending) -> Duration {
+        let open = self.open_wait(now, oldest);
+        let total = self.silence.since(oldest.called_at) + open.unwrap_or_default();
+        if open.is_some() || is_grave(total, oldest) { total } else { Duration::ZERO }
+    }
+}
+
+impl Spells {
+    fn add(&mut self, from: Time, until: Time, oldest: &Pending) {
+        while self.0.pop_front_if(|(_, until)| *until < oldest.called_at).is_some() {}
+        self.0.extend((until - from > tolerance(oldest)).then_some((from, until)));
+    }
+
+    fn since(&self, start: Time) -> Duration {
+        self.0.iter().map(|&(from, until)| until - from.max(start)).sum()
     }
 }

@@ -1,24 +1,31 @@
 //! This member's part in ending a troubled epoch: what it writes to the log, and when.
 
+use std::time::Duration;
+
 use graywire_wire::Time;
 
 use super::blame::Blame;
 use super::executor::{Executor, Pending};
 use super::roll_call::RollCall;
 use super::roster::{Pen, Roster};
-use super::timing::{CROWD, Slots};
+use super::timing::{CROWD, LATE_VOTES, Slots};
 use crate::entry::{Complaint, Entry, Motion};
-use crate::outcome::Participant;
+use crate::outcome::{Participant, Standing};
 
 #[derive(Default)]
 pub(super) struct Settlement {
     pub blame: Blame,
     pub roll_call: RollCall,
+    /// That of the most pressing call, or of the last one. An idle member has to keep the others' pace.
+    pub deadline: Option<Duration>,
     /// When this member first read that the epoch has to end.
     troubled_at: Option<Time>,
     /// When it first read a frozen vote.
     first_vote_at: Option<Time>,
+    /// When it read of each hearing.
+    hearings_at: Vec<Time>,
     testified: bool,
+    pleaded: bool,
     closed: bool,
 }
 
@@ -38,6 +45,7 @@ impl Settlement {
         if participant.ledger().lowest_vote().is_some() {
             self.first_vote_at.get_or_insert(now);
         }
+        self.hearings_at.resize(self.blame.inquest.hearings(), now);
     }
 
     pub fn next_wake(
@@ -55,19 +63,20 @@ impl Settlement {
 
     pub fn advance(&mut self, participant: &mut Participant, calls: &Executor, pen: &mut Pen<'_>) {
         let now = pen.effects.now;
+        if let Some((_, oldest)) = calls.pending().next() {
+            self.roll_call.wake(now, oldest);
+        }
+        self.deadline = most_pressing(calls).map(|call| call.deadline).or(self.deadline);
         let agenda = self.agenda(now, participant, calls, pen.roster);
         if agenda.freeze.min(agenda.fence) <= now {
             freeze(participant, self.accusation(now, calls, pen.roster), pen);
         }
-        if let Some(pending) = self.blame.summons(pen.roster).and_then(|number| calls.get(number))
-            && !std::mem::replace(&mut self.testified, true)
-        {
-            let (signature, call) = (pending.stamp.signature, pending.call.describe());
-            append(Motion::Testify { signature, call }, pen);
-        }
+        self.answer_summons(participant, calls, pen);
         if agenda.close <= now {
             self.closed = true;
-            append(Motion::Close, pen);
+            let ripe = now - Slots::new(self.deadline, pen.roster.size()).hearing();
+            let hearings = self.hearings_at.partition_point(|&at| at <= ripe) as u8;
+            append(Motion::Close { hearings }, pen);
         }
         if agenda.fence <= now {
             participant.fence();
@@ -76,11 +85,25 @@ impl Settlement {
         }
     }
 
+    fn answer_summons(&mut self, participant: &Participant, calls: &Executor, pen: &mut Pen<'_>) {
+        if let Some(pending) = self.blame.summons(pen.roster).and_then(|number| calls.get(number))
+            && !std::mem::replace(&mut self.testified, true)
+        {
+            let (signature, call) = (pending.stamp.signature, pending.call.describe());
+            append(Motion::Testify { signature, call }, pen);
+        }
+        if self.blame.inquest.summons(pen.roster.rank_of(pen.roster.me))
+            && !std::mem::replace(&mut self.pleaded, true)
+        {
+            append(Motion::Plead { was_fenced: participant.standing() == Standing::Fenced }, pen);
+        }
+    }
+
     fn accusation(&self, now: Time, calls: &Executor, roster: &Roster) -> Option<Complaint> {
         let (number, oldest) = calls
             .pending()
             .next()
-            .filter(|_| !self.blame.is_certain(roster) && !self.blame.has_heard_enough())?;
+            .filter(|_| !self.blame.is_certain(roster) && !self.blame.inquest.has_heard_enough())?;
         self.roll_call.accusation(now, number, oldest, roster)
     }
 
@@ -91,10 +114,9 @@ impl Settlement {
         calls: &Executor,
         roster: &Roster,
     ) -> Agenda {
-        let pressing =
-            calls.pending().map(|(_, call)| call).min_by_key(|call| call.called_at + call.deadline);
+        let pressing = most_pressing(calls);
         let alarm = pressing.map_or(Time::NEVER, Pending::alarm_at);
-        let slots = Slots::new(pressing.map(|call| call.deadline), roster.size());
+        let slots = Slots::new(self.deadline, roster.size());
         let stagger = slots.stagger(roster.me);
 
         let freeze = match self.troubled_at {
@@ -108,7 +130,7 @@ impl Settlement {
                     false => at,
                 }
             }
-            Some(at) if participant.is_behind() && !participant.ledger().is_decided() => {
+            Some(at) if participant.has_lower_vote() && !participant.ledger().is_decided() => {
                 at + stagger
             }
             Some(_) => Time::NEVER,
@@ -122,6 +144,9 @@ impl Settlement {
                     false if self.blame.is_disputed() => {
                         (at + slots.grace(roster.size(), true)).min(alarm).max(at + grace)
                     }
+                    _ if participant.ledger().may_fence() => {
+                        (at + LATE_VOTES).min(alarm).max(at + grace)
+                    }
                     _ => at + grace,
                 };
                 if participant.is_frozen() { end } else { end + stagger }
@@ -130,6 +155,10 @@ impl Settlement {
         };
         Agenda { freeze, close, fence: pressing.map_or(Time::NEVER, Pending::fence_at) }
     }
+}
+
+fn most_pressing(calls: &Executor) -> Option<&Pending> {
+    calls.pending().map(|(_, call)| call).min_by_key(|call| call.called_at + call.deadline)
 }
 
 /// Freezes this member's vote, if it is not frozen, and puts it in the log.

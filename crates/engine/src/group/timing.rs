@@ -23,6 +23,9 @@ const SLOT: Duration = Duration::from_millis(5);
 pub(super) const CROWD: u32 = 256;
 /// What the grace allows beyond the last slot, for a store or a rank that is slow.
 const SPARE_SLOTS: u32 = 12;
+/// While closing might fence somebody, and no deadline presses, lower votes are waited for this long.
+/// TCP takes 200 ms to repair one lost segment, and an exit has to be reported within 500.
+pub(super) const LATE_VOTES: Duration = Duration::from_millis(250);
 /// A dispute waits this many times the grace for witnesses that have not made the call yet.
 const DISPUTE_GRACES: u32 = 10;
 
@@ -42,7 +45,7 @@ impl Pending {
     }
 }
 
-/// The length of a slot, for a member whose most pressing call has this deadline.
+/// The length of a slot, for a member whose most pressing call, or last, has this deadline.
 #[derive(Clone, Copy)]
 pub(super) struct Slots(Duration);
 
@@ -55,6 +58,11 @@ impl Slots {
     /// How long `member` lets others go first. The root waits for nobody.
     pub fn stagger(self, member: Member) -> Duration {
         self.0 * (Member::BITS - member.leading_zeros())
+    }
+
+    /// How long it takes to read an accusation and to plead.
+    pub fn hearing(self) -> Duration {
+        self.0 * (SPARE_SLOTS * 2 / 3)
     }
 
     /// How long it takes until all of `size` members have had their say.

@@ -96,6 +96,11 @@ impl Ledger {
         self.decided
     }
 
+    /// Whether closing now could leave a member without a result. A join has none.
+    pub fn may_fence(&self) -> bool {
+        !self.decided && self.lowest_vote.is_some_and(|lowest| lowest > 1)
+    }
+
     pub(super) fn is_newcomer(&self, member: Member) -> bool {
         self.newcomers.contains(&member)
     }

@@ -97,9 +97,10 @@ impl Participant {
         self.voter.frozen
     }
 
-    /// Whether closing the epoch now would be impossible, or would fence this member.
-    pub fn is_behind(&self) -> bool {
-        self.ledger.lowest_vote().is_none_or(|lowest| self.voter.held < lowest)
+    /// Whether closing the epoch now would be impossible, or might fence this member or one below it
+    /// in the tree. By freezing it then speaks for any of those that is slow to do so.
+    pub fn has_lower_vote(&self) -> bool {
+        self.ledger.lowest_vote().is_none_or(|lowest| self.voter.voted < lowest)
     }
 
     /// Votes to join this epoch and, if that ends first, each later one.
@@ -133,6 +134,8 @@ impl Participant {
 
     /// Takes the log's next fact.
     pub fn handle_fact(&mut self, fact: Fact) {
+        // The very fact that announces this process may end an epoch, in which it had no part.
+        let was_announced = self.announced;
         if let Fact::Replaced { member, incarnation } = fact
             && member == self.member
         {
@@ -141,7 +144,7 @@ impl Participant {
                 self.drop_to(Standing::Superseded);
             }
         }
-        let was_seated = self.is_seated();
+        let was_seated = was_announced && self.is_seated();
         if let Some(record) = self.ledger.apply(fact) {
             if was_seated {
                 self.obey(record);

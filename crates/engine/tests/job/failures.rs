@@ -8,13 +8,13 @@ use crate::harness::{DEADLINE, Job, buffers, call};
 
 const N: usize = 1000;
 
-fn start_all_but(job: &mut Job, absent: &[Rank]) -> Vec<(Rank, Ticket)> {
+pub fn start_all_but(job: &mut Job, absent: &[Rank]) -> Vec<(Rank, Ticket)> {
     let ranks = job.ranks().into_iter().filter(|rank| !absent.contains(rank));
     ranks.map(|rank| job.all_reduce(rank, N)).collect()
 }
 
 #[track_caller]
-fn assert_all_fail(job: &mut Job, tickets: Vec<(Rank, Ticket)>, message: &str) {
+pub fn assert_all_fail(job: &mut Job, tickets: Vec<(Rank, Ticket)>, message: &str) {
     for ticket in tickets {
         let ended = job.wait(ticket);
         assert_eq!(ended.result.unwrap_err().to_string(), message, "at rank {}", ticket.0);

@@ -39,6 +39,10 @@ pub struct Job {
     pub appends: usize,
     /// Loses every write to the store.
     pub store_is_down: bool,
+    /// Ranks that read the log this much later than the rest.
+    pub lagging: BTreeMap<Rank, Duration>,
+    /// Ranks that get no frame.
+    pub deaf: BTreeSet<Rank>,
     /// Links that lose everything.
     pub dead_links: BTreeSet<Rank>,
     /// Loses the messages within a server, from and to these ranks.
@@ -104,6 +108,8 @@ impl Job {
             log: Vec::new(),
             appends: 0,
             store_is_down: false,
+            lagging: BTreeMap::new(),
+            deaf: BTreeSet::new(),
             dead_links: BTreeSet::new(),
             muted: BTreeSet::new(),
             events: Vec::new(),
@@ -198,6 +204,10 @@ impl Job {
         self.processes[rank as usize].as_mut().unwrap()
     }
 
+    fn lag(&self, rank: Rank) -> Duration {
+        self.lagging.get(&rank).copied().unwrap_or_default()
+    }
+
     fn due(&self, rank: Rank) -> Time {
         let Some(process) =
             self.processes[rank as usize].as_ref().filter(|process| !process.paused)
@@ -206,7 +216,7 @@ impl Job {
         };
         let inputs = [
             process.inbox.front().map(|input| input.0),
-            self.log.get(process.entries_read).map(|entry| entry.0),
+            self.log.get(process.entries_read).map(|entry| entry.0 + self.lag(rank)),
         ];
         inputs.into_iter().flatten().fold(process.wake, Time::min)
     }
@@ -236,8 +246,8 @@ impl Job {
                 Input::Local(from, message) => engine.handle_local(now, from, message),
             }
         }
-        for (_, entry) in self.log[process.entries_read..].iter().take_while(|entry| entry.0 <= now)
-        {
+        let unread = self.log[process.entries_read..].iter();
+        for (_, entry) in unread.take_while(|entry| entry.0 + self.lag(rank) <= now) {
             engine.handle_entry(now, &entry.value);
             process.entries_read += 1;
         }
@@ -250,7 +260,10 @@ impl Job {
         }
         let mut frame = [0; 8192];
         while let Some((to, length)) = engine.poll_frame(now, &mut frame) {
-            if !self.dead_links.contains(&rank) && !self.dead_links.contains(&to) {
+            if !self.dead_links.contains(&rank)
+                && !self.dead_links.contains(&to)
+                && !self.deaf.contains(&to)
+            {
                 self.deliver(to, Input::Frame(frame[..length].to_vec()));
             }
         }

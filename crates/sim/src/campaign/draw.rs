@@ -61,10 +61,12 @@ pub fn scenario(seed: u64) -> String {
 pub(crate) fn side_workloads(scenario: &Scenario) -> Vec<Workload> {
     let rng = &mut luck::stream(scenario.seed, "beside", &[]);
     let count = pick(rng, &[0, 0, 1, 2]);
-    let mut workloads: Vec<_> = (0..count).map(|index| side_workload(rng, scenario, index)).collect();
+    let mut workloads: Vec<_> =
+        (0..count).map(|index| side_workload(rng, scenario, index)).collect();
     let twists = ["messages", "quarrel", "operator"].map(|name| twist(scenario.seed, name));
     if twists.iter().any(Option::is_some) {
-        let workload = side_workload(&mut luck::stream(scenario.seed, "twists", &[]), scenario, count);
+        let workload =
+            side_workload(&mut luck::stream(scenario.seed, "twists", &[]), scenario, count);
         let prelude = prelude(twists, scenario, workload.members.len() as u32);
         workloads.push(Workload { prelude, ..workload });
     }
@@ -90,7 +92,11 @@ fn side_workload(rng: &mut Rng, scenario: &Scenario, index: u64) -> Workload {
     }
 }
 
-fn prelude([messages, quarrel, drains]: [Option<Rng>; 3], scenario: &Scenario, size: u32) -> Prelude {
+fn prelude(
+    [messages, quarrel, drains]: [Option<Rng>; 3],
+    scenario: &Scenario,
+    size: u32,
+) -> Prelude {
     use Difference::*;
     let steps = u64::from(scenario.job.steps);
     let message = |rng: &mut Rng| {
@@ -106,8 +112,12 @@ fn prelude([messages, quarrel, drains]: [Option<Rng>; 3], scenario: &Scenario, s
     };
     let drain = |rng: &mut Rng| {
         let (step, link) = (rng.u64(0..steps), rng.u32(0..scenario.fabric.topology.ranks()));
-        [(step, true), (step + rng.u64(1..=3), false)]
-            .map(|(step, drained)| Drain { step, through: rng.u32(0..size), link, drained })
+        [(step, true), (step + rng.u64(1..=3), false)].map(|(step, drained)| Drain {
+            step,
+            through: rng.u32(0..size),
+            link,
+            drained,
+        })
     };
     let draw_drains = |mut rng: Rng| (0..rng.u32(1..=3)).flat_map(|_| drain(&mut rng)).collect();
     Prelude {

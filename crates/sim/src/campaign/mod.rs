@@ -97,7 +97,7 @@ impl Trial {
     }
 
     fn judge(self, tally: &mut Tally) -> Result<(), String> {
-        let misnaming = self.misnaming();
+        let misnaming = self.misnaming().or_else(|| self.needless_fencing());
         let Self { scenario, recording, beside, stuck } = self;
         tally.simulated = recording.ended - recording.launched;
         tally.strikes = recording.changes.iter().filter(|change| change.on).count() as u64;

@@ -1,19 +1,24 @@
-//! Checks that every failure names somebody who was at fault, and names nobody only if nobody was.
+//! Checks that every failure names somebody who was at fault, and names nobody only if nobody was;
+//! and that nobody is fenced for less than a real loss of touch.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
 
-use graywire_engine::{Cause, Culprit, Event as Seen, GroupId};
+use graywire_engine::{Cause, Culprit, Event as Seen, GroupId, settling_margin};
 use graywire_judge::sickened;
-use graywire_scenario::{Event, Kind, Link, Process, Target};
+use graywire_scenario::{Cut, Event, Kind, Link, Process, Target};
 use graywire_wire::{Rank, Time, Topology};
 
 use super::Trial;
 
 /// How one epoch ended.
 struct Failure<'a> {
+    group: GroupId,
     cause: &'a Cause,
     /// When some member first gave up on it, or learned of its end.
     first_sign: Time,
+    has_fenced: bool,
     /// When the cause was first known.
     closed: Time,
     /// The ranks that reported on any epoch of the communicator.
@@ -30,36 +35,36 @@ struct Facts {
     shaken: BTreeSet<u32>,
     /// Whether the fault was in the fabric, where it is no one server's.
     is_fabric: bool,
-    /// Whether a server was cut off and was back before the end, leaving no trace in the store.
-    has_healed: bool,
+    /// Servers that were cut off or paused, and were back before the end.
+    healed: BTreeSet<u32>,
 }
 
 impl Trial {
     /// The first failure whose cause is unjust.
     pub(super) fn misnaming(&self) -> Option<String> {
-        let (mut ends, mut signs) = (BTreeMap::new(), BTreeMap::new());
+        let (mut ends, mut fences) = (BTreeMap::new(), BTreeMap::new());
         let mut members = BTreeMap::<GroupId, BTreeSet<Rank>>::new();
         for seen in &self.recording.observations {
-            let (Seen::Failed { group, epoch, .. }
-            | Seen::Fenced { group, epoch }
-            | Seen::Joined { group, epoch }) = seen.event
-            else {
-                continue;
+            let (group, first) = match seen.event {
+                Seen::Failed { group, epoch, ref cause, .. } => {
+                    (group, Some(&mut ends.entry((group, epoch)).or_insert((seen.at, cause)).0))
+                }
+                Seen::Fenced { group, epoch } => {
+                    (group, Some(fences.entry((group, epoch)).or_insert(seen.at)))
+                }
+                Seen::Joined { group, .. } => (group, None),
+                _ => continue,
             };
+            first.into_iter().for_each(|first| *first = seen.at.min(*first));
             members.entry(group).or_default().insert(seen.rank);
-            if !matches!(seen.event, Seen::Joined { .. }) {
-                let sign = signs.entry((group, epoch)).or_insert(seen.at);
-                *sign = seen.at.min(*sign);
-            }
-            if let Seen::Failed { cause, .. } = &seen.event {
-                let (closed, _) = ends.entry((group, epoch)).or_insert((seen.at, cause));
-                *closed = seen.at.min(*closed);
-            }
         }
-        ends.into_iter().find_map(|(key @ (group, epoch), (closed, cause))| {
-            let (first_sign, members) = (signs[&key], &members[&group]);
+        ends.into_iter().find_map(|((group, epoch), (closed, cause))| {
+            let fenced = fences.get(&(group, epoch)).copied().unwrap_or(Time::NEVER);
+            let (first_sign, has_fenced) = (fenced.min(closed), fenced < closed);
+            let members = &members[&group];
+            let failure = Failure { group, cause, first_sign, has_fenced, closed, members };
             let GroupId(group) = group;
-            (!self.is_just(&Failure { cause, first_sign, closed, members })).then(|| {
+            (!self.is_just(&failure)).then(|| {
                 format!("epoch {epoch} of communicator {group:x} was wrongly put down to: {cause}")
             })
         })
@@ -68,16 +73,23 @@ impl Trial {
     fn is_just(&self, failure: &Failure<'_>) -> bool {
         let topology = &self.scenario.fabric.topology;
         let facts = self.facts(failure);
-        let servers: BTreeSet<_> = failure.members.iter().map(|it| it / topology.nics).collect();
+        let servers = failure.servers(topology);
         let is_network = facts.is_fabric || !facts.shaken.is_empty();
-        // Between two servers, nobody can tell at which end the path broke.
-        let is_toss_up = servers.len() == 2 && (is_network || facts.has_healed);
+        // A server that loses all the others cannot tell at which end the paths broke, nor can they.
+        let is_toss_up = |server| {
+            let others = || servers.iter().filter(|&&it| it != server);
+            let is_elusive = |it| facts.shaken.contains(it) || facts.healed.contains(it);
+            let is_struck = |&it| facts.struck.iter().any(|rank| rank / topology.nics == it);
+            others().any(is_elusive) && others().all(|it| is_elusive(it) || is_struck(it))
+        };
         let is_out_of_reach = |who: Culprit| {
             facts.struck.contains(&who.rank)
                 || facts.is_fabric
                 || facts.shaken.contains(&who.server)
-                || is_toss_up
+                || is_toss_up(who.server)
         };
+        // A member that was fenced has no call left to describe.
+        let lacks_witness = is_network || facts.is_struck() || failure.has_fenced;
         match *failure.cause {
             Cause::Exited(who) | Cause::Restarted(who) => {
                 self.in_force(Time::ZERO, failure.closed).any(|(event, _)| {
@@ -86,16 +98,52 @@ impl Trial {
                 })
             }
             Cause::Silent(who) => is_out_of_reach(who),
-            Cause::Late(who) => facts.stragglers.contains(&who.rank) || is_out_of_reach(who),
+            Cause::Late(who) => {
+                let waits = self.passes_messages(failure) && (is_network || facts.is_struck());
+                facts.stragglers.contains(&who.rank) || is_out_of_reach(who) || waits
+            }
             Cause::Deadline => is_network,
             Cause::Mismatch { odd, other, .. } => self.odd_one().is_some_and(|rank| {
                 // With no third voice there is no majority.
-                let lacks_witness = failure.members.len() == 2 || is_network || facts.is_struck();
-                rank == odd.rank || rank == other.rank && lacks_witness
+                rank == odd.rank
+                    || rank == other.rank && (failure.members.len() == 2 || lacks_witness)
             }),
-            Cause::Misfit(_) => self.odd_one().is_some() && (is_network || facts.is_struck()),
+            Cause::Misfit(_) => self.odd_one().is_some() && lacks_witness,
             Cause::Abandoned(_) => false,
         }
+    }
+
+    /// Whether a member can be truly late for a call because it waits for another's message.
+    fn passes_messages(&self, failure: &Failure<'_>) -> bool {
+        let mut workloads = self.beside.iter().map(|(workload, _)| workload);
+        failure.group != GroupId::WORLD
+            && workloads.any(|it| {
+                !it.prelude.message_bytes.is_empty()
+                    && failure.members.iter().all(|rank| it.members.contains(rank))
+            })
+    }
+
+    /// The first rank that was fenced, though it and the store were out of touch for no more than a blink.
+    pub(super) fn needless_fencing(&self) -> Option<String> {
+        let (topology, deadline) = (&self.scenario.fabric.topology, self.scenario.job.deadline);
+        self.recording.observations.iter().find_map(|seen| {
+            let Seen::Fenced { group: GroupId(group), epoch } = seen.event else { return None };
+            let isolates = |event: &Event| {
+                let stopped = event.processes(topology);
+                stopped.contains(&Process::Store)
+                    || event.kind == Kind::Pause && stopped.contains(&Process::Rank(seen.rank))
+                    || event.cut(seen.rank, topology) != Cut::default()
+            };
+            let spells = self.in_force(seen.at - deadline, seen.at);
+            let spells = spells.filter(|(event, _)| isolates(event));
+            let isolated: Duration = spells.map(|(_, it)| it.end.min(seen.at) - it.start).sum();
+            (isolated < settling_margin(deadline) / 10).then(|| {
+                let rank = seen.rank;
+                format!(
+                    "rank {rank} was needlessly fenced in epoch {epoch} of communicator {group:x}"
+                )
+            })
+        })
     }
 
     /// The rank that makes another call than the rest.
@@ -108,26 +156,40 @@ impl Trial {
     fn facts(&self, failure: &Failure<'_>) -> Facts {
         let from = failure.first_sign - 2 * self.scenario.job.deadline;
         let mut facts = Facts::default();
-        for (event, until) in self.in_force(from, failure.closed) {
-            facts.add(event, &self.scenario.fabric.topology, failure.members);
-            facts.has_healed |= event.kind == Kind::Partition && until < failure.closed;
+        let topology = &self.scenario.fabric.topology;
+        for (event, spell) in self.in_force(from, failure.closed) {
+            facts.add(event, topology, failure.members);
+            // Of two servers, only the one that ran can have waited for the other.
+            let is_confusing = event.kind == Kind::Partition
+                || event.kind == Kind::Pause && failure.servers(topology).len() > 2;
+            if is_confusing && spell.end < failure.closed {
+                let named = (0..topology.ranks()).filter(|&rank| event.names_rank(rank, topology));
+                facts.healed.extend(named.map(|rank| rank / topology.nics));
+            }
         }
         facts
     }
 
-    /// The events that were in force at some time `from` `until`, each with when that spell ended.
-    fn in_force(&self, from: Time, until: Time) -> impl Iterator<Item = (&Event, Time)> {
+    /// The events that were in force at some time `from` `until`, each with that whole spell.
+    fn in_force(&self, from: Time, until: Time) -> impl Iterator<Item = (&Event, Range<Time>)> {
         let changes = &self.recording.changes;
         let onsets = changes.iter().enumerate().filter(move |(_, it)| it.on && it.at <= until);
         onsets.filter_map(move |(index, onset)| {
             let end = changes[index + 1..].iter().find(|it| it.event == onset.event);
-            let (event, end) = (&self.scenario.events[onset.event], end.map_or(Time::NEVER, |it| it.at));
+            let (event, end) =
+                (&self.scenario.events[onset.event], end.map_or(Time::NEVER, |it| it.at));
             let lingering = match event.kind {
                 Kind::Straggle { by } | Kind::Delay { by } | Kind::Reorder { by, .. } => by,
-                _ => Default::default(),
+                _ => Duration::ZERO,
             };
-            (end + lingering >= from).then_some((event, end))
+            (end + lingering >= from).then_some((event, onset.at..end))
         })
+    }
+}
+
+impl Failure<'_> {
+    fn servers(&self, topology: &Topology) -> BTreeSet<u32> {
+        self.members.iter().map(|rank| rank / topology.nics).collect()
     }
 }
 

@@ -1,0 +1,102 @@
+//! Who is named, and who is fenced, when faults are partial or follow each other.
+
+use std::time::Duration;
+
+use graywire_engine::{Error, GroupId, Request, Ticket, settling_margin};
+use graywire_plan::Collective;
+use graywire_wire::Rank;
+
+use crate::failures::{assert_all_fail, start_all_but};
+use crate::harness::{DEADLINE, Job, buffers, call};
+
+fn silent(rank: Rank) -> String {
+    format!("step 0 failed: rank {rank} (server {rank}) stopped answering")
+}
+
+#[test]
+fn a_rank_that_can_send_but_not_hear_is_named_and_not_the_one_it_accuses() {
+    for (servers, deaf, hears_store) in [(2, 0, false), (2, 1, false), (3, 2, false), (3, 2, true)]
+    {
+        let mut job = Job::new(servers, 1);
+        job.deaf.insert(deaf);
+        job.lagging.extend((!hears_store).then_some((deaf, 2 * DEADLINE)));
+        job.all_reduce(deaf, 1000);
+        job.run_for(Duration::from_millis(20));
+        let tickets = start_all_but(&mut job, &[deaf]);
+        assert_all_fail(&mut job, tickets, &silent(deaf));
+    }
+}
+
+#[test]
+fn a_rank_that_is_back_just_too_late_is_named() {
+    for has_called in [false, true] {
+        let mut job = Job::new(3, 1);
+        let tickets = start_all_but(&mut job, &[1]);
+        if has_called {
+            job.all_reduce(1, 1000);
+        }
+        job.set_paused(1, true);
+        job.run_for(DEADLINE - settling_margin(DEADLINE) - Duration::from_micros(150));
+        job.set_paused(1, false);
+        if !has_called {
+            job.all_reduce(1, 1000);
+        }
+        assert_all_fail(&mut job, tickets, &silent(1));
+    }
+}
+
+/// It moves nothing, so each member votes for it at once.
+fn empty_broadcast(job: &mut Job, rank: Rank) -> (Rank, Ticket) {
+    let request = Request::Collective(call(Collective::Broadcast(0), 0), buffers(&[], 0));
+    job.submit(rank, GroupId::WORLD, request)
+}
+
+/// The root dies when all but the `idle` have voted, and the last of those must not be fenced for it.
+fn assert_not_left_behind(mut job: Job, idle: &[Rank]) {
+    for rank in job.ranks().into_iter().filter(|rank| !idle.contains(rank)) {
+        empty_broadcast(&mut job, rank);
+    }
+    job.run_for(Duration::from_millis(10));
+    job.kill(0);
+    job.run_for(DEADLINE);
+    let ticket = empty_broadcast(&mut job, idle[idle.len() - 1]);
+    let result = job.wait(ticket).result;
+    assert!(matches!(result, Err(Error::Failed { .. })), "{result:?}");
+}
+
+#[test]
+fn a_segment_lost_on_the_way_from_the_store_fences_nobody() {
+    let mut job = Job::new(3, 1);
+    job.lagging.insert(2, Duration::from_millis(220));
+    assert_not_left_behind(job, &[2]);
+}
+
+#[test]
+fn a_parent_speaks_for_a_child_that_is_slow_to() {
+    let mut job = Job::new(2, 2);
+    job.lagging.insert(3, DEADLINE / 3);
+    assert_not_left_behind(job, &[3]);
+}
+
+#[test]
+fn an_idle_server_of_a_large_job_keeps_pace_with_the_rest() {
+    let mut job = Job::new(32, 64);
+    let tickets: Vec<_> = (0..2048).map(|rank| empty_broadcast(&mut job, rank)).collect();
+    job.wait(tickets[2047]).result.unwrap();
+    assert_not_left_behind(job, &Vec::from_iter(1984..2048));
+}
+
+#[test]
+fn the_last_of_a_job_to_be_replaced_is_not_fenced_for_its_predecessor() {
+    let mut job = Job::new(2, 1);
+    for ticket in start_all_but(&mut job, &[]) {
+        job.wait(ticket).result.unwrap();
+    }
+    job.kill(0);
+    // Long enough for rank 1 to freeze its vote, and not to close.
+    job.run_for(Duration::from_millis(3));
+    job.kill(1);
+    job.start(0);
+    job.start(1);
+    job.join(GroupId::WORLD, &[0, 1]);
+}
