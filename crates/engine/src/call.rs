@@ -67,7 +67,8 @@ pub enum Request {
     Join,
     /// A collective, with one outcome for all members.
     Collective(Call, Box<dyn Buffers>),
-    /// Sends the input to one member. It completes once the input is copied.
+    /// Sends the input to one member. It completes once the input is copied, which waits while that
+    /// member has 256 MiB of this one's messages yet to receive.
     Send {
         /// The receiver.
         to: Member,
@@ -149,7 +150,7 @@ pub enum Error {
     /// Another process holds this rank now. This one can do nothing more.
     #[error("another process has taken over this rank")]
     Superseded,
-    /// A join or a receive found no partner in time.
+    /// A join, a send or a receive found no partner in time.
     #[error("timed out after {0:?}")]
     TimedOut(Duration),
     /// The request made no sense, and was not started.

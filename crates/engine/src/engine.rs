@@ -12,6 +12,7 @@ use crate::entry::{Entry, encode};
 use crate::group::{Allowance, Group, Roster};
 use crate::links::{Links, Origin};
 use crate::mail::Letter;
+use crate::shelf::Shelf;
 use crate::{
     Append, Completion, Config, Culprit, Detour, Error, Event, GroupId, Neighbours, Request,
     Snapshot, Ticket,
@@ -30,7 +31,10 @@ pub struct Engine {
     heap: Arc<dyn Heap>,
     neighbours: Arc<dyn Neighbours>,
     links: Links,
-    groups: BTreeMap<GroupId, Group>,
+    groups: BTreeMap<GroupId, Box<Group>>,
+    shelf: Shelf,
+    /// One for each list of ranks, which communicators of the same members share.
+    rosters: BTreeMap<Vec<Rank>, Roster>,
     /// Letters for communicators that other members have opened first.
     unopened: Vec<Letter>,
     /// The log so far, without repeats, for communicators that are opened later.
@@ -66,7 +70,9 @@ impl Engine {
             config,
             heap,
             neighbours,
-            groups: BTreeMap::from([(GroupId::WORLD, world)]),
+            groups: BTreeMap::from([(GroupId::WORLD, Box::new(world))]),
+            shelf: Shelf::default(),
+            rosters: BTreeMap::new(),
             unopened: Vec::new(),
             log: Vec::new(),
             processes: BTreeMap::new(),
@@ -82,10 +88,13 @@ impl Engine {
     pub fn open(&mut self, now: Time, name: &str, ranks: &[Rank]) -> Result<GroupId, Error> {
         self.effects.now = now;
         let id = GroupId(self.config.key.tag("communicator", &[&encode(&(name, ranks))]) | 1);
-        if !self.groups.contains_key(&id) {
-            let roster = Roster::subset(id, &self.config.layout, ranks, self.config.rank);
+        if self.shelf.fetch(id, &mut self.groups).is_none() {
+            if !self.rosters.contains_key(ranks) {
+                let roster = Roster::subset(id, &self.config.layout, ranks, self.config.rank);
+                self.rosters.insert(ranks.to_vec(), roster.map_err(Error::Invalid)?);
+            }
             let mut group = Group::new(
-                roster.map_err(Error::Invalid)?,
+                self.rosters[ranks].renamed(id),
                 &self.config,
                 Arc::clone(&self.heap),
                 Arc::clone(&self.neighbours),
@@ -96,10 +105,17 @@ impl Engine {
             for letter in self.unopened.extract_if(.., |letter| letter.group == id) {
                 group.handle_letter(letter, &mut self.effects);
             }
-            self.groups.insert(id, group);
-            self.links.changed = true;
+            self.groups.insert(id, Box::new(group));
         }
+        self.shelf.hold(id);
+        self.links.changed = true;
         Ok(id)
+    }
+
+    /// Undoes one [`open`](Self::open). After the last, and once its requests have ended, the
+    /// communicator costs next to nothing until it is opened again.
+    pub fn release(&mut self, group: GroupId) {
+        self.shelf.release(group);
     }
 
     /// Starts a request, which completes within `deadline` whatever happens.
@@ -186,6 +202,10 @@ impl Engine {
         if !self.track_process(&entry) {
             return;
         }
+        match entry {
+            Entry::Motion { group, .. } => _ = self.shelf.fetch(group, &mut self.groups),
+            Entry::Exited { .. } | Entry::Replaced { .. } => self.shelf.fetch_all(&mut self.groups),
+        }
         for (&id, group) in &mut self.groups {
             let epoch = group.epoch();
             group.handle_entry(&entry, &mut self.effects);
@@ -203,7 +223,7 @@ impl Engine {
         effects.now = now;
         links.service(effects);
         while let Some(letter) = links.receive(effects) {
-            match groups.get_mut(&letter.group) {
+            match self.shelf.fetch(letter.group, groups) {
                 Some(group) => group.handle_letter(letter, effects),
                 None => self.unopened.push(letter),
             }
@@ -217,13 +237,14 @@ impl Engine {
         // A rank with no link has all its letters wait behind other ranks' windows, and so needs more.
         let windows = if links.health.is_usable(self.config.rank) { 1 } else { 2 };
         let window_bytes = windows * self.config.network.window_bytes();
-        for (&id, group) in groups {
+        for (&id, group) in &mut *groups {
             let network_bytes = window_bytes.saturating_sub(links.mail.unacknowledged_bytes(id));
             let mut allowance =
                 Allowance { work_bytes: self.config.network.turn_bytes(), network_bytes };
             group.advance(&mut allowance, effects);
             self.has_work |= allowance.work_bytes == 0;
         }
+        self.shelf.stow(groups, now);
         self.unreported.retain(|&(rank, incarnation), due| {
             effects.entries.extend((*due <= now).then_some(Entry::Exited { rank, incarnation }));
             *due > now
@@ -290,14 +311,14 @@ impl Engine {
     /// Whether this rank may stop without delaying anyone or leaving half a result in a buffer.
     pub fn is_drained(&self) -> bool {
         let has_sent_all = self.effects.letters.is_empty() && self.links.mail.is_drained();
-        (has_sent_all || self.is_superseded()) && !self.groups.values().any(Group::is_landing)
+        (has_sent_all || self.is_superseded()) && !self.groups.values().any(|it| it.is_landing())
     }
 
     /// The present state, for an operator.
     pub fn snapshot(&self) -> Snapshot {
         let Links { nic, mail, health, .. } = &self.links;
         Snapshot {
-            groups: self.groups.values().map(Group::snapshot).collect(),
+            groups: self.groups.values().map(|group| group.snapshot()).collect(),
             sick: health.verdicts().filter(|(verdict, _)| verdict.sickness.is_some()).collect(),
             excluded: health.excluded().iter().copied().collect(),
             exited: health.exited().iter().copied().collect(),
@@ -320,7 +341,7 @@ impl Engine {
         let nearness = |&rank: &Rank| {
             culprit.map(|it| (it.server == self.config.layout.server_of(rank), it.rank == rank))
         };
-        let members = self.groups.get(&group).into_iter().flat_map(Group::ranks);
+        let members = self.groups.get(&group).into_iter().flat_map(|it| it.ranks());
         let running = members.filter(|&rank| !self.has_exited(rank));
         running.min_by_key(nearness) == Some(self.config.rank)
     }

@@ -39,9 +39,7 @@ pub(crate) enum Motion {
         call: String,
     },
     /// This rank has read that it accuses or is accused.
-    Plead {
-        was_fenced: bool,
-    },
+    Plead(Plea),
     /// With how many of the hearings had had time to be answered.
     Close {
         hearings: u8,
@@ -71,6 +69,17 @@ pub(crate) enum View {
     Narrow,
     /// No other server answers either.
     Dark,
+}
+
+/// What a rank has to say for itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Plea {
+    /// Only that it reads the log and writes to it.
+    Present,
+    /// Most other servers have been answering it.
+    InTouch,
+    /// It has given up on a call.
+    Fenced,
 }
 
 impl Entry {
@@ -115,7 +124,7 @@ impl Entry {
                 }
                 Motion::Freeze { .. } => format!("{group:x}/{epoch}/freeze/{by}"),
                 Motion::Testify { .. } => format!("{group:x}/{epoch}/testify/{by}"),
-                Motion::Plead { .. } => format!("{group:x}/{epoch}/plead/{by}"),
+                Motion::Plead(_) => format!("{group:x}/{epoch}/plead/{by}"),
                 Motion::Close { .. } => format!("{group:x}/{epoch}/close"),
             },
         }

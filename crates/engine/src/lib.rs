@@ -24,6 +24,7 @@ mod mail;
 mod neighbours;
 mod nic;
 pub mod outcome;
+mod shelf;
 
 pub use call::{Buffers, Call, Cause, Completion, Culprit, Done, Error, GroupId, Request, Ticket};
 pub use config::{Config, Detection, Detour, Network, Policy, Striping};

@@ -22,6 +22,7 @@ const SUBSCRIPTION_EVENTS: usize = 1 << 14;
 pub struct Communicator {
     process: Arc<Process>,
     group: GroupId,
+    _tenancy: Option<Arc<Tenancy>>,
     members: Arc<[Rank]>,
     member: Member,
     deadline: Duration,
@@ -35,6 +36,15 @@ struct Process(Arc<Driver>);
 impl Drop for Process {
     fn drop(&mut self) {
         self.0.close();
+    }
+}
+
+/// Lets the engine put a subgroup away when its last clone is dropped.
+struct Tenancy(Arc<Driver>, GroupId);
+
+impl Drop for Tenancy {
+    fn drop(&mut self) {
+        self.0.release(self.1);
     }
 }
 
@@ -60,6 +70,7 @@ impl Communicator {
         settings.check()?;
         let world = Self {
             group: GroupId::WORLD,
+            _tenancy: None,
             members: (0..settings.size).collect(),
             member: settings.rank,
             deadline: settings.deadline,
@@ -189,7 +200,8 @@ impl Communicator {
         let ranks: Arc<[Rank]> = members.iter().map(rank_of).collect::<Result<_, _>>()?;
         let name = format!("{:x}/{name}", self.group.0);
         let group = self.driver().command(|engine, now| engine.open(now, &name, &ranks))??;
-        Ok(Self { group, members: ranks, member: place as Member, ..self.clone() })
+        let _tenancy = Some(Arc::new(Tenancy(self.driver().clone(), group)));
+        Ok(Self { group, _tenancy, members: ranks, member: place as Member, ..self.clone() })
     }
 
     /// A communicator without these `servers`, as [`Culprit`](crate::Culprit) numbers them. Every

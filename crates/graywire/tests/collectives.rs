@@ -136,3 +136,28 @@ fn subgroups_run_side_by_side_on_several_threads() {
         assert!(matches!(world.subgroup("stranger", &[world.rank(), 6]), Err(Error::Invalid(_))));
     });
 }
+
+/// What this process has of private memory.
+fn private_kib() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
+    line.trim_end_matches("kB").trim().parse().unwrap()
+}
+
+#[test]
+fn communicators_that_are_dropped_leave_little_and_can_be_opened_again() {
+    Job::of(&[2, 1]).run(|world| {
+        let use_once = |number: u64| {
+            let group = world.subgroup(&number.to_string(), &[0, 1, 2]).unwrap();
+            job::step(&group, number, 100_000).unwrap();
+        };
+        (0..100).for_each(use_once);
+        let before = private_kib();
+        (100..600).for_each(use_once);
+        let bytes_each = private_kib().saturating_sub(before) * 1024 / 500;
+        assert!(bytes_each < 16 << 10, "{bytes_each} bytes each");
+        assert_eq!(world.subgroup("7", &[0, 1, 2]).unwrap().recover(), Ok(1));
+        use_once(7);
+        assert!(world.snapshot().unwrap().groups.len() < 10);
+    });
+}

@@ -96,6 +96,11 @@ impl Planner {
         }
     }
 
+    /// Frees the trees that it has worked out, which it will do again as it needs them.
+    pub fn forget_trees(&mut self) {
+        self.cache.clear();
+    }
+
     /// `member`'s tasks. It must be in the layout, as must the collective's root if it has one.
     pub fn plan(&mut self, member: Member, shape: &Shape) -> Vec<Task> {
         let layout = Arc::clone(&self.layout);

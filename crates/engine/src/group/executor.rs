@@ -103,6 +103,11 @@ impl Executor {
         }
     }
 
+    pub fn shed(&mut self) {
+        self.scratch = Vec::new();
+        self.pending.shrink_to_fit();
+    }
+
     /// The number that the next call will have.
     pub fn next_number(&self) -> u64 {
         self.first + self.pending.len() as u64

@@ -11,7 +11,7 @@ use graywire_wire::Rank;
 
 use super::roster::Roster;
 use crate::Cause;
-use crate::entry::{Complaint, View};
+use crate::entry::{Complaint, Plea, View};
 
 /// So many accusations show trouble all over the job, and more would only trouble the store as well.
 const MOST_ACCUSATIONS: usize = 64;
@@ -23,7 +23,7 @@ const MOST_HEARINGS_OF_ONE: usize = 2;
 enum Evidence {
     /// It may be waiting for somebody else.
     Late,
-    /// One that can hear no other server cannot hear it.
+    /// It is out of touch with one rank, and nothing says that the fault is the other's.
     Unheard,
     /// It hears none of several servers.
     Alone,
@@ -39,25 +39,17 @@ enum Evidence {
 
 #[derive(Default)]
 pub(super) struct Inquest {
-    accusations: Vec<(Evidence, Rank)>,
+    accusations: Vec<(Rank, Complaint)>,
     /// Each one's accuser and accused.
     hearings: Vec<[Rank; 2]>,
     /// How many of those began early enough for staying away to mean something.
     completed: usize,
-    /// Who has pleaded, and whether it had been fenced.
-    pleas: BTreeMap<Rank, bool>,
+    pleas: BTreeMap<Rank, Plea>,
 }
 
 impl Inquest {
     pub fn note_complaint(&mut self, by: Rank, complaint: Complaint) {
-        self.accusations.extend(match complaint {
-            Complaint::Late(rank) => Some((Evidence::Late, rank)),
-            Complaint::Silent(rank, View::Narrow) => Some((Evidence::Unheard, rank)),
-            Complaint::Silent(_, View::Dark) => Some((Evidence::Alone, by)),
-            Complaint::Silent(rank, View::Clear) => Some((Evidence::Silent, rank)),
-            Complaint::Away => Some((Evidence::Away, by)),
-            Complaint::Disagrees { .. } | Complaint::Abandoned => None,
-        });
+        self.accusations.push((by, complaint));
         if let Complaint::Silent(rank, _) = complaint
             && self.hearings.len() < MOST_HEARINGS
             && self.hearings.iter().filter(|it| it[1] == rank).count() < MOST_HEARINGS_OF_ONE
@@ -73,8 +65,8 @@ impl Inquest {
         }
     }
 
-    pub fn note_plea(&mut self, by: Rank, was_fenced: bool) {
-        self.pleas.insert(by, was_fenced);
+    pub fn note_plea(&mut self, by: Rank, plea: Plea) {
+        self.pleas.insert(by, plea);
     }
 
     pub fn note_close(&mut self, completed: usize) {
@@ -99,14 +91,28 @@ impl Inquest {
             let absent = parties.iter().rfind(|party| !self.pleas.contains_key(party))?;
             Some((Evidence::Absent, *absent))
         });
-        let fenced = self.pleas.iter().filter(|&(_, &was_fenced)| was_fenced);
+        let fenced = self.pleas.iter().filter(|&(_, &plea)| plea == Plea::Fenced);
         let fenced = fenced.map(|(&rank, _)| (Evidence::Fenced, rank));
-        let all: Vec<_> = self.accusations.iter().copied().chain(absent).chain(fenced).collect();
+        let accused = self.accusations.iter().filter_map(|&(by, it)| self.evidence(by, it));
+        let all: Vec<_> = accused.chain(absent).chain(fenced).collect();
         let weight =
             |it: &&(Evidence, Rank)| (it.0, all.iter().filter(|other| other == it).count());
         Some(match *all.iter().rev().max_by_key(weight)? {
             (Evidence::Late, rank) => Cause::Late(roster.culprit(rank)),
             (_, rank) => Cause::Silent(roster.culprit(rank)),
+        })
+    }
+
+    fn evidence(&self, by: Rank, complaint: Complaint) -> Option<(Evidence, Rank)> {
+        let is_in_touch = |rank| self.pleas.get(&rank) == Some(&Plea::InTouch);
+        Some(match complaint {
+            Complaint::Late(rank) => (Evidence::Late, rank),
+            Complaint::Silent(rank, View::Narrow) if is_in_touch(rank) => (Evidence::Unheard, by),
+            Complaint::Silent(rank, View::Narrow) => (Evidence::Unheard, rank),
+            Complaint::Silent(_, View::Dark) => (Evidence::Alone, by),
+            Complaint::Silent(rank, View::Clear) => (Evidence::Silent, rank),
+            Complaint::Away => (Evidence::Away, by),
+            Complaint::Disagrees { .. } | Complaint::Abandoned => return None,
         })
     }
 }

@@ -127,12 +127,12 @@ impl Group {
         let participant = Participant::new(roster.me, config.incarnation, roster.size(), tree);
         Self {
             epoch: Epoch::new(&kit, &roster, &participant),
+            inbox: Inbox::new(Arc::clone(&kit.heap), kit.options.piece_bytes),
             kit,
             roster,
             participant,
             premature: Vec::new(),
             landing: Landing::default(),
-            inbox: Inbox::default(),
             joiners: Vec::new(),
             cause: Cause::Deadline,
             next_step: 0,
@@ -184,6 +184,7 @@ impl Group {
             Note::Fragment(fragment) => {
                 self.inbox.handle_fragment(from, fragment, letter.body, pen)
             }
+            Note::Taken(bytes) => self.inbox.handle_taken(from, bytes, pen),
             Note::Replan(round) => {
                 let (next, tree) = (executor.next_unplanned(), self.participant.tree());
                 replan.handle(from, round, letter.body, next, tree, pen);
@@ -242,6 +243,12 @@ impl Group {
             .iter()
             .map(Joiner::expires_at)
             .fold(settle.min(self.inbox.next_wake()), Time::min)
+    }
+
+    /// Gives back the memory that only calls need.
+    pub fn shed(&mut self) {
+        self.epoch.executor.shed();
+        self.epoch.replan.shed();
     }
 
     /// Whether a committed result is only partly in its caller's buffer.
@@ -312,8 +319,8 @@ impl Group {
                     blame.note_testimony(by, signature, call);
                     None
                 }
-                Motion::Plead { was_fenced } => {
-                    blame.inquest.note_plea(by, was_fenced);
+                Motion::Plead(plea) => {
+                    blame.inquest.note_plea(by, plea);
                     None
                 }
                 Motion::Close { hearings } => {

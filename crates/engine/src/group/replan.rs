@@ -52,6 +52,10 @@ impl Replan {
         }
     }
 
+    pub fn shed(&mut self) {
+        self.planner.forget_trees();
+    }
+
     /// At the root, starts a change unless one is under way.
     pub fn propose(&mut self, weak: &[Weak], calls: &Executor, tree: &Tree, pen: &mut Pen<'_>) {
         let is_untried = |first| calls.get(first).is_some();

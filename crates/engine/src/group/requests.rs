@@ -6,7 +6,7 @@ use graywire_wire::Time;
 
 use super::Group;
 use super::executor::Pending;
-use super::inbox::Receiver;
+use super::inbox::Transfer;
 use super::roster::Pen;
 use crate::effects::Effects;
 use crate::entry::Complaint;
@@ -55,18 +55,18 @@ impl Group {
                 let error = Error::Invalid(format!("there is no member {peer} among {size}"));
                 effects.complete(ticket, Err(error), Some(buffers));
             }
-            Request::Send { to, tag, buffers } => {
-                let result = self.admit(self.next_step).map(|()| {
-                    let pen = &mut Pen { roster: &self.roster, epoch: self.epoch.number, effects };
-                    let piece_bytes = self.kit.options.piece_bytes;
-                    self.inbox.send(to, tag, buffers.input(), piece_bytes, &*self.kit.heap, pen);
-                    Done::Finished
-                });
-                effects.complete(ticket, result, Some(buffers));
+            Request::Send { to: peer, tag, buffers } => {
+                let sender = Transfer { ticket, peer, tag, buffers, called_at, deadline };
+                let pen = &mut Pen { roster: &self.roster, epoch: self.epoch.number, effects };
+                match self.admit(self.next_step) {
+                    Ok(()) => self.inbox.send(sender, pen),
+                    Err(error) => sender.fail(error, effects),
+                }
             }
-            Request::Receive { from, tag, buffers } => {
+            Request::Receive { from: peer, tag, buffers } => {
+                let pen = &mut Pen { roster: &self.roster, epoch: self.epoch.number, effects };
                 self.inbox
-                    .receive(Receiver { ticket, from, tag, buffers, called_at, deadline }, effects);
+                    .receive(Transfer { ticket, peer, tag, buffers, called_at, deadline }, pen);
                 if let Err(error) = self.admit(self.next_step) {
                     self.inbox.fail(&error, effects);
                 }

@@ -131,22 +131,47 @@ impl RollCall {
         })
     }
 
+    /// Whether most of several other servers have answered this member for most of a deadline.
+    pub fn is_in_touch(&self, now: Time, oldest: &Pending, roster: &Roster) -> bool {
+        let watched = (now - oldest.called_at).saturating_sub(self.absence.since(oldest.called_at));
+        let silences = self.remote_silences(now, oldest, roster, roster.me);
+        let answers = |silence: &&Duration| !is_grave(**silence, oldest);
+        let answering = silences.iter().filter(answers).count();
+        watched > oldest.deadline / 2 && answering > 1 && 2 * answering > silences.len()
+    }
+
     fn silent(&self, now: Time, oldest: &Pending, roster: &Roster) -> Option<Complaint> {
-        let all = || self.neighbours.iter().map(|(&member, it)| (member, it.silence(now, oldest)));
         // One that is silent still can be shown to be, and one of this server may be the others' courier.
-        let silent = all().filter(|&(_, silence)| !silence.is_zero()).rev();
-        let is_open = |member| self.neighbours[&member].open_wait(now, oldest).is_some();
-        let (member, worst) =
-            silent.max_by_key(|&(it, silence)| (is_open(it), roster.is_local(it), silence))?;
-        let others = all().filter(|&(it, _)| it != member && !roster.is_local(it));
-        let view = match others.map(|(_, silence)| silence).min() {
-            _ if roster.is_local(member) => View::Clear,
-            Some(least) if least < worst / 2 => View::Clear,
-            Some(_) if is_open(member) => View::Dark,
+        let suspects = self.neighbours.iter().rev().filter_map(|(&member, it)| {
+            let (is_open, silence) = (it.open_wait(now, oldest).is_some(), it.silence(now, oldest));
+            let weight = (is_open, roster.is_local(member), silence);
+            (is_open || is_grave(silence, oldest)).then_some((weight, member))
+        });
+        let ((is_open, is_local, worst), member) = suspects.max_by_key(|&(weight, _)| weight)?;
+        let others = self.remote_silences(now, oldest, roster, member);
+        let view = match others.get(others.len().saturating_sub(1) / 2) {
+            _ if is_local => View::Clear,
+            Some(&usual) if usual < worst / 4 => View::Clear,
+            Some(_) if is_open => View::Dark,
             // If it was this member that was cut off, those who waited for it will outvote it.
             _ => View::Narrow,
         };
         Some(Complaint::Silent(roster.rank_of(member), view))
+    }
+
+    /// Of the neighbours on other servers but for one, from the least.
+    fn remote_silences(
+        &self,
+        now: Time,
+        oldest: &Pending,
+        roster: &Roster,
+        except: Member,
+    ) -> Vec<Duration> {
+        let remote =
+            self.neighbours.iter().filter(|&(&it, _)| it != except && !roster.is_local(it));
+        let mut silences: Vec<_> = remote.map(|(_, it)| it.silence(now, oldest)).collect();
+        silences.sort_unstable();
+        silences
     }
 }
 
@@ -156,11 +181,9 @@ impl Neighbour {
         self.asked_at.map(|at| now - at).filter(|&wait| wait > tolerance(oldest))
     }
 
-    /// For how much of the oldest call it has been silent; zero if that is nothing to speak of.
+    /// For how much of the oldest call it has been silent.
     fn silence(&self, now: Time, oldest: &Pending) -> Duration {
-        let open = self.open_wait(now, oldest);
-        let total = self.silence.since(oldest.called_at) + open.unwrap_or_default();
-        if open.is_some() || is_grave(total, oldest) { total } else { Duration::ZERO }
+        self.silence.since(oldest.called_at) + self.open_wait(now, oldest).unwrap_or_default()
     }
 }
 

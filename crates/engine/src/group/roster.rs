@@ -11,6 +11,7 @@ use crate::mail::{Letter, Note};
 use crate::{Culprit, GroupId};
 
 /// Who is in a communicator: the translation between its members and the job's ranks.
+#[derive(Clone)]
 pub(crate) struct Roster {
     pub id: GroupId,
     /// This rank.
@@ -19,8 +20,10 @@ pub(crate) struct Roster {
     pub layout: Arc<Layout>,
     job: Arc<Layout>,
     /// `None` for the whole job, whose members are its ranks.
-    subset: Option<(Vec<Rank>, FxHashMap<Rank, Member>)>,
+    subset: Option<Arc<Subset>>,
 }
+
+type Subset = (Vec<Rank>, FxHashMap<Rank, Member>);
 
 impl Roster {
     pub fn world(job: &Arc<Layout>, rank: Rank) -> Self {
@@ -46,8 +49,13 @@ impl Roster {
             me: *members.get(&rank).ok_or(format!("rank {rank} is not among the members"))?,
             layout: Arc::new(job.subset(ranks)),
             job: Arc::clone(job),
-            subset: Some((ranks.to_vec(), members)),
+            subset: Some(Arc::new((ranks.to_vec(), members))),
         })
+    }
+
+    /// The same members, as another communicator.
+    pub fn renamed(&self, id: GroupId) -> Self {
+        Self { id, ..self.clone() }
     }
 
     pub fn size(&self) -> u32 {
@@ -55,11 +63,11 @@ impl Roster {
     }
 
     pub fn rank_of(&self, member: Member) -> Rank {
-        self.subset.as_ref().map_or(member, |(ranks, _)| ranks[member as usize])
+        self.subset.as_deref().map_or(member, |(ranks, _)| ranks[member as usize])
     }
 
     pub fn member_of(&self, rank: Rank) -> Option<Member> {
-        match &self.subset {
+        match self.subset.as_deref() {
             Some((_, members)) => members.get(&rank).copied(),
             None => (rank < self.size()).then_some(rank),
         }

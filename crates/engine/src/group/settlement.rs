@@ -9,7 +9,7 @@ use super::executor::{Executor, Pending};
 use super::roll_call::RollCall;
 use super::roster::{Pen, Roster};
 use super::timing::{CROWD, LATE_VOTES, Slots};
-use crate::entry::{Complaint, Entry, Motion};
+use crate::entry::{Complaint, Entry, Motion, Plea};
 use crate::outcome::{Participant, Standing};
 
 #[derive(Default)]
@@ -95,7 +95,13 @@ impl Settlement {
         if self.blame.inquest.summons(pen.roster.rank_of(pen.roster.me))
             && !std::mem::replace(&mut self.pleaded, true)
         {
-            append(Motion::Plead { was_fenced: participant.standing() == Standing::Fenced }, pen);
+            let is_in_touch = |(_, it)| self.roll_call.is_in_touch(pen.effects.now, it, pen.roster);
+            let plea = match participant.standing() {
+                Standing::Fenced => Plea::Fenced,
+                _ if calls.pending().next().is_some_and(is_in_touch) => Plea::InTouch,
+                _ => Plea::Present,
+            };
+            append(Motion::Plead(plea), pen);
         }
     }
 

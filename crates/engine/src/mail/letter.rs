@@ -46,6 +46,8 @@ pub(crate) enum Note {
     Replan(Round),
     /// The body is part of a message from one member to another.
     Fragment(Fragment),
+    /// The sender's caller has received this many bytes of the receiver's messages, in all.
+    Taken(u64),
     /// The body lists verdicts. It belongs to no communicator.
     Verdicts,
 }
@@ -139,6 +141,7 @@ impl Note {
                 (8, tag, u64::from(message) << 32 | u64::from(index), total_bytes)
             }
             Self::Verdicts => (9, 0, 0, 0),
+            Self::Taken(bytes) => (10, 0, bytes, 0),
             Self::Reader => (13, 0, 0, 0),
             Self::Offer { number, signature } => (14, 0, number, signature),
             Self::Piece(label) => {
@@ -165,6 +168,7 @@ impl Note {
                 total_bytes: second,
             }),
             9 => Self::Verdicts,
+            10 => Self::Taken(first),
             13 => Self::Reader,
             14 => Self::Offer { number: first, signature: second },
             _ if code & !(PARTIAL | STAGED) == PIECE => Self::Piece(Label {

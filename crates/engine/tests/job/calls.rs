@@ -165,3 +165,27 @@ fn a_call_that_does_not_fit_its_buffers_is_refused() {
         assert!(matches!(job.wait(ticket).result, Err(Error::Invalid(_))));
     }
 }
+
+#[test]
+fn a_sender_waits_for_a_receiver_that_is_far_behind() {
+    const ELEMENTS: usize = 8 << 20;
+    let mut job = Job::new(1, 2);
+    let send = |job: &mut Job| {
+        let buffers = buffers(&vec![7; ELEMENTS], 0);
+        job.submit(0, GroupId::WORLD, Request::Send { to: 1, tag: 0, buffers })
+    };
+    for _ in 0..8 {
+        let ticket = send(&mut job);
+        assert_eq!(job.wait(ticket).result, Ok(Done::Finished));
+    }
+    let ticket = send(&mut job);
+    assert_eq!(job.wait(ticket).result, Err(Error::TimedOut(crate::harness::DEADLINE)));
+
+    let waiting = send(&mut job);
+    for _ in 0..9 {
+        let receive = Request::Receive { from: None, tag: 0, buffers: buffers(&[], ELEMENTS) };
+        let ticket = job.submit(1, GroupId::WORLD, receive);
+        assert_eq!(job.wait(ticket).output[ELEMENTS - 1], 7);
+    }
+    assert_eq!(job.wait(waiting).result, Ok(Done::Finished));
+}

@@ -185,6 +185,7 @@ impl Core {
             Input::Submit { group, request, deadline, promise } => {
                 self.promises.insert(engine.submit(now, group, request, deadline), promise);
             }
+            Input::Release(group) => engine.release(group),
             Input::Entry(value) => engine.handle_entry(now, &value),
             Input::Arrival(process, _) if process.rank == own.rank => {}
             Input::Arrival(process, contact) => {

@@ -22,6 +22,8 @@ pub enum Input {
         deadline: Duration,
         promise: Arc<Promise>,
     },
+    /// A communicator and all its clones have been dropped.
+    Release(GroupId),
     /// An entry of the log that is the engine's.
     Entry(Vec<u8>),
     Arrival(Process, Contact),

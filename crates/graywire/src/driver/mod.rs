@@ -114,6 +114,13 @@ impl Driver {
         Ok(result)
     }
 
+    /// It takes no lock on the engine, so a communicator may be dropped anywhere.
+    pub fn release(&self, group: GroupId) {
+        if !self.is_inherited() {
+            self.inbox.post(Input::Release(group));
+        }
+    }
+
     pub fn inspect<T>(&self, look: impl FnOnce(&Engine) -> T) -> Result<T, Error> {
         self.with_core(|core| look(core.engine()))
     }

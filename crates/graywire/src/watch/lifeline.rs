@@ -10,6 +10,9 @@
 //! Each proof covers both nonces and both processes, so it can be neither replayed nor relayed. Once
 //! an end has sent its proof it never hangs up of its own accord, however long the other is paused,
 //! since that would be taken for its death. And only a FIN or a reset counts: never silence.
+//!
+//! A nonce's last bit says whether that end's kernel can [sign](super::signing) segments. If both can,
+//! the dialler has it begin just after its proof, and the listener just before its own.
 
 use std::io::{self, ErrorKind, Read};
 use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
@@ -18,8 +21,9 @@ use std::time::Duration;
 
 use graywire_wire::{Key, Rank, Time};
 use nix::errno::Errno;
-use nix::sys::socket::{self, MsgFlags, SockFlag, SockType, SockaddrStorage};
+use nix::sys::socket::{self, MsgFlags, SockFlag, SockType, SockaddrStorage, sockopt};
 
+use super::signing::{can_sign, sign};
 use crate::driver::{Inbox, Input};
 use crate::fork::Unshared;
 use crate::join::Process;
@@ -32,6 +36,9 @@ const HELLO_BYTES: usize = NONCE_BYTES + 8 + PROOF_BYTES;
 const MAX_STRANGERS: usize = 64;
 const FIRST_RETRY: Duration = Duration::from_millis(50);
 const LAST_RETRY: Duration = Duration::from_secs(5);
+/// A dialler's proof that was lost would be repeated signed, which the listener cannot read yet. After
+/// this long the kernel gives the line up without a word to the other end, and another is dialled.
+const PROOF_PATIENCE_MS: u32 = 2000;
 
 type Nonce = [u8; NONCE_BYTES];
 
@@ -177,7 +184,7 @@ impl Lifelines {
             self.lines.remove(oldest);
         }
         socket.set_nonblocking(true)?;
-        let nonce = nonce()?;
+        let nonce = nonce(&socket)?;
         let line = Line::new(socket, Stage::Challenging(nonce));
         line.say(&nonce)?;
         self.lines.push(line);
@@ -224,11 +231,23 @@ impl Line {
             ["lifeline dialler", "lifeline listener"]
                 .map(|role| key.tag(role, &parts).to_le_bytes())
         };
+        let protect = |nonces: [&[u8]; 2]| {
+            let halves =
+                ["lifeline secret", "lifeline secret 2"].map(|role| key.tag(role, &nonces));
+            let can_both = nonces.iter().all(|nonce| nonce[NONCE_BYTES - 1] & 1 == 1);
+            if can_both {
+                sign(&self.socket, bytemuck::cast(halves.map(u64::to_le_bytes)))
+            } else {
+                Ok(())
+            }
+        };
         match self.stage {
             Stage::Dialling(peer) => {
-                let nonce = nonce()?;
+                let nonce = nonce(&self.socket)?;
+                socket::setsockopt(&self.socket, sockopt::TcpUserTimeout, &PROOF_PATIENCE_MS)?;
                 let [proof, expected] = proofs([heard, &nonce], own, peer);
                 self.say(&[&nonce[..], &own.to_bytes(), &proof].concat())?;
+                protect([heard, &nonce])?;
                 Ok(Stage::Proving { peer, expected })
             }
             Stage::Challenging(challenge) => {
@@ -239,11 +258,13 @@ impl Line {
                 if proof != expected {
                     return Err(ErrorKind::PermissionDenied.into());
                 }
-                // If this fails the dialler has gone, which the next read reports.
-                let _ = self.say(&reply);
+                // A reset from before the signing fails one of these, and so counts for nothing.
+                protect([&challenge, nonce])?;
+                self.say(&reply)?;
                 Ok(Stage::Established { peer, goodbye: false })
             }
             Stage::Proving { peer, expected } if heard == expected => {
+                let _ = socket::setsockopt(&self.socket, sockopt::TcpUserTimeout, &0);
                 Ok(Stage::Established { peer, goodbye: false })
             }
             Stage::Proving { .. } => Err(ErrorKind::PermissionDenied.into()),
@@ -252,8 +273,10 @@ impl Line {
     }
 }
 
-fn nonce() -> io::Result<Nonce> {
-    fresh_key().map(|key| key.0).map_err(io::Error::other)
+fn nonce(socket: &TcpStream) -> io::Result<Nonce> {
+    let mut nonce = fresh_key().map_err(io::Error::other)?.0;
+    nonce[NONCE_BYTES - 1] = nonce[NONCE_BYTES - 1] & !1 | u8::from(can_sign(socket));
+    Ok(nonce)
 }
 
 /// Starts connecting. The listener speaks first, so the socket turns readable on success or failure.

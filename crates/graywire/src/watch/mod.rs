@@ -8,6 +8,7 @@
 mod carrier;
 pub mod lifeline;
 pub mod neighbours;
+mod signing;
 
 use std::fs::File;
 use std::io::{self, Read};

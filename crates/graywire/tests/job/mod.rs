@@ -51,8 +51,9 @@ pub fn keepers(settings: &Settings) -> Vec<Pid> {
     std::fs::read_dir("/proc").unwrap().flatten().filter_map(keeper).collect()
 }
 
+/// The signal is for this very thread, which would otherwise run on until another had taken it.
 pub fn pause() {
-    kill(Pid::this(), Signal::SIGSTOP).unwrap();
+    raise(Signal::SIGSTOP).unwrap();
 }
 
 impl Job {

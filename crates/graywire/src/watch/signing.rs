@@ -1,0 +1,52 @@
+//! Has the kernel sign a connection's segments, and drop those that are not signed (RFC 2385).
+//!
+//! The close that tells of an exit is sent after the process has gone, so only the kernel can vouch
+//! for it. Routers protect their sessions from forged resets in the same way.
+
+#![allow(unsafe_code)]
+
+use std::io;
+use std::net::{SocketAddr, TcpStream};
+use std::os::fd::AsRawFd;
+
+use nix::sys::socket::{SockaddrLike, SockaddrStorage};
+
+/// The kernel's `tcp_md5sig`.
+#[repr(C, align(8))]
+struct Request {
+    peer: [u8; 128],
+    flags_and_prefix: [u8; 2],
+    secret_bytes: u16,
+    interface: u32,
+    secret: [u8; 80],
+}
+
+/// From now on, both ways. Until `peer` has done the same, the two hear nothing of each other.
+pub fn sign(socket: &TcpStream, secret: [u8; 16]) -> io::Result<()> {
+    set(socket, socket.peer_addr()?, &secret)
+}
+
+/// Whether this kernel can. It is asked to forget a secret that it was never told.
+pub fn can_sign(socket: &TcpStream) -> bool {
+    let answer = socket.peer_addr().and_then(|peer| set(socket, peer, &[]));
+    answer.is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+}
+
+fn set(socket: &TcpStream, peer: SocketAddr, secret: &[u8]) -> io::Result<()> {
+    let mut request = Request {
+        peer: [0; 128],
+        flags_and_prefix: [0; 2],
+        secret_bytes: secret.len() as u16,
+        interface: 0,
+        secret: [0; 80],
+    };
+    request.secret[..secret.len()].copy_from_slice(secret);
+    let (peer, length) = (SockaddrStorage::from(peer), size_of::<Request>() as libc::socklen_t);
+    // SAFETY: an address has the length that it says, at most 128, and the kernel reads `request` only.
+    let result = unsafe {
+        request.peer.as_mut_ptr().copy_from(peer.as_ptr().cast(), peer.len() as usize);
+        let request = (&raw const request).cast();
+        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_MD5SIG, request, length)
+    };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
