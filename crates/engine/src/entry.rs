@@ -65,9 +65,9 @@ pub(crate) enum Complaint {
 pub(crate) enum View {
     /// Other servers answered, or no network lies between the two.
     Clear,
-    /// It had no other server to ask, or all were silent alike and are back.
+    /// It had no other server to ask.
     Narrow,
-    /// No other server answers either.
+    /// Most other servers were silent too.
     Dark,
 }
 

@@ -139,7 +139,7 @@ impl<'a> Court<'a> {
         self.during(from - self.slack, until).any(|it| match &it.harm {
             Harm::Paused(ranks) | Harm::CutOff(ranks) => ranks.contains(&rank),
             Harm::StoreOut => true,
-            Harm::Killed(_) | Harm::Network => false,
+            Harm::Killed(_) | Harm::Network | Harm::Quarrel => false,
         })
     }
 
@@ -156,8 +156,10 @@ impl<'a> Court<'a> {
         let from = whole.map_or(Time::ZERO, |last| self.ledger.attempt_began(last));
         let failures = parts.iter().filter(|part| part.is_failed());
         let until = failures.filter_map(Part::returned_at).min().unwrap_or(from);
-        let lost_a_member = recent.clone().flatten().any(Part::is_fenced)
-            || self.during(from, until).any(|it| matches!(it.harm, Harm::Killed(_)));
+        let was_broken_up = recent.clone().flatten().any(Part::is_fenced)
+            || self
+                .during(from, until)
+                .any(|it| matches!(it.harm, Harm::Killed(_) | Harm::Quarrel));
         // Joining and catching up are calls too, though histories leave them out.
         let errors = earlier.flatten().filter(|part| part.is_failed());
         let deadline = parts[0].deadline;
@@ -167,7 +169,7 @@ impl<'a> Court<'a> {
             None => (self.during(from, until).map(|it| it.from).min())
                 .map(|at| at.max(until - (deadline + self.slack))),
         };
-        lost_a_member
+        was_broken_up
             || joining_from.is_some_and(|at| self.join_timed_out(at, until, patience(deadline)))
             || recent.any(|parts| self.timed_out(parts, until))
     }
@@ -180,7 +182,7 @@ impl<'a> Court<'a> {
             match disturbance.harm {
                 Harm::Network | Harm::CutOff(_) | Harm::StoreOut => was_hindered = true,
                 Harm::Paused(_) => pauses.push((disturbance.from, disturbance.until)),
-                Harm::Killed(_) => {}
+                Harm::Killed(_) | Harm::Quarrel => {}
             }
         }
         let work = 2 * self.usual.unwrap_or_default();
@@ -207,7 +209,7 @@ impl<'a> Court<'a> {
             match disturbance.harm {
                 Harm::Network | Harm::CutOff(_) => return true,
                 Harm::Paused(_) => stalls.push((disturbance.from, disturbance.until)),
-                Harm::Killed(_) | Harm::StoreOut => {}
+                Harm::Killed(_) | Harm::StoreOut | Harm::Quarrel => {}
             }
         }
         let stalled = covered(stalls, from, until);

@@ -138,6 +138,8 @@ pub enum Harm {
     StoreOut,
     /// Links or switches lost, delayed or crowded out frames.
     Network,
+    /// Ranks disagreed on a call, which the history leaves out.
+    Quarrel,
 }
 
 /// One line of a history file.

@@ -151,7 +151,7 @@ fn absent_at(at: Time, disturbances: &[Disturbance]) -> BTreeSet<Rank> {
     let in_force = disturbances.iter().filter(|it| it.overlaps(at, at));
     let lists = in_force.filter_map(|it| match &it.harm {
         Harm::Killed(ranks) | Harm::Paused(ranks) | Harm::CutOff(ranks) => Some(ranks),
-        Harm::StoreOut | Harm::Network => None,
+        Harm::StoreOut | Harm::Network | Harm::Quarrel => None,
     });
     lists.flatten().copied().collect()
 }

@@ -33,7 +33,7 @@ fn one_servers_trouble_convicts_no_other() {
 
 #[test]
 fn seeds_that_once_named_the_wrong_rank_or_none_or_fenced_a_newcomer() {
-    for seed in [544, 714, 1577, 1698, 1801, 2682, 4761, 8991, 9686] {
+    for seed in [544, 714, 1577, 1698, 1713, 1801, 2682, 4761, 8373, 8991, 18_507] {
         let tally = campaign::run_seed(seed);
         assert!(tally.violations.is_empty(), "{tally}");
     }

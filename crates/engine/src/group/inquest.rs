@@ -27,8 +27,6 @@ enum Evidence {
     Unheard,
     /// It hears none of several servers.
     Alone,
-    /// It was fenced, as everyone is if the store was down.
-    Fenced,
     /// One that hears others cannot hear it.
     Silent,
     /// It says that it was not running.
@@ -91,10 +89,8 @@ impl Inquest {
             let absent = parties.iter().rfind(|party| !self.pleas.contains_key(party))?;
             Some((Evidence::Absent, *absent))
         });
-        let fenced = self.pleas.iter().filter(|&(_, &plea)| plea == Plea::Fenced);
-        let fenced = fenced.map(|(&rank, _)| (Evidence::Fenced, rank));
         let accused = self.accusations.iter().filter_map(|&(by, it)| self.evidence(by, it));
-        let all: Vec<_> = accused.chain(absent).chain(fenced).collect();
+        let all: Vec<_> = accused.chain(absent).collect();
         let weight =
             |it: &&(Evidence, Rank)| (it.0, all.iter().filter(|other| other == it).count());
         Some(match *all.iter().rev().max_by_key(weight)? {
@@ -104,11 +100,15 @@ impl Inquest {
     }
 
     fn evidence(&self, by: Rank, complaint: Complaint) -> Option<(Evidence, Rank)> {
-        let is_in_touch = |rank| self.pleas.get(&rank) == Some(&Plea::InTouch);
+        let plea = |rank| self.pleas.get(&rank).copied();
         Some(match complaint {
             Complaint::Late(rank) => (Evidence::Late, rank),
-            Complaint::Silent(rank, View::Narrow) if is_in_touch(rank) => (Evidence::Unheard, by),
-            Complaint::Silent(rank, View::Narrow) => (Evidence::Unheard, rank),
+            Complaint::Silent(rank, View::Narrow) => match (plea(by), plea(rank)) {
+                (_, Some(Plea::InTouch)) | (Some(Plea::Fenced), Some(Plea::Present)) => {
+                    (Evidence::Unheard, by)
+                }
+                _ => (Evidence::Unheard, rank),
+            },
             Complaint::Silent(_, View::Dark) => (Evidence::Alone, by),
             Complaint::Silent(rank, View::Clear) => (Evidence::Silent, rank),
             Complaint::Away => (Evidence::Away, by),

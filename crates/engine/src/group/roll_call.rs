@@ -147,14 +147,13 @@ impl RollCall {
             let weight = (is_open, roster.is_local(member), silence);
             (is_open || is_grave(silence, oldest)).then_some((weight, member))
         });
-        let ((is_open, is_local, worst), member) = suspects.max_by_key(|&(weight, _)| weight)?;
+        let ((_, is_local, worst), member) = suspects.max_by_key(|&(weight, _)| weight)?;
         let others = self.remote_silences(now, oldest, roster, member);
         let view = match others.get(others.len().saturating_sub(1) / 2) {
             _ if is_local => View::Clear,
             Some(&usual) if usual < worst / 4 => View::Clear,
-            Some(_) if is_open => View::Dark,
-            // If it was this member that was cut off, those who waited for it will outvote it.
-            _ => View::Narrow,
+            Some(_) => View::Dark,
+            None => View::Narrow,
         };
         Some(Complaint::Silent(roster.rank_of(member), view))
     }

@@ -12,6 +12,7 @@ use std::panic;
 use std::sync::Arc;
 use std::time::Duration;
 
+use graywire_engine::{Cause, Event as Seen};
 use graywire_judge::{
     Disturbance, Entry, Harm, History, Recording, Violation, check, false_reroutes, overtakings,
 };
@@ -107,6 +108,8 @@ impl Trial {
         for (index, (workload, entries)) in (1..).zip(beside) {
             let disturbances =
                 history.disturbances.iter().flat_map(|it| as_seen_by(&workload.members, it));
+            let quarrel = workload.prelude.quarrel.and_then(|_| quarrel(&recording));
+            let disturbances = disturbances.chain(quarrel);
             let history =
                 History { entries, disturbances: disturbances.collect(), ended: history.ended };
             let admitted = tally.admit(&workload, &history, recording.slack);
@@ -125,6 +128,15 @@ impl Trial {
             None => misnaming.map_or(Ok(()), Err),
         }
     }
+}
+
+/// The moment at which a call was first known to have failed over a disagreement.
+fn quarrel(recording: &Recording) -> Option<Disturbance> {
+    let failures = recording.observations.iter().filter(|seen| {
+        matches!(seen.event, Seen::Failed { cause: Cause::Mismatch { .. } | Cause::Misfit(_), .. })
+    });
+    let at = failures.map(|seen| seen.at).min()?;
+    Some(Disturbance { from: at, until: at, harm: Harm::Quarrel })
 }
 
 /// A disturbance in the numbering of a communicator's `members`. Other ranks are only its couriers.
