@@ -69,14 +69,37 @@ The transport's two ends together (`--example cost`, best of 200, at a load of 6
 gradients, since nothing is encrypted. We considered turning it on whenever a job spans machines, but those
 are the jobs that the processor limits. Turn it on where others can see the network.
 
+## A forged reset was an exit
+
+One segment, forged by someone who could read a lifeline's sequence numbers, failed a step and left a healthy rank
+dead to the job. We first let that stand, reasoning that the close is sent after the process has died, so that nothing
+can sign it. That was wrong: the kernel can (`TCP_MD5SIG`), and goes on doing so for a socket whose process is gone.
+
+| Option | Verdict |
+|---|---|
+| Dial again, and believe a refusal | A refusal is a reset, and as easy to forge |
+| Give the accused 100 ms to deny it, under the key | Every real exit is that much later, and a paused rank cannot deny anything |
+| Sign from the first segment | The strongest, but both kernels must be known to be able before dialling, and the port then swallows an unsigned connection where others refuse it |
+| Sign from the proofs on | Chosen. Each end says in its nonce whether it can. It leaves the handshake's round trip open |
+
+Only the last was built. `crates/graywire/tests/forgery.rs` forges a reset and a close; each failed the step before.
+
+## Memory that a caller could pile up
+
+A send now waits once its receiver is 256 MiB behind. The window is large because a smaller one turns working programs
+into deadlocks: two ranks that each send before they receive.
+
+A dropped subgroup kept 208 KB of its own process's memory after one all-reduce of 400 KB, and a turn in every round of the engine's
+loop. It now keeps about 2.5 KB and no turn. It cannot be forgotten altogether, since members drop it at different moments and
+may open it again: one that began afresh would number its calls like the old ones. Counting reopenings into its name
+was rejected because a replacement process does not know the count, and ending its epoch on reopening because a member that
+had held on would see a step fail.
+
 ## Left as it is
 
-- A reset of a lifeline is taken for an exit. The kernel sends it after the process has died, so nothing can
-  sign it. Asking the rank before believing it would need a wait, and could not tell a pause from an exit.
 - The embedded store and the lab's coordinator do not limit connections that have yet to prove the key.
-- Memory that grows: sends that nobody receives; communicators, which are never closed; a few log entries
-  for each failure; and one pending plan for each re-plan that an idle communicator has not yet used. We found
-  nothing that grows with healthy steps.
+- Memory that grows: about 2.5 KB for each name that a subgroup has had; a few log entries for each failure; and one
+  pending plan for each re-plan that an idle communicator has not yet used. We found nothing that grows with healthy steps.
 
 ## Tests and the emulator, checked by a second reader
 

@@ -28,8 +28,8 @@ B and C were rejected on paper, and A was not built. D is what ships.
 In D the record is not written by anyone. Ranks append frozen votes and then a *close*, and the record is
 the lowest vote before the first close. "Write once" falls out of the log's order. A rank appends its vote
 only if it holds less than the lowest so far, so the record ends up at what every live rank holds, and
-**there is nothing to fetch**. The price: a rank that is behind *and* takes longer than the grace (85 to
-125 ms) to say so is fenced. It has then been paused or cut off for that long, or the store has.
+**there is nothing to fetch**. The price is that a rank which is behind must be heard in time; see
+[below](#can-a-healthy-rank-be-fenced).
 
 ## What the model check covers
 
@@ -70,3 +70,43 @@ most of them the root's 39 neighbours naming it and then closing
 "A straggler inside the deadline is no failure" and "every rank knows by the deadline" cannot both hold to
 the last millisecond, because settling takes time. The last 250 ms (a quarter of a deadline under 1 s, 4% of
 one over 6 s, at most 2 s) are kept for it. See `docs/guarantees.md`.
+
+## Can a healthy rank be fenced?
+
+It could, in four ways. The first three were found by reading, and the last by the campaign once it checked every
+fencing, not only those of recorded calls, and stopped taking a pause of a microsecond for an excuse. Each has a test in
+`crates/engine/tests/job/settling.rs` that failed first.
+
+| How | Mend |
+|---|---|
+| The root dies in the midst of a commit, and a rank that lacks the result loses one segment to the store. TCP repairs that in 200 ms, and the grace was about 100 | While closing could fence somebody and no deadline presses, the grace is 250 ms. Only that case is slower, and it stays within the 500 ms for an exit |
+| The same rank is slower still | Any member whose *vote* is below the lowest now freezes, where before only one that *held* less did. A parent has not voted for what its child lacks, so it speaks for it |
+| A rank with no call under way knew no deadline, and waited its turn in longer slots than those who closed: 440 ms against 120 at 2,048 ranks | It keeps to its last call's deadline |
+| When every member had been replaced, the last newcomer's own announcement ended the epoch, and it was judged as if it had sat in it. Its first join raised Fenced (seed 714) | It is not |
+
+What is left is a rank that lacks the result, and whose every live ancestor is as slow to reach the store as it is. Fetching the
+result from a peer would mend that, and was again not built: every rank would have to keep each result after handing it
+over, and a rank that slow at the end of a deadline could not read the record in time to know what to fetch.
+
+## Whom an error names
+
+The [audit](../docs/audit.md) saw a healthy rank named when a server could send but not hear, and nobody named when one
+fault followed another. The campaign had checked only that a failure had *some* cause. With a check of the name it found
+the first in 6 of 3,000 seeds.
+
+Both came of taking one snapshot of who was silent at the alarm, and counting accusers. A deaf rank's accusation gets
+through like any other, and one accuser against one was settled by who wrote first. And a rank that had used up the deadline
+but was back by the alarm was silent to nobody.
+
+- **The log is a third party.** Accuser and accused must each write that they have read the accusation, which a deaf, mute or
+  paused rank cannot. Only eight accusations are heard, two for each accused, so a silent root costs two more writes.
+- **The close says how many hearings had time to be answered.** Otherwise an accusation that lands just before it
+  would convict whichever party was a millisecond slower.
+- **If both answer,** the one that could hear other servers is believed.
+- **Silence is added up over the call,** and a rank that finds it has not been running says so.
+
+Two guesses were wrong, and the campaign showed it. "A rank that was fenced was the one cut off" named bystanders in 4 of
+20,000 seeds, since everyone is fenced when the store is down; it now only breaks a tie between two parties. And we had a root
+whose servers had all been silent, and were back, accuse one of them and count on being outvoted. The others often have no
+call under way, and so no vote (seeds 5965 and 18507). It blames itself again, which is wrong only when all the others were
+paused together. The check excuses that, as it does any name for a fault above the access links.
