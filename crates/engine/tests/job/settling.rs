@@ -94,7 +94,7 @@ fn the_last_of_a_job_to_be_replaced_is_not_fenced_for_its_predecessor() {
     }
     job.kill(0);
     // Long enough for rank 1 to freeze its vote, and not to close.
-    job.run_for(Duration::from_millis(3));
+    job.run_for(Duration::from_millis(8));
     job.kill(1);
     job.start(0);
     job.start(1);
