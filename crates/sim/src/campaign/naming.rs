@@ -6,7 +6,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use graywire_engine::{Cause, Culprit, Event as Seen, GroupId, settling_margin};
-use graywire_judge::sickened;
 use graywire_scenario::{Cut, Event, Kind, Link, Process, Target};
 use graywire_wire::{Rank, Time, Topology};
 
@@ -218,7 +217,7 @@ impl Facts {
                 self.shaken.extend(named().filter(is_felt_by_others).map(server_of));
             }
             _ => {
-                for link in sickened(event, topology) {
+                for link in event.targets.iter().flat_map(|it| it.links(topology)) {
                     match link {
                         Link::Access(rank) => _ = self.shaken.insert(server_of(rank)),
                         Link::Uplink { .. } => self.is_fabric = true,
