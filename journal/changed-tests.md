@@ -152,7 +152,7 @@ is looser than what it replaced.** Two could not fail where they were most neede
 |---|---|
 | `join_timed_out` | Sound, and its two histories test it. But see *constant congestion* |
 | `date_verdicts` | Sound: a withdrawal cancels only its own judge's earlier verdicts, and every doubt counts against the system |
-| `confounds_hosts` | Sound, but with one server "every other link of the rail" was true of none, and excused any blame. Mended. A fault on *any* uplink still excuses, whether or not the probes crossed it |
+| `confounds_hosts` | Sound, but too wide: with one server "every other link of the rail" was true of none, and a fault on *any* uplink excused. The whole excuse has since been removed |
 | Audit: late calls | Sound. No planted lie tried it. One now does, and is caught |
 | Audit: the 15% | Sound. One unsteady baseline still makes a small miss in any episode stalled, which is no pass |
 | Audit: a relapse | Sound. But `needless_reroutes` excuses a link for ever once it has been struck, even after it has returned |
@@ -163,4 +163,11 @@ was explained, before the mend and after it. Its earlier counts show one outcome
 timeout had a cause. A condition that harms no link and never changes is now no disturbance. With that, 349 strikes on 14 jobs
 (seeds 0 to 13) broke nothing.
 
-Those three mends were written by their reader. Each only removes an excuse or adds a lie.
+That mend and the new lie were written by their reader. They remove an excuse, and add none.
+
+Two excuses came in with the campaign's drains and quarrels (`49d07de`, `d1d7d14`), and were read by the same person.
+
+- **`obeys_old_order`:** a rank may leave a link on a drain whose end it has not yet heard of. Sound, as it looks only at
+  what that very rank had heard. It sets no limit on how late the news may be.
+- **`Harm::Quarrel`:** a planted disagreement explains a failure. Sound, but it is dated by the library's own first report of a
+  mismatch, so it trusts that one report, and only in a workload where a quarrel was planted.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use graywire_scenario::{Event, Kind, Link, Process, Scenario};
+use graywire_scenario::{Effect, Event, Kind, Link, Process, Scenario};
 use graywire_sum::{Op, Reduction, SumMode};
 
 /// P3 speaks of links that lose at least this share of their frames.
@@ -15,12 +15,12 @@ pub(crate) const RATIO_LIMIT: f64 = 1.15;
 pub(crate) fn is_gray(event: &Event, scenario: &Scenario) -> bool {
     let full = scenario.fabric.frame_bytes as u32;
     match event.kind {
-        Kind::Loss { rate, min_bytes, max_bytes, .. } => {
+        Kind::Wire(Effect::Loss { rate, min_bytes, max_bytes, .. }) => {
             let overhead = graywire_wire::frame::MAX_OVERHEAD_BYTES as u32;
             rate >= GRAY_LOSS && min_bytes <= full && max_bytes >= full + overhead
         }
-        Kind::Corrupt { rate } => rate >= GRAY_LOSS,
-        Kind::Down => true,
+        Kind::Wire(Effect::Corrupt { rate }) => rate >= GRAY_LOSS,
+        Kind::Wire(Effect::Down) => true,
         Kind::Kill | Kind::Pause => {
             let processes = event.processes(&scenario.fabric.topology);
             processes.iter().all(|process| matches!(process, Process::Switch(_)))

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use graywire_engine::Event as Seen;
-use graywire_scenario::{Event, Kind, Link, SwitchId, Target};
+use graywire_scenario::{Effect, Event, Kind, Link, SwitchId, Target};
 use graywire_wire::{Judge, Rank, Time, Topology};
 
 use crate::recording::Spell;
@@ -184,8 +184,10 @@ fn of_uplinks(recording: &Recording) -> Vec<Outage> {
 /// and a spine's that of its uplinks.
 pub(crate) fn sickened(event: &Event, topology: &Topology) -> BTreeSet<Link> {
     match event.kind {
-        Kind::Incast { .. } | Kind::Cross { .. } | Kind::Straggle { .. } => return BTreeSet::new(),
-        Kind::Loss { rate, .. } | Kind::Corrupt { rate } if rate <= HEALTHY_LOSS => {
+        kind if kind.is_load() => return BTreeSet::new(),
+        Kind::Wire(Effect::Loss { rate, .. } | Effect::Corrupt { rate })
+            if rate <= HEALTHY_LOSS =>
+        {
             return BTreeSet::new();
         }
         _ => {}

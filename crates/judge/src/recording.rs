@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use graywire_link::{PortStats, SwitchId};
-use graywire_scenario::{Change, Event, Fabric, Kind, Link, Process, Scenario, When};
+use graywire_scenario::{Change, Effect, Event, Fabric, Kind, Link, Process, Scenario, When};
 use graywire_wire::frame::MAX_OVERHEAD_BYTES;
 use graywire_wire::{Rank, Time, Topology};
 use serde::{Deserialize, Serialize};
@@ -133,8 +133,8 @@ impl Recording {
 /// How long frames that an event has touched can stay in the way after it has ended.
 fn lingering(event: &Event, fabric: &Fabric) -> Duration {
     match event.kind {
-        Kind::Delay { by } | Kind::Reorder { by, .. } => by,
-        Kind::Slow { .. } => queue_time(fabric),
+        Kind::Wire(Effect::Delay { by } | Effect::Reorder { by, .. }) => by,
+        Kind::Wire(Effect::Slow { .. }) => queue_time(fabric),
         _ => Duration::ZERO,
     }
 }

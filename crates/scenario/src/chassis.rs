@@ -41,8 +41,10 @@ impl Scenario {
 impl Event {
     /// What it does to the wire while it is in force. Each chassis picks out its own part.
     pub fn faults(&self, topology: &Topology) -> Vec<Fault> {
-        let Some(effect) = self.kind.effect() else {
-            return Vec::new();
+        let effect = match self.kind {
+            Kind::Wire(effect) => effect,
+            Kind::Partition => Effect::CUT,
+            Kind::Kill | Kind::Pause | Kind::Straggle { .. } => return Vec::new(),
         };
         let fault = |site| Fault { site, direction: self.direction, effect };
         self.sites(topology).into_iter().map(fault).collect()
@@ -53,7 +55,9 @@ impl Event {
         let (mut sites, mut links) = (Vec::new(), Vec::new());
         for &target in &self.targets {
             match (self.kind, target) {
-                (Kind::Loss { .. }, Target::Switch(switch)) => sites.push(Site::Inside(switch)),
+                (Kind::Wire(Effect::Loss { .. }), Target::Switch(switch)) => {
+                    sites.push(Site::Inside(switch))
+                }
                 _ => links.extend(target.links(topology)),
             }
         }
@@ -75,25 +79,5 @@ impl Event {
             }
         }
         sites
-    }
-}
-
-impl Kind {
-    fn effect(self) -> Option<Effect> {
-        Some(match self {
-            Self::Loss { rate, burst, min_bytes, max_bytes } => {
-                Effect::Loss { rate, burst, min_bytes, max_bytes }
-            }
-            Self::Down => Effect::Down,
-            Self::Corrupt { rate } => Effect::Corrupt { rate },
-            Self::Duplicate { rate, by } => Effect::Duplicate { rate, by },
-            Self::Reorder { rate, by } => Effect::Reorder { rate, by },
-            Self::Delay { by } => Effect::Delay { by },
-            Self::Slow { fraction } => Effect::Slow { fraction },
-            Self::Partition => Effect::CUT,
-            Self::Incast { senders, frames, every } => Effect::Incast { senders, frames, every },
-            Self::Cross { load, burst_time } => Effect::Cross { load, burst_time },
-            Self::Kill | Self::Pause | Self::Straggle { .. } => return None,
-        })
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use graywire_link::Effect;
 use graywire_wire::Direction;
 use serde::{Deserialize, Serialize};
 
@@ -60,48 +61,8 @@ pub enum Milestone {
 /// What an event does.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Kind {
-    /// Frames vanish from a link, or inside a switch.
-    Loss {
-        /// The share lost, of the frames whose size is in range.
-        rate: f64,
-        /// The mean run of lost frames; 1 for independent losses.
-        burst: f64,
-        /// The shortest frame affected.
-        min_bytes: u32,
-        /// The longest frame affected.
-        max_bytes: u32,
-    },
-    /// The carrier goes, and both ends see it.
-    Down,
-    /// Frames arrive damaged.
-    Corrupt {
-        /// The share of frames.
-        rate: f64,
-    },
-    /// Frames arrive twice.
-    Duplicate {
-        /// The share of frames.
-        rate: f64,
-        /// How late the copy is.
-        by: Duration,
-    },
-    /// Frames are overtaken.
-    Reorder {
-        /// The share of frames.
-        rate: f64,
-        /// How late they are.
-        by: Duration,
-    },
-    /// Every frame is late.
-    Delay {
-        /// How late.
-        by: Duration,
-    },
-    /// The link runs below its rate.
-    Slow {
-        /// The share of the rate that is left.
-        fraction: f64,
-    },
+    /// Something happens to the frames on a link, or inside a switch.
+    Wire(Effect),
     /// A process dies, and restarts empty when the event ends.
     Kill,
     /// A process stops, and resumes when the event ends.
@@ -112,22 +73,6 @@ pub enum Kind {
     Straggle {
         /// How much longer.
         by: Duration,
-    },
-    /// Other tenants all send to one port at once.
-    Incast {
-        /// How many.
-        senders: u32,
-        /// Frames from each, each time.
-        frames: u32,
-        /// How often.
-        every: Duration,
-    },
-    /// Other tenants share a link, in bursts.
-    Cross {
-        /// Their mean share of the link's rate.
-        load: f64,
-        /// The mean length of a burst.
-        burst_time: Duration,
     },
 }
 
@@ -154,8 +99,7 @@ impl Event {
 
     /// Whether the twin is spared it. What is not a fault is a condition.
     pub fn is_fault(&self) -> bool {
-        use Kind::{Cross, Incast, Straggle};
-        !self.background && !matches!(self.kind, Straggle { .. } | Incast { .. } | Cross { .. })
+        !self.background && !self.kind.is_load()
     }
 }
 
@@ -240,56 +184,64 @@ impl Kind {
         let by = keys.duration("by")?;
         Ok(match name.as_str() {
             "loss" => Self::read_loss(keys, rate)?,
-            "down" => Self::Down,
-            "corrupt" => Self::Corrupt { rate },
-            "duplicate" => Self::Duplicate { rate, by: by.unwrap_or(millis(1)) },
-            "reorder" => Self::Reorder { rate, by: by.unwrap_or(millis(1)) },
-            "delay" => Self::Delay { by: by.unwrap_or(millis(1)) },
-            "slow" => {
-                Self::Slow { fraction: keys.number("fraction", 0.000_001..=1.0)?.unwrap_or(0.5) }
-            }
+            "down" => Self::Wire(Effect::Down),
+            "corrupt" => Self::Wire(Effect::Corrupt { rate }),
+            "duplicate" => Self::Wire(Effect::Duplicate { rate, by: by.unwrap_or(millis(1)) }),
+            "reorder" => Self::Wire(Effect::Reorder { rate, by: by.unwrap_or(millis(1)) }),
+            "delay" => Self::Wire(Effect::Delay { by: by.unwrap_or(millis(1)) }),
+            "slow" => Self::Wire(Effect::Slow {
+                fraction: keys.number("fraction", 0.000_001..=1.0)?.unwrap_or(0.5),
+            }),
             "kill" => Self::Kill,
             "pause" => Self::Pause,
             "partition" => Self::Partition,
             "straggle" => Self::Straggle { by: by.unwrap_or(millis(100)) },
-            "incast" => Self::Incast {
+            "incast" => Self::Wire(Effect::Incast {
                 senders: keys.whole("senders", 1..=65_536)?.unwrap_or(16),
                 frames: keys.whole("frames", 1..=65_535)?.unwrap_or(64),
                 every: keys.period("every")?.unwrap_or(millis(40)),
-            },
-            _ => Self::Cross {
+            }),
+            _ => Self::Wire(Effect::Cross {
                 load: keys.number("load", 0.0..=4.0)?.unwrap_or(0.3),
                 burst_time: keys.period("burst_time")?.unwrap_or(millis(4)),
-            },
+            }),
         })
     }
 
     fn read_loss(keys: &Keys<'_>, rate: f64) -> Result<Self, Error> {
         let min_bytes = keys.whole("min_bytes", 0..=u32::MAX)?.unwrap_or(0);
-        Ok(Self::Loss {
+        Ok(Self::Wire(Effect::Loss {
             rate,
             burst: keys.number("burst", 1.0..=1e6)?.unwrap_or(1.0),
             min_bytes,
             max_bytes: (keys.whole("max_bytes", min_bytes..=u32::MAX)?).unwrap_or(u32::MAX),
-        })
+        }))
+    }
+
+    /// Whether it is only more work, for a rank or for a link. Nothing is then broken.
+    pub fn is_load(self) -> bool {
+        matches!(
+            self,
+            Self::Straggle { .. } | Self::Wire(Effect::Incast { .. } | Effect::Cross { .. })
+        )
     }
 
     /// The name that scenarios use.
     pub fn name(self) -> &'static str {
         match self {
-            Self::Loss { .. } => "loss",
-            Self::Down => "down",
-            Self::Corrupt { .. } => "corrupt",
-            Self::Duplicate { .. } => "duplicate",
-            Self::Reorder { .. } => "reorder",
-            Self::Delay { .. } => "delay",
-            Self::Slow { .. } => "slow",
+            Self::Wire(Effect::Loss { .. }) => "loss",
+            Self::Wire(Effect::Down) => "down",
+            Self::Wire(Effect::Corrupt { .. }) => "corrupt",
+            Self::Wire(Effect::Duplicate { .. }) => "duplicate",
+            Self::Wire(Effect::Reorder { .. }) => "reorder",
+            Self::Wire(Effect::Delay { .. }) => "delay",
+            Self::Wire(Effect::Slow { .. }) => "slow",
             Self::Kill => "kill",
             Self::Pause => "pause",
             Self::Partition => "partition",
             Self::Straggle { .. } => "straggle",
-            Self::Incast { .. } => "incast",
-            Self::Cross { .. } => "cross",
+            Self::Wire(Effect::Incast { .. }) => "incast",
+            Self::Wire(Effect::Cross { .. }) => "cross",
         }
     }
 
@@ -303,7 +255,7 @@ impl Kind {
                 Self::Straggle { .. },
                 Target::Link(Link::Uplink { .. }) | Target::Switch(_) | Target::Store,
             ) => Some("a rank or a server"),
-            (Self::Kill | Self::Pause | Self::Partition | Self::Down, _) => None,
+            (Self::Kill | Self::Pause | Self::Partition | Self::Wire(Effect::Down), _) => None,
             (_, Target::Store) => Some("a link, a rank, a server or a switch"),
             _ => None,
         }

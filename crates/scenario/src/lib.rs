@@ -24,7 +24,7 @@ use document::Document;
 pub use document::Error;
 pub use event::{Event, Kind, Milestone, When};
 pub use fabric::Fabric;
-pub use graywire_link::SwitchId;
+pub use graywire_link::{Effect, SwitchId};
 pub use graywire_wire::Scale;
 pub use job::{Detection, Job, Tensor, UNTIMED_STEPS};
 pub use reach::{Cut, Process};

@@ -6,7 +6,7 @@
 
 use graywire_wire::{Rate, Scale};
 
-use crate::{Fabric, Job, Kind, Scenario, Tensor};
+use crate::{Effect, Fabric, Job, Kind, Scenario, Tensor};
 
 /// No model has smaller frames, since a switch's notices must fit one.
 const LEAST_FRAME_BYTES: usize = 64;
@@ -59,14 +59,14 @@ impl Kind {
     /// Loss stays the same share of the frames, and an incast the same share of the time.
     fn shrink(&mut self, scale: Scale, frame_bytes: usize, model_frame_bytes: usize) {
         match self {
-            Self::Loss { min_bytes, max_bytes, .. } => {
+            Self::Wire(Effect::Loss { min_bytes, max_bytes, .. }) => {
                 for limit in [min_bytes, max_bytes] {
                     let in_payload = (*limit as usize).min(frame_bytes) as u32;
                     let shrunk = in_payload as usize * model_frame_bytes / frame_bytes;
                     *limit = (*limit - in_payload).saturating_add(shrunk as u32);
                 }
             }
-            Self::Incast { frames, .. } => *frames = frames.div_ceil(scale.frames),
+            Self::Wire(Effect::Incast { frames, .. }) => *frames = frames.div_ceil(scale.frames),
             _ => {}
         }
     }

@@ -7,7 +7,7 @@ use graywire_link::SwitchId;
 use graywire_wire::{Direction, Rank, Topology};
 use serde::{Deserialize, Serialize};
 
-use crate::{Event, Kind, Link, Target};
+use crate::{Effect, Event, Kind, Link, Target};
 
 /// Something that can be killed or paused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -70,7 +70,7 @@ impl Event {
     pub fn cut(&self, rank: Rank, topology: &Topology) -> Cut {
         let store_inside = self.targets.contains(&Target::Store);
         let (outward, inward) = match self.kind {
-            Kind::Down => (store_inside, store_inside),
+            Kind::Wire(Effect::Down) => (store_inside, store_inside),
             Kind::Partition if self.names_rank(rank, topology) != store_inside => {
                 (self.direction != Direction::Down, self.direction != Direction::Up)
             }

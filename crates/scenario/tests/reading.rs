@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use graywire_link::{Effect, Site};
+use graywire_link::Site;
 use graywire_scenario::{
-    Cut, Kind, Limits, Link, Milestone, Options, Process, Scenario, SwitchId, Target,
+    Cut, Effect, Kind, Limits, Link, Milestone, Options, Process, Scenario, SwitchId, Target,
 };
 use graywire_wire::Rate;
 
@@ -94,7 +94,7 @@ fn assignments_change_and_add() {
     ];
     let scenario = read(text, &set).unwrap();
     assert_eq!((scenario.job.steps, scenario.job.step_bytes()), (3, 40));
-    assert_eq!(scenario.events[0].kind, Kind::Corrupt { rate: 1.0 });
+    assert_eq!(scenario.events[0].kind, Kind::Wire(Effect::Corrupt { rate: 1.0 }));
     assert_eq!(scenario.events[1].targets, [Target::Store]);
     for bad in ["job.stepz=3", "event.7.rate=1", "job.steps.x=1", "nonsense"] {
         assert!(read(text, &["job.steps=2", bad]).unwrap_err().contains(bad));

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use graywire_engine::{Cause, Culprit, Event as Seen, GroupId, settling_margin};
-use graywire_scenario::{Cut, Event, Kind, Link, Process, Target};
+use graywire_scenario::{Cut, Effect, Event, Kind, Link, Process, Target};
 use graywire_wire::{Rank, Time, Topology};
 
 use super::Trial;
@@ -178,7 +178,8 @@ impl Trial {
             let (event, end) =
                 (&self.scenario.events[onset.event], end.map_or(Time::NEVER, |it| it.at));
             let lingering = match event.kind {
-                Kind::Straggle { by } | Kind::Delay { by } | Kind::Reorder { by, .. } => by,
+                Kind::Straggle { by }
+                | Kind::Wire(Effect::Delay { by } | Effect::Reorder { by, .. }) => by,
                 _ => Duration::ZERO,
             };
             (end + lingering >= from).then_some((event, onset.at..end))
@@ -202,7 +203,7 @@ impl Facts {
         let server_of = |rank: Rank| rank / topology.nics;
         match event.kind {
             Kind::Straggle { .. } => self.stragglers.extend(named()),
-            Kind::Incast { .. } | Kind::Cross { .. } => self.is_fabric = true,
+            Kind::Wire(Effect::Incast { .. } | Effect::Cross { .. }) => self.is_fabric = true,
             Kind::Kill | Kind::Pause | Kind::Partition => {
                 self.is_fabric |= event.targets.iter().any(|it| matches!(it, Target::Switch(_)));
                 self.struck.extend(named());
