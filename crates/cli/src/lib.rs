@@ -3,6 +3,7 @@
 //! The exit status is 0 if every promise held, 1 if one broke or the run itself did, and 2 for bad
 //! input, in which case nothing was started.
 
+mod allocator;
 mod campaign;
 mod chaos;
 mod check;
@@ -21,6 +22,7 @@ use std::ffi::OsString;
 use clap::{Parser, Subcommand};
 use graywire_lab::Program;
 
+pub use allocator::Allocator;
 use failure::Failure;
 
 /// Collectives that route around gray links, and a laboratory in which to watch them do it.

@@ -20,13 +20,20 @@ pub struct Sim {
     /// In that model, let a frame stand for a train of up to this many
     #[arg(long, value_name = "FRAMES", default_value_t = 16, requires = "scale")]
     train: u32,
+    /// In that model, let each part run on for this many link delays before it hears from the others
+    #[arg(long, value_name = "DELAYS", default_value_t = 1, requires = "scale")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=64))]
+    stretch: u32,
 }
 
 impl Sim {
     pub fn execute(self) -> Result<u8, Failure> {
+        crate::allocator::suit_simulation();
         let scenario = self.source.load(None)?;
         let scenario = match self.scale {
-            Some(bytes) => scenario.scale_model(Scale { bytes, frames: self.train }),
+            Some(bytes) => {
+                scenario.scale_model(Scale { bytes, frames: self.train, stretch: self.stretch })
+            }
             None => graywire_sim::fit(&scenario),
         };
         self.output.check()?;

@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::fmt;
+use std::ops::Range;
 use std::time::Duration;
 
 use graywire_plan::{Collective, Member};
@@ -31,6 +32,16 @@ pub trait Buffers: Any + Send {
     fn input(&self) -> &[u8];
     /// Where its result goes.
     fn output(&mut self) -> &mut [u8];
+
+    /// The lengths of those two.
+    fn lengths(&mut self) -> [usize; 2] {
+        [self.input().len(), self.output().len()]
+    }
+
+    /// These bytes of the input. A simulation that keeps none makes them in `room`, which is as long.
+    fn input_at<'a>(&'a self, bytes: Range<usize>, _room: &'a mut [u8]) -> Option<&'a [u8]> {
+        self.input().get(bytes)
+    }
 }
 
 /// Works in place.

@@ -28,6 +28,11 @@ pub trait Neighbours: Send + Sync {
     fn read(&self, _peer: Rank, _address: u64, _out: &mut [u8], _guard: u64) -> Option<u64> {
         None
     }
+
+    /// Fills `out` as [`read`](Self::read) does, and says whether the word was still `secret`.
+    fn fetch(&self, peer: Rank, address: u64, out: &mut [u8], guard: u64, secret: u64) -> bool {
+        self.read(peer, address, out, guard) == Some(secret)
+    }
 }
 
 /// For a driver that runs all ranks in its own process, and steers by no backlog.

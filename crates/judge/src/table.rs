@@ -19,7 +19,7 @@ impl fmt::Display for Report {
             self.floor_ms,
         )?;
         if self.scale != Scale::FULL {
-            let Scale { bytes, frames } = self.scale;
+            let Scale { bytes, frames, stretch } = self.scale;
             writeln!(
                 f,
                 "This was a scale model: a byte of payload stood for {bytes}, and a frame for up to {frames}."
@@ -28,6 +28,12 @@ impl fmt::Display for Report {
                 f,
                 "Buckets, pieces, delays and the wire time of headers were those of the original."
             )?;
+            if stretch > 1 {
+                writeln!(
+                    f,
+                    "Time advanced {stretch} link delays at once, and queues were as many times deeper."
+                )?;
+            }
         }
         if !self.finished {
             writeln!(f, "The job could not go on to its last step.")?;

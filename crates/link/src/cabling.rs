@@ -42,14 +42,14 @@ impl SwitchId {
     /// Every switch of the fabric, leaves first.
     pub fn all(topology: &Topology) -> impl Iterator<Item = Self> + use<> {
         let leaves = (0..topology.leaves()).map(Self::Leaf);
-        leaves.chain((0..topology.spines).map(Self::Spine))
+        leaves.chain((0..topology.spines * topology.planes()).map(Self::Spine))
     }
 
     /// How many ports it has.
     pub fn ports(self, topology: &Topology) -> u32 {
         match self {
             Self::Leaf(leaf) => topology.host_ports(leaf) + topology.spines,
-            Self::Spine(_) => topology.leaves(),
+            Self::Spine(_) => topology.leaves() / topology.planes(),
         }
     }
 
@@ -58,10 +58,14 @@ impl SwitchId {
         match self {
             Self::Leaf(leaf) => match port.checked_sub(topology.host_ports(leaf)) {
                 None => Neighbour::Host(topology.rank_at(leaf, port)),
-                Some(spine) => Neighbour::Switch { id: Self::Spine(spine), port: leaf },
+                Some(uplink) => {
+                    let (spine, port) = topology.uplink_end(leaf, uplink);
+                    Neighbour::Switch { id: Self::Spine(spine), port }
+                }
             },
             Self::Spine(spine) => {
-                Neighbour::Switch { id: Self::Leaf(port), port: topology.host_ports(port) + spine }
+                let (leaf, port) = topology.downlink_end(spine, port);
+                Neighbour::Switch { id: Self::Leaf(leaf), port }
             }
         }
     }

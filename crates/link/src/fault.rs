@@ -135,7 +135,8 @@ impl Site {
             (Self::AllUplinks, Neighbour::Switch { .. }) => true,
             (Self::Around(it) | Self::Inside(it), Neighbour::Switch { id, .. }) => it == id,
             (Self::Uplink { leaf, spine }, Neighbour::Switch { id, .. }) => {
-                let ends = (SwitchId::Leaf(leaf), SwitchId::Spine(spine));
+                let ends =
+                    (SwitchId::Leaf(leaf), SwitchId::Spine(topology.uplink_end(leaf, spine).0));
                 ends == (switch, id) || ends == (id, switch)
             }
             _ => false,

@@ -9,11 +9,20 @@ pub struct Tariff {
     pub scale: Scale,
     /// The payload of its full frames.
     pub frame_bytes: usize,
-    /// The bytes that a frame stands for, given those two. Only the transport knows its headers.
+    /// How many of them a queue holds.
+    pub queue_frames: u32,
+    /// The bytes that a frame stands for, given the first two. Only the transport knows its headers.
     pub original_bytes: fn(&[u8], Scale, usize) -> usize,
 }
 
 impl Tariff {
+    /// How long a queue of `frames` is to seem. Each sender's last train overshoots its pace, which
+    /// would overflow queues that single frames do not, so they stretch to twice their depth.
+    pub(crate) fn queued(&self, frames: u32) -> u32 {
+        let stretches = self.scale.frames > 1 && frames / 2 < self.queue_frames;
+        if stretches { frames.min(self.queue_frames - 1) } else { frames }
+    }
+
     /// The bytes that `frame` stands for. `wire_bytes` is its length, or a stub's full length.
     pub(crate) fn weigh(&self, frame: &[u8], wire_bytes: usize) -> usize {
         match Kind::of(frame) {

@@ -99,7 +99,8 @@ impl Wire {
     /// short frame takes little room.
     pub(crate) fn queued(&self, now: Time) -> u32 {
         let frames = self.free_at.0.saturating_sub(now.0).div_ceil(self.full_frame_ns);
-        frames.try_into().unwrap_or(u32::MAX)
+        let frames = frames.try_into().unwrap_or(u32::MAX);
+        self.tariff.map_or(frames, |tariff| tariff.queued(frames))
     }
 
     /// Puts a frame on the wire behind those already there.

@@ -142,7 +142,7 @@ impl Scenario {
             link_delay: fabric.link_delay,
             frame_bytes: fabric.frame_bytes,
             queue_bytes: fabric.frame_bytes * fabric.queue_frames as usize,
-            cross_rail: true,
+            cross_rail: fabric.topology.planes() == 1,
             non_blocking: fabric.is_non_blocking(),
             scale: self.scale,
         }

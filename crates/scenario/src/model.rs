@@ -17,10 +17,11 @@ impl Scenario {
     /// A model of this scenario, as near to `scale` as its frames and queues allow.
     pub fn scale_model(&self, scale: Scale) -> Self {
         let Fabric { frame_bytes, queue_frames, .. } = self.fabric;
-        let bytes = scale.bytes.max(1);
+        let (bytes, stretch) = (scale.bytes.max(1), scale.stretch.max(1));
         let least = (LEAST_FRAME_BYTES * bytes as usize).div_ceil(frame_bytes) as u32;
-        let frames = scale.frames.min(bytes).min(queue_frames / LEAST_QUEUE_TRAINS).max(least);
-        let scale = Scale { bytes, frames };
+        let frames =
+            scale.frames.min(bytes).min(queue_frames * stretch / LEAST_QUEUE_TRAINS).max(least);
+        let scale = Scale { bytes, frames, stretch };
         let fabric = self.fabric.shrink(scale);
         let mut events = self.events.clone();
         for event in &mut events {
@@ -37,7 +38,7 @@ impl Fabric {
             nic_rate: slower(self.nic_rate),
             uplink_rate: slower(self.uplink_rate),
             frame_bytes: scale.shrink(self.frame_bytes * scale.frames as usize),
-            queue_frames: self.queue_frames.div_ceil(scale.frames),
+            queue_frames: (self.queue_frames * scale.stretch).div_ceil(scale.frames),
             ..*self
         }
     }

@@ -41,7 +41,10 @@ impl Link {
             (SwitchId::Leaf(leaf), _) => {
                 Self::Uplink { leaf, spine: port - topology.host_ports(leaf) }
             }
-            (SwitchId::Spine(spine), _) => Self::Uplink { leaf: port, spine },
+            (SwitchId::Spine(spine), _) => Self::Uplink {
+                leaf: topology.downlink_end(spine, port).0,
+                spine: spine % topology.spines,
+            },
         }
     }
 

@@ -51,7 +51,8 @@ fn loss(world: &World, leaf: u32, port: u32) -> Option<Loss> {
     let (counted, wires) = match link {
         Link::Access(_) => ([seen.lost_in, seen.lost_out], [stats.inbound, stats.outbound]),
         Link::Uplink { spine, .. } => {
-            let down = chassis(SwitchId::Spine(spine))?.stats(leaf).outbound;
+            let (spine, port) = topology.uplink_end(leaf, spine);
+            let down = chassis(SwitchId::Spine(spine))?.stats(port).outbound;
             ([seen.lost_out, seen.lost_in], [stats.outbound, down])
         }
     };

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use graywire_engine::{Append, Block, Completion, Engine, GroupId, Heap, Message, Neighbours};
+use graywire_engine::{Append, Block, Completion, Engine, GroupId, Heap, Message};
 use graywire_judge::{Entry, Observation};
 use graywire_scenario::Milestone;
 use graywire_wire::frame::MAX_OVERHEAD_BYTES;
@@ -12,6 +12,7 @@ use graywire_wire::{Rank, Time};
 
 use crate::batch::Batch;
 use crate::setup::Setup;
+use crate::view::View;
 use crate::worker::{Context, Worker};
 
 /// An engine that asks this often to be run again at once will never stop asking.
@@ -63,7 +64,7 @@ pub(crate) struct Host {
     pub to_leaf: Batch,
     /// The histories of earlier processes, by workload.
     entries: Vec<Vec<Entry>>,
-    neighbours: Arc<dyn Neighbours>,
+    neighbours: Arc<View>,
     process: Option<Process>,
 }
 
@@ -77,12 +78,7 @@ impl Heap for DirtyHeap {
 }
 
 impl Host {
-    pub fn new(
-        setup: &Setup,
-        rank: Rank,
-        neighbours: Arc<dyn Neighbours>,
-        output: &mut Output,
-    ) -> Self {
+    pub fn new(setup: &Setup, rank: Rank, neighbours: Arc<View>, output: &mut Output) -> Self {
         let mut host = Self {
             rank,
             incarnation: 0,
@@ -120,8 +116,10 @@ impl Host {
                 extra_compute: self.extra_compute,
                 progress: &mut output.progress,
             };
+            let shelf = self.neighbours.shelves.get(self.neighbours.own).filter(|_| index == 0);
+            let (member, shelf) = (member as u32, shelf.cloned());
             let worker =
-                Worker::new(workload.clone(), group, member as u32, self.incarnation, &mut context);
+                Worker::new(workload.clone(), group, member, self.incarnation, shelf, &mut context);
             workers.push((index, worker));
         }
         self.from_leaf.clear();

@@ -7,6 +7,7 @@
 mod audit;
 mod batch;
 pub mod campaign;
+mod deferred;
 mod host;
 mod luck;
 mod prelude;
@@ -16,6 +17,7 @@ mod setup;
 mod store;
 mod strike;
 mod switch;
+mod twin;
 mod view;
 mod worker;
 mod workload;
@@ -84,7 +86,10 @@ pub fn report_watched(
         twin.job.steps = twin.job.steps.min(2 * UNTIMED_STEPS);
     }
     let (run_twin, run_scenario) = (|| run(&twin), || run_watched(scenario, progress));
-    let (twin, run) = if is_large || check_memory(scenario, 2).is_err() {
+    let (twin, run) = if is_large {
+        let run = run_scenario()?;
+        (twin::within(&twin, scenario, &run).map_or_else(run_twin, Ok), Ok(run))
+    } else if check_memory(scenario, 2).is_err() {
         (run_twin(), run_scenario())
     } else {
         rayon::join(run_twin, run_scenario)

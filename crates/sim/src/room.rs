@@ -9,6 +9,13 @@ use crate::Error;
 const MOST_STEP_BYTES: u64 = 16 << 30;
 /// The size that a larger one is scaled down to.
 const MODEL_STEP_BYTES: u64 = 4 << 30;
+/// But the pieces that it aims for are no smaller than this, or the rounding of shares would show.
+const LEAST_PIECE_BYTES: usize = 1024;
+/// The length of its trains, unless rounds are stretched.
+const TRAIN_FRAMES: u32 = 16;
+/// Its rounds last a few link delays, but less than a NIC runs ahead of its wire.
+const MOST_STRETCH: u32 = 4;
+const MOST_ROUND_FRAMES: usize = 100;
 /// An engine's plans, flows and frames.
 const RANK_BYTES: u64 = 5 << 19;
 /// From this many ranks on, one run has work for every core in every round.
@@ -20,8 +27,13 @@ pub fn fit(scenario: &Scenario) -> Scenario {
     if bytes <= MOST_STEP_BYTES {
         return scenario.clone();
     }
+    let fabric = &scenario.fabric;
     let factor = bytes.div_ceil(MODEL_STEP_BYTES).next_power_of_two();
-    scenario.scale_model(Scale { bytes: factor.try_into().unwrap_or(u32::MAX), frames: 16 })
+    let most = scenario.network().piece_bytes().div_ceil(LEAST_PIECE_BYTES).next_power_of_two();
+    let round = fabric.nic_rate.time_for(MOST_ROUND_FRAMES * fabric.frame_bytes);
+    let stretch = (round.div_duration_f64(fabric.link_delay) as u32).clamp(1, MOST_STRETCH);
+    let bytes = factor.min(most as u64) as u32;
+    scenario.scale_model(Scale { bytes, frames: TRAIN_FRAMES * stretch, stretch })
 }
 
 pub(crate) fn is_large(scenario: &Scenario) -> bool {
@@ -31,7 +43,12 @@ pub(crate) fn is_large(scenario: &Scenario) -> bool {
 /// Refuses to start `runs` at once if the machine would run out of memory.
 pub(crate) fn check_memory(scenario: &Scenario, runs: u64) -> Result<(), Error> {
     // Pieces in flight and results not yet copied out add about half to the buffers.
-    let rank_bytes = scenario.job.step_bytes() / 2 * 3 + RANK_BYTES;
+    let step_bytes = scenario.job.step_bytes();
+    let rank_bytes = match scenario.scale {
+        Scale::FULL => step_bytes / 2 * 3 + RANK_BYTES,
+        // A model keeps no inputs.
+        _ => step_bytes / 4 + RANK_BYTES / 4,
+    };
     let needed_bytes =
         rank_bytes.saturating_mul(runs * u64::from(scenario.fabric.topology.ranks()));
     match free_bytes() {

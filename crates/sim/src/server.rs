@@ -7,6 +7,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use graywire_wire::Time;
 
+use crate::deferred::Shelf;
 use crate::host::{Host, Input, Output};
 use crate::luck;
 use crate::setup::Setup;
@@ -29,12 +30,15 @@ impl Server {
     pub fn new(setup: &Setup, index: u32) -> Self {
         let nics = setup.scenario.fabric.topology.nics;
         let backlogs: Arc<[AtomicU64]> = (0..nics).map(|_| AtomicU64::new(0)).collect();
+        let shelf = |_| Some(Arc::new(Shelf::new(setup.blank.clone()?)));
+        let shelves: Vec<_> = (0..nics).filter_map(shelf).collect();
         let mut output = Output::default();
         let host = |nic: u32| {
             let view = Arc::new(View {
                 own: nic as usize,
                 backlogs: backlogs.clone(),
                 memory: setup.memory.clone(),
+                shelves: shelves.clone(),
             });
             Host::new(setup, index * nics + nic, view, &mut output)
         };

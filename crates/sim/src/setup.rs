@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use graywire_engine::Config;
 use graywire_plan::Layout;
-use graywire_scenario::{Milestone, Scenario};
+use graywire_scenario::{Milestone, Scale, Scenario};
 use graywire_wire::{Key, Rank};
 
 use crate::luck;
 use crate::workload::Workload;
 
 /// A busy host wakes once for this many frames, as a NIC that moderates its interrupts would have it.
-const FRAMES_PER_WAKE: u32 = 8;
+const FRAMES_PER_WAKE: usize = 8;
 const LONGEST_NAP: Duration = Duration::from_micros(200);
 /// Rounds are this long even if links are shorter, which delays frames by the difference.
 const SHORTEST_ROUND: Duration = Duration::from_micros(1);
@@ -35,12 +35,15 @@ pub(crate) struct Setup {
     pub awaited_returns: BTreeSet<u32>,
     /// The simulator's own memory, if ranks read each other's inputs in place instead of staging them.
     pub memory: Option<Arc<File>>,
+    /// In a scale model, what stands in the place of every rank's inputs.
+    pub blank: Option<Arc<[u8]>>,
     layout: Arc<Layout>,
 }
 
 impl Setup {
     pub fn new(scenario: &Scenario, beside: &[Workload]) -> Self {
-        let fabric = &scenario.fabric;
+        let (fabric, scale) = (&scenario.fabric, scenario.scale);
+        let round = (fabric.link_delay * scale.stretch).clamp(SHORTEST_ROUND, LONGEST_ROUND);
         let workloads = [Workload::of(scenario)].into_iter().chain(beside.iter().cloned());
         let returns = scenario.events.iter().filter_map(|event| match event.at.after {
             Milestone::Return(step) => Some(step),
@@ -50,14 +53,24 @@ impl Setup {
             scenario: scenario.clone(),
             workloads: workloads.map(Arc::new).collect(),
             key: Key(luck::stream(scenario.seed, "key", &[]).u128(..).to_le_bytes()),
-            nap: (fabric.nic_rate.time_for(fabric.frame_bytes) * FRAMES_PER_WAKE
-                / scenario.scale.frames.min(FRAMES_PER_WAKE))
-            .clamp(Duration::from_nanos(1), LONGEST_NAP),
-            round: fabric.link_delay.clamp(SHORTEST_ROUND, LONGEST_ROUND),
+            nap: match scale.stretch {
+                1 => (fabric
+                    .nic_rate
+                    .time_for(scale.frames_bytes(FRAMES_PER_WAKE, fabric.frame_bytes)))
+                .clamp(Duration::from_nanos(1), LONGEST_NAP),
+                _ => (round / 2).min(LONGEST_NAP),
+            },
+            round,
+            blank: (scale != Scale::FULL)
+                .then(|| vec![0; scenario.job.step_bytes() as usize].into()),
             awaited_returns: returns.collect(),
             memory: None,
             layout: Arc::new(fabric.layout()),
         }
+    }
+
+    pub fn is_model(&self) -> bool {
+        self.scenario.scale != Scale::FULL
     }
 
     pub fn engine(&self, rank: Rank, incarnation: u32) -> Config {

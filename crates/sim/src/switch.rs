@@ -6,7 +6,7 @@ use graywire_judge::{Sample, Steering};
 use graywire_link::{Chassis, Heap, Misfit, Neighbour, SwitchId, Tariff};
 use graywire_scenario::Link;
 use graywire_transport::original_bytes;
-use graywire_wire::{Scale, Time};
+use graywire_wire::Time;
 
 use crate::batch::Batch;
 use crate::host::Life;
@@ -62,13 +62,17 @@ impl Switch {
     pub fn boot(&mut self, setup: &Setup, now: Time) -> Result<(), Misfit> {
         let config = setup.scenario.chassis(self.id, self.incarnation, setup.key, MAX_LEAD);
         let chassis = self.chassis.insert(Chassis::new(&config, now)?);
-        if config.topology.ranks() >= TRAIN_RANKS {
+        if config.topology.ranks() >= TRAIN_RANKS || setup.is_model() {
             chassis.send_trains();
         }
-        if let scale = setup.scenario.scale
-            && scale != Scale::FULL
-        {
-            chassis.set_tariff(Tariff { scale, frame_bytes: config.frame_bytes, original_bytes });
+        if setup.is_model() {
+            let scale = setup.scenario.scale;
+            chassis.set_tariff(Tariff {
+                scale,
+                frame_bytes: config.frame_bytes,
+                queue_frames: config.queue_frames,
+                original_bytes,
+            });
         }
         self.incarnation += 1;
         self.ports.iter_mut().for_each(|port| port.inbound.clear());

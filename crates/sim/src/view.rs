@@ -8,12 +8,16 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use graywire_engine::Neighbours;
 use graywire_wire::Rank;
 
+use crate::deferred::Shelf;
+
 pub(crate) struct View {
     /// This rank's place in its server.
     pub own: usize,
     pub backlogs: Arc<[AtomicU64]>,
     /// The simulator's own memory, if ranks may read each other's inputs in place.
     pub memory: Option<Arc<File>>,
+    /// In a scale model, where each rank of the server shows its inputs instead.
+    pub shelves: Vec<Arc<Shelf>>,
 }
 
 impl Neighbours for View {
@@ -26,11 +30,11 @@ impl Neighbours for View {
     }
 
     fn can_read(&self, _: Rank) -> bool {
-        self.memory.is_some()
+        self.memory.is_some() || !self.shelves.is_empty()
     }
 
-    fn is_readable(&self, _: &[u8]) -> bool {
-        true
+    fn is_readable(&self, memory: &[u8]) -> bool {
+        self.shelves.get(self.own).is_none_or(|shelf| shelf.holds(memory))
     }
 
     /// The address may be stale, as between real processes, so the kernel does the reading.
@@ -39,5 +43,12 @@ impl Neighbours for View {
         let fetch = |out, at| self.memory.as_ref()?.read_exact_at(out, at).ok();
         fetch(out, address).and_then(|()| fetch(&mut word, guard))?;
         Some(u64::from_ne_bytes(word))
+    }
+
+    fn fetch(&self, peer: Rank, address: u64, out: &mut [u8], guard: u64, secret: u64) -> bool {
+        match self.shelves.get(peer as usize % self.backlogs.len()) {
+            Some(shelf) => shelf.read(peer, address, out).is_some(),
+            None => self.read(peer, address, out, guard) == Some(secret),
+        }
     }
 }

@@ -14,6 +14,7 @@ use graywire_scenario::{Job, Milestone};
 use graywire_sum::{Dtype, Op, SumMode};
 use graywire_wire::Time;
 
+use crate::deferred::{Deferred, Shelf};
 use crate::luck;
 use crate::prelude::Place;
 use crate::workload::{Operands, Workload};
@@ -53,6 +54,8 @@ pub(crate) struct Worker {
     in_flight: Vec<(Ticket, usize)>,
     unchecked: Vec<(Time, CallId, Outcome)>,
     is_filled: bool,
+    /// Where inputs are shown, if buffers are [`Deferred`]. That leaves no chores.
+    shelf: Option<Arc<Shelf>>,
     pub entries: Vec<Entry>,
 }
 
@@ -62,6 +65,7 @@ impl Worker {
         group: GroupId,
         member: Member,
         incarnation: u32,
+        shelf: Option<Arc<Shelf>>,
         context: &mut Context<'_>,
     ) -> Self {
         let mut worker = Self {
@@ -76,6 +80,7 @@ impl Worker {
             in_flight: Vec::new(),
             unchecked: Vec::new(),
             is_filled: false,
+            shelf,
             entries: Vec::new(),
         };
         worker.join(context);
@@ -111,7 +116,7 @@ impl Worker {
 
     /// When [`Self::do_chores`] can be put off no longer.
     pub fn chores_due(&self) -> Time {
-        if self.is_filled { Time::NEVER } else { self.next_wake() }
+        if self.is_filled || self.shelf.is_some() { Time::NEVER } else { self.next_wake() }
     }
 
     /// Checks the last results and makes the next inputs. That takes no virtual time and much real
@@ -204,6 +209,10 @@ impl Worker {
         self.operands[index] = operands.unwrap_or_default();
         self.unchecked.push((now, id, outcome.clone()));
         self.record(now, Act::Returned { id, outcome });
+        if self.shelf.is_some() {
+            self.do_chores();
+            self.operands[index] = Operands::default();
+        }
     }
 
     fn go_on(&mut self, made: usize, context: &mut Context<'_>) {
@@ -252,7 +261,10 @@ impl Worker {
         let id = self.id(index);
         let (problem, deadline) = (self.workload.problem(id), context.job.deadline);
         self.record(context.now, Act::Called { problem, deadline });
-        let operands = Box::new(std::mem::take(&mut self.operands[index]));
+        let operands: Box<dyn Buffers> = match &self.shelf {
+            Some(shelf) => Box::new(Deferred::new(problem, self.member, shelf.clone())),
+            None => Box::new(std::mem::take(&mut self.operands[index])),
+        };
         let request = Request::Collective(self.workload.call(id, self.member), operands);
         self.in_flight.push((self.submit(request, context), index));
     }
@@ -284,5 +296,8 @@ impl Worker {
 
 fn reclaim(buffers: Box<dyn Buffers>) -> Option<Operands> {
     let any: Box<dyn Any> = buffers;
-    any.downcast().ok().map(|operands| *operands)
+    match any.downcast::<Deferred>() {
+        Ok(deferred) => Some(Operands { input: deferred.into_bytes(), output: None }),
+        Err(any) => any.downcast().ok().map(|operands| *operands),
+    }
 }

@@ -303,7 +303,7 @@ fn each<T: Send>(
 ) {
     let due = parts.iter_mut().filter(|part| is_due(part));
     if parallel {
-        due.collect::<Vec<_>>().into_par_iter().for_each(&run);
+        due.collect::<Vec<_>>().into_par_iter().with_max_len(4).for_each(&run);
     } else {
         due.for_each(run);
     }

@@ -126,8 +126,11 @@ fn a_scale_model_takes_about_as_long_as_its_original() {
     let buckets = r#"job.buckets=["8 x f32[500000]"]"#;
     let original = load("floor", &[buckets, "fabric.servers=4", "fabric.nics=2", "job.steps=3"]);
     let comm_ms = |scenario: &Scenario| graywire_sim::report(scenario).unwrap().twin.comm_ms_p50;
-    let ratio = comm_ms(&original.scale_model(graywire_scenario::Scale { bytes: 16, frames: 1 }))
-        / comm_ms(&original);
+    let ratio = comm_ms(&original.scale_model(graywire_scenario::Scale {
+        bytes: 16,
+        frames: 1,
+        stretch: 1,
+    })) / comm_ms(&original);
     assert!((0.98..1.15).contains(&ratio), "{ratio}");
 }
 
@@ -136,6 +139,6 @@ fn what_does_not_fit_is_scaled_down_or_refused() {
     let huge = load("corvane", &[r#"job.buckets=["76 x bf16[13107200]"]"#]);
     assert!(matches!(graywire_sim::run(&huge), Err(graywire_sim::Error::Memory { .. })));
     let model = graywire_sim::fit(&huge);
-    assert!(model.job.step_bytes() * 4096 <= 4 << 30);
+    assert_eq!((model.scale.bytes, model.job.buckets.len()), (256, 76));
     assert!((model.floor_ms() / huge.floor_ms() - 1.0).abs() < 1e-3);
 }

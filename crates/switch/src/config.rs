@@ -55,7 +55,7 @@ impl Config {
     pub fn ports(&self) -> u32 {
         match self.role {
             Role::Leaf(_) => self.host_ports() + self.topology.spines,
-            Role::Spine(_) => self.topology.leaves(),
+            Role::Spine(_) => self.topology.leaves() / self.topology.planes(),
         }
     }
 
@@ -76,7 +76,10 @@ impl Config {
     pub(crate) fn seal(&self, port: u32) -> Seal<'_> {
         let (leaf, port, at_leaf) = match self.role {
             Role::Leaf(leaf) => (leaf, port, true),
-            Role::Spine(spine) => (port, self.topology.host_ports(port) + spine, false),
+            Role::Spine(spine) => {
+                let (leaf, port) = self.topology.downlink_end(spine, port);
+                (leaf, port, false)
+            }
         };
         Seal { key: &self.key, leaf, port, at_leaf }
     }

@@ -23,8 +23,9 @@ impl Switch {
             return None;
         }
         let (leaf, place) = topology.attachment(frame.destination);
+        let spine_port = || leaf / topology.planes();
         let Role::Leaf(own) = self.config.role else {
-            return Some(leaf);
+            return Some(spine_port());
         };
         if leaf == own {
             return Some(place);
@@ -34,9 +35,9 @@ impl Switch {
         let groups = topology.group_of_leaf(own) + topology.group_of_leaf(leaf);
         let turn = place + groups * self.host_ports + u32::from(frame.path);
         let spine = turn.checked_rem(topology.spines)?;
-        let spine = match cost(&self.uplinks()[spine as usize], leaf) {
+        let spine = match cost(&self.uplinks()[spine as usize], spine_port()) {
             0 => spine,
-            _ => self.detour(spine, leaf, frame.source, frame.destination),
+            _ => self.detour(spine, spine_port(), frame.source, frame.destination),
         };
         Some(self.host_ports + spine)
     }

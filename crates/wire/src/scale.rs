@@ -12,11 +12,14 @@ pub struct Scale {
     pub bytes: u32,
     /// How many frames each full frame stands for: it is a *train* of them.
     pub frames: u32,
+    /// For how many link delays each part of the simulation runs before it hears from the others.
+    /// That bunches frames, so queues are as many times deeper.
+    pub stretch: u32,
 }
 
 impl Scale {
     /// The original itself.
-    pub const FULL: Self = Self { bytes: 1, frames: 1 };
+    pub const FULL: Self = Self { bytes: 1, frames: 1, stretch: 1 };
 
     /// What `bytes` of the original become in the model; at least one.
     #[inline]

@@ -14,10 +14,13 @@ pub enum Wiring {
     Packed,
 }
 
+/// The most leaves that one spine can join.
+const SPINE_PORTS: u32 = 128;
+
 /// A leaf-spine fabric. Every route is arithmetic on these five numbers.
 ///
 /// A leaf's ports are its hosts first, then one uplink for each spine. A spine's port `l` leads to
-/// leaf `l`.
+/// leaf `l`, unless there are several [planes](Self::planes).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Topology {
     /// Servers in the fabric.
@@ -41,6 +44,25 @@ impl Topology {
     /// Leaves in the fabric.
     pub fn leaves(&self) -> u32 {
         self.servers.div_ceil(self.servers_per_leaf) * self.leaves_per_group()
+    }
+
+    /// How many switches each spine stands for. Where a spine would have too few ports, each rail has
+    /// spines of its own: a *plane*. No frame can then pass from one rail to another.
+    pub fn planes(&self) -> u32 {
+        if self.leaves() > SPINE_PORTS { self.leaves_per_group() } else { 1 }
+    }
+
+    /// The spine, counted plane after plane, and the port on it, where one of `leaf`'s uplinks ends.
+    pub fn uplink_end(&self, leaf: u32, uplink: u32) -> (u32, u32) {
+        let planes = self.planes();
+        (leaf % planes * self.spines + uplink, leaf / planes)
+    }
+
+    /// The leaf, and the port on it, that `spine`'s `port` leads to.
+    pub fn downlink_end(&self, spine: u32, port: u32) -> (u32, u32) {
+        let spines = self.spines.max(1);
+        let leaf = port * self.planes() + spine / spines;
+        (leaf, self.host_ports(leaf) + spine % spines)
     }
 
     /// The leaf, and the port on it, where `rank`'s link ends.

@@ -15,10 +15,15 @@ use super::offer::{LEAST_OFFERED_BYTES, Lease};
 use super::reserve::Reserve;
 use super::roster::{Pen, Roster};
 use super::run::{Arrival, Halt, Piece, Run};
+use super::runnable::Runnable;
 use crate::entry::encode;
 use crate::mail::{Label, Note};
 use crate::outcome::Stamp;
 use crate::{Buffers, Call, Ticket};
+
+/// Calls are planned only this many tasks ahead of the one that is being fed. A step's plans would
+/// otherwise take megabytes and be out of the cache when used, and none could follow a re-plan.
+const PLANNED_AHEAD_TASKS: usize = 1000;
 
 /// A call whose outcome is not known yet.
 pub(super) struct Pending {
@@ -30,7 +35,7 @@ pub(super) struct Pending {
     pub called_at: Time,
     pub deadline: Duration,
     /// `None` until it has been planned. It comes before the buffers, so that its lease ends first.
-    pub run: Option<Run>,
+    pub run: Option<Box<Run>>,
     pub buffers: Box<dyn Buffers>,
 }
 
@@ -56,10 +61,14 @@ pub(super) struct Executor {
     /// The number of the first of `pending`.
     first: u64,
     pending: VecDeque<Pending>,
+    /// The place there of the call whose deadline comes first.
+    pressing: usize,
     /// The numbers below this have been planned.
     planned: u64,
     /// Pieces of collectives that this member has not planned yet.
     early: BTreeMap<u64, Vec<(Member, Note, Bytes)>>,
+    /// The highest number of which there has been an offer among those.
+    latest_offer: u64,
     /// Bytes staged for each local peer and not yet credited.
     staged: FxHashMap<Member, usize>,
     /// Bytes of each local peer's that have been used and not yet credited.
@@ -68,6 +77,7 @@ pub(super) struct Executor {
     readers: BTreeSet<Member>,
     /// Where offered slices are fetched to.
     scratch: Vec<u8>,
+    runnable: Runnable,
     reserve: Reserve,
     progress: VecDeque<Progress>,
 }
@@ -93,10 +103,13 @@ impl Executor {
             staging_bytes: network.staging_bytes(),
             rooted_bytes: network.rooted_bytes(),
             reserve: Reserve::new(network.reserve_bytes()),
+            runnable: Runnable::default(),
             first: 1,
             pending: VecDeque::new(),
+            pressing: 0,
             planned: 1,
             early: BTreeMap::new(),
+            latest_offer: 0,
             staged: FxHashMap::default(),
             owed: BTreeMap::new(),
             progress: VecDeque::new(),
@@ -126,7 +139,15 @@ impl Executor {
         self.pending.get(number.checked_sub(self.first)? as usize)
     }
 
+    /// The call whose deadline comes first.
+    pub fn pressing(&self) -> Option<&Pending> {
+        self.pending.get(self.pressing)
+    }
+
     pub fn push(&mut self, pending: Pending) {
+        if self.pressing().is_some_and(|it| pending.expires_at() < it.expires_at()) {
+            self.pressing = self.pending.len();
+        }
         self.pending.push_back(pending);
     }
 
@@ -134,8 +155,20 @@ impl Executor {
     pub fn pop_below(&mut self, limit: u64) -> Option<(u64, Pending)> {
         let pending = (self.first < limit).then(|| self.pending.pop_front())??;
         self.first += 1;
+        self.runnable.forget_below(self.first);
+        self.pressing = self.pressing.checked_sub(1).unwrap_or_else(|| {
+            let places = 0..self.pending.len();
+            places.min_by_key(|&place| self.pending[place].expires_at()).unwrap_or(0)
+        });
         self.planned = self.planned.max(self.first);
         Some((self.first - 1, pending))
+    }
+
+    /// Whether a call has no plan, and either this member or a local peer will soon need it.
+    pub fn wants_plan(&self) -> bool {
+        self.planned < self.next_number()
+            && (self.planned <= self.latest_offer
+                || self.runnable.tasks_ahead() < PLANNED_AHEAD_TASKS)
     }
 
     /// Plans the oldest call that has no plan yet.
@@ -150,21 +183,25 @@ impl Executor {
         let mut shape = call.shape(pen.roster, turn);
         // A scale model runs the plan of what it stands for.
         shape.element_bytes = self.kit.network.scale.grow(shape.element_bytes);
-        let tasks = planner.plan(pen.roster.me, &shape);
-        let reduction = call.reduction(pen.roster);
-        let kept = self.kit.keeper(pending.buffers.output().len(), pen.roster);
-        let run = pending.run.insert(Run::new(tasks, reduction, kept));
+        let mut tasks = planner.plan(pen.roster.me, &shape);
         let (input, signature) = (pending.buffers.input(), pending.stamp.signature);
-        if !self.readers.is_empty()
-            && input.len() >= LEAST_OFFERED_BYTES
-            && self.kit.neighbours.is_readable(input)
-        {
+        let least_bytes = self.kit.network.scale.shrink(LEAST_OFFERED_BYTES);
+        let may_offer = !self.readers.is_empty()
+            && input.len() >= least_bytes
+            && self.kit.neighbours.is_readable(input);
+        let lease = may_offer.then(|| {
             let name = (pen.roster.id, pen.epoch, number, pen.roster.me);
             let lease = Lease::new(self.kit.key.tag("lease", &[&encode(&name)]));
-            for (peer, offer) in run.offer(input, lease, &self.readers) {
+            let takes = |peer, bytes| bytes >= least_bytes && self.readers.contains(&peer);
+            for (peer, offer) in lease.offer(&mut tasks, input, call.dtype.bytes(), takes) {
                 pen.send(peer, Note::Offer { number, signature }, encode(&offer).into());
             }
-        }
+            lease
+        });
+        let kept = self.kit.keeper(pending.buffers.lengths()[1], pen.roster);
+        let run = Run::new(tasks, call.reduction(pen.roster), lease, kept);
+        let run = pending.run.insert(Box::new(run));
+        self.runnable.note(number, run);
         if run.is_finished() {
             self.progress.push_back(Progress::Held(number, pending.stamp));
         }
@@ -182,19 +219,27 @@ impl Executor {
             return;
         };
         if number >= self.planned {
+            if matches!(note, Note::Offer { .. }) {
+                self.latest_offer = self.latest_offer.max(number);
+            }
             return self.early.entry(number).or_default().push((from, note, body));
         }
         let index = number.checked_sub(self.first);
         let arrival = match index.and_then(|index| self.pending.get_mut(index as usize)) {
             Some(Pending { stamp, run: Some(run), .. }) if stamp.signature == signature => {
-                match note {
+                let arrival = match note {
                     Note::Piece(Label { tag, partial, staged, .. }) => run.accept(
                         from,
                         tag,
                         Piece { bytes: body, partial, staged_by: staged.then_some(from) },
                     ),
                     _ => run.accept_offer(from, pen.roster.rank_of(from), &body),
+                };
+                self.runnable.note(number, run);
+                if arrival == Arrival::Accepted && run.is_finished() {
+                    self.progress.push_back(Progress::Held(number, *stamp));
                 }
+                arrival
             }
             Some(_) => Arrival::Foreign,
             None => Arrival::Duplicate,
@@ -241,6 +286,9 @@ impl Executor {
                 break;
             };
             self.execute(index, pace, allowance, pen);
+            if let Some(run) = &self.pending[index].run {
+                self.runnable.note(self.first + index as u64, run);
+            }
         }
         for (peer, bytes) in std::mem::take(&mut self.owed) {
             pen.say(peer, Note::Credit(bytes as u64));
@@ -249,9 +297,8 @@ impl Executor {
 
     /// The place in `pending` of a call that can run a task of this pace now.
     fn find_ready(&self, pace: Pace, allowance: &Allowance) -> Option<usize> {
-        let mut runs = self.pending.iter().map_while(|pending| pending.run.as_ref()).enumerate();
-        let (index, (task, has_inputs)) =
-            runs.find_map(|(index, run)| Some((index, run.peek(pace)?)))?;
+        let index = (self.runnable.first(pace)? - self.first) as usize;
+        let (task, has_inputs) = self.pending[index].run.as_ref()?.peek(pace)?;
         let has_credit =
             |peer| self.staged.get(peer).is_none_or(|&bytes| bytes < self.staging_bytes);
         let allowed = match pace {
@@ -272,7 +319,8 @@ impl Executor {
                 *self.owed.entry(peer).or_default() += piece.bytes.len();
             }
         };
-        let input = if call.is_rendezvous() { &[0] } else { buffers.input() };
+        let nought = call.is_rendezvous().then(|| vec![0]);
+        let input = nought.as_ref().map_or(&**buffers, |it| it);
         let (task, piece) = match run.execute(pace, input, &self.kit, &mut self.scratch, repay) {
             Ok(done) => done,
             Err(Halt::Malformed) => return self.progress.push_back(Progress::Misfit(number, me)),

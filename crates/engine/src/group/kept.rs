@@ -44,13 +44,13 @@ impl Kept {
         self.bytes
     }
 
-    pub fn push(&mut self, offset: usize, piece: &Bytes) {
+    pub fn push(&mut self, offset: usize, piece: Bytes) {
         self.bytes += piece.len();
         if self.slab.as_ref().is_some_and(|slab| slab.used_bytes + piece.len() > SLAB_BYTES) {
             self.seal();
         }
         let Some(heap) = self.heap.as_ref().filter(|_| piece.len() <= SLAB_BYTES) else {
-            return self.pieces.push((offset, piece.clone()));
+            return self.pieces.push((offset, piece));
         };
         let slab = self.slab.get_or_insert_with(|| Slab {
             block: heap.allocate(SLAB_BYTES),
@@ -58,7 +58,7 @@ impl Kept {
             contents: Vec::new(),
         });
         let place = slab.used_bytes..slab.used_bytes + piece.len();
-        copy_past_cache(&mut (*slab.block).as_mut()[place.clone()], piece);
+        copy_past_cache(&mut (*slab.block).as_mut()[place.clone()], &piece);
         slab.used_bytes = place.end.next_multiple_of(LINE_BYTES);
         slab.contents.push((offset, place));
     }
@@ -82,7 +82,7 @@ fn stowed_pieces_come_back_as_they_were() {
     let pieces: Pieces =
         (0..).zip(lengths).map(|(n, len)| (n, vec![n as u8; len].into())).collect();
     let mut kept = Kept::stowed_in(Arc::new(graywire_transport::PrivateHeap));
-    pieces.iter().for_each(|(offset, piece)| kept.push(*offset, piece));
+    pieces.iter().for_each(|(offset, piece)| kept.push(*offset, piece.clone()));
     assert_eq!(kept.bytes(), lengths.iter().sum());
     let mut found = kept.into_pieces();
     found.sort();

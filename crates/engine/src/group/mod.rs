@@ -4,7 +4,7 @@
 //!
 //! | Part | Concern |
 //! |---|---|
-//! | [`executor`], [`run`], [`offer`], [`reserve`] | Moving and folding a collective's pieces |
+//! | [`executor`], [`run`], [`runnable`], [`offer`], [`reserve`] | Moving and folding a collective's pieces |
 //! | [`replan`] | Which plan a collective runs |
 //! | [`crate::outcome`] | Whether it committed |
 //! | [`settlement`], [`timing`] | When to end an epoch |
@@ -25,6 +25,7 @@ mod reserve;
 mod roll_call;
 mod roster;
 mod run;
+mod runnable;
 mod settlement;
 mod spec;
 mod timing;
@@ -211,8 +212,13 @@ impl Group {
     pub fn advance(&mut self, allowance: &mut Allowance, effects: &mut Effects) {
         let landing_bytes = allowance.work_bytes;
         self.plan(effects);
-        let pen = &mut Pen { roster: &self.roster, epoch: self.epoch.number, effects };
-        self.epoch.executor.work(allowance, pen);
+        loop {
+            let pen = &mut Pen { roster: &self.roster, epoch: self.epoch.number, effects };
+            self.epoch.executor.work(allowance, pen);
+            if !self.plan(effects) {
+                break;
+            }
+        }
         while let Some(progress) = self.epoch.executor.poll_progress() {
             match progress {
                 Progress::Misfit(number, with) => self.dispute(number, with, effects),
@@ -274,13 +280,15 @@ impl Group {
         }
     }
 
-    fn plan(&mut self, effects: &mut Effects) {
+    /// Plans the calls that are due for it, and says whether there were any.
+    fn plan(&mut self, effects: &mut Effects) -> bool {
         let pen = &mut Pen { roster: &self.roster, epoch: self.epoch.number, effects };
         let Epoch { executor, replan, first_seq, .. } = &mut self.epoch;
         if self.roster.me == 0 && self.participant.standing() == Standing::Joined {
             replan.propose(&self.weak, executor, self.participant.tree(), pen);
         }
-        while executor.next_unplanned() < executor.next_number()
+        let first = executor.next_unplanned();
+        while executor.wants_plan()
             && let Some((planner, news)) = replan.planner_for(executor.next_unplanned())
         {
             if let Some(weak) = news {
@@ -289,6 +297,7 @@ impl Group {
             }
             executor.plan_next(planner, pen);
         }
+        executor.next_unplanned() > first
     }
 
     /// What an entry means for this communicator's outcomes; the rest of it goes toward the blame.

@@ -8,9 +8,11 @@
 //! that may be paused. So it keeps a *lease*: a word that holds a secret for just as long as the input
 //! is intact. A reader looks at the word after each fetch, and uses nothing unless the secret is there.
 
+use std::collections::BTreeMap;
 use std::hint::black_box;
 use std::sync::atomic::{AtomicU64, Ordering, fence};
 
+use graywire_plan::{Input, Member, Pace, Task};
 use graywire_wire::Rank;
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +30,33 @@ impl Lease {
         Self(Box::new(AtomicU64::new(secret | 1)))
     }
 
-    pub fn guard(&self) -> Guard {
+    /// Takes out of `tasks` those that would stage so many bytes of `input` for a peer that `takes`
+    /// them as an offer, and returns each peer's.
+    pub fn offer(
+        &self,
+        tasks: &mut Vec<Task>,
+        input: &[u8],
+        element_bytes: usize,
+        takes: impl Fn(Member, usize) -> bool,
+    ) -> BTreeMap<Member, Offer> {
+        let (guard, mut offers) = (self.guard(), BTreeMap::new());
+        tasks.retain(|task| {
+            let (&[Input::Own(first)], &[peer]) = (&task.inputs[..], &task.to[..]) else {
+                return true;
+            };
+            let bytes = task.elements * element_bytes;
+            if task.pace != Pace::Stage || task.keep.is_some() || !takes(peer, bytes) {
+                return true;
+            }
+            let address = input[first * element_bytes..][..bytes].as_ptr() as u64;
+            let offer = offers.entry(peer).or_insert(Offer { guard, slices: Vec::new() });
+            offer.slices.push((task.tag, address, bytes));
+            false
+        });
+        offers
+    }
+
+    fn guard(&self) -> Guard {
         Guard { address: self.0.as_ptr() as u64, secret: self.0.load(Ordering::Relaxed) }
     }
 }
@@ -69,7 +97,6 @@ pub(super) struct Offered {
 impl Offered {
     /// Fills `out`, and says whether the owner still stood by it afterwards.
     pub fn fetch(&self, neighbours: &dyn Neighbours, out: &mut [u8]) -> bool {
-        neighbours.read(self.owner, self.address, out, self.guard.address)
-            == Some(self.guard.secret)
+        neighbours.fetch(self.owner, self.address, out, self.guard.address, self.guard.secret)
     }
 }

@@ -132,7 +132,7 @@ impl Group {
             return effects.complete(ticket, Err(error), Some(buffers));
         }
         let (seq, bytes) =
-            (self.epoch.seq(self.epoch.executor.next_number()), buffers.input().len() as u64);
+            (self.epoch.seq(self.epoch.executor.next_number()), buffers.lengths()[0] as u64);
         effects.report(Event::Called { group: self.roster.id, seq, step, bytes });
         let (stamp, called_at) = (call.stamp(self.roster.me, &self.kit.key), effects.now);
         self.epoch.executor.push(Pending {

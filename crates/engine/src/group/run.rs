@@ -1,6 +1,7 @@
 //! One collective's dataflow graph, in progress at one member.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
+use std::ops::Range;
 
 use bytes::Bytes;
 use graywire_plan::{Action, Input, Member, Pace, Task};
@@ -12,7 +13,8 @@ use smallvec::SmallVec;
 
 use super::Kit;
 use super::kept::Kept;
-use super::offer::{LEAST_OFFERED_BYTES, Lease, Offer, Offered};
+use super::offer::{Lease, Offer, Offered};
+use crate::Buffers;
 
 /// A task's product.
 #[derive(Clone)]
@@ -51,8 +53,15 @@ impl From<Malformed> for Halt {
     }
 }
 
+/// The place for one piece.
 enum Slot {
-    Awaited,
+    /// An operand of this task.
+    Awaited {
+        task: u32,
+        bytes: usize,
+        takes_partial: bool,
+        is_free: bool,
+    },
     Filled(Piece),
     Offered(Offered),
     Used,
@@ -60,81 +69,91 @@ enum Slot {
 
 pub(super) struct Run {
     reduction: Reduction,
-    tasks: Vec<Task>,
-    /// Each awaited piece, by sender and tag, with the task that it is for.
-    slots: FxHashMap<(Member, u32), (usize, Slot)>,
+    /// Each with the first of its slots.
+    tasks: Vec<(Task, usize)>,
+    /// In the order of the tasks, so that pieces which come at about the same time lie together.
+    slots: Vec<Slot>,
+    /// Each piece's slot, by sender and tag.
+    places: FxHashMap<(Member, u32), u32>,
+    /// The pieces that are only to be kept, each with its bytes in the output until it has come. Most
+    /// tasks are no more than that, and need not be run.
+    finals: FxHashMap<(Member, u32), Range<usize>>,
     /// How many pieces each task still waits for.
     missing: Vec<u32>,
     /// For each pace, the tasks that come next: all the paced ones in order, and the free that are ready.
     queues: [VecDeque<usize>; 3],
     unfinished: usize,
-    lease: Option<Lease>,
+    /// Held for as long as peers may read the input.
+    _lease: Option<Lease>,
     pub kept: Kept,
 }
 
 impl Run {
-    pub fn new(tasks: Vec<Task>, reduction: Reduction, kept: Kept) -> Self {
-        let mut slots = FxHashMap::with_capacity_and_hasher(2 * tasks.len(), Default::default());
-        let mut missing = vec![0; tasks.len()];
-        let mut queues: [VecDeque<usize>; 3] = Default::default();
-        for (index, task) in tasks.iter().enumerate() {
-            for input in &task.inputs {
-                if let Input::Piece { from, tag } = *input {
-                    slots.insert((from, tag), (index, Slot::Awaited));
-                    missing[index] += 1;
-                }
-            }
-            if task.pace != Pace::Free || missing[index] == 0 {
-                queues[task.pace as usize].push_back(index);
-            }
-        }
-        Self {
+    pub fn new(tasks: Vec<Task>, reduction: Reduction, lease: Option<Lease>, kept: Kept) -> Self {
+        let finals = tasks.iter().filter(|task| is_final(task)).count();
+        let count = tasks.iter().flat_map(pieces).count() - finals;
+        let mut run = Self {
             reduction,
+            tasks: Vec::with_capacity(tasks.len() - finals),
+            slots: Vec::with_capacity(count),
+            places: FxHashMap::with_capacity_and_hasher(count, Default::default()),
+            finals: FxHashMap::with_capacity_and_hasher(finals, Default::default()),
+            missing: Vec::with_capacity(tasks.len() - finals),
+            queues: Default::default(),
             unfinished: tasks.len(),
-            tasks,
-            slots,
-            missing,
-            queues,
-            lease: None,
+            _lease: lease,
             kept,
+        };
+        tasks.into_iter().for_each(|task| run.add(task));
+        run
+    }
+
+    fn add(&mut self, task: Task) {
+        let (index, first_slot) = (self.tasks.len(), self.slots.len());
+        let element_bytes = self.reduction.dtype.bytes();
+        let (bytes, is_free) = (task.elements * element_bytes, task.pace == Pace::Free);
+        if let Some(first) = task.keep.filter(|_| is_final(&task)) {
+            let place = first * element_bytes..first * element_bytes + bytes;
+            return self.finals.extend(pieces(&task).map(|name| (name, place.clone())));
         }
+        self.places.extend(pieces(&task).zip(first_slot as u32..));
+        let takes_partial = task.keep.is_none() || task.action != Action::Copy;
+        let slot = |_| Slot::Awaited { task: index as u32, bytes, takes_partial, is_free };
+        self.slots.extend(pieces(&task).map(slot));
+        let missing = self.slots.len() - first_slot;
+        if !is_free || missing == 0 {
+            self.queues[task.pace as usize].push_back(index);
+        }
+        self.missing.push(missing as u32);
+        self.tasks.push((task, first_slot));
+    }
+
+    /// Whether any task of this pace is queued.
+    pub fn has(&self, pace: Pace) -> bool {
+        !self.queues[pace as usize].is_empty()
+    }
+
+    /// How large its plan is, in tasks and pieces.
+    pub fn size(&self) -> usize {
+        self.tasks.len() + self.slots.len() + self.finals.len()
     }
 
     pub fn is_finished(&self) -> bool {
         self.unfinished == 0
     }
 
-    /// Finishes at once the tasks that would stage for `readers`, by making them offers.
-    pub fn offer(
-        &mut self,
-        input: &[u8],
-        lease: Lease,
-        readers: &BTreeSet<Member>,
-    ) -> BTreeMap<Member, Offer> {
-        let (guard, element_bytes) =
-            (self.lease.insert(lease).guard(), self.reduction.dtype.bytes());
-        let mut offers = BTreeMap::new();
-        self.queues[Pace::Stage as usize].retain(|&index| {
-            let task = &self.tasks[index];
-            let ([Input::Own(first)], [peer]) = (task.inputs.as_slice(), task.to.as_slice()) else {
-                return true;
-            };
-            let bytes = task.elements * element_bytes;
-            if bytes < LEAST_OFFERED_BYTES || !readers.contains(peer) || task.keep.is_some() {
-                return true;
-            }
-            let address = input[first * element_bytes..][..bytes].as_ptr() as u64;
-            let offer = offers.entry(*peer).or_insert(Offer { guard, slices: Vec::new() });
-            offer.slices.push((task.tag, address, bytes));
-            self.unfinished -= 1;
-            false
-        });
-        offers
-    }
-
     pub fn accept(&mut self, from: Member, tag: u32, piece: Piece) -> Arrival {
         let plain_bytes = (!piece.partial).then_some(piece.bytes.len());
-        self.fill(from, tag, plain_bytes, Slot::Filled(piece))
+        match plain_bytes.and_then(|_| self.finals.get_mut(&(from, tag))) {
+            None => self.fill(from, tag, plain_bytes, Slot::Filled(piece)),
+            Some(place) if place.start == place.end => Arrival::Duplicate,
+            Some(place) if place.len() != piece.bytes.len() => Arrival::Foreign,
+            Some(place) => {
+                self.kept.push(std::mem::take(place).start, piece.bytes);
+                self.unfinished -= 1;
+                Arrival::Accepted
+            }
+        }
     }
 
     pub fn accept_offer(&mut self, from: Member, owner: Rank, body: &[u8]) -> Arrival {
@@ -155,24 +174,23 @@ impl Run {
         plain_bytes: Option<usize>,
         contents: Slot,
     ) -> Arrival {
-        let Some((index, slot)) = self.slots.get_mut(&(from, tag)) else {
+        let Some(&place) = self.places.get(&(from, tag)) else {
             return Arrival::Foreign;
         };
-        let task = &self.tasks[*index];
-        if !matches!(slot, Slot::Awaited) {
-            return Arrival::Duplicate;
-        }
-        let fits = match plain_bytes {
-            None => task.keep.is_none() || task.action != Action::Copy,
-            Some(bytes) => bytes == task.elements * self.reduction.dtype.bytes(),
-        };
-        if !fits {
-            return Arrival::Foreign;
-        }
-        *slot = contents;
-        self.missing[*index] -= 1;
-        if self.missing[*index] == 0 && task.pace == Pace::Free {
-            self.queues[Pace::Free as usize].push_back(*index);
+        let slot = &mut self.slots[place as usize];
+        match *slot {
+            Slot::Awaited { task, bytes, takes_partial, is_free }
+                if plain_bytes.map_or(takes_partial, |plain| plain == bytes) =>
+            {
+                *slot = contents;
+                let missing = &mut self.missing[task as usize];
+                *missing -= 1;
+                if *missing == 0 && is_free {
+                    self.queues[Pace::Free as usize].push_back(task as usize);
+                }
+            }
+            Slot::Awaited { .. } => return Arrival::Foreign,
+            _ => return Arrival::Duplicate,
         }
         Arrival::Accepted
     }
@@ -180,7 +198,7 @@ impl Run {
     /// The next task of this pace, and whether all that it waits for is there.
     pub fn peek(&self, pace: Pace) -> Option<(&Task, bool)> {
         let &index = self.queues[pace as usize].front()?;
-        let task = &self.tasks[index];
+        let (task, _) = &self.tasks[index];
         let is_due = self.kept.bytes() >= task.after_kept * self.reduction.dtype.bytes();
         Some((task, is_due && self.missing[index] == 0))
     }
@@ -189,26 +207,27 @@ impl Run {
     pub fn execute(
         &mut self,
         pace: Pace,
-        input: &[u8],
+        input: &dyn Buffers,
         kit: &Kit,
         scratch: &mut Vec<u8>,
         mut used: impl FnMut(&Piece),
     ) -> Result<(&Task, Piece), Halt> {
-        let task = &self.tasks[self.queues[pace as usize].pop_front().ok_or(Malformed)?];
+        let index = self.queues[pace as usize].pop_front().ok_or(Malformed)?;
+        let (task, first_slot) = &self.tasks[index];
+        let slots = &mut self.slots[*first_slot..][..pieces(task).count()];
+        let mut filled = slots.iter();
         let element_bytes = self.reduction.dtype.bytes();
         let bytes = task.elements * element_bytes;
         scratch.resize(scratch.len().max(task.inputs.len() * bytes), 0);
         let operands = task.inputs.iter().zip(scratch.chunks_mut(bytes)).map(|(source, room)| {
-            let (from, tag) = match *source {
-                Input::Own(first) => {
-                    let own = input.get(first * element_bytes..).and_then(|rest| rest.get(..bytes));
-                    return own.map(Operand::Raw).ok_or(Halt::Malformed);
-                }
-                Input::Piece { from, tag } => (from, tag),
-            };
-            match self.slots.get(&(from, tag)) {
-                Some((_, Slot::Filled(piece))) => Ok(piece.operand()),
-                Some((_, Slot::Offered(slice))) => slice
+            if let Input::Own(first) = *source {
+                let own =
+                    input.input_at(first * element_bytes..first * element_bytes + bytes, room);
+                return own.map(Operand::Raw).ok_or(Halt::Malformed);
+            }
+            match filled.next() {
+                Some(Slot::Filled(piece)) => Ok(piece.operand()),
+                Some(Slot::Offered(slice)) => slice
                     .fetch(&*kit.neighbours, room)
                     .then_some(Operand::Raw(room))
                     .ok_or(Halt::Withdrawn),
@@ -216,34 +235,43 @@ impl Run {
             }
         });
         let operands: SmallVec<[_; 16]> = operands.collect::<Result<_, _>>()?;
-        let is_passed_on = |source: &Input| match *source {
-            Input::Piece { from, tag } => {
-                matches!(self.slots.get(&(from, tag)), Some((_, Slot::Filled(_))))
-            }
-            Input::Own(_) => false,
-        };
+        let is_passed_on = slots.len() == task.inputs.len()
+            && slots.iter().all(|it| matches!(it, Slot::Filled(_)));
         let mut product = match task.action {
-            Action::Copy if task.inputs.iter().all(is_passed_on) => None,
+            Action::Copy if is_passed_on => None,
             _ => Some(make(task, &operands, &self.reduction, &*kit.heap)?),
         };
         drop(operands);
 
-        for source in &task.inputs {
-            if let Input::Piece { from, tag } = *source
-                && let Some((_, slot)) = self.slots.get_mut(&(from, tag))
-                && let Slot::Filled(piece) = std::mem::replace(slot, Slot::Used)
-            {
+        for slot in slots {
+            if let Slot::Filled(piece) = std::mem::replace(slot, Slot::Used) {
                 used(&piece);
                 product = product.or(Some((piece.bytes, piece.partial)));
             }
         }
         let (bytes, partial) = product.ok_or(Malformed)?;
         if let Some(first) = task.keep {
-            self.kept.push(first * element_bytes, &bytes);
+            self.kept.push(first * element_bytes, bytes.clone());
         }
         self.unfinished -= 1;
         Ok((task, Piece { bytes, partial, staged_by: None }))
     }
+}
+
+/// The sender and tag of each piece that `task` takes.
+fn pieces(task: &Task) -> impl Iterator<Item = (Member, u32)> {
+    task.inputs.iter().filter_map(|input| match *input {
+        Input::Piece { from, tag } => Some((from, tag)),
+        Input::Own(_) => None,
+    })
+}
+
+/// Whether all that `task` does is keep one piece.
+fn is_final(task: &Task) -> bool {
+    (task.action, task.pace) == (Action::Copy, Pace::Free)
+        && task.keep.is_some()
+        && task.to.is_empty()
+        && matches!(task.inputs[..], [Input::Piece { .. }])
 }
 
 /// The task's new bytes, and whether they are a partial.

@@ -66,7 +66,7 @@ impl Settlement {
         if let Some((_, oldest)) = calls.pending().next() {
             self.roll_call.wake(now, oldest);
         }
-        self.deadline = most_pressing(calls).map(|call| call.deadline).or(self.deadline);
+        self.deadline = calls.pressing().map(|call| call.deadline).or(self.deadline);
         let agenda = self.agenda(now, participant, calls, pen.roster);
         if agenda.freeze.min(agenda.fence) <= now {
             freeze(participant, self.accusation(now, calls, pen.roster), pen);
@@ -120,7 +120,7 @@ impl Settlement {
         calls: &Executor,
         roster: &Roster,
     ) -> Agenda {
-        let pressing = most_pressing(calls);
+        let pressing = calls.pressing();
         let alarm = pressing.map_or(Time::NEVER, Pending::alarm_at);
         let slots = Slots::new(self.deadline, roster.size());
         let stagger = slots.stagger(roster.me);
@@ -161,10 +161,6 @@ impl Settlement {
         };
         Agenda { freeze, close, fence: pressing.map_or(Time::NEVER, Pending::fence_at) }
     }
-}
-
-fn most_pressing(calls: &Executor) -> Option<&Pending> {
-    calls.pending().map(|(_, call)| call).min_by_key(|call| call.called_at + call.deadline)
 }
 
 /// Freezes this member's vote, if it is not frozen, and puts it in the log.

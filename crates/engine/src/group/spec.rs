@@ -16,8 +16,8 @@ impl Call {
             return Err(format!("{:?} is not defined for {:?}", self.op, self.dtype));
         }
         let (input, output) = self.elements_at(roster)?;
-        let sides =
-            [("input", input, buffers.input().len()), ("output", output, buffers.output().len())];
+        let [input_bytes, output_bytes] = buffers.lengths();
+        let sides = [("input", input, input_bytes), ("output", output, output_bytes)];
         for (side, elements, bytes) in sides {
             let needed = elements.saturating_mul(self.dtype.bytes());
             if needed != 0 && needed != bytes {

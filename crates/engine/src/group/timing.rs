@@ -36,6 +36,10 @@ pub fn settling_margin(deadline: Duration) -> Duration {
 }
 
 impl Pending {
+    pub fn expires_at(&self) -> Time {
+        self.called_at + self.deadline
+    }
+
     pub fn alarm_at(&self) -> Time {
         self.called_at + (self.deadline - settling_margin(self.deadline))
     }

@@ -1,0 +1,41 @@
+//! Which calls have tasks of each pace queued, so that a turn need not look at all that are open.
+
+use graywire_plan::Pace;
+use smallvec::SmallVec;
+
+use super::run::Run;
+
+const PACES: [Pace; 3] = [Pace::Stage, Pace::Feed, Pace::Free];
+
+/// For each pace, those calls' numbers in order, each with the size of its plan.
+#[derive(Default)]
+pub(super) struct Runnable([SmallVec<[(u64, usize); 4]>; 3]);
+
+impl Runnable {
+    /// Follows anything that has happened to call `number`.
+    pub fn note(&mut self, number: u64, run: &Run) {
+        for pace in PACES {
+            let calls = &mut self.0[pace as usize];
+            match (calls.binary_search_by_key(&number, |&(number, _)| number), run.has(pace)) {
+                (Err(place), true) => calls.insert(place, (number, run.size())),
+                (Ok(place), false) => drop(calls.remove(place)),
+                _ => {}
+            }
+        }
+    }
+
+    pub fn forget_below(&mut self, limit: u64) {
+        self.0.iter_mut().for_each(|calls| calls.retain(|&mut (number, _)| number >= limit));
+    }
+
+    /// The oldest call with a task of this pace.
+    pub fn first(&self, pace: Pace) -> Option<u64> {
+        self.0[pace as usize].first().map(|&(number, _)| number)
+    }
+
+    /// The size of the plans that wait behind the one being staged, or the one being fed.
+    pub fn tasks_ahead(&self) -> usize {
+        let behind = |pace| self.0[pace as usize].iter().skip(1).map(|&(_, size)| size).sum();
+        usize::max(behind(Pace::Stage), behind(Pace::Feed))
+    }
+}

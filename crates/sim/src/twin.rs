@@ -1,0 +1,36 @@
+//! Finds a twin within its scenario's own run: until the first fault, the two are the same run.
+
+use graywire_judge::{Act, Entry, Recording};
+use graywire_scenario::Scenario;
+
+/// What a run of `twin` would record, if `run` of `scenario` had done all its steps before any fault.
+pub(crate) fn within(twin: &Scenario, scenario: &Scenario, run: &Recording) -> Option<Recording> {
+    let steps = u64::from(twin.job.steps);
+    let entries: Vec<_> = run.entries.iter().filter(|it| step(it) < steps).cloned().collect();
+    let ended = entries.iter().map(|entry| entry.at).max()?;
+    let went_on = run.entries.iter().any(|entry| step(entry) >= steps);
+    let mut changes: Vec<_> = run.changes.iter().filter(|it| it.at <= ended).copied().collect();
+    if !went_on || changes.iter().any(|change| scenario.events[change.event].is_fault()) {
+        return None;
+    }
+    for change in &mut changes {
+        change.event = scenario.events[..change.event].iter().filter(|it| !it.is_fault()).count();
+    }
+    Some(Recording {
+        ended,
+        entries,
+        changes,
+        holds: Vec::new(),
+        observations: run.observations.iter().filter(|it| it.at <= ended).cloned().collect(),
+        samples: run.samples.iter().filter(|it| it.at <= ended).cloned().collect(),
+        steering: run.steering.iter().filter(|it| it.at <= ended).copied().collect(),
+        ..*run
+    })
+}
+
+fn step(entry: &Entry) -> u64 {
+    match &entry.act {
+        Act::Called { problem, .. } => problem.id.step,
+        Act::Returned { id, .. } | Act::Inspected { id, .. } | Act::Compared { id, .. } => id.step,
+    }
+}
