@@ -88,7 +88,7 @@ pub fn report_watched(
     let (run_twin, run_scenario) = (|| run(&twin), || run_watched(scenario, progress));
     let (twin, run) = if is_large {
         let run = run_scenario()?;
-        (twin::within(&twin, scenario, &run).map_or_else(run_twin, Ok), Ok(run))
+        (twin::within(scenario, &run, twin.job.steps).map_or_else(run_twin, Ok), Ok(run))
     } else if check_memory(scenario, 2).is_err() {
         (run_twin(), run_scenario())
     } else {

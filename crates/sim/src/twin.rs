@@ -1,11 +1,14 @@
 //! Finds a twin within its scenario's own run: until the first fault, the two are the same run.
 
 use graywire_judge::{Act, Entry, Recording};
-use graywire_scenario::Scenario;
+use graywire_scenario::{Scenario, UNTIMED_STEPS};
 
-/// What a run of `twin` would record, if `run` of `scenario` had done all its steps before any fault.
-pub(crate) fn within(twin: &Scenario, scenario: &Scenario, run: &Recording) -> Option<Recording> {
-    let steps = u64::from(twin.job.steps);
+/// The longest start of `run` that has no fault, if that has a timed step, and up to `most_steps`.
+pub(crate) fn within(scenario: &Scenario, run: &Recording, most_steps: u32) -> Option<Recording> {
+    (UNTIMED_STEPS + 1..=most_steps).rev().find_map(|steps| first(scenario, run, steps.into()))
+}
+
+fn first(scenario: &Scenario, run: &Recording, steps: u64) -> Option<Recording> {
     let entries: Vec<_> = run.entries.iter().filter(|it| step(it) < steps).cloned().collect();
     let ended = entries.iter().map(|entry| entry.at).max()?;
     let went_on = run.entries.iter().any(|entry| step(entry) >= steps);
