@@ -13,8 +13,11 @@ pub struct Sim {
     source: Source,
     #[command(flatten)]
     output: Output,
-    /// Simulate a scale model, with buffers and link rates divided by this. By default that is done
-    /// only where a step is over 16 GiB on all ranks together
+    /// Simulate a scale model. By default that is done only where a step is over 16 GiB on all ranks
+    /// together
+    #[arg(long, conflicts_with = "scale")]
+    model: bool,
+    /// Simulate a scale model of your own, with buffers and link rates divided by this
     #[arg(long, value_name = "FACTOR", value_parser = clap::value_parser!(u32).range(1..))]
     scale: Option<u32>,
     /// In that model, let a frame stand for a train of up to this many
@@ -34,6 +37,7 @@ impl Sim {
             Some(bytes) => {
                 scenario.scale_model(Scale { bytes, frames: self.train, stretch: self.stretch })
             }
+            None if self.model => graywire_sim::model(&scenario),
             None => graywire_sim::fit(&scenario),
         };
         self.output.check()?;

@@ -29,7 +29,7 @@ use graywire_scenario::{Scenario, UNTIMED_STEPS};
 
 pub use audit::{Loss, audit_losses};
 use room::check_memory;
-pub use room::fit;
+pub use room::{fit, model};
 use setup::Setup;
 use world::World;
 

@@ -3,16 +3,15 @@
 use graywire_scenario::{Scale, Scenario};
 
 use crate::Error;
+use crate::setup::LONGEST_ROUND;
 
 /// A step over all ranks is simulated byte for byte up to this size. It does not depend on the
 /// machine, so that a seed means the same run everywhere.
 const MOST_STEP_BYTES: u64 = 16 << 30;
-/// The size that a larger one is scaled down to.
-const MODEL_STEP_BYTES: u64 = 4 << 30;
-/// But the pieces that it aims for are no smaller than this, or the rounding of shares would show.
+/// The size of piece that a model aims for. With less, the rounding of shares would show.
 const LEAST_PIECE_BYTES: usize = 1024;
-/// The length of its trains, unless rounds are stretched.
-const TRAIN_FRAMES: u32 = 16;
+/// How many trains such a piece is, unless rounds are stretched.
+const PIECE_TRAINS: usize = 4;
 /// Its rounds last a few link delays, but less than a NIC runs ahead of its wire.
 const MOST_STRETCH: u32 = 4;
 const MOST_ROUND_FRAMES: usize = 100;
@@ -21,19 +20,22 @@ const RANK_BYTES: u64 = 5 << 19;
 /// From this many ranks on, one run has work for every core in every round.
 const LARGE_RANKS: u32 = 1024;
 
-/// `scenario` itself, or a scale model of it if it is too large to simulate byte for byte.
+/// `scenario` itself, or its [`model`] if it is too large to simulate byte for byte.
 pub fn fit(scenario: &Scenario) -> Scenario {
     let bytes = scenario.job.step_bytes().saturating_mul(scenario.fabric.topology.ranks().into());
-    if bytes <= MOST_STEP_BYTES {
-        return scenario.clone();
-    }
-    let fabric = &scenario.fabric;
-    let factor = bytes.div_ceil(MODEL_STEP_BYTES).next_power_of_two();
-    let most = scenario.network().piece_bytes().div_ceil(LEAST_PIECE_BYTES).next_power_of_two();
-    let round = fabric.nic_rate.time_for(MOST_ROUND_FRAMES * fabric.frame_bytes);
+    if bytes <= MOST_STEP_BYTES { scenario.clone() } else { model(scenario) }
+}
+
+/// The smallest scale model of `scenario` that can be trusted.
+pub fn model(scenario: &Scenario) -> Scenario {
+    let (fabric, piece_bytes) = (&scenario.fabric, scenario.network().piece_bytes());
+    let round = fabric.nic_rate.time_for(MOST_ROUND_FRAMES * fabric.frame_bytes).min(LONGEST_ROUND);
     let stretch = (round.div_duration_f64(fabric.link_delay) as u32).clamp(1, MOST_STRETCH);
-    let bytes = factor.min(most as u64) as u32;
-    scenario.scale_model(Scale { bytes, frames: TRAIN_FRAMES * stretch, stretch })
+    scenario.scale_model(Scale {
+        bytes: piece_bytes.div_ceil(LEAST_PIECE_BYTES).next_power_of_two() as u32,
+        frames: piece_bytes.div_ceil(fabric.frame_bytes * PIECE_TRAINS) as u32 * stretch,
+        stretch,
+    })
 }
 
 pub(crate) fn is_large(scenario: &Scenario) -> bool {

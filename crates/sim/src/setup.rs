@@ -19,7 +19,7 @@ const LONGEST_NAP: Duration = Duration::from_micros(200);
 /// Rounds are this long even if links are shorter, which delays frames by the difference.
 const SHORTEST_ROUND: Duration = Duration::from_micros(1);
 /// The store and events wait for the end of a round, so rounds are no longer than this.
-const LONGEST_ROUND: Duration = Duration::from_millis(1);
+pub(crate) const LONGEST_ROUND: Duration = Duration::from_millis(1);
 
 #[derive(Debug)]
 pub(crate) struct Setup {
