@@ -343,7 +343,9 @@ impl Engine {
         };
         let members = self.groups.get(&group).into_iter().flat_map(|it| it.ranks());
         let running = members.filter(|&rank| !self.has_exited(rank));
-        running.min_by_key(nearness) == Some(self.config.rank)
+        // Every rank asks, so the search must not go through all the members.
+        let nearby = culprit.map_or(0, |it| self.config.layout.members_of(it.server).len());
+        running.take(nearby + 1).min_by_key(nearness) == Some(self.config.rank)
     }
 
     fn is_superseded(&self) -> bool {

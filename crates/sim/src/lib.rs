@@ -6,6 +6,7 @@
 
 mod audit;
 mod batch;
+mod bay;
 pub mod campaign;
 mod deferred;
 mod host;

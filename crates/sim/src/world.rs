@@ -10,11 +10,12 @@ use std::time::Duration;
 
 use graywire_engine::Event as Seen;
 use graywire_judge::{Entry, Recording};
-use graywire_link::{Misfit, Neighbour, SwitchId};
+use graywire_link::{Misfit, SwitchId};
 use graywire_scenario::{Kind, Milestone, Timeline};
 use graywire_wire::{Rank, Time, Topology};
 use rayon::prelude::*;
 
+use crate::bay;
 use crate::host::{Host, Input};
 use crate::room::is_large;
 use crate::server::Server;
@@ -106,61 +107,25 @@ impl World {
         let end =
             (first + self.setup.round).min(self.timeline.next_wake()).min(limit).max(self.now);
         let (setup, start) = (&self.setup, std::mem::replace(&mut self.now, end));
-        let is_busy = std::mem::take(&mut self.frames_moved) >= PARALLEL_FRAMES;
+        let is_busy = self.frames_moved >= PARALLEL_FRAMES;
         let parallel =
             is_large(&setup.scenario) || is_busy && self.topology().ranks() >= PARALLEL_RANKS;
 
         each(&mut self.switches, parallel, |it| it.wake <= end, |it| it.run(setup, end));
-        self.move_frames_down();
+        let (topology, is_large) = (self.topology(), is_large(&setup.scenario));
+        self.frames_moved =
+            bay::move_from_switches(&topology, &mut self.switches, &mut self.servers, is_large);
         if self.servers.iter().any(|server| server.chores_due <= end) {
             self.do_chores();
         }
         let setup = &self.setup;
         each(&mut self.servers, parallel, |it| it.wake <= end, |it| it.run(setup, start, end));
-        self.move_frames_up();
+        bay::move_from_hosts(&topology, &mut self.switches, &mut self.servers, is_large);
 
         self.collect();
         let servers = &mut self.servers;
         self.store.advance(end, |rank, entry| post(servers, rank, end, Input::Entry(entry)));
         self.strike()
-    }
-
-    fn move_frames_down(&mut self) {
-        let (topology, nics) = (self.topology(), self.topology().nics as usize);
-        for from in 0..self.switches.len() {
-            for port in 0..self.switches[from].ports.len() {
-                let it = &mut self.switches[from].ports[port];
-                if it.outbound.len() == 0 {
-                    continue;
-                }
-                self.frames_moved += it.outbound.len();
-                let at = it.outbound.first_at();
-                match it.neighbour {
-                    Neighbour::Host(rank) => {
-                        let server = &mut self.servers[rank as usize / nics];
-                        server.wake = server.wake.min(at);
-                        server.hosts[rank as usize % nics].from_leaf.append(&mut it.outbound);
-                    }
-                    Neighbour::Switch { id, port: far } => {
-                        let ends = self.switches.get_disjoint_mut([from, place(&topology, id)]);
-                        let [near, switch] = ends.expect("a link joins two switches of the fabric");
-                        switch.wake = switch.wake.min(at);
-                        switch.ports[far as usize].inbound.append(&mut near.ports[port].outbound);
-                    }
-                }
-            }
-        }
-    }
-
-    fn move_frames_up(&mut self) {
-        let topology = self.topology();
-        let hosts = self.servers.iter_mut().flat_map(|server| &mut server.hosts);
-        for host in hosts.filter(|host| host.to_leaf.len() > 0) {
-            let (leaf, port) = topology.attachment(host.rank);
-            let switch = &mut self.switches[leaf as usize];
-            switch.wake = switch.wake.min(host.to_leaf.first_at());
-            switch.ports[port as usize].inbound.append(&mut host.to_leaf);
-        }
     }
 
     fn do_chores(&mut self) {

@@ -126,12 +126,20 @@ fn a_scale_model_takes_about_as_long_as_its_original() {
     let buckets = r#"job.buckets=["8 x f32[500000]"]"#;
     let original = load("floor", &[buckets, "fabric.servers=4", "fabric.nics=2", "job.steps=3"]);
     let comm_ms = |scenario: &Scenario| graywire_sim::report(scenario).unwrap().twin.comm_ms_p50;
-    let ratio = comm_ms(&original.scale_model(graywire_scenario::Scale {
-        bytes: 16,
-        frames: 1,
-        stretch: 1,
-    })) / comm_ms(&original);
-    assert!((0.98..1.15).contains(&ratio), "{ratio}");
+    let ratio = comm_ms(&graywire_sim::model(&original)) / comm_ms(&original);
+    assert!((0.97..1.05).contains(&ratio), "{ratio}");
+}
+
+#[test]
+fn a_spine_with_too_many_leaves_stands_for_a_switch_on_each_rail() {
+    let shape = ["fabric.servers=66", "fabric.nics=2", "fabric.servers_per_leaf=1"];
+    let events = ["job.steps=4", "event.0.at=step 0", "event.0.target=s5.n1", "event.0.rate=0.05"];
+    let scenario =
+        load("gray-link", &[&shape[..], &events, &[r#"job.buckets=["f32[20000]"]"#]].concat());
+    assert_eq!(scenario.fabric.topology.planes(), 2);
+    let report = graywire_sim::report(&scenario).unwrap();
+    assert_right_and_quiet(&report);
+    assert!(report.faults[0].rerouted_ms.is_some_and(|ms| ms <= 200.0), "{report}");
 }
 
 #[test]

@@ -145,7 +145,7 @@ impl Run {
     pub fn accept(&mut self, from: Member, tag: u32, piece: Piece) -> Arrival {
         let plain_bytes = (!piece.partial).then_some(piece.bytes.len());
         match plain_bytes.and_then(|_| self.finals.get_mut(&(from, tag))) {
-            None => self.fill(from, tag, plain_bytes, Slot::Filled(piece)),
+            None => self.fill(self.place(from, tag), plain_bytes, Slot::Filled(piece)),
             Some(place) if place.start == place.end => Arrival::Duplicate,
             Some(place) if place.len() != piece.bytes.len() => Arrival::Foreign,
             Some(place) => {
@@ -160,21 +160,21 @@ impl Run {
         let Ok(Offer { guard, slices }) = postcard::from_bytes(body) else {
             return Arrival::Foreign;
         };
-        let arrivals = slices.into_iter().map(|(tag, address, bytes)| {
-            self.fill(from, tag, Some(bytes), Slot::Offered(Offered { owner, address, guard }))
+        // Looking them all up first lets their cache misses overlap.
+        let places: Vec<_> = slices.iter().map(|&(tag, ..)| self.place(from, tag)).collect();
+        let arrivals = slices.into_iter().zip(places).map(|((_, address, bytes), place)| {
+            self.fill(place, Some(bytes), Slot::Offered(Offered { owner, address, guard }))
         });
         arrivals.max().unwrap_or(Arrival::Foreign)
     }
 
+    fn place(&self, from: Member, tag: u32) -> Option<u32> {
+        self.places.get(&(from, tag)).copied()
+    }
+
     /// `plain_bytes` is the length of the contents, unless they are a partial sum.
-    fn fill(
-        &mut self,
-        from: Member,
-        tag: u32,
-        plain_bytes: Option<usize>,
-        contents: Slot,
-    ) -> Arrival {
-        let Some(&place) = self.places.get(&(from, tag)) else {
+    fn fill(&mut self, place: Option<u32>, plain_bytes: Option<usize>, contents: Slot) -> Arrival {
+        let Some(place) = place else {
             return Arrival::Foreign;
         };
         let slot = &mut self.slots[place as usize];
