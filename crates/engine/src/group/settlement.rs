@@ -123,11 +123,11 @@ impl Settlement {
         let pressing = calls.pressing();
         let alarm = pressing.map_or(Time::NEVER, Pending::alarm_at);
         let slots = Slots::new(self.deadline, roster.size());
-        let stagger = slots.stagger(roster.me);
+        let (stagger, reserve) = (slots.stagger(roster.me), slots.reserve(roster.me));
 
         let freeze = match self.troubled_at {
             _ if participant.is_frozen() || !participant.is_seated() => Time::NEVER,
-            None => alarm + stagger,
+            None => alarm + reserve,
             // The root's vote is the lowest, so it decides the matter.
             Some(at) if roster.me == 0 => at,
             Some(at) if self.accusation(now, calls, roster).is_some() => {
@@ -155,7 +155,14 @@ impl Settlement {
                     }
                     _ => at + grace,
                 };
-                if participant.is_frozen() { end } else { end + stagger }
+                match (roster.size() > CROWD, pressing) {
+                    // A crowd's store may be slow, and naming a culprit is not worth fencing anyone.
+                    (true, Some(call)) if participant.ledger().is_decided() => {
+                        end.min(call.last_write_at(at)) + reserve
+                    }
+                    (false, _) if participant.is_frozen() => end,
+                    _ => end + reserve,
+                }
             }
             _ => Time::NEVER,
         };

@@ -8,7 +8,8 @@
 //! ```
 //!
 //! Members take turns in *slots*, twice as many in each as in the last. Each writes only if the log
-//! still needs it when its slot comes, so thousands of ranks make a handful of writes.
+//! still needs it when its slot comes, so thousands of ranks make a handful of writes. If the store is too
+//! slow for that, the writes that are alike still make only one entry.
 
 use std::time::Duration;
 
@@ -44,6 +45,12 @@ impl Pending {
         self.called_at + (self.deadline - settling_margin(self.deadline))
     }
 
+    /// When a write must be made if all are to read it before the fence, to judge by how long the first
+    /// vote took to be read after the alarm.
+    pub fn last_write_at(&self, first_vote_at: Time) -> Time {
+        self.fence_at() - (first_vote_at - self.alarm_at()) * 7 / 4
+    }
+
     pub fn fence_at(&self) -> Time {
         self.called_at + (self.deadline - settling_margin(self.deadline) / 10)
     }
@@ -64,6 +71,12 @@ impl Slots {
         self.0 * (Member::BITS - member.leading_zeros())
     }
 
+    /// As [`stagger`](Self::stagger), for a write that any one member could make. Beyond the first
+    /// [`CROWD`] the turns are longer, or a store that is slow would be asked by thousands.
+    pub fn reserve(self, member: Member) -> Duration {
+        self.stagger(member) + self.stagger(member / CROWD) * 3
+    }
+
     /// How long it takes to read an accusation and to plead.
     pub fn hearing(self) -> Duration {
         self.0 * (SPARE_SLOTS * 2 / 3)
@@ -72,5 +85,19 @@ impl Slots {
     /// How long it takes until all of `size` members have had their say.
     pub fn grace(self, size: u32, disputed: bool) -> Duration {
         (self.stagger(size) + self.0 * SPARE_SLOTS) * if disputed { DISPUTE_GRACES } else { 1 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn few_of_a_crowd_write_before_a_slow_store_has_answered_and_all_before_the_fence() {
+        let (deadline, size) = (Duration::from_secs(20), 4096);
+        let slots = Slots::new(Some(deadline), size);
+        let writers = |ms| (0..size).filter(|&it| slots.reserve(it).as_millis() < ms).count();
+        assert_eq!([writers(100), writers(200)], [64, 512]);
+        assert!(slots.reserve(size - 1) <= settling_margin(deadline) / 2);
     }
 }
