@@ -12,7 +12,7 @@ import statistics
 import subprocess
 import sys
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
@@ -58,6 +58,8 @@ def graywire(program: str, servers: int, sum_mode: str, work: Work, *extra: str)
 
 
 def gloo(work: Work) -> dict:
+    # It takes milliseconds over a small call, so fewer of them are enough.
+    work = replace(work, warmup=min(work.warmup, 64), timed=min(work.timed, 128))
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = probe.getsockname()[1]
     job = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(port), "WORLD_SIZE": str(RANKS)}

@@ -107,8 +107,9 @@ const PIECE_TIME: Duration = Duration::from_micros(1300);
 /// Beyond this a piece no longer stays in the cache between its copies.
 const MAX_PIECE_BYTES: usize = 256 << 10;
 const MAX_WINDOW_BYTES: usize = 4 << 20;
-/// Without pacing the limit is memory's speed, so all that is in flight should fit in the cache.
-const UNPACED_PIECE_BYTES: usize = 64 << 10;
+/// Without pacing the limit is memory's speed, so all that is in flight should fit in the cache. A
+/// piece is as many pages as one datagram can refer to.
+const UNPACED_PIECE_BYTES: usize = 56 << 10;
 const UNPACED_WINDOW_BYTES: usize = 1 << 20;
 /// What one turn may copy or fold for each communicator, so that the NIC is never left for long.
 const TURN_BYTES: usize = 1 << 20;

@@ -4,6 +4,7 @@
 //! their messages. Nothing is moved: a *train* lists the spans that go to one address. A train is one datagram, or with segmentation offload
 //! many of equal size, which the kernel carries as one for as long as it can.
 
+use std::io::IoSlice;
 use std::net::SocketAddr;
 use std::ops::Range;
 
@@ -14,6 +15,7 @@ use graywire_wire::datagram::{Addressee, ENVELOPE_BYTES, Envelope, MAX_BYTES, PR
 use smallvec::SmallVec;
 
 use super::socket::{Outgoing, Sent, Socket};
+use super::splice::{Parts, Splicer};
 
 /// Enough to share out the cost of a system call, and little enough to stay in cache.
 const ARENA_BYTES: usize = 256 << 10;
@@ -55,6 +57,7 @@ pub struct Batch {
     datagram_bytes: usize,
     frame_room: usize,
     max_segments: usize,
+    splicer: Option<Splicer>,
 }
 
 impl Batch {
@@ -74,6 +77,7 @@ impl Batch {
             datagram_bytes,
             frame_room,
             max_segments,
+            splicer: (max_segments > 1).then(|| Splicer::new(frame_room)).flatten(),
         }
     }
 
@@ -169,12 +173,7 @@ impl Batch {
     /// Hands the kernel all that it will take. What it refuses outright is lost, as on any wire.
     pub fn send(&mut self, socket: &Socket) {
         while self.sent < self.trains.len() {
-            let outgoing = self.trains[self.sent..].iter().map(|train| Outgoing {
-                to: train.to,
-                spans: train.slices(&self.arena),
-                segment_bytes: train.segment_bytes,
-            });
-            match socket.send(outgoing) {
+            match self.splice_next(socket).unwrap_or_else(|| self.copy_next(socket)) {
                 Sent::Taken(count) => self.sent += count,
                 Sent::Blocked => return,
                 Sent::Refused => self.sent += 1,
@@ -186,6 +185,33 @@ impl Batch {
         }
         self.trains.clear();
         self.sent = 0;
+    }
+
+    /// `None` if the next train must be copied after all.
+    fn splice_next(&mut self, socket: &Socket) -> Option<Sent> {
+        let (splicer, train) = (self.splicer.as_mut()?, &self.trains[self.sent]);
+        if !train.is_for_splicing() {
+            return None;
+        }
+        let slices: SmallVec<[_; 8]> = train.slices(&self.arena).map(IoSlice::new).collect();
+        let [head @ .., payload, trailer] = &slices[..] else { return None };
+        let trailer = (**trailer).try_into().ok()?;
+        let sent = splicer.send(socket, train.to, Parts { head, payload, trailer });
+        if sent.is_none() {
+            self.splicer = None;
+        }
+        sent
+    }
+
+    /// Sends the next train, and all that follow it until one that is for splicing.
+    fn copy_next(&self, socket: &Socket) -> Sent {
+        let is_copied = |train: &&Train| self.splicer.is_none() || !train.is_for_splicing();
+        let (next, later) = self.trains[self.sent..].split_at(1);
+        socket.send(next.iter().chain(later.iter().take_while(is_copied)).map(|train| Outgoing {
+            to: train.to,
+            spans: train.slices(&self.arena),
+            segment_bytes: train.segment_bytes,
+        }))
     }
 }
 
@@ -199,6 +225,11 @@ impl Train {
         self.last_bytes += payload.len();
         self.spans.push(Span::Payload(payload));
         self.append(start + hole.end..span.end);
+    }
+
+    fn is_for_splicing(&self) -> bool {
+        let [.., Span::Payload(payload), Span::Arena(_)] = &self.spans[..] else { return false };
+        self.datagrams == 1 && Splicer::suits(payload)
     }
 
     fn slices<'a>(&'a self, arena: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {

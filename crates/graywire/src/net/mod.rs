@@ -7,6 +7,7 @@
 mod batch;
 pub mod interface;
 pub mod socket;
+mod splice;
 
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};

@@ -65,12 +65,14 @@ struct Free {
 
 impl SharedHeap {
     /// A heap small enough that one process can map those of all a server's `ranks`, and a
-    /// descriptor of its file.
+    /// descriptor of its file. A rank that is alone leaves the file unused.
     pub fn create(ranks: usize) -> io::Result<(Self, OwnedFd)> {
         let (address_space, _) = getrlimit(Resource::RLIMIT_AS)?;
         let (file_size, _) = getrlimit(Resource::RLIMIT_FSIZE)?;
         let share = address_space.min(1 << 47) / 4 / ranks as u64;
-        let (mapping, file) = Mapping::create(share.min(file_size).min(1 << 40) as usize)?;
+        let bytes = share.min(file_size).min(1 << 40) as usize;
+        let (shared, file) = Mapping::create(bytes)?;
+        let mapping = if ranks == 1 { Mapping::private(bytes).unwrap_or(shared) } else { shared };
         let page_bytes = nix::unistd::sysconf(nix::unistd::SysconfVar::PAGE_SIZE)?;
         let inner = Inner {
             mapping,
@@ -242,14 +244,16 @@ mod tests {
 
     #[test]
     fn live_blocks_survive_their_neighbours_going_cold() {
-        let (heap, _) = SharedHeap::create(1).unwrap();
-        let sizes = (0..200).map(|n| n * n * 7 + n % 3);
-        let mut blocks: Vec<_> = sizes.map(|bytes| filled(&heap, bytes, bytes as u8)).collect();
-        blocks.retain(|block| block.len() % 2 == 0);
-        heap.sweep();
-        heap.sweep();
-        assert!(blocks.iter().all(|block| block.iter().all(|&byte| byte == block.len() as u8)));
-        drop(heap.allocate(20 << 30));
+        for ranks in [1, 2] {
+            let (heap, _) = SharedHeap::create(ranks).unwrap();
+            let sizes = (0..200).map(|n| n * n * 7 + n % 3);
+            let mut blocks: Vec<_> = sizes.map(|bytes| filled(&heap, bytes, bytes as u8)).collect();
+            blocks.retain(|block| block.len() % 2 == 0);
+            heap.sweep();
+            heap.sweep();
+            assert!(blocks.iter().all(|block| block.iter().all(|&byte| byte == block.len() as u8)));
+            drop(heap.allocate(20 << 30));
+        }
     }
 
     #[test]
@@ -266,7 +270,7 @@ mod tests {
 
     #[test]
     fn memory_follows_use() {
-        let (heap, file) = SharedHeap::create(1).unwrap();
+        let (heap, file) = SharedHeap::create(2).unwrap();
         let file = File::from(file);
         for kib in (64..1024).step_by(40) {
             let blocks: Vec<_> =

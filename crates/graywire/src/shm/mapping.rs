@@ -1,4 +1,4 @@
-//! One rank's file, as mapped by its owner or by a neighbour.
+//! One rank's file, as mapped by its owner or by a neighbour, or private memory in its place.
 
 #![allow(unsafe_code)]
 
@@ -12,12 +12,14 @@ use std::sync::atomic::AtomicU64;
 
 use nix::fcntl::{FcntlArg, SealFlag, fcntl};
 use nix::sys::memfd::{MFdFlags, memfd_create};
-use nix::sys::mman::{MapFlags, MmapAdvise, ProtFlags, madvise, mmap, munmap};
+use nix::sys::mman::{MapFlags, MmapAdvise, ProtFlags, madvise, mmap, mmap_anonymous, munmap};
 
 /// A whole file in memory. Only the pages that have been written cost anything.
 pub struct Mapping {
     base: NonNull<u8>,
     bytes: usize,
+    /// How its pages are given back.
+    discarding: MmapAdvise,
 }
 
 // SAFETY: the mapping belongs to the process, and is reached only through atomics or through
@@ -48,15 +50,32 @@ impl Mapping {
         let bytes = usize::try_from(file.metadata()?.len()).map_err(io::Error::other)?;
         let length = NonZeroUsize::new(bytes).ok_or(io::ErrorKind::InvalidData)?;
         let flags = MapFlags::MAP_SHARED | MapFlags::MAP_NORESERVE;
+        // SAFETY: the kernel picks an unused address.
+        let base = unsafe { mmap(None, length, protection, flags, file, 0)? };
+        Ok(Self::at(base, bytes, MmapAdvise::MADV_REMOVE))
+    }
+
+    fn at(base: NonNull<libc::c_void>, bytes: usize, discarding: MmapAdvise) -> Self {
+        // A forked child would pin the pages, and a core dump would fill in all the holes.
+        for advice in [MmapAdvise::MADV_DONTFORK, MmapAdvise::MADV_DONTDUMP] {
+            // SAFETY: neither changes any contents.
+            let _ = unsafe { madvise(base, bytes, advice) };
+        }
+        Self { base: base.cast(), bytes, discarding }
+    }
+
+    /// Memory that no neighbour can map. Unlike a file's, most kernels will give it huge pages.
+    pub fn private(bytes: usize) -> io::Result<Self> {
+        let length = NonZeroUsize::new(bytes).ok_or(io::ErrorKind::InvalidData)?;
+        let protection = ProtFlags::PROT_READ | ProtFlags::PROT_WRITE;
+        let flags = MapFlags::MAP_PRIVATE | MapFlags::MAP_NORESERVE;
         // SAFETY: the kernel picks an unused address, and the advice changes no contents.
         let base = unsafe {
-            let base = mmap(None, length, protection, flags, file, 0)?;
-            // A forked child would pin the pages, and a core dump would fill in all the holes.
-            let _ = madvise(base, bytes, MmapAdvise::MADV_DONTFORK);
-            let _ = madvise(base, bytes, MmapAdvise::MADV_DONTDUMP);
-            base.cast()
+            let base = mmap_anonymous(None, length, protection, flags)?;
+            let _ = madvise(base, bytes, MmapAdvise::MADV_HUGEPAGE);
+            base
         };
-        Ok(Self { base, bytes })
+        Ok(Self::at(base, bytes, MmapAdvise::MADV_DONTNEED))
     }
 
     /// Whether `bytes` at `offset` lie inside.
@@ -99,8 +118,7 @@ impl Mapping {
     pub unsafe fn discard(&self, range: &Range<usize>) {
         // SAFETY: the caller vouches for it. If the kernel refuses, the pages merely stay.
         unsafe {
-            let _ =
-                madvise(self.base.add(range.start).cast(), range.len(), MmapAdvise::MADV_REMOVE);
+            let _ = madvise(self.base.add(range.start).cast(), range.len(), self.discarding);
         }
     }
 }

@@ -10,6 +10,11 @@ cpufeatures::new!(narrow, "sse4.2", "pclmulqdq");
 cpufeatures::new!(medium, "sse4.2", "pclmulqdq", "avx2", "vpclmulqdq");
 cpufeatures::new!(wide, "sse4.2", "pclmulqdq", "avx512f", "vpclmulqdq");
 
+/// The shape of a stretch in [`by_both_units`]. A jumbo frame holds one.
+const STEPS: usize = 32;
+const STEP_WORDS: usize = 5;
+const RUN_BYTES: usize = STEPS * STEP_WORDS * 8;
+
 /// `None` if this processor lacks the instructions.
 #[inline]
 pub(super) fn extend(crc: u32, bytes: &[u8]) -> Option<u32> {
@@ -95,18 +100,60 @@ fn fold_pair(lanes: __m256i, by: __m128i, onto: __m256i) -> __m256i {
 
 #[target_feature(enable = "sse4.2,pclmulqdq,avx2,vpclmulqdq")]
 fn by_128_bytes(crc: u32, bytes: &[u8]) -> u32 {
+    let (stretches, bytes) = bytes.as_chunks();
+    let crc = stretches.iter().fold(crc, |crc, stretch| by_both_units(crc, stretch));
     let ([first, blocks @ ..], tail) = bytes.as_chunks::<128>() else {
         return by_64_bytes(crc, bytes);
     };
-    // SAFETY: both types are 128 bytes, and any bits are valid in either.
-    let load = |block: &[u8; 128]| unsafe { core::mem::transmute::<_, [__m256i; 4]>(*block) };
-    let [mut a, mut b, mut c, mut d] = load(first);
-    a = _mm256_xor_si256(a, _mm256_zextsi128_si256(_mm_cvtsi32_si128(crc as i32)));
-    for block in blocks {
-        let (next, by) = (load(block), forward::<128>());
-        (a, b) = (fold_pair(a, by, next[0]), fold_pair(b, by, next[1]));
-        (c, d) = (fold_pair(c, by, next[2]), fold_pair(d, by, next[3]));
+    let sums = blocks.iter().fold(begin_pairs(crc, first), |sums, block| fold_pairs(sums, block));
+    finish_pairs(sums, tail)
+}
+
+/// A processor of this width multiplies no faster than it runs the CRC instruction, and can do both at
+/// once. So the first half of a stretch is folded while the instruction takes three runs of the rest.
+#[target_feature(enable = "sse4.2,pclmulqdq,avx2,vpclmulqdq")]
+fn by_both_units(crc: u32, stretch: &[u8; STEPS * 128 + 3 * RUN_BYTES]) -> u32 {
+    let (folded, runs) = stretch.split_at(STEPS * 128);
+    let (blocks, words) = (folded.as_chunks().0, runs.as_chunks::<8>().0);
+    let (mut sums, mut crcs) = (begin_pairs(crc, &blocks[0]), [0; 3]);
+    for (step, block) in blocks.iter().enumerate() {
+        if step > 0 {
+            sums = fold_pairs(sums, block);
+        }
+        for word in step * STEP_WORDS..(step + 1) * STEP_WORDS {
+            for (run, crc) in crcs.iter_mut().enumerate() {
+                *crc = _mm_crc32_u64(*crc, u64::from_le_bytes(words[run * RUN_BYTES / 8 + word]));
+            }
+        }
     }
+    let past_run = _mm_cvtsi64_si128(const { x_to_the(8 * RUN_BYTES as u32 - 33) });
+    crcs.into_iter().fold(finish_pairs(sums, &[]), |crc, run| {
+        let moved = _mm_clmulepi64_si128::<0>(_mm_cvtsi32_si128(crc as i32), past_run);
+        (_mm_crc32_u64(0, _mm_cvtsi128_si64(moved) as u64) ^ run) as u32
+    })
+}
+
+fn pairs(block: &[u8; 128]) -> [__m256i; 4] {
+    // SAFETY: both types are 128 bytes, and any bits are valid in either.
+    unsafe { core::mem::transmute(*block) }
+}
+
+#[target_feature(enable = "avx2")]
+fn begin_pairs(crc: u32, block: &[u8; 128]) -> [__m256i; 4] {
+    let [a, b, c, d] = pairs(block);
+    [_mm256_xor_si256(a, _mm256_zextsi128_si256(_mm_cvtsi32_si128(crc as i32))), b, c, d]
+}
+
+#[target_feature(enable = "avx2,vpclmulqdq")]
+#[inline]
+fn fold_pairs([a, b, c, d]: [__m256i; 4], block: &[u8; 128]) -> [__m256i; 4] {
+    let ([e, f, g, h], by) = (pairs(block), forward::<128>());
+    [fold_pair(a, by, e), fold_pair(b, by, f), fold_pair(c, by, g), fold_pair(d, by, h)]
+}
+
+#[target_feature(enable = "sse4.2,pclmulqdq,avx2,vpclmulqdq")]
+#[inline]
+fn finish_pairs([a, b, c, d]: [__m256i; 4], tail: &[u8]) -> u32 {
     let sums = [fold_pair(a, forward::<64>(), c), fold_pair(b, forward::<64>(), d)];
     // SAFETY: both types are 64 bytes, and any bits are valid in either.
     finish(unsafe { core::mem::transmute::<[__m256i; 2], [__m128i; 4]>(sums) }, tail)
@@ -158,8 +205,8 @@ fn by_words(crc: u32, bytes: &[u8]) -> u32 {
 /// The dispatch reaches only one width on any one processor, so each is tried by name.
 #[test]
 fn the_middle_width_agrees_with_the_instruction() {
-    let bytes: [u8; 1100] = core::array::from_fn(|at| ((at * at * 2_654_435_761) >> 13) as u8);
-    for end in (0..bytes.len()).filter(|_| medium::get()) {
+    let bytes: [u8; 17_000] = core::array::from_fn(|at| ((at * at * 2_654_435_761) >> 13) as u8);
+    for end in (0..1100).chain((1100..bytes.len()).step_by(61)).filter(|_| medium::get()) {
         // SAFETY: the processor has every feature that the functions enable.
         unsafe { assert_eq!(by_128_bytes(!0, &bytes[..end]), by_words(!0, &bytes[..end])) };
     }
