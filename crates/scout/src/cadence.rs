@@ -17,10 +17,14 @@ use crate::signal::SMALL_BYTES;
 
 const US: Duration = Duration::from_micros(1);
 const MS: Duration = Duration::from_millis(1);
-/// No Ethernet frame is larger, and padding for loopback's 64 KiB would only waste time.
+/// A jumbo frame. Padding for loopback's 64 KiB would only waste time.
 const MOST_FULL_BYTES: usize = 9000;
 /// The full-size probes of one round are a burst, which the shortest of queues must hold.
 const TRIAL_FULL_BYTES: usize = 16 << 10;
+/// No Ethernet frame carries more, so this is taken for a loopback interface.
+const LOOPBACK_FRAME_BYTES: usize = 10_000;
+/// What segmentation offload commonly hands to a link at once.
+const TRAIN_BYTES: usize = 32 << 10;
 /// What an unknown link is taken for when setting thresholds. A faster guess only makes them stricter.
 const PRESUMED_RATE: Rate = Rate(100_000_000_000);
 
@@ -65,7 +69,9 @@ pub(crate) struct Cadence {
     pub full_bytes: usize,
     /// For a link with too little traffic to learn from.
     pub patrol: Pace,
-    /// For one that has had none for a while.
+    /// The frames in one of its rounds that are traffic enough.
+    pub ample_frames: usize,
+    /// For a link that has had none for a while.
     pub rest: Pace,
     /// For a link that is out of service, or whose trial can learn little for now.
     pub probation: Pace,
@@ -94,11 +100,16 @@ impl Cadence {
         let full = (TRIAL_FULL_BYTES / full_bytes).clamp(4, 16);
         let pace = |interval, small, full| Pace { interval, small, full, most_unanswered: 48 };
         let trial = pace(400 * US, 32, full);
+        // With no wire to go gray, probes would only slow small calls.
+        let is_loopback = config.frame_bytes > LOOPBACK_FRAME_BYTES;
+        let patrol = if is_loopback { pace(25 * MS, 1, 0) } else { pace(10 * MS, 48, 0) };
         let unpaced = Self {
             tuning,
             full_bytes,
-            patrol: pace(10 * MS, 48, 0),
-            rest: pace(60 * MS, 32, 0),
+            patrol,
+            // Traffic rides in trains, each of which may be only one chance of a loss.
+            ample_frames: 2 * patrol.small * (TRAIN_BYTES / config.frame_bytes.max(1)).max(1),
+            rest: pace(60 * MS, if is_loopback { 1 } else { 32 }, 0),
             probation: pace(tuning.tick, 3, 3),
             trial,
             pursuit: trial,
@@ -119,6 +130,7 @@ impl Cadence {
             Pace::budgeted(rate, &tuning, tuning.tick, 6000 * share as u64, [32 / share; 2]);
         Self {
             patrol,
+            ample_frames: 2 * patrol.small,
             rest: patrol,
             probation: patrol,
             trial: Pace::budgeted(rate, &tuning, MS, 48_000, [8, 4]),

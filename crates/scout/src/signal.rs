@@ -35,6 +35,8 @@ impl Size {
 /// Why a probe is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Purpose {
+    /// To look for a first loss, as cheaply as can be.
+    Rest,
     /// To look for a first loss.
     Patrol,
     /// To decide something.
@@ -43,6 +45,11 @@ pub(crate) enum Purpose {
     Confirmation,
     /// To tell the witness that a patrol's probe was lost, perhaps on its link.
     Warning,
+}
+
+impl Purpose {
+    const ALL: [Self; 5] =
+        [Self::Rest, Self::Patrol, Self::Evidence, Self::Confirmation, Self::Warning];
 }
 
 /// How a frame must ride on UDP. A wire loses datagrams, so probes that shared one would be one probe.
@@ -66,7 +73,7 @@ impl Carriage {
         }
         let mut fields = frame.get(HEADER_BYTES + TAG_BYTES..).unwrap_or_default();
         match Signal::read_fields(&mut fields).as_ref().and_then(Signal::probe) {
-            Some(Probe { purpose: Purpose::Patrol, .. }) => Self::OwnDatagram,
+            Some(Probe { purpose: Purpose::Rest, .. }) => Self::OwnDatagram,
             Some(_) => Self::OwnMessage,
             None => Self::Shared,
         }
@@ -181,8 +188,7 @@ fn read_probe(rest: &mut &[u8]) -> Option<Probe> {
         incarnation: rest.try_get_u32_le().ok()?,
         number: rest.try_get_u32_le().ok()?,
         size: *Size::BOTH.get(usize::from(rest.try_get_u8().ok()?))?,
-        purpose: *[Purpose::Patrol, Purpose::Evidence, Purpose::Confirmation, Purpose::Warning]
-            .get(usize::from(rest.try_get_u8().ok()?))?,
+        purpose: *Purpose::ALL.get(usize::from(rest.try_get_u8().ok()?))?,
     })
 }
 

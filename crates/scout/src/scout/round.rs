@@ -59,14 +59,19 @@ impl Scout {
         if now >= self.silences[Scope::Everybody as usize].alarm_at(&self.cadence) {
             return self.cadence.patrol.interval;
         }
+        let Cadence { patrol, rest, probation, trial, pursuit, confirmation, .. } = self.cadence;
+        let (patrol, purpose) = if now < self.at_work_until {
+            (patrol, Purpose::Patrol)
+        } else {
+            (rest, Purpose::Rest)
+        };
         if now >= self.beat_at {
             // Each witness in turn, so that one who was mute is heard when it is back.
             self.turn = (self.turn + 1) % self.witnesses.len();
-            let beat = Order { witness: self.turn, purpose: Purpose::Patrol, path: 0 };
+            let beat = Order { witness: self.turn, purpose, path: 0 };
             self.probes[Size::Small as usize].push_back(beat);
             self.beat_at = now + self.cadence.patrol.interval;
         }
-        let Cadence { patrol, rest, probation, trial, pursuit, confirmation, .. } = self.cadence;
         if let Some(confirmation) = confirmation.filter(|_| self.court.awaits_quiet()) {
             let has_prospects = self.court.is_urgent() || now < self.traffic.hushed_until();
             self.examine(now, if has_prospects { confirmation } else { probation })
@@ -76,10 +81,10 @@ impl Scout {
             self.examine(now, probation)
         } else if !self.court.is_fit() {
             self.patrol(now, probation, Purpose::Evidence)
-        } else if traffic_frames >= 2 * patrol.small as u64 {
+        } else if traffic_frames >= self.cadence.ample_frames as u64 {
             patrol.interval
         } else {
-            self.patrol(now, if now < self.at_work_until { patrol } else { rest }, Purpose::Patrol)
+            self.patrol(now, patrol, purpose)
         }
     }
 
