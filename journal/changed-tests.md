@@ -8,7 +8,7 @@ change must check it. This is that check, of `26b7ee9`. It was made by reading t
 | Cross traffic against a paced sender | Sound |
 | A paused switch's backlog | Sound |
 | A root that dies having told only some | Sound |
-| False blame by hosts alone, counted apart | **Looser**; the excuse has since been narrowed |
+| False blame by hosts alone, counted apart | **Looser**; the excuse has since been removed |
 | A failure needs a cause | **Looser** in two clauses; both since mended |
 | False reroutes: dating by the verdict, and drains | **Looser** in one case; since mended |
 | The envelope, and the comparison's smaller step | Sound |
@@ -61,7 +61,11 @@ Seeds 8,000 to 60,000, run just before `ce8df73`, count 107 more apart, and **se
 corrupts 30% while `leaf2`, which holds `s2.n0` and `s3.n0`, drops 30%, and `s1.n0` convicts itself. The old check took
 the leaf for a fault above the leaves. The new one is right and the system is wrong: `s4.n0` was clean, and could have
 acquitted it. A trial keeps a juror that is found sick after it has opened. Dropping such a trial, in `Scout::weigh`,
-cures it, and the seed is now a test. Seed 67865, another false reroute by hosts alone, fails too and is not mended.
+cures it, and the seed is now a test. Seed 67865, another false reroute by hosts alone, failed too.
+
+The system has since been [mended](host-detector.md), and **the excuse is gone**, with its unit test. The scout's test of an idle NIC in direct mode,
+which is no fault test, allowed 90 frames a second as a stand-in for processor time. It now allows 40 wake-ups and 1,200 frames, which were measured to cost
+the same. Its table of times was regenerated: a dead link in direct mode went from 55 to 75 ms, and heavy loss is 7 to 31 ms slower in most rows that have no mirror.
 
 The scout's table of times to a verdict was regenerated after flows were paced: on a busy link, 0.5% loss of large
 frames alone went from 360 to 535 ms at the median. It records performance and sets no limit.

@@ -4,7 +4,8 @@
 whole paths, so a loss may be its own link's, the far link's, a spine's, a full queue's or a stalled
 peer's. The work is in ruling out the other four.
 
-Figures marked *model* come from `crates/scout/tests` and *sim* from `graywire sim`.
+Figures marked *model* come from `crates/scout/tests`, *sim* from `graywire sim`, and *real* from
+`benchmarks/direct-links/measure.py`. The next four sections tell of the first version, and the rest of what became of it.
 
 ## Who judges, and on what
 
@@ -74,16 +75,103 @@ but missed the 5 s deadline in three steps. A run with `detection=off` missed it
 stalls are not the scout's. They are unexplained: two later runs that logged any flow busy for over a
 second met no stall and logged nothing.
 
+## Blaming the wrong link
+
+In 186 of the campaign's first 100,000 seeds a host convicted its own link for a fault above the leaves, or on every
+other link of its rail. We had called that unavoidable, and counted those seeds apart. Seed 67865 had no such
+excuse. We first took it for the flooded uplinks. In fact one server was paused and the other delivered a few frames 30 ms late, so
+all three jurors were NICs of that one, and their late echoes were counted as lost.
+
+| Seeds 0 to 100,000 (sim) | Excused | Not excused |
+|---|--:|--:|
+| The first version | 186 | 1 |
+| Jurors from different servers; a late echo voids the trial and lengthens the wait | 144 | 0 |
+| **A mirror** | 0 | 0 |
+
+No choice of witnesses helps a server that is alone under its leaf. But a leaf routes by address, so a probe that a NIC
+addresses to *itself* comes straight back, having crossed that link and nothing else. The mirror needs no echo and no
+corroboration, and the campaign now excuses nothing. A host with an RDMA NIC or a raw socket should be able to do
+the same on a routed leaf. A UDP socket cannot, since the kernel turns the datagram round, so direct mode still has
+witnesses, and the second row is the best guide to it.
+
+| 0.5% loss; median and worst of 40 seeds (sim, 4 servers of 3 NICs, 1 ms links) | Mid-step | Idle |
+|---|---|---|
+| The first version | 71, 147 ms | 72, 141 ms |
+| **The mirror** | 62, 100 ms | 53, 97 ms |
+| The switch | 36, 52 ms | 41, 90 ms |
+
+The mirror cannot say which direction loses. And it would vouch for a link whose leaf has lost every uplink, which
+a lone server used to leave by a lucky mistake. So a second silence is kept, of the witnesses in other leaf groups,
+asked through each spine in turn. It convicts if another NIC of this server reaches a witness that this one cannot.
+
+## Direct mode at 0.5%
+
+An audit found that this took 186 to 890 ms. Probes went singly, three in each 100 us that the timer could not keep,
+because small frames to one peer shared a datagram and would have been lost as one. An idle NIC sent only heartbeats.
+
+- Each probe now says how it must ride (`Carriage`), so a round of 32 is one system call and 32 chances of a loss.
+- Jurors are examined one at a time. A healthy link is cleared by 1,400 probes and not 4,200.
+- A NIC that loses a patrol's probe warns the witness, which doubles what a patrol is worth.
+- A rank that has sent payload in the last 100 ms patrols with 4,800 probes a second, unless its traffic is ample.
+  One that rests sends 32 in one train every 60 ms.
+
+From the rule's being added until the last rank has left the link, either direction (real; 4 servers of 3 NICs in
+namespaces, three jobs at once on 32 cores):
+
+| | Onsets | Least | Median | 90% | Worst | Over 200 ms |
+|---|--:|--:|--:|--:|--:|--:|
+| 800 KB every 50 ms, before | 18 | 92 | 165 | 273 | 430 | 5 |
+| **now** | 66 | 44 | 82 | 105 | 125 | 0 |
+| 4 MB without a pause, now | 66 | 44 | 74 | 94 | 115 | 0 |
+| No traffic, before | 2 | 2,937 | | | over 5,000 | 2 |
+| **now** | 48 | 51 | 134 | 426 | 685 | 18 |
+
+**A resting link cannot be held to 200 ms within 1% of a core.** A first loss within 120 ms, 99 times in 100, takes 7,700 probes
+a second, and a resting NIC is party to about 1,100. On these virtual links, where the sender also pays for the routing:
+
+| A resting rank (real) | Share of a core |
+|---|--:|
+| No detector | 0.08% |
+| Heartbeats alone, every 25 ms (before) | 0.68% |
+| **32 probes every 60 ms** | 0.64 to 0.76% |
+| 48 every 60 ms | 0.92% |
+| 64 every 100 ms | 0.71 to 0.97% |
+
+Wake-ups were most of the old cost, so the patrol was had for nothing by making them rarer. We kept the margin for slower
+machines. A rank that steps every 50 ms went from 6.3% of a core to between 9 and 11.5%.
+
+Trains for every patrol were a mistake. A virtual link loses a train whole, and with such a router the median was 456 ms.
+With a message for each probe it is 75 ms (36 onsets, worst 115). Only a resting rank still uses trains, and there it may take seconds.
+
+## Queues that do not mark
+
+Testing the faster trial against P4 showed that direct mode had never kept it. A queue that drains in under 2 ms does not make an
+echo slow, so its drops were taken for the wire's. What tells them apart is that they stop with the traffic. A trial now only
+*indicts*, and each juror must then lose a probe while both ends are quiet. If no quiet comes, the NIC *hushes* its transport, for at most 80 ms.
+
+| Healthy links left in 5 s, of 8 (real, one run each) | 500 Mbit/s, 64 packets | 200 Mbit/s, 32 packets |
+|---|--:|--:|
+| Queue drops | 26,000 to 550,000 | 2 million |
+| The first version | 2 | 4 |
+| Confirmed while payload is quiet | 4 | 6 |
+| Other NICs' trials count as traffic too | 0 | 5 |
+| One small batch in flight to the whole jury | 0 | 1 |
+| **And no full-size probes while small ones confirm** | 0 | 0 |
+
+We had not expected the scouts to be the congestion: with every NIC hushed, their probes alone filled the queues. Confirming costs about
+25 ms of the times above, which were 41 and 58 ms at the median without it. Five seconds are no proof of one reroute an hour, least of all
+in the last column.
+
 ## Limits
 
-- Loss that spares small frames is found in 360 ms at the median at 0.5% (model), since full-size probes
-  get only spare room. Loss of 0.5% in runs of 10 took 470 ms (sim, one seed).
-- In direct mode, probes go singly because a kernel loses a datagram whole, so 0.5% takes about 160 ms
-  (model). An idle NIC sends only 40 heartbeats a second, and finds a gray link once there is traffic.
-  A whole idle rank then takes 0.63 to 0.78% of a core (8 ranks on loopback, at a load of 150).
-- An ordinary switch does not mark. Its queue drops are excused only if the next echo is slow, so
-  sustained congestion on the last hop with short queues can convict a link.
-- With two servers on one rail, either end of a sick path may be blamed, or both. A server that is alone
-  under its leaves can be blamed for a sick spine.
+- Loss that spares small frames is found in 170 to 350 ms at the median at 0.5% (model), since full-size probes get only spare
+  room. In direct mode only traffic can raise that suspicion.
+- Direct mode has no mirror. With two servers on one rail, either end of a sick path may be blamed, or both, and a server
+  whose witnesses all lie beyond a sick spine can be blamed for it.
+- Direct mode does not convict a link that loses only under load, which is just what a full queue does. A hush does
+  not stop another tenant's traffic, so drops that it causes at a short queue can still convict.
+- Under lasting congestion hushes grow rare, down to one a minute, and a verdict may wait for the end of the step.
+- An interface whose frames exceed 10,000 bytes is taken for loopback, and is not patrolled.
+- A leaf whose every uplink is gray, and not dead, is not left.
 - A server with one NIC cannot hail, and has nowhere else to send anyway.
-- Slowness is not looked for. A link at 30% of its rate was taken out after 830 ms, by another symptom.
+- Slowness is not looked for.

@@ -55,9 +55,9 @@ SEED` prints its scenario and story.
 | A barrier or an empty all-reduce was OK although a member had never called it. Without the root, an epoch's record rests on some members' votes only, and these calls needed nothing from anyone. | An unexplained failure one step later; then 64 of 10,000 seeds, once it was checked for | They reduce one byte, which costs them a round trip |
 | Two pauses well inside a 200 ms deadline failed a step: each was followed by up to 100 ms of backing off | 1 of 30,000 | Probes slow to 20 ms at most |
 | A link stayed slow for seconds after its fault had ended | 1 of 100,000 | The emulator retimes queued frames |
-| With `detection = "host"`, a healthy link is blamed when a spine or uplink is sick, or every other link of its rail | 214 of 100,000 | **None.** All of such a host's evidence can cross the fault. These seeds are counted apart and do not fail the campaign; with switches judging, any false reroute does |
+| With `detection = "host"`, a healthy link is blamed when a spine or uplink is sick, or every other link of its rail | 214 of 100,000 | At first none, and these seeds were counted apart. Now [the leaf mirrors a host's probes](host-detector.md), and any false reroute fails the campaign |
 
-The checks have since been [tightened](changed-tests.md), and seed 67865 fails them. Before that,
+The checks have since been [tightened](changed-tests.md), and seed 67865 failed them until the host detector was mended. Before that,
 seeds 0 to 100,000 passed: 19,444 s of virtual time, 314,087 faults, 10.5 million calls of which
 581,170 failed and 23,714 were fenced, in 1,600 CPU seconds. Not drawn: send and receive, calls that
 disagree, draining, faults before the first join, and a kill between two outputs of one wake-up.
