@@ -122,6 +122,13 @@ impl Entry {
                 Motion::Freeze { vote: LastVote { count, committed }, complaint: None } => {
                     format!("{group:x}/{epoch}/vote/{count}/{committed}")
                 }
+                // Likewise if the whole job was paused: one name is all that the error needs.
+                Motion::Freeze {
+                    vote: LastVote { count, committed },
+                    complaint: Some(Complaint::Away),
+                } => {
+                    format!("{group:x}/{epoch}/away/{count}/{committed}")
+                }
                 Motion::Freeze { .. } => format!("{group:x}/{epoch}/freeze/{by}"),
                 Motion::Testify { .. } => format!("{group:x}/{epoch}/testify/{by}"),
                 Motion::Plead(_) => format!("{group:x}/{epoch}/plead/{by}"),
