@@ -20,6 +20,8 @@ pub(super) struct Settlement {
     pub deadline: Option<Duration>,
     /// When this member first read that the epoch has to end.
     troubled_at: Option<Time>,
+    /// When its alarm had it freeze, if that was before it had read of any trouble.
+    alarmed_at: Option<Time>,
     /// When it first read a frozen vote.
     first_vote_at: Option<Time>,
     /// When it read of each hearing.
@@ -69,15 +71,18 @@ impl Settlement {
         self.deadline = calls.pressing().map(|call| call.deadline).or(self.deadline);
         let agenda = self.agenda(now, participant, calls, pen.roster);
         if agenda.freeze.min(agenda.fence) <= now {
+            self.alarmed_at = self.alarmed_at.or(self.troubled_at.is_none().then_some(now));
             freeze(participant, self.accusation(now, calls, pen.roster), pen);
         }
-        self.answer_summons(participant, calls, pen);
+        self.testify(calls, pen);
         if agenda.close <= now {
             self.closed = true;
-            let ripe = now - Slots::new(self.deadline, pen.roster.size()).hearing();
+            let hearing = Slots::new(self.deadline, pen.roster.size()).hearing();
+            let ripe = now - hearing.max(self.store_delay());
             let hearings = self.hearings_at.partition_point(|&at| at <= ripe) as u8;
             append(Motion::Close { hearings }, pen);
         }
+        self.plead(participant, calls, pen);
         if agenda.fence <= now {
             participant.fence();
         } else if let Some((number, oldest)) = calls.pending().next() {
@@ -85,13 +90,16 @@ impl Settlement {
         }
     }
 
-    fn answer_summons(&mut self, participant: &Participant, calls: &Executor, pen: &mut Pen<'_>) {
+    fn testify(&mut self, calls: &Executor, pen: &mut Pen<'_>) {
         if let Some(pending) = self.blame.summons(pen.roster).and_then(|number| calls.get(number))
             && !std::mem::replace(&mut self.testified, true)
         {
             let (signature, call) = (pending.stamp.signature, pending.call.describe());
             append(Motion::Testify { signature, call }, pen);
         }
+    }
+
+    fn plead(&mut self, participant: &Participant, calls: &Executor, pen: &mut Pen<'_>) {
         if self.blame.inquest.summons(pen.roster.rank_of(pen.roster.me))
             && !std::mem::replace(&mut self.pleaded, true)
         {
@@ -103,6 +111,14 @@ impl Settlement {
             };
             append(Motion::Plead(plea), pen);
         }
+    }
+
+    /// How long a write takes to be read, at least, if this member has had occasion to time one.
+    fn store_delay(&self) -> Duration {
+        self.first_vote_at
+            .zip(self.alarmed_at)
+            .map(|(read, written)| read - written)
+            .unwrap_or_default()
     }
 
     fn accusation(&self, now: Time, calls: &Executor, roster: &Roster) -> Option<Complaint> {
@@ -124,6 +140,7 @@ impl Settlement {
         let alarm = pressing.map_or(Time::NEVER, Pending::alarm_at);
         let slots = Slots::new(self.deadline, roster.size());
         let (stagger, reserve) = (slots.stagger(roster.me), slots.reserve(roster.me));
+        let fence = pressing.map_or(Time::NEVER, Pending::fence_at);
 
         let freeze = match self.troubled_at {
             _ if participant.is_frozen() || !participant.is_seated() => Time::NEVER,
@@ -153,7 +170,8 @@ impl Settlement {
                     _ if participant.ledger().may_fence() => {
                         (at + LATE_VOTES).min(alarm).max(at + grace)
                     }
-                    _ => at + grace,
+                    // Only the blame is at stake, and a close that is read too late fences everyone.
+                    _ => (at + grace).min(fence - 2 * self.store_delay()),
                 };
                 match (roster.size() > CROWD, pressing) {
                     // A crowd's store may be slow, and naming a culprit is not worth fencing anyone.
@@ -166,7 +184,7 @@ impl Settlement {
             }
             _ => Time::NEVER,
         };
-        Agenda { freeze, close, fence: pressing.map_or(Time::NEVER, Pending::fence_at) }
+        Agenda { freeze, close, fence }
     }
 }
 

@@ -100,3 +100,12 @@ fn the_last_of_a_job_to_be_replaced_is_not_fenced_for_its_predecessor() {
     job.start(1);
     job.join(GroupId::WORLD, &[0, 1]);
 }
+
+#[test]
+fn a_store_that_is_slow_for_everyone_fences_nobody() {
+    let mut job = Job::new(3, 2);
+    job.lagging.extend((0..6).map(|rank| (rank, Duration::from_millis(100))));
+    let tickets = start_all_but(&mut job, &[0]);
+    job.set_paused(0, true);
+    assert_all_fail(&mut job, tickets, &silent(0));
+}
