@@ -39,7 +39,9 @@ pub(crate) enum Motion {
         call: String,
     },
     /// This rank has read that it accuses or is accused.
-    Plead(Plea),
+    Plead {
+        was_fenced: bool,
+    },
     /// With how many of the hearings had had time to be answered.
     Close {
         hearings: u8,
@@ -69,17 +71,6 @@ pub(crate) enum View {
     Narrow,
     /// Most other servers were silent too.
     Dark,
-}
-
-/// What a rank has to say for itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Plea {
-    /// Only that it reads the log and writes to it.
-    Present,
-    /// Most other servers have been answering it.
-    InTouch,
-    /// It has given up on a call.
-    Fenced,
 }
 
 impl Entry {
@@ -131,7 +122,7 @@ impl Entry {
                 }
                 Motion::Freeze { .. } => format!("{group:x}/{epoch}/freeze/{by}"),
                 Motion::Testify { .. } => format!("{group:x}/{epoch}/testify/{by}"),
-                Motion::Plead(_) => format!("{group:x}/{epoch}/plead/{by}"),
+                Motion::Plead { .. } => format!("{group:x}/{epoch}/plead/{by}"),
                 Motion::Close { .. } => format!("{group:x}/{epoch}/close"),
             },
         }

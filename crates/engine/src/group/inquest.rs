@@ -11,7 +11,8 @@ use graywire_wire::Rank;
 
 use super::roster::Roster;
 use crate::Cause;
-use crate::entry::{Complaint, Plea, View};
+use crate::entry::{Complaint, View};
+use crate::outcome::Tree;
 
 /// So many accusations show trouble all over the job, and more would only trouble the store as well.
 const MOST_ACCUSATIONS: usize = 64;
@@ -29,6 +30,8 @@ enum Evidence {
     Alone,
     /// One that hears others cannot hear it.
     Silent,
+    /// Most of the servers beside it in the tree cannot hear it.
+    Shunned,
     /// It says that it was not running.
     Away,
     /// It did not plead.
@@ -42,7 +45,8 @@ pub(super) struct Inquest {
     hearings: Vec<[Rank; 2]>,
     /// How many of those began early enough for staying away to mean something.
     completed: usize,
-    pleas: BTreeMap<Rank, Plea>,
+    /// Who has pleaded, and whether it had been fenced.
+    pleas: BTreeMap<Rank, bool>,
 }
 
 impl Inquest {
@@ -63,8 +67,8 @@ impl Inquest {
         }
     }
 
-    pub fn note_plea(&mut self, by: Rank, plea: Plea) {
-        self.pleas.insert(by, plea);
+    pub fn note_plea(&mut self, by: Rank, was_fenced: bool) {
+        self.pleas.insert(by, was_fenced);
     }
 
     pub fn note_close(&mut self, completed: usize) {
@@ -89,7 +93,7 @@ impl Inquest {
             let absent = parties.iter().rfind(|party| !self.pleas.contains_key(party))?;
             Some((Evidence::Absent, *absent))
         });
-        let accused = self.accusations.iter().filter_map(|&(by, it)| self.evidence(by, it));
+        let accused = self.accusations.iter().filter_map(|&(by, it)| self.evidence(by, it, roster));
         let all: Vec<_> = accused.chain(absent).collect();
         let weight =
             |it: &&(Evidence, Rank)| (it.0, all.iter().filter(|other| other == it).count());
@@ -99,20 +103,35 @@ impl Inquest {
         })
     }
 
-    fn evidence(&self, by: Rank, complaint: Complaint) -> Option<(Evidence, Rank)> {
-        let plea = |rank| self.pleas.get(&rank).copied();
+    fn evidence(
+        &self,
+        by: Rank,
+        complaint: Complaint,
+        roster: &Roster,
+    ) -> Option<(Evidence, Rank)> {
         Some(match complaint {
             Complaint::Late(rank) => (Evidence::Late, rank),
-            Complaint::Silent(rank, View::Narrow) => match (plea(by), plea(rank)) {
-                (_, Some(Plea::InTouch)) | (Some(Plea::Fenced), Some(Plea::Present)) => {
-                    (Evidence::Unheard, by)
-                }
-                _ => (Evidence::Unheard, rank),
-            },
+            Complaint::Silent(rank, View::Narrow) => self.judge_between(by, rank, roster)?,
             Complaint::Silent(_, View::Dark) => (Evidence::Alone, by),
             Complaint::Silent(rank, View::Clear) => (Evidence::Silent, rank),
             Complaint::Away => (Evidence::Away, by),
             Complaint::Disagrees { .. } | Complaint::Abandoned => return None,
+        })
+    }
+
+    /// An accuser that has no other server to compare with is believed if others say the same.
+    fn judge_between(&self, by: Rank, accused: Rank, roster: &Roster) -> Option<(Evidence, Rank)> {
+        let member = roster.member_of(accused)?;
+        let is_remote = |&it: &u32| roster.layout.server_of(it) != roster.layout.server_of(member);
+        let neighbours = Tree::new(&roster.layout, member).neighbours().filter(is_remote).count();
+        let is_alike =
+            |it: &&(Rank, Complaint)| matches!(it.1, Complaint::Silent(rank, _) if rank == accused);
+        let accusers = self.accusations.iter().filter(is_alike).count();
+        Some(match (self.pleas.get(&by), self.pleas.get(&accused)) {
+            _ if accusers > 1 && 2 * accusers > neighbours => (Evidence::Shunned, accused),
+            (_, Some(_)) if 2 * accusers <= neighbours => (Evidence::Unheard, by),
+            (Some(true), Some(false)) => (Evidence::Unheard, by),
+            _ => (Evidence::Unheard, accused),
         })
     }
 }

@@ -328,8 +328,8 @@ impl Group {
                     blame.note_testimony(by, signature, call);
                     None
                 }
-                Motion::Plead(plea) => {
-                    blame.inquest.note_plea(by, plea);
+                Motion::Plead { was_fenced } => {
+                    blame.inquest.note_plea(by, was_fenced);
                     None
                 }
                 Motion::Close { hearings } => {

@@ -27,6 +27,9 @@ pub(super) struct RollCall {
     neighbours: BTreeMap<Member, Neighbour>,
     /// When this member should have called the roll, and did not run.
     absence: Spells,
+    /// Who held up the last call that took long, and when its deadline is. Should that call commit just
+    /// as another member gives up on it, the next one fails in its stead.
+    grudge: Option<(Complaint, Time)>,
 }
 
 #[derive(Default)]
@@ -81,6 +84,10 @@ impl RollCall {
             return;
         }
         self.last_round = now;
+        if now - oldest.called_at >= oldest.deadline / 2 {
+            let due = oldest.called_at + oldest.deadline;
+            self.grudge = self.accusation(now, number, oldest, pen.roster).map(|it| (it, due));
+        }
         for member in tree.neighbours() {
             let neighbour = self.neighbours.entry(member).or_default();
             if neighbour.asked_at.is_none() {
@@ -111,6 +118,11 @@ impl RollCall {
         }
     }
 
+    /// Who was to blame for a call that may still be unfinished elsewhere.
+    pub fn grudge(&self, now: Time) -> Option<Complaint> {
+        self.grudge.filter(|&(_, due)| now < due).map(|(complaint, _)| complaint)
+    }
+
     /// Who is to blame for the oldest call, if this member knows of anyone.
     pub fn accusation(
         &self,
@@ -131,15 +143,6 @@ impl RollCall {
         })
     }
 
-    /// Whether most of several other servers have answered this member for most of a deadline.
-    pub fn is_in_touch(&self, now: Time, oldest: &Pending, roster: &Roster) -> bool {
-        let watched = (now - oldest.called_at).saturating_sub(self.absence.since(oldest.called_at));
-        let silences = self.remote_silences(now, oldest, roster, roster.me);
-        let answers = |silence: &&Duration| !is_grave(**silence, oldest);
-        let answering = silences.iter().filter(answers).count();
-        watched > oldest.deadline / 2 && answering > 1 && 2 * answering > silences.len()
-    }
-
     fn silent(&self, now: Time, oldest: &Pending, roster: &Roster) -> Option<Complaint> {
         // One that is silent still can be shown to be, and one of this server may be the others' courier.
         let suspects = self.neighbours.iter().rev().filter_map(|(&member, it)| {
@@ -148,7 +151,10 @@ impl RollCall {
             (is_open || is_grave(silence, oldest)).then_some((weight, member))
         });
         let ((_, is_local, worst), member) = suspects.max_by_key(|&(weight, _)| weight)?;
-        let others = self.remote_silences(now, oldest, roster, member);
+        let others =
+            self.neighbours.iter().filter(|&(&it, _)| it != member && !roster.is_local(it));
+        let mut others: Vec<_> = others.map(|(_, it)| it.silence(now, oldest)).collect();
+        others.sort_unstable();
         let view = match others.get(others.len().saturating_sub(1) / 2) {
             _ if is_local => View::Clear,
             Some(&usual) if usual < worst / 4 => View::Clear,
@@ -156,21 +162,6 @@ impl RollCall {
             None => View::Narrow,
         };
         Some(Complaint::Silent(roster.rank_of(member), view))
-    }
-
-    /// Of the neighbours on other servers but for one, from the least.
-    fn remote_silences(
-        &self,
-        now: Time,
-        oldest: &Pending,
-        roster: &Roster,
-        except: Member,
-    ) -> Vec<Duration> {
-        let remote =
-            self.neighbours.iter().filter(|&(&it, _)| it != except && !roster.is_local(it));
-        let mut silences: Vec<_> = remote.map(|(_, it)| it.silence(now, oldest)).collect();
-        silences.sort_unstable();
-        silences
     }
 }
 

@@ -9,7 +9,7 @@ use super::executor::{Executor, Pending};
 use super::roll_call::RollCall;
 use super::roster::{Pen, Roster};
 use super::timing::{CROWD, LATE_VOTES, Slots};
-use crate::entry::{Complaint, Entry, Motion, Plea};
+use crate::entry::{Complaint, Entry, Motion};
 use crate::outcome::{Participant, Standing};
 
 #[derive(Default)]
@@ -82,7 +82,7 @@ impl Settlement {
             let hearings = self.hearings_at.partition_point(|&at| at <= ripe) as u8;
             append(Motion::Close { hearings }, pen);
         }
-        self.plead(participant, calls, pen);
+        self.plead(participant, pen);
         if agenda.fence <= now {
             participant.fence();
         } else if let Some((number, oldest)) = calls.pending().next() {
@@ -99,17 +99,11 @@ impl Settlement {
         }
     }
 
-    fn plead(&mut self, participant: &Participant, calls: &Executor, pen: &mut Pen<'_>) {
+    fn plead(&mut self, participant: &Participant, pen: &mut Pen<'_>) {
         if self.blame.inquest.summons(pen.roster.rank_of(pen.roster.me))
             && !std::mem::replace(&mut self.pleaded, true)
         {
-            let is_in_touch = |(_, it)| self.roll_call.is_in_touch(pen.effects.now, it, pen.roster);
-            let plea = match participant.standing() {
-                Standing::Fenced => Plea::Fenced,
-                _ if calls.pending().next().is_some_and(is_in_touch) => Plea::InTouch,
-                _ => Plea::Present,
-            };
-            append(Motion::Plead(plea), pen);
+            append(Motion::Plead { was_fenced: participant.standing() == Standing::Fenced }, pen);
         }
     }
 
@@ -122,11 +116,11 @@ impl Settlement {
     }
 
     fn accusation(&self, now: Time, calls: &Executor, roster: &Roster) -> Option<Complaint> {
-        let (number, oldest) = calls
-            .pending()
-            .next()
-            .filter(|_| !self.blame.is_certain(roster) && !self.blame.inquest.has_heard_enough())?;
-        self.roll_call.accusation(now, number, oldest, roster)
+        if self.blame.is_certain(roster) || self.blame.inquest.has_heard_enough() {
+            return None;
+        }
+        let present = |(number, oldest)| self.roll_call.accusation(now, number, oldest, roster);
+        calls.pending().next().and_then(present).or(self.roll_call.grudge(now))
     }
 
     fn agenda(
