@@ -30,8 +30,6 @@ enum Evidence {
     Alone,
     /// One that hears others cannot hear it.
     Silent,
-    /// Most of the servers beside it in the tree cannot hear it.
-    Shunned,
     /// It says that it was not running.
     Away,
     /// It did not plead.
@@ -111,7 +109,9 @@ impl Inquest {
     ) -> Option<(Evidence, Rank)> {
         Some(match complaint {
             Complaint::Late(rank) => (Evidence::Late, rank),
-            Complaint::Silent(rank, View::Narrow) => self.judge_between(by, rank, roster)?,
+            Complaint::Silent(rank, View::Narrow) => {
+                (Evidence::Unheard, self.judge_between(by, rank, roster)?)
+            }
             Complaint::Silent(_, View::Dark) => (Evidence::Alone, by),
             Complaint::Silent(rank, View::Clear) => (Evidence::Silent, rank),
             Complaint::Away => (Evidence::Away, by),
@@ -119,8 +119,9 @@ impl Inquest {
         })
     }
 
-    /// An accuser that has no other server to compare with is believed if others say the same.
-    fn judge_between(&self, by: Rank, accused: Rank, roster: &Roster) -> Option<(Evidence, Rank)> {
+    /// An accuser that has no other server to compare with is believed if most of the accused's
+    /// neighbours say the same.
+    fn judge_between(&self, by: Rank, accused: Rank, roster: &Roster) -> Option<Rank> {
         let member = roster.member_of(accused)?;
         let is_remote = |&it: &u32| roster.layout.server_of(it) != roster.layout.server_of(member);
         let neighbours = Tree::new(&roster.layout, member).neighbours().filter(is_remote).count();
@@ -128,10 +129,9 @@ impl Inquest {
             |it: &&(Rank, Complaint)| matches!(it.1, Complaint::Silent(rank, _) if rank == accused);
         let accusers = self.accusations.iter().filter(is_alike).count();
         Some(match (self.pleas.get(&by), self.pleas.get(&accused)) {
-            _ if accusers > 1 && 2 * accusers > neighbours => (Evidence::Shunned, accused),
-            (_, Some(_)) if 2 * accusers <= neighbours => (Evidence::Unheard, by),
-            (Some(true), Some(false)) => (Evidence::Unheard, by),
-            _ => (Evidence::Unheard, accused),
+            (_, Some(_)) if 2 * accusers <= neighbours => by,
+            (Some(true), Some(false)) => by,
+            _ => accused,
         })
     }
 }

@@ -134,7 +134,7 @@ impl RollCall {
         if is_grave(self.absence.since(oldest.called_at), oldest) {
             return Some(Complaint::Away);
         }
-        self.silent(now, oldest, roster).or_else(|| {
+        self.silent(now, number, oldest, roster).or_else(|| {
             let lateness =
                 |it: &Neighbour| (it.late == (number, true), it.late_at - oldest.called_at);
             let all = self.neighbours.iter().map(|(&member, it)| (lateness(it), member));
@@ -143,12 +143,20 @@ impl RollCall {
         })
     }
 
-    fn silent(&self, now: Time, oldest: &Pending, roster: &Roster) -> Option<Complaint> {
+    fn silent(
+        &self,
+        now: Time,
+        number: u64,
+        oldest: &Pending,
+        roster: &Roster,
+    ) -> Option<Complaint> {
         // One that is silent still can be shown to be, and one of this server may be the others' courier.
         let suspects = self.neighbours.iter().rev().filter_map(|(&member, it)| {
             let (is_open, silence) = (it.open_wait(now, oldest).is_some(), it.silence(now, oldest));
             let weight = (is_open, roster.is_local(member), silence);
-            (is_open || is_grave(silence, oldest)).then_some((weight, member))
+            // One that is back, and has still not made the call, is plainly late.
+            let was_silent = is_grave(silence, oldest) && it.late != (number, true);
+            (is_open || was_silent).then_some((weight, member))
         });
         let ((_, is_local, worst), member) = suspects.max_by_key(|&(weight, _)| weight)?;
         let others =
