@@ -104,11 +104,24 @@ but was back by the alarm was silent to nobody.
   paused rank cannot. Only eight accusations are heard, two for each accused, so a silent root costs two more writes.
 - **The close says how many hearings had time to be answered.** Otherwise an accusation that lands just before it
   would convict whichever party was a millisecond slower.
-- **If both answer,** the one that could hear other servers is believed.
-- **Silence is added up over the call,** and a rank that finds it has not been running says so.
+- **If both answer,** one that could hear other servers is believed, and one that had no other to ask only if most of
+  the accused's neighbours agree.
+- **Silence is added up over the call,** and a rank that finds it has not been running says so. Who held up a call is
+  remembered after it commits, since the next call fails if another member has just given up on that one.
 
 Two guesses were wrong, and the campaign showed it. "A rank that was fenced was the one cut off" named bystanders in 4 of
 20,000 seeds, since everyone is fenced when the store is down; it now only breaks a tie between two parties. And we had a root
 whose servers had all been silent, and were back, accuse one of them and count on being outvoted. The others often have no
 call under way, and so no vote (seeds 5965 and 18507). It blames itself again, which is wrong only when all the others were
 paused together. The check excuses that, as it does any name for a fault above the access links.
+
+**It is not perfect, and the campaign says so.** The first version had no wrong name in seeds 0 to 19,999, on which it was tuned, and
+15 in the next 30,000. The rule of the majority and the memory of the last call mended eight of those. We also let a crowd of accusers
+outvote one that hears others; it mended nothing and broke seed 10579. In what is left the roll call itself is misled:
+
+| Seeds | What happens |
+|---|---|
+| 20558 | The root's own link loses 30%, and by chance only one neighbour seems silent to it |
+| 27810, 46789 | With detection off, some of one rank's letters go through a dead NIC of another |
+| 41465, 42372 | A paused rank is the courier of one that has no call under way, and so asks nobody. That one is named |
+| 30843, 38827 | Nobody is named: the one witness is cut off from the store, or a partition flaps every millisecond |

@@ -165,7 +165,9 @@ impl Settlement {
                         (at + LATE_VOTES).min(alarm).max(at + grace)
                     }
                     // Only the blame is at stake, and a close that is read too late fences everyone.
-                    _ => (at + grace).min(fence - 2 * self.store_delay()),
+                    _ => {
+                        (fence - 2 * self.store_delay()).clamp(at + slots.least_grace(), at + grace)
+                    }
                 };
                 match (roster.size() > CROWD, pressing) {
                     // A crowd's store may be slow, and naming a culprit is not worth fencing anyone.

@@ -77,6 +77,11 @@ impl Slots {
         self.stagger(member) + self.stagger(member / CROWD) * 3
     }
 
+    /// For the writes that were held up together with the first, if the store has just come back.
+    pub fn least_grace(self) -> Duration {
+        self.0 * (SPARE_SLOTS / 4)
+    }
+
     /// How long it takes to read an accusation and to plead.
     pub fn hearing(self) -> Duration {
         self.0 * (SPARE_SLOTS * 2 / 3)
