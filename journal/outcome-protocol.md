@@ -84,7 +84,7 @@ is our reading of a run of the audit on an overloaded machine, in which etcd log
 | The same rank is slower still | Any member whose *vote* is below the lowest now freezes, where before only one that *held* less did. A parent has not voted for what its child lacks, so it speaks for it |
 | A rank with no call under way knew no deadline, and waited its turn in longer slots than those who closed: 440 ms against 120 at 2,048 ranks | It keeps to its last call's deadline |
 | When every member had been replaced, the last newcomer's own announcement ended the epoch, and it was judged as if it had sat in it. Its first join raised Fenced (seed 714) | It is not |
-| The store takes 100 ms for each write. Settling took two writes and the grace, which is more than the margin | A member times its own freeze. If closing can fence nobody, it cuts the grace short so as to leave twice that |
+| The store takes 100 ms for each write. Settling took two writes and the grace, which is more than the margin | A member times the first vote from its own alarm. If closing can fence nobody, it cuts the grace short so as to leave nearly twice that |
 
 What is left is a rank that lacks the result, and whose every live ancestor is as slow to reach the store as it is. Fetching the
 result from a peer would mend that, and was again not built: every rank would have to keep each result after handing it

@@ -20,8 +20,6 @@ pub(super) struct Settlement {
     pub deadline: Option<Duration>,
     /// When this member first read that the epoch has to end.
     troubled_at: Option<Time>,
-    /// When its alarm had it freeze, if that was before it had read of any trouble.
-    alarmed_at: Option<Time>,
     /// When it first read a frozen vote.
     first_vote_at: Option<Time>,
     /// When it read of each hearing.
@@ -71,14 +69,13 @@ impl Settlement {
         self.deadline = calls.pressing().map(|call| call.deadline).or(self.deadline);
         let agenda = self.agenda(now, participant, calls, pen.roster);
         if agenda.freeze.min(agenda.fence) <= now {
-            self.alarmed_at = self.alarmed_at.or(self.troubled_at.is_none().then_some(now));
             freeze(participant, self.accusation(now, calls, pen.roster), pen);
         }
         self.testify(calls, pen);
         if agenda.close <= now {
             self.closed = true;
             let hearing = Slots::new(self.deadline, pen.roster.size()).hearing();
-            let ripe = now - hearing.max(self.store_delay());
+            let ripe = now - hearing.max(self.store_delay(calls));
             let hearings = self.hearings_at.partition_point(|&at| at <= ripe) as u8;
             append(Motion::Close { hearings }, pen);
         }
@@ -107,12 +104,10 @@ impl Settlement {
         }
     }
 
-    /// How long a write takes to be read, at least, if this member has had occasion to time one.
-    fn store_delay(&self) -> Duration {
-        self.first_vote_at
-            .zip(self.alarmed_at)
-            .map(|(read, written)| read - written)
-            .unwrap_or_default()
+    /// How long a write takes to be read, if this member's alarm came before the first vote.
+    fn store_delay(&self, calls: &Executor) -> Duration {
+        let times = self.first_vote_at.zip(calls.pressing());
+        times.map(|(read, call)| read - call.alarm_at()).unwrap_or_default()
     }
 
     fn accusation(&self, now: Time, calls: &Executor, roster: &Roster) -> Option<Complaint> {
@@ -134,7 +129,6 @@ impl Settlement {
         let alarm = pressing.map_or(Time::NEVER, Pending::alarm_at);
         let slots = Slots::new(self.deadline, roster.size());
         let (stagger, reserve) = (slots.stagger(roster.me), slots.reserve(roster.me));
-        let fence = pressing.map_or(Time::NEVER, Pending::fence_at);
 
         let freeze = match self.troubled_at {
             _ if participant.is_frozen() || !participant.is_seated() => Time::NEVER,
@@ -164,23 +158,21 @@ impl Settlement {
                     _ if participant.ledger().may_fence() => {
                         (at + LATE_VOTES).min(alarm).max(at + grace)
                     }
-                    // Only the blame is at stake, and a close that is read too late fences everyone.
-                    _ => {
-                        (fence - 2 * self.store_delay()).clamp(at + slots.least_grace(), at + grace)
-                    }
+                    _ => at + grace,
                 };
-                match (roster.size() > CROWD, pressing) {
-                    // A crowd's store may be slow, and naming a culprit is not worth fencing anyone.
-                    (true, Some(call)) if participant.ledger().is_decided() => {
-                        end.min(call.last_write_at(at)) + reserve
-                    }
-                    (false, _) if participant.is_frozen() => end,
-                    _ => end + reserve,
+                // The store may be slow, and naming a culprit is not worth fencing anyone.
+                let hurried = pressing.filter(|_| !participant.ledger().may_fence());
+                let last = hurried.map_or(Time::NEVER, |call| call.last_write_at(at));
+                if roster.size() > CROWD {
+                    end.min(last) + reserve
+                } else {
+                    let end = end.min(last.max(at + slots.least_grace()));
+                    if participant.is_frozen() { end } else { end + reserve }
                 }
             }
             _ => Time::NEVER,
         };
-        Agenda { freeze, close, fence }
+        Agenda { freeze, close, fence: pressing.map_or(Time::NEVER, Pending::fence_at) }
     }
 }
 
