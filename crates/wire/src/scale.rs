@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 /// Buffers and link rates are divided alike, so times need no conversion. Headers cannot shrink, and
 /// so the model's wires charge for them at the original's rate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Scale {
     /// How many bytes each byte of payload stands for.
     pub bytes: u32,
