@@ -48,6 +48,10 @@ absent because it cannot reach the counts, which the test `the_counted_loss_is_t
 
 The bound is for independent loss. With runs of 5 the tail falls a little more slowly, and crosses it at about 9.
 
+That runs the score alone. `cargo run --release -p graywire-switch --example healthy_hours -- 3` runs the rest: all 128 shipped leaves
+and the far ends of their 8,192 links, with signed reports, the probes that cases order, the tests for silence and slowness, and every
+queue overflowing once in each step. It costs about 4,600 CPU seconds a simulated hour. HOURS At a loss of 0.5% it removes all 8,192 links.
+
 ### How fast
 
 `cargo run --release -p graywire-link --example detection_times -- 500`: virtual time, 1 KB frames, 1 ms of delay, half the seeds in each

@@ -74,52 +74,95 @@ disagree, draining, faults before the first join, and a kill between two outputs
 
 ## 4,096 ranks of 2 GB
 
-That is 8 TB of inputs and about 750 million frames a step. Tracking contributions instead of payload
-would save the bytes, but not the 180 million messages (by count from the plan), and it would run an
-executor that is not shipped. It was not built.
+That is 8 TB of inputs, 750 million frames and 180 million messages a step. `graywire sim` runs a *scale
+model* of it, and says so: all the ranks, switches, buckets, pieces and events, with real, checked payload.
 
-Instead `graywire sim` runs a *scale model*, and says so: all the ranks, switches and events, with real,
-checked payload, but with buffers and link rates divided alike. Pieces shrink down to 2 KB, and beyond
-that buckets are merged. Against the full simulator (14 steps):
+### The first model, which could not judge a ratio
 
-| Scenario | Divided by | Twin, ms | Settled ratio | Rerouted, ms | CPU s |
-|---|---|---|---|---|---|
-| `gray-link` | 1 | 180.3 | 1.047 | 34 | 139 |
-| | 4 | 187.3 | 1.024 | 47 | 42 |
-| | 16 | 198.5 | 1.054 | 62 | 20 |
-| `sick-switch` | 1 | 213.6 | 1.108 | 28 | 168 |
-| | 4 | 227.4 | 1.116 | 23 | 92 |
+It divided bytes by 2,048, kept pieces at 2 KB and so merged sixteen buckets into one (commit ea8d329).
+Headers counted 128 times over, the twin took 1.83 times the floor, and with five buckets there was no
+pipeline to hide a detour in: the gray link's ratio was 1.112, or 1.197 at half the scale. It took 2,630
+CPU seconds and 16 GiB.
 
-So a model is up to 10% slow there. It has not been compared with real processes. The grain was chosen on
-64 of Corvane's servers, with one gray link (the floor is 9.8 ms):
+### What makes one faithful
 
-| Divided by | Least piece | Buckets merged | Twin, ms | Ratio | CPU s a step |
-|---|---|---|---|---|---|
-| 2,048 | 4 KB | 32 | 16.6 | 1.158 | 14 |
-| 2,048 | **2 KB** | 16 | 17.2 | 1.039 | 20 |
-| 2,048 | 1 KB | 8 | 21.2 | 1.057 | 39 |
-| 512 | 4 KB | 8 | 14.7 | 1.031 | 55 |
+- **Every bucket has its real plan.** Only the pieces are smaller: 200 elements for 51,200. At 25, rounding
+  a share to whole elements would move a server's load by 2%, the same way in every bucket.
+- **The wire charges what a frame stands for.** Payload counts 256 times; headers, acknowledgements, votes
+  and probes once, with a header for each frame of a train. The NIC's pacer uses the same function.
+- **Every limit in bytes or frames shrinks too**, so links and windows hold as many pieces as at full size.
+- **Peers read inputs in place**, as real ranks with such buckets do.
 
-Too few buckets leave no pipeline to hide a detour in, and with smaller pieces the headers dominate. The
-wrong guess was that bytes would be the cost: it is messages, and the cache misses of visiting 4,096
-engines.
+On 64 of Corvane's servers with 2 NICs and ten buckets of real pieces (the floor is 1.290 ms):
 
-`corvane.toml` is divided by 2,048. It took 2,630 CPU seconds (17 minutes on six threads of the loaded
-machine) and 16.2 GiB, with a twin of four steps:
+| Divided by | Train | Twin, ms | CPU s |
+|--:|--:|--:|--:|
+| 1 | 1 | 1.483 | 141 |
+| 16 | 1 | 1.489 | 35 |
+| 64 | 1 | 1.489 | 28 |
+| 256 | 4 | 1.492 | 17 |
+| 256 | 16 | 1.488 | 11 |
+| 512 | 16 | 1.505 | 11 |
 
-| Fault | Rerouted | Settled ratio | Target |
-|---|---|---|---|
-| Gray link | 34.5 ms | 1.112 | 1.02: **missed** |
-| Sick leaf | 31.5 ms | 1.135 | 1.15 |
+Trains did overflow queues that single frames did not, at a cost of 2 to 4% in a ratio, since each sender's
+last train overshoots its pace. So a queue of trains marks as usual and drops only at twice its depth.
 
-The twin took 18.3 ms over a floor of 10.0. Links so slow carry few frames, so it is idle probes that find
-the loss; real links would show it sooner.
+One bias is left. An exact partial sum of 8 elements takes 4.2 bytes more than its share of a large one, and
+one of 16 takes 3.3. So each sliver that a re-plan hands a server costs it some 0.4% too much.
 
-**The model cannot settle the ratio at this size.** The first guess was that five buckets are too few to
-spread the roots' work over sixteen groups: without any fault, NICs carried from 0.80 to 1.30 times the
-median. But twice as many buckets (divided by 1,024; 27 GiB) gave a faster twin, 16.3 ms, and a worse
-ratio, 1.197, which breaks P3. A better lead is that after the re-plan the median NIC of the *whole
-fabric* carried 7.5% more bytes. The planner cuts every lane at the weak group's boundaries too, which
-would make more and smaller pieces everywhere, and their headers count 128 times over in the model. That
-is not proven; charging headers at their true share of the wire is the next thing to try. The 32,768-rank
-fabric was not attempted.
+### What makes one affordable
+
+The first faithful model cost 7.5 ms for each rank and bucket, and 5 minutes on 32 cores allow 2.5. The cost is
+cache misses, at 240 to 380 ns each on this machine: every round visits 4,096 engines for a piece or two.
+Huge pages alone gained 7%, which was the wrong guess. What helped, in order:
+
+| Change | Also helps real ranks |
+|---|---|
+| A call is planned just before its turn. All 77 plans at once were about 14 MB a rank, by count | Yes; and a re-plan now takes effect within a large step |
+| A run's slots lie in task order, and a piece that is only kept needs no task | Yes |
+| No turn looks at every open call, for its deadline or for a ready task | Yes |
+| Inputs take no memory: a slice is made when it is folded. A result is checked as it returns | |
+| mimalloc, for simulations only | |
+| Longer rounds, below | |
+| The twin is the scenario's own steps before its first fault: 12 steps to run, not 16 | |
+
+Rounds of 2 us bring an engine one piece. A NIC runs 10 us ahead of its wire, so a round can be nearly that
+long, but frames then come in bunches. On 64 servers of 8 NICs, with 16 buckets:
+
+| Round, us | Queues | Train | Twin, ms | CPU s |
+|--:|--:|--:|--:|--:|
+| 2 | 1x | 16 | 2.701 | 43 |
+| 8 | 1x | 16 | 2.765 | 33 |
+| **8** | **4x** | **32** | **2.705** | **28** |
+| 16 | 4x | 32 | 2.830 | 25 |
+| 16 | 1x | 16 | 3.310 | 28 |
+
+Reading in place then took the 28 to 22, and trains of 64 changed nothing further (2.697 ms).
+
+Tracking contributions instead of payload was weighed again and not built: making, folding and checking
+elements is about a tenth of the profile. Limiting how far a server that starts early may run ahead would
+save most of the memory, but would starve a large ring, which needs many buckets in flight.
+
+### Against the full simulator
+
+`scripts/validate-model --steps 13`, which chooses each model by the rule that chooses Corvane's:
+
+| Scenario | As | Twin, ms | Ratio |
+|---|---|--:|--:|
+| `gray-link` | model | 181.1 | 1.032 |
+| | every byte | 176.4 | 1.047 |
+| `sick-switch` | model | 190.4 | 1.134 |
+| | every byte | 193.4 | 1.123 |
+
+The command's third row is real processes, which need a quiet machine.
+
+### 32,768 ranks
+
+A spine would need 1,024 ports, and the shipped switch has 128. A wider switch for the simulator alone would
+not be the shipped one. Instead each spine stands for one switch on each rail, as large rail fabrics are
+built. The job's traffic never leaves its rail, so that is non-blocking for it, and hosts are told so.
+
+No engine holds or scans anything for each rank. The one scan, of who should log a re-plan or a failure, now
+stops after a server's worth. A planner still has a seat for each *server*, and a root a flow to each group.
+
+RESULTS
