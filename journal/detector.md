@@ -50,7 +50,7 @@ The bound is for independent loss. With runs of 5 the tail falls a little more s
 
 That runs the score alone. `cargo run --release -p graywire-switch --example healthy_hours -- 3` runs the rest: all 128 shipped leaves
 and the far ends of their 8,192 links, with signed reports, the probes that cases order, the tests for silence and slowness, and every
-queue overflowing once in each step. It costs about 4,600 CPU seconds a simulated hour. HOURS At a loss of 0.5% it removes all 8,192 links.
+queue overflowing once in each step. It costs about 4,600 CPU seconds a simulated hour. So far it has run for 11 simulated seconds only. At a loss of 0.5% it removes all 8,192 links.
 
 ### How fast
 

@@ -165,4 +165,10 @@ built. The job's traffic never leaves its rail, so that is non-blocking for it, 
 No engine holds or scans anything for each rank. The one scan, of who should log a re-plan or a failure, now
 stops after a server's worth. A planner still has a seat for each *server*, and a root a flow to each group.
 
-RESULTS
+`corvane-32768.toml` has 8 buckets and 5 steps, and took 3,140 CPU seconds and 49 GiB
+([report](../benchmarks/reports/sim-corvane-32768.json), without its figures for each link). Every rank had left the gray link after
+17 ms, all 67 billion elements were right, and the one settled step took 1.031 times the twin's one timed step.
+
+**That ratio is weak evidence.** Fault-free steps took from 3.14 to 3.48 ms, which is three times the floor, and queues
+dropped 1.7 million frames. The likely cause, not proven: a bucket has 256 chunks, so only 256 ranks are its roots, and each
+takes a partial sum from 127 other groups. A job this large wants a third level.
