@@ -101,8 +101,25 @@ The baseline sent results to the weak server at once; the first row removes that
   overlap as the solver assumes. A planner that ordered chunks by owner might cure it.
 - **A ring on a long step costs about 1.23** for one NIC (1.26 before), with a thousand queue drops at the weak
   server. Relieved, it was 1.32. `auto` never picks the ring.
-- **Dynamic striping hides no loss** when there is no detector. We did not measure that before it was made to wait
-  4 ms, so we do not know whether it once did. Shedding by flow, and not by NIC, is the thing to try.
+
+## Shedding by flow
+
+With no detector, dynamic striping hid no loss. A NIC shed work only when its whole backlog was large, but one slow flow fills its
+author's window first, and the backlog stays small. Now a flow counts the frames that the wire makes it repeat (`transport/waste.rs`).
+Settled ratios on `compare.toml` with `detection=off`, go-back-N, two seeds:
+
+| | 0.5% down | 0.5% up | 5% both ways |
+|---|---|---|---|
+| By NIC only | 1.86, 1.68 | 1.50, 1.59 | 6.18, 5.94 |
+| A wasteful flow holds up to two messages | 1.09, 1.08 | 1.09, 1.26 | 3.25, 3.42 |
+| One | 1.09, 1.09 | 1.15, 1.27 | 2.54, 2.59 |
+| None for a while, if it is very wasteful | 1.10, 1.09 | 1.12, 1.12 | 2.51, 2.56 |
+| And its NIC does not look idle | 1.10, 1.09 | 1.08, 1.10 | 1.14, 1.13 |
+| **And one loss is never enough** | 1.17, 1.11 | 1.14, 1.10 | 1.13, 1.14 |
+
+The fourth row was a surprise: the sick NIC, having refused its own work, had the shortest queue, and was given everyone else's. The last row
+gives a little back because some queue drops arrive unmarked, which made `congestion`'s steps 2 to 4% slower in four seeds of four. Now they are the same to
+the microsecond. A flow that loses nothing is not affected. A dead flow shows no losses, so that still takes a detector, and direct mode does not shed.
 
 ## What the judge allows
 

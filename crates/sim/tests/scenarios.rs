@@ -47,6 +47,19 @@ fn without_detection_the_third_promise_breaks() {
 }
 
 #[test]
+fn dynamic_striping_hides_loss_that_static_cannot() {
+    let [fixed, dynamic] = ["job.striping=static", "job.striping=dynamic"].map(|striping| {
+        let buckets = r#"job.buckets=["f32[2000000]"]"#;
+        let fault = ["event.0.target=s1.n3", "event.0.at=step 2", "event.0.rate=0.05"];
+        let job = ["fabric.servers=4", "job.steps=8", "job.detection=off", buckets, striping];
+        let report = report("gray-link", &[&fault[..], &job].concat());
+        assert_right_and_quiet(&report);
+        report.faults[0].settled_comm_ratio.unwrap()
+    });
+    assert!(fixed > 3.0 && dynamic < 1.3, "{fixed} and {dynamic}");
+}
+
+#[test]
 fn a_seed_replays_a_run_on_any_number_of_threads() {
     let scenario = load("gray-link", &[&EARLY_GRAY_LINK[..], &["job.steps=4"]].concat());
     let on = |threads, scenario: &Scenario| {

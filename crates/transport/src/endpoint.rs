@@ -32,6 +32,7 @@ pub(crate) struct Context {
     pub events: VecDeque<Event>,
     pub counters: Counters,
     pub link_free_at: Time,
+    pub hobbled_until: Time,
     /// Frames lost to or from each peer with no sign of congestion, until a detector takes them.
     losses: BTreeMap<Rank, u32>,
     streams: u32,
@@ -117,6 +118,7 @@ impl Endpoint {
                 events: VecDeque::new(),
                 counters: Counters::default(),
                 link_free_at: Time::ZERO,
+                hobbled_until: Time::ZERO,
                 losses: BTreeMap::new(),
                 streams: 0,
             },
@@ -285,6 +287,17 @@ impl Endpoint {
     /// Bytes queued and not yet sent once.
     pub fn backlog_bytes(&self) -> usize {
         self.agenda.backlog_bytes
+    }
+
+    /// Whether the bulk flow to `peer` is a good way for another message. It is not if it is losing so
+    /// much that the message would be late.
+    pub fn wants_more(&self, now: Time, peer: Rank) -> bool {
+        self.senders.get(&FlowId { peer, urgent: false }).is_none_or(|it| it.sender.wants_more(now))
+    }
+
+    /// Whether any flow may be losing that much.
+    pub fn is_hobbled(&self, now: Time) -> bool {
+        now < self.context.hobbled_until
     }
 
     /// Whether every message has been delivered or withdrawn.

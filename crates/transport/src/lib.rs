@@ -38,6 +38,7 @@ mod segment;
 mod sender;
 mod shares;
 mod signer;
+mod waste;
 mod window;
 
 use std::time::Duration;

@@ -14,6 +14,7 @@ use crate::path::Path;
 use crate::rtt::Rtt;
 use crate::segment::Segment;
 use crate::signer::Stream;
+use crate::waste::Waste;
 use crate::window::{Window, grain_bytes};
 use crate::{Config, Event, FlowId, Outbound, Recovery};
 
@@ -68,6 +69,7 @@ pub(crate) struct Sender {
     window: Window,
     rtt: Rtt,
     path: Path,
+    waste: Waste,
     /// When a frame was last sent or usefully answered.
     active_at: Time,
     probe_due: bool,
@@ -84,6 +86,7 @@ impl Sender {
             window: Window::new(&context.config),
             rtt: Rtt::new(&context.config),
             path: Path::default(),
+            waste: Waste::default(),
             active_at: Time::ZERO,
             probe_due: false,
             latest_bytes: 0,
@@ -92,6 +95,10 @@ impl Sender {
 
     pub fn backlog_bytes(&self) -> usize {
         self.outbox.uncut_bytes()
+    }
+
+    pub fn wants_more(&self, now: Time) -> bool {
+        self.waste.allows_more(now, self.outbox.oldest().is_none())
     }
 
     pub fn push(&mut self, now: Time, config: &Config, letter: Letter) {
@@ -198,6 +205,7 @@ impl Sender {
             payload,
         };
         context.counters.frames_sent += 1;
+        self.waste.handle_transmission(now);
         match reason {
             Reason::New => context.counters.bytes_sent += u64::from(cut.bytes),
             Reason::Repair | Reason::Probe => context.counters.frames_resent += u64::from(!bare),
@@ -278,6 +286,8 @@ impl Sender {
         self.window.update(now, &context.config, &self.rtt, ack, &news);
         if news.lost > 0 && !self.window.is_congested(now, &self.rtt) {
             self.path.handle_loss(now, self.rtt.smoothed());
+            self.waste.handle_loss(self.progress.flight.repairs());
+            context.hobbled_until = context.hobbled_until.max(self.waste.hobbled_until());
             context.note_loss(self.id.peer, news.lost);
         }
     }

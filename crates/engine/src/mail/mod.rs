@@ -80,8 +80,8 @@ impl Mail {
             return self.deliver(letter);
         }
         let urgent = letter.note.is_urgent();
-        let backlog_bytes = (!urgent).then(|| nic.backlog_bytes());
-        let path = self.router.choose(now, letter.to, letter.body.len(), backlog_bytes, health);
+        let queue = (!urgent).then_some(&*nic);
+        let path = self.router.choose(now, letter.to, letter.body.len(), queue, health);
         let token = self.take_token();
         for courier in path.couriers(&letter) {
             self.watchdog.entrust(now, courier);
@@ -161,7 +161,8 @@ impl Mail {
             self.recalled.clear();
             self.withdraw_orphans(nic);
         }
-        self.router.publish(nic.backlog_bytes());
+        // A NIC that is idle because its flows refuse work must not be given its neighbours'.
+        self.router.publish(if nic.is_hobbled(now) { usize::MAX } else { nic.backlog_bytes() });
     }
 
     /// Carries hails between this rank's scout and its peers'.

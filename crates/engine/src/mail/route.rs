@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use graywire_plan::Layout;
+use graywire_transport::Endpoint;
 use graywire_wire::{Rank, Time};
 use rustc_hash::FxHashMap;
 
@@ -80,13 +81,13 @@ impl Router {
         }
     }
 
-    /// `backlog_bytes` is what the letter would wait behind in this NIC; `None` if it is urgent.
+    /// `queue` is this rank's NIC, in which the letter would wait; `None` if it is urgent.
     pub fn choose(
         &mut self,
         now: Time,
         to: Rank,
         bytes: usize,
-        backlog_bytes: Option<usize>,
+        queue: Option<&Endpoint>,
         health: &Health,
     ) -> Path {
         let place = self.layout.place_of(self.rank);
@@ -103,8 +104,15 @@ impl Router {
         let turns = || (0..others).map(|turn| place + 1 + (skipped + turn) % others).chain([place]);
         let rails = || turns().map(rail);
 
-        let diverted = if home.is_usable(health) {
-            let Some(backlog) = backlog_bytes.map(|bytes| bytes as u64) else {
+        let is_refused = |nic: &Endpoint| !nic.wants_more(now, home.into);
+        let diverted = if !home.is_usable(health) {
+            // A whole rail is the shortest way round, and its flows are already up to speed.
+            let any_pair = rails().flat_map(|a| rails().map(move |b| Path { into: b.into, ..a }));
+            (self.pick(rails(), health)).or_else(|| self.pick(any_pair, health))
+        } else if self.shed_bytes.is_some() && queue.is_some_and(is_refused) {
+            self.pick(rails().filter(|path| path.out != self.rank), health)
+        } else {
+            let Some(backlog) = queue.map(|nic| nic.backlog_bytes() as u64) else {
                 return home;
             };
             if self.shed_bytes.is_none_or(|limit| backlog < limit) {
@@ -115,10 +123,6 @@ impl Router {
             let path = self.pick(rails().filter(|path| is_ahead(path.out)), health);
             self.behind_since = path.map(|_| self.behind_since.unwrap_or(now));
             path.filter(|_| self.behind_since.is_some_and(|since| now - since >= SHED_AFTER))
-        } else {
-            // A whole rail is the shortest way round, and its flows are already up to speed.
-            let any_pair = rails().flat_map(|a| rails().map(move |b| Path { into: b.into, ..a }));
-            (self.pick(rails(), health)).or_else(|| self.pick(any_pair, health))
         };
         let Some(path) = diverted else { return home };
         for (nic, usual) in [(path.out, home.out), (path.into, home.into)] {
