@@ -110,14 +110,15 @@ but was back by the alarm was silent to nobody.
   remembered after it commits, since the next call fails if another member has just given up on that one.
 
 Two guesses were wrong, and the campaign showed it. "A rank that was fenced was the one cut off" named bystanders in 4 of
-20,000 seeds, since everyone is fenced when the store is down; it now only breaks a tie between two parties. And we had a root
+20,000 seeds, since everyone is fenced when the store is down. Even as a mere tie-break it was wrong (seed 58087), and it is gone. And we had a root
 whose servers had all been silent, and were back, accuse one of them and count on being outvoted. The others often have no
 call under way, and so no vote (seeds 5965 and 18507). It blames itself again, which is wrong only when all the others were
 paused together. The check excuses that, as it does any name for a fault above the access links.
 
 **It is not perfect, and the campaign says so.** The first version had no wrong name in seeds 0 to 19,999, on which it was tuned, and
 15 in the next 30,000. The rule of the majority and the memory of the last call mended eight of those. We also let a crowd of accusers
-outvote one that hears others; it mended nothing and broke seed 10579. In what is left the roll call itself is misled:
+outvote one that hears others; it mended nothing and broke seed 10579. Seeds 50,000 to 69,999, which we had not seen, then had eight, two of
+which were that tie-break. In what is left the roll call itself is misled:
 
 | Seeds | What happens |
 |---|---|

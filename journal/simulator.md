@@ -59,8 +59,12 @@ SEED` prints its scenario and story.
 
 The checks have since been [tightened](changed-tests.md), and seed 67865 failed them until the host detector was mended. Before that,
 seeds 0 to 100,000 passed: 19,444 s of virtual time, 314,087 faults, 10.5 million calls of which
-581,170 failed and 23,714 were fenced, in 1,600 CPU seconds. Not drawn: send and receive, calls that
-disagree, draining, faults before the first join, and a kill between two outputs of one wake-up.
+581,170 failed and 23,714 were fenced, in 1,600 CPU seconds. Not drawn: a kill between two outputs of one wake-up.
+
+Since then a seed has one chance in five of each of four *twists*: messages around a ring, a call on which one member disagrees, drains,
+and faults before the first join. Each has a random stream of its own, so a seed's other draws are as they were. They found nothing
+wrong in the library. They showed the judge taking a drain for a false reroute when a rank heard of it only after it had been called off.
+The checks added with them, of [whom an error names and who is fenced](outcome-protocol.md#can-a-healthy-rank-be-fenced), found more.
 
 `scripts/planted-bugs` patches a copy of the tree, so no build carries a switch for a bug.
 

@@ -39,9 +39,7 @@ pub(crate) enum Motion {
         call: String,
     },
     /// This rank has read that it accuses or is accused.
-    Plead {
-        was_fenced: bool,
-    },
+    Plead,
     /// With how many of the hearings had had time to be answered.
     Close {
         hearings: u8,
@@ -122,7 +120,7 @@ impl Entry {
                 }
                 Motion::Freeze { .. } => format!("{group:x}/{epoch}/freeze/{by}"),
                 Motion::Testify { .. } => format!("{group:x}/{epoch}/testify/{by}"),
-                Motion::Plead { .. } => format!("{group:x}/{epoch}/plead/{by}"),
+                Motion::Plead => format!("{group:x}/{epoch}/plead/{by}"),
                 Motion::Close { .. } => format!("{group:x}/{epoch}/close"),
             },
         }

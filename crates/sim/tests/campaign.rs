@@ -33,7 +33,8 @@ fn one_servers_trouble_convicts_no_other() {
 
 #[test]
 fn seeds_that_once_named_the_wrong_rank_or_none_or_fenced_a_newcomer() {
-    let misnamed = [544, 1577, 1698, 1713, 2682, 7187, 8373, 9686, 10_579, 18_507, 21_025, 24_519];
+    let misnamed =
+        [544, 1577, 1698, 1713, 2682, 7187, 8373, 9686, 10_579, 18_507, 21_025, 24_519, 58_087];
     let (unnamed, fenced) = ([8991, 23_674], [714, 1801]);
     for seed in misnamed.into_iter().chain(unnamed).chain(fenced) {
         let tally = campaign::run_seed(seed);

@@ -5,7 +5,7 @@
 //! which a rank can do only if it both reads the log and writes to it. One that stays away is to blame.
 //! If both come, the fault is over or is in the fabric alone, and it matters who could hear third parties.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use graywire_wire::Rank;
 
@@ -43,8 +43,7 @@ pub(super) struct Inquest {
     hearings: Vec<[Rank; 2]>,
     /// How many of those began early enough for staying away to mean something.
     completed: usize,
-    /// Who has pleaded, and whether it had been fenced.
-    pleas: BTreeMap<Rank, bool>,
+    pleas: BTreeSet<Rank>,
 }
 
 impl Inquest {
@@ -65,8 +64,8 @@ impl Inquest {
         }
     }
 
-    pub fn note_plea(&mut self, by: Rank, was_fenced: bool) {
-        self.pleas.insert(by, was_fenced);
+    pub fn note_plea(&mut self, by: Rank) {
+        self.pleas.insert(by);
     }
 
     pub fn note_close(&mut self, completed: usize) {
@@ -88,7 +87,7 @@ impl Inquest {
     /// The strongest evidence decides, then how much of it there is, and then which came first.
     pub fn cause(&self, roster: &Roster) -> Option<Cause> {
         let absent = self.hearings.iter().take(self.completed).filter_map(|parties| {
-            let absent = parties.iter().rfind(|party| !self.pleas.contains_key(party))?;
+            let absent = parties.iter().rfind(|party| !self.pleas.contains(party))?;
             Some((Evidence::Absent, *absent))
         });
         let accused = self.accusations.iter().filter_map(|&(by, it)| self.evidence(by, it, roster));
@@ -128,10 +127,7 @@ impl Inquest {
         let is_alike =
             |it: &&(Rank, Complaint)| matches!(it.1, Complaint::Silent(rank, _) if rank == accused);
         let accusers = self.accusations.iter().filter(is_alike).count();
-        Some(match (self.pleas.get(&by), self.pleas.get(&accused)) {
-            (_, Some(_)) if 2 * accusers <= neighbours => by,
-            (Some(true), Some(false)) => by,
-            _ => accused,
-        })
+        let is_cleared = self.pleas.contains(&accused) && 2 * accusers <= neighbours;
+        Some(if is_cleared { by } else { accused })
     }
 }

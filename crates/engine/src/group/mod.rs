@@ -328,8 +328,8 @@ impl Group {
                     blame.note_testimony(by, signature, call);
                     None
                 }
-                Motion::Plead { was_fenced } => {
-                    blame.inquest.note_plea(by, was_fenced);
+                Motion::Plead => {
+                    blame.inquest.note_plea(by);
                     None
                 }
                 Motion::Close { hearings } => {

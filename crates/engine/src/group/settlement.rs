@@ -10,7 +10,7 @@ use super::roll_call::RollCall;
 use super::roster::{Pen, Roster};
 use super::timing::{CROWD, LATE_VOTES, Slots};
 use crate::entry::{Complaint, Entry, Motion};
-use crate::outcome::{Participant, Standing};
+use crate::outcome::Participant;
 
 #[derive(Default)]
 pub(super) struct Settlement {
@@ -79,7 +79,7 @@ impl Settlement {
             let hearings = self.hearings_at.partition_point(|&at| at <= ripe) as u8;
             append(Motion::Close { hearings }, pen);
         }
-        self.plead(participant, pen);
+        self.plead(pen);
         if agenda.fence <= now {
             participant.fence();
         } else if let Some((number, oldest)) = calls.pending().next() {
@@ -96,11 +96,11 @@ impl Settlement {
         }
     }
 
-    fn plead(&mut self, participant: &Participant, pen: &mut Pen<'_>) {
+    fn plead(&mut self, pen: &mut Pen<'_>) {
         if self.blame.inquest.summons(pen.roster.rank_of(pen.roster.me))
             && !std::mem::replace(&mut self.pleaded, true)
         {
-            append(Motion::Plead { was_fenced: participant.standing() == Standing::Fenced }, pen);
+            append(Motion::Plead, pen);
         }
     }
 
