@@ -7,6 +7,7 @@
 
 mod letter;
 mod route;
+mod trade;
 mod watchdog;
 
 use std::collections::VecDeque;
@@ -97,7 +98,7 @@ impl Mail {
 
     /// Sends again, by other paths, whatever is waiting on a NIC that is no longer usable.
     pub fn reroute(&mut self, now: Time, nic: &mut Endpoint, health: &Health) {
-        self.router.reset(health);
+        self.router.reset();
         for letter in self.recall(nic, |_, path| !path.is_usable(health)) {
             self.send(now, letter, nic, health);
         }
@@ -122,7 +123,14 @@ impl Mail {
         }
     }
 
-    pub fn handle_local(&mut self, now: Time, from: Rank, message: Message, nic: &mut Endpoint) {
+    pub fn handle_local(
+        &mut self,
+        now: Time,
+        from: Rank,
+        message: Message,
+        nic: &mut Endpoint,
+        health: &Health,
+    ) {
         self.now = now;
         match Errand::parse(message, self.layout.size()) {
             Some(Errand::Deliver(letter)) if letter.to == self.rank => self.deliver(letter),
@@ -130,6 +138,7 @@ impl Mail {
                 let (own_token, urgent) = (self.take_token(), letter.note.is_urgent());
                 self.carrying.insert(own_token, (from, token));
                 self.bytes_relayed += letter.body.len() as u64;
+                self.router.note_carried(&letter, health);
                 nic.send(now, via, own_token, Errand::Deliver(letter).into(), urgent);
             }
             Some(Errand::Carried(token)) => drop(self.settle(token)),

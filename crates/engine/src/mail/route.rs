@@ -9,6 +9,7 @@ use graywire_wire::{Rank, Time};
 use rustc_hash::FxHashMap;
 
 use super::Letter;
+use super::trade::Trade;
 use crate::health::Health;
 use crate::{Config, Detour, Neighbours, Striping};
 
@@ -46,8 +47,9 @@ pub(super) struct Router {
     behind_since: Option<Time>,
     /// What has been diverted to each NIC, so that the next letter can go to the one with least.
     diverted_bytes: FxHashMap<Rank, u64>,
-    /// For each place in a server, how many servers have lost the NIC there.
-    gaps: FxHashMap<usize, u64>,
+    gaps: Gaps,
+    /// `None` if striping is static.
+    trade: Option<Trade>,
 }
 
 impl Router {
@@ -64,7 +66,9 @@ impl Router {
                 .then(|| config.network.window_bytes() as u64 / 4),
             behind_since: None,
             diverted_bytes: FxHashMap::default(),
-            gaps: FxHashMap::default(),
+            gaps: Gaps::default(),
+            trade: (dynamic && config.policy.detour == Detour::Spread)
+                .then(|| Trade::new(4 * config.network.piece_bytes())),
         }
     }
 
@@ -73,11 +77,17 @@ impl Router {
     }
 
     /// Forgets past shares, which would send everything to a NIC that has just returned.
-    pub fn reset(&mut self, health: &Health) {
+    pub fn reset(&mut self) {
         self.diverted_bytes.clear();
-        self.gaps.clear();
-        for &nic in health.excluded() {
-            *self.gaps.entry(self.layout.place_of(nic)).or_default() += 1;
+        self.gaps = Gaps::default();
+        self.trade.iter_mut().for_each(Trade::clear);
+    }
+
+    /// Learns that this NIC is carrying a peer's letter.
+    pub fn note_carried(&mut self, letter: &Letter, health: &Health) {
+        let is_idled = health.is_usable(letter.from) && !health.is_usable(letter.to);
+        if let Some(trade) = self.trade.as_mut().filter(|_| is_idled) {
+            trade.credit(letter.from, letter.body.len());
         }
     }
 
@@ -104,6 +114,7 @@ impl Router {
         let turns = || (0..others).map(|turn| place + 1 + (skipped + turn) % others).chain([place]);
         let rails = || turns().map(rail);
 
+        self.gaps.count(&self.layout, self.rank, to, bytes, health);
         let is_refused = |nic: &Endpoint| !nic.wants_more(now, home.into);
         let diverted = if !home.is_usable(health) {
             // A whole rail is the shortest way round, and its flows are already up to speed.
@@ -115,6 +126,14 @@ impl Router {
             let Some(backlog) = queue.map(|nic| nic.backlog_bytes() as u64) else {
                 return home;
             };
+            let group = |rank| self.layout.leaf_group_of(self.layout.server_of(rank));
+            let by_rail_of = |peer| {
+                let path = rail(self.layout.place_of(peer));
+                (group(to) == group(self.rank) && path.is_usable(health)).then_some(path)
+            };
+            if let Some(path) = self.trade.as_mut().and_then(|it| it.spend(bytes, by_rail_of)) {
+                return path;
+            }
             if self.shed_bytes.is_none_or(|limit| backlog < limit) {
                 self.behind_since = None;
                 return home;
@@ -137,10 +156,9 @@ impl Router {
     /// one of the other servers is short of that fraction of its usual load, at both ends of a path.
     fn load(&self, nic: Rank) -> u64 {
         let bytes = self.diverted_bytes.get(&nic).copied().unwrap_or(0);
-        let gaps = self.gaps.get(&self.layout.place_of(nic)).unwrap_or(&0);
-        let peers = u64::from(self.layout.servers() - 1).max(1);
-        let couriers = self.layout.members_of(self.layout.server_of(nic)).len() as u64 - 1;
-        bytes.saturating_mul(peers) / (peers + 2 * couriers * gaps)
+        let couriers = self.layout.members_of(self.layout.server_of(nic)).len() - 1;
+        let room = 2.0 * couriers as f64 * self.gaps.fraction(self.layout.place_of(nic));
+        (bytes as f64 / (1.0 + room)) as u64
     }
 
     fn pick(&self, paths: impl Iterator<Item = Path>, health: &Health) -> Option<Path> {
@@ -150,5 +168,34 @@ impl Router {
             Detour::Spread => usable.min_by_key(|path| load(path.out) + load(path.into)),
             Detour::Backup => usable.next(),
         }
+    }
+}
+
+/// How much of a rank's mail each rail could not take, because the reader's server has lost that NIC.
+/// Other leaf groups' losses are left out, as they idle no NIC of the servers that get most of the mail.
+#[derive(Default)]
+struct Gaps {
+    written_bytes: u64,
+    /// By the NIC's place in its server.
+    barred_bytes: FxHashMap<usize, u64>,
+}
+
+impl Gaps {
+    fn count(&mut self, layout: &Layout, from: Rank, to: Rank, bytes: usize, health: &Health) {
+        let [ours, theirs] = [from, to].map(|rank| layout.server_of(rank));
+        self.written_bytes += bytes as u64;
+        if layout.leaf_group_of(ours) == layout.leaf_group_of(theirs) {
+            for &nic in
+                layout.members_of(theirs).iter().filter(|nic| health.excluded().contains(nic))
+            {
+                *self.barred_bytes.entry(layout.place_of(nic)).or_default() += bytes as u64;
+            }
+        }
+    }
+
+    fn fraction(&self, place: usize) -> f64 {
+        self.barred_bytes
+            .get(&place)
+            .map_or(0.0, |&bytes| bytes as f64 / self.written_bytes.max(1) as f64)
     }
 }
