@@ -180,8 +180,7 @@ impl Engine {
 
     /// Takes a message from a rank of this server. They must come in the order sent.
     pub fn handle_local(&mut self, now: Time, from: Rank, message: Message) {
-        let Links { mail, nic, health, .. } = &mut self.links;
-        mail.handle_local(now, from, message, &mut nic.transport, health);
+        self.links.mail.handle_local(now, from, message, &mut self.links.nic.transport);
     }
 
     /// Learns for certain that a process has ended; `clean` if it said goodbye first.

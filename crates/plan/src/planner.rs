@@ -47,6 +47,8 @@ pub struct Planner {
     open_lanes: Lanes,
     /// Each server's bandwidth.
     permille: Vec<u16>,
+    /// The least and the greatest of those.
+    permille_range: (u16, u16),
     cache: BTreeMap<Family, Arc<dyn Trees>>,
 }
 
@@ -85,12 +87,14 @@ impl Planner {
             // A member that must carry two lanes is as slow as one with half the bandwidth.
             (usize::from(permille) / lanes.div_ceil(members(server))).max(1) as u16
         };
-        let permille = (0..layout.servers()).map(bandwidth).collect();
+        let permille: Vec<u16> = (0..layout.servers()).map(bandwidth).collect();
+        let widen = |(least, most): (u16, u16), &it: &u16| (least.min(it), most.max(it));
         Self {
             open_lanes: Lanes::new(lanes, &layout, weak),
             layout,
             options,
             lanes,
+            permille_range: permille.iter().fold((u16::MAX, 0), widen),
             permille,
             cache: BTreeMap::new(),
         }
@@ -122,6 +126,24 @@ impl Planner {
             }
         }
         writer.tasks
+    }
+
+    /// Whether sums must wait for a weak server, and then go through two levels.
+    pub fn are_results_late(&self) -> bool {
+        match self.options.schedule {
+            Schedule::Auto => self.is_uneven() && !self.spends_spines(),
+            Schedule::Tree => self.is_uneven(),
+            Schedule::Ring => false,
+        }
+    }
+
+    fn is_uneven(&self) -> bool {
+        self.permille_range.0 < self.permille_range.1
+    }
+
+    /// Whether `member`'s server has less than some other.
+    pub fn is_weak(&self, member: Member) -> bool {
+        self.permille[self.layout.server_of(member) as usize] < self.permille_range.1
     }
 
     fn all_reduce(&mut self, writer: &mut Writer, shape: &Shape, sizes: Sizes) {
@@ -244,16 +266,14 @@ impl Planner {
     /// about the same time, those servers get all their work in one hop, which costs more than it saves.
     fn is_relief_futile(&self, shape: &Shape) -> bool {
         shape.elements * shape.element_bytes / self.lanes < 2 * self.options.window_bytes
-            && self.permille.iter().all(|&it| it >= SLIGHTLY_WEAK_PERMILLE)
+            && self.permille_range.0 >= SLIGHTLY_WEAK_PERMILLE
     }
 
     /// Whether to ignore the leaf groups. Two levels leave the spines room to lose one of their own.
     /// But a weak server's load can then go only to its few neighbours, and its late partial sums
     /// have four hops before them.
     fn spends_spines(&self) -> bool {
-        self.options.non_blocking
-            && self.permille.len() <= LARGEST_FLAT_JOB
-            && self.permille.iter().min() < self.permille.iter().max()
+        self.options.non_blocking && self.permille.len() <= LARGEST_FLAT_JOB && self.is_uneven()
     }
 
     fn trees(&mut self, form: Form, shape: &Shape, without: Option<u32>) -> Arc<dyn Trees> {

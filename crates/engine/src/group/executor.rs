@@ -184,6 +184,7 @@ impl Executor {
         // A scale model runs the plan of what it stands for.
         shape.element_bytes = self.kit.network.scale.grow(shape.element_bytes);
         let mut tasks = planner.plan(pen.roster.me, &shape);
+        self.reserve.suit(planner, pen.roster.me);
         let (input, signature) = (pending.buffers.input(), pending.stamp.signature);
         let least_bytes = self.kit.network.scale.shrink(LEAST_OFFERED_BYTES);
         let may_offer = !self.readers.is_empty()
@@ -340,7 +341,7 @@ impl Executor {
                 *self.staged.entry(to).or_default() += length;
             } else if !pen.roster.is_local(to) {
                 if pace == Pace::Free && !piece.partial {
-                    self.reserve.push(to, label, piece.bytes.clone());
+                    self.reserve.push(pen.roster, to, label, piece.bytes.clone());
                     continue;
                 }
                 allowance.network_bytes = allowance.network_bytes.saturating_sub(length);

@@ -7,7 +7,6 @@
 
 mod letter;
 mod route;
-mod trade;
 mod watchdog;
 
 use std::collections::VecDeque;
@@ -123,14 +122,7 @@ impl Mail {
         }
     }
 
-    pub fn handle_local(
-        &mut self,
-        now: Time,
-        from: Rank,
-        message: Message,
-        nic: &mut Endpoint,
-        health: &Health,
-    ) {
+    pub fn handle_local(&mut self, now: Time, from: Rank, message: Message, nic: &mut Endpoint) {
         self.now = now;
         match Errand::parse(message, self.layout.size()) {
             Some(Errand::Deliver(letter)) if letter.to == self.rank => self.deliver(letter),
@@ -138,7 +130,6 @@ impl Mail {
                 let (own_token, urgent) = (self.take_token(), letter.note.is_urgent());
                 self.carrying.insert(own_token, (from, token));
                 self.bytes_relayed += letter.body.len() as u64;
-                self.router.note_carried(&letter, health);
                 nic.send(now, via, own_token, Errand::Deliver(letter).into(), urgent);
             }
             Some(Errand::Carried(token)) => drop(self.settle(token)),

@@ -9,7 +9,6 @@ use graywire_wire::{Rank, Time};
 use rustc_hash::FxHashMap;
 
 use super::Letter;
-use super::trade::Trade;
 use crate::health::Health;
 use crate::{Config, Detour, Neighbours, Striping};
 
@@ -48,8 +47,6 @@ pub(super) struct Router {
     /// What has been diverted to each NIC, so that the next letter can go to the one with least.
     diverted_bytes: FxHashMap<Rank, u64>,
     gaps: Gaps,
-    /// `None` if striping is static.
-    trade: Option<Trade>,
 }
 
 impl Router {
@@ -67,8 +64,6 @@ impl Router {
             behind_since: None,
             diverted_bytes: FxHashMap::default(),
             gaps: Gaps::default(),
-            trade: (dynamic && config.policy.detour == Detour::Spread)
-                .then(|| Trade::new(4 * config.network.piece_bytes())),
         }
     }
 
@@ -80,15 +75,6 @@ impl Router {
     pub fn reset(&mut self) {
         self.diverted_bytes.clear();
         self.gaps = Gaps::default();
-        self.trade.iter_mut().for_each(Trade::clear);
-    }
-
-    /// Learns that this NIC is carrying a peer's letter.
-    pub fn note_carried(&mut self, letter: &Letter, health: &Health) {
-        let is_idled = health.is_usable(letter.from) && !health.is_usable(letter.to);
-        if let Some(trade) = self.trade.as_mut().filter(|_| is_idled) {
-            trade.credit(letter.from, letter.body.len());
-        }
     }
 
     /// `queue` is this rank's NIC, in which the letter would wait; `None` if it is urgent.
@@ -126,14 +112,6 @@ impl Router {
             let Some(backlog) = queue.map(|nic| nic.backlog_bytes() as u64) else {
                 return home;
             };
-            let group = |rank| self.layout.leaf_group_of(self.layout.server_of(rank));
-            let by_rail_of = |peer| {
-                let path = rail(self.layout.place_of(peer));
-                (group(to) == group(self.rank) && path.is_usable(health)).then_some(path)
-            };
-            if let Some(path) = self.trade.as_mut().and_then(|it| it.spend(bytes, by_rail_of)) {
-                return path;
-            }
             if self.shed_bytes.is_none_or(|limit| backlog < limit) {
                 self.behind_since = None;
                 return home;
