@@ -126,6 +126,9 @@ namespaces, three jobs at once on 32 cores):
 | No traffic, before | 2 | 2,937 | | | over 5,000 | 2 |
 | **now** | 48 | 51 | 134 | 426 | 685 | 18 |
 
+A shorter run on a later commit gave 92 ms without a pause (14 onsets, worst 152), 108 ms at rest (14, worst 183) for 0.86% of a core,
+and 57 ms for a dead link (16, worst 65).
+
 **A resting link cannot be held to 200 ms within 1% of a core.** A first loss within 120 ms, 99 times in 100, takes 7,700 probes
 a second, and a resting NIC is party to about 1,100. On these virtual links, where the sender also pays for the routing:
 
