@@ -126,3 +126,12 @@ which were that tie-break. In what is left the roll call itself is misled:
 | 27810, 46789 | With detection off, some of one rank's letters go through a dead NIC of another |
 | 41465, 42372 | A paused rank is the courier of one that has no call under way, and so asks nobody. That one is named |
 | 30843, 38827 | Nobody is named: the one witness is cut off from the store, or a partition flaps every millisecond |
+
+Just before `c98e448`, on a machine with a load of about 60:
+
+| Check | Result |
+|---|---|
+| Seeds 0 to 19,999, on which the rules were tuned | 2.4 million calls, nothing broken |
+| Seeds 70,000 to 89,999, not seen before | 2.4 million calls. Five name the wrong rank (75055, 82694, 86718, 88374, 89909; not looked into), and nothing else broke |
+| `chaos --seed 300 --jobs 2` | 331 strikes on 13 jobs, nothing broken |
+| Five of the audit's trials of processes, seeds 2 and 4, at `66263bc` | 528 names and 387 fencings judged, none broken. The slowest exit was told in 301 ms, where the audit had seen 129: the longer grace allows for that |

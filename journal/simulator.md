@@ -68,13 +68,13 @@ The checks added with them, of [whom an error names and who is fenced](outcome-p
 
 `scripts/planted-bugs` patches a copy of the tree, so no build carries a switch for a bug.
 
-| Planted | Seeds of the first 1,000 that caught it |
-|---|---|
-| A late copy of a chunk is added again | 2 |
-| A voter takes a timeout for failure | 18 |
-| A voter freezes less than it voted | 67 |
-| A stale epoch's letters are accepted | 33 |
-| A barrier relies on votes alone | 3 |
+| Planted | Seeds of the first 1,000 that caught it, at first | At `c98e448` |
+|---|--:|--:|
+| A late copy of a chunk is added again | 2 | 13 |
+| A voter takes a timeout for failure | 18 | 17 |
+| A voter freezes less than it voted | 67 | 68 |
+| A stale epoch's letters are accepted | 33 | 42 |
+| A barrier relies on votes alone | 3 | 2 |
 
 ## 4,096 ranks of 2 GB
 
