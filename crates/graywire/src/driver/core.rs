@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::inbox::{Inbox, Input};
 use super::log::Log;
+use super::sleep::Ear;
 use super::slot::Promise;
 use crate::control::Endpoint;
 use crate::flight::Recorder;
@@ -36,6 +37,7 @@ pub type Observer = Box<dyn FnMut(Time, &Event) + Send>;
 pub struct Parts {
     pub engine: Engine,
     pub nic: Nic,
+    pub ear: Ear,
     pub peers: Peers,
     pub heap: SharedHeap,
     pub watch: Watch,
@@ -132,6 +134,11 @@ impl Core {
         }
     }
 
+    /// Spares senders the cost of waking this rank, until its next nap.
+    pub fn announce_polling(&mut self) {
+        self.parts.ear.close(&self.parts.nic);
+    }
+
     /// Asks neighbours to ring the bell from now on, and says whether it is safe to sleep.
     pub fn announce_nap(&mut self) -> bool {
         self.naps += 1;
@@ -139,7 +146,7 @@ impl Core {
         Header::Nap.of(self.parts.heap.mapping()).store(self.naps, Relaxed);
         // The other half of the fence in `Peers::flush`.
         fence(SeqCst);
-        !self.parts.peers.has_work()
+        self.parts.ear.open(&self.parts.nic) && !self.parts.peers.has_work()
     }
 
     /// Says whether there was anything.

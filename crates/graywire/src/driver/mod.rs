@@ -240,6 +240,9 @@ impl Driver {
 
     /// Returns when the engine next wants a turn.
     fn drive(&self, bed: &mut Bed, slot: &Slot, until: Time) -> Result<Time, Error> {
+        if !self.spin.is_zero() {
+            self.with_core(Core::announce_polling)?;
+        }
         let mut busy_at = now();
         loop {
             let turn = self.with_core(|core| core.turn(&self.inbox))?;

@@ -4,6 +4,8 @@
 //! The thread waits on a second set, the [`Standby`], which holds only the first. A caller mutes that
 //! one entry, and so takes over every source of wake-ups without causing one.
 //!
+//! A caller that polls also takes the socket out of the bed, which is the [`Ear`]'s business.
+//!
 //! A caller that makes calls in quick succession *parks* between them instead of handing back: its
 //! peers' next messages would otherwise wake the thread in every gap, to no purpose. A reminder
 //! wakes the thread if the next call does not come.
@@ -30,6 +32,13 @@ pub struct Bed {
     reminder_at: Time,
 }
 
+/// The socket's place in the bed. While it has one, whoever sends to the socket must take the locks of
+/// both sets, so a driver that polls gives it up.
+pub struct Ear {
+    sources: Epoll,
+    is_open: bool,
+}
+
 pub struct Standby {
     outer: Epoll,
     bed: OwnedFd,
@@ -45,7 +54,7 @@ enum Duty {
     Parked,
 }
 
-pub fn furnish(socket: impl AsFd, bell: impl AsFd) -> std::io::Result<(Bed, Standby)> {
+pub fn furnish(socket: impl AsFd, bell: impl AsFd) -> std::io::Result<(Bed, Ear, Standby)> {
     let sources = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
     let alarm = TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::TFD_CLOEXEC)?;
     // These two report edges, so they need never be read.
@@ -53,6 +62,7 @@ pub fn furnish(socket: impl AsFd, bell: impl AsFd) -> std::io::Result<(Bed, Stan
     sources.add(bell, edges)?;
     sources.add(&alarm, edges)?;
     sources.add(socket, EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
+    let ear = Ear { sources: Epoll(sources.0.try_clone()?), is_open: true };
     let standby = Standby {
         outer: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?,
         bed: sources.0.try_clone()?,
@@ -63,6 +73,7 @@ pub fn furnish(socket: impl AsFd, bell: impl AsFd) -> std::io::Result<(Bed, Stan
     standby.outer.add(&standby.bed, EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
     Ok((
         Bed { sources, alarm, set_for: Time::NEVER, left_at: Time::ZERO, reminder_at: Time::ZERO },
+        ear,
         standby,
     ))
 }
@@ -92,6 +103,19 @@ impl Bed {
     /// Discards past rings and alarms. Whatever they were for must be looked at afterwards.
     pub fn forget(&self) {
         let _ = self.sources.wait(&mut [EpollEvent::empty(); 3], EpollTimeout::ZERO);
+    }
+}
+
+impl Ear {
+    pub fn close(&mut self, socket: impl AsFd) {
+        self.is_open = self.is_open && self.sources.delete(socket).is_err();
+    }
+
+    /// Says whether a datagram will now end a sleep, which fails only if the kernel is out of memory.
+    pub fn open(&mut self, socket: impl AsFd) -> bool {
+        let readable = EpollEvent::new(EpollFlags::EPOLLIN, 0);
+        self.is_open = self.is_open || self.sources.add(socket, readable).is_ok();
+        self.is_open
     }
 }
 

@@ -240,7 +240,7 @@ impl Member {
             Wiring { route, key, rank, incarnation, datagram_bytes, frame_bytes },
             heap.clone(),
         );
-        let (bed, standby) = sleep::furnish(&nic, &*inbox.bell).during("setting up epoll")?;
+        let (bed, ear, standby) = sleep::furnish(&nic, &*inbox.bell).during("setting up epoll")?;
         let peers = Peers::new(heap.clone());
         let config = Config {
             rank,
@@ -256,6 +256,7 @@ impl Member {
         let parts = Parts {
             engine,
             nic,
+            ear,
             peers,
             heap,
             watch,
