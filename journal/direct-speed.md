@@ -6,38 +6,42 @@ eight ranks; in "16 x 1" every byte crosses a socket.
 
 ## Where it stands
 
-A quiet virtual machine with 32 AMD EPYC cores. Each cell is the median of the three rounds' medians,
-with the worst round in brackets. The heartbeat was then 40 ms, and has since gone back to 25.
+A quiet virtual machine with 32 AMD EPYC cores, at 7a02e89. Each cell is the median of three rounds'
+medians, with the worst round in brackets. The last row ran in turn with the others.
 
 | | 64 MiB, ms | 4 KiB, µs |
 |---|---|---|
-| Graywire 2 x 8, `ordered` | 81 (88) | 69 (72) |
-| Graywire 2 x 8, `exact` | 87 (110) | 90 (105) |
-| Graywire 16 x 1, `ordered` | 252 (276) | 300 (323) |
-| Graywire 16 x 1, `exact` | 244 (288) | 287 (290) |
-| Gloo | 197 (211) | 19,630 (20,080) |
-| Open MPI, TCP | 238 (253) | 137 (143) |
-| Open MPI, shared memory | 142 (151) | 15 (15) |
+| Graywire 2 x 8, `ordered` | 72 (82) | 87 (101) |
+| Graywire 2 x 8, `exact` | 81 (121) | 114 (116) |
+| Graywire 16 x 1, `ordered` | 159 (160) | 265 (287) |
+| Graywire 16 x 1, `exact` | 159 (178) | 264 (289) |
+| Gloo | 177 (187) | 13,360 (13,680) |
+| Open MPI, TCP | 229 (244) | 155 (162) |
+| Open MPI, shared memory | 136 (141) | 15 (15) |
+| Graywire 16 x 1, `ordered`, at ea8d329 | 198 (217) | 289 (319) |
 
 | Target | Measured | |
 |---|---|---|
-| 2 x 8 `ordered`: twice Gloo's speed, and ahead of Open MPI | 2.43x and 1.75x | met |
-| 2 x 8 `exact`: ahead of Gloo | 2.27x | met |
-| 16 x 1 `ordered`: 1.2x Gloo and Open MPI over TCP | 0.78x and 0.94x | **missed** |
-| 16 x 1 at 4 KiB: ahead of Gloo | 65x | met |
-| 16 x 1 at 4 KiB: within 2x of Open MPI over TCP | 2.19x its time | **missed** |
-| A server's working memory, `exact` | 129 MiB of 320 (2 x 8); 72 of 208 (16 x 1) | met |
-| An idle rank under 1% of a core | 0.85% (2 x 8) and 0.95% (16 x 1), in an earlier run | met, barely |
+| 2 x 8 `ordered`: twice Gloo's speed, and ahead of Open MPI | 2.45x and 1.89x | met |
+| 2 x 8 `exact`: ahead of Gloo | 2.19x | met |
+| 16 x 1 `ordered`: 1.2x Open MPI over TCP | 1.44x | met |
+| 16 x 1 `ordered`: 1.2x Gloo | 1.11x (1.09 to 1.18 by round) | **missed** |
+| 16 x 1 at 4 KiB: ahead of Gloo | 50x | met |
+| 16 x 1 at 4 KiB: within 2x of Open MPI over TCP | 1.71x its time (1.64 to 1.85) | met |
+| A server's working memory, `exact` | 115 MiB of 320 (2 x 8); 75 of 208 (16 x 1) | met |
+| An idle rank under 1% of a core | 0.47% (2 x 8) and 0.49% (16 x 1) | met |
 
-Such machines differ from one start to the next. On the next one the same code took 205 and 215 ms for
-16 x 1 against Open MPI's 226 and 219, and 273 and 257 µs against its 150 and 141, which is within 2x.
-The table gives the full comparison, not the luckier run. Differences under 10% below are noise.
-Memory counts the ranks' private pages and heaps, and not the kernel's socket buffers.
+Such machines differ from one start to the next, and with their hosts' other tenants. ea8d329 took
+252 ms and 300 µs on an earlier one, against Gloo's 197 ms and Open MPI's 137 µs; so most of the gain in
+the 4 KiB ratio may be the machine's. One round on a shared Xeon gave 1.07x Gloo, 1.26x Open MPI and, at
+4 KiB, 1.62x its time. Another, in which Gloo took twice as long, gave 1.06x, 1.02x and 1.54x.
+Differences under 10% below are noise unless they repeat. Memory counts the ranks' private pages and
+heaps, and not the kernel's socket buffers.
 
 The commit tagged `baseline` has no `graywire perf`. The first commit that has one, 8945850, took 126 ms
 for 2 x 8 `ordered`, 157 for `exact`, 287 for 16 x 1, and 683 µs for 16 x 1 at 4 KiB.
 
-## What helped
+## What helped at first
 
 Each row is one setting switched within one run.
 
@@ -67,7 +71,7 @@ of the feature-detecting crate reported the instruction only alongside AVX-512.
 136, since it set a timer on every call. It now sets one a millisecond at most. With that, and polling
 for 100 µs before yielding, 2 x 8 took 69 µs; the two were not measured apart.
 
-## What did not
+## What did not, at first
 
 | Idea | Without | With | |
 |---|---|---|---|
@@ -83,17 +87,67 @@ A fan-out of 6 (214 and 238 µs) and a window of 400 KB (up to a tenth faster) d
 would cost on a real network, where a hop and a round trip are longer than on loopback, and neither
 has been tried on one.
 
-## Why 16 x 1 misses
+## One rank a server, 64 MiB
 
-At 64 MiB it is copying. Of all samples, `memmove` has 20%, the kernel's two copies 20%, the streamed
-copies 10%, the checksum 5% and the arithmetic 3%; no function of the protocol reaches 1%. A rank
-moves about 670 MiB: its input into the heap, each piece into a frame, through the kernel twice, out
-of the frame, and the result into place after the commit. TCP libraries make only the kernel's two
-copies and one fold, because they send from and receive into the caller's buffer. That is what a
-failed step's leaving the input intact rules out for receiving. The second thread was expected to hide
-a fifth of the time; that it hid none says that the cores share the bottleneck. What is left to try is
-to send from the caller's buffer by `iovec`, which would remove two of the copies.
+We had put the loss to Gloo down to the number of copies: input to heap, heap to frame, through the kernel
+twice, out of the frame, and into place after the commit. That was half wrong. A throwaway program of
+forty lines that made all the same passes over UDP, with no protocol, took 117 ms on the Xeon where
+Graywire took 175 and Gloo 145. Taking out its three copies in user space gained only 10 ms. What it had
+and Graywire lacked was a small working set: it sent each piece as soon as it was made, and was never
+more than three rounds ahead. A copy within the cache is nearly free.
 
-At 4 KiB it is messages: 8 bytes take as long. Contributions go up, the result comes down, votes go up
-and the commit comes down, and the root handles 15 datagrams in each of the four. Open MPI takes four
-rounds of one, and agrees on nothing.
+| Change | Evidence, ms |
+|---|---|
+| A payload of 6 KiB or more is gathered from its message (`transport/src/outbound.rs`) | Xeon: 175 to 147, in separate runs |
+| Pieces of one frame, not two | Xeon: 147 to 126. EPYC: nothing |
+| A server feeds at most three rounds beyond its results (`Task::after_kept`), in turns of 256 KiB | EPYC: 200 to 192, and clearing fresh pages fell from 27 a call to 2 |
+| Results are streamed to slabs, so that a few warm blocks go round (`group/kept.rs`) | Xeon: 129 to 87 in one sweep, 112 to 111 in another. The model: 158 to 138 on the EPYC |
+| A message of one frame stays in the block that it arrived in | EPYC: 195 to 190, over twelve medians each |
+| Payloads are spliced into the socket (`net/splice.rs`) | EPYC: 193 to 167, better in 18 pairs of 18. Xeon: 118 to 109 |
+| A lone rank's heap is private, in huge pages | EPYC: 212 to 205, better in 15 pairs of 18 |
+| The checksum uses the CRC instruction and the multiplier at once | Not measured apart. It was 13 a call on the EPYC |
+
+Feeding by results and streaming them had both been tried before, singly and with larger pieces, and had
+shown nothing; so had huge pages.
+
+**Two of these need a very large MTU**, such as loopback's or that between containers: splicing, and
+staying in the block. At 32 MiB on the Xeon, one run each, an MTU of 9,000 went from 102 ms to 85 and
+1,500 stayed at 103. Splicing is switched off for good by the first error in mid-datagram, which a
+firewall that drops on the way out will cause. With 2% of datagrams dropped that way, every result was right.
+The emulated fabric takes none of these paths, and `floor.toml` is no slower.
+
+| Rejected | Evidence, ms |
+|---|---|
+| Writing results over the input as they come, and keeping the input to undo that | EPYC: 188 to 176 in two sweeps of three. Xeon: 111 to 98 |
+| Holding the acknowledgements of large frames, in windows large enough for that | About 15 less processor time, but 205 to 232 on a busy host |
+| A second thread for sending, tried again in the model | EPYC: 195 to 175, and nothing with the undoing. Xeon: 85 to 130 |
+| Aligning payloads in the kernel's buffers, or prefetching the input | Nothing |
+| Pausing between polls, to spare a sibling hyperthread | Nothing |
+
+Undoing would probably close most of what is left. But a rank is fenced a tenth of its settling margin
+before its deadline, which is 25 ms of 5 s, and 2 GB cannot be put back in that time. It would also turn
+"untouched" into "restored", which is not the same to another thread, or to whoever shares a killed
+process's buffer.
+
+**What is left.** On the Xeon a rank spends about 16 ms a call copying its input to the heap, 15 streaming
+results in and out, 15 in the kernel's one copy, 7 on checksums and 3 adding. The rest is the cost of
+4,000 datagrams, half of them acknowledgements, and waiting for the slowest rank. Splicing straight from
+the caller's buffer is the next thing to try. It needs every frame of a call to be withdrawn before the
+call returns, however it ends.
+
+## One rank a server, 4 KiB
+
+It is messages: 8 bytes take as long. Contributions go up, the result comes down, votes go up and the
+commit comes down, and the root handled 15 datagrams in each of the four. Open MPI takes four rounds of
+one, and agrees on nothing.
+
+| Change | Xeon, µs | EPYC, µs |
+|---|---|---|
+| From 12 servers on, a sum of one piece goes through a square of groups | 114 to 90, with a vote tree to match | 271 to 214 |
+| Its owners are not the root of the votes | About the same | 219 to 200 |
+| A polling caller takes its socket out of epoll, whose locks every sender had to take | 127 to 115, and 168 to 140 | Nothing clear |
+
+Those are sweeps within one run. The finished code gained less than they add up to on the EPYC (289 to
+265), and we do not know why. The vote tree stays flat: narrowing it as well gained little more, and blame
+follows that tree. The square costs two more hops, and has not been tried on a network where a hop takes
+longer than the dozen sends that it saves.

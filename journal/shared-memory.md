@@ -36,7 +36,8 @@ after 15 to 30 s unused. A test walks 16 MiB through 24 sizes and holds the file
 
 **Huge pages did nothing.** Collapsing the heap into 2 MiB pages gave 234 ms against 228 ms for 16 x 1
 ranks and 88 against 80 for 2 x 8 (64 MiB, AMD EPYC, one run each). The caller's own buffers are as
-large, and stay in small pages. It was not kept.
+large, and stay in small pages. It was not kept, though a rank that is alone in its server later gained 3%
+from them ([direct-speed.md](direct-speed.md)).
 
 **Who drives.** A call handed to the engine's thread costs two wake-ups, and in a virtual machine those
 cost the waker too. So a blocking caller takes the loop over. The thread sleeps on an epoll set that
