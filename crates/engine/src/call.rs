@@ -206,6 +206,9 @@ pub enum Cause {
     /// A rank was paused or cut off past the deadline.
     #[error("{0} stopped answering")]
     Silent(Culprit),
+    /// Two ranks could not hear each other, and the fault may lie with either's server. The first is the likelier.
+    #[error("{0} lost touch with {1}; check the links and ranks of both servers")]
+    Apart(Culprit, Culprit),
     /// A rank was alive, but did not make the call in time.
     #[error("{0} had not made the call by the deadline")]
     Late(Culprit),
@@ -239,6 +242,7 @@ impl Cause {
             Self::Exited(who)
             | Self::Restarted(who)
             | Self::Silent(who)
+            | Self::Apart(who, _)
             | Self::Late(who)
             | Self::Misfit(who)
             | Self::Abandoned(who)

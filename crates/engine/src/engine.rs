@@ -228,8 +228,11 @@ impl Engine {
                 None => self.unopened.push(letter),
             }
         }
-        if std::mem::take(&mut links.changed) && self.config.policy.detour == Detour::Spread {
-            let weak = links.health.weak_servers();
+        if std::mem::take(&mut links.changed) {
+            let weak = match self.config.policy.detour {
+                Detour::Spread => links.health.weak_servers(),
+                Detour::Backup => BTreeMap::new(),
+            };
             groups.values_mut().for_each(|group| group.set_weak(&weak, links.health.excluded()));
         }
 

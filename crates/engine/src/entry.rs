@@ -69,6 +69,8 @@ pub(crate) enum View {
     Narrow,
     /// Most other servers were silent too.
     Dark,
+    /// It had no other server to ask by the same NIC, because some link was out of service.
+    Detoured,
 }
 
 impl Entry {

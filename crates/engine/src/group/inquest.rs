@@ -4,6 +4,7 @@
 //! through. So the first few accusations each get a *hearing*. Accuser and accused are both to *plead*,
 //! which a rank can do only if it both reads the log and writes to it. One that stays away is to blame.
 //! If both come, the fault is over or is in the fabric alone, and it matters who could hear third parties.
+//! Where that does not tell the two apart, both are named.
 
 use std::collections::BTreeSet;
 
@@ -24,8 +25,10 @@ const MOST_HEARINGS_OF_ONE: usize = 2;
 enum Evidence {
     /// It may be waiting for somebody else.
     Late,
-    /// It is out of touch with one rank, and nothing says that the fault is the other's.
-    Unheard,
+    /// It is out of touch with one rank, and the fault may be at either end.
+    Apart,
+    /// It is out of touch with several.
+    Shunned,
     /// It hears none of several servers.
     Alone,
     /// One that hears others cannot hear it.
@@ -34,6 +37,14 @@ enum Evidence {
     Away,
     /// It did not plead.
     Absent,
+}
+
+#[derive(Clone, Copy)]
+struct Charge {
+    evidence: Evidence,
+    rank: Rank,
+    /// The rank at the other end of the path.
+    other: Rank,
 }
 
 #[derive(Default)]
@@ -72,6 +83,10 @@ impl Inquest {
         self.completed = completed;
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.accusations.is_empty()
+    }
+
     pub fn has_heard_enough(&self) -> bool {
         self.accusations.len() >= MOST_ACCUSATIONS
     }
@@ -84,50 +99,70 @@ impl Inquest {
         self.hearings.iter().flatten().any(|&party| party == rank)
     }
 
-    /// The strongest evidence decides, then how much of it there is, and then which came first.
+    /// The strongest evidence decides, then how much there is of it and of any, and then which came first.
     pub fn cause(&self, roster: &Roster) -> Option<Cause> {
-        let absent = self.hearings.iter().take(self.completed).filter_map(|parties| {
-            let absent = parties.iter().rfind(|party| !self.pleas.contains(party))?;
-            Some((Evidence::Absent, *absent))
-        });
-        let accused = self.accusations.iter().filter_map(|&(by, it)| self.evidence(by, it, roster));
+        let accused = self.accusations.iter().filter_map(|&(by, it)| self.charge(by, it, roster));
+        let absent = self.hearings.iter().take(self.completed).filter_map(|&it| self.absentee(it));
         let all: Vec<_> = accused.chain(absent).collect();
-        let weight =
-            |it: &&(Evidence, Rank)| (it.0, all.iter().filter(|other| other == it).count());
-        Some(match *all.iter().rev().max_by_key(weight)? {
-            (Evidence::Late, rank) => Cause::Late(roster.culprit(rank)),
-            (_, rank) => Cause::Silent(roster.culprit(rank)),
+        let weight = |charge: &&Charge| {
+            let against = || all.iter().filter(|it| it.rank == charge.rank);
+            let alike = against().filter(|it| it.evidence == charge.evidence);
+            (charge.evidence, alike.count(), against().count())
+        };
+        let Charge { evidence, rank, other } = *all.iter().rev().max_by_key(weight)?;
+        Some(match evidence {
+            Evidence::Late => Cause::Late(roster.culprit(rank)),
+            Evidence::Apart => Cause::Apart(roster.culprit(rank), roster.culprit(other)),
+            _ => Cause::Silent(roster.culprit(rank)),
         })
     }
 
-    fn evidence(
-        &self,
-        by: Rank,
-        complaint: Complaint,
-        roster: &Roster,
-    ) -> Option<(Evidence, Rank)> {
+    fn charge(&self, by: Rank, complaint: Complaint, roster: &Roster) -> Option<Charge> {
+        let against = |evidence, rank| Charge { evidence, rank, other: by };
         Some(match complaint {
-            Complaint::Late(rank) => (Evidence::Late, rank),
-            Complaint::Silent(rank, View::Narrow) => {
-                (Evidence::Unheard, self.judge_between(by, rank, roster)?)
+            Complaint::Late(rank) => against(Evidence::Late, rank),
+            Complaint::Silent(_, View::Dark) => against(Evidence::Alone, by),
+            // One that several cannot hear is a poor witness, however clear it thinks its view.
+            Complaint::Silent(rank, View::Clear) if self.accusers_of(by) < 2 => {
+                against(Evidence::Silent, rank)
             }
-            Complaint::Silent(_, View::Dark) => (Evidence::Alone, by),
-            Complaint::Silent(rank, View::Clear) => (Evidence::Silent, rank),
-            Complaint::Away => (Evidence::Away, by),
+            Complaint::Silent(rank, View::Narrow) if self.is_cleared(rank, roster) => {
+                Charge { evidence: Evidence::Apart, rank: by, other: rank }
+            }
+            Complaint::Silent(rank, _) if self.accusers_of(rank) >= 2 => {
+                against(Evidence::Shunned, rank)
+            }
+            Complaint::Silent(rank, _) => against(Evidence::Apart, rank),
+            Complaint::Away => against(Evidence::Away, by),
             Complaint::Disagrees { .. } | Complaint::Abandoned => return None,
         })
     }
 
-    /// An accuser that has no other server to compare with is believed if most of the accused's
-    /// neighbours say the same.
-    fn judge_between(&self, by: Rank, accused: Rank, roster: &Roster) -> Option<Rank> {
-        let member = roster.member_of(accused)?;
-        let is_remote = |&it: &u32| roster.layout.server_of(it) != roster.layout.server_of(member);
-        let neighbours = Tree::new(&roster.layout, member).neighbours().filter(is_remote).count();
-        let is_alike =
-            |it: &&(Rank, Complaint)| matches!(it.1, Complaint::Silent(rank, _) if rank == accused);
-        let accusers = self.accusations.iter().filter(is_alike).count();
-        let is_cleared = self.pleas.contains(&accused) && 2 * accusers <= neighbours;
-        Some(if is_cleared { by } else { accused })
+    /// The charge against a party that did not plead.
+    fn absentee(&self, [by, accused]: [Rank; 2]) -> Option<Charge> {
+        let rank = *[accused, by].iter().find(|party| !self.pleas.contains(party))?;
+        // A root that was summoned on no suspicion is excused if it has been heard at all.
+        let is_heard =
+            |&(other, it): &(Rank, Complaint)| other == rank || it == Complaint::Late(rank);
+        let is_excused =
+            rank == accused && self.accusers_of(rank) == 0 && self.accusations.iter().any(is_heard);
+        (!is_excused).then_some(Charge { evidence: Evidence::Absent, rank, other: by })
+    }
+
+    /// How many say that `accused` is silent.
+    fn accusers_of(&self, accused: Rank) -> usize {
+        let names = |it: &Complaint| matches!(*it, Complaint::Silent(rank, _) if rank == accused);
+        self.accusations.iter().filter(|it| names(&it.1)).count()
+    }
+
+    /// Whether `accused` has pleaded, and at least half its neighbours have nothing against it.
+    fn is_cleared(&self, accused: Rank, roster: &Roster) -> bool {
+        roster.member_of(accused).is_some_and(|member| {
+            let is_remote =
+                |&it: &u32| roster.layout.server_of(it) != roster.layout.server_of(member);
+            let neighbours =
+                Tree::new(&roster.layout, member).neighbours().filter(is_remote).count();
+            self.pleas.contains(&accused) && 2 * self.accusers_of(accused) <= neighbours
+        })
     }
 }

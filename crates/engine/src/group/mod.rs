@@ -148,6 +148,9 @@ impl Group {
 
     /// Takes what is left of each weak server's bandwidth, by the job's numbering.
     pub fn set_weak(&mut self, servers: &BTreeMap<u32, u16>, excluded: &BTreeSet<Rank>) {
+        let near = self.participant.tree().neighbours().chain([self.roster.me]);
+        self.roster.relayed =
+            near.filter(|&it| excluded.contains(&self.roster.rank_of(it))).collect();
         if self.roster.me == 0 {
             let ours = |(&server, &permille)| {
                 let server = self.roster.server_for(server)?;

@@ -150,12 +150,17 @@ impl RollCall {
         oldest: &Pending,
         roster: &Roster,
     ) -> Option<Complaint> {
+        // If most were silent together, it is this member that was cut off, and made them late.
+        let remote = || self.neighbours.iter().filter(|&(&member, _)| !roster.is_local(member));
+        let silent = remote().filter(|(_, it)| is_grave(it.silence(now, oldest), oldest)).count();
+        let was_cut_off = silent > 1 && 2 * silent > remote().count();
         // One that is silent still can be shown to be, and one of this server may be the others' courier.
         let suspects = self.neighbours.iter().rev().filter_map(|(&member, it)| {
             let (is_open, silence) = (it.open_wait(now, oldest).is_some(), it.silence(now, oldest));
             let weight = (is_open, roster.is_local(member), silence);
             // One that is back, and has still not made the call, is plainly late.
-            let was_silent = is_grave(silence, oldest) && it.late != (number, true);
+            let was_silent =
+                is_grave(silence, oldest) && (it.late != (number, true) || was_cut_off);
             (is_open || was_silent).then_some((weight, member))
         });
         let ((_, is_local, worst), member) = suspects.max_by_key(|&(weight, _)| weight)?;
@@ -163,10 +168,17 @@ impl RollCall {
             self.neighbours.iter().filter(|&(&it, _)| it != member && !roster.is_local(it));
         let mut others: Vec<_> = others.map(|(_, it)| it.silence(now, oldest)).collect();
         others.sort_unstable();
+        // Those that answer by other NICs than the suspect would say nothing for this end of its path.
+        let is_relayed = |member: &Member| roster.relayed.contains(member);
+        let mut peers = self.neighbours.keys().filter(|&&it| it != member && !roster.is_local(it));
+        let is_detoured = is_relayed(&member)
+            || is_relayed(&roster.me)
+            || !others.is_empty() && peers.all(is_relayed);
         let view = match others.get(others.len().saturating_sub(1) / 2) {
             _ if is_local => View::Clear,
-            Some(&usual) if usual < worst / 4 => View::Clear,
-            Some(_) => View::Dark,
+            Some(&usual) if usual >= worst / 4 => View::Dark,
+            _ if is_detoured => View::Detoured,
+            Some(_) => View::Clear,
             None => View::Narrow,
         };
         Some(Complaint::Silent(roster.rank_of(member), view))

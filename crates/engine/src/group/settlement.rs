@@ -155,7 +155,9 @@ impl Settlement {
                     false if self.blame.is_disputed() => {
                         (at + slots.grace(roster.size(), true)).min(alarm).max(at + grace)
                     }
-                    _ if participant.ledger().may_fence() => {
+                    _ if participant.ledger().may_fence()
+                        || !is_certain && self.blame.inquest.is_empty() =>
+                    {
                         (at + LATE_VOTES).min(alarm).max(at + grace)
                     }
                     _ => at + grace,

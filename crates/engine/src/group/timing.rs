@@ -24,7 +24,7 @@ const SLOT: Duration = Duration::from_millis(5);
 pub(super) const CROWD: u32 = 256;
 /// What the grace allows beyond the last slot, for a store or a rank that is slow.
 const SPARE_SLOTS: u32 = 12;
-/// While closing might fence somebody, and no deadline presses, lower votes are waited for this long.
+/// While closing might fence somebody or name nobody, and no deadline presses, lower votes are waited for this long.
 /// TCP takes 200 ms to repair one lost segment, and an exit has to be reported within 500.
 pub(super) const LATE_VOTES: Duration = Duration::from_millis(250);
 /// A dispute waits this many times the grace for witnesses that have not made the call yet.

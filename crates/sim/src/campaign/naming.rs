@@ -34,6 +34,7 @@ struct Facts {
     shaken: BTreeSet<u32>,
     /// Whether the fault was in the fabric, where it is no one server's.
     is_fabric: bool,
+    is_store_out: bool,
     /// Servers that were cut off or paused, and were back before the end.
     healed: BTreeSet<u32>,
 }
@@ -97,6 +98,13 @@ impl Trial {
                 })
             }
             Cause::Silent(who) => is_out_of_reach(who),
+            // It names two servers, and so no toss-up excuses it.
+            Cause::Apart(one, other) => [one.server, other.server].iter().any(|server| {
+                let is_there = |rank: &Rank| rank / topology.nics == *server;
+                facts.is_fabric
+                    || facts.shaken.contains(server)
+                    || facts.struck.iter().any(is_there)
+            }),
             Cause::Late(who) => {
                 let waits = self.passes_messages(failure) && (is_network || facts.is_struck());
                 facts.stragglers.contains(&who.rank) || is_out_of_reach(who) || waits
@@ -107,7 +115,10 @@ impl Trial {
                 rank == odd.rank
                     || rank == other.rank && (failure.members.len() == 2 || lacks_witness)
             }),
-            Cause::Misfit(_) => self.odd_one().is_some() && lacks_witness,
+            // Testimony goes through the store, so without that the name may be all there is.
+            Cause::Misfit(who) => self
+                .odd_one()
+                .is_some_and(|odd| lacks_witness || facts.is_store_out && odd == who.rank),
             Cause::Abandoned(_) => false,
         }
     }
@@ -206,14 +217,19 @@ impl Facts {
             Kind::Wire(Effect::Incast { .. } | Effect::Cross { .. }) => self.is_fabric = true,
             Kind::Kill | Kind::Pause | Kind::Partition => {
                 self.is_fabric |= event.targets.iter().any(|it| matches!(it, Target::Switch(_)));
+                self.is_store_out |= event.processes(topology).contains(&Process::Store);
                 self.struck.extend(named());
+                // A partition that flickers is a lossy link, through which a rank may keep answering.
+                let flickers = event.kind == Kind::Partition && !event.pattern.is_empty();
                 // A rank is its server's courier as well, and its NIC may be cut while it runs on.
                 let is_whole = |rank| {
                     named().filter(|&it| server_of(it) == server_of(rank)).count() as u32
                         == topology.nics
                 };
                 let is_felt_by_others = |rank: &Rank| {
-                    !members.contains(rank) || event.kind == Kind::Partition && !is_whole(*rank)
+                    flickers
+                        || !members.contains(rank)
+                        || event.kind == Kind::Partition && !is_whole(*rank)
                 };
                 self.shaken.extend(named().filter(is_felt_by_others).map(server_of));
             }
