@@ -175,3 +175,15 @@ Two excuses came in with the campaign's drains and quarrels (`49d07de`, `d1d7d14
   what that very rank had heard. It sets no limit on how late the news may be.
 - **`Harm::Quarrel`:** a planted disagreement explains a failure. Sound, but it is dated by the library's own first report of a
   mismatch, so it trusts that one report, and only in a workload where a quarrel was planted.
+
+## Naming, and the planner's snapshots
+
+Seeds 0 to 99,999 had 28 failures, all of the check on whom an error names. Twenty-six were mended in the system. These changes
+were made to the check, and to two snapshots.
+
+| Change | Why |
+|---|---|
+| A new cause, `Apart`, names two servers. It is just if either had a fault, and no toss-up excuses it | The system now says so where it used to guess |
+| A partition with a `pattern` counts as a lossy link (seed 38827) | It was on for 1.4 ms and off for 1.1. Every rank answered, so "too slow or lossy" was the true cause |
+| While the store is out, a mismatch may be reported without both calls, if it names the right rank (seed 68832) | The calls are described through the store, which came back after the alarm |
+| The planner's byte counts for one weak server rose by up to 0.005; the assertions beside them are unchanged | It [sends fewer slivers](large-groups.md), which is faster |

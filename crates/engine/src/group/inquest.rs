@@ -27,7 +27,7 @@ enum Evidence {
     Late,
     /// It is out of touch with one rank, and the fault may be at either end.
     Apart,
-    /// It is out of touch with several.
+    /// It is out of touch with several, and does not claim to hear any.
     Shunned,
     /// It hears none of several servers.
     Alone,
@@ -129,7 +129,9 @@ impl Inquest {
             Complaint::Silent(rank, View::Narrow) if self.is_cleared(rank, roster) => {
                 Charge { evidence: Evidence::Apart, rank: by, other: rank }
             }
-            Complaint::Silent(rank, _) if self.accusers_of(rank) >= 2 => {
+            Complaint::Silent(rank, _)
+                if self.accusers_of(rank) >= 2 && !self.hears_others(rank) =>
+            {
                 against(Evidence::Shunned, rank)
             }
             Complaint::Silent(rank, _) => against(Evidence::Apart, rank),
@@ -147,6 +149,11 @@ impl Inquest {
         let is_excused =
             rank == accused && self.accusers_of(rank) == 0 && self.accusations.iter().any(is_heard);
         (!is_excused).then_some(Charge { evidence: Evidence::Absent, rank, other: by })
+    }
+
+    fn hears_others(&self, rank: Rank) -> bool {
+        let says_so = |it: &Complaint| matches!(it, Complaint::Silent(_, View::Clear));
+        self.accusations.iter().any(|(by, it)| *by == rank && says_so(it))
     }
 
     /// How many say that `accused` is silent.

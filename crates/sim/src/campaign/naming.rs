@@ -217,7 +217,7 @@ impl Facts {
             Kind::Wire(Effect::Incast { .. } | Effect::Cross { .. }) => self.is_fabric = true,
             Kind::Kill | Kind::Pause | Kind::Partition => {
                 self.is_fabric |= event.targets.iter().any(|it| matches!(it, Target::Switch(_)));
-                self.is_store_out |= event.processes(topology).contains(&Process::Store);
+                self.is_store_out |= event.targets.contains(&Target::Store);
                 self.struck.extend(named());
                 // A partition that flickers is a lossy link, through which a rank may keep answering.
                 let flickers = event.kind == Kind::Partition && !event.pattern.is_empty();
