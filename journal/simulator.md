@@ -147,6 +147,17 @@ Tracking contributions instead of payload was weighed again and not built: makin
 elements is about a tenth of the profile. Limiting how far a server that starts early may run ahead would
 save most of the memory, but would starve a large ring, which needs many buckets in flight.
 
+### Where Corvane stands
+
+`corvane.toml` cut to five steps, with the gray link in step 3 and so no sick leaf
+([report](../benchmarks/reports/sim-corvane-five-steps.json)): fault-free steps took 12.68 to 12.72 ms over a floor of 9.98, every
+rank had left the link after 24 ms, and the settled step took **1.005** times the twin's.
+
+That took 3,890 CPU seconds, so twelve steps would take about 9,300: five minutes of 32 cores only if they scale perfectly.
+Memory stayed under 16.3 GiB through the three fault-free steps, and then **peaked at 21.2 GiB**; whether in the
+re-planned steps or in judging was not found. The profile is flat and all cache misses: 12% finds a piece's
+place in its plan, and no other function has over 5%, but for the kernel's clearing of pages.
+
 ### Against the full simulator
 
 `scripts/validate-model --steps 13`, which chooses each model by the rule that chooses Corvane's:
