@@ -127,6 +127,15 @@ which were that tie-break. In what is left the roll call itself is misled:
 | 41465, 42372 | A paused rank is the courier of one that has no call under way, and so asks nobody. That one is named |
 | 30843, 38827 | Nobody is named: the one witness is cut off from the store, or a partition flaps every millisecond |
 
+Those and the rest of 28 in the first 100,000 seeds fell into four kinds, and each got a rule (`engine/src/group/inquest.rs`).
+
+| Kind | Seeds | Rule |
+|---|---|---|
+| Both parties plead, and nothing tells which end is at fault: one has no third server to ask, or asks it by another NIC | 32733, 86718, 88374, 89909 | Stop guessing, and name both: "rank 2 (server 1) lost touch with rank 0 (server 0)" |
+| One rank that hears others accuses a neighbour, and several accuse it | 20558, 46789; 10579 the other way round | The same. Letting the crowd win mended the first two and broke the third |
+| The root is summoned on no suspicion, and a slow store keeps its plea back | 48483, 75055, 82694 | It is excused if anything else shows that it runs |
+| The evidence is not in yet | 30843, 35018 | With no accusation and no deadline near, the close waits. A rank that found most neighbours silent blames itself before it calls them late |
+
 Just before `c98e448`, on a machine with a load of about 60:
 
 | Check | Result |

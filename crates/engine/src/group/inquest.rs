@@ -143,11 +143,13 @@ impl Inquest {
     /// The charge against a party that did not plead.
     fn absentee(&self, [by, accused]: [Rank; 2]) -> Option<Charge> {
         let rank = *[accused, by].iter().find(|party| !self.pleas.contains(party))?;
-        // A root that was summoned on no suspicion is excused if it has been heard at all.
-        let is_heard =
-            |&(other, it): &(Rank, Complaint)| other == rank || it == Complaint::Late(rank);
+        // A root that was summoned on no suspicion is excused if it has been heard at all, or if
+        // there is other evidence and the summons may have reached neither party.
+        let excuses = |&(other, it): &(Rank, Complaint)| {
+            other == rank || it == Complaint::Late(rank) || !self.pleas.contains(&by)
+        };
         let is_excused =
-            rank == accused && self.accusers_of(rank) == 0 && self.accusations.iter().any(is_heard);
+            rank == accused && self.accusers_of(rank) == 0 && self.accusations.iter().any(excuses);
         (!is_excused).then_some(Charge { evidence: Evidence::Absent, rank, other: by })
     }
 
