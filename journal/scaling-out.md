@@ -2,7 +2,8 @@
 
 **The problem.** Run 4,096 ranks as real processes, on virtual machines whose network is a mesh of TCP tunnels.
 The results are in [docs/clusters.md](../docs/clusters.md). No run gave a wrong element. Each figure below is from a
-single run on machines that we did not have to ourselves.
+single run on machines that we did not have to ourselves. There were two attempts. The first, told first, missed its
+times and needed two settings changed; [the second](#the-second-attempt) mended the system instead.
 
 ## The cost is packets
 
@@ -66,7 +67,23 @@ overloaded machines. Shortcuts in base nine, one digit for each rank of a server
 It now takes 37 to 47 ms among 64 servers and 103 to 145 ms among 512, which is still most of the time to leave
 a dead link.
 
-## Misses
+## What the first attempt missed
+
+Its reports are `benchmarks/reports/scale-first-*.json`. The deadline was 60 s, and `grace` 1.5 s.
+
+| Ranks | 64 | 512 | 4,096 |
+|---|---|---|---|
+| Start-up | 0.09 s | 0.26 s | 1.5 s |
+| Commit, median | 21 ms | 66 ms | 105 ms |
+| Communication over the floor | 1.40 | 1.72 | 1.67 |
+| Rerouted: 0.5% loss | **266 ms**, 5,117 frames | **236 ms**, 5,891 | **338 ms**, 8,494 |
+| 5% loss | 131 ms, 3,018 | 125 ms, 4,449 | 195 ms, 7,023 |
+| Dead link | 104 ms, 1,055 | 104 ms, 1,291 | 193 ms, 1,154 |
+| Sick leaf | 70 ms, 880 | 83 ms, 1,562 | 174 ms, 3,565 |
+| Communication after the first fault, and the last | 1.04, 1.22 | **1.43, 1.45** | **1.44, 1.38** |
+| Time lost to a machine that was off for 8 s | not run | 11.9 s | 12.9 s |
+| Frames that the machines lost | 0.006% | 0.011% | 0.051% |
+| Longest stall | 0.33 s | 1.66 s | 1.01 s |
 
 - **0.5% loss takes 236 to 338 ms to leave,** and took 469 and 688 ms in earlier runs. A full link of 4 Mbit/s
   carries under 2,000 frames a second, small probes included, so the first loss alone takes about 100 ms. One
@@ -88,8 +105,8 @@ a dead link.
   | The same with 4% | | 3,306, but it fails the planner's tests of balance |
   | 1%, and more rounds when the cut is uneven | | 3,858, with 875 drops |
 
-  The row in bold is what ships. It is only part of a cure: with the scenario's small second bucket too, it takes
-  about 1.5 to 1.21, and four groups of 16 from 1.16 to 1.18. It has not been run across machines. To reproduce:
+  The row in bold was kept for a while. It was only part of a cure: with the scenario's small second bucket too, it takes
+  about 1.5 to 1.21, and four groups of 16 from 1.16 to 1.18. [schedules.md](schedules.md) has the rest. To reproduce:
 
       graywire sim scenarios/4096-ranks.toml --set fabric.servers=64 --set job.steps=4 \
           --set 'event=[{at="1s", target="s5.n5", kind="loss", rate=1.0}]'
@@ -97,4 +114,74 @@ a dead link.
 - **The machines never kept up** by the report's standard, which one switch missing 1 frame in 10,000 fails. At
   4,096 ranks 36 of 132 did not meet it, though only 1 payload frame in 80,000 was late.
 - **Two settings were changed after runs failed:** the deadline, from 20 s to 60 s, and `grace`. So these runs do
-  not show P2 at a 20 s deadline, nor P4 at the default settings; both failed there, and were not tried again.
+  not show P2 at a 20 s deadline, nor P4 at the default settings; both failed there.
+
+## The second attempt
+
+### A busy rank woke a thousand times a second
+
+The switches had learned to batch a slow link's frames, but a busy rank still looked at its input every millisecond, and each time
+sent the one frame that had room. 128 ranks at 4 Mbit/s, the four runs side by side:
+
+| A busy rank dozes for | Processor seconds | Step |
+|---|---|---|
+| 1 ms, as it was | 132 | 2,906 ms |
+| 1 ms, with pips and bulletins | 132 | 2,835 ms |
+| Half a batch, 4 ms | 89 | 2,896 ms |
+| **A batch, 8 ms** | **80** | 2,845 ms |
+
+It can add a batch to each hop of a verdict, which bulletins more than repay. What is left of the profile is flat; the switches are a quarter.
+
+**Wrong guess:** that this was why 512 ranks had never finished on one machine. The unchanged code kept up at the first try once
+the machine was quiet.
+
+### Telling a stall from a death
+
+| Option | |
+|---|---|
+| Be told: `grace` | The first attempt. It delays every dead leaf and spine by as much, and must be guessed before the run |
+| A host whose NICs all fall silent together excuses them | Not built. Stalls are mostly between *two* machines, so one NIC is silent and seven are not |
+| Lengthen the lease by the stalls seen | There already. But one link sees a stall once in many minutes, and that one is the false reroute |
+| Ask the leaf's other hosts whether they hear it | Not built. It takes two hops of up to 45 ms inside a lease of 140, and fails when the leaf's whole machine stalls |
+| **Make the carrier audible** | Chosen |
+
+A real cable never stalls, so the question is only whether the *emulated* one is being carried. A switch's machine now always sends each neighbour
+something: an empty envelope if the link has nothing, and a *beacon* from the agent if the switch has stopped going round its loop. Silence with
+those is the link's or the switch's, and counts as it always did. Silence without them is the carrier's, and does not count for up to 3 s. Neither says
+anything of the fault schedule. `grace` is gone.
+
+Four machines, 32 ranks, and five partitions and pauses of about a second imposed from outside: 30 false reroutes in the scenario's run before, and none after.
+A killed leaf is noticed by its hosts after 145 ms, as before. The price is that the switches of a machine that is really lost are left after 3.2 s.
+
+### Leaving 0.5% in time
+
+The 338 ms were 212 to convict and 126 to tell everyone.
+
+- **To convict** takes frames, which [pips](detector.md#pips) supply.
+- **To tell everyone** took three hops from host to host, each behind a NIC's lead and a switch's queue. A leaf now also sends a *bulletin* that spines and
+  leaves copy to all hosts. It needs eight bytes in the switch, since nothing is acknowledged: the hosts' gossip goes on behind it, and is what is relied on.
+
+| Not built | Why |
+|---|---|
+| The leaf drops payload for a sick link, and answers its sender | It turns 0.5% loss into 100% until the answer comes, and tells only those who are sending |
+| Tell the link's likely senders first | Any rank may be the next to send, and P3 is read as all of them |
+| A host starts the bulletin | It would serve a dead leaf too, but costs two more hops, and every host of a leaf would send one |
+
+Simulated, 64 ranks at 4 Mbit/s, 0.5% on the way down in mid-step, 24 seeds: the median fell from 320 ms to 114, and those over 200 ms from 22 to 1. As 256 real
+processes on one machine, 30 of 32 onsets were left within 200 ms: the median was 110, the worst 244, and the news took 15 to 33 ms of it. The tail is the
+wait for a first loss, 38 ms on average at some 5,300 frames a second, and only more than 2% of a full link would shorten it.
+
+### A deadline of 20 s
+
+20 s leaves 800 ms to settle in, and slots of 16 ms. If a write takes longer than a few slots to be seen, every rank writes before it hears that it need not,
+and each entry goes to 4,096 watchers. We gave the simulator's store a latency, 8 ms for each new entry and 0.1 ms for each request, and paused one rank
+of 4,096 past the deadline. Ranks fenced that should not have been:
+
+| The store's latency | 60 ms | 120 ms | 200 ms | 300 ms |
+|---|---|---|---|---|
+| An entry for each rank that freezes | 0 | 4,095, and 4,098 entries | | |
+| One for each *vote*, whoever casts it | 0 | 0, and 6 entries | 2,123 | 4,095 |
+| And close early if the first vote came late | 0 | 0 | 94 | 2,573 |
+| **And longer turns beyond the first 256 members** | 0 | 0 | 0 | 0 |
+
+With the root's whole server paused, the last row holds to 200 ms, and fences 24 ranks at 250. The store's model was a patch for this trial, and is not kept.
