@@ -22,7 +22,7 @@ chosen. A figure is as it was measured then, on the code of that time.
 - [operator.md](operator.md): naming the culprit while the job is stuck.
 - [link-carrier.md](link-carrier.md): emulated links that keep exact time over UDP.
 - [lab.md](lab.md): running the fabric as real processes, on one machine or many.
-- [scaling-out.md](scaling-out.md): 4,096 real ranks on 133 machines, and what only that size showed.
+- [scaling-out.md](scaling-out.md): 4,096 real ranks, twice, and what only that size showed.
 - [simulator.md](simulator.md): virtual time, the judge, and the campaign of random faults.
 - [changed-tests.md](changed-tests.md): which tests were changed after they failed, and whether each is as strict.
 - [baseline.md](baseline.md): the first version that ran end to end, and its figures.

@@ -185,3 +185,25 @@ of 4,096 past the deadline. Ranks fenced that should not have been:
 | **And longer turns beyond the first 256 members** | 0 | 0 | 0 | 0 |
 
 With the root's whole server paused, the last row holds to 200 ms, and fences 24 ranks at 250. The store's model was a patch for this trial, and is not kept.
+
+### What the machines then showed, and the worse runs
+
+[docs/clusters.md](../docs/clusters.md) has the results. At the first try, with the original 20 s and no `grace`, five runs of 4,096 ranks (a twin and four
+scenarios) made no false reroute through stalls of up to 0.5 s, and fenced nobody. They took 556 cores, where the first attempt had over a thousand.
+
+- **512 ranks on 69 machines of two cores** ran at 2.30 times the floor, with 6% of payload late, though the busiest that we sampled was 57% busy. Every reroute
+  was within 125 ms and none was false, but its ratios of 0.80 to 0.94 say only that its twin was slower still. The published column is a second run, on
+  machines of eight cores. Both are in `benchmarks/reports`.
+- **Two runs never began,** at 512 ranks, since each was started on the port of a coordinator that had not yet closed. They were the onsets and the
+  deadline, and were made at 4,096 only.
+- **The JSON reports of the last six runs were lost** with machine 0, which we gave back before seeing that its files had not been copied. What is committed is the table
+  that every machine printed, and the figures that had been read from the JSON. A repeat would have cost more machine time than was left.
+- **512 ranks on one machine** ran the four faults four times. The first kept up, and cost 1.22 to 1.28 under the old planner. The second is the one published. The last two,
+  at `7a02e89`, had a third of the machine's work done by others and did not keep up: reroutes within 178 ms, none false, and ratios up to 1.45.
+
+Still missed:
+
+- **A quarter of the onsets of 0.5% at 4,096 ranks took 205 to 228 ms.** Those four were convicted after 152 to 181 ms.
+- **A dead leaf takes 401 ms at 4,096 ranks,** and took 250 at 32 on small machines; at 400 Mbit/s on one machine it takes 161. Of the 401, 255 are 32 hosts' separate verdicts going
+  from host to host. A bulletin from the spines, which lose the leaf at about the same time, is the next thing to try.
+- **The machines did not keep up** at 512 or 4,096 ranks, by a standard that one late or lossy switch fails, so P3 is not judged there.
