@@ -2,8 +2,10 @@
 //! may, and counts the links that leave service.
 //!
 //! ```text
-//! cargo run --release -p graywire-switch --example healthy_hours -- [HOURS [LOSS [THREADS]]]
+//! cargo run --release -p graywire-switch --example healthy_hours -- [HOURS [LOSS [THREADS [FIRST END]]]]
 //! ```
+//!
+//! `FIRST` and `END` pick some of the 128 leaves, so that several machines can share the work.
 //!
 //! The switches and the far ends of their links are the shipped ones, and exchange real reports and
 //! probes. Wires have no delay, and routine probes go as trains. In each step of the job every queue
@@ -209,10 +211,12 @@ fn main() {
         |at, default| std::env::args().nth(at).and_then(|it| it.parse().ok()).unwrap_or(default);
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let (hours, loss): (f64, f64) = (argument(1, 3.0), argument(2, 1e-5));
-    let (span, next) = (Duration::from_secs_f64(hours * 3600.0), AtomicU32::new(0));
+    let [first, end] =
+        [argument(4, 0.0), argument(5, TOPOLOGY.leaves().into())].map(|it| it as u32);
+    let (span, next) = (Duration::from_secs_f64(hours * 3600.0), AtomicU32::new(first));
     let work = || {
         let indices = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-        let indices = indices.take_while(|&index| index < TOPOLOGY.leaves());
+        let indices = indices.take_while(|&index| index < end);
         indices.map(|index| Leaf::new(index, loss).run(span)).collect::<Vec<_>>()
     };
     let leaves: Vec<_> = std::thread::scope(|scope| {
@@ -223,7 +227,7 @@ fn main() {
 
     let sum = |count: fn(&Totals) -> u64| leaves.iter().map(count).sum::<u64>();
     let (gaps, lost) = (tuning().gaps_to_convict, sum(|it| it.lost));
-    println!("{} links for {hours} h, losing {loss} of their frames", TOPOLOGY.leaves() * PORTS);
+    println!("{} links for {hours} h, losing {loss} of their frames", leaves.len() as u32 * PORTS);
     println!("{} frames, {lost} lost on wires", sum(|it| it.frames));
     println!("{} dropped by full queues", sum(|it| it.queue_drops));
     println!("{} reroutes", sum(|it| it.reroutes));
