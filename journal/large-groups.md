@@ -59,7 +59,7 @@ also [tried](fault-cost.md) the doubled window before, on eight servers, where i
 
 Thirty-one servers each wrote one letter to the weak one, and all broke the tie alike. Cutting that lane's pieces in
 seven had hidden this, at the price of 75% more messages in the whole job. Now each server begins with a different
-courier, and pieces are cut only where there are too few to deal out.
+courier, and pieces are cut only in groups of up to 16 servers.
 
 ## 5. Detours favoured a rail that was not idle
 
@@ -77,6 +77,25 @@ The router now counts how much of its own mail each rail really could not take.
 | **With results for other groups first, and a weak server's tripled reserve** | 197 | 199 |
 
 Results for other groups go first only while a server is weak: always, it made the twin 1% slower.
+
+## Small groups, on real processes
+
+The first version doubled the window and cut fewer slices at every size. Ten real seeds of `dead-link` then cost 1.10 and
+1.12, and two NICs 1.124, against targets of 1.09 and 1.12. So we tried 40 settings in the simulator (mean of eight steps), and the
+best on real processes (median of three runs). Both links of `dead-link` are out, or two NICs of `gray-link`. In ms:
+
+| | `dead-link`, simulated | Real | Two NICs, simulated | Real |
+|---|--:|--:|--:|--:|
+| Twin | 182 | 211 to 225 | 176 | 191 to 203 |
+| First version | 201 | 232 | 196 | 217 |
+| **Among up to 16 servers, one window and all the slices, as before** | 201 | 231 | 191 | 215 |
+| One window, and pieces half as large while a server is weak | 199 | 234 | 189 | 216 |
+| Detours that change only the sick end of a path | 227 | | 208 | |
+| Planning for 2.5% more bandwidth at the weak server; 2.5% less | 202; 205 | | 195; 199 | |
+
+Smaller pieces win in virtual time and give it back in processor time. What is left of `dead-link` is bytes: in a group of four,
+the re-plan adds 3.5% to each healthy server, and whole-rail detours 3.6% more to seven of its NICs. One level would spread that,
+but on a slower machine it took 305 to 389 ms against 275, because an emulated spine is one thread.
 
 ## What did not help
 

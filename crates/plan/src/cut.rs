@@ -13,7 +13,7 @@ use std::ops::Range;
 use crate::Shape;
 use crate::axis::{Axis, Cells};
 use crate::direct::shifted;
-use crate::lanes::Lanes;
+use crate::lanes::{Lanes, MOST_SERVERS_SLICED};
 use crate::shares::{Span, even_part, golden};
 use crate::tree::{Grid, Pick};
 
@@ -22,9 +22,6 @@ const SMALL_BYTES: usize = 4096;
 
 /// A smaller sliver than this makes is not worth its message.
 const SLIVERS_PER_PIECE: f64 = 32.0;
-
-/// So many pieces can be dealt whole to a lane's couriers, as one more or less hardly shows.
-const PIECES_TO_SHARE: usize = 28;
 
 /// So few variants are worth small chunks: taking turns among them would be visibly uneven.
 const FEW_VARIANTS: usize = 4;
@@ -127,8 +124,10 @@ impl<'a> Cut<'a> {
     /// Puts `chunk` in one of `lanes`, in enough slices for all that lane's couriers to have some.
     pub fn deal(&self, chunk: Chunk, lanes: &Lanes) -> impl Iterator<Item = Chunk> {
         let (lane, Span { start, end }) = (lanes.nth(chunk.lane), chunk.span);
-        let wanted = (lanes.couriers(lane).div_ceil(self.passes()))
-            .min(PIECES_TO_SHARE.div_ceil(self.passes() * self.grid.owners.places));
+        let wanted = match self.grid.owners.places > MOST_SERVERS_SLICED {
+            true => 1,
+            false => lanes.couriers(lane).div_ceil(self.passes()),
+        };
         let slices = wanted.min((end - start) / self.small).max(1);
         let first_id = chunk.id * lanes.most_couriers();
         (0..slices).map(move |index| Chunk {

@@ -6,6 +6,9 @@
 
 use crate::{Layout, Weak};
 
+/// Among more servers than this, a relayed lane has enough pieces to be dealt out whole.
+pub const MOST_SERVERS_SLICED: usize = 16;
+
 /// The lanes that sums travel in.
 #[derive(Debug)]
 pub(crate) struct Lanes {

@@ -37,6 +37,7 @@ mod writer;
 
 use serde::{Deserialize, Serialize};
 
+pub use lanes::MOST_SERVERS_SLICED;
 pub use layout::{Layout, Member};
 pub use planner::Planner;
 pub use task::{Action, Input, Pace, Task};
