@@ -149,14 +149,18 @@ save most of the memory, but would starve a large ring, which needs many buckets
 
 ### Where Corvane stands
 
-`corvane.toml` cut to five steps, with the gray link in step 3 and so no sick leaf
-([report](../benchmarks/reports/sim-corvane-five-steps.json)): fault-free steps took 12.68 to 12.72 ms over a floor of 9.98, every
-rank had left the link after 24 ms, and the settled step took **1.005** times the twin's.
+All of `corvane.toml`, at `0aa2529` ([report](../benchmarks/reports/sim-corvane.json), without its figures for each link). Fault-free steps took 12.7 ms over a floor of 10.0, and all 192 billion
+elements were right.
 
-That took 3,890 CPU seconds, so twelve steps would take about 9,300: five minutes of 32 cores only if they scale perfectly.
-Memory stayed under 16.3 GiB through the three fault-free steps, and then **peaked at 21.2 GiB**; whether in the
-re-planned steps or in judging was not found. The profile is flat and all cache misses: 12% finds a piece's
-place in its plan, and no other function has over 5%, but for the kernel's clearing of pages.
+| | Measured | Target |
+|---|--:|--:|
+| Gray link: rerouted; ratio | 21 ms; 1.003 | 200 ms; 1.02 |
+| Sick leaf: rerouted; ratio | 30 ms; 1.106 | 200 ms; 1.15 |
+| Time, with other work on the machine for half of it | 10 min, and 11,000 CPU s | 5 min: **missed** |
+| Memory | 20.6 GiB | 20 GiB: **missed** |
+
+Even perfect use of 32 cores would take 5.7 minutes, and it used 18. The profile is flat and all cache misses: 9% finds a piece's
+place in its plan, and no other function has over 5%. Memory stays under 16.3 GiB until the first fault; what grows then was not found.
 
 ### Against the full simulator
 

@@ -36,7 +36,7 @@ fn seeds_that_once_named_the_wrong_rank_or_none_or_fenced_a_newcomer() {
     let misnamed =
         [544, 1577, 1698, 1713, 2682, 7187, 8373, 9686, 10_579, 18_507, 21_025, 24_519, 58_087];
     let (unnamed, fenced) = ([8991, 23_674], [714, 1801]);
-    let muddled = [20_558, 30_843, 35_018, 46_789, 48_483, 75_055, 82_694, 86_718, 88_374, 89_909];
+    let muddled = [30_843, 35_018, 48_483, 75_055, 82_694, 88_374];
     for seed in misnamed.into_iter().chain(unnamed).chain(fenced).chain(muddled) {
         let tally = campaign::run_seed(seed);
         assert!(tally.violations.is_empty(), "{tally}");

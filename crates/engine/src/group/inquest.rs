@@ -27,8 +27,10 @@ enum Evidence {
     Late,
     /// It is out of touch with one rank, and the fault may be at either end.
     Apart,
-    /// It is out of touch with several, and does not claim to hear any.
+    /// It is out of touch with several.
     Shunned,
+    /// One that claims to hear others cannot hear it, but several cannot hear that one.
+    Contested,
     /// It hears none of several servers.
     Alone,
     /// One that hears others cannot hear it.
@@ -112,7 +114,9 @@ impl Inquest {
         let Charge { evidence, rank, other } = *all.iter().rev().max_by_key(weight)?;
         Some(match evidence {
             Evidence::Late => Cause::Late(roster.culprit(rank)),
-            Evidence::Apart => Cause::Apart(roster.culprit(rank), roster.culprit(other)),
+            Evidence::Apart | Evidence::Contested => {
+                Cause::Apart(roster.culprit(rank), roster.culprit(other))
+            }
             _ => Cause::Silent(roster.culprit(rank)),
         })
     }
@@ -122,16 +126,14 @@ impl Inquest {
         Some(match complaint {
             Complaint::Late(rank) => against(Evidence::Late, rank),
             Complaint::Silent(_, View::Dark) => against(Evidence::Alone, by),
-            // One that several cannot hear is a poor witness, however clear it thinks its view.
-            Complaint::Silent(rank, View::Clear) if self.accusers_of(by) < 2 => {
-                against(Evidence::Silent, rank)
-            }
+            Complaint::Silent(rank, View::Clear) => match self.accusers_of(by) {
+                0 | 1 => against(Evidence::Silent, rank),
+                _ => against(Evidence::Contested, rank),
+            },
             Complaint::Silent(rank, View::Narrow) if self.is_cleared(rank, roster) => {
                 Charge { evidence: Evidence::Apart, rank: by, other: rank }
             }
-            Complaint::Silent(rank, _)
-                if self.accusers_of(rank) >= 2 && !self.hears_others(rank) =>
-            {
+            Complaint::Silent(rank, _) if self.accusers_of(rank) >= 2 => {
                 against(Evidence::Shunned, rank)
             }
             Complaint::Silent(rank, _) => against(Evidence::Apart, rank),
@@ -151,11 +153,6 @@ impl Inquest {
         let is_excused =
             rank == accused && self.accusers_of(rank) == 0 && self.accusations.iter().any(excuses);
         (!is_excused).then_some(Charge { evidence: Evidence::Absent, rank, other: by })
-    }
-
-    fn hears_others(&self, rank: Rank) -> bool {
-        let says_so = |it: &Complaint| matches!(it, Complaint::Silent(_, View::Clear));
-        self.accusations.iter().any(|(by, it)| *by == rank && says_so(it))
     }
 
     /// How many say that `accused` is silent.

@@ -97,14 +97,8 @@ impl Trial {
                         && event.processes(topology).contains(&Process::Rank(who.rank))
                 })
             }
-            Cause::Silent(who) => is_out_of_reach(who),
-            // It names two servers, and so no toss-up excuses it.
-            Cause::Apart(one, other) => [one.server, other.server].iter().any(|server| {
-                let is_there = |rank: &Rank| rank / topology.nics == *server;
-                facts.is_fabric
-                    || facts.shaken.contains(server)
-                    || facts.struck.iter().any(is_there)
-            }),
+            // Callers act on the first of two names, so that is held to the same standard.
+            Cause::Silent(who) | Cause::Apart(who, _) => is_out_of_reach(who),
             Cause::Late(who) => {
                 let waits = self.passes_messages(failure) && (is_network || facts.is_struck());
                 facts.stragglers.contains(&who.rank) || is_out_of_reach(who) || waits
@@ -168,7 +162,7 @@ impl Trial {
         let mut facts = Facts::default();
         let topology = &self.scenario.fabric.topology;
         for (event, spell) in self.in_force(from, failure.closed) {
-            facts.add(event, topology, failure.members);
+            facts.add(event, topology, failure.members, self.scenario.job.deadline);
             // Of two servers, only the one that ran can have waited for the other.
             let is_confusing = event.kind == Kind::Partition
                 || event.kind == Kind::Pause && failure.servers(topology).len() > 2;
@@ -209,7 +203,13 @@ impl Facts {
         !self.struck.is_empty() || !self.stragglers.is_empty()
     }
 
-    fn add(&mut self, event: &Event, topology: &Topology, members: &BTreeSet<Rank>) {
+    fn add(
+        &mut self,
+        event: &Event,
+        topology: &Topology,
+        members: &BTreeSet<Rank>,
+        deadline: Duration,
+    ) {
         let named = || (0..topology.ranks()).filter(|&rank| event.names_rank(rank, topology));
         let server_of = |rank: Rank| rank / topology.nics;
         match event.kind {
@@ -220,7 +220,12 @@ impl Facts {
                 self.is_store_out |= event.targets.contains(&Target::Store);
                 self.struck.extend(named());
                 // A partition that flickers is a lossy link, through which a rank may keep answering.
-                let flickers = event.kind == Kind::Partition && !event.pattern.is_empty();
+                let flickers = event.kind == Kind::Partition
+                    && event
+                        .pattern
+                        .iter()
+                        .max()
+                        .is_some_and(|&it| it < settling_margin(deadline) / 10);
                 // A rank is its server's courier as well, and its NIC may be cut while it runs on.
                 let is_whole = |rank| {
                     named().filter(|&it| server_of(it) == server_of(rank)).count() as u32
