@@ -136,6 +136,9 @@ Those and the rest of 28 in the first 100,000 seeds fell into four kinds, and ea
 | The root is summoned on no suspicion, and a slow store keeps its plea back | 48483, 75055, 82694 | It is excused if anything else shows that it runs |
 | The evidence is not in yet | 30843, 35018 | With no accusation and no deadline near, the close waits. A rank that found most neighbours silent blames itself before it calls them late |
 
+The audit then found one more, in direct mode, where a letter keeps to its sender's rail: a paused rank was carrying the root's questions to
+its healthy neighbour, which was named. So an accusation now passes on to any rank of the same server that the accused blames itself.
+
 That mends 15 of the 28. In the other 13 the error names the right server, but second, and since callers act on the first name the
 campaign [still fails them](changed-tests.md). A rule that picks better would need evidence that the roll call does not gather: which
 courier each question went by.

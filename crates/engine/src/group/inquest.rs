@@ -126,6 +126,9 @@ impl Inquest {
         Some(match complaint {
             Complaint::Late(rank) => against(Evidence::Late, rank),
             Complaint::Silent(_, View::Dark) => against(Evidence::Alone, by),
+            Complaint::Silent(rank, _) if self.courier_of(rank, roster).is_some() => {
+                against(Evidence::Silent, self.courier_of(rank, roster)?)
+            }
             Complaint::Silent(rank, View::Clear) => match self.accusers_of(by) {
                 0 | 1 => against(Evidence::Silent, rank),
                 _ => against(Evidence::Contested, rank),
@@ -155,6 +158,16 @@ impl Inquest {
         (!is_excused).then_some(Charge { evidence: Evidence::Absent, rank, other: by })
     }
 
+    /// The rank of its own server that `accused` blames. That one may have been carrying its mail.
+    fn courier_of(&self, accused: Rank, roster: &Roster) -> Option<Rank> {
+        self.accusations.iter().find_map(|&(by, complaint)| match complaint {
+            Complaint::Silent(mate, _) | Complaint::Late(mate) if by == accused => {
+                (roster.culprit(mate).server == roster.culprit(by).server).then_some(mate)
+            }
+            _ => None,
+        })
+    }
+
     /// How many say that `accused` is silent.
     fn accusers_of(&self, accused: Rank) -> usize {
         let names = |it: &Complaint| matches!(*it, Complaint::Silent(rank, _) if rank == accused);
@@ -170,5 +183,25 @@ impl Inquest {
                 Tree::new(&roster.layout, member).neighbours().filter(is_remote).count();
             self.pleas.contains(&accused) && 2 * self.accusers_of(accused) <= neighbours
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use graywire_plan::Layout;
+
+    use super::*;
+
+    #[test]
+    fn a_paused_courier_is_named_and_not_the_rank_whose_mail_it_had() {
+        let roster = Roster::world(&Arc::new(Layout::uniform(3, 2, 3)), 0);
+        for of_courier in [Complaint::Silent(5, View::Clear), Complaint::Late(5)] {
+            let mut inquest = Inquest::default();
+            inquest.note_complaint(0, Complaint::Silent(4, View::Clear));
+            inquest.note_complaint(4, of_courier);
+            assert_eq!(inquest.cause(&roster), Some(Cause::Silent(roster.culprit(5))));
+        }
     }
 }
