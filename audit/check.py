@@ -155,6 +155,10 @@ class Checker:
             self.verdict.judge(
                 "P2 same step and cause", len(told) == 1, f"{name(failed[0])} {told}"
             )
+        for call in failed:
+            if call["blame"] is not None and "server" in call and "nics" in self.job:
+                right = call["server"] == call["blame"] // self.job["nics"]
+                self.verdict.judge("P2 the error names the culprit's server", right, name(call))
         for call in failed + having("fenced", calls):
             self.verdict.judge(
                 "P2 buffers intact after an error", call["after"] == call["before"], name(call)
@@ -255,6 +259,9 @@ class Checker:
             self.verdict.judge(
                 "P2 buffers intact after an error", line["after"] == call["before"], name(call)
             )
+        for line in self.record.of("reused"):
+            story = name(calls[line["life"], line["call"]])
+            self.verdict.judge("buffers are the caller's once a call ends", line["held"], story)
 
     def mismatches(self) -> None:
         for fault in self.faults:
@@ -322,6 +329,8 @@ class Checker:
             self.verdict.judge(
                 "the job recovers", line["recovered"], f"stuck after {line['after']}"
             )
+        for line in self.record.of("store"):
+            self.verdict.judge(f"the default store {line['promise']}", line["held"], str(line))
         ended = {line["rank"] for line in self.record.of("end")}
         size = self.job.get("final_size", self.job["size"])
         for line in self.record.of("shrunk"):

@@ -8,6 +8,7 @@ from verdict import Verdict
 
 REROUTE_S, SLOWDOWN, SWITCH_BYTES = 0.2, 1.15, 32_768
 STARVED_S = 0.1
+LEAST_HOLD_S = 1  # Ranks that leave one link within this time act on one verdict.
 
 
 def check(record: Record, collectives: dict, faults: list[dict], verdict: Verdict) -> None:
@@ -86,24 +87,31 @@ def slowdowns(collectives: dict, gray: list[dict], verdict: Verdict) -> None:
         verdict.figures["fault-free communication, ms"].append(before * 1e3)
 
 
+def departures(record: Record) -> list[tuple[float, int]]:
+    """Each time that a rank left a link which it was using until then."""
+    out: dict[str, list[int]] = {}
+    found = []
+    for line in record.of("excluded"):
+        before, out[line["life"]] = out.get(line["life"], []), line["links"]
+        found += [(line["at"], link) for link in line["links"] if link not in before]
+    return sorted(found)
+
+
 def needless_reroutes(
     record: Record, gray: list[dict], faults: list[dict], verdict: Verdict
 ) -> None:
-    """Counts the links that any rank left although nothing had been done to them."""
-    found: dict[int, float] = {}
+    """Counts the times that a link was left while nothing was being done to it."""
+    found: list[tuple[float, int]] = []
     end = min((line["at"] for line in record.of("end")), default=float("inf"))
-    for line in record.of("excluded"):
-        for link in line["links"]:
-            if line["at"] < end and not any(
-                f["link"] == link and f["at"] <= line["at"] for f in gray
-            ):
-                found[link] = min(found.get(link, end), line["at"])
-    unexplained = [
-        link for link, at in found.items() if verdict.stalled_s(at - 0.5, at) < STARVED_S
-    ]
+    for at, link in departures(record):
+        struck = any(f["link"] == link and f["at"] <= at <= f["until"] + REROUTE_S for f in gray)
+        counted = any(link == other and at - since < LEAST_HOLD_S for since, other in found)
+        if at < end and not struck and not counted:
+            found.append((at, link))
+    unexplained = [at for at, _ in found if verdict.stalled_s(at - 0.5, at) < STARVED_S]
     verdict.counts["healthy links left"] += len(found)
     junk = any(fault["kind"] == "junk" for fault in faults)
     check, most = (
         ("a stranger takes no link out", 0) if junk else ("P4 at most one needless reroute", 1)
     )
-    verdict.judge(check, len(found) <= most, f"links {found}", len(unexplained) <= most)
+    verdict.judge(check, len(found) <= most, f"times and links {found}", len(unexplained) <= most)

@@ -25,13 +25,15 @@ import graywire
 
 NUMPY = {"f64": "f8", "f32": "f4", "f16": "f2", "i64": "i8", "i32": "i4"}
 ABSENT, OPENING, OPEN = range(3)
+SCRIBBLE = 0x3C3C
 
 
 def outcome_of(action: Callable[[], object]) -> dict:
     try:
         action()
     except graywire.StepFailed as error:
-        return {"outcome": "failed", "step": error.step, "blame": error.rank, "text": str(error)}
+        named = {"blame": error.rank, "server": error.server}
+        return {"outcome": "failed", "step": error.step, "text": str(error), **named}
     except graywire.Fenced as error:
         return {"outcome": "fenced", "step": error.step, "text": str(error)}
     return {"outcome": "ok"}
@@ -64,6 +66,7 @@ class Client:
         self.step = self.calls = self.epoch = 0
         self.subgroup = {"state": ABSENT, "name": 0}
         self.given_back: list[tuple[int, tuple]] = []
+        self.reused: list[tuple[int, tuple]] = []
 
     def run(self) -> None:
         self.comm = graywire.init(deadline=self.job["deadline_s"], sum=self.job["sum"])
@@ -84,6 +87,10 @@ class Client:
             for number, buffers in self.given_back:
                 self.log.write("recheck", call=number, after=workload.digest(buffers))
             self.given_back.clear()
+            for number, buffers in self.reused:
+                held = all((buffer == SCRIBBLE).all() for buffer in buffers)
+                self.log.write("reused", call=number, held=held)
+            self.reused.clear()
 
     def joined(self) -> None:
         self.epoch = self.comm.status()["groups"][0]["epoch"]
@@ -208,19 +215,35 @@ class Client:
     def overlap(
         self, calls: list[Call], buffers: list, labels: list[int], order: dict
     ) -> list[dict]:
-        waits, ends = [], []
+        waits, ends, first = [], [], self.calls - len(calls) + 1
         for call, held, label in zip(calls, buffers, labels, strict=True):
             comm = self.comm if call.group == "world" else self.subgroup["comm"]
             waits.append((now(), begin(comm, call, held, label)))
         self.misbehave(order, "started")
         for index, (began, wait) in enumerate(waits):
             ends.append({**outcome_of(wait), "began": began, "at": now()})
+            if self.job.get("bulk") and ends[index]["outcome"] == "ok":
+                buffers[index] = self.reuse(first + index, buffers[index])
             if index == 0 and order.get("when") == "returned":
                 # The others may not have heard of this commit yet, so it must be on record first.
-                first = self.calls - len(calls) + 1
                 self.log.write("return", call=first, after=workload.digest(buffers[0]), **ends[0])
                 self.misbehave(order, "returned")
+        # Errors come together and near the deadline, so all are timed before any copy is made.
+        for index, end in enumerate(ends):
+            if self.job.get("bulk") and end["outcome"] != "ok":
+                buffers[index] = self.reuse(first + index, buffers[index])
         return ends
+
+    def reuse(self, number: int, buffers: tuple) -> tuple:
+        """Overwrites the buffers of a call that has just ended, and returns what they held.
+
+        If anyone still reads them, some result is wrong. If anyone still writes them, it shows later.
+        """
+        copies = tuple(buffer.copy() for buffer in buffers)
+        for buffer in buffers:
+            buffer.fill(SCRIBBLE)
+        self.reused.append((number, buffers))
+        return copies
 
 
 def main() -> None:

@@ -176,10 +176,13 @@ class Cluster:
             shell("nft flush table ip audit")
 
     def on_link(self, loss: float, ways: str) -> None:
+        """The documents offer 200 ms at 0.5% only while traffic flows."""
+        busy = self.harness.job["gap_s"] == 0
         link = self.harness.fresh_link()
         port, name = f"s{link // self.nics}n{link % self.nics}", f"direct {loss:.1%} {ways}"
+        name, promised = name + ", busy" * busy, busy or loss >= 0.05
         self.drop(
-            "link", name, port, ways, loss, self.deadline_s * 1.1, link=link, promised=loss == 1
+            "link", name, port, ways, loss, self.deadline_s * 1.1, link=link, promised=promised
         )
 
     def server(self) -> tuple[int, list[int]]:
@@ -269,6 +272,20 @@ def gray_links(harness: Harness, share: float) -> None:
 
     cases = [(1, "in"), (1, "out"), (1, "in out"), (0.05, "in out"), (0.005, "in"), (0.005, "out")]
     harness.play([partial(episode, *case) for case in cases], share)
+    cluster.ranks.finish()
+
+
+def silences(harness: Harness, share: float) -> None:
+    """Whom errors name: partitions each way, alone and on the heels of a pause."""
+    cluster = Cluster(harness, 3)
+
+    def after_a_pause(ways: str) -> None:
+        cluster.on_rank("pause", harness.random.uniform(0.7, 1.1))
+        cluster.partition(ways, harness.random.uniform(0.6, 1.1))
+
+    ways = ("in", "out", "in out")
+    episodes = [partial(cluster.partition, way, length) for way in ways for length in (0.95, 1.3)]
+    harness.play(episodes + [partial(after_a_pause, way) for way in ways * 2], share)
     cluster.ranks.finish()
 
 

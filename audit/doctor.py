@@ -127,7 +127,40 @@ def slow_gray_steps(record: Record, factor: float = 1.3) -> None:
 def leave_links(record: Record) -> None:
     if not record.job.get("steady") or record.of("junk"):
         raise LookupError
-    record.of("excluded").append({"links": [98, 99], "rank": 0, "at": record.of("joined")[0]["at"]})
+    record.of("excluded").append(record.of("joined")[0] | {"links": [98, 99]})
+
+
+def leave_a_mended_link(record: Record) -> None:
+    """Twice leaves a link whose fault is long over."""
+    struck = [fault for fault in record.of("fault") if "link" in fault]
+    if not record.job.get("steady") or not struck:
+        raise LookupError
+    end = min(record.of("end"), key=lambda line: line["at"])
+    for before_s, out in ((2.5, 0), (2, 1), (1.5, 0), (0.5, 1)):
+        links = [struck[0]["link"]] * out
+        record.of("excluded").append(end | {"at": end["at"] - before_s, "links": links})
+
+
+def blame_another_server(record: Record) -> None:
+    if "nics" not in record.job:
+        raise LookupError
+    change("failed", blame=0, server=1)(record)
+
+
+def deny(event: str) -> Callable[[Record], None]:
+    return lambda record: record.of(event)[0].update(held=False)
+
+
+def blame_a_bystander(record: Record) -> None:
+    """Has the errors of a kill, pause or partition say that a rank which nothing struck fell silent."""
+    checker = check.Checker(record)
+    if not check.check(record, 0).judged["P2 the error names the culprit"]:
+        raise LookupError
+    for end in record.of("return"):
+        faults = checker.during(end["began"] - 2 * checker.deadline_s, end["at"])
+        spared = set(range(record.job["size"])).difference(*(f["ranks"] for f in faults))
+        if spared:
+            end |= {"blame": min(spared), "text": f"rank {min(spared)} stopped answering"}
 
 
 def delay_reroutes(record: Record) -> None:
@@ -151,12 +184,16 @@ LIES: list[tuple[str, Callable[[Record], object]]] = [
     ("P2 fenced only if cut off", change("ok", outcome="fenced", step=0)),
     ("P2 no failure without cause", forget_faults),
     ("P2 the error names the culprit", blame_the_prompt),
+    ("P2 the error names the culprit", blame_a_bystander),
+    ("P2 the error names the culprit's server", blame_another_server),
+    ("buffers are the caller's once a call ends", deny("reused")),
     ("a mismatch fails all, and is named", blame_another),
     ("an exit is told in 500 ms", delay_errors),
     ("the job recovers", lambda record: record.of("end").pop()),
     ("P3 rerouted in 200 ms", delay_reroutes),
     ("P3 then within 15%", slow_gray_steps),
     ("P4 at most one needless reroute", leave_links),
+    ("P4 at most one needless reroute", leave_a_mended_link),
     ("P5 a switch is within 32 KB", shift("switch", "private", 4096)),
 ]
 
@@ -172,7 +209,7 @@ def abridge(record: Record) -> Record:
             c for c in collectives if any(one["outcome"] != "ok" for one in c)
         ]
         wanted = {(call["life"], call["call"]) for calls in kept for call in calls}
-        for event in ("call", "return"):
+        for event in ("call", "return", "reused"):
             short.lines[event] = [
                 line for line in record.of(event) if (line["life"], line["call"]) in wanted
             ]

@@ -163,6 +163,16 @@ def processes(harness: Harness, share: float, **job: str) -> None:
     fabric.finish()
 
 
+def silences(harness: Harness, share: float) -> None:
+    """Whom errors name when a server can only send, or only hear, from any point of a step."""
+    fabric = Fabric(harness, 3, harness.job["size"] // 3, "200Mbit")
+    ways = ("up", "down", "down", "both") * 3
+    harness.play(
+        [partial(fabric.on_server, "partition", 1.3, f"direction={w}") for w in ways], share
+    )
+    fabric.finish()
+
+
 def gray_links(harness: Harness, share: float) -> None:
     """P3: one link after another goes gray under a steady job, or an idle one. The last relapses."""
     fabric = Fabric(

@@ -14,6 +14,7 @@ import check
 import direct
 import doctor
 import emulated
+import unaided
 from harness import Harness
 from record import Record
 from verdict import Verdict
@@ -21,6 +22,7 @@ from verdict import Verdict
 JOB = {"size": 6, "deadline_s": 2, "sum": "exact", "gap_s": 0.02}
 EMULATED = {"emulated": True}
 STEADY = {"steady": 200_003, "deadline_s": 5, "gap_s": 0.05}
+BULK = {"bulk": True, "size": 5, "gap_s": 0}
 TRIALS = {
     "network": (emulated.network, EMULATED | {"size": 12}),
     "network-ordered": (
@@ -32,6 +34,13 @@ TRIALS = {
     "direct": (direct.processes, {}),
     "embedded": (direct.embedded, {"final_size": 4}),
     "storm": (direct.storm, {}),
+    "silences": (emulated.silences, EMULATED | {"size": 9, "nics": 3}),
+    "direct-silences": (direct.silences, {"nics": 2}),
+    "own-store": (unaided.own_store, {"nics": 2}),
+    "bulk": (unaided.bulk, BULK | {"size": 6, "nics": 2}),
+    "bulk-lone": (unaided.bulk, BULK | {"nics": 1, "sum": "ordered"}),
+    "bulk-signed": (partial(unaided.bulk, GRAYWIRE_AUTHENTICATE_DATA="true"), BULK | {"nics": 1}),
+    "direct-busy": (direct.gray_links, {"steady": 1 << 21, "gap_s": 0}),
     "congestion": (emulated.congestion, EMULATED | STEADY),
     "long-congestion": (
         lambda harness, share: emulated.congestion(harness, 8 * share),
@@ -45,10 +54,13 @@ TRIALS = {
         EMULATED | STEADY | {"size": 32, "steady": 1 << 20, "timed": True},
     ),
 }
-# The trials of a wave run side by side. The last wave measures time, and has the machine to itself.
+# The trials of a wave run side by side. The last two measure time, and have the machine to themselves.
 WAVES = [
     ["network", "processes", "processes-ring", "direct", "embedded"],
     ["network-ordered", "storm", "congestion", "replay", "junk", "direct-links"],
+    ["silences", "direct-silences", "own-store", "bulk-lone"],
+    ["bulk", "bulk-signed"],
+    ["direct-busy"],
     ["gray-links"],
 ]
 QUICK = ["network", "processes", "direct", "storm", "congestion", "replay", "junk", "gray-links"]

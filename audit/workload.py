@@ -14,6 +14,7 @@ import oracle
 
 COLUMNS = 96
 SIZES = [0, 1, 2, 3, 7, 255, 256, 257, 1023, 4099, 8191, 16384, 20011, 65537]
+BULK_SIZES = [65537, 300_007, 1 << 19, 1 << 20, 1_500_001]
 OTHERS = ["reduce", "reduce_scatter", "all_gather", "all_to_all", "broadcast", "gather", "scatter"]
 ORDERED_CYCLE = (
     6  # With ordered sums the inputs repeat, so that bits can be compared across faults.
@@ -51,6 +52,8 @@ def batch(job: dict, step: int, token: str, with_subgroup: bool) -> list[Call]:
 
     def call(kind: str, dtype: str, members: tuple[int, ...] = world, group: str = "world") -> Call:
         elements = draw.choice(SIZES) if draw.random() < 0.97 else 300_007
+        if job.get("bulk"):
+            elements = draw.choice(BULK_SIZES)
         if kind not in ("all_reduce", "reduce", "broadcast"):
             elements //= len(members)
         op = "sum" if dtype in oracle.FLOATS else draw.choice(["sum", "sum", "min", "max"])
