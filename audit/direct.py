@@ -176,14 +176,10 @@ class Cluster:
             shell("nft flush table ip audit")
 
     def on_link(self, loss: float, ways: str) -> None:
-        """The documents offer 200 ms at 0.5% only while traffic flows."""
-        busy = self.harness.job["gap_s"] == 0
         link = self.harness.fresh_link()
         port, name = f"s{link // self.nics}n{link % self.nics}", f"direct {loss:.1%} {ways}"
-        name, promised = name + ", busy" * busy, busy or loss >= 0.05
-        self.drop(
-            "link", name, port, ways, loss, self.deadline_s * 1.1, link=link, promised=promised
-        )
+        name += ", busy" * (self.harness.job["gap_s"] == 0)
+        self.drop("link", name, port, ways, loss, self.deadline_s * 1.1, link=link, promised=True)
 
     def server(self) -> tuple[int, list[int]]:
         server = self.harness.victim() // self.nics
