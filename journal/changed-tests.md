@@ -189,3 +189,35 @@ those had been added to the seeds that the tests replay, under the looser check,
 | A partition with a `pattern` counts as a lossy link (seed 38827) | It was on for 1.4 ms and off for 1.1. Every rank answered, so "too slow or lossy" was the true cause |
 | While the store is out, a mismatch may be reported without both calls, if it names the right rank (seed 68832) | The calls are described through the store, which came back after the alarm |
 | The planner's byte counts for one weak server rose by up to 0.005; the assertions beside them are unchanged | It [sends fewer slivers](large-groups.md), which is faster |
+
+## From `ea8d329` to `0aa2529`, read by the third auditor
+
+Read by someone who wrote none of these changes. No test was run for it. **No fault test that stood at `ea8d329` is looser now.**
+The check on names is new since then, and was then loosened in two places after it had failed.
+
+| Change | Verdict |
+|---|---|
+| `is_climate` | Stricter. It only takes a cause away, and its test has both sides |
+| `confounds_hosts` is gone | Stricter. Seeds 37445 and 67865 still draw the faults that they are tests of |
+| `obeys_old_order`, `Harm::Quarrel` | Sound, with the reservations above. Neither applies to a seed without a drain or a quarrel |
+| P3 is *unjudged* on a slow machine | Stricter in words: such a run used to say "held". `Report::held` is still true of it |
+| The model's "closing early fences nobody" | Stricter. It now counts votes cast, which are never more than results held |
+| `pause()` signals its own thread; a job must outlast its store | Sound, and stricter |
+| `4096-ranks.toml`: no `grace`, and 20 s for 60 | Stricter |
+| The audit's `blame_the_prompt` | An added lie, which replaced nothing. It does reach the clause on late calls |
+| Names: a mismatch while the store is out | Sound. The rank must still be the right one |
+| Names: `Apart` | **Looser.** It passes if *either* server had a fault, even where one rank had to be named before |
+| Names: a partition with a `pattern` | **Looser.** The seed flickered every millisecond, but the excuse covers any pattern |
+| The planner's snapshots | No fault tests. They record a cost, which rose by up to 0.005; the assertions stand |
+| The scout's table, and its idle NIC | No fault tests. The table sets no limit. The NIC may send 13 times the frames, in 40 wake-ups |
+| A scale model's time, 0.98 to 1.15, is now 0.97 to 1.05 | No fault test. Tighter above, and a point looser below. The test of `fit` now pins a scale where it bounded memory |
+
+- *`Apart`.* A system that always named the culprit's server and any other would pass. `error.rank` and `error.server` give only the
+  first of the two, which is not checked, and the guide tells callers to shrink by it. *To mend:* ask that the first be at fault unless it is a toss-up.
+- *Patterns.* Campaigns draw phases of up to 40% of the deadline. Any of them now lets an error name nobody, or another rank of that server.
+  *To mend:* excuse only phases that are short beside the margin.
+- `a_pause_past_the_deadline_fails_the_step_everywhere` still lets every rank be fenced, though the reason, a store inside the paused
+  rank, is gone. That is as before, and could now be tighter.
+
+The audit's own `needless_reroutes` no longer excuses a link for ever. It counts each time that a link is left, other than during its
+fault or 200 ms after, and a planted lie tries it. Direct mode is now held to 200 ms at 0.5% and 5%, where only a dead link was.
