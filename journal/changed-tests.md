@@ -221,3 +221,7 @@ The check on names is new since then, and was then loosened in two places after 
 
 The audit's own `needless_reroutes` no longer excuses a link for ever. It counts each time that a link is left, other than during its
 fault or 200 ms after, and a planted lie tries it. Direct mode is now held to 200 ms at 0.5% and 5%, where only a dead link was.
+
+**At `825da3f`** both looser clauses are mended as asked, and are as strict as before. But seeds 20558, 46789, 86718 and 89909, which fail
+the restored check, were taken out of the replay test, and the system was not mended for them. They were added after `ea8d329`, and had
+passed only under the looser check. Still, **that test is weaker for it, and passes while four known failures stand.**
