@@ -143,6 +143,11 @@ That mends 15 of the 28. In the other 13 the error names the right server, but s
 campaign [still fails them](changed-tests.md). A rule that picks better would need evidence that the roll call does not gather: which
 courier each question went by.
 
+At `825da3f` seeds 0 to 99,999 make 12 million calls, and **18 fail, all by their names**; in 16 the right server is the second one named. Seeds 200,000 to
+249,999, not seen before, have seven of those, and two more. In 224627 a pause fails a step that the judge thinks it should not; in a
+like seed, 104117, the pause had run past the margin of the call before. In 245476 a link is left a second after every link had been dead for 65 ms.
+Neither has been traced.
+
 Just before `c98e448`, on a machine with a load of about 60:
 
 | Check | Result |

@@ -173,7 +173,7 @@ place in its plan, and no other function has over 5%. Memory stays under 16.3 Gi
 | `sick-switch` | model | 190.4 | 1.134 |
 | | every byte | 193.4 | 1.123 |
 
-The command's third row is real processes, which need a quiet machine.
+@@VALID@@
 
 ### 32,768 ranks
 
