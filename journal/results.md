@@ -1,11 +1,37 @@
 # Where the figures stand
 
-Real processes on a virtual machine with 32 Intel cores, whose own speed varied by about a tenth from minute to
-minute. Go-back-N and exact sums unless stated. The sweeps' data is in `benchmarks/reports`.
+Real processes on a virtual machine with 32 Intel cores, whose own speed varies: fault-free steps of `dead-link` took from 211 to 225 ms
+within two minutes. One twin serves ten seeds, so a median ratio is uncertain by about 0.02.
 
-## Twenty seeds
+## Faults
 
-Median, with the worst in brackets. Every run kept up, and none had a wrong element or a false reroute.
+[`benchmarks/reports/faults`](../benchmarks/reports/faults/README.md) has twenty seeds of every shipped fault under both transports.
+
+- **`dead-link` misses its 1.09,** at 1.09 to 1.13, and four runs of its forty were over P3's 1.15. [large-groups.md](large-groups.md) has what was tried.
+- `flapping` and `congestion` ran on machines of 8 cores, where half the runs of `congestion` did not keep up. They are held to no time of communication.
+- The cost of detection has ten pairs of runs for each transport.
+- [An earlier sweep](../benchmarks/reports/faults-first-ten/README.md) of ten seeds was worse for two NICs (1.124), and once reached 1.27 on `dead-link`.
+
+## Speed, at 825da3f
+
+Median of three alternating rounds, and the worst round. The load from earlier work had only just ended.
+
+| 16 ranks | 64 MiB, ms | 4 KiB, us |
+|---|--:|--:|
+| 2 x 8, `ordered`; `exact` | 54.8 (60.7); 62.6 (67.6) | 45 (57); 51 (54) |
+| 16 x 1, `ordered`; `exact` | 116 (116); 105 (126) | 117 (123); 147 (154) |
+| Gloo | 143 (155) | 10,400 (10,720) |
+| Open MPI over TCP; shared memory | 169 (173); 100 (113) | 109 (112); 19 (20) |
+
+16 x 1 is 1.24 times as fast as Gloo here, but was [1.11 on an EPYC, and 1.06 here on a busier day](direct-speed.md), so 1.2 is not safe.
+Memory was 114 MiB a server of 320 allowed, and 77 of 208; an idle rank took 0.49% of a core.
+
+`floor`, three runs of 16 steps: 1.21, 1.22 and 1.23 times the floor, which **misses 1.2**. With exact sums, 1.38 to 1.42.
+The suite passed on two cores at `0e24481`, in 7 min 35 s once built.
+
+## Earlier: twenty seeds
+
+Go-back-N and exact sums unless stated. Median, with the worst in brackets. Every run kept up, and none had a wrong element or a false reroute.
 
 | | Commit | Twin over floor | Rerouted, ms | Settled ratio | Weak server, MB a step (twin) |
 |---|---|--:|--:|--:|--:|

@@ -42,3 +42,13 @@ fn seeds_that_once_named_the_wrong_rank_or_none_or_fenced_a_newcomer() {
         assert!(tally.violations.is_empty(), "{tally}");
     }
 }
+
+/// In these the server at fault is named, but second. They stay here until the system is mended.
+#[test]
+#[ignore = "these seeds still fail"]
+fn seeds_in_which_the_first_of_two_names_is_wrong() {
+    for seed in [20_558, 46_789, 86_718, 89_909] {
+        let tally = campaign::run_seed(seed);
+        assert!(tally.violations.is_empty(), "{tally}");
+    }
+}
