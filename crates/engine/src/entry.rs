@@ -40,9 +40,11 @@ pub(crate) enum Motion {
     },
     /// This rank has read that it accuses or is accused.
     Plead,
-    /// With how many of the hearings had had time to be answered.
     Close {
+        /// How many of the hearings had had time to be answered.
         hearings: u8,
+        /// The lowest last vote that this rank was told directly.
+        canvassed: Option<u64>,
     },
 }
 

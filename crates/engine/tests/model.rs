@@ -2,9 +2,9 @@
 //!
 //! Every interleaving of these is explored: members finish overlapping collectives in any order, ballots
 //! are delayed, reordered or never delivered, each process reads the log at its own pace, writes reach the
-//! log late or never, any process freezes, closes or gives up at any moment, members rejoin and retry, and
-//! a rank is taken over while its old process runs on. A crash or a pause is a process that takes no
-//! further step, which the interleavings already include.
+//! log late or never, any process freezes, canvasses, closes or gives up at any moment, members rejoin and
+//! retry, and a rank is taken over while its old process runs on. A crash or a pause is a process that
+//! takes no further step, which the interleavings already include.
 
 use std::collections::BTreeSet;
 
@@ -23,6 +23,8 @@ struct Protocol {
     epochs: u32,
     /// How many times in all a process may freeze its vote.
     freezes: u8,
+    /// How many waves of a canvass there may be in all.
+    waves: u8,
     /// Whether one rank may be taken over.
     takeover: bool,
     bug: Option<Bug>,
@@ -34,6 +36,8 @@ enum Bug {
     FreezesLessThanItVoted,
     GivingUpMeansFailed,
     NewcomerIsNotAnnounced,
+    AnswersLessThanItVoted,
+    CloseForgetsTheCanvass,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -55,6 +59,11 @@ struct State {
     /// Sender, receiver, epoch and ballot, in one fixed order so that equal states look equal.
     network: Vec<(Member, Member, u32, Ballot)>,
     freezes: u8,
+    waves: u8,
+    /// The epochs whose closer gave up waiting for an answer. In a real job that takes a timeout.
+    closed_in_haste: BTreeSet<u32>,
+    /// The epochs whose record has something that a member lacked on reading it.
+    left_behind: BTreeSet<u32>,
     ok: BTreeSet<(u32, u64)>,
     failed: BTreeSet<(u32, u64)>,
     ok_without_result: bool,
@@ -67,6 +76,7 @@ enum Step {
     Read,
     Write,
     Freeze,
+    Canvass,
     GiveUp,
     Close,
     Rejoin,
@@ -100,17 +110,20 @@ impl Protocol {
         steps.extend(
             (0..state.network.len()).filter(|&at| is_ours(&state.network[at])).map(Step::Receive),
         );
+        let closes_this_epoch =
+            |fact: &Fact| matches!(*fact, Fact::Closed { epoch, .. } if epoch == ledger.epoch());
         let has_dropped = matches!(participant.standing(), Standing::Failed | Standing::Fenced);
         let optional = [
             (Step::Read, process.read < state.log.len()),
             (Step::Write, process.writing.is_some()),
             (Step::Freeze, may_write && !participant.is_frozen() && state.freezes < self.freezes),
+            (Step::Canvass, may_write && ledger.may_fence() && state.waves < self.waves),
             (Step::GiveUp, participant.is_frozen() && process.joined.is_some()),
             (
                 Step::Close,
                 may_write
                     && ledger.lowest_vote().is_some()
-                    && !state.log.contains(&Fact::Closed(ledger.epoch())),
+                    && !state.log.iter().any(closes_this_epoch),
             ),
             (Step::Rejoin, has_dropped && ledger.epoch() < self.epochs),
             (
@@ -131,12 +144,21 @@ impl Protocol {
                 process.participant.hold(number, Stamp::default());
             }
             Step::Receive(at) => {
-                let (from, _, epoch, ballot) = state.network.remove(at);
+                let (from, _, epoch, mut ballot) = state.network.remove(at);
+                if let (Some(Bug::AnswersLessThanItVoted), Ballot::Last(vote)) = (self.bug, ballot)
+                {
+                    ballot = Ballot::Last(vote.saturating_sub(1));
+                }
                 process.participant.handle_ballot(from, epoch, ballot);
             }
             Step::Read => {
+                let is_fenced = |it: &Participant| it.standing() == Standing::Fenced;
+                let was_fenced = is_fenced(&process.participant);
                 process.participant.handle_fact(state.log[process.read]);
                 process.read += 1;
+                if is_fenced(&process.participant) && !was_fenced {
+                    state.left_behind.insert(epoch);
+                }
             }
             Step::Write => state.log.extend(process.writing.take()),
             Step::Freeze => {
@@ -148,9 +170,20 @@ impl Protocol {
                     .map(|vote| LastVote { count: vote.count.saturating_sub(shortfall), ..vote });
                 process.writing = vote.map(|vote| Fact::Frozen { epoch, vote });
             }
+            Step::Canvass => {
+                state.waves += 1;
+                process.participant.canvass(&self.layout);
+            }
             Step::GiveUp => process.participant.fence(),
             // A close that is written late is the same as one that is decided late.
-            Step::Close => state.log.push(Fact::Closed(epoch)),
+            Step::Close => {
+                if process.participant.may_leave_behind(&self.layout) {
+                    state.closed_in_haste.insert(epoch);
+                }
+                let remembers = self.bug != Some(Bug::CloseForgetsTheCanvass);
+                let canvassed = process.participant.canvassed().filter(|_| remembers);
+                state.log.push(Fact::Closed { epoch, canvassed });
+            }
             Step::Rejoin => process.participant.join(),
             Step::BeTakenOver => {
                 let incarnation = u32::from(self.bug != Some(Bug::NewcomerIsNotAnnounced));
@@ -192,7 +225,9 @@ impl Protocol {
             }
         }
         state.network.sort_by_key(|&(from, to, epoch, ballot)| match ballot {
-            Ballot::Vote(number, _) | Ballot::Commit(number) => (from, to, epoch, number),
+            Ballot::Vote(number, _) | Ballot::Commit(number) => (from, to, epoch, 0, number),
+            Ballot::Canvass => (from, to, epoch, 1, 0),
+            Ballot::Last(count) => (from, to, epoch, 2, count),
         });
     }
 
@@ -246,6 +281,19 @@ impl Model for Protocol {
                     each.ledger().is_decided() && each.is_seated() && each.has_lower_vote()
                 })
             }),
+            Property::<Self>::always(HEARD, |_, state| {
+                state.left_behind.is_subset(&state.closed_in_haste)
+            }),
+            Property::<Self>::sometimes("a canvass saves a member", |model, state| {
+                let lowest = |fact: &Fact| match *fact {
+                    Fact::Frozen { vote, .. } => Some(vote.count),
+                    _ => None,
+                };
+                let logged = state.log.iter().filter_map(lowest).min();
+                let is_lower = |fact: &Fact| matches!(*fact, Fact::Closed { canvassed: heard @ Some(_), .. } if heard < logged);
+                model.waves == 0
+                    || state.closed_in_haste.is_empty() && state.log.iter().any(is_lower)
+            }),
             Property::<Self>::sometimes("the last call commits", |model, state| {
                 state.ok.contains(&(model.epochs - 1, model.calls))
             }),
@@ -255,10 +303,11 @@ impl Model for Protocol {
 }
 
 const AGREED: &str = "never both OK and failed";
+const HEARD: &str = "only a member that did not answer is left behind the record";
 
 fn protocol(servers: &[u32], calls: u64, epochs: u32, freezes: u8, takeover: bool) -> Protocol {
     let layout = Layout::new(servers.iter().map(|&server| (server, 0)));
-    Protocol { layout, calls, epochs, freezes, takeover, bug: None }
+    Protocol { layout, calls, epochs, freezes, waves: 0, takeover, bug: None }
 }
 
 #[test]
@@ -269,6 +318,23 @@ fn overlapping_collectives_with_several_ranks_a_server() {
 #[test]
 fn retries_and_a_restart() {
     assert_eq!(protocol(&[0, 1], 1, 2, 2, true).check(), [""; 0]);
+}
+
+#[test]
+fn a_canvass_among_the_roots_children() {
+    assert_eq!(Protocol { waves: 2, ..protocol(&[0, 1, 2], 1, 1, 1, false) }.check(), [""; 0]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_canvass_past_a_parent_that_is_silent() {
+    assert_eq!(Protocol { waves: 2, ..protocol(&[0, 1, 2, 2], 1, 1, 1, false) }.check(), [""; 0]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_canvass_past_a_member_that_is_gone() {
+    assert_eq!(Protocol { waves: 1, ..protocol(&[0, 1, 2], 1, 1, 1, true) }.check(), [""; 0]);
 }
 
 #[test]
@@ -283,5 +349,15 @@ fn the_check_catches_planted_bugs() {
     {
         let model = Protocol { bug: Some(bug), ..protocol(&[0, 1], 1, 1, 1, true) };
         assert!(model.check().contains(&AGREED));
+    }
+}
+
+#[test]
+fn the_check_catches_planted_bugs_in_the_canvass() {
+    for (bug, property) in
+        [(Bug::AnswersLessThanItVoted, AGREED), (Bug::CloseForgetsTheCanvass, HEARD)]
+    {
+        let model = Protocol { bug: Some(bug), waves: 1, ..protocol(&[0, 1, 2], 1, 1, 1, false) };
+        assert!(model.check().contains(&property));
     }
 }

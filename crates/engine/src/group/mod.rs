@@ -335,9 +335,9 @@ impl Group {
                     blame.inquest.note_plea(by);
                     None
                 }
-                Motion::Close { hearings } => {
+                Motion::Close { hearings, canvassed } => {
                     blame.inquest.note_close(hearings.into());
-                    Some(Fact::Closed(epoch))
+                    Some(Fact::Closed { epoch, canvassed })
                 }
             },
         }

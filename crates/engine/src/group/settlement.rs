@@ -24,6 +24,8 @@ pub(super) struct Settlement {
     first_vote_at: Option<Time>,
     /// When it read of each hearing.
     hearings_at: Vec<Time>,
+    /// When to widen the canvass, once it has begun.
+    next_wave_at: Option<Time>,
     testified: bool,
     pleaded: bool,
     closed: bool,
@@ -32,6 +34,7 @@ pub(super) struct Settlement {
 /// When each step is due.
 struct Agenda {
     freeze: Time,
+    canvass: Time,
     close: Time,
     fence: Time,
 }
@@ -55,10 +58,10 @@ impl Settlement {
         calls: &Executor,
         roster: &Roster,
     ) -> Time {
-        let Agenda { freeze, close, fence } = self.agenda(now, participant, calls, roster);
+        let Agenda { freeze, canvass, close, fence } = self.agenda(now, participant, calls, roster);
         let oldest = calls.pending().next();
         let ask = oldest.map_or(Time::NEVER, |(_, oldest)| self.roll_call.next_wake(oldest));
-        freeze.min(close).min(fence).min(ask)
+        freeze.min(canvass).min(close).min(fence).min(ask)
     }
 
     pub fn advance(&mut self, participant: &mut Participant, calls: &Executor, pen: &mut Pen<'_>) {
@@ -72,12 +75,16 @@ impl Settlement {
             freeze(participant, self.accusation(now, calls, pen.roster), pen);
         }
         self.testify(calls, pen);
+        let slots = Slots::new(self.deadline, pen.roster.size());
+        if agenda.canvass <= now {
+            let has_asked = participant.canvass(&pen.roster.layout);
+            self.next_wave_at = Some(if has_asked { now + slots.wave() } else { Time::NEVER });
+        }
         if agenda.close <= now {
             self.closed = true;
-            let hearing = Slots::new(self.deadline, pen.roster.size()).hearing();
-            let ripe = now - hearing.max(self.store_delay(calls));
+            let ripe = now - slots.hearing().max(self.store_delay(calls));
             let hearings = self.hearings_at.partition_point(|&at| at <= ripe) as u8;
-            append(Motion::Close { hearings }, pen);
+            append(Motion::Close { hearings, canvassed: participant.canvassed() }, pen);
         }
         self.plead(pen);
         if agenda.fence <= now {
@@ -125,57 +132,88 @@ impl Settlement {
         calls: &Executor,
         roster: &Roster,
     ) -> Agenda {
-        let pressing = calls.pressing();
-        let alarm = pressing.map_or(Time::NEVER, Pending::alarm_at);
-        let slots = Slots::new(self.deadline, roster.size());
-        let (stagger, reserve) = (slots.stagger(roster.me), slots.reserve(roster.me));
-
-        let freeze = match self.troubled_at {
-            _ if participant.is_frozen() || !participant.is_seated() => Time::NEVER,
-            None => alarm + reserve,
-            // The root's vote is the lowest, so it decides the matter.
-            Some(at) if roster.me == 0 => at,
-            Some(at) if self.accusation(now, calls, roster).is_some() => {
-                match roster.size() > CROWD {
-                    true => at + stagger,
-                    false => at,
-                }
-            }
-            Some(at) if participant.has_lower_vote() && !participant.ledger().is_decided() => {
-                at + stagger
-            }
-            Some(_) => Time::NEVER,
-        };
-        let close = match self.first_vote_at {
-            Some(at) if !self.closed && participant.is_seated() => {
-                let is_certain = self.blame.is_certain(roster);
-                let grace = slots.grace(roster.size(), false);
-                let end = match is_certain {
-                    true if participant.ledger().is_decided() => at,
-                    false if self.blame.is_disputed() => {
-                        (at + slots.grace(roster.size(), true)).min(alarm).max(at + grace)
-                    }
-                    _ if participant.ledger().may_fence()
-                        || !is_certain && self.blame.inquest.is_empty() =>
-                    {
-                        (at + LATE_VOTES).min(alarm).max(at + grace)
-                    }
-                    _ => at + grace,
-                };
-                // The store may be slow, and naming a culprit is not worth fencing anyone.
-                let hurried = pressing.filter(|_| !participant.ledger().may_fence());
-                let last = hurried.map_or(Time::NEVER, |call| call.last_write_at(at));
-                if roster.size() > CROWD {
-                    end.min(last) + reserve
-                } else {
-                    let end = end.min(last.max(at + slots.least_grace()));
-                    if participant.is_frozen() { end } else { end + reserve }
-                }
-            }
-            _ => Time::NEVER,
-        };
-        Agenda { freeze, close, fence: pressing.map_or(Time::NEVER, Pending::fence_at) }
+        let close = self.close_at(participant, calls, roster);
+        Agenda {
+            freeze: self.freeze_at(now, participant, calls, roster),
+            canvass: self.canvass_at(close, participant, roster),
+            close,
+            fence: calls.pressing().map_or(Time::NEVER, Pending::fence_at),
+        }
     }
+
+    fn freeze_at(
+        &self,
+        now: Time,
+        participant: &Participant,
+        calls: &Executor,
+        roster: &Roster,
+    ) -> Time {
+        if participant.is_frozen() || !participant.is_seated() {
+            return Time::NEVER;
+        }
+        let (slots, ledger) = (Slots::new(self.deadline, roster.size()), participant.ledger());
+        let Some(at) = self.troubled_at else {
+            return alarm_at(calls) + slots.reserve(roster.me);
+        };
+        let is_lower = participant.has_lower_vote() && !ledger.is_decided();
+        // Whoever closes may have a shorter deadline than this member, and so shorter slots.
+        let is_urgent =
+            is_lower && ledger.may_fence() || self.accusation(now, calls, roster).is_some();
+        // The root's vote is the lowest, so it decides the matter.
+        if roster.me == 0 || is_urgent && roster.size() <= CROWD {
+            at
+        } else if is_urgent || is_lower {
+            at + slots.stagger(roster.me)
+        } else {
+            Time::NEVER
+        }
+    }
+
+    /// The root is given a moment to decide the matter first. Most of a crowd need never ask, since
+    /// others close before their turn.
+    fn canvass_at(&self, close: Time, participant: &Participant, roster: &Roster) -> Time {
+        let is_wanted = close != Time::NEVER && participant.may_leave_behind(&roster.layout);
+        let Some(at) = self.first_vote_at.filter(|_| is_wanted) else {
+            return Time::NEVER;
+        };
+        let slots = Slots::new(self.deadline, roster.size());
+        self.next_wave_at.unwrap_or(match roster.me < CROWD {
+            true => at + slots.wave() + slots.stagger(roster.me),
+            false => close - slots.hearing(),
+        })
+    }
+
+    fn close_at(&self, participant: &Participant, calls: &Executor, roster: &Roster) -> Time {
+        let Some(at) = self.first_vote_at.filter(|_| !self.closed && participant.is_seated())
+        else {
+            return Time::NEVER;
+        };
+        let (slots, ledger) = (Slots::new(self.deadline, roster.size()), participant.ledger());
+        let (grace, reserve) = (slots.grace(roster.size(), false), slots.reserve(roster.me));
+        let may_fence = participant.may_leave_behind(&roster.layout);
+        let has_heard_all = ledger.is_decided() || ledger.may_fence() && !may_fence;
+        let is_certain = self.blame.is_certain(roster);
+        let at_most = |wait: Duration| (at + wait).min(alarm_at(calls)).max(at + grace);
+        let end = match is_certain {
+            true if has_heard_all => at,
+            false if self.blame.is_disputed() => at_most(slots.grace(roster.size(), true)),
+            _ if may_fence || !is_certain && self.blame.inquest.is_empty() => at_most(LATE_VOTES),
+            _ => at + grace,
+        };
+        // The store may be slow, and naming a culprit is not worth fencing anyone.
+        let hurried = calls.pressing().filter(|_| !may_fence);
+        let last = hurried.map_or(Time::NEVER, |call| call.last_write_at(at));
+        if roster.size() > CROWD {
+            end.min(last) + reserve
+        } else {
+            let end = end.min(last.max(at + slots.least_grace()));
+            if participant.is_frozen() { end } else { end + reserve }
+        }
+    }
+}
+
+fn alarm_at(calls: &Executor) -> Time {
+    calls.pressing().map_or(Time::NEVER, Pending::alarm_at)
 }
 
 /// Freezes this member's vote, if it is not frozen, and puts it in the log.

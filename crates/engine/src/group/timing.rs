@@ -82,6 +82,11 @@ impl Slots {
         self.0 * (SPARE_SLOTS / 4)
     }
 
+    /// How long a canvass waits for an answer before it asks the silent one's children.
+    pub fn wave(self) -> Duration {
+        self.0 * (SPARE_SLOTS / 4)
+    }
+
     /// How long it takes to read an accusation and to plead.
     pub fn hearing(self) -> Duration {
         self.0 * (SPARE_SLOTS * 2 / 3)

@@ -132,6 +132,8 @@ impl Note {
                 (1, stamp.balance, number, stamp.signature)
             }
             Self::Ballot(Ballot::Commit(count)) => (2, 0, count, 0),
+            Self::Ballot(Ballot::Canvass) => (11, 0, 0, 0),
+            Self::Ballot(Ballot::Last(count)) => (12, 0, count, 0),
             Self::Ask { number, signature } => (3, 0, number, signature),
             Self::Answer(called) => (4, 0, called, 0),
             Self::Replan(Round::Hold { version }) => (5, version, 0, 0),
@@ -169,6 +171,8 @@ impl Note {
             }),
             9 => Self::Verdicts,
             10 => Self::Taken(first),
+            11 => Self::Ballot(Ballot::Canvass),
+            12 => Self::Ballot(Ballot::Last(first)),
             13 => Self::Reader,
             14 => Self::Offer { number: first, signature: second },
             _ if code & !(PARTIAL | STAGED) == PIECE => Self::Piece(Label {

@@ -34,7 +34,12 @@ pub enum Fact {
         vote: LastVote,
     },
     /// Votes frozen from here on come too late for this epoch.
-    Closed(u32),
+    Closed {
+        /// The epoch.
+        epoch: u32,
+        /// The lowest last vote that the writer was told directly.
+        canvassed: Option<u64>,
+    },
 }
 
 /// How an epoch ended.
@@ -55,6 +60,7 @@ pub struct Ledger {
     troubled: bool,
     lowest_vote: Option<u64>,
     decided: bool,
+    exited: BTreeSet<Member>,
     newcomers: BTreeSet<Member>,
 }
 
@@ -67,6 +73,7 @@ impl Ledger {
             troubled: false,
             lowest_vote: None,
             decided: false,
+            exited: BTreeSet::new(),
             newcomers: BTreeSet::new(),
         }
     }
@@ -101,13 +108,21 @@ impl Ledger {
         !self.decided && self.lowest_vote.is_some_and(|lowest| lowest > 1)
     }
 
+    /// Whether the process that began the epoch as `member` has ended or been replaced.
+    pub(super) fn is_gone(&self, member: Member) -> bool {
+        self.exited.contains(&member) || self.is_newcomer(member)
+    }
+
     pub(super) fn is_newcomer(&self, member: Member) -> bool {
         self.newcomers.contains(&member)
     }
 
     pub(super) fn apply(&mut self, fact: Fact) -> Option<Record> {
         match fact {
-            Fact::Exited(_) => self.troubled = true,
+            Fact::Exited(member) => {
+                self.troubled = true;
+                self.exited.insert(member);
+            }
             Fact::Replaced { member, .. } => {
                 self.troubled = true;
                 self.newcomers.insert(member);
@@ -121,10 +136,11 @@ impl Ledger {
                 self.decided |= vote.committed;
                 self.lowest_vote = Some(self.lowest_vote.unwrap_or(u64::MAX).min(vote.count));
             }
-            Fact::Closed(epoch) if epoch == self.epoch => {
-                return self.lowest_vote.map(|vote| self.end(vote));
+            Fact::Closed { epoch, canvassed } if epoch == self.epoch => {
+                let lowest = self.lowest_vote?;
+                return Some(self.end(canvassed.map_or(lowest, |vote| vote.min(lowest))));
             }
-            Fact::Frozen { .. } | Fact::Closed(_) => {}
+            Fact::Frozen { .. } | Fact::Closed { .. } => {}
         }
         None
     }

@@ -6,8 +6,9 @@
 //! argument needs:
 //!
 //! - A member that *freezes* never votes again in the epoch, and puts its last vote in the job's log.
-//! - A *close* in the log ends the epoch at the lowest vote frozen before it. That is at least what any
-//!   member has committed, and every member reads the same log, so no collective is both OK and failed.
+//! - A *close* in the log ends the epoch at the lowest vote that was frozen before it, or that its writer
+//!   was told in a [`canvass`]. That is at least what any member has committed, and every member reads
+//!   the same log, so no collective is both OK and failed.
 //! - A member that holds less than the record says, or that gives up before it has read the record, is
 //!   *fenced*: it claims neither.
 //! - A process that takes over a rank knows nothing of its predecessor's votes, so it sits out the epoch
@@ -16,6 +17,7 @@
 //! Nothing here knows the time. Freezing, closing and fencing are safe at any moment; when they are
 //! *wise* is decided elsewhere. That is what lets a model checker explore this very code.
 
+mod canvass;
 mod ledger;
 mod participant;
 mod tree;

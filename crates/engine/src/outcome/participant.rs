@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 
-use graywire_plan::Member;
+use graywire_plan::{Layout, Member};
 
+use super::canvass::Canvass;
 use super::voter::{Tally, Voter};
 use super::{Ballot, Fact, LastVote, Ledger, Record, Stamp, Tree};
 
@@ -47,6 +48,7 @@ pub struct Participant {
     tree: Tree,
     ledger: Ledger,
     voter: Voter,
+    canvass: Canvass,
     standing: Standing,
     /// Whether the log has announced this process; a rank's first needs no announcement.
     announced: bool,
@@ -63,6 +65,7 @@ impl Participant {
             tree,
             ledger: Ledger::new(size),
             voter: Voter::default(),
+            canvass: Canvass::default(),
             standing: Standing::New,
             announced: incarnation == 0,
             joining: false,
@@ -103,6 +106,26 @@ impl Participant {
         self.ledger.lowest_vote().is_none_or(|lowest| self.voter.voted < lowest)
     }
 
+    /// Whether a close by this member now could leave a live one without a result that committed.
+    pub fn may_leave_behind(&self, layout: &Layout) -> bool {
+        self.ledger.may_fence() && !self.canvass.unheard(layout, &self.ledger).is_empty()
+    }
+
+    /// The lowest last vote that a canvass has found, which this member's close must carry.
+    pub fn canvassed(&self) -> Option<u64> {
+        self.canvass.lowest_vote
+    }
+
+    /// Asks for last votes, one level further down the tree each time. Says whether anyone was left to ask.
+    pub fn canvass(&mut self, layout: &Layout) -> bool {
+        debug_assert!(self.is_seated());
+        self.voter.halted = true;
+        self.canvass.handle_answer(self.member, self.voter.voted);
+        let (epoch, members) = (self.ledger.epoch(), self.canvass.widen(layout, &self.ledger));
+        self.outputs.extend(members.iter().map(|&to| Output::Send(to, epoch, Ballot::Canvass)));
+        !members.is_empty()
+    }
+
     /// Votes to join this epoch and, if that ends first, each later one.
     pub fn join(&mut self) {
         self.joining = self.standing != Standing::Joined;
@@ -128,6 +151,11 @@ impl Participant {
                 self.vote();
             }
             Ballot::Commit(count) if count <= self.voter.voted => self.commit(count),
+            Ballot::Canvass => {
+                self.voter.halted = true;
+                self.outputs.push_back(Output::Send(from, epoch, Ballot::Last(self.voter.voted)));
+            }
+            Ballot::Last(vote) => self.canvass.handle_answer(from, vote),
             Ballot::Vote(..) | Ballot::Commit(_) => {}
         }
     }
@@ -149,7 +177,7 @@ impl Participant {
             if was_seated {
                 self.obey(record);
             }
-            self.voter = Voter::default();
+            (self.voter, self.canvass) = Default::default();
             self.outputs.push_back(Output::Ended(record));
             if self.joining {
                 self.join();
@@ -160,6 +188,7 @@ impl Participant {
     /// Stops voting, and returns the vote that must now go in the log, unless that was done already.
     pub fn freeze(&mut self) -> Option<LastVote> {
         let first = self.is_seated() && !std::mem::replace(&mut self.voter.frozen, true);
+        self.voter.halted |= first;
         let Voter { voted, committed, .. } = self.voter;
         first.then_some(LastVote { count: voted, committed: voted == committed })
     }

@@ -13,13 +13,17 @@ pub struct Stamp {
     pub balance: u32,
 }
 
-/// A message of the fast path.
+/// A message from one member to another. A healthy epoch has only the first two.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Ballot {
     /// The sender's subtree holds this number's result.
     Vote(u64, Stamp),
     /// The numbers below this have committed.
     Commit(u64),
+    /// The epoch has to end: vote no more, and answer with [`Last`](Self::Last).
+    Canvass,
+    /// The sender has voted for this many numbers, and will not vote again.
+    Last(u64),
 }
 
 /// What [`Voter::tally`] found.
@@ -35,6 +39,9 @@ pub(super) struct Voter {
     pub held: u64,
     pub voted: u64,
     pub committed: u64,
+    /// Whether it has promised to vote no more.
+    pub halted: bool,
+    /// Whether it has also given its vote for the log.
     pub frozen: bool,
     own: BTreeMap<u64, Stamp>,
     children: BTreeMap<u64, BTreeMap<Member, Stamp>>,
@@ -64,7 +71,7 @@ impl Voter {
             return Tally::Waiting;
         };
         let votes = self.children.get(&number);
-        if self.frozen || self.disputed || votes.map_or(0, BTreeMap::len) < children {
+        if self.halted || self.disputed || votes.map_or(0, BTreeMap::len) < children {
             return Tally::Waiting;
         }
         let mut dissenter = None;

@@ -59,7 +59,11 @@ fn assert_not_left_behind(mut job: Job, idle: &[Rank]) {
     job.run_for(Duration::from_millis(10));
     job.kill(0);
     job.run_for(DEADLINE);
-    let ticket = empty_broadcast(&mut job, idle[idle.len() - 1]);
+    assert_was_not_fenced(job, idle[idle.len() - 1]);
+}
+
+fn assert_was_not_fenced(mut job: Job, rank: Rank) {
+    let ticket = empty_broadcast(&mut job, rank);
     let result = job.wait(ticket).result;
     assert!(matches!(result, Err(Error::Failed { .. })), "{result:?}");
 }
@@ -76,6 +80,37 @@ fn a_parent_speaks_for_a_child_that_is_slow_to() {
     let mut job = Job::new(2, 2);
     job.lagging.insert(3, DEADLINE / 3);
     assert_not_left_behind(job, &[3]);
+}
+
+#[test]
+fn a_whole_server_that_is_slow_to_hear_from_the_store_is_not_left_behind() {
+    let mut job = Job::new(3, 2);
+    job.lagging.extend([4, 5].map(|rank| (rank, DEADLINE / 3)));
+    assert_not_left_behind(job, &[4, 5]);
+}
+
+#[test]
+fn nor_is_a_slow_child_of_a_parent_that_is_paused() {
+    let mut job = Job::new(3, 2);
+    job.set_paused(4, true);
+    job.lagging.insert(5, DEADLINE / 3);
+    assert_not_left_behind(job, &[4, 5]);
+}
+
+#[test]
+fn nor_is_a_rank_whose_peers_are_in_more_of_a_hurry() {
+    for is_heard_over_the_fabric in [true, false] {
+        let mut job = Job::new(8, 1);
+        job.set_paused(0, true);
+        job.dead_links.extend((!is_heard_over_the_fabric).then_some(7));
+        for rank in 1..7 {
+            let request = Request::Collective(call(Collective::Broadcast(0), 0), buffers(&[], 0));
+            let now = job.now;
+            job.engine(rank).submit(now, GroupId::WORLD, request, Duration::from_millis(100));
+        }
+        job.run_for(DEADLINE);
+        assert_was_not_fenced(job, 7);
+    }
 }
 
 #[test]
