@@ -8,7 +8,8 @@
 
 use core::time::Duration;
 
-use graywire_wire::{Direction, Time};
+use graywire_wire::frame::MAX_OVERHEAD_BYTES;
+use graywire_wire::{Direction, Rate, Time};
 
 use crate::Tuning;
 
@@ -18,7 +19,29 @@ pub(crate) const MEASURABLE: Duration = Duration::from_nanos(20);
 /// The ticks of evidence that a verdict takes.
 const TICKS_TO_CONVICT: u8 = 12;
 
-/// Times are the clock's low 32 bits, which wrap every 4 s, and are refreshed by every tick's frames.
+/// Room for the frames that a switch itself adds to a full queue.
+const OWN_FRAMES: usize = 32;
+
+/// The clock by which an egress queue is timed. A port has room for only 32 bits of it, so where a
+/// full queue takes over a second to empty, its unit is longer than a nanosecond.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct QueueClock {
+    /// The unit is `2^shift` ns.
+    shift: u32,
+    /// The most that a full queue may take.
+    full_queue: u32,
+}
+
+impl QueueClock {
+    pub fn new(rate: Rate, frame_bytes: usize, queue_frames: u32) -> Self {
+        let frames = (queue_frames as usize + OWN_FRAMES) as u64;
+        let ns = longest_ns(frame_bytes + MAX_OVERHEAD_BYTES, rate).saturating_mul(frames);
+        let shift = ns.ilog2().saturating_sub(29);
+        Self { shift, full_queue: ns.div_ceil(1 << shift) as u32 }
+    }
+}
+
+/// Times are a clock's low 32 bits, and are refreshed by every tick's frames.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Pace {
     last_arrival: u32,
@@ -31,8 +54,8 @@ pub(crate) struct Pace {
 }
 
 /// How long `length` bytes take at four fifths of the rate. Below that, a link is slow.
-fn longest_ns(length: usize, tuning: &Tuning) -> u32 {
-    (length as u64 * 10_000_000_000).div_ceil(tuning.rate.0.max(1)) as u32
+fn longest_ns(length: usize, rate: Rate) -> u64 {
+    (length as u64 * 10_000_000_000).div_ceil(rate.0.max(1))
 }
 
 impl Pace {
@@ -41,10 +64,10 @@ impl Pace {
         let since_last = (now.0 as u32).wrapping_sub(self.last_arrival);
         self.last_arrival = now.0 as u32;
         if !self.timed {
-            let longest = longest_ns(length, tuning);
+            let longest = longest_ns(length, tuning.rate);
             // Where even full frames are too quick to time, the link gets the benefit of the doubt.
-            let counts = longest >= MEASURABLE.as_nanos() as u32 || length >= tuning.full_bytes;
-            self.timed = counts && since_last <= longest;
+            let counts = longest >= MEASURABLE.as_nanos() as u64 || length >= tuning.full_bytes;
+            self.timed = counts && u64::from(since_last) <= longest;
         }
     }
 
@@ -57,13 +80,14 @@ impl Pace {
         queued_frames: u32,
         tuning: &Tuning,
     ) {
-        let now = now.0 as u32;
-        let overdue = now.wrapping_sub(self.drained_at) as i32 > 0;
-        self.late |= overdue && queued_frames > 1;
-        if overdue || queued_frames == 0 {
-            self.drained_at = now;
-        }
-        self.drained_at = self.drained_at.wrapping_add(longest_ns(length, tuning));
+        let QueueClock { shift, full_queue } = tuning.queue_clock;
+        let now = (now.0 >> shift) as u32;
+        let left = self.drained_at.wrapping_sub(now) as i32;
+        self.late |= left < 0 && queued_frames > 1;
+        let left = if queued_frames == 0 { 0 } else { left.max(0) as u64 };
+        let own = (longest_ns(length, tuning.rate) + (1 << shift) - 1) >> shift;
+        // A healthy link that is never idle gains on this all the time, and would gain without end.
+        self.drained_at = now.wrapping_add((left + own).min(full_queue.into()) as u32);
     }
 
     /// Ends a tick, in which the far end sent a pair to time if `paired`. Returns which way is slow.

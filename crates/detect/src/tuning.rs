@@ -5,6 +5,7 @@ use core::time::Duration;
 use graywire_wire::frame::PIP;
 use graywire_wire::{Rate, Topology};
 
+use crate::pace::QueueClock;
 use crate::prober::SMALL_PROBE_BYTES;
 use crate::report::REPORT_BYTES;
 use crate::score::{HEALTHY_LOSS, false_alarms_per_loss};
@@ -56,6 +57,7 @@ pub struct Tuning {
     pub lease_ticks: u16,
     /// For how many ticks a link is loaded before it returns to service.
     pub proof_ticks: u16,
+    pub(crate) queue_clock: QueueClock,
 }
 
 impl Tuning {
@@ -77,7 +79,7 @@ impl Tuning {
         let full_bytes = frame_bytes + graywire_wire::frame::MAX_OVERHEAD_BYTES / 2;
         let tick_bytes = rate.bytes_in(tick);
         let each_tick = |per_s: u64| (per_s * tick.as_micros() as u64 / 1_000_000) as usize;
-        let ticks = |span: Duration| narrow(span.as_nanos().div_ceil(tick.as_nanos()) as usize);
+        let ticks = |span| ticks_in(span, tick);
         let silence = SILENCE.max(3 * tick) + 2 * delay + rate.time_for(2 * full_bytes);
         let full_queue = rate.time_for(queue_frames as usize * full_bytes);
         let evidence = each_tick(EVIDENCE_FRAMES_PER_S).min(tick_bytes / 2 / SMALL_PROBE_BYTES);
@@ -102,6 +104,7 @@ impl Tuning {
             unreported_ticks: ticks(silence + full_queue),
             lease_ticks: ticks(LEASE.max(silence + tick)),
             proof_ticks: ticks(rate.time_for(1024 * full_bytes)).clamp(24, 256),
+            queue_clock: QueueClock::new(rate, frame_bytes, queue_frames),
         }
     }
 
@@ -112,8 +115,12 @@ impl Tuning {
 
     /// How many ticks `span` takes, rounded up.
     pub fn ticks_in(&self, span: Duration) -> u16 {
-        narrow(span.as_nanos().div_ceil(self.tick.as_nanos()) as usize)
+        ticks_in(span, self.tick)
     }
+}
+
+fn ticks_in(span: Duration, tick: Duration) -> u16 {
+    narrow(span.as_nanos().div_ceil(tick.as_nanos()) as usize)
 }
 
 fn narrow(count: usize) -> u16 {

@@ -49,7 +49,7 @@ impl SwitchId {
     pub fn ports(self, topology: &Topology) -> u32 {
         match self {
             Self::Leaf(leaf) => topology.host_ports(leaf) + topology.spines,
-            Self::Spine(_) => topology.leaves() / topology.planes(),
+            Self::Spine(_) => topology.spine_ports(),
         }
     }
 

@@ -10,7 +10,7 @@ use graywire_wire::{Key, Rate, Topology};
 pub enum Role {
     /// Hosts on its first ports, then one uplink for each spine.
     Leaf(u32),
-    /// Leaf `l` on port `l`.
+    /// A leaf on each port, in order.
     Spine(u32),
 }
 
@@ -55,7 +55,7 @@ impl Config {
     pub fn ports(&self) -> u32 {
         match self.role {
             Role::Leaf(_) => self.host_ports() + self.topology.spines,
-            Role::Spine(_) => self.topology.leaves() / self.topology.planes(),
+            Role::Spine(_) => self.topology.spine_ports(),
         }
     }
 

@@ -78,7 +78,8 @@ impl Switch {
     pub fn handle_carrier(&mut self, now: Time, port: u32, up: bool) {
         if let Some(it) = self.ports.get_mut(port as usize) {
             it.watch.handle_carrier(up);
-            if !up {
+            // An early tick makes every port's time run fast, so a carrier that flickers gets only one.
+            if !up && it.watch.standing().is_fit() {
                 self.next_tick = self.next_tick.min(now);
             }
         }

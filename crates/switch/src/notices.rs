@@ -144,7 +144,8 @@ impl Switch {
             let sickness = uplink.watch.standing().sickness()?;
             least = least.filter(|it| it.loss_ppm <= sickness.loss_ppm).or(Some(sickness));
         }
-        let alone = uplinks.iter().any(|it| it.unreachable().len() <= topology.leaves() / 2);
+        let leaves = topology.spine_ports();
+        let alone = uplinks.iter().any(|it| it.unreachable().len() <= leaves / 2);
         let least = least.filter(|_| alone)?;
         let (symptom, direction) = (Symptom::SickSwitch, Direction::Both);
         Some(Finding { symptom, direction, loss_ppm: least.loss_ppm }.with_hold(least.hold_ms))

@@ -23,21 +23,26 @@ impl Switch {
             return None;
         }
         let (leaf, place) = topology.attachment(frame.destination);
-        let spine_port = || leaf / topology.planes();
         let Role::Leaf(own) = self.config.role else {
-            return Some(spine_port());
+            return Some(leaf / topology.planes());
         };
         if leaf == own {
             return Some(place);
         }
+        // No spine joins two planes, and the leaf that the frame came to would only send it up again.
+        let planes = topology.planes();
+        if leaf % planes != own % planes {
+            return None;
+        }
+        let spine_port = leaf / planes;
         // A leaf's hosts take its spines in turn, so traffic between two leaves balances exactly. Where
         // the hosts do not divide evenly, each pair of groups starts its turn at a different spine.
         let groups = topology.group_of_leaf(own) + topology.group_of_leaf(leaf);
         let turn = place + groups * self.host_ports + u32::from(frame.path);
         let spine = turn.checked_rem(topology.spines)?;
-        let spine = match cost(&self.uplinks()[spine as usize], spine_port()) {
+        let spine = match cost(&self.uplinks()[spine as usize], spine_port) {
             0 => spine,
-            _ => self.detour(spine, spine_port(), frame.source, frame.destination),
+            _ => self.detour(spine, spine_port, frame.source, frame.destination),
         };
         Some(self.host_ports + spine)
     }

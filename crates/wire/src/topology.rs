@@ -15,7 +15,7 @@ pub enum Wiring {
 }
 
 /// The most leaves that one spine can join.
-const SPINE_PORTS: u32 = 128;
+const MOST_SPINE_PORTS: u32 = 128;
 
 /// A leaf-spine fabric. Every route is arithmetic on these five numbers.
 ///
@@ -49,7 +49,12 @@ impl Topology {
     /// How many switches each spine stands for. Where a spine would have too few ports, each rail has
     /// spines of its own: a *plane*. No frame can then pass from one rail to another.
     pub fn planes(&self) -> u32 {
-        if self.leaves() > SPINE_PORTS { self.leaves_per_group() } else { 1 }
+        if self.leaves() > MOST_SPINE_PORTS { self.leaves_per_group() } else { 1 }
+    }
+
+    /// How many leaves one spine joins.
+    pub fn spine_ports(&self) -> u32 {
+        self.leaves() / self.planes()
     }
 
     /// The spine, counted plane after plane, and the port on it, where one of `leaf`'s uplinks ends.

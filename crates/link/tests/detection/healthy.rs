@@ -198,3 +198,40 @@ fn pips_convict_no_slow_link_that_is_only_congested_or_disorderly() {
         assert_eq!((&rig.changes, rig.blamed()), (&vec![], vec![]), "{effect:?} at {mbit} Mbit/s");
     }
 }
+
+/// What a link may take at four fifths of its rate soon runs far ahead of one that is never idle, and
+/// a deep queue on a slow link takes seconds to empty. Neither fits in 31 bits of nanoseconds.
+#[test]
+fn a_queue_that_stands_for_seconds_is_no_slow_link() {
+    for (mbit, queue_frames, frames, every, lasts) in
+        [(100, 1024, 64, 80, 30_000), (5, 2048, 200, 8000, 10_000)]
+    {
+        let mut rig = Rig::new(Config { nic_rate: Rate(mbit * MBIT), queue_frames, ..pair(0) });
+        rig.inject(Site::Access(0), Down, Effect::Incast { senders: 16, frames, every: ms(every) });
+        rig.run(ms(lasts));
+        assert!(rig.access_stats(0).outbound.queue_drops > 1000);
+        assert_eq!(rig.changes, [], "at {mbit} Mbit/s");
+    }
+}
+
+#[test]
+fn a_link_that_has_long_been_full_is_as_soon_found_slow() {
+    let mut rig = Rig::new(Config { nic_rate: Rate(100 * MBIT), ..pair(0) });
+    rig.inject(Site::Access(0), Down, Effect::Incast { senders: 16, frames: 64, every: ms(10) });
+    rig.run(ms(6000));
+    rig.inject(Site::Access(0), Down, Effect::Slow { fraction: 0.5 });
+    assert!(rig.run_until(ms(200), |rig| rig.view(1, 0).is_some()).is_some());
+}
+
+/// Silence is counted in ticks, and a lost carrier brings the next tick forward.
+#[test]
+fn a_carrier_that_flickers_does_not_hurry_the_verdicts_on_other_links() {
+    let mut rig = Rig::new(fabric(0));
+    for _ in 0..500 {
+        rig.inject(Site::Access(0), Both, Effect::Down);
+        rig.run(ms(1) / 10);
+        rig.heal();
+        rig.run(ms(1) / 10);
+    }
+    assert_eq!((rig.removals(), rig.blamed()), (1, vec![0]));
+}
