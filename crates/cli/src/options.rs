@@ -84,6 +84,11 @@ impl Output {
                 return Err(Failure::file(path)(problem));
             }
         }
+        if let Some(path) = &self.history
+            && path.ancestors().any(|it| it.exists() && !it.is_dir())
+        {
+            return Err(Failure::file(path)("--history needs a directory"));
+        }
         Ok(())
     }
 

@@ -104,10 +104,7 @@ impl Sweep {
     pub fn execute(self, program: Program) -> Result<u8, Failure> {
         let bench = self.runs.bench(program);
         let scenario = self.runs.load(Some(&self.file), &bench, &[])?;
-        let earlier: graywire_study::Sweep = match &self.json {
-            Some(path) if self.resume && path.exists() => read_json(path)?,
-            _ => Default::default(),
-        };
+        let earlier = self.begin()?;
         let save = |sweep: &graywire_study::Sweep| match &self.json {
             Some(path) => write(path, &serde_json::to_string(sweep).map_err(Failure::broken)?),
             None => Ok(()),
@@ -125,6 +122,17 @@ impl Sweep {
         drop(display);
         crate::say(&sweep);
         Ok(u8::from(!sweep.held()))
+    }
+
+    fn begin(&self) -> Result<graywire_study::Sweep, Failure> {
+        let Some(path) = self.json.as_ref().filter(|path| self.resume && path.exists()) else {
+            return Ok(Default::default());
+        };
+        let earlier: graywire_study::Sweep = read_json(path)?;
+        match earlier.0.iter().all(|trial| trial.simulated == self.runs.sim) {
+            true => Ok(earlier),
+            false => Err(Failure::file(path)("--resume needs the same choice of --sim")),
+        }
     }
 }
 
@@ -157,7 +165,7 @@ impl Compare {
         }
         drop(display);
         crate::say(comparison.markdown());
-        Ok(0)
+        Ok(u8::from(comparison.wrong_runs().next().is_some()))
     }
 
     /// Those of the wanted parts, each once.

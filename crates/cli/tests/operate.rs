@@ -237,3 +237,11 @@ fn the_page_stands_alone_and_can_be_drawn_again() {
     assert!(page.contains(&bench.report("r.json").evidence.quiet));
     assert!(!page.contains(" src=") && !page.contains("https:") && !page.contains("NaN"));
 }
+
+#[test]
+fn faults_that_begin_together_are_paid_for_once() {
+    let kill = |rank| format!(r#"at = "gap 3", target = "rank{rank}", kind = "kill""#);
+    let bench = Bench::new(&[&kill(1), &kill(4)]);
+    bench.output("sim s.toml --html a.html");
+    assert!(bench.read("a.html").contains("<b>40 min</b>"));
+}

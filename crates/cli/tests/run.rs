@@ -13,6 +13,8 @@ fn bad_input_is_named_and_starts_nothing() {
         ("launch s.toml -- touch started", "line 2: event.0.target"),
         ("run s.toml --set fabric.nic_rate=0", "fabric.nic_rate"),
         ("run s.toml --set event=[] --report nowhere/r.json", "--report"),
+        ("run s.toml --set event=[] --history s.toml", "--history"),
+        ("perf -b 8 -e 8 --root 4", "root"),
         ("run absent.toml", "absent.toml"),
         ("fault s0 down --job none", "no such fabric"),
     ];
@@ -51,6 +53,22 @@ fn a_sweep_includes_both_ends_and_resumes_without_repeating_a_seed() {
     let all = sweep("--seeds 1..4 --jobs 2 --twin-steps 3 --set job.compute=50ms");
     assert_eq!(Vec::from_iter(all.iter().map(|trial| trial.seed)), [1, 2, 3, 4]);
     assert_eq!(all[1..3], first);
+    let real = bench.output("sweep s.toml --json s.json --resume --seeds 1");
+    assert_eq!(real.status.code(), Some(2), "virtual and real times were mixed");
+}
+
+#[test]
+fn a_comparison_fails_on_a_wrong_answer_and_not_on_a_slow_one() {
+    let bench = Bench::new(&[]);
+    let compare =
+        || bench.output("compare s.toml --sim --only storm --seeds 1 --resume --set job.steps=16");
+    assert!(compare().status.success());
+    let results = bench.read("comparison/results.json");
+    assert!(results.contains("never routed around"), "{results}");
+    let doctored = results.replacen(r#""is_wrong":false"#, r#""is_wrong":true"#, 1);
+    std::fs::write(bench.path("comparison/results.json"), doctored).unwrap();
+    assert_eq!(compare().status.code(), Some(1));
+    assert!(bench.read("comparison/README.md").contains("WRONG"));
 }
 
 #[test]

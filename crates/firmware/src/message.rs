@@ -49,8 +49,6 @@ pub struct PortReport {
 /// How the process itself is doing.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Vitals {
-    /// Frames of any kind sent.
-    pub frames_sent: u64,
     /// Payload frames sent, but for those that a pause held up.
     pub data_frames: u64,
     /// Those that left more than [`LATE_AFTER`] after they were due.

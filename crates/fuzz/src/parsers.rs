@@ -90,7 +90,7 @@ pub fn history(input: &[u8]) {
             if problem.elements.saturating_mul(problem.ranks as usize) > 1 << 18)
     };
     if history.read(input).is_ok() && !history.entries.iter().any(is_vast) {
-        let findings = graywire_judge::check(&history, Duration::ZERO);
+        let findings = graywire_judge::check(&history, Duration::from_millis(100));
         drop((findings.exactness(), findings.agreement()));
         graywire_judge::overtakings(&history);
     }

@@ -167,7 +167,7 @@ impl<'a> Court<'a> {
             Some(_) => errors.filter_map(Part::returned_at).min(),
             // No history says when the first join began, but it cannot have outlasted its deadline.
             None => (self.during(from, until).map(|it| it.from).min())
-                .map(|at| at.max(until - (deadline + self.slack))),
+                .map(|at| at.max(until - deadline - self.slack)),
         };
         was_broken_up
             || joining_from.is_some_and(|at| self.join_timed_out(at, until, patience(deadline)))

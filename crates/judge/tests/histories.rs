@@ -217,6 +217,14 @@ fn an_old_disturbance_does_not_explain_a_failed_first_attempt() {
 }
 
 #[test]
+fn a_call_with_no_deadline_can_be_judged() {
+    let mut story = Story(History::default()).with(Harm::Network, 0, 50);
+    story.note(0, 10, Act::Called { problem: problem(1), deadline: Duration::MAX });
+    story.note(0, 20, Act::Returned { id: problem(1).id, outcome: failed() });
+    assert!(!check(&story.0, Duration::from_millis(100)).held());
+}
+
+#[test]
 fn nobody_may_finish_before_all_have_begun() {
     let mut story = Story::new().ok(&[0, 1], 110);
     assert_eq!(overtakings(&story.0), []);

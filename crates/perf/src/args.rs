@@ -138,6 +138,11 @@ impl Args {
         Err(Error::Usage(problem.into()))
     }
 
+    pub(crate) fn check_root(&self, ranks: u32) -> Result<(), Error> {
+        let missing = || Error::Usage(format!("there is no rank {} to be the root", self.root));
+        (self.root < ranks).then_some(()).ok_or_else(missing)
+    }
+
     pub(crate) fn sizes(&self) -> impl Iterator<Item = usize> {
         let next = |&size: &usize| match self.stepfactor {
             0 | 1 => size.checked_add(self.stepbytes.max(1)),

@@ -22,6 +22,7 @@ pub fn has_launcher() -> bool {
 /// Runs this program again for each rank, and says whether all succeeded.
 pub fn launch(args: &Args) -> Result<bool, Error> {
     let (size, job) = (args.servers * args.nics, format!("perf-{:?}", graywire::now()));
+    args.check_root(size)?;
     // Under an interpreter, the process's own arguments begin with those that lead to this command.
     let arguments: Vec<_> = std::env::args_os().skip(1).collect();
     let program = std::env::args_os().next().unwrap_or_default();

@@ -26,9 +26,7 @@ struct Sweep<'a, T> {
 }
 
 pub fn run(args: &Args, world: &Communicator) -> Result<bool, Error> {
-    if args.root >= world.size() {
-        return Err(Error::Usage(format!("there is no rank {} to be the root", args.root)));
-    }
+    args.check_root(world.size())?;
     let world = &world.with_sum(args.sum.map_or(world.sum(), Into::into));
     match args.datatype {
         Datatype::Int8 => Sweep::<i8>::run(args, world),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use graywire_link::MAX_PORTS;
 use graywire_plan::Layout;
 use graywire_wire::{MAX_RANKS, Rate, Topology, Wiring};
 use serde::{Deserialize, Serialize};
@@ -51,9 +52,7 @@ impl Fabric {
             "queue_frames",
         ])?;
         let topology = read_topology(keys)?;
-        if let Some(limits) = limits {
-            check_ports(keys, &topology, limits.ports)?;
-        }
+        check_ports(keys, &topology, limits)?;
         let nic_rate = (keys.text("nic_rate", parse_rate)?).unwrap_or(Rate(400_000_000));
         let leaf_bits = nic_rate.0 * u64::from(topology.host_ports(0));
         let non_blocking = Rate(nic_rate.0.max(leaf_bits / u64::from(topology.spines.max(1))));
@@ -96,8 +95,13 @@ fn read_topology(keys: &Keys<'_>) -> Result<Topology, Error> {
     Ok(topology)
 }
 
-fn check_ports(keys: &Keys<'_>, topology: &Topology, ports: u32) -> Result<(), Error> {
-    let (hosts, spines, leaves) = (topology.host_ports(0), topology.spines, topology.leaves());
+fn check_ports(keys: &Keys<'_>, topology: &Topology, limits: Option<Limits>) -> Result<(), Error> {
+    let (hosts, spines) = (topology.host_ports(0), topology.spines);
+    // Only the simulator gives each rail spines of its own.
+    let (ports, leaves) = match limits {
+        Some(limits) => (limits.ports, topology.leaves()),
+        None => (MAX_PORTS as u32, topology.spine_ports()),
+    };
     if hosts + spines > ports {
         let key = if spines > hosts { "spines" } else { "servers_per_leaf" };
         let problem = format!(

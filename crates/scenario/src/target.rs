@@ -74,9 +74,9 @@ impl Target {
                 "store" => targets.push(Self::Store),
                 "access" => targets.extend((0..topology.ranks()).map(Link::Access).map(Self::Link)),
                 "uplinks" => {
-                    let spines = (0..topology.spines).map(SwitchId::Spine).map(Self::Switch);
-                    let links = spines.flat_map(|spine| spine.links(topology));
-                    targets.extend(links.map(Self::Link));
+                    let of =
+                        |leaf| (0..topology.spines).map(move |spine| Link::Uplink { leaf, spine });
+                    targets.extend((0..topology.leaves()).flat_map(of).map(Self::Link));
                 }
                 _ => targets.push(Self::parse_one(name, topology)?),
             }

@@ -152,3 +152,18 @@ fn targets_reach_links_processes_and_the_store() {
     assert_eq!(with_store.cut(8, topology), Cut::default());
     assert_eq!(with_store.cut(7, topology), Cut { to_store: true, from_store: true });
 }
+
+#[test]
+fn the_simulator_goes_larger_only_by_planes_and_uplinks_means_those_of_all() {
+    let parse = |text: &str| Scenario::parse(text, &Options::default());
+    let planes = parse("[fabric]\nservers = 100").unwrap();
+    let all = planes.event("uplinks", "down", &[]).unwrap();
+    assert_eq!(all.faults(&planes.fabric.topology)[0].site, Site::AllUplinks);
+    for (keys, expected) in [
+        ("spines = 200", "line 2: fabric.spines: a leaf would need 204 ports"),
+        ("servers = 600", "line 2: fabric.servers: a spine would need 150 ports"),
+    ] {
+        let message = parse(&format!("[fabric]\n{keys}")).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}

@@ -79,9 +79,19 @@ impl Comparison {
         }
     }
 
+    /// The runs that broke P1 or P2. A poor design is expected to break P3 or P4, but never those.
+    pub fn wrong_runs(&self) -> impl Iterator<Item = (&Case, &Trial)> {
+        let all = self.sweeps.iter().flat_map(|(case, it)| it.0.iter().map(move |run| (case, run)));
+        all.filter(|(_, trial)| trial.is_wrong)
+    }
+
     /// All tables, in Markdown, with links to the [`plots`](Self::plots) beside them.
     pub fn markdown(&self) -> String {
         let mut text = self.preamble();
+        for (Case { design, trouble }, Trial { seed, broken, .. }) in self.wrong_runs() {
+            let why = broken.join("; ");
+            let _ = writeln!(text, "\n**WRONG** with {design}; {trouble}; seed {seed}: {why}");
+        }
         for part in self.parts() {
             let (title, measures) = layout(part);
             let _ = write!(text, "\n## {title}\n\n![{title}]({})\n", file_name(part));

@@ -21,6 +21,9 @@ pub struct Trial {
     pub starved_percent: f64,
     /// The evidence against each promise that broke.
     pub broken: Vec<String>,
+    /// Whether P1 or P2 is among them.
+    #[serde(default)]
+    pub is_wrong: bool,
     /// The twin's median communication time.
     pub twin_ms: f64,
     /// That over the bandwidth floor.
@@ -72,6 +75,7 @@ impl Trial {
             finished: report.finished,
             starved_percent: report.carriage.crowding.starved_percent(),
             broken: broken.map(|(.., why)| why.to_owned()).collect(),
+            is_wrong: !(report.promises.exact && report.promises.agreed),
             twin_ms: round(report.twin.comm_ms_p50),
             twin_over_floor: round(report.twin.comm_ms_p50 / report.floor_ms.max(1e-6)),
             twin_step_ms: round(report.twin.step_ms_p50),

@@ -3,6 +3,8 @@
 mod chart;
 mod map;
 
+use std::collections::BTreeMap;
+
 use graywire_judge::{Fault, Report, Reroute, Ruling, Step};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
@@ -81,7 +83,9 @@ fn setting(report: &Report) -> String {
 fn header(report: &Report) -> Markup {
     let worst =
         |of: fn(&Fault) -> Option<f64>| report.faults.iter().filter_map(of).reduce(f64::max);
-    let lost_s = report.faults.iter().fold(0.0, |sum, fault| sum + fault.seconds_lost);
+    // Faults that begin together are each charged all that follows.
+    let by_onset = report.faults.iter().map(|fault| (fault.at_ms.to_bits(), fault.seconds_lost));
+    let lost_s = BTreeMap::from_iter(by_onset).into_values().fold(0.0, |sum, lost| sum + lost);
     let figures = [
         (Some(span(lost_s * 1e3)), "training time lost".into()),
         (worst(|it| it.rerouted_ms).map(span), "slowest reroute".into()),

@@ -103,7 +103,6 @@ impl Rounds {
         let mut payload = 0;
         self.chassis.drain(self.reached, |delivery| {
             carrier.send(now, delivery.port, delivery.frame);
-            vitals.frames_sent += 1;
             let kind = Kind::of(delivery.frame);
             payload += u64::from(matches!(kind, Some(Kind::Data | Kind::Background)));
             if kind == Some(Kind::Data) && !excused {
