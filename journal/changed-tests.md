@@ -225,3 +225,22 @@ fault or 200 ms after, and a planted lie tries it. Direct mode is now held to 20
 **At `825da3f`** both looser clauses are mended as asked, and are as strict as before. But seeds 20558, 46789, 86718 and 89909, which fail
 the restored check, were taken out of the replay test, and the system was not mended for them. They were added after `ea8d329`, and had
 passed only under the looser check. Still, **that test is weaker for it, and passes while four known failures stand.**
+
+## The audit's own check of reroutes, read by someone else
+
+The third auditor's changes to `audit/` (`13b8ae0`, `a56c244`) were read by someone who wrote neither. **Both are at least as strict as what they replaced.**
+
+| Change | Verdict |
+|---|---|
+| `needless_reroutes` counts departures, where it counted links | Stricter. The old check counted a link at the first time that any rank listed it, if no fault had yet begun on it. That moment is a departure, is in no fault's window and follows no counted one, so the new check counts it too, at the same time and so with the same excuse for a stall. Both were run on 200,000 random records: the new one ruled alike on 177,671, more gravely on 22,329, and more mildly on none |
+| In direct mode every lossy link is `promised` | Stricter. It was a dead link alone, then also 5% or any loss under traffic, and is now all. The 200 ms and their measurement are unchanged |
+
+Two weaknesses are as old as the check. It allows one needless reroute in each *trial*, which lasts minutes at most, where the promise is one
+an hour; the counts in [docs/audit.md](../docs/audit.md) are the evidence, and not the pass. And a link that never returns to service is not counted.
+
+## Two checks that could pass for the wrong reason
+
+| Check | What was wrong | Now |
+|---|---|---|
+| `scripts/planted-bugs` | Any violation counted as the catch, and some seeds fail with no bug planted | The seed must pass without the bug |
+| `graywire compare` | Its poor designs break P3 and P4 on purpose, so it ignored every promise, P1 and P2 included | A run that breaks either of those is named in its report, and the status is 1. Neither committed comparison has one |

@@ -160,6 +160,21 @@ that is starved for half a second *is* a paused leaf.
 Delay and throughput both move under congestion, so neither is used. Each direction is tested for something that a link at full speed cannot do:
 keep frames queued after the time that sending them would take, or never once deliver two frames back to back.
 
+The first of those broke P4, which was found by reading it and by no run. Each queued frame adds its time at four fifths of the rate to a
+deadline, kept in 32 bits of nanoseconds. On a healthy link whose queue never empties, the deadline gains a quarter of a second each second, and
+after 8.6 s it wrapped into the past. A simulated incast that kept a queue of 1,024 frames from emptying made 3 false reroutes in 40 s. A single volley
+into a queue that takes over 2 s to drain (5 Mbit/s, 2,048 frames) made one. And until it wrapped, the credit hid a link that had really become slow.
+The three healthy hours above missed all this, because their queues empty in every step.
+
+| Option | |
+|---|---|
+| 64 bits | Stops the wrap, but not the credit, and costs every port 4 bytes. Not built |
+| Hold the deadline to 2 s ahead | Still wrong for a queue that takes longer. Not built |
+| **Hold it to the time of a full queue, in a unit long enough for that** | Chosen: 16 bytes for the switch. Both runs now have no reroute, and a link that is halved after 6 s of saturation is left within 200 ms |
+
+A lost carrier brings the next tick forward, and silence is counted in ticks. So a carrier that flickered every 0.2 ms made the whole
+leaf's time run fast, and five healthy links were left. Only a link that is still in service now has that effect.
+
 ## Returning
 
 Holds are 1, 4, 12, 60 and 255 s, and any further conviction starts the hold again. The end of a hold, 0.2 to 2 s by the rate, is a load test with full-size frames, so a link

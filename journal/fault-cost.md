@@ -50,7 +50,7 @@ On real processes this backfired, which the simulator could not show. An emulate
 were 1.06 to 1.64. So the lab calls a fabric non-blocking only if its spines' processes can carry the load, and
 `graywire run` and `graywire sim` may now plan the same scenario differently.
 
-**Pace each flow** (`transport/pace.rs`). One level at first made 8 (4) *worse*, 1.35, with 1,300 queue drops.
+**Pace each flow** (`transport/src/pace.rs`). One level at first made 8 (4) *worse*, 1.35, with 1,300 queue drops.
 The receiver's grants add up only if each window is spread along its path, and a collective's flows keep
 stopping, so that each restarts with a whole window at line rate. Pacing also lets a flow begin a step with its
 full window, which closed a gap of 3 ms at the start of every step.
@@ -68,7 +68,7 @@ imbalance. Shedding at 1.7-fold made the 4 (4) twin 17% slower. In fact it was t
 begin a step sees its peers' empty queues and floods them. Turning it off took the 8 (8) twin from 59.8 to
 53.2 ms. A NIC now sheds once it has been behind for 4 ms, which keeps that gain.
 
-**Slice a relayed lane, and drop a dead one** (`plan/lanes.rs`). With few pieces in a lane, one courier gets a
+**Slice a relayed lane, and drop a dead one** (`plan/src/lanes.rs`). With few pieces in a lane, one courier gets a
 whole extra piece and the next none. A lane that is out in every server, as after a leaf's loss, is not relayed
 at all. These two alone took the 1 MB row to 1.16 and 1.04.
 
@@ -105,7 +105,7 @@ The baseline sent results to the weak server at once; the first row removes that
 ## Shedding by flow
 
 With no detector, dynamic striping hid no loss. A NIC shed work only when its whole backlog was large, but one slow flow fills its
-author's window first, and the backlog stays small. Now a flow counts the frames that the wire makes it repeat (`transport/waste.rs`).
+author's window first, and the backlog stays small. Now a flow counts the frames that the wire makes it repeat (`transport/src/waste.rs`).
 Settled ratios on `compare.toml` with `detection=off`, go-back-N, two seeds:
 
 | | 0.5% down | 0.5% up | 5% both ways |
