@@ -55,8 +55,12 @@ class Harness:
             os.environ | {"GRAYWIRE_FLIGHTS": "off", "OPENBLAS_NUM_THREADS": "1"} | variables
         )
         with open(self.folder / f"{name}.log", "ab") as log:
-            self.children.append(subprocess.Popen(command, env=environment, stdout=log, stderr=log))
-        return self.children[-1]
+            # In the audit's own group, a paused child would be hung up on when the audit's shell ends.
+            child = subprocess.Popen(
+                command, env=environment, stdout=log, stderr=log, process_group=0
+            )
+        self.children.append(child)
+        return child
 
     def every(self, period_s: float, action: Callable[[], None]) -> None:
         def loop() -> None:

@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use common::{Bench, Process, eventually};
 use graywire::{Communicator, Error, Op};
@@ -81,4 +81,26 @@ fn a_launchers_death_leaves_no_process_and_no_file() {
         eventually("all are dead", || processes.iter().all(|it| Process::with_id(it.id).is_none()));
         assert_eq!(std::fs::read_dir(bench.path("tmp")).unwrap().count(), 0);
     }
+}
+
+/// When a shell ends, the kernel hangs up on any group that it leaves with a stopped process in it.
+#[test]
+fn the_end_of_the_launchers_shell_harms_no_paused_process() {
+    let bench = Bench::new(&[]);
+    let launch = bench.command("launch s.toml -- sleep 1000");
+    let mut shell = Command::new("setsid");
+    shell.args(["bash", "-mc", r#""$@" & echo $! >id; read"#, "bash"]).stdin(Stdio::piped());
+    shell.arg(launch.get_program()).args(launch.get_args()).current_dir(bench.path(""));
+    shell.envs(launch.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let mut shell = bench.start(&mut shell, "log");
+    let count = |is: fn(&Process) -> bool| bench.processes().iter().filter(|it| is(it)).count();
+    eventually("all have started", || count(|it| it.name == "sleep") == 6);
+    assert!(bench.output("fault rank1,leaf0,store pause").status.success());
+    eventually("three are paused", || count(|it| it.state == "T") == 3);
+
+    drop(shell.0.stdin.take());
+    shell.status();
+    let left = (count(|it| it.state == "T"), count(|it| it.name == "sleep"));
+    Command::new("kill").args(["-KILL", bench.read("id").trim()]).status().unwrap();
+    assert_eq!(left, (3, 6));
 }

@@ -11,6 +11,8 @@ use crate::{Buffers, Completion, Done, Error, Event, Ticket};
 pub(crate) struct Effects {
     /// The latest time that the driver gave.
     pub now: Time,
+    /// Since when the store has not answered, by the driver's latest word.
+    pub store_silent_since: Option<Time>,
     pub letters: VecDeque<Letter>,
     pub entries: VecDeque<Entry>,
     pub completions: VecDeque<Completion>,

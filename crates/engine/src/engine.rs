@@ -126,11 +126,24 @@ impl Engine {
         request: Request,
         deadline: Duration,
     ) -> Ticket {
+        self.submit_queued(now, now, group, request, deadline)
+    }
+
+    /// As [`submit`](Self::submit), for a request that has been waiting for the driver. Its deadline
+    /// runs from `called_at`.
+    pub fn submit_queued(
+        &mut self,
+        now: Time,
+        called_at: Time,
+        group: GroupId,
+        request: Request,
+        deadline: Duration,
+    ) -> Ticket {
         self.effects.now = now;
         self.next_ticket += 1;
         let ticket = Ticket(self.next_ticket);
         match self.groups.get_mut(&group) {
-            Some(group) => group.submit(ticket, request, deadline, &mut self.effects),
+            Some(group) => group.submit(ticket, request, called_at, deadline, &mut self.effects),
             None => {
                 let error = Error::Invalid("the communicator is not open".into());
                 self.effects.complete(ticket, Err(error), request.into_buffers());
@@ -215,6 +228,12 @@ impl Engine {
             }
         }
         self.log.push(entry);
+    }
+
+    /// Learns since when the store has not answered, or that it does. A driver need not say, but a
+    /// rank that knows itself cut off gives up a little sooner, and so is on time on a busy machine.
+    pub fn handle_store_silence(&mut self, since: Option<Time>) {
+        self.effects.store_silent_since = since;
     }
 
     /// Runs timers and a bounded amount of copying and arithmetic.

@@ -8,7 +8,7 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::time::Duration;
 
 use graywire::{Cause, Communicator, Error, Event, Op};
-use job::{Job, die, input, pause, step};
+use job::{Job, die, die_in_turn, input, pause, step};
 use nix::sys::socket::{SockaddrIn, getsockname};
 
 const ELEMENTS: usize = 100_000;
@@ -50,23 +50,7 @@ fn a_killed_rank_is_replaced() {
 /// One of these ranks has started the store, and whichever it is, it is killed in its turn.
 #[test]
 fn every_rank_is_killed_in_turn() {
-    Job::of(&[1, 1, 1]).run(|world| {
-        let mut next = if world.is_replacement() { world.rank() } else { 0 };
-        while next < 3 {
-            if next == world.rank() && !world.is_replacement() {
-                std::thread::sleep(Duration::from_millis(300));
-                die();
-            }
-            match step(&world, next.into(), ELEMENTS) {
-                Ok(()) => next += 1,
-                Err(Error::Failed { cause, .. }) => {
-                    assert_eq!(cause.culprit().map(|who| who.rank), Some(next));
-                    world.recover().unwrap();
-                }
-                Err(other) => panic!("{other:?}"),
-            }
-        }
-    });
+    Job::of(&[1, 1, 1]).run(|world| die_in_turn(&world, ELEMENTS, || ()));
 }
 
 /// The first exit that the survivors of `world` are told of, with nobody replaced.
@@ -127,7 +111,8 @@ fn a_pause_past_the_deadline_fails_the_step_everywhere() {
             pause();
         }
         match step(&world.with_deadline(Duration::from_secs(2)), 1, ELEMENTS) {
-            Err(Error::Failed { step: 1, committed: 1, .. } | Error::Fenced { step: 1 }) => {}
+            Err(Error::Failed { step: 1, committed: 1, .. }) => {}
+            Err(Error::Fenced { step: 1 }) if world.rank() == 2 => {}
             other => panic!("{other:?}"),
         }
         assert_eq!(world.recover(), Ok(1));

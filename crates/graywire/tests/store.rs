@@ -5,8 +5,9 @@ mod job;
 use std::time::Duration;
 
 use graywire::{Cause, Error};
-use job::{Job, die, keepers, pause, step};
+use job::{Job, die, die_in_turn, keepers, pause, step};
 use nix::sys::signal::{Signal, kill};
+use nix::unistd::getsid;
 
 const ELEMENTS: usize = 1000;
 
@@ -30,21 +31,11 @@ fn pausing_the_rank_that_started_the_store_fences_no_other() {
 #[test]
 fn a_store_that_is_killed_comes_back_with_its_log() {
     Job::of(&[1, 1, 1]).run(|world| {
-        let mut next = if world.is_replacement() { world.rank() } else { 0 };
-        while next < 3 {
-            if next == world.rank() && !world.is_replacement() {
-                std::thread::sleep(Duration::from_millis(300));
-                let keepers = keepers(world.settings());
-                assert!(!keepers.is_empty());
-                keepers.into_iter().for_each(|keeper| _ = kill(keeper, Signal::SIGKILL));
-                die();
-            }
-            match step(&world, next.into(), ELEMENTS) {
-                Ok(()) => next += 1,
-                Err(Error::Failed { .. }) => assert_eq!(world.recover(), Ok(next.into())),
-                Err(other) => panic!("{other:?}"),
-            }
-        }
+        die_in_turn(&world, ELEMENTS, || {
+            let keepers = keepers(world.settings());
+            assert!(!keepers.is_empty());
+            keepers.into_iter().for_each(|keeper| _ = kill(keeper, Signal::SIGKILL));
+        });
     });
 }
 
@@ -54,5 +45,14 @@ fn the_store_goes_when_every_rank_has_been_killed() {
         assert_eq!(keepers(world.settings()).len(), 1);
         let _ = world.barrier();
         die();
+    });
+}
+
+/// The kernel hangs up on stopped processes when an exit orphans their group, but only within a session.
+#[test]
+fn the_store_has_a_session_of_its_own() {
+    Job::of(&[1]).run(|world| {
+        let keepers = keepers(world.settings());
+        assert!(matches!(keepers[..], [keeper] if getsid(Some(keeper)) == Ok(keeper)));
     });
 }

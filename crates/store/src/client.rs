@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, HashSet};
 use std::ops::ControlFlow::{Break, Continue};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use graywire_wire::Key;
@@ -15,6 +16,7 @@ use crate::backend::{Backend, Entry};
 use crate::dial::{Dialer, endpoints};
 use crate::seal::Shelf;
 use crate::session::Session;
+use crate::silence::Silence;
 use crate::worker::Worker;
 use crate::{Error, embedded, etcd};
 
@@ -46,6 +48,7 @@ pub struct Client {
     key: Key,
     appends: UnboundedSender<Entry>,
     calls: UnboundedSender<Call>,
+    silence: Arc<Silence>,
     /// Last, so that the channels are closed by the time that it is waited for.
     _worker: Worker,
 }
@@ -69,8 +72,10 @@ impl Client {
     {
         let (appends, queued) = unbounded_channel();
         let (calls, called) = unbounded_channel();
+        let silence = Arc::new(Silence::new());
+        let noted = silence.clone();
         let worker = Worker::start("graywire-store", async move |stop| {
-            let session = Rc::new(Session::<B>::new(Dialer::new(endpoints, key.into())));
+            let session = Rc::new(Session::<B>::new(Dialer::new(endpoints, key.into()), noted));
             let logged = RefCell::default();
             let deadline = async {
                 let _ = stop.await;
@@ -89,7 +94,7 @@ impl Client {
                 () = deadline => {}
             }
         })?;
-        Ok(Self { key, appends, calls, _worker: worker })
+        Ok(Self { key, appends, calls, silence, _worker: worker })
     }
 
     /// Adds an entry to the log unless one has this name. Returns at once, and retries until the
@@ -100,6 +105,12 @@ impl Client {
             Ok(entry) => drop(self.appends.send(entry)),
             Err(error) => tracing::error!(%error, "an entry was left out of the log"),
         }
+    }
+
+    /// How long this client has been waiting for a sign of life from the store, if it is. Even an idle
+    /// one asks for that every second.
+    pub fn silent_for(&self) -> Option<Duration> {
+        self.silence.length()
     }
 
     /// Writes a directory entry unless there is one, and returns the value that stands.

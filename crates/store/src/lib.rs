@@ -25,6 +25,7 @@ mod embedded;
 mod etcd;
 mod seal;
 mod session;
+mod silence;
 mod worker;
 
 pub use client::Client;

@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::io;
 use std::ops::ControlFlow;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{Notify, watch};
@@ -15,6 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::backend::{Backend, Entry};
 use crate::dial::{Dialer, jittered};
+use crate::silence::Silence;
 
 /// The time from a request to the next ping, and from an unanswered ping to a second connection.
 /// A store that has been slow is given longer.
@@ -29,12 +31,13 @@ pub struct Session<B: Backend> {
     stirred: Notify,
     /// Why a request failed on the current connection.
     failure: RefCell<Option<io::Error>>,
+    silence: Arc<Silence>,
 }
 
 impl<B: Backend> Session<B> {
-    pub fn new(dialer: Dialer<B>) -> Self {
+    pub fn new(dialer: Dialer<B>, silence: Arc<Silence>) -> Self {
         let (current, stirred, failure) = Default::default();
-        Self { dialer, current, stirred, failure }
+        Self { dialer, current, stirred, failure, silence }
     }
 
     /// What is wrong with the connection, if anything is known to be.
@@ -48,12 +51,14 @@ impl<B: Backend> Session<B> {
         loop {
             let shared = Rc::new(backend);
             self.failure.take();
+            self.silence.end();
             self.current.send_replace(Some(shared.clone()));
             backend = match self.await_replacement(&shared).await {
                 Ok(replacement) => replacement,
                 Err(error) => {
                     tracing::debug!(%error, "lost the connection to the store");
                     self.dialer.trouble.replace(Some(error.to_string()));
+                    self.silence.begin(Instant::now());
                     self.current.send_replace(None);
                     drop(shared);
                     sleep(jittered(ALERT / 5)).await;
@@ -78,6 +83,7 @@ impl<B: Backend> Session<B> {
                 }
             }
             let asked_at = Instant::now();
+            self.silence.begin(asked_at);
             let rival = async {
                 sleep(self.dialer.patience(ALERT)).await;
                 self.dialer.trouble.replace(Some("the connection has gone quiet".into()));
@@ -90,6 +96,7 @@ impl<B: Backend> Session<B> {
             }
             self.dialer.handle_answer(asked_at.elapsed());
             self.dialer.trouble.take();
+            self.silence.end();
             gap = IDLE.min(gap * 2);
         }
     }

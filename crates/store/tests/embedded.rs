@@ -116,3 +116,15 @@ fn a_client_may_start_before_its_store() {
     let _server = Server::start(store.address, KEY, store.file).unwrap();
     assert_eq!(member.read(1), ["early"]);
 }
+
+#[test]
+fn an_idle_client_knows_how_long_the_store_has_been_away() {
+    let mut store = Embedded::start().unwrap();
+    let member = Member::join(&store.address());
+    member.say("before");
+    member.read(1);
+    store.server = None;
+    eventually(|| member.client.silent_for().filter(|&silence| silence > BRIEFLY));
+    store.crash();
+    eventually(|| member.client.silent_for().is_none().then_some(()));
+}

@@ -31,10 +31,11 @@ impl Group {
         &mut self,
         ticket: Ticket,
         request: Request,
+        called_at: Time,
         deadline: Duration,
         effects: &mut Effects,
     ) {
-        let (called_at, size) = (effects.now, self.roster.size());
+        let size = self.roster.size();
         match request {
             Request::Join => {
                 self.joiners.push(Joiner { ticket, called_at, deadline });
@@ -46,7 +47,7 @@ impl Group {
                 self.follow_outcome(effects);
             }
             Request::Collective(call, buffers) => {
-                self.call(ticket, call, buffers, deadline, effects)
+                self.call(ticket, call, buffers, called_at, deadline, effects)
             }
             Request::Send { to: peer, buffers, .. }
             | Request::Receive { from: Some(peer), buffers, .. }
@@ -120,6 +121,7 @@ impl Group {
         ticket: Ticket,
         call: Call,
         mut buffers: Box<dyn Buffers>,
+        called_at: Time,
         deadline: Duration,
         effects: &mut Effects,
     ) {
@@ -134,7 +136,7 @@ impl Group {
         let (seq, bytes) =
             (self.epoch.seq(self.epoch.executor.next_number()), buffers.lengths()[0] as u64);
         effects.report(Event::Called { group: self.roster.id, seq, step, bytes });
-        let (stamp, called_at) = (call.stamp(self.roster.me, &self.kit.key), effects.now);
+        let stamp = call.stamp(self.roster.me, &self.kit.key);
         self.epoch.executor.push(Pending {
             ticket,
             call,

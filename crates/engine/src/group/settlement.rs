@@ -24,6 +24,7 @@ pub(super) struct Settlement {
     first_vote_at: Option<Time>,
     /// When it read of each hearing.
     hearings_at: Vec<Time>,
+    store_silent_since: Option<Time>,
     /// When to widen the canvass, once it has begun.
     next_wave_at: Option<Time>,
     testified: bool,
@@ -70,6 +71,7 @@ impl Settlement {
             self.roll_call.wake(now, oldest);
         }
         self.deadline = calls.pressing().map(|call| call.deadline).or(self.deadline);
+        self.store_silent_since = pen.effects.store_silent_since;
         let agenda = self.agenda(now, participant, calls, pen.roster);
         if agenda.freeze.min(agenda.fence) <= now {
             freeze(participant, self.accusation(now, calls, pen.roster), pen);
@@ -137,7 +139,10 @@ impl Settlement {
             freeze: self.freeze_at(now, participant, calls, roster),
             canvass: self.canvass_at(close, participant, roster),
             close,
-            fence: calls.pressing().map_or(Time::NEVER, Pending::fence_at),
+            fence: calls.pressing().map_or(Time::NEVER, |call| match self.store_silent_since {
+                Some(since) => call.cut_off_fence_at(since),
+                None => call.fence_at(),
+            }),
         }
     }
 

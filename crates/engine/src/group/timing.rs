@@ -54,6 +54,14 @@ impl Pending {
     pub fn fence_at(&self) -> Time {
         self.called_at + (self.deadline - settling_margin(self.deadline) / 10)
     }
+
+    /// When to give up if the store has not answered `since`. One that has been silent for two margins
+    /// will hardly take two writes in this one, and the time is better spent on getting the error to
+    /// the caller: on a crowded machine a thread may wait 100 ms and more for a core.
+    pub fn cut_off_fence_at(&self, since: Time) -> Time {
+        let margin = settling_margin(self.deadline);
+        (since + 2 * margin).max(self.alarm_at() + margin / 5).min(self.fence_at())
+    }
 }
 
 /// The length of a slot, for a member whose most pressing call, or last, has this deadline.

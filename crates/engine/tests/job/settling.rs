@@ -144,3 +144,30 @@ fn a_store_that_is_slow_for_everyone_fences_nobody() {
     job.set_paused(0, true);
     assert_all_fail(&mut job, tickets, &silent(0));
 }
+
+/// How long before its deadline a rank is fenced whose only peer is paused, and whose store is down.
+fn slack_of_a_fence(queued_for: Duration, store_silent_after: Option<Duration>) -> Duration {
+    let mut job = Job::new(2, 1);
+    job.store_is_down = true;
+    job.set_paused(1, true);
+    let called_at = job.now;
+    job.run_for(queued_for);
+    let (now, request) =
+        (job.now, Request::Collective(call(Collective::Barrier, 0), buffers(&[], 0)));
+    let ticket = job.engine(0).submit_queued(now, called_at, GroupId::WORLD, request, DEADLINE);
+    job.engine(0).handle_store_silence(store_silent_after.map(|after| called_at + after));
+    let ended = job.wait((0, ticket));
+    assert_eq!(ended.result, Err(Error::Fenced { step: 0 }));
+    called_at + DEADLINE - ended.at
+}
+
+#[test]
+fn a_deadline_runs_from_the_call_however_long_that_waited_for_the_engine() {
+    assert_eq!(slack_of_a_fence(DEADLINE / 2, None).as_millis(), 25);
+}
+
+#[test]
+fn a_rank_gives_up_sooner_only_if_the_store_has_long_been_silent() {
+    let slack = |ms| slack_of_a_fence(Duration::ZERO, Some(Duration::from_millis(ms))).as_millis();
+    assert_eq!([slack(0), slack(1400), slack(1750)], [200, 100, 25]);
+}

@@ -109,6 +109,7 @@ impl Core {
         let (at, had_frames) = nic.receive(engine);
         let had_mail = peers.receive(|rank, message| engine.handle_local(at, rank, message));
 
+        engine.handle_store_silence(store.silent_for().map(|silence| at - silence));
         engine.advance(at);
         if at >= self.sweep_at {
             heap.sweep();
@@ -189,8 +190,9 @@ impl Core {
         let Parts { engine, nic, peers, watch, own, .. } = &mut self.parts;
         let now = now();
         match input {
-            Input::Submit { group, request, deadline, promise } => {
-                self.promises.insert(engine.submit(now, group, request, deadline), promise);
+            Input::Submit { group, request, called_at, deadline, promise } => {
+                let ticket = engine.submit_queued(now, called_at, group, request, deadline);
+                self.promises.insert(ticket, promise);
             }
             Input::Release(group) => engine.release(group),
             Input::Entry(value) => engine.handle_entry(now, &value),

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use graywire_engine::{GroupId, Request};
+use graywire_wire::Time;
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use parking_lot::Mutex;
 
@@ -19,6 +20,7 @@ pub enum Input {
     Submit {
         group: GroupId,
         request: Request,
+        called_at: Time,
         deadline: Duration,
         promise: Arc<Promise>,
     },

@@ -155,7 +155,7 @@ impl Driver {
             return Slot::refused(request, inherited());
         }
         let (slot, promise, request) = self.desk.accept(request);
-        self.inbox.push(Input::Submit { group, request, deadline, promise });
+        self.inbox.push(Input::Submit { group, request, called_at: now(), deadline, promise });
         slot
     }
 

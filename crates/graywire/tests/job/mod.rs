@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
-use graywire::{Communicator, Settings};
+use graywire::{Communicator, Error, Settings};
 use nix::sys::signal::{Signal, kill, raise};
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::Pid;
@@ -150,11 +150,32 @@ pub fn sum(ranks: &[u32], step: u64, elements: usize) -> Vec<f32> {
 }
 
 /// One checked all-reduce: the sum if it succeeds, and the input intact if it does not.
-pub fn step(group: &Communicator, step: u64, elements: usize) -> Result<(), graywire::Error> {
+pub fn step(group: &Communicator, step: u64, elements: usize) -> Result<(), Error> {
     let given = input(group.settings().rank, step, elements);
     let mut data = given.clone();
     let result = group.at_step(step).all_reduce(&mut data, graywire::Op::Sum);
     let expected = if result.is_ok() { sum(group.members(), step, elements) } else { given };
     assert!(data == expected, "wrong data after {result:?} in step {step}");
     result
+}
+
+/// Takes as many steps as there are ranks. Each rank dies before the step of its own number, and is replaced.
+pub fn die_in_turn(world: &Communicator, elements: usize, before_dying: impl Fn()) {
+    let mut next = if world.is_replacement() { world.rank() } else { 0 };
+    while next < world.size() {
+        if next == world.rank() && !world.is_replacement() {
+            // Until the others have certainly been told of the last step.
+            std::thread::sleep(Duration::from_millis(300));
+            before_dying();
+            die();
+        }
+        match step(world, next.into(), elements) {
+            Ok(()) => next += 1,
+            Err(Error::Failed { cause, .. }) => {
+                assert_eq!(cause.culprit().map(|who| who.rank), Some(next));
+                assert_eq!(world.recover(), Ok(next.into()));
+            }
+            Err(other) => panic!("{other:?}"),
+        }
+    }
 }
