@@ -256,10 +256,8 @@ impl Engine {
         }
 
         self.has_work = false;
-        // A rank with no link needs more, if its letters wait whole behind other ranks' own.
-        let is_queued_twice = !links.health.is_usable(self.config.rank)
-            && self.config.layout.servers() as usize > graywire_plan::MOST_SERVERS_SLICED;
-        let windows = if is_queued_twice { 2 } else { 1 };
+        // A rank with no link needs more, as its letters wait behind other ranks' own.
+        let windows = if links.health.is_usable(self.config.rank) { 1 } else { 2 };
         let window_bytes = windows * self.config.network.window_bytes();
         for (&id, group) in &mut *groups {
             let network_bytes = window_bytes.saturating_sub(links.mail.unacknowledged_bytes(id));

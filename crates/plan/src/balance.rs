@@ -21,6 +21,10 @@ const LONGEST_TIME: f64 = 1e9;
 /// they hardly matter, so evening out a trifle would move nearly all of them, and cut every cell finer.
 const EVEN_ROOTS_WORTH: f64 = 1.01;
 
+/// The same between two groups, where moving roots only trades sending for receiving. The group with
+/// few then sends early in a step and receives late, and loses more time than the bytes save.
+const EVEN_PAIR_WORTH: f64 = 1.05;
+
 /// The time that a server of full bandwidth takes.
 pub(crate) fn load(width: f64, root: f64, fan: f64) -> f64 {
     f64::max(width * (1.0 - root) + fan, 1.0 - root + width * fan)
@@ -69,7 +73,8 @@ pub(crate) fn weigh(groups: &[Vec<u16>], width: f64) -> Weights {
         roots.sum::<f64>() >= 1.0
     });
     let even = 1.0 / groups.len() as f64;
-    let stay_even = kinds.iter().all(|&(kind, _)| model(kind).copes(even, time * EVEN_ROOTS_WORTH));
+    let worth = if groups.len() == 2 { EVEN_PAIR_WORTH } else { EVEN_ROOTS_WORTH };
+    let stay_even = kinds.iter().all(|&(kind, _)| model(kind).copes(even, time * worth));
     let most_root = |kind| if stay_even { even } else { model(kind).most_root(time) };
     let most: BTreeMap<_, _> = kinds.iter().map(|&(kind, _)| (kind, most_root(kind))).collect();
     let roots: Vec<f64> = censuses.iter().map(|kind| most[kind]).collect();

@@ -3,20 +3,30 @@
 //! A fixed order of summation must outlast a re-plan, and with two levels it goes group by group. So
 //! when the levels are merged, the root makes every group's sum itself before it adds them up.
 
+use std::sync::Arc;
+
 use crate::forest::Forest;
+use crate::lanes::Lanes;
 use crate::tree::{Grid, Node, Pick, Trees};
 
 #[derive(Debug)]
 pub(crate) struct Bundled {
-    flat: Forest,
-    groups: Vec<Vec<u32>>,
+    flat: Arc<Forest>,
+    groups: Arc<[Vec<u32>]>,
+    /// As `flat`'s.
+    by_lane: Vec<Self>,
 }
 
 impl Bundled {
     /// As [`Forest::new`].
-    pub fn new(groups: Vec<Vec<u32>>, permille: &[u16], width: f64) -> Self {
-        let flat = Forest::new(vec![groups.concat()], permille, width);
-        Self { flat, groups }
+    pub fn new(groups: Vec<Vec<u32>>, permille: &[u16], width: f64, lanes: &Lanes) -> Self {
+        let flat = Forest::new(vec![groups.concat()], permille, width, lanes);
+        Self::over(&Arc::new(flat), &groups.into())
+    }
+
+    fn over(flat: &Arc<Forest>, groups: &Arc<[Vec<u32>]>) -> Self {
+        let by_lane = flat.by_lane().iter().map(|flat| Self::over(flat, groups)).collect();
+        Self { flat: Arc::clone(flat), groups: Arc::clone(groups), by_lane }
     }
 
     fn regroup(&self, server: u32, mut node: Node) -> Node {
@@ -25,7 +35,7 @@ impl Bundled {
         }
         node.folds.clear();
         let mut heads = Vec::new();
-        for group in &self.groups {
+        for group in self.groups.iter() {
             let is_own = group.contains(&server);
             heads.push(if is_own { server } else { group[0] });
             match group.len() {
@@ -42,6 +52,10 @@ impl Bundled {
 impl Trees for Bundled {
     fn grid(&self) -> &Grid {
         self.flat.grid()
+    }
+
+    fn in_lane(&self, index: usize) -> Option<&dyn Trees> {
+        self.by_lane.get(index).map(|bundled| bundled as _)
     }
 
     fn home(&self, server: u32) -> f64 {

@@ -9,11 +9,12 @@
 //! equal portion of every cell, or half the owners would be swamped while the rest waited.
 
 use std::ops::Range;
+use std::rc::Rc;
 
 use crate::Shape;
 use crate::axis::{Axis, Cells};
 use crate::direct::shifted;
-use crate::lanes::{Lanes, MOST_SERVERS_SLICED};
+use crate::lanes::{LARGEST_SMALL_GROUP, Lanes};
 use crate::shares::{Span, even_part, golden};
 use crate::tree::{Grid, Pick};
 
@@ -55,80 +56,112 @@ impl Sizes {
     }
 }
 
-/// How one buffer is cut.
-pub(crate) struct Cut<'a> {
-    grid: &'a Grid,
+/// How one buffer is cut into rounds and lanes.
+pub(crate) struct Cut {
     elements: usize,
+    sizes: Sizes,
+    /// The places along each axis of the grid.
+    owners: usize,
+    variants: usize,
     rounds: usize,
     lanes: usize,
+    /// How many passes over the owners a round makes: one for each variant, unless they take turns.
+    round_passes: usize,
+    is_parted: bool,
+}
+
+/// How one lane's share of a round is cut, and where in it a server begins.
+pub(crate) struct Strand {
     cells: Cells,
     /// How a cell is cut for the variants, unless they take turns at having all of it.
     parts: Option<Cells>,
-    /// For each pass over the owners that a round makes, the parts that add up to an equal portion.
+    /// For each pass of a round, the parts that add up to an equal portion.
     portions: Vec<Range<usize>>,
-    /// The fewest elements that are worth a chunk.
-    small: usize,
+    first_cell: usize,
 }
 
-impl<'a> Cut<'a> {
-    pub fn new(elements: usize, most_lanes: usize, grid: &'a Grid, sizes: Sizes) -> Self {
+impl Cut {
+    pub fn new(elements: usize, most_lanes: usize, grid: &Grid, sizes: Sizes) -> Self {
         let (owners, variants) = (grid.owners.places, grid.variants.places);
         let lanes = (elements / sizes.small / owners).clamp(1, most_lanes);
         let per_owner = elements / lanes / owners;
         let least =
             if variants <= FEW_VARIANTS { sizes.small } else { sizes.small.max(sizes.usual / 4) };
         let is_parted = per_owner / variants >= least;
-        let passes = if is_parted { variants } else { 1 };
-        let rounds = (per_owner / passes).div_ceil(sizes.usual).max(1);
+        let round_passes = if is_parted { variants } else { 1 };
+        let rounds = (per_owner / round_passes).div_ceil(sizes.usual).max(1);
+        Self { elements, sizes, owners, variants, rounds, lanes, round_passes, is_parted }
+    }
+
+    /// Cuts a lane where `grid` says. A server begins each pass over the owners just after `home`, so
+    /// that the servers do not all send to one owner at once.
+    pub fn strand(&self, grid: &Grid, home: f64) -> Rc<Strand> {
+        let (Sizes { usual, small }, passes) = (self.sizes, self.round_passes);
         let cut = |axis: &Axis, across: usize| {
-            let width = |chunk: usize| (chunk * across * lanes * rounds) as f64 / elements as f64;
-            let least = width(sizes.small) / 4.0;
-            axis.cells(least, least.max(width(sizes.usual) / SLIVERS_PER_PIECE))
+            let strips = across * self.lanes * self.rounds;
+            let width = |chunk: usize| (chunk * strips) as f64 / self.elements as f64;
+            let least = width(small) / 4.0;
+            axis.cells(least, least.max(width(usual) / SLIVERS_PER_PIECE))
         };
-        let cells = match per_owner < sizes.small {
-            true => Cells::by_turns(elements / sizes.small),
+        let cells = match self.elements / self.lanes / self.owners < small {
+            true => Cells::by_turns(self.elements / small),
             false => cut(&grid.owners, passes),
         };
-        let parts = is_parted.then(|| cut(&grid.variants, owners));
+        let parts = self.is_parted.then(|| cut(&grid.variants, self.owners));
         let first_part = |pass: usize| match &parts {
             Some(parts) => parts.shares.nearest_bound(pass as f64 / passes as f64),
             None => pass,
         };
         let portions = (0..passes).map(|pass| first_part(pass)..first_part(pass + 1)).collect();
-        Self { grid, elements, rounds, lanes, cells, parts, portions, small: sizes.small }
+        Rc::new(Strand { first_cell: cells.shares.find(home) + 1, cells, parts, portions })
     }
 
-    /// The chunks in the order in which a server should send them. It begins each pass over the
-    /// owners just after `home`, so that the servers do not all send to one owner at once.
-    pub fn chunks(
+    /// The chunks in the order in which a server should send them, given a strand for each lane. The
+    /// lanes keep abreast, however many cells each has.
+    pub fn weave(
         &self,
-        home: f64,
+        strands: &[Rc<Strand>],
         turn: u32,
         first_lane: usize,
     ) -> impl Iterator<Item = (Chunk, Pick)> {
-        let (cells, start) = (self.cells.shares.count(), self.cells.shares.find(home) + 1);
-        let (passes, parts) = (self.portions.len(), self.portions.last().map_or(1, |it| it.end));
-        (0..self.passes() * cells * self.lanes).flat_map(move |index| {
-            let (lane, visit) = (index % self.lanes, index / self.lanes);
-            let (pass, cell) = (visit / cells, (start + visit) % cells);
+        let beats = strands.iter().map(|strand| strand.cells.shares.count()).max().unwrap_or(1);
+        (0..self.passes() * beats * self.lanes).flat_map(move |index| {
+            let (lane, beat) = (index % self.lanes, index / self.lanes);
+            let strand = &strands[lane];
+            let (cells, passes) = (strand.cells.shares.count(), self.round_passes);
+            let visit = beat * cells / beats;
+            let (pass, cell) = (visit / cells, (strand.first_cell + visit) % cells);
+            let rests = beat > 0 && (beat - 1) * cells / beats == visit;
             // Neighbouring cells and lanes take different variants, so that no pass burdens one group.
-            let portion = self.portions[(pass + cell + lane) % passes].clone();
-            portion.filter_map(move |part| {
-                let (span, pick) = self.chunk(pass, cell, part, lane, turn);
+            let portion = strand.portions[(pass + cell + lane) % passes].clone();
+            let parts = strand.portions[passes - 1].end;
+            portion.filter(move |_| !rests).filter_map(move |part| {
+                let (span, pick) = self.chunk(strand, pass, cell, part, lane, turn);
                 let id = ((pass / passes * parts + part) * cells + cell) * self.lanes + lane;
                 (!span.is_empty()).then_some((Chunk { id, lane: first_lane + lane, span }, pick))
             })
         })
     }
 
+    /// How many lanes carry anything.
+    pub fn lanes(&self) -> usize {
+        self.lanes
+    }
+
     /// Puts `chunk` in one of `lanes`, in enough slices for all that lane's couriers to have some.
-    pub fn deal(&self, chunk: Chunk, lanes: &Lanes) -> impl Iterator<Item = Chunk> {
+    pub fn deal(
+        &self,
+        chunk: Chunk,
+        strand: &Strand,
+        lanes: &Lanes,
+    ) -> impl Iterator<Item = Chunk> {
         let (lane, Span { start, end }) = (lanes.nth(chunk.lane), chunk.span);
-        let wanted = match self.grid.owners.places > MOST_SERVERS_SLICED {
+        let pieces_per_owner = self.passes() * strand.cells.shares.count().div_ceil(self.owners);
+        let wanted = match self.owners > LARGEST_SMALL_GROUP {
             true => 1,
-            false => lanes.couriers(lane).div_ceil(self.passes()),
+            false => lanes.couriers(lane).div_ceil(pieces_per_owner),
         };
-        let slices = wanted.min((end - start) / self.small).max(1);
+        let slices = wanted.min((end - start) / self.sizes.small).max(1);
         let first_id = chunk.id * lanes.most_couriers();
         (0..slices).map(move |index| Chunk {
             id: first_id + index,
@@ -142,26 +175,29 @@ impl<'a> Cut<'a> {
         self.elements.div_ceil(self.rounds * self.lanes) * self.lanes
     }
 
-    /// Whether some of `most_lanes` carry nothing.
-    pub fn leaves_idle(&self, most_lanes: usize) -> bool {
-        self.lanes < most_lanes
-    }
-
     fn passes(&self) -> usize {
-        self.rounds * self.portions.len()
+        self.rounds * self.round_passes
     }
 
-    fn chunk(&self, pass: usize, cell: usize, part: usize, lane: usize, turn: u32) -> (Span, Pick) {
-        let round = pass / self.portions.len();
+    fn chunk(
+        &self,
+        strand: &Strand,
+        pass: usize,
+        cell: usize,
+        part: usize,
+        lane: usize,
+        turn: u32,
+    ) -> (Span, Pick) {
+        let round = pass / self.round_passes;
         let strip = even_part(self.elements, self.rounds * self.lanes, round * self.lanes + lane);
-        let span = self.cells.shares.of(&strip, cell);
-        let owner = self.cells.point(cell, turn as usize * self.passes() + pass + lane);
+        let span = strand.cells.shares.of(&strip, cell);
+        let owner = strand.cells.point(cell, turn as usize * self.passes() + pass + lane);
         let (count, stagger) = (turn as usize * self.rounds + round, cell + lane);
-        if let Some(parts) = &self.parts {
+        if let Some(parts) = &strand.parts {
             let variant = parts.point(part, count + stagger);
             return (parts.shares.of(&span, part), Pick { owner, variant });
         }
-        let variants = self.grid.variants.places;
+        let variants = self.variants;
         let stratum = (count + stagger) % variants;
         let variant = (stratum as f64 + golden(count / variants + stagger)) / variants as f64;
         (span, Pick { owner, variant })

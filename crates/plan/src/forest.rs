@@ -4,31 +4,33 @@
 //! are made in the order of the servers and then of the groups, whoever makes them, so a change of
 //! owner changes no bit of the result.
 
+use std::sync::Arc;
+
 use crate::axis::Axis;
-use crate::balance::weigh;
+use crate::balance::{Weights, weigh};
+use crate::excusal;
 use crate::holdings::Holdings;
+use crate::lanes::{LARGEST_SMALL_GROUP, Lanes};
 use crate::tree::{Grid, Node, Pick, Trees};
 
 #[derive(Debug)]
 pub(crate) struct Forest {
-    groups: Vec<Group>,
+    /// Each in the order of its sum.
+    groups: Arc<[Vec<u32>]>,
     /// Each server's group, and its place there.
-    seats: Vec<(usize, usize)>,
+    seats: Arc<[(usize, usize)]>,
+    /// Each group's owner, by [`Pick::owner`].
+    owners: Vec<Holdings>,
     /// The group that is the root, by [`Pick::variant`].
     roots: Holdings,
     grid: Grid,
-}
-
-#[derive(Debug)]
-struct Group {
-    /// In the order of their sum.
-    servers: Vec<u32>,
-    owners: Holdings,
+    /// One for each open lane, or none if this one serves for all.
+    by_lane: Vec<Arc<Self>>,
 }
 
 impl Forest {
     /// `permille` is indexed by server, and `width` is a partial sum's size over a result's.
-    pub fn new(groups: Vec<Vec<u32>>, permille: &[u16], width: f64) -> Self {
+    pub fn new(groups: Vec<Vec<u32>>, permille: &[u16], width: f64, lanes: &Lanes) -> Self {
         // The weakest are seated first, so that all groups want their cuts in the same few cells.
         let mut seatings = groups.clone();
         let mut seats = vec![(0, 0); permille.len()];
@@ -42,28 +44,65 @@ impl Forest {
             |servers: &Vec<u32>| servers.iter().map(|&s| permille[s as usize]).collect();
         let bandwidths: Vec<Vec<u16>> = seatings.iter().map(bandwidths).collect();
         let weights = weigh(&bandwidths, width);
-        let are_alike = bandwidths.iter().all(|group| *group == bandwidths[0]);
+        let mut forest = Self::lay_out(groups.into(), seats.into(), &seatings, &weights);
+        if lanes.are_relayed() && forest.grid.owners.places <= LARGEST_SMALL_GROUP {
+            forest.by_lane = forest.excuse(&seatings, &weights, lanes);
+        }
+        forest
+    }
+
+    fn lay_out(
+        groups: Arc<[Vec<u32>]>,
+        seats: Arc<[(usize, usize)]>,
+        seatings: &[Vec<u32>],
+        weights: &Weights,
+    ) -> Self {
+        let are_alike = weights.owners.iter().all(|group| *group == weights.owners[0]);
         let lay_out = if are_alike { Holdings::end_to_end } else { Holdings::handing_over };
         let owners = seatings.iter().zip(&weights.owners).map(|(seating, it)| lay_out(seating, it));
-        let groups: Vec<_> = groups
-            .into_iter()
-            .zip(owners)
-            .map(|(servers, owners)| Group { servers, owners })
-            .collect();
-
+        let owners: Vec<_> = owners.collect();
         let roots = Holdings::handing_over(&Vec::from_iter(0..groups.len() as u32), &weights.roots);
-        let largest = groups.iter().map(|group| group.servers.len()).max().unwrap_or(1);
+        let largest = groups.iter().map(Vec::len).max().unwrap_or(1);
         let grid = Grid {
-            owners: Axis::of(largest, groups.iter().map(|group| &group.owners)),
+            owners: Axis::of(largest, owners.iter()),
             variants: Axis::of(groups.len(), [&roots].into_iter()),
         };
-        Self { groups, seats, roots, grid }
+        Self { groups, seats, owners, roots, grid, by_lane: Vec::new() }
+    }
+
+    /// A forest for each of `lanes`, in which the servers that have lost it own nothing.
+    fn excuse(&self, seatings: &[Vec<u32>], weights: &Weights, lanes: &Lanes) -> Vec<Arc<Self>> {
+        let by_group = seatings.iter().zip(&weights.owners).map(|(seating, weights)| {
+            excusal::by_lane(weights, lanes.open(), |place, lane| {
+                lanes.is_out(seating[place], lane)
+            })
+        });
+        let by_group: Vec<_> = by_group.collect();
+        let forest = |index: usize| {
+            let owners = by_group.iter().map(|group| group[index].clone()).collect();
+            let weights = Weights { owners, roots: weights.roots.clone() };
+            let (groups, seats) = (Arc::clone(&self.groups), Arc::clone(&self.seats));
+            Arc::new(Self::lay_out(groups, seats, seatings, &weights))
+        };
+        // The lanes that nobody has lost are all alike.
+        let mut clean = None;
+        let lanes =
+            lanes.open().iter().enumerate().map(|(index, &lane)| match lanes.is_relayed(lane) {
+                true => forest(index),
+                false => Arc::clone(clean.get_or_insert_with(|| forest(index))),
+            });
+        lanes.collect()
+    }
+
+    /// The forests that lanes have of their own.
+    pub fn by_lane(&self) -> &[Arc<Self>] {
+        &self.by_lane
     }
 
     fn node_in(&self, server: u32, root: u32, point: f64) -> Node {
         let root_group = self.seats[root as usize].0;
         let owner_in = |group: usize| {
-            if group == root_group { root } else { self.groups[group].owners.at(point) }
+            if group == root_group { root } else { self.owners[group].at(point) }
         };
         let group = self.seats[server as usize].0;
         let mut node = Node::default();
@@ -71,8 +110,8 @@ impl Forest {
             node.parent = Some(owner_in(group));
             return node;
         }
-        if self.groups[group].servers.len() > 1 {
-            node.folds.push(self.groups[group].servers.clone());
+        if self.groups[group].len() > 1 {
+            node.folds.push(self.groups[group].clone());
         }
         if server != root {
             node.parent = Some(root);
@@ -85,11 +124,15 @@ impl Forest {
     /// The point `fraction` of the way through what `server` would own if all were alike.
     fn even_point(&self, server: u32, fraction: f64) -> f64 {
         let (group, place) = self.seats[server as usize];
-        (place as f64 + fraction) / self.groups[group].servers.len() as f64
+        (place as f64 + fraction) / self.groups[group].len() as f64
     }
 }
 
 impl Trees for Forest {
+    fn in_lane(&self, index: usize) -> Option<&dyn Trees> {
+        self.by_lane.get(index).map(|forest| &**forest as _)
+    }
+
     fn grid(&self) -> &Grid {
         &self.grid
     }
@@ -99,7 +142,7 @@ impl Trees for Forest {
     }
 
     fn root(&self, pick: Pick) -> u32 {
-        self.groups[self.roots.at(pick.variant) as usize].owners.at(pick.owner)
+        self.owners[self.roots.at(pick.variant) as usize].at(pick.owner)
     }
 
     fn node(&self, server: u32, pick: Pick) -> Node {

@@ -12,6 +12,7 @@
 //! | `holdings`, `axis` | Where in the buffer does a server's share lie? |
 //! | `bundled` | How does one level keep the order of two? |
 //! | `lanes` | What if a lane has no link? |
+//! | `excusal` | Who owns what in such a lane? |
 //! | `cut` | Which elements go along which? |
 //! | `writer` | What does one member do for one chunk? |
 //! | `direct` | What about data that is neither summed nor spread? |
@@ -24,6 +25,7 @@ mod balance;
 mod bundled;
 mod cut;
 mod direct;
+mod excusal;
 mod forest;
 mod holdings;
 mod lanes;
@@ -37,7 +39,6 @@ mod writer;
 
 use serde::{Deserialize, Serialize};
 
-pub use lanes::MOST_SERVERS_SLICED;
 pub use layout::{Layout, Member};
 pub use planner::Planner;
 pub use task::{Action, Input, Pace, Task};

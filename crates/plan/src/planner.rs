@@ -128,15 +128,6 @@ impl Planner {
         writer.tasks
     }
 
-    /// Whether sums must wait for a weak server, and then go through two levels.
-    pub fn are_results_late(&self) -> bool {
-        match self.options.schedule {
-            Schedule::Auto => self.is_uneven() && !self.spends_spines(),
-            Schedule::Tree => self.is_uneven(),
-            Schedule::Ring => false,
-        }
-    }
-
     fn is_uneven(&self) -> bool {
         self.permille_range.0 < self.permille_range.1
     }
@@ -159,11 +150,20 @@ impl Planner {
         };
         let cut = Cut::new(shape.elements, lanes.count(), trees.grid(), sizes);
         let first_lane =
-            if cut.leaves_idle(lanes.count()) { turn as usize % lanes.count() } else { 0 };
+            if cut.lanes() < lanes.count() { turn as usize % lanes.count() } else { 0 };
         let server = writer.server;
         let (lead, mut fed) = (self.lead(form, shape, &cut), 0_usize);
-        for (chunk, pick) in cut.chunks(trees.home(server), turn, first_lane) {
-            for chunk in cut.deal(chunk, lanes) {
+        let own_trees = |lane: usize| trees.in_lane(lane % lanes.count());
+        let usual = cut.strand(trees.grid(), trees.home(server));
+        let strand = |lane| match own_trees(first_lane + lane) {
+            Some(trees) => cut.strand(trees.grid(), trees.home(server)),
+            None => usual.clone(),
+        };
+        let strands: Vec<_> = (0..cut.lanes()).map(strand).collect();
+        for (chunk, pick) in cut.weave(&strands, turn, first_lane) {
+            let (trees, strand) =
+                (own_trees(chunk.lane).unwrap_or(&*trees), &strands[chunk.lane - first_lane]);
+            for chunk in cut.deal(chunk, strand, lanes) {
                 let (keep, first) = (chunk.span.start, writer.tasks.len());
                 writer.sum(&chunk, || trees.node(server, pick), Audience::All, keep);
                 for task in writer.tasks[first..].iter_mut().filter(|it| it.pace == Pace::Feed) {
@@ -176,7 +176,7 @@ impl Planner {
 
     /// How many elements of an all-reduce a server may have fed beyond the results that it has. One that
     /// ran further ahead would only fill its peers' memory with pieces that go cold before their fold.
-    fn lead(&self, form: Form, shape: &Shape, cut: &Cut<'_>) -> usize {
+    fn lead(&self, form: Form, shape: &Shape, cut: &Cut) -> usize {
         if !self.options.processor_bound || !matches!(form, Form::TwoLevel | Form::OneLevel) {
             return usize::MAX;
         }
@@ -205,7 +205,8 @@ impl Planner {
         let lanes = if summing || self.layout.servers() > 1 { self.lanes } else { 1 };
         let cut = Cut::new(shape.elements, lanes, trees.grid(), sizes);
         let home = if above && server != apex { trees.home(server) } else { 0.0 };
-        for (chunk, pick) in cut.chunks(home, shape.turn, self.layout.place_of(root)) {
+        let strands = vec![cut.strand(trees.grid(), home); cut.lanes()];
+        for (chunk, pick) in cut.weave(&strands, shape.turn, self.layout.place_of(root)) {
             let keep = chunk.span.start;
             if summing {
                 writer.sum(&chunk, || node(pick), Audience::Only(root), keep);
@@ -314,9 +315,9 @@ impl Planner {
         }
         let groups: Vec<_> = groups.iter().flat_map(|group| split(group)).collect();
         if family.form == Form::Bundled && groups.len() > 1 {
-            return Arc::new(Bundled::new(groups, &self.permille, width));
+            return Arc::new(Bundled::new(groups, &self.permille, width, &self.open_lanes));
         }
-        Arc::new(Forest::new(groups, &self.permille, width))
+        Arc::new(Forest::new(groups, &self.permille, width, &self.open_lanes))
     }
 }
 

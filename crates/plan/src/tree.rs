@@ -51,6 +51,12 @@ pub(crate) struct Grid {
 pub(crate) trait Trees: std::fmt::Debug + Send + Sync {
     fn grid(&self) -> &Grid;
 
+    /// The family for the open lane that comes `index`th, if that has one of its own. Its grid has as
+    /// many places as this one's.
+    fn in_lane(&self, _index: usize) -> Option<&dyn Trees> {
+        None
+    }
+
     /// The value of [`Pick::owner`] near which `server` itself is the owner.
     fn home(&self, server: u32) -> f64;
 

@@ -40,7 +40,24 @@ impl Job {
         self
     }
 
-    /// The most that any member sends or receives over its bandwidth, in elements a call.
+    fn lose(mut self, server: u32, nic: u32) -> Self {
+        self.weak.push(Weak { server, permille: (1000 - 1000 / NICS) as u16, lanes_out: 1 << nic });
+        self
+    }
+
+    /// The NICs that carry a piece, in equal shares: its lane's, or else every rail that both ends have.
+    fn paths(&self, from: u32, to: u32) -> Vec<[u32; 2]> {
+        let is_whole = |path: &[u32; 2]| {
+            let is_out = |weak: &Weak, nic: u32| {
+                weak.server == nic / NICS && weak.lanes_out == 1 << (nic % NICS)
+            };
+            !path.iter().any(|&nic| self.weak.iter().any(|weak| is_out(weak, nic)))
+        };
+        let rails = (0..NICS).map(|rail| [from, to].map(|nic| nic / NICS * NICS + rail));
+        if is_whole(&[from, to]) { vec![[from, to]] } else { rails.filter(is_whole).collect() }
+    }
+
+    /// The most that any NIC sends or receives over its bandwidth, in elements a call.
     fn time(&self, shape: &Shape, calls: u32) -> f64 {
         let layout = &self.layout;
         let mut planner = Planner::new(Arc::clone(layout), self.options, &self.weak);
@@ -55,13 +72,18 @@ impl Job {
                     task.to.iter().filter(|&&to| layout.server_of(to) != layout.server_of(member))
                 {
                     let size = task.elements as f64 * f64::from(percent) / 100.0;
-                    loads[member as usize][0] += size;
-                    loads[to as usize][1] += size;
+                    let paths = self.paths(member, to);
+                    for &[out, into] in &paths {
+                        loads[out as usize][0] += size / paths.len() as f64;
+                        loads[into as usize][1] += size / paths.len() as f64;
+                    }
                 }
             }
         }
         let time = |(member, [sent, received]): (u32, [f64; 2])| {
-            let weak = self.weak.iter().find(|weak| weak.server == layout.server_of(member));
+            let is_slow =
+                |weak: &&Weak| weak.server == layout.server_of(member) && weak.lanes_out == 0;
+            let weak = self.weak.iter().find(is_slow);
             sent.max(received) * 1000.0 / weak.map_or(1000.0, |weak| f64::from(weak.permille))
         };
         (0..).zip(loads).map(time).fold(0.0, f64::max) / f64::from(calls)
@@ -167,6 +189,17 @@ fn several_weak_servers_cost_less_than_the_weakest_would_alone_without_a_plan() 
         let ratio = job.ratio(BUCKET, 100, 1);
         // Together the servers still have 123 NICs of 128.
         assert!(ratio < 128.0 / 123.0 * 1.02, "{schedule:?}: {ratio}");
+    }
+}
+
+#[test]
+fn relaying_a_lost_lane_burdens_the_other_nics_little() {
+    let job = |per_leaf| Job::new(8, NICS, per_leaf, Schedule::Tree);
+    for (job, most) in
+        [(job(8).lose(5, 3), 1.03), (job(4).lose(2, 6), 1.06), (job(4).lose(2, 6).lose(6, 1), 1.06)]
+    {
+        let ratio = job.ratio(BUCKET, 125, 8);
+        assert!(ratio < most, "{:?}: {ratio}", job.weak);
     }
 }
 

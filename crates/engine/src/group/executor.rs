@@ -341,7 +341,7 @@ impl Executor {
                 *self.staged.entry(to).or_default() += length;
             } else if !pen.roster.is_local(to) {
                 if pace == Pace::Free && !piece.partial {
-                    self.reserve.push(pen.roster, to, label, piece.bytes.clone());
+                    self.reserve.push(to, label, piece.bytes.clone());
                     continue;
                 }
                 allowance.network_bytes = allowance.network_bytes.saturating_sub(length);

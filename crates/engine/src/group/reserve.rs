@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use graywire_plan::{Member, Planner};
 
-use super::roster::{Pen, Roster};
+use super::roster::Pen;
 use crate::mail::{Label, Note};
 
 /// How many times as much a weak server holds back, since every result waits for its partial sums.
@@ -18,37 +18,23 @@ const WEAK_FACTOR: usize = 3;
 pub(super) struct Reserve {
     usual_bytes: usize,
     limit_bytes: usize,
-    /// Whether results for other leaf groups, which have a further hop to go, leave first. That gains
-    /// 2% when a weak server makes results late, and costs 1% otherwise.
-    is_late: bool,
     bytes: usize,
     pieces: VecDeque<(Member, Label, Bytes)>,
 }
 
 impl Reserve {
     pub fn new(usual_bytes: usize) -> Self {
-        Self {
-            usual_bytes,
-            limit_bytes: usual_bytes,
-            is_late: false,
-            bytes: 0,
-            pieces: VecDeque::new(),
-        }
+        Self { usual_bytes, limit_bytes: usual_bytes, bytes: 0, pieces: VecDeque::new() }
     }
 
     /// Adapts to the servers' health, as `planner` has it.
     pub fn suit(&mut self, planner: &Planner, me: Member) {
         self.limit_bytes = self.usual_bytes * if planner.is_weak(me) { WEAK_FACTOR } else { 1 };
-        self.is_late = planner.are_results_late();
     }
 
-    pub fn push(&mut self, roster: &Roster, to: Member, label: Label, piece: Bytes) {
-        let group = |member| roster.layout.leaf_group_of(roster.layout.server_of(member));
+    pub fn push(&mut self, to: Member, label: Label, piece: Bytes) {
         self.bytes += piece.len();
-        match self.is_late && group(to) != group(roster.me) {
-            true => self.pieces.push_front((to, label, piece)),
-            false => self.pieces.push_back((to, label, piece)),
-        }
+        self.pieces.push_back((to, label, piece));
     }
 
     /// Sends what is beyond the limit, as far as the network has room.

@@ -46,7 +46,6 @@ pub(super) struct Router {
     behind_since: Option<Time>,
     /// What has been diverted to each NIC, so that the next letter can go to the one with least.
     diverted_bytes: FxHashMap<Rank, u64>,
-    gaps: Gaps,
 }
 
 impl Router {
@@ -63,7 +62,6 @@ impl Router {
                 .then(|| config.network.window_bytes() as u64 / 4),
             behind_since: None,
             diverted_bytes: FxHashMap::default(),
-            gaps: Gaps::default(),
         }
     }
 
@@ -74,7 +72,6 @@ impl Router {
     /// Forgets past shares, which would send everything to a NIC that has just returned.
     pub fn reset(&mut self) {
         self.diverted_bytes.clear();
-        self.gaps = Gaps::default();
     }
 
     /// `queue` is this rank's NIC, in which the letter would wait; `None` if it is urgent.
@@ -100,7 +97,6 @@ impl Router {
         let turns = || (0..others).map(|turn| place + 1 + (skipped + turn) % others).chain([place]);
         let rails = || turns().map(rail);
 
-        self.gaps.count(&self.layout, self.rank, to, bytes, health);
         let is_refused = |nic: &Endpoint| !nic.wants_more(now, home.into);
         let diverted = if !home.is_usable(health) {
             // A whole rail is the shortest way round, and its flows are already up to speed.
@@ -130,50 +126,12 @@ impl Router {
         path
     }
 
-    /// What has been diverted to `nic`, discounted by the room that it has. A rail that does not reach
-    /// one of the other servers is short of that fraction of its usual load, at both ends of a path.
-    fn load(&self, nic: Rank) -> u64 {
-        let bytes = self.diverted_bytes.get(&nic).copied().unwrap_or(0);
-        let couriers = self.layout.members_of(self.layout.server_of(nic)).len() - 1;
-        let room = 2.0 * couriers as f64 * self.gaps.fraction(self.layout.place_of(nic));
-        (bytes as f64 / (1.0 + room)) as u64
-    }
-
     fn pick(&self, paths: impl Iterator<Item = Path>, health: &Health) -> Option<Path> {
         let mut usable = paths.filter(|path| path.is_usable(health));
-        let load = |nic| self.load(nic);
+        let load = |nic| self.diverted_bytes.get(&nic).copied().unwrap_or(0);
         match self.detour {
             Detour::Spread => usable.min_by_key(|path| load(path.out) + load(path.into)),
             Detour::Backup => usable.next(),
         }
-    }
-}
-
-/// How much of a rank's mail each rail could not take, because the reader's server has lost that NIC.
-/// Other leaf groups' losses are left out, as they idle no NIC of the servers that get most of the mail.
-#[derive(Default)]
-struct Gaps {
-    written_bytes: u64,
-    /// By the NIC's place in its server.
-    barred_bytes: FxHashMap<usize, u64>,
-}
-
-impl Gaps {
-    fn count(&mut self, layout: &Layout, from: Rank, to: Rank, bytes: usize, health: &Health) {
-        let [ours, theirs] = [from, to].map(|rank| layout.server_of(rank));
-        self.written_bytes += bytes as u64;
-        if layout.leaf_group_of(ours) == layout.leaf_group_of(theirs) {
-            for &nic in
-                layout.members_of(theirs).iter().filter(|nic| health.excluded().contains(nic))
-            {
-                *self.barred_bytes.entry(layout.place_of(nic)).or_default() += bytes as u64;
-            }
-        }
-    }
-
-    fn fraction(&self, place: usize) -> f64 {
-        self.barred_bytes
-            .get(&place)
-            .map_or(0.0, |&bytes| bytes as f64 / self.written_bytes.max(1) as f64)
     }
 }
