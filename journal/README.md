@@ -10,6 +10,7 @@ chosen. A figure is as it was measured then, on the code of that time.
 - [schedules.md](schedules.md): trees and rings, and giving a weak server less to move.
 - [fault-cost.md](fault-cost.md): making the time that a fault costs as small as its bytes.
 - [large-groups.md](large-groups.md): why a lost link cost 44% at 4,096 ranks when its bytes cost 1%.
+- [lost-lanes.md](lost-lanes.md): what a lane should carry once its link is out.
 - [exact-sums.md](exact-sums.md): rounding once, without doubling the bytes on the wire.
 - [engine.md](engine.md): ranks that share memory and NICs, and survive each other's deaths.
 - [shared-memory.md](shared-memory.md): a heap for each rank, so that a death leaves nothing to repair.

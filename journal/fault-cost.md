@@ -74,7 +74,7 @@ at all. These two alone took the 1 MB row to 1.16 and 1.04.
 
 **Divert toward underused rails.** With one NIC lost in each of several servers, every pair of them has fewer
 rails in common, and an even spread overloaded the clean ones. Weighting a rail by the servers that it no longer
-reaches took four such faults from 1.28 to 1.19 on 4 (4), and from 1.21 to 1.15 on 8 (8). This came a commit later.
+reaches took four such faults from 1.28 to 1.19 on 4 (4), and from 1.21 to 1.15 on 8 (8). This came a commit later, and [went again](lost-lanes.md).
 
 **Do not relieve a brief ring.** A relieved ring has its weak server at one depth in every path. When all
 chunks set out together, it gets all its work in one hop: 1.43 and 1.49, against 1.12 and 1.01 left alone.

@@ -96,6 +96,7 @@ best on real processes (median of three runs). Both links of `dead-link` are out
 Smaller pieces win in virtual time and give it back in processor time. What is left of `dead-link` is bytes: in a group of four,
 the re-plan adds 3.5% to each healthy server, and whole-rail detours 3.6% more to seven of its NICs. One level would spread that,
 but on a slower machine it took 305 to 389 ms against 275, because an emulated spine is one thread.
+[A plan for each lane](lost-lanes.md) came later, and took the place of 5 and of sending results for other groups first.
 
 ## What did not help
 

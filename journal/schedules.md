@@ -33,7 +33,7 @@ Busiest NIC over a perfect healthy all-reduce, with one weak server (the whole t
 |---|---|---|---|---|---|
 | 8 (8) | 1 | 1, 2, 4 | 1.016, 1.032, 1.143 | 1.016, 1.032, 1.143 | 1.016, 1.032, 1.143 |
 | 8 (8) | 2 | 1, 2, 4 | 1.035, 1.073, 1.524 | 1.035, 1.073, 1.524 | 1.045, 1.076, 1.524 |
-| 8 (4) | 2 | 1, 2, 4 | 1.035, 1.073, 1.524 | 1.081, 1.117, 1.524 | 1.045, 1.076, 1.524 |
+| 8 (4) | 2 | 1, 2, 4 | 1.035, 1.073, 1.524 | 1.062, 1.117, 1.524 | 1.045, 1.076, 1.524 |
 | 512 (32) | 1 | 1, 2, 4 | 1.000, 1.000, 1.002 | 1.005, 1.000, 1.002 | 1.000, 1.000, 1.002 |
 | 512 (32) | 2 | 1, 2, 4 | 1.000, 1.001, 1.336 | 1.001, 1.001, 1.336 | 1.000, 1.001, 1.336 |
 
