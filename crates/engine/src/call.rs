@@ -203,7 +203,7 @@ pub enum Cause {
     /// A new process took over a rank.
     #[error("{0} was restarted")]
     Restarted(Culprit),
-    /// A rank was paused or cut off past the deadline.
+    /// A rank was paused or cut off, or its NIC reached nobody, for longer than any other held the step up.
     #[error("{0} stopped answering")]
     Silent(Culprit),
     /// Two ranks could not hear each other, and the fault may lie with either's server. The first is the likelier.

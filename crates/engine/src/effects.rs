@@ -1,4 +1,5 @@
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use graywire_wire::Time;
 
@@ -18,6 +19,8 @@ pub(crate) struct Effects {
     pub completions: VecDeque<Completion>,
     pub events: VecDeque<(Time, Event)>,
     pub stale_letters: u64,
+    /// The deadline of a call that has used up a grave part of it, here or by a neighbour.
+    pub overdue: Option<Duration>,
 }
 
 impl Effects {

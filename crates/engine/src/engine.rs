@@ -142,6 +142,7 @@ impl Engine {
         self.effects.now = now;
         self.next_ticket += 1;
         let ticket = Ticket(self.next_ticket);
+        self.links.checkup.keep_time(now, deadline);
         match self.groups.get_mut(&group) {
             Some(group) => group.submit(ticket, request, called_at, deadline, &mut self.effects),
             None => {
@@ -240,6 +241,7 @@ impl Engine {
     pub fn advance(&mut self, now: Time) {
         let Self { links, groups, effects, .. } = self;
         effects.now = now;
+        links.checkup.tick(&links.health, effects);
         links.service(effects);
         while let Some(letter) = links.receive(effects) {
             match self.shelf.fetch(letter.group, groups) {
@@ -263,10 +265,13 @@ impl Engine {
             let network_bytes = window_bytes.saturating_sub(links.mail.unacknowledged_bytes(id));
             let mut allowance =
                 Allowance { work_bytes: self.config.network.turn_bytes(), network_bytes };
-            group.advance(&mut allowance, effects);
+            group.advance(&mut allowance, &links.checkup, effects);
             self.has_work |= allowance.work_bytes == 0;
         }
-        self.shelf.stow(groups, now);
+        if let Some(deadline) = effects.overdue.take() {
+            links.checkup.examine(deadline, &links.health, effects);
+        }
+        self.shelf.stow(groups);
         self.unreported.retain(|&(rank, incarnation), due| {
             effects.entries.extend((*due <= now).then_some(Entry::Exited { rank, incarnation }));
             *due > now
@@ -313,12 +318,12 @@ impl Engine {
     }
 
     /// When to run the loop again if no input comes; in the past if there is work now.
-    pub fn next_wake(&self, now: Time) -> Time {
+    pub fn next_wake(&self) -> Time {
         if self.has_work || self.links.has_work() || !self.effects.letters.is_empty() {
             return Time::ZERO;
         }
         let nic = if self.is_superseded() { Time::NEVER } else { self.links.next_wake() };
-        let groups = self.groups.values().map(|group| group.next_wake(now));
+        let groups = self.groups.values().map(|group| group.next_wake());
         groups.chain(self.unreported.values().copied()).fold(nic, Time::min)
     }
 

@@ -1,5 +1,7 @@
 //! The entries of the job's log.
 
+use std::time::Duration;
+
 use graywire_wire::{Key, Rank};
 use serde::{Deserialize, Serialize};
 
@@ -38,8 +40,8 @@ pub(crate) enum Motion {
         signature: u64,
         call: String,
     },
-    /// This rank has read that it accuses or is accused.
-    Plead,
+    /// This rank has read that it accuses or is accused, and tells what has ailed its own server.
+    Plead(Option<Finding>),
     Close {
         /// How many of the hearings had had time to be answered.
         hearings: u8,
@@ -51,28 +53,37 @@ pub(crate) enum Motion {
 /// What a rank knows of why the epoch has to end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Complaint {
-    Silent(Rank, View),
-    Late(Rank),
+    HeldUp {
+        /// The worst that was wrong in its own server.
+        ailment: Option<Finding>,
+        /// The neighbour that kept it waiting longest.
+        grievance: Option<Finding>,
+    },
     Disagrees {
         number: u64,
         with: Rank,
     },
     Abandoned,
-    /// It was itself not running.
-    Away,
 }
 
-/// What a rank could hear while it could not hear one neighbour.
+/// What one rank was seen to do, and for how much of the last deadline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum View {
-    /// Other servers answered, or no network lies between the two.
-    Clear,
-    /// It had no other server to ask.
-    Narrow,
-    /// Most other servers were silent too.
+pub(crate) struct Finding {
+    pub rank: Rank,
+    pub lapse: Lapse,
+    pub lasted: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Lapse {
+    /// It was not running, by its own clock or by the word of a rank of its server.
+    Stopped,
+    /// Its NIC was in use, and reached none of several servers.
     Dark,
-    /// It had no other server to ask by the same NIC, because some link was out of service.
-    Detoured,
+    /// It did not answer. The fault may be at either end.
+    Silent,
+    /// It answered that it was doing something else.
+    Late,
 }
 
 impl Entry {
@@ -93,15 +104,7 @@ impl Entry {
     fn fits(&self, ranks: u32) -> bool {
         match *self {
             Self::Exited { rank, .. } | Self::Replaced { rank, .. } => rank < ranks,
-            Self::Motion { by, motion: Motion::Freeze { vote, complaint }, .. } => {
-                let accused = match complaint {
-                    Some(Complaint::Silent(rank, _) | Complaint::Late(rank)) => rank,
-                    Some(Complaint::Disagrees { with, .. }) => with,
-                    Some(Complaint::Abandoned | Complaint::Away) | None => by,
-                };
-                by.max(accused) < ranks && vote.count < MAX_VOTE
-            }
-            Self::Motion { by, .. } => by < ranks,
+            Self::Motion { by, ref motion, .. } => by < ranks && motion.fits(ranks),
         }
     }
 
@@ -118,15 +121,31 @@ impl Entry {
                 // Likewise if the whole job was paused: one name is all that the error needs.
                 Motion::Freeze {
                     vote: LastVote { count, committed },
-                    complaint: Some(Complaint::Away),
-                } => {
-                    format!("{group:x}/{epoch}/away/{count}/{committed}")
+                    complaint: Some(Complaint::HeldUp { ailment: Some(own), grievance: None }),
+                } if own.lapse == Lapse::Stopped => {
+                    let magnitude = own.lasted.as_millis().max(1).ilog2();
+                    format!("{group:x}/{epoch}/stopped/{magnitude}/{count}/{committed}")
                 }
                 Motion::Freeze { .. } => format!("{group:x}/{epoch}/freeze/{by}"),
                 Motion::Testify { .. } => format!("{group:x}/{epoch}/testify/{by}"),
-                Motion::Plead => format!("{group:x}/{epoch}/plead/{by}"),
+                Motion::Plead(_) => format!("{group:x}/{epoch}/plead/{by}"),
                 Motion::Close { .. } => format!("{group:x}/{epoch}/close"),
             },
+        }
+    }
+}
+
+impl Motion {
+    fn fits(&self, ranks: u32) -> bool {
+        let is_known = |finding: Option<Finding>| finding.is_none_or(|it| it.rank < ranks);
+        match *self {
+            Self::Freeze { vote, .. } if vote.count >= MAX_VOTE => false,
+            Self::Freeze { complaint: Some(Complaint::HeldUp { ailment, grievance }), .. } => {
+                is_known(ailment) && is_known(grievance)
+            }
+            Self::Freeze { complaint: Some(Complaint::Disagrees { with, .. }), .. } => with < ranks,
+            Self::Plead(ailment) => is_known(ailment),
+            _ => true,
         }
     }
 }

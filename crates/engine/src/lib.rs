@@ -8,9 +8,11 @@
 //!   group/     executor, re-plan, settlement  ---  outcome/   votes, the log's fold
 //!   ----------------------------------------------------------------------------------
 //!   links      mail/ (routes, couriers)   health, gossip (verdicts)   nic (frames)
+//!              checkup (what ails this server, for naming a culprit)
 //! ```
 
 mod call;
+mod checkup;
 mod config;
 mod effects;
 mod engine;
@@ -25,6 +27,7 @@ mod neighbours;
 mod nic;
 pub mod outcome;
 mod shelf;
+mod spells;
 
 pub use call::{Buffers, Call, Cause, Completion, Culprit, Done, Error, GroupId, Request, Ticket};
 pub use config::{Config, Detection, Detour, Network, Policy, Striping};

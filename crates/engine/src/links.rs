@@ -7,6 +7,7 @@ use graywire_plan::Layout;
 use graywire_transport::Heap;
 use graywire_wire::{Rank, Time, Verdict};
 
+use crate::checkup::Checkup;
 use crate::effects::Effects;
 use crate::entry::encode;
 use crate::health::Health;
@@ -28,6 +29,7 @@ pub(crate) struct Links {
     pub nic: Nic,
     pub mail: Mail,
     pub health: Health,
+    pub checkup: Checkup,
     /// Whether the excluded links have changed since the planners were told.
     pub changed: bool,
 }
@@ -45,6 +47,7 @@ impl Links {
             nic: Nic::new(config, heap, now),
             mail: Mail::new(config, neighbours),
             health: Health::new(Arc::clone(&config.layout)),
+            checkup: Checkup::new(config),
             changed: false,
         }
     }
@@ -53,11 +56,15 @@ impl Links {
     pub fn receive(&mut self, effects: &mut Effects) -> Option<Letter> {
         loop {
             let (letter, source) = self.mail.poll_received()?;
-            if letter.note != Note::Verdicts {
-                return Some(letter);
+            match letter.note {
+                Note::Verdicts => {
+                    let verdicts = postcard::from_bytes(&letter.body).unwrap_or_default();
+                    self.learn(verdicts, Origin::Hearsay(source), effects);
+                }
+                Note::Ping(deadline) => self.checkup.handle_ping(letter.from, deadline, effects),
+                Note::Pong(dark) => self.checkup.handle_pong(effects.now, letter.from, dark),
+                _ => return Some(letter),
             }
-            let verdicts = postcard::from_bytes(&letter.body).unwrap_or_default();
-            self.learn(verdicts, Origin::Hearsay(source), effects);
         }
     }
 
@@ -80,7 +87,7 @@ impl Links {
     }
 
     pub fn next_wake(&self) -> Time {
-        self.nic.next_wake().min(self.mail.watchdog.next_wake())
+        self.nic.next_wake().min(self.mail.watchdog.next_wake()).min(self.checkup.next_wake())
     }
 
     pub fn has_work(&self) -> bool {
@@ -117,6 +124,7 @@ impl Links {
     pub fn handle_exit(&mut self, rank: Rank, effects: &mut Effects) {
         self.post(effects);
         self.health.set_exited(rank, true);
+        self.checkup.forget(effects.now, rank);
         self.mail.forget(effects.now, rank, &mut self.nic.transport, &self.health);
         self.review([rank], effects);
     }

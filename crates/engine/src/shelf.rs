@@ -32,11 +32,11 @@ impl Shelf {
     }
 
     /// Takes those of `active` that nobody holds, and that have nothing under way.
-    pub fn stow(&mut self, active: &mut Groups, now: Time) {
+    pub fn stow(&mut self, active: &mut Groups) {
         let is_spare = |id: &GroupId, group: &mut Box<Group>| {
             *id != GroupId::WORLD
                 && !self.holders.contains_key(id)
-                && group.next_wake(now) == Time::NEVER
+                && group.next_wake() == Time::NEVER
         };
         for (id, mut group) in active.extract_if(.., is_spare) {
             group.shed();

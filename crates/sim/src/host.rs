@@ -207,7 +207,7 @@ impl Host {
                 output.observations.push(Observation { rank, at, event });
             }
             let gaps = process.workers.iter().map(|(_, worker)| worker.next_wake());
-            process.timer = gaps.fold(engine.next_wake(now), Time::min);
+            process.timer = gaps.fold(engine.next_wake(), Time::min);
             if process.timer > now && !has_called {
                 return;
             }

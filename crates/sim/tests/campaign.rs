@@ -43,11 +43,21 @@ fn seeds_that_once_named_the_wrong_rank_or_none_or_fenced_a_newcomer() {
     }
 }
 
-/// In these the server at fault is named, but second. They stay here until the system is mended.
+/// In these the server at fault was once named second.
 #[test]
-#[ignore = "these seeds still fail"]
 fn seeds_in_which_the_first_of_two_names_is_wrong() {
     for seed in [20_558, 46_789, 86_718, 89_909] {
+        let tally = campaign::run_seed(seed);
+        assert!(tally.violations.is_empty(), "{tally}");
+    }
+}
+
+#[test]
+fn seeds_in_which_a_server_has_to_examine_itself() {
+    let couriers = [19_011, 31_412, 41_465, 42_372, 55_073, 58_316, 80_697];
+    let roots = [32_733, 62_702, 63_434, 99_352];
+    let (lossy, slow_store) = ([1713, 6431], [76_866, 81_047, 95_530, 143_286, 205_607]);
+    for seed in couriers.into_iter().chain(roots).chain(lossy).chain(slow_store) {
         let tally = campaign::run_seed(seed);
         assert!(tally.violations.is_empty(), "{tally}");
     }

@@ -46,13 +46,19 @@ impl Blame {
                 self.dispute.get_or_insert(Dispute { number, parties: [by, with] });
             }
             _ if self.certain.is_some() => {}
-            Some(complaint) => self.inquest.note_complaint(by, complaint),
+            Some(Complaint::HeldUp { ailment, grievance }) => {
+                self.inquest.note_complaint(by, ailment, grievance)
+            }
             None => self.inquest.note_timeout(by, roster.rank_of(0)),
         }
     }
 
     pub fn note_testimony(&mut self, rank: Rank, signature: u64, call: &str) {
         self.testimony.push(Testimony { rank, signature, call: call.into() });
+    }
+
+    pub fn has_testified(&self, rank: Rank) -> bool {
+        self.testimony.iter().any(|testimony| testimony.rank == rank)
     }
 
     pub fn is_disputed(&self) -> bool {
@@ -68,7 +74,7 @@ impl Blame {
 
     /// Whether waiting for more entries could not change the cause.
     pub fn is_certain(&self, roster: &Roster) -> bool {
-        let has_spoken = |rank| self.testimony.iter().any(|testimony| testimony.rank == rank);
+        let has_spoken = |rank| self.has_testified(rank);
         let witnesses = (0..WITNESSES.min(roster.size())).map(|member| roster.rank_of(member));
         self.certain.is_some()
             || self.dispute.is_some_and(|dispute| witnesses.chain(dispute.parties).all(has_spoken))

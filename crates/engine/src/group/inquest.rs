@@ -1,57 +1,30 @@
-//! Weighs what members have said of each other into one name.
+//! Weighs what members have said into one name: that of the rank which cost the step most time.
 //!
-//! Silence cuts both ways: a rank that has gone deaf accuses a healthy one, and its accusation gets
-//! through. So the first few accusations each get a *hearing*. Accuser and accused are both to *plead*,
-//! which a rank can do only if it both reads the log and writes to it. One that stays away is to blame.
-//! If both come, the fault is over or is in the fabric alone, and it matters who could hear third parties.
-//! Where that does not tell the two apart, both are named.
+//! Most findings name their rank outright. But silence cuts both ways: a rank that has gone deaf accuses a
+//! healthy one, and its accusation gets through. So the first few accusations each get a *hearing*, at which
+//! both parties are to *plead*, and tell what has [ailed](crate::checkup) their own servers. The silence is
+//! put down to an ailment that is long enough to explain it, or to a party that stays away, since a rank
+//! can plead only if it both reads the log and writes to it. Failing that, both ends are named.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use graywire_wire::Rank;
 
 use super::roster::Roster;
 use crate::Cause;
-use crate::entry::{Complaint, View};
-use crate::outcome::Tree;
+use crate::entry::{Finding, Lapse};
 
-/// So many accusations show trouble all over the job, and more would only trouble the store as well.
-const MOST_ACCUSATIONS: usize = 64;
+/// So many complaints show trouble all over the job, and more would only trouble the store as well.
+const MOST_COMPLAINTS: usize = 64;
 const MOST_HEARINGS: usize = 8;
 const MOST_HEARINGS_OF_ONE: usize = 2;
 
-/// A reason to blame a rank, from the weakest.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Evidence {
-    /// It may be waiting for somebody else.
-    Late,
-    /// It is out of touch with one rank, and the fault may be at either end.
-    Apart,
-    /// It is out of touch with several.
-    Shunned,
-    /// One that claims to hear others cannot hear it, but several cannot hear that one.
-    Contested,
-    /// It hears none of several servers.
-    Alone,
-    /// One that hears others cannot hear it.
-    Silent,
-    /// It says that it was not running.
-    Away,
-    /// It did not plead.
-    Absent,
-}
-
-#[derive(Clone, Copy)]
-struct Charge {
-    evidence: Evidence,
-    rank: Rank,
-    /// The rank at the other end of the path.
-    other: Rank,
-}
-
 #[derive(Default)]
 pub(super) struct Inquest {
-    accusations: Vec<(Rank, Complaint)>,
+    /// Each with the rank that made it.
+    findings: Vec<(Rank, Finding)>,
+    complaints: usize,
     /// Each one's accuser and accused.
     hearings: Vec<[Rank; 2]>,
     /// How many of those began early enough for staying away to mean something.
@@ -59,10 +32,30 @@ pub(super) struct Inquest {
     pleas: BTreeSet<Rank>,
 }
 
+/// A finding's time, discounted by the chance that it is another's fault or did the step no harm.
+pub(super) fn weight(finding: &Finding, roster: &Roster) -> Duration {
+    let Finding { rank, lapse, lasted } = *finding;
+    let weight = match lapse {
+        Lapse::Stopped | Lapse::Silent => lasted,
+        // All its witnesses may have stopped.
+        Lapse::Dark => lasted - lasted / 4,
+        // It may be waiting for somebody else, in another communicator.
+        Lapse::Late => lasted / 2,
+    };
+    // A rank outside the communicator is at most a courier.
+    if roster.member_of(rank).is_some() { weight } else { weight / 2 }
+}
+
 impl Inquest {
-    pub fn note_complaint(&mut self, by: Rank, complaint: Complaint) {
-        self.accusations.push((by, complaint));
-        if let Complaint::Silent(rank, _) = complaint
+    pub fn note_complaint(
+        &mut self,
+        by: Rank,
+        ailment: Option<Finding>,
+        grievance: Option<Finding>,
+    ) {
+        self.complaints += 1;
+        self.findings.extend(ailment.into_iter().chain(grievance).map(|it| (by, it)));
+        if let Some(Finding { rank, lapse: Lapse::Silent, .. }) = grievance
             && self.hearings.len() < MOST_HEARINGS
             && self.hearings.iter().filter(|it| it[1] == rank).count() < MOST_HEARINGS_OF_ONE
         {
@@ -77,8 +70,9 @@ impl Inquest {
         }
     }
 
-    pub fn note_plea(&mut self, by: Rank) {
+    pub fn note_plea(&mut self, by: Rank, ailment: Option<Finding>) {
         self.pleas.insert(by);
+        self.findings.extend(ailment.map(|it| (by, it)));
     }
 
     pub fn note_close(&mut self, completed: usize) {
@@ -86,11 +80,11 @@ impl Inquest {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.accusations.is_empty()
+        self.findings.is_empty()
     }
 
     pub fn has_heard_enough(&self) -> bool {
-        self.accusations.len() >= MOST_ACCUSATIONS
+        self.complaints >= MOST_COMPLAINTS
     }
 
     pub fn hearings(&self) -> usize {
@@ -101,107 +95,64 @@ impl Inquest {
         self.hearings.iter().flatten().any(|&party| party == rank)
     }
 
-    /// The strongest evidence decides, then how much there is of it and of any, and then which came first.
+    /// The weightiest finding decides, and of equals the first.
     pub fn cause(&self, roster: &Roster) -> Option<Cause> {
-        let accused = self.accusations.iter().filter_map(|&(by, it)| self.charge(by, it, roster));
-        let absent = self.hearings.iter().take(self.completed).filter_map(|&it| self.absentee(it));
-        let all: Vec<_> = accused.chain(absent).collect();
-        let weight = |charge: &&Charge| {
-            let against = || all.iter().filter(|it| it.rank == charge.rank);
-            let alike = against().filter(|it| it.evidence == charge.evidence);
-            (charge.evidence, alike.count(), against().count())
-        };
-        let Charge { evidence, rank, other } = *all.iter().rev().max_by_key(weight)?;
-        Some(match evidence {
-            Evidence::Late => Cause::Late(roster.culprit(rank)),
-            Evidence::Apart | Evidence::Contested => {
-                Cause::Apart(roster.culprit(rank), roster.culprit(other))
-            }
-            _ => Cause::Silent(roster.culprit(rank)),
+        let charges = self.findings.iter().map(|&(by, finding)| match finding.lapse {
+            Lapse::Silent => self.explain(by, finding, roster),
+            Lapse::Late => (weight(&finding, roster), Cause::Late(roster.culprit(finding.rank))),
+            _ => (weight(&finding, roster), Cause::Silent(roster.culprit(finding.rank))),
+        });
+        let worst = charges.rev().max_by_key(|&(weight, _)| weight).map(|(_, cause)| cause);
+        worst.or_else(|| {
+            let &[by, root] = self.hearings.first()?;
+            self.stayed_away(root, by).then(|| Cause::Silent(roster.culprit(root)))
         })
     }
 
-    fn charge(&self, by: Rank, complaint: Complaint, roster: &Roster) -> Option<Charge> {
-        let against = |evidence, rank| Charge { evidence, rank, other: by };
-        Some(match complaint {
-            Complaint::Late(rank) => against(Evidence::Late, rank),
-            Complaint::Silent(_, View::Dark) => against(Evidence::Alone, by),
-            Complaint::Silent(rank, _) if self.courier_of(rank, roster).is_some() => {
-                against(Evidence::Silent, self.courier_of(rank, roster)?)
+    /// Decides at which end the fault was, when `by` could not hear a neighbour.
+    fn explain(&self, by: Rank, silence: Finding, roster: &Roster) -> (Duration, Cause) {
+        let Finding { rank: accused, lasted, .. } = silence;
+        let ailments = [by, accused].map(|rank| self.ailment_near(rank, roster));
+        let is_local = roster.culprit(by).server == roster.culprit(accused).server;
+        let reasons = [
+            (is_local || self.stayed_away(accused, by)).then_some((lasted, accused)),
+            self.stayed_away(by, accused).then_some((lasted / 2, by)),
+        ];
+        match ailments.into_iter().chain(reasons).flatten().max() {
+            Some((weight, rank)) if weight >= lasted / 4 => {
+                (weight.min(lasted).max(lasted / 2), Cause::Silent(roster.culprit(rank)))
             }
-            Complaint::Silent(rank, View::Clear) => match self.accusers_of(by) {
-                0 | 1 => against(Evidence::Silent, rank),
-                _ => against(Evidence::Contested, rank),
-            },
-            Complaint::Silent(rank, View::Narrow) if self.is_cleared(rank, roster) => {
-                Charge { evidence: Evidence::Apart, rank: by, other: rank }
-            }
-            Complaint::Silent(rank, _) if self.accusers_of(rank) >= 2 => {
-                against(Evidence::Shunned, rank)
-            }
-            Complaint::Silent(rank, _) => against(Evidence::Apart, rank),
-            Complaint::Away => against(Evidence::Away, by),
-            Complaint::Disagrees { .. } | Complaint::Abandoned => return None,
-        })
-    }
-
-    /// The charge against a party that did not plead.
-    fn absentee(&self, [by, accused]: [Rank; 2]) -> Option<Charge> {
-        let rank = *[accused, by].iter().find(|party| !self.pleas.contains(party))?;
-        // A root that was summoned on no suspicion is excused if it has been heard at all, or if
-        // there is other evidence and the summons may have reached neither party.
-        let excuses = |&(other, it): &(Rank, Complaint)| {
-            other == rank || it == Complaint::Late(rank) || !self.pleas.contains(&by)
-        };
-        let is_excused =
-            rank == accused && self.accusers_of(rank) == 0 && self.accusations.iter().any(excuses);
-        (!is_excused).then_some(Charge { evidence: Evidence::Absent, rank, other: by })
-    }
-
-    /// The rank of its own server that `accused` blames. That one may have been carrying its mail.
-    fn courier_of(&self, accused: Rank, roster: &Roster) -> Option<Rank> {
-        self.accusations.iter().find_map(|&(by, complaint)| match complaint {
-            Complaint::Silent(mate, _) | Complaint::Late(mate) if by == accused => {
-                (roster.culprit(mate).server == roster.culprit(by).server).then_some(mate)
-            }
-            _ => None,
-        })
-    }
-
-    /// How many say that `accused` is silent.
-    fn accusers_of(&self, accused: Rank) -> usize {
-        let names = |it: &Complaint| matches!(*it, Complaint::Silent(rank, _) if rank == accused);
-        self.accusations.iter().filter(|it| names(&it.1)).count()
-    }
-
-    /// Whether `accused` has pleaded, and at least half its neighbours have nothing against it.
-    fn is_cleared(&self, accused: Rank, roster: &Roster) -> bool {
-        roster.member_of(accused).is_some_and(|member| {
-            let is_remote =
-                |&it: &u32| roster.layout.server_of(it) != roster.layout.server_of(member);
-            let neighbours =
-                Tree::new(&roster.layout, member).neighbours().filter(is_remote).count();
-            self.pleas.contains(&accused) && 2 * self.accusers_of(accused) <= neighbours
-        })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use graywire_plan::Layout;
-
-    use super::*;
-
-    #[test]
-    fn a_paused_courier_is_named_and_not_the_rank_whose_mail_it_had() {
-        let roster = Roster::world(&Arc::new(Layout::uniform(3, 2, 3)), 0);
-        for of_courier in [Complaint::Silent(5, View::Clear), Complaint::Late(5)] {
-            let mut inquest = Inquest::default();
-            inquest.note_complaint(0, Complaint::Silent(4, View::Clear));
-            inquest.note_complaint(4, of_courier);
-            assert_eq!(inquest.cause(&roster), Some(Cause::Silent(roster.culprit(5))));
+            _ => (lasted / 2, self.guess(by, accused, roster)),
         }
+    }
+
+    /// The weight and the rank of the worst that is known to have ailed the server of `rank`.
+    fn ailment_near(&self, rank: Rank, roster: &Roster) -> Option<(Duration, Rank)> {
+        let ailments = self.findings.iter().map(|(_, it)| it).filter(|it| {
+            matches!(it.lapse, Lapse::Stopped | Lapse::Dark)
+                && roster.culprit(it.rank).server == roster.culprit(rank).server
+        });
+        ailments.map(|it| (weight(it, roster), it.rank)).max()
+    }
+
+    /// With little known against either end, that little decides, and then who has more accusers.
+    fn guess(&self, by: Rank, accused: Rank, roster: &Roster) -> Cause {
+        let accusers = |rank| {
+            let names = |it: &Finding| (it.rank, it.lapse) == (rank, Lapse::Silent);
+            self.findings.iter().filter(|it| names(&it.1)).count()
+        };
+        let suspicion = |rank| (self.ailment_near(rank, roster).map(|it| it.0), accusers(rank));
+        let [likelier, other] =
+            if suspicion(by) > suspicion(accused) { [by, accused] } else { [accused, by] };
+        match suspicion(other) {
+            (None, 0) => Cause::Silent(roster.culprit(likelier)),
+            _ => Cause::Apart(roster.culprit(likelier), roster.culprit(other)),
+        }
+    }
+
+    /// Whether `rank` did not plead, though it had the time, and `other` shows that the store was working.
+    fn stayed_away(&self, rank: Rank, other: Rank) -> bool {
+        let mut summoned = self.hearings.iter().take(self.completed).flatten();
+        summoned.any(|&it| it == rank) && !self.pleas.contains(&rank) && self.pleas.contains(&other)
     }
 }

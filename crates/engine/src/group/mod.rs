@@ -47,6 +47,7 @@ use self::roster::Pen;
 pub(crate) use self::roster::Roster;
 use self::settlement::Settlement;
 pub use self::timing::settling_margin;
+use crate::checkup::Checkup;
 use crate::effects::Effects;
 use crate::entry::{Complaint, Entry, Motion};
 use crate::mail::{Letter, Note};
@@ -148,9 +149,6 @@ impl Group {
 
     /// Takes what is left of each weak server's bandwidth, by the job's numbering.
     pub fn set_weak(&mut self, servers: &BTreeMap<u32, u16>, excluded: &BTreeSet<Rank>) {
-        let near = self.participant.tree().neighbours().chain([self.roster.me]);
-        self.roster.relayed =
-            near.filter(|&it| excluded.contains(&self.roster.rank_of(it))).collect();
         if self.roster.me == 0 {
             let ours = |(&server, &permille)| {
                 let server = self.roster.server_for(server)?;
@@ -181,9 +179,8 @@ impl Group {
             Note::Reader => executor.handle_reader(from),
             Note::Credit(bytes) => executor.handle_credit(from, bytes),
             Note::Ballot(ballot) => self.participant.handle_ballot(from, letter.epoch, ballot),
-            Note::Answer(called) => {
-                let oldest = executor.pending().next().map(|(_, call)| call);
-                settlement.roll_call.handle_answer(pen.effects.now, from, called, oldest)
+            Note::Answer { called, idle } => {
+                settlement.roll_call.handle_answer(pen.effects.now, from, called, idle)
             }
             Note::Fragment(fragment) => {
                 self.inbox.handle_fragment(from, fragment, letter.body, pen)
@@ -193,13 +190,14 @@ impl Group {
                 let (next, tree) = (executor.next_unplanned(), self.participant.tree());
                 replan.handle(from, round, letter.body, next, tree, pen);
             }
-            Note::Ask { number, signature } => {
-                pen.say(from, Note::Answer(executor.next_number()));
+            Note::Ask { number, signature, overdue } => {
+                pen.effects.overdue = overdue.or(pen.effects.overdue);
+                settlement.roll_call.answer(from, executor, pen);
                 if executor.get(number).is_some_and(|call| call.stamp.signature != signature) {
                     self.dispute(number, from, effects);
                 }
             }
-            Note::Verdicts => {}
+            Note::Verdicts | Note::Ping(_) | Note::Pong(_) => {}
         }
         self.follow_outcome(effects);
     }
@@ -212,7 +210,7 @@ impl Group {
         }
     }
 
-    pub fn advance(&mut self, allowance: &mut Allowance, effects: &mut Effects) {
+    pub fn advance(&mut self, allowance: &mut Allowance, checkup: &Checkup, effects: &mut Effects) {
         let landing_bytes = allowance.work_bytes;
         self.plan(effects);
         loop {
@@ -235,19 +233,19 @@ impl Group {
         self.follow_outcome(effects);
 
         let pen = &mut Pen { roster: &self.roster, epoch: self.epoch.number, effects };
-        self.epoch.settlement.advance(&mut self.participant, &self.epoch.executor, pen);
+        self.epoch.settlement.advance(&mut self.participant, &self.epoch.executor, checkup, pen);
         self.follow_outcome(effects);
         self.expire_joiners(effects);
         self.inbox.expire(effects);
         self.landing.work(landing_bytes, self.roster.id, effects);
     }
 
-    pub fn next_wake(&self, now: Time) -> Time {
+    pub fn next_wake(&self) -> Time {
         if self.is_landing() {
             return Time::ZERO;
         }
         let Epoch { settlement, executor, .. } = &self.epoch;
-        let settle = settlement.next_wake(now, &self.participant, executor, &self.roster);
+        let settle = settlement.next_wake(&self.participant, executor, &self.roster);
         self.joiners
             .iter()
             .map(Joiner::expires_at)
@@ -331,8 +329,8 @@ impl Group {
                     blame.note_testimony(by, signature, call);
                     None
                 }
-                Motion::Plead => {
-                    blame.inquest.note_plea(by);
+                Motion::Plead(ailment) => {
+                    blame.inquest.note_plea(by, ailment);
                     None
                 }
                 Motion::Close { hearings, canvassed } => {
@@ -361,6 +359,7 @@ impl Group {
                     Pen { roster: &self.roster, epoch, effects }.say(to, Note::Ballot(ballot));
                 }
                 Output::Committed(count) => {
+                    self.epoch.settlement.roll_call.note_progress(effects.now);
                     while let Some((number, call)) = self.epoch.executor.pop_below(count) {
                         self.landing.push(self.epoch.seq(number), call);
                     }

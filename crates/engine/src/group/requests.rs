@@ -86,6 +86,7 @@ impl Group {
 
     pub(super) fn finish_joining(&mut self, effects: &mut Effects) {
         self.next_step = self.epoch.first_seq;
+        self.epoch.settlement.roll_call.note_progress(effects.now);
         let pen = &mut Pen { roster: &self.roster, epoch: self.epoch.number, effects };
         self.epoch.executor.announce_reading(pen);
         self.inbox.join_epoch(self.epoch.number);

@@ -4,20 +4,24 @@
 //! that has waited long asks its neighbours in the tree how far they have got. That also brings together
 //! members whose calls differ so much that they would never exchange a piece.
 //!
-//! Whoever used up a call's time may be back when it runs out. So a member remembers how long each
-//! neighbour has kept it waiting, and how long it was itself not running.
+//! Whoever used up a call's time may be back when it runs out, and the call that fails here may be the next
+//! one. So a member tells of the whole of the last deadline, whatever calls it had under way.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use graywire_plan::Member;
 use graywire_wire::Time;
 
-use super::executor::Pending;
+use super::executor::{Executor, Pending};
+use super::inquest::weight;
 use super::roster::{Pen, Roster};
-use crate::entry::{Complaint, View};
+use crate::checkup::Checkup;
+use crate::entry::{Complaint, Finding, Lapse};
 use crate::mail::Note;
 use crate::outcome::Tree;
+use crate::spells::{GRAVE_FRACTION, Spells, allowance, length, overlap};
 
 const LONGEST_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -25,185 +29,105 @@ const LONGEST_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) struct RollCall {
     last_round: Time,
     neighbours: BTreeMap<Member, Neighbour>,
-    /// When this member should have called the roll, and did not run.
-    absence: Spells,
-    /// Who held up the last call that took long, and when its deadline is. Should that call commit just
-    /// as another member gives up on it, the next one fails in its stead.
-    grudge: Option<(Complaint, Time)>,
+    /// When this member's join or latest collective committed.
+    progress_at: Option<Time>,
+    /// The worst of each kind, as of the last review.
+    ailment: Option<Finding>,
+    grievance: Option<Finding>,
+    /// Whether the ailment is grave enough to complain of. A plea tells of the slightest.
+    is_ailing: bool,
 }
 
 #[derive(Default)]
 struct Neighbour {
-    /// When the question that is still open was put.
-    asked_at: Option<Time>,
-    /// The number that it was last asked about, and whether it said it had not got there.
-    late: (u64, bool),
-    /// When it last said so of any number.
-    late_at: Time,
     silence: Spells,
-}
-
-/// Stretches of time, in order, each from and until.
-#[derive(Default)]
-struct Spells(VecDeque<(Time, Time)>);
-
-fn interval(oldest: &Pending) -> Duration {
-    (oldest.deadline / 8).clamp(Duration::from_millis(1), LONGEST_INTERVAL)
-}
-
-/// A wait that is longer than this is no accident of scheduling.
-fn tolerance(oldest: &Pending) -> Duration {
-    interval(oldest) / 2
-}
-
-/// Whether a delay that is over was long enough to be blamed for a missed deadline.
-fn is_grave(delay: Duration, oldest: &Pending) -> bool {
-    delay >= oldest.deadline / 8
+    /// The number of the call that it was last asked about, and when this member made that.
+    question: (u64, Time),
+    /// The call that it last said it had not made, unless it has made it since, and how long it had been idle.
+    missing: Option<(u64, Duration)>,
+    /// When it last kept this member waiting, though it was free to call.
+    lateness: Range<Time>,
 }
 
 impl RollCall {
     pub fn next_wake(&self, oldest: &Pending) -> Time {
-        self.last_round.max(oldest.called_at) + interval(oldest)
+        let interval = oldest.deadline / GRAVE_FRACTION;
+        self.last_round.max(oldest.called_at)
+            + interval.clamp(Duration::from_millis(1), LONGEST_INTERVAL)
     }
 
-    /// Notices a pause of this member's own, during which the others' silence proves nothing.
-    pub fn wake(&mut self, now: Time, oldest: &Pending) {
-        let due = self.next_wake(oldest);
-        if now - due > tolerance(oldest) {
-            self.absence.add(due, now, oldest);
-            self.last_round = now - interval(oldest);
-            for neighbour in self.neighbours.values_mut() {
-                neighbour.asked_at = neighbour.asked_at.and(Some(now));
-            }
-        }
+    pub fn note_progress(&mut self, now: Time) {
+        self.progress_at = Some(now);
     }
 
     pub fn ask(&mut self, number: u64, oldest: &Pending, tree: &Tree, pen: &mut Pen<'_>) {
-        let now = pen.effects.now;
+        let (now, &Pending { called_at, deadline, stamp, .. }) = (pen.effects.now, oldest);
         if now < self.next_wake(oldest) {
             return;
         }
         self.last_round = now;
-        if now - oldest.called_at >= oldest.deadline / 2 {
-            let due = oldest.called_at + oldest.deadline;
-            self.grudge = self.accusation(now, number, oldest, pen.roster).map(|it| (it, due));
-        }
+        let overdue = (now - called_at >= deadline / GRAVE_FRACTION).then_some(deadline);
+        pen.effects.overdue = overdue.or(pen.effects.overdue);
         for member in tree.neighbours() {
             let neighbour = self.neighbours.entry(member).or_default();
-            if neighbour.asked_at.is_none() {
-                neighbour.asked_at = Some(now);
-                neighbour.late = (number, neighbour.late == (number, true));
-                pen.say(member, Note::Ask { number, signature: oldest.stamp.signature });
+            if neighbour.silence.begin(now + allowance(deadline)) {
+                neighbour.question = (number, called_at);
+                pen.say(member, Note::Ask { number, signature: stamp.signature, overdue });
             }
         }
     }
 
-    pub fn handle_answer(
+    /// A member that still waits for an earlier call, or for its join, is not idle.
+    pub fn answer(&self, to: Member, calls: &Executor, pen: &mut Pen<'_>) {
+        let free_since = self.progress_at.filter(|_| calls.pending().next().is_none());
+        let idle = free_since.map(|since| pen.effects.now - since).unwrap_or_default();
+        pen.say(to, Note::Answer { called: calls.next_number(), idle });
+    }
+
+    pub fn handle_answer(&mut self, now: Time, from: Member, called: u64, idle: Duration) {
+        let Some(neighbour) = self.neighbours.get_mut(&from) else { return };
+        let (number, called_at) = neighbour.question;
+        neighbour.silence.end(now);
+        neighbour.missing = (called <= number).then_some((number, idle));
+        if called <= number {
+            neighbour.lateness = called_at.max(now - idle)..now;
+        }
+    }
+
+    /// Picks the worst that this member has seen in the last `deadline`, at home and abroad.
+    pub fn review(
         &mut self,
         now: Time,
-        from: Member,
-        called: u64,
-        oldest: Option<&Pending>,
+        deadline: Option<Duration>,
+        calls: &Executor,
+        checkup: &Checkup,
+        roster: &Roster,
     ) {
-        if let Some(oldest) = oldest {
-            self.wake(now, oldest);
-        }
-        let Some(neighbour) = self.neighbours.get_mut(&from) else { return };
-        if let Some((asked_at, oldest)) = neighbour.asked_at.take().zip(oldest) {
-            neighbour.silence.add(asked_at, now, oldest);
-        }
-        neighbour.late.1 = called <= neighbour.late.0;
-        if neighbour.late.1 {
-            neighbour.late_at = now;
-        }
-    }
+        let deadline = deadline.unwrap_or(checkup.deadline());
+        let (window, oldest) = (now - deadline..now, calls.pending().next().map(|it| it.0));
+        let is_grave = |it: &Finding| it.lasted > deadline / GRAVE_FRACTION;
+        let matters = |it: &Finding| it.lapse != Lapse::Dark || roster.layout.servers() > 1;
+        let ailments = checkup.ailments(&window).filter(matters);
+        self.ailment = ailments.max_by_key(|it| weight(it, roster));
+        self.is_ailing = self.ailment.is_some_and(|it| is_grave(&it));
 
-    /// Who was to blame for a call that may still be unfinished elsewhere.
-    pub fn grudge(&self, now: Time) -> Option<Complaint> {
-        self.grudge.filter(|&(_, due)| now < due).map(|(complaint, _)| complaint)
-    }
-
-    /// Who is to blame for the oldest call, if this member knows of anyone.
-    pub fn accusation(
-        &self,
-        now: Time,
-        number: u64,
-        oldest: &Pending,
-        roster: &Roster,
-    ) -> Option<Complaint> {
-        if is_grave(self.absence.since(oldest.called_at), oldest) {
-            return Some(Complaint::Away);
-        }
-        self.silent(now, number, oldest, roster).or_else(|| {
-            let lateness =
-                |it: &Neighbour| (it.late == (number, true), it.late_at - oldest.called_at);
-            let all = self.neighbours.iter().map(|(&member, it)| (lateness(it), member));
-            let ((is_late, by), member) = all.rev().max_by_key(|&(lateness, _)| lateness)?;
-            (is_late || is_grave(by, oldest)).then(|| Complaint::Late(roster.rank_of(member)))
-        })
-    }
-
-    fn silent(
-        &self,
-        now: Time,
-        number: u64,
-        oldest: &Pending,
-        roster: &Roster,
-    ) -> Option<Complaint> {
-        // If most were silent together, it is this member that was cut off, and made them late.
-        let remote = || self.neighbours.iter().filter(|&(&member, _)| !roster.is_local(member));
-        let silent = remote().filter(|(_, it)| is_grave(it.silence(now, oldest), oldest)).count();
-        let was_cut_off = silent > 1 && 2 * silent > remote().count();
-        // One that is silent still can be shown to be, and one of this server may be the others' courier.
-        let suspects = self.neighbours.iter().rev().filter_map(|(&member, it)| {
-            let (is_open, silence) = (it.open_wait(now, oldest).is_some(), it.silence(now, oldest));
-            let weight = (is_open, roster.is_local(member), silence);
-            // One that is back, and has still not made the call, is plainly late.
-            let was_silent =
-                is_grave(silence, oldest) && (it.late != (number, true) || was_cut_off);
-            (is_open || was_silent).then_some((weight, member))
+        let grievances = self.neighbours.iter().flat_map(|(&member, it)| {
+            let late = match it.missing {
+                Some((number, idle)) if Some(number) == oldest => idle.min(deadline),
+                _ => length(&overlap(&it.lateness, &window)),
+            };
+            [(Lapse::Late, late), (Lapse::Silent, checkup.unexcused(&it.silence, &window))]
+                .map(|(lapse, lasted)| Finding { rank: roster.rank_of(member), lapse, lasted })
         });
-        let ((_, is_local, worst), member) = suspects.max_by_key(|&(weight, _)| weight)?;
-        let others =
-            self.neighbours.iter().filter(|&(&it, _)| it != member && !roster.is_local(it));
-        let mut others: Vec<_> = others.map(|(_, it)| it.silence(now, oldest)).collect();
-        others.sort_unstable();
-        // Those that answer by other NICs than the suspect would say nothing for this end of its path.
-        let is_relayed = |member: &Member| roster.relayed.contains(member);
-        let mut peers = self.neighbours.keys().filter(|&&it| it != member && !roster.is_local(it));
-        let is_detoured = is_relayed(&member)
-            || is_relayed(&roster.me)
-            || !others.is_empty() && peers.all(is_relayed);
-        let view = match others.get(others.len().saturating_sub(1) / 2) {
-            _ if is_local => View::Clear,
-            Some(&usual) if usual >= worst / 4 => View::Dark,
-            _ if is_detoured => View::Detoured,
-            Some(_) => View::Clear,
-            None => View::Narrow,
-        };
-        Some(Complaint::Silent(roster.rank_of(member), view))
-    }
-}
-
-impl Neighbour {
-    /// How long the question that is still open has been, if that is too long.
-    fn open_wait(&self, now: Time, oldest: &Pending) -> Option<Duration> {
-        self.asked_at.map(|at| now - at).filter(|&wait| wait > tolerance(oldest))
+        self.grievance = grievances.rev().filter(is_grave).max_by_key(|it| weight(it, roster));
     }
 
-    /// For how much of the oldest call it has been silent.
-    fn silence(&self, now: Time, oldest: &Pending) -> Duration {
-        self.silence.since(oldest.called_at) + self.open_wait(now, oldest).unwrap_or_default()
-    }
-}
-
-impl Spells {
-    fn add(&mut self, from: Time, until: Time, oldest: &Pending) {
-        while self.0.pop_front_if(|(_, until)| *until < oldest.called_at).is_some() {}
-        self.0.extend((until - from > tolerance(oldest)).then_some((from, until)));
+    pub fn ailment(&self) -> Option<Finding> {
+        self.ailment
     }
 
-    fn since(&self, start: Time) -> Duration {
-        self.0.iter().map(|&(from, until)| until - from.max(start)).sum()
+    pub fn complaint(&self) -> Option<Complaint> {
+        let (ailment, grievance) = (self.ailment.filter(|_| self.is_ailing), self.grievance);
+        ailment.or(grievance).map(|_| Complaint::HeldUp { ailment, grievance })
     }
 }

@@ -18,8 +18,6 @@ pub(crate) struct Roster {
     pub me: Member,
     /// Where the members sit.
     pub layout: Arc<Layout>,
-    /// Of this member and its neighbours in the tree, those whose mail goes by other ranks' NICs.
-    pub relayed: Vec<Member>,
     job: Arc<Layout>,
     /// `None` for the whole job, whose members are its ranks.
     subset: Option<Arc<Subset>>,
@@ -30,7 +28,7 @@ type Subset = (Vec<Rank>, FxHashMap<Rank, Member>);
 impl Roster {
     pub fn world(job: &Arc<Layout>, rank: Rank) -> Self {
         let (layout, job) = (Arc::clone(job), Arc::clone(job));
-        Self { id: GroupId::WORLD, me: rank, layout, relayed: Vec::new(), job, subset: None }
+        Self { id: GroupId::WORLD, me: rank, layout, job, subset: None }
     }
 
     pub fn subset(
@@ -50,7 +48,6 @@ impl Roster {
             id,
             me: *members.get(&rank).ok_or(format!("rank {rank} is not among the members"))?,
             layout: Arc::new(job.subset(ranks)),
-            relayed: Vec::new(),
             job: Arc::clone(job),
             subset: Some(Arc::new((ranks.to_vec(), members))),
         })

@@ -9,6 +9,7 @@ use super::executor::{Executor, Pending};
 use super::roll_call::RollCall;
 use super::roster::{Pen, Roster};
 use super::timing::{CROWD, LATE_VOTES, Slots};
+use crate::checkup::Checkup;
 use crate::entry::{Complaint, Entry, Motion};
 use crate::outcome::Participant;
 
@@ -27,7 +28,8 @@ pub(super) struct Settlement {
     store_silent_since: Option<Time>,
     /// When to widen the canvass, once it has begun.
     next_wave_at: Option<Time>,
-    testified: bool,
+    /// When it read its own testimony: `Time::NEVER` while that is on its way.
+    testified_at: Option<Time>,
     pleaded: bool,
     closed: bool,
 }
@@ -52,31 +54,31 @@ impl Settlement {
         self.hearings_at.resize(self.blame.inquest.hearings(), now);
     }
 
-    pub fn next_wake(
-        &self,
-        now: Time,
-        participant: &Participant,
-        calls: &Executor,
-        roster: &Roster,
-    ) -> Time {
-        let Agenda { freeze, canvass, close, fence } = self.agenda(now, participant, calls, roster);
+    pub fn next_wake(&self, participant: &Participant, calls: &Executor, roster: &Roster) -> Time {
+        let Agenda { freeze, canvass, close, fence } = self.agenda(participant, calls, roster);
         let oldest = calls.pending().next();
         let ask = oldest.map_or(Time::NEVER, |(_, oldest)| self.roll_call.next_wake(oldest));
         freeze.min(canvass).min(close).min(fence).min(ask)
     }
 
-    pub fn advance(&mut self, participant: &mut Participant, calls: &Executor, pen: &mut Pen<'_>) {
+    pub fn advance(
+        &mut self,
+        participant: &mut Participant,
+        calls: &Executor,
+        checkup: &Checkup,
+        pen: &mut Pen<'_>,
+    ) {
         let now = pen.effects.now;
-        if let Some((_, oldest)) = calls.pending().next() {
-            self.roll_call.wake(now, oldest);
-        }
         self.deadline = calls.pressing().map(|call| call.deadline).or(self.deadline);
         self.store_silent_since = pen.effects.store_silent_since;
-        let agenda = self.agenda(now, participant, calls, pen.roster);
-        if agenda.freeze.min(agenda.fence) <= now {
-            freeze(participant, self.accusation(now, calls, pen.roster), pen);
+        if self.troubled_at.is_some() || alarm_at(calls) <= now {
+            self.roll_call.review(now, self.deadline, calls, checkup, pen.roster);
         }
         self.testify(calls, pen);
+        let agenda = self.agenda(participant, calls, pen.roster);
+        if agenda.freeze.min(agenda.fence) <= now {
+            freeze(participant, self.complaint(pen.roster), pen);
+        }
         let slots = Slots::new(self.deadline, pen.roster.size());
         if agenda.canvass <= now {
             let has_asked = participant.canvass(&pen.roster.layout);
@@ -97,8 +99,10 @@ impl Settlement {
     }
 
     fn testify(&mut self, calls: &Executor, pen: &mut Pen<'_>) {
-        if let Some(pending) = self.blame.summons(pen.roster).and_then(|number| calls.get(number))
-            && !std::mem::replace(&mut self.testified, true)
+        if self.blame.has_testified(pen.roster.rank_of(pen.roster.me)) {
+            self.testified_at = self.testified_at.map(|at| at.min(pen.effects.now));
+        } else if let Some(pending) = self.blame.summons(pen.roster).and_then(|it| calls.get(it))
+            && self.testified_at.replace(Time::NEVER).is_none()
         {
             let (signature, call) = (pending.stamp.signature, pending.call.describe());
             append(Motion::Testify { signature, call }, pen);
@@ -109,7 +113,7 @@ impl Settlement {
         if self.blame.inquest.summons(pen.roster.rank_of(pen.roster.me))
             && !std::mem::replace(&mut self.pleaded, true)
         {
-            append(Motion::Plead, pen);
+            append(Motion::Plead(self.roll_call.ailment()), pen);
         }
     }
 
@@ -119,24 +123,15 @@ impl Settlement {
         times.map(|(read, call)| read - call.alarm_at()).unwrap_or_default()
     }
 
-    fn accusation(&self, now: Time, calls: &Executor, roster: &Roster) -> Option<Complaint> {
-        if self.blame.is_certain(roster) || self.blame.inquest.has_heard_enough() {
-            return None;
-        }
-        let present = |(number, oldest)| self.roll_call.accusation(now, number, oldest, roster);
-        calls.pending().next().and_then(present).or(self.roll_call.grudge(now))
+    fn complaint(&self, roster: &Roster) -> Option<Complaint> {
+        let is_wanted = !self.blame.is_certain(roster) && !self.blame.inquest.has_heard_enough();
+        self.roll_call.complaint().filter(|_| is_wanted)
     }
 
-    fn agenda(
-        &self,
-        now: Time,
-        participant: &Participant,
-        calls: &Executor,
-        roster: &Roster,
-    ) -> Agenda {
+    fn agenda(&self, participant: &Participant, calls: &Executor, roster: &Roster) -> Agenda {
         let close = self.close_at(participant, calls, roster);
         Agenda {
-            freeze: self.freeze_at(now, participant, calls, roster),
+            freeze: self.freeze_at(participant, calls, roster),
             canvass: self.canvass_at(close, participant, roster),
             close,
             fence: calls.pressing().map_or(Time::NEVER, |call| match self.store_silent_since {
@@ -146,13 +141,7 @@ impl Settlement {
         }
     }
 
-    fn freeze_at(
-        &self,
-        now: Time,
-        participant: &Participant,
-        calls: &Executor,
-        roster: &Roster,
-    ) -> Time {
+    fn freeze_at(&self, participant: &Participant, calls: &Executor, roster: &Roster) -> Time {
         if participant.is_frozen() || !participant.is_seated() {
             return Time::NEVER;
         }
@@ -162,8 +151,7 @@ impl Settlement {
         };
         let is_lower = participant.has_lower_vote() && !ledger.is_decided();
         // Whoever closes may have a shorter deadline than this member, and so shorter slots.
-        let is_urgent =
-            is_lower && ledger.may_fence() || self.accusation(now, calls, roster).is_some();
+        let is_urgent = is_lower && ledger.may_fence() || self.complaint(roster).is_some();
         // The root's vote is the lowest, so it decides the matter.
         if roster.me == 0 || is_urgent && roster.size() <= CROWD {
             at
@@ -201,7 +189,9 @@ impl Settlement {
         let at_most = |wait: Duration| (at + wait).min(alarm_at(calls)).max(at + grace);
         let end = match is_certain {
             true if has_heard_all => at,
-            false if self.blame.is_disputed() => at_most(slots.grace(roster.size(), true)),
+            // What holds up this member's testimony holds up the others' too.
+            false if self.blame.is_disputed() => at_most(slots.grace(roster.size(), true))
+                .max(self.testified_at.unwrap_or(at) + slots.least_grace()),
             _ if may_fence || !is_certain && self.blame.inquest.is_empty() => at_most(LATE_VOTES),
             _ => at + grace,
         };

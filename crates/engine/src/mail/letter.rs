@@ -1,5 +1,7 @@
 //! What ranks say to each other, and how it fits a message's head.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use graywire_scout::HAIL_BYTES;
 use graywire_transport::{HEAD_BYTES, Message};
@@ -40,9 +42,14 @@ pub(crate) enum Note {
     Ask {
         number: u64,
         signature: u64,
+        /// Its deadline, once a grave part of that has gone.
+        overdue: Option<Duration>,
     },
-    /// The sender has made the calls below this number.
-    Answer(u64),
+    /// The sender has made the calls below this number, and has had none under way for so long.
+    Answer {
+        called: u64,
+        idle: Duration,
+    },
     Replan(Round),
     /// The body is part of a message from one member to another.
     Fragment(Fragment),
@@ -50,6 +57,10 @@ pub(crate) enum Note {
     Taken(u64),
     /// The body lists verdicts. It belongs to no communicator.
     Verdicts,
+    /// Asks for a `Pong`, for the sake of a call with this deadline. It belongs to no communicator.
+    Ping(Duration),
+    /// The sender's NIC has reached nobody for so much of the last deadline.
+    Pong(Duration),
 }
 
 /// Names a piece.
@@ -125,7 +136,13 @@ impl Note {
         !matches!(self, Self::Piece(_) | Self::Fragment(_))
     }
 
+    /// Whether it is about the links, so that no communicator waits for it or calls it off.
+    pub fn is_upkeep(&self) -> bool {
+        matches!(self, Self::Verdicts | Self::Ping(_) | Self::Pong(_))
+    }
+
     fn pack(self) -> (u8, u32, u64, u64) {
+        let ms = |time: Duration| u32::try_from(time.as_millis()).unwrap_or(u32::MAX);
         match self {
             Self::Credit(bytes) => (0, 0, bytes, 0),
             Self::Ballot(Ballot::Vote(number, stamp)) => {
@@ -134,8 +151,10 @@ impl Note {
             Self::Ballot(Ballot::Commit(count)) => (2, 0, count, 0),
             Self::Ballot(Ballot::Canvass) => (11, 0, 0, 0),
             Self::Ballot(Ballot::Last(count)) => (12, 0, count, 0),
-            Self::Ask { number, signature } => (3, 0, number, signature),
-            Self::Answer(called) => (4, 0, called, 0),
+            Self::Ask { number, signature, overdue } => {
+                (3, overdue.map_or(0, ms), number, signature)
+            }
+            Self::Answer { called, idle } => (4, ms(idle), called, 0),
             Self::Replan(Round::Hold { version }) => (5, version, 0, 0),
             Self::Replan(Round::Holding { version, next }) => (6, version, next, 0),
             Self::Replan(Round::Adopt { version, first }) => (7, version, first, 0),
@@ -144,6 +163,8 @@ impl Note {
             }
             Self::Verdicts => (9, 0, 0, 0),
             Self::Taken(bytes) => (10, 0, bytes, 0),
+            Self::Ping(deadline) => (0x20, ms(deadline), 0, 0),
+            Self::Pong(dark) => (0x21, ms(dark), 0, 0),
             Self::Reader => (13, 0, 0, 0),
             Self::Offer { number, signature } => (14, 0, number, signature),
             Self::Piece(label) => {
@@ -154,12 +175,13 @@ impl Note {
     }
 
     fn unpack(code: u8, small: u32, first: u64, second: u64) -> Option<Self> {
+        let time = || Duration::from_millis(small.into());
         Some(match code {
             0 => Self::Credit(first),
             1 => Self::Ballot(Ballot::Vote(first, Stamp { signature: second, balance: small })),
             2 => Self::Ballot(Ballot::Commit(first)),
-            3 => Self::Ask { number: first, signature: second },
-            4 => Self::Answer(first),
+            3 => Self::Ask { number: first, signature: second, overdue: (small > 0).then(time) },
+            4 => Self::Answer { called: first, idle: time() },
             5 => Self::Replan(Round::Hold { version: small }),
             6 => Self::Replan(Round::Holding { version: small, next: first }),
             7 => Self::Replan(Round::Adopt { version: small, first }),
@@ -173,6 +195,8 @@ impl Note {
             10 => Self::Taken(first),
             11 => Self::Ballot(Ballot::Canvass),
             12 => Self::Ballot(Ballot::Last(first)),
+            0x20 => Self::Ping(time()),
+            0x21 => Self::Pong(time()),
             13 => Self::Reader,
             14 => Self::Offer { number: first, signature: second },
             _ if code & !(PARTIAL | STAGED) == PIECE => Self::Piece(Label {

@@ -106,7 +106,7 @@ impl Mail {
     /// Drops what is left of a communicator's epochs before `epoch`.
     pub fn cancel(&mut self, group: GroupId, epoch: u32, nic: &mut Endpoint) {
         self.recall(nic, |letter, _| {
-            letter.group == group && letter.epoch < epoch && letter.note != Note::Verdicts
+            letter.group == group && letter.epoch < epoch && !letter.note.is_upkeep()
         });
     }
 
@@ -200,7 +200,7 @@ impl Mail {
     pub fn is_drained(&self) -> bool {
         self.local.is_empty()
             && self.carrying.is_empty()
-            && self.unacknowledged.values().all(|(letter, _)| letter.note == Note::Verdicts)
+            && self.unacknowledged.values().all(|(letter, _)| letter.note.is_upkeep())
     }
 
     fn is_local(&self, rank: Rank) -> bool {

@@ -281,7 +281,7 @@ impl Job {
         }
         self.events
             .extend(std::iter::from_fn(|| engine.poll_event()).map(|(_, event)| (rank, event)));
-        process.wake = engine.next_wake(now).max(now + Duration::from_micros(1));
+        process.wake = engine.next_wake().max(now + Duration::from_micros(1));
         self.processes[rank as usize] = Some(process);
     }
 

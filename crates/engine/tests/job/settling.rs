@@ -45,6 +45,28 @@ fn a_rank_that_is_back_just_too_late_is_named() {
     }
 }
 
+#[test]
+fn a_long_pause_that_is_over_is_named_before_a_short_one_at_the_end() {
+    let mut job = Job::new(3, 2);
+    job.set_paused(1, true);
+    let tickets = start_all_but(&mut job, &[1]);
+    job.run_for(DEADLINE * 7 / 10);
+    job.set_paused(0, true);
+    job.set_paused(1, false);
+    job.all_reduce(1, 1000);
+    let others = tickets.into_iter().filter(|&(rank, _)| rank != 0).collect();
+    assert_all_fail(&mut job, others, "step 0 failed: rank 1 (server 0) stopped answering");
+}
+
+/// Its server's first rank hears the root, and the root hears that rank, so the roll call finds nothing.
+#[test]
+fn a_dead_nic_that_no_question_crosses_is_named() {
+    let mut job = Job::new(3, 2);
+    job.deaf.insert(3);
+    let tickets = job.ranks().into_iter().map(|rank| job.all_reduce(rank, 100_000)).collect();
+    assert_all_fail(&mut job, tickets, "step 0 failed: rank 3 (server 1) stopped answering");
+}
+
 /// It moves nothing, so each member votes for it at once.
 fn empty_broadcast(job: &mut Job, rank: Rank) -> (Rank, Ticket) {
     let request = Request::Collective(call(Collective::Broadcast(0), 0), buffers(&[], 0));

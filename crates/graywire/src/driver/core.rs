@@ -246,7 +246,7 @@ impl Core {
         } else if has_frames {
             now
         } else {
-            engine.next_wake(now).min(self.sweep_at)
+            engine.next_wake().min(self.sweep_at)
         }
     }
 }

@@ -1,0 +1,58 @@
+//! Stretches of time that were lost, and how finely they are measured.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use graywire_wire::Time;
+
+const MOST_SPELLS: usize = 64;
+/// A delay of less than this part of a deadline is not blamed for missing it.
+pub(crate) const GRAVE_FRACTION: u32 = 8;
+
+/// A wait no longer than this is an accident of scheduling, beside a call with this deadline.
+pub(crate) fn allowance(deadline: Duration) -> Duration {
+    (deadline / 32).clamp(Duration::from_millis(1), Duration::from_secs(2))
+}
+
+/// The latest spells of one trouble. The last may not be over.
+#[derive(Default)]
+pub(crate) struct Spells {
+    past: VecDeque<Range<Time>>,
+    open_since: Option<Time>,
+}
+
+impl Spells {
+    /// Begins a spell at `from`, which may be yet to come, and says so, unless one is open.
+    pub fn begin(&mut self, from: Time) -> bool {
+        let is_new = self.open_since.is_none();
+        self.open_since.get_or_insert(from);
+        is_new
+    }
+
+    pub fn end(&mut self, now: Time) {
+        self.past.extend(self.open_since.take().filter(|&from| from < now).map(|from| from..now));
+        if self.past.len() > MOST_SPELLS {
+            self.past.pop_front();
+        }
+    }
+
+    /// How much of `window` they cover.
+    pub fn within(&self, window: &Range<Time>) -> Duration {
+        let open = self.open_since.map(|since| since..Time::NEVER);
+        self.past.iter().chain(&open).map(|spell| length(&overlap(spell, window))).sum()
+    }
+
+    /// How much of `window` they cover together with those of `others` that are over.
+    pub fn shared(&self, others: &Self, window: &Range<Time>) -> Duration {
+        others.past.iter().map(|spell| self.within(&overlap(spell, window))).sum()
+    }
+}
+
+pub(crate) fn overlap(one: &Range<Time>, other: &Range<Time>) -> Range<Time> {
+    one.start.max(other.start)..one.end.min(other.end)
+}
+
+pub(crate) fn length(spell: &Range<Time>) -> Duration {
+    spell.end - spell.start
+}
