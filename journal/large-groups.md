@@ -108,10 +108,8 @@ but on a slower machine it took 305 to 389 ms against 275, because an emulated s
 
 ## Left
 
-- **A ring on a long step still costs 1.25.** It has the whole step in flight at once, all partial sums before any
-  result, so a weak server's two directions never overlap and no plan can relieve it. With queues four times as deep
-  it costs 1.16, so the rest is queue drops. Halving the window makes them overlap (227 ms against 241), but slows
-  the twin from 192 to 229. `auto` never picks the ring.
+- **A ring on a long step cost 1.25,** and 1.16 with queues four times as deep. Halving the window made its two halves overlap (227 ms against 241), but
+  slowed the twin from 192 to 229. We concluded that no plan could relieve it, [which was wrong](schedules.md#the-ring).
 - **A lost leaf costs its group 8/7 at best,** so links lost in the same group on top of that pass 15%.
 - **With 128 groups** a bucket has too few chunks for its roots, each of which hears from 127 others. A third level
   would cure it.

@@ -32,10 +32,12 @@ Busiest NIC over a perfect healthy all-reduce, with one weak server (the whole t
 | Servers (a leaf) | `p` | NICs lost | Bound | Tree | Ring |
 |---|---|---|---|---|---|
 | 8 (8) | 1 | 1, 2, 4 | 1.016, 1.032, 1.143 | 1.016, 1.032, 1.143 | 1.016, 1.032, 1.143 |
-| 8 (8) | 2 | 1, 2, 4 | 1.035, 1.073, 1.524 | 1.035, 1.073, 1.524 | 1.045, 1.076, 1.524 |
-| 8 (4) | 2 | 1, 2, 4 | 1.035, 1.073, 1.524 | 1.062, 1.117, 1.524 | 1.045, 1.076, 1.524 |
+| 8 (8) | 2 | 1, 2, 4 | 1.035, 1.073, 1.524 | 1.035, 1.073, 1.524 | 1.032, 1.067, 1.143 |
+| 8 (4) | 2 | 1, 2, 4 | 1.035, 1.073, 1.524 | 1.062, 1.117, 1.524 | 1.032, 1.067, 1.143 |
 | 512 (32) | 1 | 1, 2, 4 | 1.000, 1.000, 1.002 | 1.005, 1.000, 1.002 | 1.000, 1.000, 1.002 |
-| 512 (32) | 2 | 1, 2, 4 | 1.000, 1.001, 1.336 | 1.001, 1.001, 1.336 | 1.000, 1.001, 1.336 |
+| 512 (32) | 2 | 1, 2, 4 | 1.000, 1.001, 1.336 | 1.001, 1.001, 1.336 | 1.000, 1.001, 1.002 |
+
+The bound is for trees in which a root hears from everyone. A [ring](#the-ring) can beat it with wide sums.
 
 Weighing the groups' shares of the *roots*, as well as the owners within a group, spreads the relief over
 the whole job. Owners alone cannot beat 1.016 for four NICs of a group of 32; with roots it is 1.002.
@@ -68,8 +70,24 @@ several rounds or buckets overlap.
 ## The ring
 
 Results come back along the path that the sum took, not onward round the ring, so both ends of the path are
-lightly loaded and a weak server can be given one. It *hangs* off the path for a solved fraction of the chunks.
-It is never the root, which is why the ring is 1% over the bound with wide sums. The order of a ring's sum
-depends on its path, so with `ordered` sums a ring is never re-planned; a tree always can be.
+lightly loaded and a weak server can be given one. At first it *hung* off the path for a solved fraction of the chunks.
+The bytes were right, but it cost 1.32 on `gray-link` in the simulator, against 1.25 for a ring left alone, so for ordinary buckets we left the ring alone.
+
+**What we had missed.** A ring has a whole step in flight: first all partial sums, then all results. A server that hangs receives less in the first half,
+but sends *more*, so nothing is gained until the halves overlap. And a root with one child is as lightly loaded as a tip, the other way round. So now the
+ring is *broken* beside the weak server more often, on either side, which makes it the root and the tip by turns and relieves both directions in both halves.
+
+| In the simulator, ms | Twin | One NIC | Two of one server | One each of two |
+|---|--:|--:|--:|--:|
+| `gray-link`, left alone for one NIC, hanging for two | 190 | 221 to 241 | 252 | |
+| **Breaking** | 190 | 210 | 230 | 221 |
+| `dead-link`, breaking | 206 | 225 | 250 (266 hanging) | 227 |
+| A short step on 4 servers, breaking | 50 | 53 | 58 (75 hanging) | 56 |
+| The same on 8 | 60 | 65 | 86 (90 hanging) | 79 |
+
+A path has only two ends, so many weak servers still hang, as do those of a long call when that moves fewer bytes. Two lost NICs still cost a ring of eight
+over 15%: queue drops at the change from sums to results on a long step, and fourteen hops of wider cells on a short one.
+
+The order of a ring's sum depends on its path, so with `ordered` sums a ring is never re-planned (1.135 for one NIC); a tree always can be.
 
 `auto` never picks the ring: it moves the same bytes in more hops.

@@ -33,6 +33,17 @@ impl Axis {
         Self { places, firm_bounds: even.chain(bounds).collect(), loose_bounds: Vec::new() }
     }
 
+    /// Cut between `shares`, and within those that are much wider than their mean.
+    pub fn dividing(shares: &Shares) -> Self {
+        let places = shares.count();
+        let within = (0..places).flat_map(|share| {
+            let parts = (shares.width(share) * places as f64).round() as usize;
+            (1..parts).map(move |part| shares.point(share, part as f64 / parts as f64))
+        });
+        let firm_bounds = shares.bounds()[1..places].iter().copied().chain(within).collect();
+        Self { places, firm_bounds, loose_bounds: Vec::new() }
+    }
+
     /// Cut wherever any of `all` is.
     pub fn of<'a>(places: usize, all: impl Iterator<Item = &'a Holdings> + Clone) -> Self {
         let tally = |kind: fn(&Holdings) -> &[f64]| {

@@ -28,9 +28,6 @@ const SMALLEST_SQUARE_JOB: usize = 12;
 /// A member may always be this many rounds ahead of its results, so that its peers are never idle.
 const LEAST_LEAD_ROUNDS: usize = 3;
 
-/// A server with less than this is relieved even in a ring that is all hops and no pipeline.
-const SLIGHTLY_WEAK_PERMILLE: u16 = 875;
-
 /// The most families of trees that a planner remembers.
 const CACHED_FAMILIES: usize = 16;
 
@@ -69,9 +66,9 @@ enum Form {
     /// One level that adds in the order of two.
     Bundled,
     Ring,
-    /// A ring whose servers take turns as if all were healthy.
-    EvenRing,
-    /// The same with no turns and no change of lanes, whose order of summation never changes.
+    /// A ring whose chunks all set out at about the same time.
+    BriefRing,
+    /// A ring with no relief, no turns and no change of lanes, whose order of summation never changes.
     PlainRing,
 }
 
@@ -245,7 +242,7 @@ impl Planner {
     fn form(&self, shape: &Shape, sizes: Sizes) -> Form {
         match self.options.schedule {
             Schedule::Ring if shape.fixed_order => Form::PlainRing,
-            Schedule::Ring if self.is_relief_futile(shape) => Form::EvenRing,
+            Schedule::Ring if self.is_brief(shape) => Form::BriefRing,
             Schedule::Ring => Form::Ring,
             Schedule::Auto if self.is_worth_squaring(shape, sizes) => Form::Square,
             Schedule::Auto if is_small(shape, sizes) => Form::OneLevel,
@@ -263,11 +260,9 @@ impl Planner {
             && self.permille.len() >= SMALLEST_SQUARE_JOB
     }
 
-    /// A relieved ring has its weak servers at one depth in every path. If all chunks set out at
-    /// about the same time, those servers get all their work in one hop, which costs more than it saves.
-    fn is_relief_futile(&self, shape: &Shape) -> bool {
+    /// Whether a lane has too little of the call to make a pipeline of it.
+    fn is_brief(&self, shape: &Shape) -> bool {
         shape.elements * shape.element_bytes / self.lanes < 2 * self.options.window_bytes
-            && self.permille_range.0 >= SLIGHTLY_WEAK_PERMILLE
     }
 
     /// Whether to ignore the leaf groups. Two levels leave the spines room to lose one of their own.
@@ -299,13 +294,13 @@ impl Planner {
         let order = groups.concat();
         let width = f64::from(family.partial_percent) / 100.0;
         match family.form {
-            Form::Ring => return Arc::new(Ring::new(order, &self.permille, width)),
-            Form::EvenRing | Form::PlainRing => {
-                return Arc::new(Ring::new(
-                    order,
-                    &vec![FULL_PERMILLE; self.permille.len()],
-                    width,
-                ));
+            Form::Ring | Form::BriefRing => {
+                let is_brief = family.form == Form::BriefRing;
+                return Arc::new(Ring::new(order, &self.permille, width, is_brief));
+            }
+            Form::PlainRing => {
+                let permille = vec![FULL_PERMILLE; self.permille.len()];
+                return Arc::new(Ring::new(order, &permille, width, false));
             }
             Form::Square => groups = square(&order),
             Form::OneLevel if order.len() <= LARGEST_GROUP => groups = vec![order],
@@ -324,7 +319,7 @@ impl Planner {
 impl Form {
     /// A re-planned ring cannot be rooted at a weak server.
     fn with_any_root(self) -> Self {
-        if matches!(self, Self::Ring | Self::EvenRing) { Self::PlainRing } else { self }
+        if matches!(self, Self::Ring | Self::BriefRing) { Self::PlainRing } else { self }
     }
 }
 

@@ -1,17 +1,32 @@
 //! The ring schedule: a chunk is summed along a path round the servers and comes back along it.
 //!
 //! A server inside a path moves the chunk twice each way, and one at an end only once. So a weak
-//! server is relieved by *hanging* it off the path for some of the chunks. The strongest servers take
-//! turns as the root and as the hosts of those that hang, which spreads the extra load evenly.
+//! server is relieved by being at an end more often, and there are two ways to arrange that.
+//!
+//! - **Breaking** the ring beside it for more of the chunks makes it the root and the tip by turns. Both
+//!   its directions gain alike all through a step, and it has the same two neighbours as ever. But a
+//!   path has only two ends, which are enough for a few weak servers.
+//! - **Hanging** it off the path works for any number. The strongest servers take turns as the root
+//!   and as the hosts of those that hang, which spreads the extra load evenly.
 
 use crate::axis::Axis;
 use crate::balance::{census, least_time, load, most_fan};
+use crate::shares::Shares;
 use crate::tree::{Grid, Node, Pick, Trees};
+
+/// Servers that hang are at one depth in every path. In a *brief* ring, whose chunks all set out at about
+/// the same time, they get all their work in one hop. So hanging must save this much in bytes.
+const BRIEF_HANGING_WORTH: f64 = 1.25;
+
+/// A server's share may be several cells, and it must begin with what follows the last of them.
+const NEAR_THE_END: f64 = 0.999;
 
 #[derive(Debug)]
 pub(crate) struct Ring {
     /// The servers that are on every path, in order.
     strong: Vec<u32>,
+    /// How much each of those is the root of. The one before it is then the tip.
+    roots: Shares,
     /// The others, each with the fraction of the paths that it is on, in descending order of that.
     weak: Vec<(u32, f64)>,
     /// Each server's index in `strong` followed by `weak`.
@@ -21,14 +36,17 @@ pub(crate) struct Ring {
 
 impl Ring {
     /// `permille` is indexed by server, and `width` is a partial sum's size over a result's.
-    pub fn new(order: Vec<u32>, permille: &[u16], width: f64) -> Self {
+    pub fn new(order: Vec<u32>, permille: &[u16], width: f64, is_brief: bool) -> Self {
         let bandwidth = |server: u32| permille[server as usize];
-        let kinds = census(order.iter().map(|&server| bandwidth(server)));
+        let bandwidths: Vec<u16> = order.iter().map(|&server| bandwidth(server)).collect();
+        let (mut roots, breaking_time) = breaking(&bandwidths, width);
         let (mut strong, mut weak) = (order, Vec::new());
-        if let Some((best, time)) = relief(&kinds, width) {
+        let rival_time = breaking_time / if is_brief { BRIEF_HANGING_WORTH } else { 1.0 };
+        if let Some((best, time)) = hanging(&census(bandwidths.into_iter()), width, rival_time) {
             let others = strong.extract_if(.., |&mut server| bandwidth(server) < best);
             weak.extend(others.map(|server| (server, on_path(bandwidth(server), width, time))));
             weak.sort_by(|a, b| b.1.total_cmp(&a.1));
+            roots = Shares::equal(strong.len());
         }
         let mut places = vec![0; permille.len()];
         for (place, &server) in
@@ -37,13 +55,30 @@ impl Ring {
             places[server as usize] = place;
         }
         let variants = Axis::even(1, weak.iter().map(|&(_, fraction)| fraction));
-        let grid = Grid { owners: Axis::even(strong.len(), []), variants };
-        Self { strong, weak, places, grid }
+        let grid = Grid { owners: Axis::dividing(&roots), variants };
+        Self { strong, roots, weak, places, grid }
     }
 
     fn root_place(&self, pick: Pick) -> usize {
-        ((pick.owner * self.strong.len() as f64) as usize).min(self.strong.len() - 1)
+        self.roots.find(pick.owner)
     }
+}
+
+/// How often to break the ring just before each server, and the time that the slowest then takes.
+fn breaking(bandwidths: &[u16], width: f64) -> (Shares, f64) {
+    let before = bandwidths.iter().cycle().skip(bandwidths.len() - 1);
+    let weaker_ends: Vec<u16> = before.zip(bandwidths).map(|(&a, &b)| a.min(b)).collect();
+    let wanted = |permille: u16, time: f64| {
+        (1.0 - time * f64::from(permille) / 1000.0 / (1.0 + width)).max(0.0)
+    };
+    let kinds = census(weaker_ends.iter().copied());
+    let time = least_time(|time| {
+        kinds.iter().map(|&(permille, count)| wanted(permille, time) * count as f64).sum::<f64>()
+            <= 1.0
+    });
+    let weights: Vec<f64> = weaker_ends.iter().map(|&permille| wanted(permille, time)).collect();
+    let is_even = kinds.len() == 1;
+    (if is_even { Shares::equal(weights.len()) } else { Shares::weighted(&weights) }, time)
 }
 
 /// The fraction of the paths that a weak server can be on.
@@ -51,9 +86,9 @@ fn on_path(permille: u16, width: f64, time: f64) -> f64 {
     most_fan(width, 0.0, time * f64::from(permille) / 1000.0).min(1.0)
 }
 
-/// The bandwidth of the strongest servers and the time that they take when the others are relieved,
-/// unless a plain ring is as fast.
-fn relief(kinds: &[(u16, usize)], width: f64) -> Option<(u16, f64)> {
+/// The bandwidth of the strongest servers and the time that they take when the others hang, unless
+/// the weakest would then take `rival_time` too.
+fn hanging(kinds: &[(u16, usize)], width: f64, rival_time: f64) -> Option<(u16, f64)> {
     let (&(best, strong), weak) = kinds.split_last()?;
     let worst = f64::from(weak.first()?.0) / 1000.0;
     let servers = kinds.iter().map(|&(_, count)| count).sum::<usize>() as f64;
@@ -64,8 +99,7 @@ fn relief(kinds: &[(u16, usize)], width: f64) -> Option<(u16, f64)> {
         let strong = strong * most_fan(width, 1.0 / strong, time * f64::from(best) / 1000.0);
         weak.sum::<f64>() + strong >= servers - 1.0
     });
-    let plain = load(width, 1.0 / servers, 1.0 - 1.0 / servers) / worst;
-    (time.max(load(width, 0.0, 0.0) / worst) < plain).then_some((best, time))
+    (time.max(load(width, 0.0, 0.0) / worst) < rival_time).then_some((best, time))
 }
 
 /// One tree: the strong servers from the root onward, with the first `riders` of the weak ones just
@@ -133,7 +167,7 @@ impl Trees for Ring {
     }
 
     fn home(&self, server: u32) -> f64 {
-        ((self.places[server as usize] as f64 + 0.5) / self.strong.len() as f64).fract()
+        self.roots.point(self.places[server as usize] % self.strong.len(), NEAR_THE_END)
     }
 
     fn root(&self, pick: Pick) -> u32 {
