@@ -136,6 +136,15 @@ On a full link, reports and probes take under 2% of the bytes from 5 Mbit/s to 4
 ranks and 10 switches as real processes, 18.6 s cost 33.5 CPU seconds with detection and 6.6 without: 1.45 cores in all (load average
 about 120 on 32 cores). The profile is flat, with the kernel's wake-ups on top. That cost is why routine probing is no heavier.
 
+Every tick used to carry at least one full-size probe, even where one frame takes most of a tick or more, and there the probes filled the link. They now
+skip ticks to stay within a quarter of it, which changes nothing for frames of 1 KB or less. A simulated step on 8 ranks, in ms:
+
+| Frames, at | No detection | Before | Now |
+|---|--:|--:|--:|
+| 32,768 bytes, 10 Mbit/s | 712 | 4,112 | 847 |
+| 9,000 bytes, 10 Mbit/s | 566 | 847 | 583 |
+| 4,096 bytes, 5 Mbit/s | 1,080 | 1,239 | 1,109 |
+
 For large simulations, a batch of probes travels as one *train* that the wire thins frame by frame: 3 frames a tick in place of about 100.
 
 ## Silence

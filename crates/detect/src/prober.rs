@@ -1,7 +1,8 @@
 //! Fills a link with just enough frames to judge it by.
 //!
 //! Evidence is counted in frames, not in time, so each tick tops the last one's traffic up to a quota.
-//! Most probes are small, and on a slow link they are pips of one byte. A judge that has seen a loss *orders* many more.
+//! Most probes are small, and on a slow link they are pips of one byte. A judge that has seen a loss
+//! *orders* many more.
 
 use graywire_wire::Kind;
 use graywire_wire::frame::{self, HEADER_BYTES, PIP, TRAILER_BYTES};
@@ -77,6 +78,8 @@ pub(crate) struct Prober {
     small: u16,
     full: u16,
     ruler: bool,
+    /// Ticks since the last batch that could have full-size probes.
+    full_rest: u8,
     pub order: Order,
 }
 
@@ -95,7 +98,9 @@ impl Prober {
         let unused_frames = usize::from(tuning.busy_frames.saturating_sub(self.full_traffic));
         let room = usize::from(tuning.busy_probes)
             + unused_frames * tuning.full_bytes / 2 / tuning.small_bytes().max(2);
-        self.full = tuning.full_frames.saturating_sub(self.full_traffic);
+        self.full_rest = (self.full_rest + 1) % tuning.full_every_ticks;
+        let full_frames = if self.full_rest == 0 { tuning.full_frames } else { 0 };
+        self.full = full_frames.saturating_sub(self.full_traffic);
         self.small = (tuning.evidence_frames)
             .saturating_sub(self.traffic)
             .saturating_sub(self.full)

@@ -45,6 +45,9 @@ pub struct Tuning {
     pub evidence_frames: u16,
     /// How many of them should be full-size.
     pub full_frames: u16,
+    /// Those go only once in this many ticks, which is more than one where a single frame would take over
+    /// a quarter of a tick.
+    pub full_every_ticks: u8,
     /// The most small probes that a busy link carries in a tick.
     pub busy_probes: u16,
     /// The full-size frames in a tick that make a link busy.
@@ -98,6 +101,7 @@ impl Tuning {
             full_frames: narrow(
                 each_tick(FULL_FRAMES_PER_S).min(tick_bytes.div_ceil(16 * full_bytes)),
             ),
+            full_every_ticks: (4 * full_bytes).div_ceil(tick_bytes.max(1)).min(255) as u8,
             busy_probes: narrow(if pips { busy_pips } else { usual_probes }),
             busy_frames: narrow(tick_bytes / 8 * 7 / full_bytes),
             silence_ticks: ticks(silence),

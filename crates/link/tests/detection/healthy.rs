@@ -235,3 +235,14 @@ fn a_carrier_that_flickers_does_not_hurry_the_verdicts_on_other_links() {
     }
     assert_eq!((rig.removals(), rig.blamed()), (1, vec![0]));
 }
+
+#[test]
+fn probes_leave_room_on_a_link_where_one_frame_outlasts_a_tick() {
+    let nic_rate = Rate(10 * MBIT);
+    let mut rig = Rig::new(Config { nic_rate, frame_bytes: 32_768, ..pair(0) });
+    rig.run(ms(2000));
+    let stats = rig.access_stats(0);
+    let most = nic_rate.bytes_in(ms(1000)) as u64;
+    assert!(stats.inbound.bytes.max(stats.outbound.bytes) < most, "{stats:?}");
+    assert_eq!(rig.changes, []);
+}
