@@ -14,6 +14,7 @@ fn bad_input_is_named_and_starts_nothing() {
         ("run s.toml --set fabric.nic_rate=0", "fabric.nic_rate"),
         ("run s.toml --set event=[] --report nowhere/r.json", "--report"),
         ("run s.toml --set event=[] --history s.toml", "--history"),
+        ("run s.toml --set event=[] --store etcd://nowhere", "--store"),
         ("perf -b 8 -e 8 --root 4", "root"),
         ("run absent.toml", "absent.toml"),
         ("fault s0 down --job none", "no such fabric"),

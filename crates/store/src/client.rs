@@ -13,12 +13,12 @@ use tokio::task::spawn_local;
 use tokio::time::timeout;
 
 use crate::backend::{Backend, Entry};
-use crate::dial::{Dialer, endpoints};
+use crate::dial::Dialer;
 use crate::seal::Shelf;
 use crate::session::Session;
 use crate::silence::Silence;
 use crate::worker::Worker;
-use crate::{Error, embedded, etcd};
+use crate::{Address, Error, embedded, etcd};
 
 /// How long a client that is dropped goes on trying to deliver its appends.
 const LINGER: Duration = Duration::from_millis(250);
@@ -57,12 +57,9 @@ impl Client {
     /// Connects in the background. `on_entry` is given every entry of the log, from the first, in
     /// order and once, on the client's thread. It must not block, nor call a method here that does.
     pub fn connect(address: &str, key: Key, on_entry: OnEntry) -> Result<Self, Error> {
-        match address.strip_prefix("etcd://") {
-            Some(list) => Self::start::<etcd::Connection>(endpoints(list, address)?, key, on_entry),
-            None if address.contains(',') => Err(Error::Address(address.into())),
-            None => {
-                Self::start::<embedded::Connection>(endpoints(address, address)?, key, on_entry)
-            }
+        match address.parse()? {
+            Address::Etcd(members) => Self::start::<etcd::Connection>(members, key, on_entry),
+            Address::Embedded(one) => Self::start::<embedded::Connection>(vec![one], key, on_entry),
         }
     }
 

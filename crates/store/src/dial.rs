@@ -12,7 +12,6 @@ use futures_util::future::select_all;
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Error;
 use crate::backend::Backend;
 
 /// Between attempts on one endpoint, and between the first attempts on successive ones.
@@ -23,17 +22,6 @@ const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
 const GREETING_PATIENCE: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(16)];
 /// The most that a slow store is waited for before another connection is tried.
 const MOST_ALLOWANCE: Duration = Duration::from_secs(2);
-
-/// Splits `HOST:PORT[,HOST:PORT]...`, which is part of `address`.
-pub fn endpoints(list: &str, address: &str) -> Result<Vec<String>, Error> {
-    let endpoint = |text: &str| {
-        let (host, port) = text.rsplit_once(':')?;
-        let sound = !host.is_empty() && !host.contains(['/', ' ']) && port.parse::<u16>().is_ok();
-        sound.then(|| text.to_owned())
-    };
-    let all: Option<_> = list.split(',').map(endpoint).collect();
-    all.ok_or_else(|| Error::Address(address.into()))
-}
 
 /// Between half of `period` and all of it, so that many clients do not keep step.
 pub fn jittered(period: Duration) -> Duration {

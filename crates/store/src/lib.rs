@@ -18,6 +18,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod address;
 mod backend;
 mod client;
 mod dial;
@@ -28,6 +29,7 @@ mod session;
 mod silence;
 mod worker;
 
+pub use address::Address;
 pub use client::Client;
 pub use embedded::Server;
 
