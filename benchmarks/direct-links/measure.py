@@ -10,10 +10,12 @@ datagrams by nftables. It needs root or user namespaces, and no packet leaves th
 
 import argparse
 import json
+import multiprocessing
 import os
 import queue
 import random
 import secrets
+import socket
 import statistics
 import subprocess
 import sys
@@ -22,7 +24,12 @@ import time
 from pathlib import Path
 
 # The elements of each all-reduce, and the milliseconds between them.
-LOADS = {"busy": (1 << 20, 0), "steps": (200_003, 50), "idle": (1, 3_600_000)}
+LOADS = {
+    "busy": (1 << 20, 0),
+    "steps": (200_003, 50),
+    "slow-steps": (200_003, 400),
+    "idle": (1, 3_600_000),
+}
 PATIENCE_S = 5
 
 
@@ -41,6 +48,12 @@ def arguments() -> argparse.Namespace:
         "--congest", metavar="RATE", help="lose nothing, but overflow a queue of this rate"
     )
     parser.add_argument("--queue", type=int, default=64, help="how many packets that queue holds")
+    parser.add_argument(
+        "--tenant", type=float, metavar="MBIT", help="send so much into one such queue, in bursts"
+    )
+    parser.add_argument(
+        "--hogs", type=int, default=0, help="processes that only spin; confine all with taskset"
+    )
     return parser.parse_args()
 
 
@@ -69,6 +82,21 @@ def wire_up(server: int, args: argparse.Namespace) -> subprocess.Popen:
     shell("\n".join(outer))
     shell("\n".join(inner), inside=host.pid)
     return host
+
+
+def be_tenant(address: str, mbit_s: float) -> None:
+    sender, payload, due = socket.socket(type=socket.SOCK_DGRAM), bytes(1400), time.monotonic()
+    sender.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 << 20)
+    while True:
+        for _ in range(burst := random.randrange(1, 64)):
+            sender.sendto(payload, (address, 9))
+        due += burst * len(payload) * 8 / mbit_s / 1e6
+        time.sleep(max(0, due - time.monotonic()))
+
+
+def be_hog() -> None:
+    while True:
+        pass
 
 
 class Job:
@@ -140,11 +168,17 @@ def main() -> None:
         nft add chain ip faults in '{ type filter hook prerouting priority 0; }'
         nft add chain ip faults out '{ type filter hook postrouting priority 0; }'""")
     hosts = [wire_up(server, args) for server in range(args.servers)]
+    others = [(be_hog, ())] * args.hogs + [(be_tenant, ("10.1.0.2", args.tenant))] * bool(
+        args.tenant
+    )
+    for target, given in others:
+        multiprocessing.Process(target=target, args=given, daemon=True).start()
     times, needless, cpu, until = [], 0, None, time.monotonic() + args.seconds
     while time.monotonic() < until:
         job, struck = Job(hosts, args), set()
         try:
-            time.sleep(0.2)
+            # A job is known to be stepping once it has paused twice.
+            time.sleep(1 if args.load == "slow-steps" else 0.2)
             cpu = cpu or job.cpu_percent(args.seconds if args.congest else 1.5)
             # A job that is started afresh owes no hold. One NIC a server is spared, for detours.
             for nic in range(0 if args.congest else args.nics - 1):

@@ -177,6 +177,12 @@ impl Engine {
         self.links.nic.handle_frame(now, frame);
     }
 
+    /// Learns that the frames which follow came in one message, and when the kernel received it. A
+    /// driver must say so of all messages or of none.
+    pub fn handle_arrival(&mut self, at: Time) {
+        self.links.nic.handle_arrival(at);
+    }
+
     /// Learns of frames that reached the host and found no room.
     pub fn handle_missed(&mut self, frames: u32) {
         self.links.nic.handle_missed(frames);

@@ -93,6 +93,12 @@ impl Nic {
         }
     }
 
+    pub fn handle_arrival(&mut self, at: Time) {
+        if let Some(scout) = &mut self.scout {
+            scout.handle_arrival(at);
+        }
+    }
+
     pub fn handle_missed(&mut self, frames: u32) {
         self.frames_missed += u64::from(frames);
         if let Some(port) = &mut self.port {

@@ -63,7 +63,7 @@ impl Forger {
             }
             Kind::Scout => {
                 let (tag, fields) = body.split_first_chunk_mut()?;
-                let fields = fields.get(..*[11, 14, 25].get(usize::from(*fields.first()?))?)?;
+                let fields = fields.get(..*[12, 17, 25].get(usize::from(*fields.first()?))?)?;
                 let parts = [&source.to_le_bytes(), &destination.to_le_bytes(), fields];
                 *tag = KEY.tag("scout", &parts).to_le_bytes();
             }

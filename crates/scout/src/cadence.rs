@@ -23,8 +23,6 @@ const MOST_FULL_BYTES: usize = 9000;
 const TRIAL_FULL_BYTES: usize = 16 << 10;
 /// No Ethernet frame carries more, so this is taken for a loopback interface.
 const LOOPBACK_FRAME_BYTES: usize = 10_000;
-/// What segmentation offload commonly hands to a link at once.
-const TRAIN_BYTES: usize = 32 << 10;
 /// What an unknown link is taken for when setting thresholds. A faster guess only makes them stricter.
 const PRESUMED_RATE: Rate = Rate(100_000_000_000);
 
@@ -39,6 +37,8 @@ pub(crate) struct Pace {
     pub full: usize,
     /// None are sent while the jury owes this many answers.
     pub most_unanswered: usize,
+    /// Nor to a juror who owes this many.
+    pub most_owed_by_one: usize,
 }
 
 impl Pace {
@@ -56,8 +56,20 @@ impl Pace {
         let most = (per_s * interval.as_micros() as u64 / 1_000_000) as usize;
         let small = (bytes / small_part / SMALL_BYTES).min(most).max(1);
         let full = (bytes / full_part / tuning.full_bytes).clamp(1, small.div_ceil(2));
-        Self { interval, small, full, most_unanswered: 1024 }
+        Self { interval, small, full, most_unanswered: 1024, most_owed_by_one: 1024 }
     }
+}
+
+/// How to tell a wire's losses from those of queues that drop without marking.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Unmarked {
+    /// For a trial whose losses come singly. It keeps so many probes in flight that a wait for a core
+    /// costs little, and so might fill a queue itself.
+    pub sweep: Pace,
+    /// For the last stage of any other trial. It fills no queue.
+    pub confirmation: Pace,
+    /// For a trial that can learn little for now. One round is enough to show that it can again.
+    pub blinded: Pace,
 }
 
 /// The numbers that govern one scout.
@@ -69,28 +81,32 @@ pub(crate) struct Cadence {
     pub full_bytes: usize,
     /// For a link with too little traffic to learn from.
     pub patrol: Pace,
-    /// The frames in one of its rounds that are traffic enough.
-    pub ample_frames: usize,
+    /// For how many of its rounds traffic can stand in after it has passed.
+    pub rounds_of_credit: u64,
     /// For a link that has had none for a while.
     pub rest: Pace,
-    /// For a link that is out of service, or whose trial can learn little for now.
+    /// For a link that is out of service, or in no hurry.
     pub probation: Pace,
     /// For a link under suspicion.
     pub trial: Pace,
     /// For a link that has lost one of its trial's probes too.
     pub pursuit: Pace,
-    /// For the last stage of a trial, if queues drop without marking. It must not fill one itself.
-    pub confirmation: Option<Pace>,
+    /// `None` if queues mark before they drop.
+    pub unmarked: Option<Unmarked>,
     /// An echo vouches for the queues that a probe met if its own probe left at most this much later,
     pub vouch_within: Duration,
-    /// and came back at most this much later.
-    pub vouch_round_trip: Duration,
+    /// and stood in queues for at most this long.
+    pub vouch_queueing: Duration,
+    /// A witness that has owed an answer for longer is sent no batch.
+    pub ready_within: Duration,
     /// How long an overtaken probe is waited for.
     pub reordering: Duration,
     /// How long nobody may answer before everybody is asked.
     pub patience: Duration,
     /// How long a witness that is known to be running may fail to answer.
     pub grace: Duration,
+    /// A grace also lasts this many times the worst recent stall.
+    pub grace_stalls: u32,
 }
 
 impl Cadence {
@@ -98,27 +114,38 @@ impl Cadence {
         let tuning = tuning(config, layout);
         let full_bytes = (config.frame_bytes + MAX_OVERHEAD_BYTES / 2).min(MOST_FULL_BYTES);
         let full = (TRIAL_FULL_BYTES / full_bytes).clamp(4, 16);
-        let pace = |interval, small, full| Pace { interval, small, full, most_unanswered: 48 };
+        let pace = |interval, small, full| Pace {
+            interval,
+            small,
+            full,
+            most_unanswered: 48,
+            most_owed_by_one: 128,
+        };
         let trial = pace(400 * US, 32, full);
         // With no wire to go gray, probes would only slow small calls.
         let is_loopback = config.frame_bytes > LOOPBACK_FRAME_BYTES;
-        let patrol = if is_loopback { pace(25 * MS, 1, 0) } else { pace(10 * MS, 48, 0) };
+        let patrol = if is_loopback { pace(25 * MS, 1, 0) } else { pace(10 * MS, 56, 0) };
         let unpaced = Self {
             tuning,
             full_bytes,
             patrol,
-            // Traffic rides in trains, each of which may be only one chance of a loss.
-            ample_frames: 2 * patrol.small * (TRAIN_BYTES / config.frame_bytes.max(1)).max(1),
+            rounds_of_credit: 2,
             rest: pace(60 * MS, if is_loopback { 1 } else { 32 }, 0),
             probation: pace(tuning.tick, 3, 3),
             trial,
             pursuit: trial,
-            confirmation: Some(Pace { most_unanswered: 1, ..pace(100 * US, 16, 3) }),
+            unmarked: Some(Unmarked {
+                sweep: Pace { most_unanswered: 256, ..pace(5 * US, 32, 3) },
+                confirmation: Pace { most_unanswered: 1, ..pace(100 * US, 16, 3) },
+                blinded: pace(tuning.tick, 24, 3),
+            }),
             vouch_within: 2 * tuning.tick,
-            vouch_round_trip: 2 * MS + 2 * config.round_trip,
+            vouch_queueing: 2 * MS + config.round_trip,
+            ready_within: 20 * MS,
             reordering: 2 * MS + config.round_trip,
             patience: 6 * MS + 2 * config.round_trip,
             grace: 40 * MS + 2 * config.round_trip,
+            grace_stalls: 1,
         };
         let Some(rate) = config.rate else {
             return unpaced;
@@ -128,19 +155,23 @@ impl Cadence {
         let share = if reach.steered { 2 } else { 1 };
         let patrol =
             Pace::budgeted(rate, &tuning, tuning.tick, 6000 * share as u64, [32 / share; 2]);
+        let slowest_echo = 2 * (2 * MS + 2 * config.round_trip + queue);
         Self {
             patrol,
-            ample_frames: 2 * patrol.small,
+            rounds_of_credit: 0,
             rest: patrol,
             probation: patrol,
             trial: Pace::budgeted(rate, &tuning, MS, 48_000, [8, 4]),
             pursuit: Pace::budgeted(rate, &tuning, MS, 144_000, [8, 4]),
-            confirmation: None,
+            unmarked: None,
             // A queue that was full goes on marking until half of it has drained.
             vouch_within: queue / 3,
-            vouch_round_trip: 2 * (unpaced.vouch_round_trip + queue),
+            vouch_queueing: slowest_echo - config.round_trip,
+            ready_within: slowest_echo,
             patience: unpaced.patience + queue,
             grace: unpaced.grace + queue,
+            // An emulated switch is a process, which may stall as this one does, and for longer.
+            grace_stalls: 4,
             ..unpaced
         }
     }

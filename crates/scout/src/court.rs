@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use graywire_detect::{Finding, Standing, Tuning};
 use graywire_transport::Config;
-use graywire_wire::{Judge, Rank, Time, Verdict};
+use graywire_wire::{Direction, Judge, Rank, Time, Verdict};
 
 use crate::cadence::Cadence;
-use crate::signal::Size;
+use crate::signal::{Size, covers};
 use crate::trial::{Outcome, Trial};
 use crate::witness::Settled;
 
@@ -17,12 +17,20 @@ const REST: Duration = Duration::from_millis(100);
 /// The most ticks that one round may credit to a hold, so that a pause does not serve it.
 const MOST_CREDITED_TICKS: u32 = 4;
 
+/// A loss between this NIC and another.
+#[derive(Clone, Copy)]
+pub(crate) struct Complaint {
+    pub peer: Rank,
+    /// On this NIC's link.
+    pub direction: Direction,
+}
+
 /// What is known of one size of frame.
 #[derive(Default)]
 struct Docket {
     trial: Option<Trial>,
-    /// The peer whose loss opened the last trial, and until when it is not heard again.
-    accuser: Option<Rank>,
+    /// The loss that opened the last trial, and until when its like is not heard again.
+    complaint: Option<Complaint>,
     rest_until: Time,
     /// Whether a trial has cleared the link to return.
     cleared: bool,
@@ -83,15 +91,26 @@ impl Court {
         self.trials().any(Trial::awaits_quiet)
     }
 
+    pub fn is_cramped(&self) -> bool {
+        self.trials().any(Trial::is_cramped)
+    }
+
     /// Whether a trial has lost a probe of its own.
     pub fn has_lead(&self) -> bool {
         self.trials().any(Trial::has_lead)
     }
 
-    /// Whether a loss between this NIC and `accuser` would open a trial.
-    pub fn would_hear(&self, now: Time, size: Size, accuser: Rank) -> bool {
-        let docket = &self.dockets[size as usize];
-        docket.trial.is_none() && (docket.accuser != Some(accuser) || now >= docket.rest_until)
+    /// Takes a complaint, and says whether it calls for a new trial.
+    pub fn admit(&mut self, now: Time, size: Size, complaint: Complaint) -> bool {
+        let docket = &mut self.dockets[size as usize];
+        if let Some(trial) = &mut docket.trial {
+            trial.widen(complaint.direction);
+            return false;
+        }
+        let was_heard = docket.complaint.is_some_and(|last| {
+            last.peer == complaint.peer && covers(last.direction, complaint.direction)
+        });
+        !was_heard || now >= docket.rest_until
     }
 
     /// The sizes that must yet be tried before the link can return.
@@ -103,9 +122,8 @@ impl Court {
         Size::BOTH.into_iter().filter(move |&size| due[size as usize])
     }
 
-    pub fn open(&mut self, size: Size, accuser: Option<Rank>, jury: &[usize]) {
-        self.dockets[size as usize] =
-            Docket { trial: Some(Trial::new(jury)), accuser, ..Docket::default() };
+    pub fn open(&mut self, size: Size, complaint: Option<Complaint>, trial: Trial) {
+        self.dockets[size as usize] = Docket { trial: Some(trial), complaint, ..Docket::default() };
     }
 
     pub fn hear(&mut self, witness: usize, probe: Settled) {
@@ -135,7 +153,12 @@ impl Court {
             match docket.trial.as_mut().and_then(|trial| trial.deliberate(cadence)) {
                 Some(Outcome::Guilty(finding)) => self.convict(finding),
                 Some(Outcome::Innocent) => {
-                    (docket.trial, docket.rest_until, docket.cleared) = (None, now + REST, proving);
+                    if let Some((trial, complaint)) =
+                        docket.trial.take().zip(docket.complaint.as_mut())
+                    {
+                        complaint.direction = trial.focus();
+                    }
+                    (docket.rest_until, docket.cleared) = (now + REST, proving);
                 }
                 None => {}
             }

@@ -13,8 +13,9 @@
 //! |---|---|
 //! | `signal` | The frames |
 //! | `cadence` | Rates and waits |
+//! | `watch` | How much of a patrol a link needs |
 //! | `panel`, `witness` | Whom to probe, and what became of each probe |
-//! | `trial`, `traffic` | Gray links, and how they differ from full queues |
+//! | `trial`, `traffic`, `transit` | Gray links, and how they differ from full queues |
 //! | `silence`, `hail`, `stalls` | Dead links |
 //! | `court` | Verdicts, holds and return to service |
 //! | `scout` | What to send next |
@@ -28,7 +29,9 @@ mod signal;
 mod silence;
 mod stalls;
 mod traffic;
+mod transit;
 mod trial;
+mod watch;
 mod witness;
 
 pub use hail::HAIL_BYTES;

@@ -1,20 +1,25 @@
 //! The body of a `Scout` frame.
 //!
 //! ```text
-//! tag:u64  0:u8  incarnation:u32  number:u32  full:u8  purpose:u8                        padding...   probe
-//! tag:u64  1:u8  incarnation:u32  number:u32  full:u8  purpose:u8  heard:u16  queues:u8  padding...   echo
-//! tag:u64  2:u8  hail:[u8; 24]                                                                        hail
+//! tag:u64  0:u8  probe                                  padding...
+//! tag:u64  1:u8  probe  heard:u16  queues:u8  held:u16  padding...   echo
+//! tag:u64  2:u8  hail:[u8; 24]
+//!
+//! probe = incarnation:u32  number:u32  full:u8  purpose:u8  focus:u8
 //! ```
 //!
 //! The tag covers both addresses and all but the padding. An echo repeats its probe's incarnation and
 //! number, and counts only while that probe awaits it, so a replay proves nothing.
 
+use std::time::Duration;
+
 use bytes::{Buf, BufMut};
 use graywire_wire::frame::{HEADER_BYTES, seal_on_path};
-use graywire_wire::{Frame, Key, Kind, Rank};
+use graywire_wire::{Direction, Frame, Key, Kind, Rank};
 
 use crate::HAIL_BYTES;
 
+const DIRECTIONS: [Direction; 3] = [Direction::Up, Direction::Down, Direction::Both];
 const TAG_BYTES: usize = 8;
 const MARKED: u8 = 1;
 const TROUBLED: u8 = 2;
@@ -72,10 +77,10 @@ impl Carriage {
             return Self::Shared;
         }
         let mut fields = frame.get(HEADER_BYTES + TAG_BYTES..).unwrap_or_default();
-        match Signal::read_fields(&mut fields).as_ref().and_then(Signal::probe) {
-            Some(Probe { purpose: Purpose::Rest, .. }) => Self::OwnDatagram,
-            Some(_) => Self::OwnMessage,
-            None => Self::Shared,
+        match Signal::read_fields(&mut fields) {
+            Some(Signal::Probe(probe)) => probe.carriage(Direction::Up),
+            Some(Signal::Echo(echo)) => echo.probe.carriage(Direction::Down),
+            _ => Self::Shared,
         }
     }
 }
@@ -87,6 +92,24 @@ pub(crate) struct Probe {
     pub number: u32,
     pub size: Size,
     pub purpose: Purpose,
+    /// The direction of the asker's link that it tries. A warning's is that of the loss.
+    pub focus: Direction,
+}
+
+impl Probe {
+    /// Datagrams are what probes cost, so the way that is not being tried gets as few as can be.
+    fn carriage(&self, way: Direction) -> Carriage {
+        match self.purpose {
+            Purpose::Rest => Carriage::OwnDatagram,
+            _ if covers(self.focus, way) => Carriage::OwnMessage,
+            _ => Carriage::Shared,
+        }
+    }
+}
+
+/// Whether to try `focus` is to try all of `direction`.
+pub(crate) fn covers(focus: Direction, direction: Direction) -> bool {
+    focus == Direction::Both || focus == direction
 }
 
 /// A witness's answer.
@@ -99,6 +122,15 @@ pub(crate) struct Echo {
     pub marked: bool,
     /// Whether the witness's own traffic may be overflowing one.
     pub troubled: bool,
+    /// From the probe's reaching the witness's kernel until this left. It is sent in microseconds.
+    pub held: Duration,
+}
+
+impl Echo {
+    /// What a probe amounts to when a mirror returns it.
+    pub fn mirrored(probe: Probe) -> Self {
+        Self { probe, heard: 0, marked: false, troubled: false, held: Duration::ZERO }
+    }
 }
 
 /// What scouts say to each other.
@@ -143,6 +175,7 @@ impl Signal {
             out.put_u32_le(probe.number);
             out.put_u8(probe.size as u8);
             out.put_u8(probe.purpose as u8);
+            out.put_u8(probe.focus as u8);
         };
         match self {
             Self::Probe(probe) => put_probe(0, probe),
@@ -150,6 +183,7 @@ impl Signal {
                 put_probe(1, &echo.probe);
                 out.put_u16_le(echo.heard);
                 out.put_u8(u8::from(echo.marked) * MARKED + u8::from(echo.troubled) * TROUBLED);
+                out.put_u16_le(echo.held.as_micros().try_into().unwrap_or(u16::MAX));
             }
             Self::Hail(hail) => {
                 out.put_u8(2);
@@ -175,7 +209,8 @@ impl Signal {
                 let (probe, heard) = (read_probe(rest)?, rest.try_get_u16_le().ok()?);
                 let queues = rest.try_get_u8().ok()?;
                 let [marked, troubled] = [MARKED, TROUBLED].map(|flag| queues & flag != 0);
-                Self::Echo(Echo { probe, heard, marked, troubled })
+                let held = Duration::from_micros(rest.try_get_u16_le().ok()?.into());
+                Self::Echo(Echo { probe, heard, marked, troubled, held })
             }
             2 => Self::Hail(rest.split_off(..HAIL_BYTES)?.try_into().ok()?),
             _ => return None,
@@ -189,6 +224,7 @@ fn read_probe(rest: &mut &[u8]) -> Option<Probe> {
         number: rest.try_get_u32_le().ok()?,
         size: *Size::BOTH.get(usize::from(rest.try_get_u8().ok()?))?,
         purpose: *Purpose::ALL.get(usize::from(rest.try_get_u8().ok()?))?,
+        focus: *DIRECTIONS.get(usize::from(rest.try_get_u8().ok()?))?,
     })
 }
 

@@ -22,8 +22,6 @@ const ALARMED_INTERVAL: Duration = Duration::from_millis(4);
 const ALARMED_ROUNDS: usize = 128;
 /// The rounds that a grace must hold, or it may have been this process that was not running.
 const GRACE_ROUNDS: usize = 6;
-/// A grace also lasts this many times the worst recent stall.
-const GRACE_STALLS: u32 = 4;
 
 /// Whose silence is listened to.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -105,7 +103,7 @@ impl Silence {
             self.sightings.push(Sighting { witness: hail.witness, at: now, round: self.rounds });
             return false;
         };
-        let grace = cadence.grace.max(GRACE_STALLS * self.stalls.worst(now));
+        let grace = cadence.grace.max(cadence.grace_stalls * self.stalls.worst(now));
         hail.sent >= first.at + grace && self.rounds >= first.round + GRACE_ROUNDS
     }
 }

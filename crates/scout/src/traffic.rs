@@ -19,7 +19,7 @@ const DRAIN: Duration = Duration::from_millis(3);
 /// For this long after a loss, a busy NIC's queue is suspect.
 const TROUBLED_FOR: Duration = Duration::from_secs(1);
 /// A hush ends with its trial, or else after this long.
-const LONGEST_HUSH: Duration = Duration::from_millis(80);
+const LONGEST_HUSH: Duration = Duration::from_millis(160);
 /// A hush stalls the job, so the wait for the next grows fourfold each time, between these.
 const HUSH_WAITS: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(64)];
 

@@ -7,13 +7,20 @@
 //! Jurors are examined one at a time, always the one who is nearest to acquitting. That clears a healthy
 //! link with a third of the probes, and spends none on a juror who has shown losses enough.
 //!
+//! Where datagrams are dear, it tries only the direction of the loss that opened it, until one in the
+//! other is seen.
+//!
 //! Where queues drop without marking, that only *indicts* the link. Each juror must also lose a probe at a
-//! quiet moment, and from then on no other moment counts.
+//! quiet moment, and from then on no other moment counts. The probes themselves may fill a queue, but its
+//! drops come in crowds. So many are kept in flight only while losses come singly, and a crowded one is
+//! then evidence for the defence.
 
 use graywire_detect::{Finding, Sample, Score};
 use graywire_wire::{Direction, Symptom};
 
 use crate::cadence::Cadence;
+use crate::signal::covers;
+use crate::transit::Queues;
 use crate::witness::{Fate, Settled};
 
 /// A juror acquits once it has this many clean probes to its credit. At 0.5% loss, that many in a row
@@ -24,8 +31,8 @@ const LOSS_DEBIT: i64 = 1024;
 /// The separate losses that the jurors other than the worst must show between them, in equal parts.
 /// The worst may be sick itself; healthy ones reach this in fewer than one trial in 10,000.
 const CORROBORATION: u32 = 4;
-/// The fewest losses that confirm an indictment, whatever the jury. They count toward the verdict.
-const LEAST_QUIET_GAPS: u8 = 2;
+/// A trial is cramped for good once its crowded losses outnumber its single ones by this many.
+const CRAMPING_CROWD: u32 = 3;
 /// A trial is blind once its doubtful probes outnumber its useful ones by this many. Probing hard then
 /// would only add to the congestion or the overload that blinds it.
 const BLINDING_DOUBT: u32 = 256;
@@ -48,22 +55,39 @@ struct Juror {
 /// One case, from the loss that opened it.
 pub(crate) struct Trial {
     jurors: Vec<Juror>,
+    /// The separate losses that every juror must show, and how many of those at quiet moments.
+    gaps_each: u32,
+    quiet_gaps_each: u32,
     score: Score,
-    /// Separate losses toward the host, and away from it.
-    gaps: [u32; 2],
+    focus: Direction,
+    /// Separate losses, by their direction.
+    gaps: [u32; 3],
     doubt: u32,
+    crowding: u32,
     indictment: Option<Finding>,
 }
 
 impl Trial {
     /// The jury is fixed from here on. When a whole leaf is sick, all of its hosts are on trial at once,
     /// and the slower must not lose their jurors as the faster are convicted.
-    pub fn new(jury: &[usize]) -> Self {
+    pub fn new(jury: &[usize], focus: Direction, cadence: &Cadence) -> Self {
+        let gaps_each = CORROBORATION.div_ceil((jury.len() as u32).max(2) - 1);
+        let quiet_gaps_each = cadence.unmarked.map_or(0, |_| gaps_each / 2);
         let mut score = Score::default();
         score.add(Sample { frames: 1, lost: 1, gaps: 1 });
         let jurors =
             jury.iter().map(|&witness| Juror { witness, credit: 0, gaps: 0, quiet_gaps: 0 });
-        Self { jurors: jurors.collect(), score, gaps: [0; 2], doubt: 0, indictment: None }
+        Self {
+            jurors: jurors.collect(),
+            gaps_each,
+            quiet_gaps_each,
+            score,
+            focus,
+            gaps: [0; 3],
+            doubt: 0,
+            crowding: 0,
+            indictment: None,
+        }
     }
 
     pub fn jury(&self) -> impl Iterator<Item = usize> {
@@ -83,47 +107,94 @@ impl Trial {
         self.doubt >= BLINDING_DOUBT
     }
 
+    /// Whether its losses come as a queue's would, so that few probes may be in flight.
+    pub fn is_cramped(&self) -> bool {
+        self.crowding >= CRAMPING_CROWD
+    }
+
     /// The witness to probe next, of those who are `ready` and have something to add.
     pub fn examinee(&self, is_ready: impl Fn(usize) -> bool) -> Option<usize> {
         let is_wanted = |juror: &&Juror| !self.has_shown_enough(juror) || self.is_corroborated();
-        let candidates = self.jurors.iter().filter(is_wanted).filter(|it| is_ready(it.witness));
+        // The last seat is the accuser's, whose losses prove nothing until another juror has some.
+        let others = &self.jurors[..self.jurors.len().max(2) - 1];
+        let heard = if others.iter().any(|it| it.gaps > 0) { &self.jurors } else { others };
+        let candidates = heard.iter().filter(is_wanted).filter(|it| is_ready(it.witness));
         candidates.min_by_key(|juror| -juror.credit).map(|juror| juror.witness)
     }
 
     fn has_shown_enough(&self, juror: &Juror) -> bool {
-        let each = CORROBORATION.div_ceil((self.jurors.len() as u32).max(2) - 1);
-        if self.awaits_quiet() { juror.quiet_gaps >= each / 2 } else { juror.gaps >= each }
+        if self.awaits_quiet() {
+            juror.quiet_gaps >= self.quiet_gaps_each
+        } else {
+            juror.gaps + self.quiet_gaps_each >= self.gaps_each
+        }
     }
 
     fn is_corroborated(&self) -> bool {
         self.jurors.iter().all(|juror| self.has_shown_enough(juror))
     }
 
+    /// The direction that its probes try.
+    pub fn focus(&self) -> Direction {
+        self.focus
+    }
+
+    /// Learns of a loss in this direction, which must be tried too from now on.
+    pub fn widen(&mut self, direction: Direction) {
+        if !covers(self.focus, direction) {
+            self.focus = Direction::Both;
+            self.jurors.iter_mut().for_each(|juror| juror.credit = juror.credit.min(0));
+        }
+    }
+
     /// Weighs one probe.
-    pub fn hear(&mut self, witness: usize, Settled { fate, quiet, .. }: Settled) {
-        let fate = if quiet || !self.awaits_quiet() { fate } else { Fate::Doubtful };
-        let Some(juror) = self.jurors.iter_mut().find(|juror| juror.witness == witness) else {
-            return;
+    pub fn hear(&mut self, witness: usize, Settled { fate, queues, focus, .. }: Settled) {
+        let Some(seat) = self.jury().position(|juror| juror == witness) else { return };
+        let is_quiet = match queues {
+            Queues::Short => true,
+            // A queue that filled so fast would have dropped a crowd.
+            Queues::LatelyShort => !self.is_cramped(),
+            Queues::Long => false,
         };
+        let fate = if is_quiet || !self.awaits_quiet() { fate } else { Fate::Doubtful };
         self.doubt = match fate {
             Fate::Doubtful | Fate::Unexplained => (self.doubt + 1).min(MOST_DOUBT),
             _ => self.doubt.saturating_sub(1),
         };
         match fate {
-            Fate::Doubtful | Fate::Unexplained => {}
-            Fate::Clean => {
-                juror.credit += 1;
+            Fate::Clean if covers(focus, self.focus) => {
+                self.jurors[seat].credit += 1;
                 self.score.add(Sample { frames: 1, lost: 0, gaps: 0 });
             }
-            Fate::Lost { gap, outbound } => {
-                juror.credit -= LOSS_DEBIT;
-                juror.gaps += u32::from(gap);
-                juror.quiet_gaps += u32::from(gap && self.indictment.is_some());
-                if let Some(outbound) = outbound {
-                    self.gaps[usize::from(outbound)] += u32::from(gap);
+            Fate::Lost { gap, crowded, direction } => {
+                self.widen(direction);
+                // Otherwise it shared a datagram with its whole round.
+                if covers(focus, direction) {
+                    self.charge(seat, gap, direction);
+                    self.weigh_crowding(seat, gap, crowded);
                 }
-                self.score.add(Sample { frames: 1, lost: 1, gaps: gap.into() });
             }
+            _ => {}
+        }
+    }
+
+    fn charge(&mut self, seat: usize, gap: bool, direction: Direction) {
+        self.jurors[seat].credit -= LOSS_DEBIT;
+        self.jurors[seat].gaps += u32::from(gap);
+        self.gaps[direction as usize] += u32::from(gap);
+        self.score.add(Sample { frames: 1, lost: 1, gaps: gap.into() });
+    }
+
+    fn weigh_crowding(&mut self, seat: usize, gap: bool, crowded: bool) {
+        let (is_cramped, confirms) = (self.is_cramped(), gap && self.awaits_quiet());
+        let quiet_gaps = &mut self.jurors[seat].quiet_gaps;
+        if crowded && !is_cramped {
+            *quiet_gaps = quiet_gaps.saturating_sub(1);
+        } else {
+            *quiet_gaps += u32::from(confirms);
+        }
+        if !is_cramped {
+            self.crowding = self.crowding.saturating_add_signed(if crowded { 1 } else { -1 });
         }
     }
 
@@ -134,9 +205,9 @@ impl Trial {
             return Some(Outcome::Innocent);
         }
         if !self.awaits_quiet() {
-            let still_to_come = cadence.confirmation.map_or(0, |_| LEAST_QUIET_GAPS);
+            let still_to_come = (self.quiet_gaps_each as usize * self.jurors.len()) as u8;
             let finding = self.find(cadence.tuning.gaps_to_convict - still_to_come)?;
-            if cadence.confirmation.is_none() {
+            if still_to_come == 0 {
                 return Some(Outcome::Guilty(finding));
             }
             self.indictment = Some(finding);
@@ -152,8 +223,8 @@ impl Trial {
         // The tick's number only ages disorder, and witnesses have waited that out already.
         let loss_ppm = self.score.tick(0, gaps_to_convict)?;
         let direction = match self.gaps {
-            [down, up] if down > 4 * up => Direction::Down,
-            [down, up] if up > 4 * down => Direction::Up,
+            [up, down, _] if down > 4 * up => Direction::Down,
+            [up, down, _] if up > 4 * down => Direction::Up,
             _ => Direction::Both,
         };
         Some(Finding { symptom: Symptom::Lossy, direction, loss_ppm })

@@ -8,15 +8,18 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use graywire_wire::{Rank, Time};
+use graywire_wire::{Direction, Rank, Time};
 
 use crate::cadence::Cadence;
 use crate::signal::{Echo, Size};
 use crate::stalls::Stalls;
+use crate::transit::{Gauge, Queues};
 
 /// A witness that stays silent is remembered for this many probes.
 const MOST_PENDING: usize = 4096;
 const NUDGE_AFTER: Duration = Duration::from_millis(1);
+/// On a wire that loses 0.5%, one loss in thirteen follows another by fewer probes than this.
+const CROWD: u32 = 16;
 /// How many lost probes are remembered, in case they were only late.
 const MOST_MISSED: usize = 64;
 
@@ -52,8 +55,10 @@ pub(crate) enum Fate {
     Lost {
         /// Whether it is the first of a run.
         gap: bool,
-        /// Whether the probe was lost, as opposed to its echo. A mirror cannot tell.
-        outbound: Option<bool>,
+        /// Whether it closely follows another, as most of a queue's drops do.
+        crowded: bool,
+        /// Up for the probe, and down for its echo. A mirror cannot tell.
+        direction: Direction,
     },
     /// It is lost and nothing says why, which is grounds for a trial but no evidence in one.
     Unexplained,
@@ -65,14 +70,16 @@ pub(crate) enum Fate {
 #[derive(Clone, Copy)]
 pub(crate) struct Settled {
     pub size: Size,
+    pub focus: Direction,
     pub fate: Fate,
-    /// Whether neither end had traffic that could have filled a queue.
-    pub quiet: bool,
+    /// They are taken to be long if either end had traffic that could have filled one.
+    pub queues: Queues,
 }
 
 #[derive(Clone, Copy)]
 struct Answer {
     at: Time,
+    queueing: Duration,
     heard: u16,
     marked: bool,
     busy: bool,
@@ -82,6 +89,7 @@ struct Answer {
 struct Pending {
     sent: Time,
     size: Size,
+    focus: Direction,
     answer: Option<Answer>,
     /// Whether this host dropped frames while the echo was awaited.
     excused: bool,
@@ -105,6 +113,9 @@ pub(crate) struct Witness {
     /// The latest probes to be given up: their numbers, and when they were overtaken.
     missed: VecDeque<(u32, Time)>,
     lateness: Stalls,
+    gauge: Gauge,
+    /// How many probes have been answered since the last loss.
+    since_loss: u32,
 }
 
 impl Witness {
@@ -121,6 +132,8 @@ impl Witness {
             in_gap: [false; 2],
             missed: VecDeque::new(),
             lateness: Stalls::default(),
+            gauge: Gauge::default(),
+            since_loss: CROWD,
         }
     }
 
@@ -129,10 +142,9 @@ impl Witness {
         self.owed_for(now) > 2 * cadence.grace
     }
 
-    /// Whether to send it a batch. If its echoes take too long to vouch for anything, that would prove
-    /// nothing, and add to what holds it up.
+    /// Whether to send it a batch. If it is far behind, that would only add to what holds it up.
     pub fn is_ready(&self, now: Time, cadence: &Cadence) -> bool {
-        self.owed_for(now) <= cadence.vouch_round_trip && self.pending.len() < MOST_PENDING / 8 * 7
+        self.owed_for(now) <= cadence.ready_within && self.pending.len() < MOST_PENDING / 8 * 7
     }
 
     pub fn unanswered(&self) -> usize {
@@ -150,17 +162,24 @@ impl Witness {
     }
 
     /// Records a probe, and returns its number. `busy` is said of this NIC's traffic.
-    pub fn send(&mut self, now: Time, size: Size, busy: bool) -> u32 {
+    pub fn send(&mut self, now: Time, size: Size, focus: Direction, busy: bool) -> u32 {
         if self.pending.len() == MOST_PENDING {
             self.pop();
         }
-        self.pending.push_back(Pending { sent: now, size, answer: None, excused: false, busy });
+        self.pending.push_back(Pending {
+            sent: now,
+            size,
+            focus,
+            answer: None,
+            excused: false,
+            busy,
+        });
         self.unanswered += 1;
         self.first_number.wrapping_add(self.pending.len() as u32 - 1)
     }
 
-    /// Records an echo; `None` if it is no news.
-    pub fn hear(&mut self, now: Time, echo: &Echo, busy: bool) -> Option<Heard> {
+    /// Records an echo that reached this host when it `arrived`; `None` if it is no news.
+    pub fn hear(&mut self, now: Time, arrived: Time, echo: &Echo, busy: bool) -> Option<Heard> {
         let number = echo.probe.number;
         let index = number.wrapping_sub(self.first_number) as usize;
         let Some(probe) = self.pending.get_mut(index) else {
@@ -174,6 +193,7 @@ impl Witness {
         let round_trip = now - probe.sent;
         probe.answer = Some(Answer {
             at: now,
+            queueing: self.gauge.queueing(now, arrived - (probe.sent + echo.held)),
             heard: echo.heard,
             marked: echo.marked,
             busy: busy || echo.troubled,
@@ -206,14 +226,20 @@ impl Witness {
         let number = self.first_number;
         let deficit = (number.wrapping_add(ahead + 1) as u16).wrapping_sub(answer.heard);
         let probe = self.pop()?;
+        let crowded = self.since_loss < CROWD;
         if ahead == 0 {
             (self.deficit, self.in_gap) = (deficit, [false; 2]);
+            self.since_loss = self.since_loss.saturating_add(1);
         } else {
+            self.since_loss = 0;
             self.missed.truncate(MOST_MISSED - 1);
             self.missed.push_front((number, answer.at));
         }
+        // A queue that dropped this probe was full, and has had only so long to drain for the next.
+        let queues = self.gauge.read((sent - probe.sent) + answer.queueing);
+        let was_emptied = cadence.unmarked.is_some() && queues != Queues::Long;
         let is_prompt = sent - probe.sent <= cadence.vouch_within
-            && answer.at - sent <= cadence.vouch_round_trip;
+            && (answer.queueing <= cadence.vouch_queueing || was_emptied);
         let fate = match (is_prompt, ahead) {
             _ if answer.marked || probe.excused => Fate::Doubtful,
             (false, 0) => Fate::Doubtful,
@@ -221,10 +247,16 @@ impl Witness {
             (true, 0) => Fate::Clean,
             (true, _) => Fate::Lost {
                 gap: !std::mem::replace(&mut self.in_gap[probe.size as usize], true),
-                outbound: (self.vantage != Vantage::Mirror).then_some(deficit != self.deficit),
+                crowded,
+                direction: match self.vantage {
+                    Vantage::Mirror => Direction::Both,
+                    _ if deficit == self.deficit => Direction::Down,
+                    _ => Direction::Up,
+                },
             },
         };
-        Some(Settled { size: probe.size, fate, quiet: !probe.busy && !answer.busy })
+        let queues = if probe.busy || answer.busy { Queues::Long } else { queues };
+        Some(Settled { size: probe.size, focus: probe.focus, fate, queues })
     }
 
     fn pop(&mut self) -> Option<Pending> {

@@ -1,167 +1,12 @@
 //! Scouts on a modelled network: the right link is blamed, soon, and no other ever is.
 
-#[allow(dead_code, reason = "the transport's tests use the rest")]
-#[path = "../../transport/tests/support/star.rs"]
-mod star;
+mod support;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
-use graywire_plan::Layout;
-use graywire_scout::{Reach, Scout};
-use graywire_transport::{Config, Endpoint, HEAD_BYTES, Message, PrivateHeap, Recovery};
-use graywire_wire::{Direction, Frame, Kind, Rank, Rate, Symptom, Time, Verdict};
-use star::{Fault, Host, Links, Star};
-
-const MS: Duration = Duration::from_millis(1);
-const DIRECT: Links = Links {
-    rate: Rate(1_000_000_000),
-    delay: Duration::from_micros(25),
-    frame_bytes: 1400,
-    queue_frames: 256,
-    managed: false,
-};
-
-struct Nic {
-    transport: Endpoint,
-    scout: Scout,
-    /// When the scout sent each of its frames.
-    probed_at: Vec<Time>,
-}
-
-impl Nic {
-    fn transport_wake(&self, spare: bool) -> Time {
-        self.transport.next_wake(spare).max(self.scout.hushed_until())
-    }
-}
-
-impl Host for Nic {
-    fn handle_frame(&mut self, now: Time, frame: &Frame<'_>) {
-        match frame.kind {
-            Kind::Scout => self.scout.handle_frame(now, frame),
-            _ => {
-                self.scout.handle_traffic(now, frame.body.len());
-                self.transport.handle_frame(now, frame);
-            }
-        }
-        while self.transport.poll_event().is_some() {}
-        self.scout.observe(now, &mut self.transport);
-    }
-
-    fn poll_frame(&mut self, now: Time, spare: bool, out: &mut [u8]) -> Option<(Rank, usize)> {
-        // As in the engine, full-size probes get only the room that payload leaves.
-        let spare_for_probes = spare && self.transport_wake(true) > now;
-        let probe = self.scout.poll_frame(now, spare_for_probes, out);
-        self.probed_at.extend(probe.map(|_| now));
-        if probe.is_some() || now < self.scout.hushed_until() {
-            return probe;
-        }
-        let frame = self.transport.poll_frame(now, spare, out);
-        frame.inspect(|&(_, bytes)| self.scout.handle_traffic(now, bytes))
-    }
-
-    fn next_wake(&self, spare: bool) -> Time {
-        self.scout.next_wake(spare).min(self.transport_wake(spare))
-    }
-}
-
-/// Servers of two NICs, of which only those at the same place talk. Rank 0 is the usual victim.
-struct Job {
-    star: Star<Nic>,
-    verdicts: Vec<(Time, Verdict)>,
-    /// Whether the even ranks keep their links full.
-    busy: bool,
-}
-
-impl Job {
-    fn new(links: Links, servers: u32, seed: u64) -> Self {
-        Self::with_mirrors(false, links, servers, seed)
-    }
-
-    fn with_mirrors(steered: bool, links: Links, servers: u32, seed: u64) -> Self {
-        let layout = Arc::new(Layout::uniform(servers, 2, servers));
-        let nic = |rank| {
-            let config = links.config(rank, Recovery::Selective);
-            Nic {
-                transport: Endpoint::new(config, Arc::new(PrivateHeap)),
-                scout: Scout::new(
-                    config,
-                    layout.clone(),
-                    Reach { cross_rail: false, steered },
-                    Time::ZERO,
-                ),
-                probed_at: Vec::new(),
-            }
-        };
-        let star = Star::new(links, (0..2 * servers).map(nic).collect(), seed);
-        Self { star, verdicts: Vec::new(), busy: false }
-    }
-
-    /// Does the engine's part each millisecond: sends traffic, passes hails on, and floods verdicts.
-    fn run(&mut self, span: Duration) {
-        for _ in 0..span.as_millis() {
-            self.star.run(MS);
-            for rank in 0..self.star.hosts.len() {
-                self.load(rank);
-                self.relay(rank);
-            }
-        }
-    }
-
-    fn load(&mut self, rank: usize) {
-        let (now, ranks) = (self.star.now, self.star.hosts.len());
-        let transport = &mut self.star.hosts[rank].transport;
-        // Half of each 200 ms is spent computing.
-        let sending = self.busy && now.0 / 100_000_000 % 2 == 1;
-        while sending && rank.is_multiple_of(2) && transport.backlog_bytes() < 1 << 19 {
-            for to in (0..ranks).step_by(2).filter(|&to| to != rank) {
-                let message = Message { head: [0; HEAD_BYTES], body: vec![0; 1 << 15].into() };
-                transport.send(now, to as Rank, 0, message, false);
-            }
-        }
-    }
-
-    fn relay(&mut self, rank: usize) {
-        let now = self.star.now;
-        while let Some((to, hail)) = self.star.hosts[rank].scout.poll_local() {
-            if self.star.faults[to as usize].paused_until <= now {
-                self.star.hosts[to as usize].scout.handle_local(now, hail);
-            }
-        }
-        while let Some(verdict) = self.star.hosts[rank].scout.poll_verdict() {
-            for nic in &mut self.star.hosts {
-                nic.scout.set_excluded(verdict.link, verdict.sickness.is_some());
-            }
-            self.verdicts.push((now, verdict));
-        }
-    }
-
-    /// Gives rank 0 the fault, and returns how many milliseconds the first verdict took.
-    fn detect(&mut self, fault: Fault) -> u128 {
-        self.run(100 * MS);
-        let onset = self.star.now;
-        self.star.faults[0] = fault;
-        while self.verdicts.is_empty() {
-            assert!(self.star.now - onset < 5000 * MS, "{fault:?} was missed");
-            self.run(MS);
-        }
-        self.run(100 * MS);
-        (self.verdicts[0].0 - onset).as_millis()
-    }
-
-    fn blamed(&self) -> BTreeSet<Rank> {
-        self.verdicts.iter().map(|(_, verdict)| verdict.link).collect()
-    }
-}
-
-fn down(loss_down: f64) -> Fault {
-    Fault { loss_down, ..Fault::default() }
-}
-
-fn up(loss_up: f64) -> Fault {
-    Fault { loss_up, ..Fault::default() }
-}
+use graywire_transport::{Config, Endpoint, PrivateHeap, Recovery};
+use graywire_wire::{Direction, Symptom, Time};
+use support::{DIRECT, Fault, Job, Links, MS, down, up};
 
 /// The table is a snapshot, so a regression is a diff.
 #[test]
@@ -304,5 +149,57 @@ fn an_idle_nic_in_direct_mode_sends_little() {
     for nic in &job.star.hosts {
         let wakes = nic.probed_at.chunk_by(|&earlier, &later| later - earlier < MS).count();
         assert!(wakes <= 40 && nic.probed_at.len() <= 1200, "{wakes}, {}", nic.probed_at.len());
+    }
+}
+
+#[test]
+fn ranks_that_wait_for_a_core_convict_in_time() {
+    for (seed, fault) in (0..8).zip([down(0.005), up(0.005)].into_iter().cycle()) {
+        let mut job = Job { busy: true, ..Job::new(DIRECT, 3, seed) };
+        for (nic, rank) in job.star.hosts.iter_mut().zip(0..) {
+            nic.slice = (5, rank % 5);
+        }
+        let took = job.detect(fault);
+        assert!(took < 200, "seed {seed}: {took} ms");
+        assert_eq!(job.blamed(), [0].into());
+    }
+}
+
+#[test]
+fn a_job_that_steps_is_watched_between_its_steps_and_rests_after_the_last() {
+    let stepping = |seed| {
+        let mut job = Job::new(DIRECT, 3, seed);
+        job.run(100 * MS);
+        for _ in 0..3 {
+            job.busy = true;
+            job.run(5 * MS);
+            job.busy = false;
+            job.run(595 * MS);
+        }
+        job
+    };
+    for seed in 0..8 {
+        let took = stepping(seed).detect(down(0.005));
+        assert!(took < 200, "seed {seed}: {took} ms");
+    }
+    let mut job = stepping(0);
+    job.run(1000 * MS);
+    job.star.hosts[0].probed_at.clear();
+    job.run(1000 * MS);
+    assert!(job.star.hosts[0].probed_at.len() <= 1200);
+}
+
+#[test]
+fn another_tenants_drops_take_no_link_out() {
+    // These queues drain in 0.7 and 1.4 ms.
+    for (queue_frames, seed) in [(64, 1), (128, 2)] {
+        let mut job = Job { busy: true, ..Job::new(Links { queue_frames, ..DIRECT }, 4, seed) };
+        let mut random = fastrand::Rng::with_seed(seed);
+        for _ in 0..2000 {
+            job.star.flood(0, random.usize(..160));
+            job.run(MS);
+        }
+        assert!(job.star.queue_drops > 1000, "{}", job.star.queue_drops);
+        assert_eq!(job.verdicts, []);
     }
 }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use graywire_wire::{Frame, Kind, Rank, Time};
+use graywire_wire::{Direction, Frame, Kind, Rank, Time};
 use rustc_hash::FxHashMap;
 
 use crate::ack::Ack;
@@ -33,14 +33,15 @@ pub(crate) struct Context {
     pub counters: Counters,
     pub link_free_at: Time,
     pub hobbled_until: Time,
-    /// Frames lost to or from each peer with no sign of congestion, until a detector takes them.
-    losses: BTreeMap<Rank, u32>,
+    /// Frames lost with each peer with no sign of congestion, until a detector takes them.
+    losses: BTreeMap<Rank, (Direction, u32)>,
     streams: u32,
 }
 
 impl Context {
-    pub fn note_loss(&mut self, peer: Rank, frames: u32) {
-        let total = self.losses.entry(peer).or_default();
+    pub fn note_loss(&mut self, peer: Rank, direction: Direction, frames: u32) {
+        let (way, total) = self.losses.entry(peer).or_insert((direction, 0));
+        *way = if *way == direction { direction } else { Direction::Both };
         *total = total.saturating_add(frames);
     }
 
@@ -268,10 +269,11 @@ impl Endpoint {
         self.context.events.pop_front()
     }
 
-    /// The next peer with which frames were lost, either way, with no sign of congestion, and how many
-    /// since it was last returned. That is grounds for a closer look at the path, never proof.
-    pub fn poll_loss(&mut self) -> Option<(Rank, u32)> {
-        self.context.losses.pop_first()
+    /// The next peer with which frames were lost with no sign of congestion, which way they were crossing
+    /// this NIC's link, and how many since it was last returned. That is grounds for a closer look at the
+    /// path, never proof.
+    pub fn poll_loss(&mut self) -> Option<(Rank, Direction, u32)> {
+        self.context.losses.pop_first().map(|(peer, (way, frames))| (peer, way, frames))
     }
 
     /// When `poll_frame` next has something to do with this `data`; in the past if it has now.

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use graywire_wire::{Frame, Rank, Time};
+use graywire_wire::{Direction, Frame, Rank, Time};
 
 use crate::ack::{Ack, MAX_HELD_BYTES, span_segments};
 use crate::endpoint::Context;
@@ -112,7 +112,7 @@ impl Receiver {
         let marked = frame.congested;
         let skipped = segment.serial.wrapping_sub(self.echo).wrapping_sub(1) as i16;
         if skipped > 0 && !marked && self.marked == 0 {
-            context.note_loss(self.stream.source, skipped as u32);
+            context.note_loss(self.stream.source, Direction::Down, skipped as u32);
         }
         (self.echo, self.path) = (segment.serial, frame.path);
         self.arrived_at = now;

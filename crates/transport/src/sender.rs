@@ -3,7 +3,7 @@
 //! The sender decides when it needs an acknowledgement, and asks: at the end of each message and a
 //! few times a window. No answer that it is waiting for is ever held back.
 
-use graywire_wire::{Rank, Time};
+use graywire_wire::{Direction, Rank, Time};
 
 use crate::ack::{Ack, span_segments};
 use crate::endpoint::Context;
@@ -288,7 +288,7 @@ impl Sender {
             self.path.handle_loss(now, self.rtt.smoothed());
             self.waste.handle_loss(self.progress.flight.repairs());
             context.hobbled_until = context.hobbled_until.max(self.waste.hobbled_until());
-            context.note_loss(self.id.peer, news.lost);
+            context.note_loss(self.id.peer, Direction::Up, news.lost);
         }
     }
 }

@@ -70,6 +70,9 @@ impl Nic {
             Route::Leaf(_, leaf, port) => (port, 1, Some(leaf)),
             Route::Direct(_) => (wiring.rank, socket.max_segments(), None),
         };
+        if leaf.is_none() {
+            socket.date_arrivals();
+        }
         let envelope = Envelope { link, boot: wiring.incarnation, ..Envelope::default() };
         let frame_room = wiring.frame_bytes + MAX_OVERHEAD_BYTES;
         let mut batch = Batch::new(envelope, wiring.datagram_bytes, frame_room, segments);
@@ -123,6 +126,7 @@ impl Nic {
                             engine.handle_missed(overflows.wrapping_sub(self.overflows));
                             self.overflows = overflows;
                         }
+                        engine.handle_arrival(arrival.at.unwrap_or(time));
                         arrival.datagrams().for_each(|datagram| from_peer(engine, time, datagram));
                     }
                 }

@@ -9,12 +9,15 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, RawFd};
 use std::ptr;
+use std::time::{Duration, SystemTime};
 
 use graywire_engine::{Block, Heap};
+use graywire_wire::Time;
 use nix::errno::Errno;
 use nix::sys::socket::{SockaddrLike, SockaddrStorage, getsockopt, setsockopt, sockopt};
 
 use crate::fork::Unshared;
+use crate::now;
 use crate::shm::heap::SharedHeap;
 
 /// What to ask for each way. The kernel grants at most `net.core.rmem_max` and `wmem_max`.
@@ -27,8 +30,8 @@ const SKEW_BYTES: usize = 25;
 /// An arrival this large fills enough of its slot to be worth keeping there.
 const LEAST_KEPT_BYTES: usize = SLOT_BYTES / 4 * 3;
 
-/// Room for two control messages of one integer each, suitably aligned.
-type Control = [u64; 8];
+/// Room for two control messages of one integer each and one of a time, suitably aligned.
+type Control = [u64; 10];
 
 pub struct Socket(Unshared<UdpSocket>);
 
@@ -64,6 +67,7 @@ struct Details {
     bytes: usize,
     segment_bytes: usize,
     overflows: Option<u32>,
+    at: Option<Time>,
 }
 
 /// Datagrams that came from one sender together.
@@ -73,6 +77,8 @@ pub struct Arrival<'a> {
     segment_bytes: usize,
     /// How many arrivals have found the socket full, ever.
     pub overflows: Option<u32>,
+    /// When the kernel received it, if it [dates arrivals](Socket::date_arrivals).
+    pub at: Option<Time>,
 }
 
 impl Socket {
@@ -107,6 +113,11 @@ impl Socket {
         let (value, length) = (ptr::from_ref(&value).cast(), size_of::<i32>() as _);
         // SAFETY: the value outlives the call, and is as long as it is said to be.
         unsafe { libc::setsockopt(self.0.as_raw_fd(), level, option, value, length) == 0 }
+    }
+
+    /// Has the kernel say when it received each arrival, which no wait for a core can delay.
+    pub fn date_arrivals(&self) {
+        self.set(libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1);
     }
 
     /// Makes datagrams leave by this interface, even if the routing table prefers another.
@@ -222,8 +233,13 @@ impl Socket {
         };
         let count = usize::try_from(result).unwrap_or(0);
         intake.arrived.clear();
-        // SAFETY: the kernel has just filled these in, and their buffers are still alive.
-        intake.arrived.extend(headers[..count].iter().map(|header| unsafe { details(header) }));
+        if count > 0 {
+            // The kernel dates by the calendar. Read in this order, a stall makes nothing seem early.
+            let clocks = (SystemTime::now(), now());
+            // SAFETY: the kernel has just filled these in, and their buffers are still alive.
+            let read = |header| unsafe { details(header, clocks) };
+            intake.arrived.extend(headers[..count].iter().map(read));
+        }
         count < INTAKE_SLOTS
     }
 }
@@ -264,18 +280,24 @@ fn set_segment_bytes(header: &mut libc::msghdr, control: &mut Control, bytes: u1
 
 /// # Safety
 /// The kernel must have filled `header` in, and what it points at must be alive.
-unsafe fn details(header: &libc::mmsghdr) -> Details {
+unsafe fn details(header: &libc::mmsghdr, (date, now): (SystemTime, Time)) -> Details {
     let (bytes, header) = (header.msg_len as usize, &header.msg_hdr);
-    // SAFETY: the kernel's lengths are true, and both kinds of control message hold one integer.
+    // SAFETY: the kernel's lengths are true, and each kind of control message holds what is read.
     unsafe {
         let from = SockaddrStorage::from_raw(header.msg_name.cast(), Some(header.msg_namelen));
-        let mut details = Details { from, bytes, segment_bytes: bytes, overflows: None };
+        let mut details = Details { from, bytes, segment_bytes: bytes, overflows: None, at: None };
         let mut message = libc::CMSG_FIRSTHDR(header);
         while !message.is_null() {
             let value = || libc::CMSG_DATA(message).cast::<u32>().read_unaligned();
             match ((*message).cmsg_level, (*message).cmsg_type) {
                 (libc::SOL_UDP, libc::UDP_GRO) => details.segment_bytes = value() as usize,
                 (libc::SOL_SOCKET, libc::SO_RXQ_OVFL) => details.overflows = Some(value()),
+                (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) => {
+                    let stamp = libc::CMSG_DATA(message).cast::<libc::timespec>().read_unaligned();
+                    let stamp = Duration::new(stamp.tv_sec as u64, stamp.tv_nsec as u32);
+                    let date = date.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+                    details.at = Some(now - date.saturating_sub(stamp));
+                }
                 _ => {}
             }
             message = libc::CMSG_NXTHDR(header, message);
@@ -293,10 +315,10 @@ impl Intake {
     /// Shows `take` each arrival. A large one's slot is up for adoption meanwhile, and is replaced.
     pub fn drain(&mut self, mut take: impl FnMut(Arrival<'_>)) {
         for (details, slot) in self.arrived.drain(..).zip(&mut self.slots) {
-            let Details { from, bytes, segment_bytes, overflows } = details;
+            let Details { from, bytes, segment_bytes, overflows, at } = details;
             let mut take = |slot: &[u8]| {
                 let bytes = &slot[SKEW_BYTES..][..bytes];
-                take(Arrival { from: from.as_ref(), bytes, segment_bytes, overflows });
+                take(Arrival { from: from.as_ref(), bytes, segment_bytes, overflows, at });
             };
             if !self.has_large_frames || segment_bytes < LEAST_KEPT_BYTES {
                 take((**slot).as_mut());

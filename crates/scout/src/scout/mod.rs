@@ -13,18 +13,37 @@ use graywire_wire::{Direction, Frame, Rank, Symptom, Time, Verdict};
 
 use self::round::Order;
 use crate::cadence::Cadence;
-use crate::court::Court;
+use crate::court::{Complaint, Court};
 use crate::hail::{HAIL_BYTES, Hail};
 use crate::panel::{self, Reach};
 use crate::signal::{Echo, Probe, Purpose, Signal, Size};
 use crate::silence::{Scope, Silence};
 use crate::traffic::Traffic;
+use crate::watch::Watch;
 use crate::witness::{Heard, Vantage, Witness};
 
 /// Full-size probes cost real bandwidth, so traffic must lose two frames this close to call for them.
 const SECOND_LOSS_WITHIN: Duration = Duration::from_millis(50);
 /// Bounds the queues of answers, whatever is replayed at this NIC.
 const MOST_QUEUED: usize = 4096;
+
+/// An echo or a hail that is still to be sent.
+struct Answer {
+    to: Rank,
+    path: u8,
+    signal: Signal,
+    /// When what it answers reached this host.
+    asked: Time,
+}
+
+impl Answer {
+    fn leave(mut self, now: Time) -> (Rank, u8, Signal) {
+        if let Signal::Echo(echo) = &mut self.signal {
+            echo.held = now - self.asked;
+        }
+        (self.to, self.path, self.signal)
+    }
+}
 
 /// One NIC's detector, for fabrics whose switches say nothing.
 pub struct Scout {
@@ -38,16 +57,15 @@ pub struct Scout {
     beat_at: Time,
     /// Rotates the witness of a heartbeat.
     turn: usize,
-    /// The transport's count of frames, now and at the last round.
-    frames_sent: [u64; 2],
     traffic: Traffic,
-    at_work_until: Time,
+    watch: Watch,
+    /// When the frames now being handled reached this host, if the driver says.
+    arrived: Option<Time>,
     /// How many probes each asker has had echoed.
     heard: BTreeMap<Rank, u16>,
     /// For each size.
     probes: [VecDeque<Order>; 2],
-    /// With each, whom it is for and by which path.
-    answers: VecDeque<(Rank, u8, Signal)>,
+    answers: VecDeque<Answer>,
     local: VecDeque<(Rank, [u8; HAIL_BYTES])>,
 }
 
@@ -68,9 +86,9 @@ impl Scout {
             silences: scopes.map(Silence::new).collect(),
             beat_at: now,
             turn: 0,
-            frames_sent: [0; 2],
             traffic: Traffic::default(),
-            at_work_until: now,
+            watch: Watch::default(),
+            arrived: None,
             heard: BTreeMap::new(),
             probes: Default::default(),
             answers: VecDeque::new(),
@@ -80,20 +98,32 @@ impl Scout {
 
     /// Takes what the transport has seen since the last call.
     pub fn observe(&mut self, now: Time, transport: &mut Endpoint) {
-        self.frames_sent[0] = transport.counters().frames_sent;
-        while let Some((peer, lost)) = transport.poll_loss() {
+        if self.watch.note_sent(transport.counters().frames_sent) && !self.witnesses.is_empty() {
+            // It may have been resting.
+            self.round_at = self.round_at.min(now + self.cadence.patrol.interval);
+        }
+        while let Some((peer, direction, lost)) = transport.poll_loss() {
             let earlier = self.traffic.note_loss(now, peer);
-            self.suspect(now, Size::Small, peer);
+            self.suspect(now, Size::Small, Complaint { peer, direction });
             if lost > 1 || earlier.is_some_and(|at| now - at < SECOND_LOSS_WITHIN) {
-                self.suspect(now, Size::Full, peer);
+                self.suspect(now, Size::Full, Complaint { peer, direction });
             }
         }
+    }
+
+    /// Learns that the frames which follow came in one message, and when the kernel received it. A
+    /// driver must say so of all messages or of none.
+    #[inline]
+    pub fn handle_arrival(&mut self, at: Time) {
+        self.arrived = Some(at);
+        self.watch.note_arrival();
     }
 
     /// Learns of one of the transport's frames, sent or received.
     #[inline]
     pub fn handle_traffic(&mut self, now: Time, bytes: usize) {
         self.traffic.note_frame(now, bytes);
+        self.watch.note_frame(true);
     }
 
     /// The transport must send nothing before this.
@@ -121,6 +151,7 @@ impl Scout {
 
     /// Takes a `Scout` frame.
     pub fn handle_frame(&mut self, now: Time, frame: &Frame<'_>) {
+        self.watch.note_frame(false);
         if frame.destination != self.config.rank || self.answers.len() >= MOST_QUEUED {
             return;
         }
@@ -130,11 +161,7 @@ impl Scout {
         }
         match signal {
             Some(Signal::Probe(probe)) if frame.source == self.config.rank => {
-                self.handle_echo(
-                    now,
-                    frame,
-                    Echo { probe, heard: 0, marked: false, troubled: false },
-                );
+                self.handle_echo(now, frame, Echo::mirrored(probe));
             }
             Some(Signal::Probe(probe)) => self.handle_probe(now, frame, probe),
             Some(Signal::Echo(echo)) => self.handle_echo(now, frame, echo),
@@ -147,10 +174,20 @@ impl Scout {
         let heard = self.heard.entry(frame.source).or_default();
         *heard = heard.wrapping_add(1);
         let troubled = self.traffic.is_troubled(now, frame.source);
-        let echo = Echo { probe, heard: *heard, marked: frame.congested, troubled };
-        self.answers.push_back((frame.source, reverse_path(frame.path), Signal::Echo(echo)));
+        let (heard, marked, held) = (*heard, frame.congested, Duration::ZERO);
+        self.answers.push_back(Answer {
+            to: frame.source,
+            path: reverse_path(frame.path),
+            signal: Signal::Echo(Echo { probe, heard, marked, troubled, held }),
+            asked: self.arrived.unwrap_or(now),
+        });
         if probe.purpose == Purpose::Warning {
-            self.suspect(now, Size::Small, frame.source);
+            let direction = match probe.focus {
+                Direction::Up => Direction::Down,
+                Direction::Down => Direction::Up,
+                Direction::Both => Direction::Both,
+            };
+            self.suspect(now, Size::Small, Complaint { peer: frame.source, direction });
         }
     }
 
@@ -162,7 +199,7 @@ impl Scout {
             return;
         };
         let witness = &mut self.witnesses[index];
-        match witness.hear(now, &echo, self.traffic.is_busy(now)) {
+        match witness.hear(now, self.arrived.unwrap_or(now), &echo, self.traffic.is_busy(now)) {
             Some(Heard::InTime { round_trip, is_early }) => {
                 if is_early {
                     self.round_at = self.round_at.min(now + witness.reordering(now, &self.cadence));
@@ -197,8 +234,8 @@ impl Scout {
         if now >= self.next_round() {
             self.run_timers(now);
         }
-        let (to, path, signal) =
-            self.answers.pop_front().or_else(|| self.next_probe(now, spare))?;
+        let answer = self.answers.pop_front().map(|answer| answer.leave(now));
+        let (to, path, signal) = answer.or_else(|| self.next_probe(now, spare))?;
         let is_full = signal.probe().is_some_and(|probe| probe.size == Size::Full);
         let least_bytes = if is_full { self.cadence.full_bytes } else { 0 };
         Some((to, signal.write(&self.config.key, [self.config.rank, to], path, least_bytes, out)))
@@ -229,7 +266,8 @@ impl Scout {
             return;
         };
         if self.layout.server_of(to) != self.layout.server_of(self.config.rank) {
-            self.answers.push_back((to, 0, Signal::Hail(hail.to_bytes())));
+            let signal = Signal::Hail(hail.to_bytes());
+            self.answers.push_back(Answer { to, path: 0, signal, asked: hail.sent });
         } else if self.local.len() < MOST_QUEUED {
             self.local.push_back((to, hail.to_bytes()));
         }

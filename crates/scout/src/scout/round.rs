@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 use std::iter::repeat_n;
 use std::time::Duration;
 
-use graywire_wire::{Rank, Time};
+use graywire_wire::{Direction, Rank, Time};
 
 use super::Scout;
 use crate::cadence::{Cadence, Pace};
+use crate::court::Complaint;
 use crate::hail::Hail;
 use crate::panel;
 use crate::signal::{Probe, Purpose, Signal, Size};
@@ -15,15 +16,22 @@ use crate::silence::Scope;
 use crate::trial::Trial;
 use crate::witness::{Fate, Vantage, Witness};
 
-/// A NIC is at work for this long after its last payload, and then rests.
-const AT_WORK_FOR: Duration = Duration::from_millis(100);
+/// After a round in which every juror owed too many answers.
+const LEAST_WAIT: Duration = Duration::from_micros(100);
 
 /// A probe that is still to be sent in this round.
 #[derive(Clone, Copy)]
 pub(super) struct Order {
     witness: usize,
     purpose: Purpose,
+    focus: Direction,
     path: u8,
+}
+
+impl Order {
+    fn new(witness: usize, purpose: Purpose) -> Self {
+        Self { witness, purpose, focus: Direction::Both, path: 0 }
+    }
 }
 
 impl Scout {
@@ -51,16 +59,12 @@ impl Scout {
         self.probes.iter_mut().for_each(VecDeque::clear);
         self.weigh(now);
         self.traffic.want_quiet(now, self.court.awaits_quiet());
-        let traffic_frames = self.frames_sent[0] - self.frames_sent[1];
-        self.frames_sent[1] = self.frames_sent[0];
-        if traffic_frames > 0 {
-            self.at_work_until = now + AT_WORK_FOR;
-        }
+        let is_traffic_ample = self.watch.begin_round(now, &self.cadence);
         if now >= self.silences[Scope::Everybody as usize].alarm_at(&self.cadence) {
             return self.cadence.patrol.interval;
         }
-        let Cadence { patrol, rest, probation, trial, pursuit, confirmation, .. } = self.cadence;
-        let (patrol, purpose) = if now < self.at_work_until {
+        let Cadence { patrol, rest, probation, .. } = self.cadence;
+        let (patrol, purpose) = if self.watch.is_at_work(now) {
             (patrol, Purpose::Patrol)
         } else {
             (rest, Purpose::Rest)
@@ -68,23 +72,31 @@ impl Scout {
         if now >= self.beat_at {
             // Each witness in turn, so that one who was mute is heard when it is back.
             self.turn = (self.turn + 1) % self.witnesses.len();
-            let beat = Order { witness: self.turn, purpose, path: 0 };
-            self.probes[Size::Small as usize].push_back(beat);
+            self.probes[Size::Small as usize].push_back(Order::new(self.turn, purpose));
             self.beat_at = now + self.cadence.patrol.interval;
         }
-        if let Some(confirmation) = confirmation.filter(|_| self.court.awaits_quiet()) {
-            let has_prospects = self.court.is_urgent() || now < self.traffic.hushed_until();
-            self.examine(now, if has_prospects { confirmation } else { probation })
-        } else if self.court.is_urgent() {
-            self.examine(now, if self.court.has_lead() { pursuit } else { trial })
-        } else if self.court.is_sitting() {
-            self.examine(now, probation)
+        if self.court.is_sitting() {
+            self.examine(now, self.pace_of_trials(now))
         } else if !self.court.is_fit() {
             self.patrol(now, probation, Purpose::Evidence)
-        } else if traffic_frames >= self.cadence.ample_frames as u64 {
+        } else if is_traffic_ample {
             patrol.interval
         } else {
             self.patrol(now, patrol, purpose)
+        }
+    }
+
+    fn pace_of_trials(&self, now: Time) -> Pace {
+        let Self { court, cadence, .. } = self;
+        let is_idle = !court.is_urgent() && now >= self.traffic.hushed_until();
+        let can_sweep = court.trial(Size::Small).is_some() && !court.is_cramped();
+        match cadence.unmarked {
+            Some(unmarked) if is_idle && court.is_fit() => unmarked.blinded,
+            _ if is_idle => cadence.probation,
+            Some(unmarked) if can_sweep => unmarked.sweep,
+            Some(unmarked) if court.awaits_quiet() => unmarked.confirmation,
+            _ if court.has_lead() => cadence.pursuit,
+            _ => cadence.trial,
         }
     }
 
@@ -94,14 +106,18 @@ impl Scout {
         let mut counts = [pace.small, pace.full];
         let purpose =
             if self.court.awaits_quiet() { Purpose::Confirmation } else { Purpose::Evidence };
-        let order = |witness| Order { witness, purpose, path: 0 };
         // Small probes confirm soonest, and full-size ones beside them might fill a queue.
         let is_small_enough = self.court.trial(Size::Small).is_some_and(Trial::awaits_quiet);
         for size in [Size::Full, Size::Small].into_iter().skip(is_small_enough.into()) {
             let Some(trial) = self.court.trial(size) else { continue };
+            let order = |witness| Order { focus: trial.focus(), ..Order::new(witness, purpose) };
             let ready = trial.jury().filter(|&index| is_ready(index));
             let owed: usize = ready.map(|index| self.witnesses[index].unanswered()).sum();
-            let examinee = trial.examinee(is_ready).filter(|_| owed < pace.most_unanswered);
+            // One juror who waits for a core must not take all the room.
+            let has_room = |index: usize| {
+                is_ready(index) && self.witnesses[index].unanswered() < pace.most_owed_by_one
+            };
+            let examinee = trial.examinee(has_room).filter(|_| owed < pace.most_unanswered);
             let is_stuck =
                 |&index: &usize| Some(index) != examinee && self.witnesses[index].needs_nudge(now);
             self.probes[Size::Small as usize].extend(trial.jury().filter(is_stuck).map(order));
@@ -111,7 +127,8 @@ impl Scout {
             // Every full-size probe brings a small one with it.
             counts[Size::Small as usize] -= count;
         }
-        pace.interval
+        let is_waiting = counts[Size::Small as usize] == pace.small;
+        if is_waiting { pace.interval.max(LEAST_WAIT) } else { pace.interval }
     }
 
     /// Queues a round of probes for a link that is not on trial, and returns its length.
@@ -126,7 +143,7 @@ impl Scout {
         });
         if let Some(witness) = witness {
             for (probes, count) in self.probes.iter_mut().zip([pace.small - pace.full, pace.full]) {
-                probes.extend(repeat_n(Order { witness, purpose, path: 0 }, count));
+                probes.extend(repeat_n(Order::new(witness, purpose), count));
             }
         }
         pace.interval
@@ -141,10 +158,13 @@ impl Scout {
         for index in 0..self.witnesses.len() {
             while let Some(probe) = self.witnesses[index].settle(now, &self.cadence) {
                 self.court.hear(index, probe);
-                if matches!(probe.fate, Fate::Lost { .. } | Fate::Unexplained)
-                    && self.speaks_for_link(index)
-                {
-                    self.follow_up(now, probe.size, index);
+                let direction = match probe.fate {
+                    Fate::Lost { direction, .. } => direction,
+                    Fate::Unexplained => probe.focus,
+                    Fate::Clean | Fate::Doubtful => continue,
+                };
+                if self.speaks_for_link(index) {
+                    self.follow_up(now, probe.size, index, direction);
                 }
             }
         }
@@ -161,28 +181,37 @@ impl Scout {
 
     /// Acts on a lost probe. The fault is as likely the witness's, so to tell it doubles what a patrol
     /// is worth.
-    fn follow_up(&mut self, now: Time, size: Size, witness: usize) {
-        self.traffic.note_loss(now, self.witnesses[witness].rank);
+    fn follow_up(&mut self, now: Time, size: Size, witness: usize, direction: Direction) {
+        let peer = self.witnesses[witness].rank;
+        self.traffic.note_loss(now, peer);
         let was_patrolling = self.court.is_fit() && !self.court.is_sitting();
-        self.suspect(now, size, self.witnesses[witness].rank);
+        self.suspect(now, size, Complaint { peer, direction });
         if was_patrolling && self.court.is_sitting() {
-            let warning = Order { witness, purpose: Purpose::Warning, path: 0 };
+            let warning = Order { focus: direction, ..Order::new(witness, Purpose::Warning) };
             self.probes[Size::Small as usize].push_back(warning);
         }
     }
 
-    pub(super) fn suspect(&mut self, now: Time, size: Size, accuser: Rank) {
-        let known_sick = self.witnesses.iter().any(|it| it.rank == accuser && it.excluded);
-        if !(known_sick && self.court.is_fit()) && self.court.would_hear(now, size, accuser) {
+    pub(super) fn suspect(&mut self, now: Time, size: Size, complaint: Complaint) {
+        let known_sick = self.witnesses.iter().any(|it| it.rank == complaint.peer && it.excluded);
+        if !(known_sick && self.court.is_fit()) && self.court.admit(now, size, complaint) {
             // What a mirror loses is nobody else's fault, so it is heard however often it speaks.
-            self.open_trial(now, size, Some(accuser).filter(|&it| it != self.config.rank));
+            self.open_trial(now, size, Some(complaint).filter(|it| it.peer != self.config.rank));
         }
     }
 
-    fn open_trial(&mut self, now: Time, size: Size, accuser: Option<Rank>) {
-        let jury = panel::jury(now, &self.cadence, &self.witnesses, !self.court.is_fit());
+    fn open_trial(&mut self, now: Time, size: Size, complaint: Option<Complaint>) {
+        let mut jury = panel::jury(now, &self.cadence, &self.witnesses, !self.court.is_fit());
+        // The other end of the loss is the least likely to acquit, and has a trial of its own to run.
+        jury.sort_by_key(|&index| {
+            complaint.is_some_and(|it| it.peer == self.witnesses[index].rank)
+        });
+        // Full-size probes fill their datagrams anyway, and a link must be cleared both ways to return.
+        let can_focus =
+            self.cadence.unmarked.is_some() && size == Size::Small && self.court.is_fit();
+        let focus = complaint.filter(|_| can_focus).map_or(Direction::Both, |it| it.direction);
         if !jury.is_empty() {
-            self.court.open(size, accuser, &jury);
+            self.court.open(size, complaint, Trial::new(&jury, focus, &self.cadence));
             self.round_at = self.round_at.min(now + self.cadence.trial.interval);
         }
     }
@@ -190,7 +219,8 @@ impl Scout {
     fn ask_everybody(&mut self, now: Time, scope: Scope, round: usize) {
         let (asker, incarnation) = (self.config.rank, self.config.incarnation);
         let asked = || (0..).zip(&self.witnesses).filter(|(_, it)| scope.includes(it.vantage));
-        let ask = |(witness, _)| Order { witness, purpose: Purpose::Evidence, path: round as u8 };
+        let ask =
+            |(witness, _)| Order { path: round as u8, ..Order::new(witness, Purpose::Evidence) };
         self.probes[Size::Small as usize].extend(asked().map(ask));
         let fit = asked().map(|(_, it)| it).filter(|it| !it.excluded && it.rank != asker);
         let hails = fit.zip(round..).filter_map(|(&Witness { rank: witness, .. }, attempt)| {
@@ -214,9 +244,11 @@ impl Scout {
         let witness = &mut self.witnesses[order.witness];
         let begun = self.silences.iter_mut().filter(|it| it.scope.includes(witness.vantage));
         begun.for_each(|silence| silence.handle_probe(now));
-        let (incarnation, number) =
-            (self.config.incarnation, witness.send(now, size, self.traffic.is_busy(now)));
-        let probe = Probe { incarnation, number, size, purpose: order.purpose };
+        let (incarnation, number) = (
+            self.config.incarnation,
+            witness.send(now, size, order.focus, self.traffic.is_busy(now)),
+        );
+        let probe = Probe { incarnation, number, size, purpose: order.purpose, focus: order.focus };
         Some((witness.rank, order.path, Signal::Probe(probe)))
     }
 }
