@@ -5,7 +5,8 @@
 //!
 //! - Any loss that the transport or a patrol notices opens a *trial*. Where the leaf will *mirror* a
 //!   probe, it alone is asked. Otherwise witnesses in three servers echo the probes, and the link is gray
-//!   if all three paths lose some. No loss counts that congestion could explain.
+//!   if all three paths lose some. No loss counts that congestion could explain, and no
+//!   process's wait for a core is taken for congestion.
 //! - If nobody echoes at all, or nobody beyond the leaf, a witness is *hailed* through the server's other
 //!   NICs. The link is dead if the witness is running.
 //!

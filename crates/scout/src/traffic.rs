@@ -1,6 +1,6 @@
 //! What this NIC's own traffic is doing, and the power to hush it.
 //!
-//! An ordinary switch drops from a full queue without marking, and a short queue adds no delay that a
+//! An ordinary switch drops from a full queue without marking, and the shortest queues add no delay that a
 //! host could notice. One thing tells those drops from a wire's: they stop when the traffic does. So
 //! where nothing marks, a verdict needs losses from *quiet* moments. If none comes by itself, the NIC
 //! sends neither payload nor acknowledgements for a few milliseconds, and its peers' windows shut.

@@ -23,8 +23,8 @@ pub(crate) struct Watch {
     /// The messages that brought traffic in this round; `None` if the driver does not say.
     arrivals: Option<u64>,
     is_arrival_counted: bool,
-    /// The chances of a loss that traffic has given, and that have spared no round of probes yet.
-    chances: u64,
+    /// The chances of a loss that traffic has given, up and down, and that have spared no probes yet.
+    chances: [u64; 2],
     worked_at: Option<Time>,
     at_work_until: Time,
     /// The latest first.
@@ -44,7 +44,7 @@ impl Watch {
         self.is_arrival_counted = false;
     }
 
-    /// Takes note of a frame of the latest arrival.
+    /// An arrival is traffic if the first frame after it is.
     #[inline]
     pub fn note_frame(&mut self, is_traffic: bool) {
         let is_first = !std::mem::replace(&mut self.is_arrival_counted, true);
@@ -60,13 +60,13 @@ impl Watch {
         if sent > 0 {
             self.note_work(now);
         }
-        // Either direction may be the sick one.
-        self.chances += self.arrivals.as_mut().map_or(sent, |it| std::mem::take(it).min(sent));
+        let received = self.arrivals.as_mut().map_or(sent, std::mem::take);
+        let chances = [self.chances[0] + sent, self.chances[1] + received];
         // A NIC is party to its own probes, and to as many of others'.
         let ample = 2 * cadence.patrol.small as u64;
-        let is_ample = self.chances >= ample;
-        self.chances -= if is_ample { ample } else { 0 };
-        self.chances = self.chances.min(cadence.rounds_of_credit * ample);
+        let is_ample = chances.iter().all(|&count| count >= ample);
+        let spent = if is_ample { ample } else { 0 };
+        self.chances = chances.map(|count| (count - spent).min(cadence.rounds_of_credit * ample));
         is_ample
     }
 

@@ -244,11 +244,9 @@ impl Scout {
         let witness = &mut self.witnesses[order.witness];
         let begun = self.silences.iter_mut().filter(|it| it.scope.includes(witness.vantage));
         begun.for_each(|silence| silence.handle_probe(now));
-        let (incarnation, number) = (
-            self.config.incarnation,
-            witness.send(now, size, order.focus, self.traffic.is_busy(now)),
-        );
-        let probe = Probe { incarnation, number, size, purpose: order.purpose, focus: order.focus };
-        Some((witness.rank, order.path, Signal::Probe(probe)))
+        let Order { purpose, focus, path, .. } = order;
+        let number = witness.send(now, size, focus, self.traffic.is_busy(now));
+        let probe = Probe { incarnation: self.config.incarnation, number, size, purpose, focus };
+        Some((witness.rank, path, Signal::Probe(probe)))
     }
 }
