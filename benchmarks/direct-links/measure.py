@@ -40,6 +40,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--servers", type=int, default=4)
     parser.add_argument("--nics", type=int, default=3)
     parser.add_argument("--loss", type=float, default=0.005)
+    parser.add_argument("--burst", type=int, default=1, help="lose runs of so many, evenly spaced")
     parser.add_argument("--seconds", type=float, default=20)
     parser.add_argument(
         "--offload", action="store_true", help="let the router lose a whole GSO train as one"
@@ -82,6 +83,13 @@ def wire_up(server: int, args: argparse.Namespace) -> subprocess.Popen:
     shell("\n".join(outer))
     shell("\n".join(inner), inside=host.pid)
     return host
+
+
+def chance_of(args: argparse.Namespace) -> str:
+    """The condition on which nftables drops a packet."""
+    if args.burst > 1:
+        return f"numgen inc mod {round(args.burst / args.loss)} lt {args.burst}"
+    return f"numgen random mod 100000 lt {round(args.loss * 100_000)}" if args.loss < 1 else ""
 
 
 def be_tenant(address: str, mbit_s: float) -> None:
@@ -140,9 +148,8 @@ class Job:
         time.sleep(span_s)
         return (used_ns() - before) / 1e7 / span_s / len(self.ranks)
 
-    def time_to_leave_ms(self, link: int, port: str, way: str, loss: float) -> float:
+    def time_to_leave_ms(self, link: int, port: str, way: str, chance: str) -> float:
         """From just before the rule is added until the last rank has left the link."""
-        chance = f"numgen random mod 100000 lt {round(loss * 100_000)}" if loss < 1 else ""
         nft = subprocess.Popen(["nft", "-f", "-"], stdin=-1, text=True)
         time.sleep(random.uniform(0.05, 0.12))
         onset = time.monotonic()
@@ -184,7 +191,7 @@ def main() -> None:
             for nic in range(0 if args.congest else args.nics - 1):
                 server, way = random.randrange(args.servers), ("in", "out")[len(times) % 2]
                 struck.add(link := server * args.nics + nic)
-                times.append(job.time_to_leave_ms(link, f"s{server}n{nic}", way, args.loss))
+                times.append(job.time_to_leave_ms(link, f"s{server}n{nic}", way, chance_of(args)))
             needless += len(set(job.leavers) - struck)
         finally:
             job.end()

@@ -136,7 +136,7 @@ impl Cadence {
             pursuit: trial,
             unmarked: Some(Unmarked {
                 sweep: Pace { most_unanswered: 256, ..pace(5 * US, 32, 3) },
-                confirmation: Pace { most_unanswered: 1, ..pace(100 * US, 16, 3) },
+                confirmation: Pace { most_unanswered: 1, ..pace(150 * US, 8, 2) },
                 blinded: pace(tuning.tick, 24, 3),
             }),
             vouch_within: 2 * tuning.tick,

@@ -11,9 +11,11 @@ use graywire_wire::Time;
 /// A route may change, so the least transit is forgotten after one to two of these.
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 /// A queue that delays a probe by less cannot be told from the time that a batch takes to send.
-const SHORT_QUEUE: Duration = Duration::from_micros(400);
+pub(crate) const SHORT_QUEUE: Duration = Duration::from_micros(400);
 /// For how many later probes one that met no queue speaks. It is a batch or two.
 const LATELY: u32 = 64;
+/// So many losses among delayed probes, at so many times the rate among the rest, are no accident.
+const TELLING: u64 = 8;
 
 /// What a probe may have met.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,5 +57,33 @@ impl Gauge {
         let is_covered = self.covered > 0;
         self.covered -= u32::from(is_covered);
         if is_covered { Queues::LatelyShort } else { Queues::Long }
+    }
+}
+
+/// Whether losses rise with delay, as a queue's do and a wire's do not.
+#[derive(Default)]
+pub(crate) struct Contrast {
+    prompt: Tally,
+    delayed: Tally,
+}
+
+#[derive(Default)]
+struct Tally {
+    probes: u64,
+    lost: u64,
+}
+
+impl Contrast {
+    pub fn add(&mut self, is_delayed: bool, is_lost: bool) {
+        let tally = if is_delayed { &mut self.delayed } else { &mut self.prompt };
+        tally.probes += 1;
+        tally.lost += u64::from(is_lost);
+    }
+
+    pub fn blames_a_queue(&self) -> bool {
+        let Self { prompt, delayed } = self;
+        delayed.lost >= TELLING
+            && delayed.lost.saturating_mul(prompt.probes)
+                > (TELLING * prompt.lost).saturating_mul(delayed.probes)
     }
 }

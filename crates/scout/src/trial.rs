@@ -13,14 +13,14 @@
 //! Where queues drop without marking, that only *indicts* the link. Each juror must also lose a probe at a
 //! quiet moment, and from then on no other moment counts. The probes themselves may fill a queue, but its
 //! drops come in crowds. So many are kept in flight only while losses come singly, and a crowded one is
-//! then evidence for the defence.
+//! then evidence for the defence. So are losses that rise with delay.
 
 use graywire_detect::{Finding, Sample, Score};
 use graywire_wire::{Direction, Symptom};
 
 use crate::cadence::Cadence;
 use crate::signal::covers;
-use crate::transit::Queues;
+use crate::transit::{Contrast, Queues};
 use crate::witness::{Fate, Settled};
 
 /// A juror acquits once it has this many clean probes to its credit. At 0.5% loss, that many in a row
@@ -64,6 +64,7 @@ pub(crate) struct Trial {
     gaps: [u32; 3],
     doubt: u32,
     crowding: u32,
+    contrast: Contrast,
     indictment: Option<Finding>,
 }
 
@@ -86,6 +87,7 @@ impl Trial {
             gaps: [0; 3],
             doubt: 0,
             crowding: 0,
+            contrast: Contrast::default(),
             indictment: None,
         }
     }
@@ -148,33 +150,41 @@ impl Trial {
     }
 
     /// Weighs one probe.
-    pub fn hear(&mut self, witness: usize, Settled { fate, queues, focus, .. }: Settled) {
+    pub fn hear(&mut self, witness: usize, probe: Settled) {
         let Some(seat) = self.jury().position(|juror| juror == witness) else { return };
-        let is_quiet = match queues {
-            Queues::Short => true,
-            // A queue that filled so fast would have dropped a crowd.
-            Queues::LatelyShort => !self.is_cramped(),
-            Queues::Long => false,
-        };
-        let fate = if is_quiet || !self.awaits_quiet() { fate } else { Fate::Doubtful };
+        let fate = if self.awaits_quiet() { self.screen(probe) } else { probe.fate };
         self.doubt = match fate {
             Fate::Doubtful | Fate::Unexplained => (self.doubt + 1).min(MOST_DOUBT),
             _ => self.doubt.saturating_sub(1),
         };
         match fate {
-            Fate::Clean if covers(focus, self.focus) => {
+            Fate::Clean if covers(probe.focus, self.focus) => {
                 self.jurors[seat].credit += 1;
                 self.score.add(Sample { frames: 1, lost: 0, gaps: 0 });
             }
-            Fate::Lost { gap, crowded, direction } => {
+            Fate::Lost { gap, last, crowded, direction } => {
                 self.widen(direction);
                 // Otherwise it shared a datagram with its whole round.
-                if covers(focus, direction) {
+                if covers(probe.focus, direction) {
                     self.charge(seat, gap, direction);
-                    self.weigh_crowding(seat, gap, crowded);
+                    self.weigh_crowding(seat, last, crowded);
                 }
             }
             _ => {}
+        }
+    }
+
+    /// What a probe is worth once only quiet moments count.
+    fn screen(&mut self, Settled { fate, queues, delayed, busy, .. }: Settled) -> Fate {
+        if busy {
+            return Fate::Doubtful;
+        }
+        self.contrast.add(delayed, matches!(fate, Fate::Lost { .. } | Fate::Unexplained));
+        match queues {
+            Queues::Short => fate,
+            // A queue that filled so fast would have dropped a crowd.
+            Queues::LatelyShort if !self.is_cramped() => fate,
+            _ => Fate::Doubtful,
         }
     }
 
@@ -185,8 +195,8 @@ impl Trial {
         self.score.add(Sample { frames: 1, lost: 1, gaps: gap.into() });
     }
 
-    fn weigh_crowding(&mut self, seat: usize, gap: bool, crowded: bool) {
-        let (is_cramped, confirms) = (self.is_cramped(), gap && self.awaits_quiet());
+    fn weigh_crowding(&mut self, seat: usize, last: bool, crowded: bool) {
+        let (is_cramped, confirms) = (self.is_cramped(), last && self.awaits_quiet());
         let quiet_gaps = &mut self.jurors[seat].quiet_gaps;
         if crowded && !is_cramped {
             *quiet_gaps = quiet_gaps.saturating_sub(1);
@@ -213,7 +223,13 @@ impl Trial {
             self.indictment = Some(finding);
             self.jurors.iter_mut().for_each(|juror| juror.credit = 0);
         }
-        self.indictment.filter(|_| self.is_corroborated()).map(Outcome::Guilty)
+        if !self.is_corroborated() {
+            return None;
+        }
+        if self.contrast.blames_a_queue() {
+            return Some(Outcome::Innocent);
+        }
+        self.indictment.map(Outcome::Guilty)
     }
 
     fn find(&mut self, gaps_to_convict: u8) -> Option<Finding> {

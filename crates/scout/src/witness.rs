@@ -13,7 +13,7 @@ use graywire_wire::{Direction, Rank, Time};
 use crate::cadence::Cadence;
 use crate::signal::{Echo, Size};
 use crate::stalls::Stalls;
-use crate::transit::{Gauge, Queues};
+use crate::transit::{Gauge, Queues, SHORT_QUEUE};
 
 /// A witness that stays silent is remembered for this many probes.
 const MOST_PENDING: usize = 4096;
@@ -55,6 +55,8 @@ pub(crate) enum Fate {
     Lost {
         /// Whether it is the first of a run.
         gap: bool,
+        /// Whether it is the last, and so the one that the next echo says most about.
+        last: bool,
         /// Whether it closely follows another, as most of a queue's drops do.
         crowded: bool,
         /// Up for the probe, and down for its echo. A mirror cannot tell.
@@ -72,8 +74,11 @@ pub(crate) struct Settled {
     pub size: Size,
     pub focus: Direction,
     pub fate: Fate,
-    /// They are taken to be long if either end had traffic that could have filled one.
     pub queues: Queues,
+    /// Whether the echo that settled it had stood in one.
+    pub delayed: bool,
+    /// Whether either end had traffic that could have filled a queue.
+    pub busy: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -247,6 +252,7 @@ impl Witness {
             (true, 0) => Fate::Clean,
             (true, _) => Fate::Lost {
                 gap: !std::mem::replace(&mut self.in_gap[probe.size as usize], true),
+                last: ahead == 1,
                 crowded,
                 direction: match self.vantage {
                     Vantage::Mirror => Direction::Both,
@@ -255,8 +261,9 @@ impl Witness {
                 },
             },
         };
-        let queues = if probe.busy || answer.busy { Queues::Long } else { queues };
-        Some(Settled { size: probe.size, focus: probe.focus, fate, queues })
+        let delayed = answer.queueing > SHORT_QUEUE;
+        let busy = probe.busy || answer.busy;
+        Some(Settled { size: probe.size, focus: probe.focus, fate, queues, delayed, busy })
     }
 
     fn pop(&mut self) -> Option<Pending> {

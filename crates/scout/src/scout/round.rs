@@ -104,8 +104,12 @@ impl Scout {
     fn examine(&mut self, now: Time, pace: Pace) -> Duration {
         let is_ready = |index: usize| self.witnesses[index].is_ready(now, &self.cadence);
         let mut counts = [pace.small, pace.full];
-        let purpose =
-            if self.court.awaits_quiet() { Purpose::Confirmation } else { Purpose::Evidence };
+        // A run of losses confirms nothing unless the probe that ends it follows closely.
+        let (purpose, nudge_probes) = if self.court.awaits_quiet() {
+            (Purpose::Confirmation, 4)
+        } else {
+            (Purpose::Evidence, 1)
+        };
         // Small probes confirm soonest, and full-size ones beside them might fill a queue.
         let is_small_enough = self.court.trial(Size::Small).is_some_and(Trial::awaits_quiet);
         for size in [Size::Full, Size::Small].into_iter().skip(is_small_enough.into()) {
@@ -120,7 +124,8 @@ impl Scout {
             let examinee = trial.examinee(has_room).filter(|_| owed < pace.most_unanswered);
             let is_stuck =
                 |&index: &usize| Some(index) != examinee && self.witnesses[index].needs_nudge(now);
-            self.probes[Size::Small as usize].extend(trial.jury().filter(is_stuck).map(order));
+            let nudge = |witness| repeat_n(order(witness), nudge_probes);
+            self.probes[Size::Small as usize].extend(trial.jury().filter(is_stuck).flat_map(nudge));
             let Some(witness) = examinee else { continue };
             let count = counts[size as usize];
             self.probes[size as usize].extend(repeat_n(order(witness), count));
