@@ -244,3 +244,14 @@ an hour; the counts in [docs/audit.md](../docs/audit.md) are the evidence, and n
 |---|---|---|
 | `scripts/planted-bugs` | Any violation counted as the catch, and some seeds fail with no bug planted | The seed must pass without the bug |
 | `graywire compare` | Its poor designs break P3 and P4 on purpose, so it ignored every promise, P1 and P2 included | A run that breaks either of those is named in its report, and the status is 1. Neither committed comparison has one |
+
+## Two verdicts of the judge that were wrong
+
+Seeds 104117, 224627 and 245476 were traced, and in none did the system break a promise. **Each mend accepts something that was refused
+before,** so each is as narrow as we could make it, and has a test of both sides. Neither has been read by anyone else yet.
+The check of names (`campaign/naming.rs`) is untouched.
+
+| Seeds | What happened | The rule now |
+|---|---|---|
+| 104117, 224627 | The root committed, and was paused before its word got out, until past the margin. The others settled that call as OK, and so the next one failed. The judge allows twice the time of the run's *undisturbed* collectives for work, and these took longer: 34 ms in the first seed | A timeout is also explained if the collective ended OK on every rank, the root was paused from before the margin until another rank had returned, and stalls cover half the wait. Such a collective was done without any more of the root's work |
+| 245476 | All of a server's links were sick, and were declared fit together. One rank heard of the second before the first, and left the first for 96 us. The judge dated the withdrawal by the first rank *anywhere* to hear it, 1 us earlier | A withdrawal counts once the rank that left the link has heard it, or 10 ms after anyone has. No rank can act on word that is still on its way |

@@ -192,6 +192,24 @@ fn fails_at_once(mut story: Story, attempt: u32, called_ms: u64) -> Story {
 }
 
 #[test]
+fn a_root_that_is_paused_with_a_commit_explains_the_next_failure() {
+    let fails = |rank, from_ms, until_ms| {
+        let mut story = Story::new().ok(&[1, 2], 950).ok(&[0], 1000);
+        let (next, deadline) = (problem(2), Duration::from_millis(DEADLINE_MS));
+        for rank in 0..RANKS {
+            let outcome = Outcome::Failed { step: 2, cause: "trouble".into() };
+            story.note(rank, 1010, Act::Called { problem: next, deadline });
+            story.note(rank, 1010, Act::Returned { id: next.id, outcome });
+        }
+        story.with(Harm::Paused(vec![rank]), from_ms, until_ms)
+    };
+    fails(0, 300, 1000).holds();
+    fails(1, 300, 1000).breaks("explains");
+    fails(0, 300, 900).breaks("explains");
+    fails(0, 600, 1000).breaks("explains");
+}
+
+#[test]
 fn a_recovery_that_hangs_is_not_its_own_cause() {
     // A death before the first failed attempt explains that one, and not the next.
     let first = || Story::new().with(Harm::Killed(vec![2]), 50, 60).errs(&[0, 1, 2], 120, failed());
