@@ -8,8 +8,8 @@
 //! - A NIC is *dark* for as long as it waits for nearly all of a few *witnesses* in other servers, as a
 //!   dead, slow or lossy one does. Each rank tests its own, and tells the mates that ask.
 //!
-//! Nothing is sent unless some call is overdue. This takes no link out of service; it only
-//! decides whom an error names.
+//! Nothing is sent unless some call is overdue. This takes no link out of service: it only decides
+//! whom an error names.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

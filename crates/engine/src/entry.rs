@@ -78,7 +78,7 @@ pub(crate) struct Finding {
 pub(crate) enum Lapse {
     /// It was not running, by its own clock or by the word of a rank of its server.
     Stopped,
-    /// Its NIC was in use, and reached none of several servers.
+    /// Its NIC was in use, and waited for several servers at once.
     Dark,
     /// It did not answer. The fault may be at either end.
     Silent,
@@ -121,9 +121,9 @@ impl Entry {
                 // Likewise if the whole job was paused: one name is all that the error needs.
                 Motion::Freeze {
                     vote: LastVote { count, committed },
-                    complaint: Some(Complaint::HeldUp { ailment: Some(own), grievance: None }),
-                } if own.lapse == Lapse::Stopped => {
-                    let magnitude = own.lasted.as_millis().max(1).ilog2();
+                    complaint: Some(Complaint::HeldUp { ailment: Some(it), grievance: None }),
+                } if it.lapse == Lapse::Stopped => {
+                    let magnitude = it.lasted.as_millis().max(1).ilog2();
                     format!("{group:x}/{epoch}/stopped/{magnitude}/{count}/{committed}")
                 }
                 Motion::Freeze { .. } => format!("{group:x}/{epoch}/freeze/{by}"),

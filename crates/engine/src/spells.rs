@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use graywire_wire::Time;
 
+/// Twice as many as there are allowances in a deadline, as a rule.
 const MOST_SPELLS: usize = 64;
 /// A delay of less than this part of a deadline is not blamed for missing it.
 pub(crate) const GRAVE_FRACTION: u32 = 8;

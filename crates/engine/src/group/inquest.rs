@@ -6,7 +6,7 @@
 //! put down to an ailment that is long enough to explain it, or to a party that stays away, since a rank
 //! can plead only if it both reads the log and writes to it. Failing that, both ends are named.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use graywire_wire::Rank;
@@ -29,7 +29,8 @@ pub(super) struct Inquest {
     hearings: Vec<[Rank; 2]>,
     /// How many of those began early enough for staying away to mean something.
     completed: usize,
-    pleas: BTreeSet<Rank>,
+    /// What each party pleaded. That may be slight, so it can explain a silence but is no charge by itself.
+    pleas: BTreeMap<Rank, Option<Finding>>,
 }
 
 /// A finding's time, discounted by the chance that it is another's fault or did the step no harm.
@@ -71,8 +72,7 @@ impl Inquest {
     }
 
     pub fn note_plea(&mut self, by: Rank, ailment: Option<Finding>) {
-        self.pleas.insert(by);
-        self.findings.extend(ailment.map(|it| (by, it)));
+        self.pleas.insert(by, ailment);
     }
 
     pub fn note_close(&mut self, completed: usize) {
@@ -109,18 +109,20 @@ impl Inquest {
         })
     }
 
-    /// Decides at which end the fault was, when `by` could not hear a neighbour.
+    /// Decides at which end the fault was, when `by` could not hear a neighbour. The silence weighs as
+    /// much as its reason does, and half its length at least.
     fn explain(&self, by: Rank, silence: Finding, roster: &Roster) -> (Duration, Cause) {
         let Finding { rank: accused, lasted, .. } = silence;
         let ailments = [by, accused].map(|rank| self.ailment_near(rank, roster));
         let is_local = roster.culprit(by).server == roster.culprit(accused).server;
         let reasons = [
             (is_local || self.stayed_away(accused, by)).then_some((lasted, accused)),
+            // It could write a moment ago, so what keeps it away may be new.
             self.stayed_away(by, accused).then_some((lasted / 2, by)),
         ];
         match ailments.into_iter().chain(reasons).flatten().max() {
             Some((weight, rank)) if weight >= lasted / 4 => {
-                (weight.min(lasted).max(lasted / 2), Cause::Silent(roster.culprit(rank)))
+                (weight.clamp(lasted / 2, lasted), Cause::Silent(roster.culprit(rank)))
             }
             _ => (lasted / 2, self.guess(by, accused, roster)),
         }
@@ -128,7 +130,8 @@ impl Inquest {
 
     /// The weight and the rank of the worst that is known to have ailed the server of `rank`.
     fn ailment_near(&self, rank: Rank, roster: &Roster) -> Option<(Duration, Rank)> {
-        let ailments = self.findings.iter().map(|(_, it)| it).filter(|it| {
+        let known = self.findings.iter().map(|(_, it)| it).chain(self.pleas.values().flatten());
+        let ailments = known.filter(|it| {
             matches!(it.lapse, Lapse::Stopped | Lapse::Dark)
                 && roster.culprit(it.rank).server == roster.culprit(rank).server
         });
@@ -153,6 +156,7 @@ impl Inquest {
     /// Whether `rank` did not plead, though it had the time, and `other` shows that the store was working.
     fn stayed_away(&self, rank: Rank, other: Rank) -> bool {
         let mut summoned = self.hearings.iter().take(self.completed).flatten();
-        summoned.any(|&it| it == rank) && !self.pleas.contains(&rank) && self.pleas.contains(&other)
+        let has_pleaded = |party| self.pleas.contains_key(&party);
+        summoned.any(|&it| it == rank) && !has_pleaded(rank) && has_pleaded(other)
     }
 }

@@ -59,7 +59,7 @@ pub(crate) enum Note {
     Verdicts,
     /// Asks for a `Pong`, for the sake of a call with this deadline. It belongs to no communicator.
     Ping(Duration),
-    /// The sender's NIC has reached nobody for so much of the last deadline.
+    /// The sender's NIC has been dark for so much of the last deadline.
     Pong(Duration),
 }
 
