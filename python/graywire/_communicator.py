@@ -17,6 +17,7 @@ def init(
     *,
     deadline: float | None = None,
     sum: Literal["exact", "ordered"] | None = None,
+    without_servers: Sequence[int] = (),
     variables: Mapping[str, str] | None = None,
 ) -> "Communicator":
     """Joins the job that the launcher's variables describe, once all its ranks have done the same.
@@ -26,6 +27,8 @@ def init(
     Args:
         deadline: The seconds that a call may take, in place of ``GRAYWIRE_DEADLINE``.
         sum: How floats are added, in place of ``GRAYWIRE_SUM``.
+        without_servers: For a replacement in a job that has shrunk: all the servers that are out. It
+            then joins the shrunk communicator.
         variables: Any others to use in place of the environment's.
     """
     settings = {**os.environ, **(variables or {})}
@@ -40,6 +43,8 @@ def init(
     owner = os.getpid()
     # A forked child has the engine's memory but not its thread, and must not speak for the rank.
     atexit.register(lambda: world.close() if os.getpid() == owner else None)
+    if without_servers:
+        return world.shrink(without_servers)
     world.recover()
     return world
 
@@ -187,10 +192,9 @@ class Communicator(Calls[None]):
 
     def shrink(self, servers: Iterable[int]) -> "Communicator":
         """A communicator without these ``servers``. Every member that remains must ask for the same."""
-        lost = set(servers)
-        return self.subgroup(
-            "shrunk", (m for m, server in enumerate(self.servers) if server not in lost)
-        )
+        shrunk = Communicator(self._native.open_shrunk(list(servers)))
+        shrunk.recover()
+        return shrunk
 
     def abandon(self) -> None:
         """Ends the unfinished calls at once: as fenced here, and as failed elsewhere."""

@@ -62,6 +62,33 @@ def test_survivors_can_shrink_to_their_servers(job):
     assert job.results(0, 2, 3) == [None, (0, 2, 5), (1, 2, 5)]
 
 
+def test_a_rank_of_a_shrunk_job_can_be_replaced(job):
+    has_shrunk = fork.Barrier(2)
+
+    def total(comm):
+        comm.all_reduce(data := np.array([comm.rank + 1]))
+        return data[0]
+
+    def main():
+        comm = graywire.init()
+        comm.barrier()
+        if comm.servers[comm.rank] == 0:
+            return None
+        # The survivors take two turns to get to what the replacement asks for in one.
+        smaller = comm.shrink([]).shrink([0])
+        has_shrunk.wait()
+        if smaller.rank == 1:
+            die()
+        with pytest.raises(graywire.StepFailed, match="rank 3"):
+            total(smaller)
+        return total(smaller)
+
+    job.start(main)
+    job.await_death(3)
+    job.start(lambda: total(graywire.init(without_servers=[0])), 3)
+    assert job.results(2, 3) == [3, 3]
+
+
 def test_a_rank_that_calls_differently_is_named_everywhere(job):
     def main():
         comm = graywire.init()

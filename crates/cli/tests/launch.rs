@@ -89,7 +89,7 @@ fn the_end_of_the_launchers_shell_harms_no_paused_process() {
     let bench = Bench::new(&[]);
     let launch = bench.command("launch s.toml -- sleep 1000");
     let mut shell = Command::new("setsid");
-    shell.args(["bash", "-mc", r#""$@" & echo $! >id; read"#, "bash"]).stdin(Stdio::piped());
+    shell.args(["bash", "-c", r#"set -m; "$@" & echo $! >id; read"#, "bash"]).stdin(Stdio::piped());
     shell.arg(launch.get_program()).args(launch.get_args()).current_dir(bench.path(""));
     shell.envs(launch.get_envs().filter_map(|(name, value)| Some((name, value?))));
     let mut shell = bench.start(&mut shell, "log");
@@ -101,6 +101,8 @@ fn the_end_of_the_launchers_shell_harms_no_paused_process() {
     drop(shell.0.stdin.take());
     shell.status();
     let left = (count(|it| it.state == "T"), count(|it| it.name == "sleep"));
-    Command::new("kill").args(["-KILL", bench.read("id").trim()]).status().unwrap();
+    let group = format!("-{}", bench.read("id").trim());
+    let killed = Command::new("kill").args(["-KILL", "--", &group]).status().unwrap();
+    assert!(killed.success(), "the shell gave the launcher no group of its own");
     assert_eq!(left, (3, 6));
 }

@@ -22,6 +22,8 @@ const SUBSCRIPTION_EVENTS: usize = 1 << 14;
 pub struct Communicator {
     process: Arc<Process>,
     group: GroupId,
+    /// The communicator that this one was shrunk from, however many times; otherwise itself.
+    origin: GroupId,
     _tenancy: Option<Arc<Tenancy>>,
     members: Arc<[Rank]>,
     member: Member,
@@ -70,6 +72,7 @@ impl Communicator {
         settings.check()?;
         let world = Self {
             group: GroupId::WORLD,
+            origin: GroupId::WORLD,
             _tenancy: None,
             members: (0..settings.size).collect(),
             member: settings.rank,
@@ -191,25 +194,35 @@ impl Communicator {
 
     /// Like [`subgroup`](Self::subgroup), but leaves the first [`recover`](Self::recover) to the caller.
     pub fn open(&self, name: &str, members: &[Member]) -> Result<Self, Error> {
-        let place = members.iter().position(|&member| member == self.member);
-        let place = place.ok_or_else(|| Error::Invalid(format!("this rank is not in {name:?}")))?;
         let rank_of = |&member: &Member| {
             let rank = self.members.get(member as usize).copied();
             rank.ok_or_else(|| Error::Invalid(format!("there is no member {member}")))
         };
-        let ranks: Arc<[Rank]> = members.iter().map(rank_of).collect::<Result<_, _>>()?;
-        let name = format!("{:x}/{name}", self.group.0);
-        let group = self.driver().command(|engine, now| engine.open(now, &name, &ranks))??;
-        let _tenancy = Some(Arc::new(Tenancy(self.driver().clone(), group)));
-        Ok(Self { group, _tenancy, members: ranks, member: place as Member, ..self.clone() })
+        let ranks = members.iter().map(rank_of).collect::<Result<_, _>>()?;
+        self.open_ranks(&format!("{:x}/{name}", self.group.0), ranks)
     }
 
     /// A communicator without these `servers`, as [`Culprit`](crate::Culprit) numbers them. Every
     /// member that remains must ask for the same, whether or not this one has failed.
+    ///
+    /// It is the same communicator whether the servers were left out at once or one after another. So a
+    /// process that replaces a rank of a shrunk job calls [`connect`](Self::connect), and then this
+    /// with all the servers that are out.
     pub fn shrink(&self, servers: &[u32]) -> Result<Self, Error> {
-        let stays = |rank| !servers.contains(&self.layout().server_of(rank));
-        let members = (0..).zip(self.members()).filter(|&(_, &rank)| stays(rank));
-        self.subgroup("shrunk", &members.map(|(member, _)| member).collect::<Vec<_>>())
+        let shrunk = self.open_shrunk(servers)?;
+        shrunk.recover()?;
+        Ok(shrunk)
+    }
+
+    /// Like [`shrink`](Self::shrink), but leaves the first [`recover`](Self::recover) to the caller.
+    pub fn open_shrunk(&self, servers: &[u32]) -> Result<Self, Error> {
+        if let Some(server) = servers.iter().find(|&&server| server >= self.layout().servers()) {
+            return Err(Error::Invalid(format!("there is no server {server}")));
+        }
+        let stays = |&rank: &Rank| !servers.contains(&self.layout().server_of(rank));
+        let ranks = self.members.iter().copied().filter(stays).collect();
+        let shrunk = self.open_ranks(&format!("{:x} shrunk", self.origin.0), ranks)?;
+        Ok(Self { origin: self.origin, ..shrunk })
     }
 
     /// Ends this communicator's unfinished calls at once: here as fenced, and elsewhere as failed.
@@ -250,6 +263,16 @@ impl Communicator {
     /// other ranks still need from this one gets out. Unfinished calls end with an error.
     pub fn close(&self) {
         self.driver().close();
+    }
+
+    fn open_ranks(&self, name: &str, members: Arc<[Rank]>) -> Result<Self, Error> {
+        let own = self.settings().rank;
+        let member = members.iter().position(|&rank| rank == own).ok_or_else(|| {
+            Error::Invalid(format!("this rank, the job's {own}, is not among the members"))
+        })? as Member;
+        let group = self.driver().command(|engine, now| engine.open(now, name, &members))??;
+        let _tenancy = Some(Arc::new(Tenancy(self.driver().clone(), group)));
+        Ok(Self { group, origin: group, _tenancy, members, member, ..self.clone() })
     }
 
     fn driver(&self) -> &Arc<Driver> {

@@ -138,6 +138,10 @@ impl Communicator {
         py.detach(|| self.0.open(name, &members)).map(Self).map_err(raise)
     }
 
+    fn open_shrunk(&self, py: Python<'_>, servers: Vec<u32>) -> PyResult<Self> {
+        py.detach(|| self.0.open_shrunk(&servers)).map(Self).map_err(raise)
+    }
+
     fn snapshot(&self, py: Python<'_>) -> PyResult<String> {
         let snapshot = py.detach(|| self.0.snapshot()).map_err(raise)?;
         serde_json::to_string(&snapshot).map_err(|error| PyValueError::new_err(error.to_string()))

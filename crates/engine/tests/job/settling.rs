@@ -193,3 +193,25 @@ fn a_rank_gives_up_sooner_only_if_the_store_has_long_been_silent() {
     let slack = |ms| slack_of_a_fence(Duration::ZERO, Some(Duration::from_millis(ms))).as_millis();
     assert_eq!([slack(0), slack(1400), slack(1750)], [200, 100, 25]);
 }
+
+/// A long deadline makes for long slots, and in a crowd the grace is then a whole second.
+#[test]
+fn a_crowd_is_told_in_time_of_a_root_that_exits_in_the_midst_of_a_commit() {
+    let mut job = Job::new(64, 64);
+    let (now, deadline) = (job.now, Duration::from_secs(300));
+    let mut start = |rank| {
+        let request = Request::Collective(call(Collective::Broadcast(0), 0), buffers(&[], 0));
+        let calls = [request, Request::Collective(call(Collective::Barrier, 0), buffers(&[], 0))];
+        (rank, calls.map(|it| job.engine(rank).submit(now, GroupId::WORLD, it, deadline))[1])
+    };
+    let tickets: Vec<_> = (1..4096).map(&mut start).collect();
+    job.run_for(Duration::from_millis(10));
+    job.kill(0);
+    let killed_at = job.now;
+    for ticket in tickets {
+        let ended = job.wait(ticket);
+        assert!(matches!(ended.result, Err(Error::Failed { .. })), "{:?}", ended.result);
+        assert!(ended.at - killed_at < Duration::from_millis(500), "{:?}", ended.at - killed_at);
+    }
+    println!("{:?}", job.now - killed_at);
+}
