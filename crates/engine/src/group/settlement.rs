@@ -79,7 +79,7 @@ impl Settlement {
         if agenda.freeze.min(agenda.fence) <= now {
             freeze(participant, self.complaint(pen.roster), pen);
         }
-        let slots = Slots::new(self.deadline, pen.roster.size());
+        let slots = self.slots(pen.roster);
         if agenda.canvass <= now {
             let has_asked = participant.canvass(&pen.roster.layout);
             self.next_wave_at = Some(if has_asked { now + slots.wave() } else { Time::NEVER });
@@ -123,6 +123,11 @@ impl Settlement {
         times.map(|(read, call)| read - call.alarm_at()).unwrap_or_default()
     }
 
+    fn slots(&self, roster: &Roster) -> Slots {
+        let slots = Slots::new(self.deadline, roster.size());
+        if self.blame.is_certain(roster) { slots.brisk() } else { slots }
+    }
+
     fn complaint(&self, roster: &Roster) -> Option<Complaint> {
         let is_wanted = !self.blame.is_certain(roster) && !self.blame.inquest.has_heard_enough();
         self.roll_call.complaint().filter(|_| is_wanted)
@@ -145,9 +150,10 @@ impl Settlement {
         if participant.is_frozen() || !participant.is_seated() {
             return Time::NEVER;
         }
-        let (slots, ledger) = (Slots::new(self.deadline, roster.size()), participant.ledger());
+        let (slots, ledger) = (self.slots(roster), participant.ledger());
+        let turn = ledger.survivors_before(roster.me);
         let Some(at) = self.troubled_at else {
-            return alarm_at(calls) + slots.reserve(roster.me);
+            return alarm_at(calls) + slots.reserve(turn);
         };
         let is_lower = participant.has_lower_vote() && !ledger.is_decided();
         // Whoever closes may have a shorter deadline than this member, and so shorter slots.
@@ -156,7 +162,7 @@ impl Settlement {
         if roster.me == 0 || is_urgent && roster.size() <= CROWD {
             at
         } else if is_urgent || is_lower {
-            at + slots.stagger(roster.me)
+            at + slots.stagger(turn)
         } else {
             Time::NEVER
         }
@@ -169,9 +175,9 @@ impl Settlement {
         let Some(at) = self.first_vote_at.filter(|_| is_wanted) else {
             return Time::NEVER;
         };
-        let slots = Slots::new(self.deadline, roster.size());
-        self.next_wave_at.unwrap_or(match roster.me < CROWD {
-            true => at + slots.wave() + slots.stagger(roster.me),
+        let (slots, turn) = (self.slots(roster), participant.ledger().survivors_before(roster.me));
+        self.next_wave_at.unwrap_or(match turn < CROWD {
+            true => at + slots.wave() + slots.stagger(turn),
             false => close - slots.hearing(),
         })
     }
@@ -181,19 +187,18 @@ impl Settlement {
         else {
             return Time::NEVER;
         };
-        let (slots, ledger) = (Slots::new(self.deadline, roster.size()), participant.ledger());
-        let (grace, reserve) = (slots.grace(roster.size(), false), slots.reserve(roster.me));
+        let (slots, turn) = (self.slots(roster), participant.ledger().survivors_before(roster.me));
+        let (grace, reserve) = (slots.grace(roster.size(), false), slots.reserve(turn));
         let may_fence = participant.may_leave_behind(&roster.layout);
-        let has_heard_all = ledger.is_decided() || ledger.may_fence() && !may_fence;
-        let is_certain = self.blame.is_certain(roster);
         let at_most = |wait: Duration| (at + wait).min(alarm_at(calls)).max(at + grace);
-        let end = match is_certain {
-            true if has_heard_all => at,
+        let end = match self.blame.is_certain(roster) {
+            true if may_fence => at_most(LATE_VOTES).min(at + LATE_VOTES),
+            true => at,
             // What holds up this member's testimony holds up the others' too.
             false if self.blame.is_disputed() => at_most(slots.grace(roster.size(), true))
                 .max(self.testified_at.unwrap_or(at) + slots.least_grace()),
-            _ if may_fence || !is_certain && self.blame.inquest.is_empty() => at_most(LATE_VOTES),
-            _ => at + grace,
+            false if may_fence || self.blame.inquest.is_empty() => at_most(LATE_VOTES),
+            false => at + grace,
         };
         // The store may be slow, and naming a culprit is not worth fencing anyone.
         let hurried = calls.pressing().filter(|_| !may_fence);

@@ -20,6 +20,8 @@ use super::executor::Pending;
 
 /// About one write to the store, seen by all.
 const SLOT: Duration = Duration::from_millis(5);
+/// The longest slot in which an exit can still be reported within 500 ms.
+const BRISK_SLOT: Duration = Duration::from_millis(16);
 /// Beyond this many members a write takes longer to be seen, since the store tells each of them.
 pub(super) const CROWD: u32 = 256;
 /// What the grace allows beyond the last slot, for a store or a rank that is slow.
@@ -74,7 +76,12 @@ impl Slots {
         Self(deadline.map_or(wanted, |deadline| wanted.min(settling_margin(deadline) / 50)))
     }
 
-    /// How long `member` lets others go first. The root waits for nobody.
+    /// The same, for an epoch whose end need not wait for any deadline.
+    pub fn brisk(self) -> Self {
+        Self(self.0.min(BRISK_SLOT))
+    }
+
+    /// How long a member lets others go first, if `member` of them come before it.
     pub fn stagger(self, member: Member) -> Duration {
         self.0 * (Member::BITS - member.leading_zeros())
     }

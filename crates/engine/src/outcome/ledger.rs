@@ -60,7 +60,8 @@ pub struct Ledger {
     troubled: bool,
     lowest_vote: Option<u64>,
     decided: bool,
-    exited: BTreeSet<Member>,
+    /// Those whose process has ended or been replaced.
+    gone: BTreeSet<Member>,
     newcomers: BTreeSet<Member>,
 }
 
@@ -73,7 +74,7 @@ impl Ledger {
             troubled: false,
             lowest_vote: None,
             decided: false,
-            exited: BTreeSet::new(),
+            gone: BTreeSet::new(),
             newcomers: BTreeSet::new(),
         }
     }
@@ -108,9 +109,13 @@ impl Ledger {
         !self.decided && self.lowest_vote.is_some_and(|lowest| lowest > 1)
     }
 
-    /// Whether the process that began the epoch as `member` has ended or been replaced.
+    /// How many members before this one still have the process with which they began the epoch.
+    pub fn survivors_before(&self, member: Member) -> u32 {
+        member - self.gone.range(..member).count() as u32
+    }
+
     pub(super) fn is_gone(&self, member: Member) -> bool {
-        self.exited.contains(&member) || self.is_newcomer(member)
+        self.gone.contains(&member)
     }
 
     pub(super) fn is_newcomer(&self, member: Member) -> bool {
@@ -121,10 +126,11 @@ impl Ledger {
         match fact {
             Fact::Exited(member) => {
                 self.troubled = true;
-                self.exited.insert(member);
+                self.gone.insert(member);
             }
             Fact::Replaced { member, .. } => {
                 self.troubled = true;
+                self.gone.insert(member);
                 self.newcomers.insert(member);
                 if self.newcomers.len() == self.size as usize {
                     // Nobody is left who could freeze a vote, or who will ever read the record.

@@ -7,7 +7,7 @@ use graywire_plan::Collective;
 use graywire_wire::Rank;
 
 use crate::failures::{assert_all_fail, start_all_but};
-use crate::harness::{DEADLINE, Job, buffers, call};
+use crate::harness::{DEADLINE, Ended, Job, buffers, call};
 
 fn silent(rank: Rank) -> String {
     format!("step 0 failed: rank {rank} (server {rank}) stopped answering")
@@ -194,24 +194,27 @@ fn a_rank_gives_up_sooner_only_if_the_store_has_long_been_silent() {
     assert_eq!([slack(0), slack(1400), slack(1750)], [200, 100, 25]);
 }
 
-/// A long deadline makes for long slots, and in a crowd the grace is then a whole second.
+/// A long deadline makes for long slots, and in a crowd the usual grace is then about a second.
 #[test]
 fn a_crowd_is_told_in_time_of_a_root_that_exits_in_the_midst_of_a_commit() {
-    let mut job = Job::new(64, 64);
-    let (now, deadline) = (job.now, Duration::from_secs(300));
-    let mut start = |rank| {
-        let request = Request::Collective(call(Collective::Broadcast(0), 0), buffers(&[], 0));
-        let calls = [request, Request::Collective(call(Collective::Barrier, 0), buffers(&[], 0))];
-        (rank, calls.map(|it| job.engine(rank).submit(now, GroupId::WORLD, it, deadline))[1])
-    };
-    let tickets: Vec<_> = (1..4096).map(&mut start).collect();
-    job.run_for(Duration::from_millis(10));
-    job.kill(0);
-    let killed_at = job.now;
-    for ticket in tickets {
-        let ended = job.wait(ticket);
-        assert!(matches!(ended.result, Err(Error::Failed { .. })), "{:?}", ended.result);
-        assert!(ended.at - killed_at < Duration::from_millis(500), "{:?}", ended.at - killed_at);
+    for (killed, paused) in [(0..64, 0..0), (0..1, 320..384)] {
+        let mut job = Job::new(32, 64);
+        let (now, deadline) = (job.now, Duration::from_secs(300));
+        let mut start = |rank| {
+            let calls = [Collective::Broadcast(0), Collective::Barrier];
+            let requests = calls.map(|it| Request::Collective(call(it, 0), buffers(&[], 0)));
+            (rank, requests.map(|it| job.engine(rank).submit(now, GroupId::WORLD, it, deadline))[1])
+        };
+        let tickets: Vec<_> =
+            (killed.end..2048).filter(|it| !paused.contains(it)).map(&mut start).collect();
+        job.run_for(Duration::from_millis(10));
+        paused.for_each(|rank| job.set_paused(rank, true));
+        killed.for_each(|rank| job.kill(rank));
+        let killed_at = job.now;
+        for ticket in tickets {
+            let Ended { at, result, .. } = job.wait(ticket);
+            assert!(matches!(result, Err(Error::Failed { .. })), "{result:?}");
+            assert!(at - killed_at < Duration::from_millis(500), "{:?}", at - killed_at);
+        }
     }
-    println!("{:?}", job.now - killed_at);
 }
