@@ -255,3 +255,18 @@ The check of names (`campaign/naming.rs`) is untouched.
 |---|---|---|
 | 104117, 224627 | The root committed, and was paused before its word got out, until past the margin. The others settled that call as OK, and so the next one failed. The judge allows twice the time of the run's *undisturbed* collectives for work, and these took longer: 34 ms in the first seed | A timeout is also explained if the collective ended OK on every rank, the root was paused from before the margin until another rank had returned, and stalls cover half the wait. Such a collective was done without any more of the root's work |
 | 245476 | All of a server's links were sick, and were declared fit together. One rank heard of the second before the first, and left the first for 96 us. The judge dated the withdrawal by the first rank *anywhere* to hear it, 1 us earlier | A withdrawal counts once the rank that left the link has heard it, or 10 ms after anyone has. No rank can act on word that is still on its way |
+
+## `chunk-added-twice.patch`, read by someone else
+
+**Sound: it plants that bug, and is caught for it.** When a piece arrives at a slot that is already filled, the patch gives the task one more operand
+and one more slot, holding the copy. It moves the later tasks' first slots and the later places along with it, and leaves the count of missing pieces alone. So the
+task runs when it would have, with one contribution twice, and no other task is disturbed. Seed 6 reports wrong elements in a result that committed, which is the check of P1 and
+no crash; 13 of the first 1,000 seeds fail, and none does without the patch. It does not plant the case of a copy that comes after its task has run, which has nothing to be added to.
+
+## Changed with the canvass, and not yet read by anyone else
+
+| Change | Meant to be |
+|---|---|
+| Two tests that kill every rank in turn share one loop | Stricter. One checked the culprit and the other the count of commits; both now check both |
+| `a_pause_past_the_deadline_fails_the_step_everywhere` | Stricter. Only the paused rank may be fenced |
+| The audit starts each child in a process group of its own | No check, fault or time changes. A paused rank no longer dies with the audit's shell |

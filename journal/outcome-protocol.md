@@ -29,7 +29,7 @@ In D the record is not written by anyone. Ranks append frozen votes and then a *
 the lowest vote before the first close. "Write once" falls out of the log's order. A rank appends its vote
 only if it holds less than the lowest so far, so the record ends up at what every live rank holds, and
 **there is nothing to fetch**. The price is that a rank which is behind must be heard in time; see
-[below](#can-a-healthy-rank-be-fenced).
+[below](#can-a-healthy-rank-be-fenced), and [the canvass](#the-canvass-in-place-of-a-fetch).
 
 ## What the model check covers
 
@@ -38,14 +38,17 @@ so the checker may freeze, close and give up at any moment.
 
 | Job | States | Result |
 |---|---|---|
-| 3 ranks on 2 servers, 2 overlapping collectives, 2 freezes | 2,824,451 | holds |
-| 2 ranks, 2 epochs, a takeover with the old process still running | 2,981,704 | holds |
-| 4 ranks on 2 servers, 2 overlapping collectives, 2 freezes (`--ignored`; minutes) | 172,491,043 | holds |
+| 3 ranks on 2 servers, 2 overlapping collectives, 2 freezes | 3,050,297 | holds |
+| 2 ranks, 2 epochs, a takeover with the old process still running | 3,159,779 | holds |
+| 3 servers, a canvass of two waves | 816,681 | holds |
+| 3 servers, a canvass and a takeover (`--ignored`) | 14,540,919 | holds |
+| 4 ranks on 3 servers, a canvass of two waves past a silent parent (`--ignored`; minutes) | 40,359,722 | holds |
+| 4 ranks on 2 servers, 2 overlapping collectives, 2 freezes (`--ignored`; minutes) | 172,491,043 | held before there was a canvass, and was not run again |
 
 Three ranks with three collectives and three freezes was started and not run to its end.
 
-It catches three planted bugs: freezing less than was voted, reporting Failed on a timeout alone, and a
-replacement that votes without being announced.
+It catches five planted bugs: freezing less than was voted, reporting Failed on a timeout alone, a
+replacement that votes without being announced, answering a canvass with less than was voted, and a close that forgets the answers.
 
 ## What went wrong
 
@@ -86,9 +89,71 @@ is our reading of a run of the audit on an overloaded machine, in which etcd log
 | When every member had been replaced, the last newcomer's own announcement ended the epoch, and it was judged as if it had sat in it. Its first join raised Fenced (seed 714) | It is not |
 | The store takes 100 ms for each write. Settling took two writes and the grace, which is more than the margin | A member times the first vote from its own alarm. If closing can fence nobody, it cuts the grace short so as to leave nearly twice that |
 
-What is left is a rank that lacks the result, and whose every live ancestor is as slow to reach the store as it is. Fetching the
-result from a peer would mend that, and was again not built: every rank would have to keep each result after handing it
-over, and a rank that slow at the end of a deadline could not read the record in time to know what to fetch.
+## The canvass, in place of a fetch
+
+That left a rank which lacks the result, and is slow to say so through the store. We had filed this under "cut off". Three directed
+tests showed that it need not be, and each ended in Fenced for a rank that was running and whose links were sound:
+
+- the root dies, and one whole server reads the log 670 ms late;
+- the same for one rank, whose parent in the tree is paused;
+- **nothing is slow at all,** but the others' calls have a deadline of 100 ms. They close after about 8 ms, while an idle rank, pacing itself by
+  its own usual slots, is still waiting for its turn.
+
+| Cure | Verdict |
+|---|---|
+| Fetch the result from a peer, as first designed | It cannot be general. In a reduce-scatter, a gather or an all-to-all no peer has this rank's result, and the dead root may have had part of its input. The rank may not even have made the call |
+| A third phase, so that the record is only ever what all are known to hold | It makes the case impossible, and adds a trip up and down the tree to every healthy step. Not built |
+| Wait for every live member's vote in the log | Thousands of writes, and a paused rank would hold up the news of an exit |
+| **Ask over the fabric before closing** | Nothing on a healthy step, and no more writes. It ships |
+
+Whoever is about to close an epoch that could leave someone behind asks the root's children for their last votes. One that is asked votes no
+more, which makes its answer as good as a frozen vote, and it answers at once, whatever its deadline and however far it has read the log. An
+answer speaks for a whole subtree. The question goes further down only past a member that has exited or does not answer. The close carries the lowest answer.
+
+The model check asserts what this buys: **if the closer was not left waiting for an answer, no member is behind the record.** So it takes a
+timeout, on a rank that was heard neither over the fabric nor through the store. No protocol can do without that timeout unless it has the third phase, since
+an exit must be reported in 500 ms and a paused rank may never answer. In a job of up to 256 ranks a lower vote also goes to the log without waiting its turn, which
+covers a hurried closer whose own links are down.
+
+It also ends the wait: once all have answered there is nothing to wait for. Timing that showed a miss that no test had looked for. With the default
+deadline of 300 s, 4,096 ranks have slots of 40 ms, and turns went by rank even when the first ranks were dead. Now the dead have no turn, and an epoch whose
+cause is known has slots of at most 16 ms.
+
+| 4,096 ranks, in the midst of a commit; virtual time until all have the error | With the canvass alone | Now |
+|---|--:|--:|
+| The root exits | 206 ms | 54 ms |
+| Its whole server of 64 does | 686 ms | 54 ms |
+| And another server is paused | 1,566 ms | 256 ms |
+
+## On time on a crowded machine
+
+The [audit](../docs/audit.md) saw two cut-off ranks fenced 89 and 12 ms late. A rank gave up 25 ms before its deadline, and `graywire launch` runs ranks at nice 10, so beside
+busy processes a thread that has just used its share waits 100 ms and more for a core. The deadline was also counted from when the engine read the request, and not from the call.
+
+| Cure | Verdict |
+|---|---|
+| The waiting caller fences itself, without the engine | It must first know that nobody is reading its buffer. The engine's thread is most likely to lose its core in the middle of a turn, when it may be doing just that. And the waiting caller already drives the engine itself. Not built |
+| Always give up sooner | A store that is merely slow on that same machine would then fence healthy ranks |
+| **Give up sooner if the store has long been silent** | The client pings it every second anyway. After two margins of silence a rank may be fenced by the promise's own terms, and it then leaves 200 ms. It ships |
+
+The audit's `silences`, nine ranks on three cores with 14 busy loops, and the rest of the machine busy too. Times are of the return, from the deadline:
+
+| | Seed | Fenced calls | Median | 99% | Worst | Late | Longest stall of a sleeping thread |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Before | 9 | 111 | -24 ms | -9 | +15 | 1 | 143 ms |
+| Before | 4 | 127 | -23 | -3 | +5 | 1 | 175 |
+| After | 9 | 140 | -196 | -164 | -164 | 0 | 166 |
+| After | 4 | 136 | -198 | -110 | **+20** | **1** | 411 |
+
+In the last run the machine's load passed 100, and one Failed call was 3 ms late too. No slack is enough for every machine. A first version waited for the client's own
+suspicion of the store, which grows more patient after each outage, and over a tenth of the fenced calls got no more slack than before. It now goes by the age of the unanswered ping.
+With a deadline under 1.5 s the ping may not have been sent in time, and the slack may be the old one.
+
+## A paused rank that died of SIGHUP
+
+Graywire's process groups are not the cause. The launcher gives each child a group of its own and outlives it, and the default store has a session of its own; each has a test.
+Two ranks in their supervisor's group, one of them stopped, outlived five kills of the store's process. The stopped one died of SIGHUP when the supervisor's shell ended, as a
+stopped `sleep` does. In groups of their own both lived. The audit started ranks in its own group, and no longer does.
 
 ## Whom an error names
 

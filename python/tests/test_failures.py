@@ -70,12 +70,11 @@ def test_a_rank_of_a_shrunk_job_can_be_replaced(job):
         return data[0]
 
     def main():
-        comm = graywire.init()
-        comm.barrier()
+        # The survivors take two turns to get to what the replacement asks for in one.
+        comm = graywire.init().shrink([])
         if comm.servers[comm.rank] == 0:
             return None
-        # The survivors take two turns to get to what the replacement asks for in one.
-        smaller = comm.shrink([]).shrink([0])
+        smaller = comm.shrink([0])
         has_shrunk.wait()
         if smaller.rank == 1:
             die()
