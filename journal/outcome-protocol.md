@@ -151,9 +151,12 @@ With a deadline under 1.5 s the ping may not have been sent in time, and the sla
 
 ## A paused rank that died of SIGHUP
 
-Graywire's process groups are not the cause. The launcher gives each child a group of its own and outlives it, and the default store has a session of its own; each has a test.
-Two ranks in their supervisor's group, one of them stopped, outlived five kills of the store's process. The stopped one died of SIGHUP when the supervisor's shell ended, as a
-stopped `sleep` does. In groups of their own both lived. The audit started ranks in its own group, and no longer does.
+When a shell ends, the kernel hangs up on stopped processes in any group that it leaves behind. Two ranks in their supervisor's group, one of them stopped, outlived five kills of the
+store's process, which has a session of its own. The stopped one died when the supervisor's shell ended, as a stopped `sleep` does. In groups of their own both lived. So that was
+the audit, which started ranks in its own group, and no longer does.
+
+We had concluded that the launcher was safe too, since it gives each rank a group, and a test agreed. But that test's shell had no job control, so it could not fail. Once it had, it
+failed: **switches were in the launcher's own group,** and a paused one died and took the run with it. Now each has a group, and the test checks its own shell.
 
 ## Whom an error names
 

@@ -44,6 +44,8 @@ fn parent() -> io::Result<mpsc::Sender<Request>> {
         for request in inbox {
             let child = Command::new(format!("/proc/self/fd/{}", program.as_raw_fd()))
                 .arg0(NAME)
+                // In ours, a paused switch would be hung up on when the shell that started us ends.
+                .process_group(0)
                 .env_clear()
                 .stdin(request.socket)
                 .stdout(request.shared)
