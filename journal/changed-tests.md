@@ -268,5 +268,5 @@ no crash; 13 of the first 1,000 seeds fail, and none does without the patch. It 
 | Change | Meant to be |
 |---|---|
 | Two tests that kill every rank in turn share one loop | Stricter. One checked the culprit and the other the count of commits; both now check both |
-| `a_pause_past_the_deadline_fails_the_step_everywhere` | Stricter. Only the paused rank may be fenced |
+| `a_pause_past_the_deadline_fails_the_step_everywhere` | Stricter. Only the paused rank may be fenced. **It then failed once,** at a load of 90 and just after a build, and the message was not kept. 93 runs that were made to find the cause showed none. Syncs took up to 84 ms during another build, and about 110 would fence everyone, but that is a guess. The test stands as it is |
 | The audit starts each child in a process group of its own | No check, fault or time changes. A paused rank no longer dies with the audit's shell |
