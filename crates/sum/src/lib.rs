@@ -18,6 +18,17 @@
 //! assert_eq!(f32::from_le_bytes(result), 1.0);
 //! # Ok::<(), graywire_sum::Malformed>(())
 //! ```
+//!
+//! | Module | Mechanism |
+//! |---|---|
+//! | `element` | Each type as bytes and as a number |
+//! | `native` | Every reduction but the exact sum |
+//! | `exact` | The exact sum, a block at a time. Start here, and go on in this order |
+//! | `expansion` | Adding a block with no error |
+//! | `layer` | A block's partial sums as bytes |
+//! | `round`, `wide` | Rounding once: the quick ways, and the sure one |
+//! | `cpu`, `kernel` | Choosing an instruction set, and the loops that are written for each |
+//! | `stream` | Copying elements into the cache, or past it |
 
 mod cpu;
 mod element;
@@ -26,17 +37,15 @@ mod expansion;
 mod kernel;
 mod layer;
 mod native;
-
 mod round;
 mod stream;
-
 mod wide;
 
 use serde::{Deserialize, Serialize};
 
 pub use cpu::Isa;
 use element::{Bf16, F16};
-pub use stream::copy_past_cache;
+pub use stream::{copy_into_cache, copy_past_cache};
 
 /// An element's type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,55 +1,135 @@
-//! Copying to memory that will not be read again soon.
+//! Copies that know more than `memcpy` can about what is in the cache.
+//!
+//! `memcpy` chooses its method by the length of one call, and cannot know that a piece is part of
+//! something large.
 
-#![allow(unsafe_code)]
-
-/// Copies `from` to the start of `to` without bringing `to` into the cache.
+/// Copies `from` to the start of `to`, which will not be read again soon.
 ///
 /// An ordinary store first reads the line that it is about to overwrite, and later evicts something
-/// useful to hold it. `memcpy` avoids that only when one call is large, and cannot know that a
-/// piece is part of something that is.
+/// useful to hold it. These do neither.
+///
+/// # Panics
+/// If `to` is the shorter.
 pub fn copy_past_cache(to: &mut [u8], from: &[u8]) {
-    let to = &mut to[..from.len()];
-    #[cfg(not(target_arch = "x86_64"))]
-    to.copy_from_slice(from);
-    #[cfg(target_arch = "x86_64")]
-    {
-        use std::arch::x86_64::{
-            __m128i, _MM_HINT_T1, _mm_loadu_si128, _mm_prefetch, _mm_sfence, _mm_stream_si128,
-        };
+    copy(crate::Isa::best(), Store::PastCache, &mut to[..from.len()], from);
+}
 
-        let head = to.as_ptr().align_offset(64).min(to.len());
+/// Copies `from`, which is not likely to be in the cache, to the start of `to`, which is about to be read.
+///
+/// # Panics
+/// If `to` is the shorter.
+pub fn copy_into_cache(to: &mut [u8], from: &[u8]) {
+    copy(crate::Isa::best(), Store::IntoCache, &mut to[..from.len()], from);
+}
+
+#[derive(Clone, Copy)]
+enum Store {
+    PastCache,
+    IntoCache,
+}
+
+#[cfg(target_arch = "x86_64")]
+use x86::copy;
+
+#[cfg(not(target_arch = "x86_64"))]
+fn copy(_: crate::Isa, _: Store, to: &mut [u8], from: &[u8]) {
+    to.copy_from_slice(from);
+}
+
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code)]
+mod x86 {
+    use std::arch::asm;
+    use std::arch::x86_64::*;
+
+    use bytemuck::cast;
+
+    use super::Store;
+    use crate::cpu::{Isa, Level};
+
+    const LINE_BYTES: usize = 64;
+    type Line = [u8; LINE_BYTES];
+
+    /// How far ahead to read. The hardware's own prefetching stops at the end of each page.
+    const READ_AHEAD_BYTES: usize = 4096;
+    /// How far ahead to claim the lines that will be written, which another core may have read last.
+    const CLAIM_AHEAD_LINES: usize = 16;
+
+    pub fn copy(isa: Isa, store: Store, to: &mut [u8], from: &[u8]) {
+        let is_wide = isa.level() == Level::Avx512;
+        let by_lines: unsafe fn(&mut [Line], &[Line]) = match store {
+            Store::PastCache if is_wide => stream_wide,
+            Store::PastCache => stream,
+            Store::IntoCache if is_wide && from.len() > READ_AHEAD_BYTES => store_wide,
+            Store::IntoCache => return to.copy_from_slice(from),
+        };
+        let head = to.as_ptr().align_offset(LINE_BYTES).min(to.len());
         to[..head].copy_from_slice(&from[..head]);
-        let (lines, tail) = to[head..].as_chunks_mut::<64>();
-        let (sources, rest) = from[head..].as_chunks::<64>();
+        let (lines, tail) = to[head..].as_chunks_mut();
+        let (sources, rest) = from[head..].as_chunks();
+        // SAFETY: the lines are aligned, and an `Isa` is proof that the processor has its instructions.
+        unsafe { by_lines(lines, sources) };
         tail.copy_from_slice(rest);
-        // SAFETY: each line and each source is four vectors long, and the lines are aligned. The
-        // fence orders the stores before anything else can touch them.
-        unsafe {
-            for (line, source) in lines.iter_mut().zip(sources) {
-                let (line, source) =
-                    (line.as_mut_ptr().cast::<__m128i>(), source.as_ptr().cast::<__m128i>());
-                // The hardware's own prefetching stops at the end of each page.
-                _mm_prefetch::<_MM_HINT_T1>(source.wrapping_byte_add(4096).cast());
-                for part in 0..4 {
-                    _mm_stream_si128(line.add(part), _mm_loadu_si128(source.add(part)));
-                }
+    }
+
+    #[inline]
+    #[target_feature(enable = "sse")]
+    fn read(source: &Line) -> Line {
+        _mm_prefetch::<_MM_HINT_T1>(source.as_ptr().wrapping_add(READ_AHEAD_BYTES).cast());
+        *source
+    }
+
+    /// # Safety
+    /// `lines` must be aligned to their size.
+    #[target_feature(enable = "sse2")]
+    unsafe fn stream(lines: &mut [Line], sources: &[Line]) {
+        for (line, source) in lines.iter_mut().zip(sources) {
+            let quarters: [__m128i; 4] = cast(read(source));
+            for (to, quarter) in line.as_chunks_mut::<16>().0.iter_mut().zip(quarters) {
+                // SAFETY: it is aligned, and the fence below comes before any other access to it.
+                unsafe { _mm_stream_si128(to.as_mut_ptr().cast(), quarter) };
             }
-            _mm_sfence();
+        }
+        _mm_sfence();
+    }
+
+    /// # Safety
+    /// As for [`stream`].
+    #[target_feature(enable = "avx512f")]
+    unsafe fn stream_wide(lines: &mut [Line], sources: &[Line]) {
+        for (line, source) in lines.iter_mut().zip(sources) {
+            // SAFETY: it is aligned, and the fence below comes before any other access to it.
+            unsafe { _mm512_stream_si512(line.as_mut_ptr().cast(), cast(read(source))) };
+        }
+        _mm_sfence();
+    }
+
+    #[target_feature(enable = "avx512f")]
+    fn store_wide(lines: &mut [Line], sources: &[Line]) {
+        for (at, source) in sources.iter().enumerate() {
+            if let Some(later) = lines.get(at + CLAIM_AHEAD_LINES) {
+                // SAFETY: it is only a hint, which every processor with AVX-512 knows.
+                unsafe { asm!("prefetchw [{}]", in(reg) later, options(nostack, preserves_flags)) };
+            }
+            let vector = cast(read(source));
+            // SAFETY: a line is as long as the vector.
+            unsafe { _mm512_storeu_si512(lines[at].as_mut_ptr().cast(), vector) };
         }
     }
 }
 
 #[test]
 fn copies_at_every_length_and_alignment() {
-    let from: Vec<u8> = (1..=255).collect();
-    for start in 0..64 {
-        for length in 0..from.len() {
-            let mut to = vec![0; 320];
-            copy_past_cache(&mut to[start..], &from[..length]);
-            assert_eq!(
-                to,
-                [&vec![0; start], &from[..length], &vec![0; 320 - start - length]].concat()
-            );
+    let from: Vec<u8> = (1..=251).cycle().take(4300).collect();
+    for isa in crate::Isa::available() {
+        for store in [Store::PastCache, Store::IntoCache] {
+            for (start, length) in (0..64).flat_map(|start| {
+                (0..200).chain(4090..from.len()).map(move |length| (start, length))
+            }) {
+                let mut to = vec![0; start + length + 64];
+                copy(isa, store, &mut to[start..][..length], &from[..length]);
+                assert!(to == [&vec![0; start], &from[..length], &[0; 64]].concat());
+            }
         }
     }
 }

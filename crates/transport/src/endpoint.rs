@@ -203,9 +203,11 @@ impl Endpoint {
         if receiver.stream() != stream {
             receiver.follow(context, stream);
         }
+        self.held.handle_segment(now);
         match receiver.handle(now, context, segment, frame) {
             Answer::Nothing => {}
-            Answer::Soon => self.held.hold(now, id),
+            Answer::Soon => self.held.hold(now, id, false),
+            Answer::OnceIdle => self.held.hold(now, id, true),
             Answer::Now => self.acks_due.push_back(id),
         }
         Some(())
@@ -231,21 +233,32 @@ impl Endpoint {
 
     /// As [`poll_frame`](Self::poll_frame), but a large payload is not copied.
     pub fn poll_outbound(&mut self, now: Time, data: bool, out: &mut [u8]) -> Option<Outbound> {
-        if let Some(id) = self.acks_due.pop_front().or_else(|| self.held.overdue(now)) {
-            self.held.release(id);
-            return Some(self.receivers.get_mut(&id)?.write_ack(&self.context, out).into());
+        if let Some(id) = self.acks_due.pop_front() {
+            return self.write_ack(id, out);
         }
-        if !data {
-            return None;
+        let next = if data { self.next_sender(now) } else { None };
+        // One that shares a datagram goes in front, since only a datagram's end can be sent by reference.
+        if let Some(id) = self.held.due(now, next.map(|id| id.peer)) {
+            return self.write_ack(id, out);
         }
+        let frame = self.with_sender(next?, |sender, context| sender.poll(now, context, out))?;
+        self.held.handle_segment(now);
+        frame
+    }
+
+    fn write_ack(&mut self, id: FlowId, out: &mut [u8]) -> Option<Outbound> {
+        self.held.release(id);
+        Some(self.receivers.get_mut(&id)?.write_ack(&self.context, out).into())
+    }
+
+    /// Runs the timers, and returns the flow whose turn it is.
+    fn next_sender(&mut self, now: Time) -> Option<FlowId> {
         while let Some(&(deadline, id)) = self.agenda.waiting.first()
             && deadline <= now
         {
             self.with_sender(id, Sender::expire)?;
         }
-        let &(_, id) = self.agenda.ready.first()?;
-        self.acks_due.extend(self.held.release_for(id.peer));
-        self.with_sender(id, |sender, context| sender.poll(now, context, out))?
+        self.agenda.ready.first().map(|&(_, id)| id)
     }
 
     fn with_sender<T>(

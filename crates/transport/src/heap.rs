@@ -1,3 +1,5 @@
+//! The memory that messages are assembled in, which the driver provides.
+
 use bytes::Bytes;
 
 /// Where payload lives. A real rank's heap is shared memory, so its peers read pieces in place.

@@ -1,9 +1,13 @@
 //! Acknowledgements that wait a moment for a frame to travel with.
 //!
 //! A NIC of unknown rate belongs to a kernel, which charges microseconds for each datagram however
-//! small. In a small collective every message is soon followed by one the other way, so holding its
-//! acknowledgement until then halves the datagrams on the critical path. Nothing is held that the
-//! sender may be waiting for: a repair, room in its window, or the end of a large message.
+//! small. In a collective most messages are soon followed by one the other way, so holding their
+//! acknowledgements until then saves up to half the datagrams.
+//!
+//! Nobody waits for the acknowledgement of a small message, so that is simply held. A large one's may be
+//! what opens its sender's window, and is held only while this NIC is busy: the rank that the others
+//! wait for saves the most, and one that has run out of work keeps nobody waiting. Neither the news of a
+//! loss nor the end of a message of several frames is ever held.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -13,26 +17,38 @@ use rustc_hash::FxHashMap;
 
 use crate::{Config, FlowId};
 
-/// The longest wait. A sender allows for it before it probes.
+/// The longest wait. The sender of a small message allows for it before it probes.
 pub(crate) const HOLD: Duration = Duration::from_micros(500);
-/// Beyond this much unacknowledged, one more datagram is a small part of the cost.
-const MAX_UNANSWERED_BYTES: usize = 16 << 10;
+/// With no more than this unacknowledged, a sender has room in any window.
+const SMALL_BYTES: usize = 16 << 10;
+/// A NIC is busy for this long after it has sent or received payload. A driver gives one time to all
+/// that it does in a turn, so this only tells the next turn from the present one.
+const LULL: Duration = Duration::from_micros(1);
 
-/// Whether the acknowledgement of this much may be held.
-pub(crate) fn may_hold(config: &Config, bytes: usize) -> bool {
-    config.rate.is_none() && bytes <= MAX_UNANSWERED_BYTES
+/// Whether the acknowledgement of this much may be held even by a NIC that is idle.
+pub(crate) fn is_unawaited(config: &Config, bytes: usize) -> bool {
+    config.rate.is_none() && bytes <= SMALL_BYTES
 }
 
 #[derive(Default)]
 pub(crate) struct Held {
     until: FxHashMap<FlowId, Time>,
     queue: BTreeSet<(Time, FlowId)>,
+    /// Whether some sender may be waiting for one of them.
+    is_awaited: bool,
+    busy_until: Time,
 }
 
 impl Held {
-    pub fn hold(&mut self, now: Time, id: FlowId) {
+    pub fn hold(&mut self, now: Time, id: FlowId, is_awaited: bool) {
+        self.is_awaited = is_awaited || self.is_awaited && !self.queue.is_empty();
         let until = *self.until.entry(id).or_insert(now + HOLD);
         self.queue.insert((until, id));
+    }
+
+    /// Learns that the NIC has sent or received a segment.
+    pub fn handle_segment(&mut self, now: Time) {
+        self.busy_until = now + LULL;
     }
 
     /// Says whether the flow had one held.
@@ -40,18 +56,22 @@ impl Held {
         self.until.remove(&id).is_some_and(|until| self.queue.remove(&(until, id)))
     }
 
-    /// Those that can go with a frame to `peer`.
-    pub fn release_for(&mut self, peer: Rank) -> impl Iterator<Item = FlowId> {
-        let flows = [true, false].map(|urgent| FlowId { peer, urgent });
-        flows.into_iter().filter(|&id| !self.queue.is_empty() && self.release(id))
+    /// One that must go now. `next` is the peer that a segment is about to be sent to, if any.
+    pub fn due(&self, now: Time, next: Option<Rank>) -> Option<FlowId> {
+        let &(until, oldest) = self.queue.first()?;
+        match next {
+            _ if until <= now => Some(oldest),
+            Some(peer) => {
+                let flows = [true, false].map(|urgent| FlowId { peer, urgent });
+                flows.into_iter().find(|id| self.until.contains_key(id))
+            }
+            None => (self.next_wake() <= now).then_some(oldest),
+        }
     }
 
-    /// One that has waited long enough.
-    pub fn overdue(&self, now: Time) -> Option<FlowId> {
-        self.queue.first().filter(|&&(until, _)| until <= now).map(|&(_, id)| id)
-    }
-
+    /// When one must go if no segment is sent or received before.
     pub fn next_wake(&self) -> Time {
-        self.queue.first().map_or(Time::NEVER, |&(until, _)| until)
+        let idle_at = if self.is_awaited { self.busy_until } else { Time::NEVER };
+        self.queue.first().map_or(Time::NEVER, |&(until, _)| until.min(idle_at))
     }
 }

@@ -15,10 +15,13 @@
 //! | `segment`, `ack`, `signer` | The two frames, and how they are authenticated |
 //! | `outbox` | Cuts messages into segments |
 //! | `outbound` | Spares a large payload the copy into its frame |
+//! | `heap` | Where arriving messages are put |
 //! | `flight` | Finds the lost ones, under either [`Recovery`] |
 //! | `rtt`, `pipe` | Round trips: when to probe, and how much fills the path |
 //! | `shares`, `window` | Congestion control: the receiver's half and the sender's |
-//! | `path` | Leaving a sick spine |
+//! | `pace` | Spreads a window over its round trip |
+//! | `held` | Lets acknowledgements share a datagram with payload |
+//! | `path`, `waste` | Leaving a sick spine, and sparing a lossy flow |
 //! | `sender`, `receiver` | The two ends of a flow |
 //! | `endpoint` | Whose turn it is |
 

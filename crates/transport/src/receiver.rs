@@ -10,12 +10,12 @@ use graywire_wire::{Direction, Frame, Rank, Time};
 
 use crate::ack::{Ack, MAX_HELD_BYTES, span_segments};
 use crate::endpoint::Context;
-use crate::held::may_hold;
+use crate::held::is_unawaited;
 use crate::segment::{Opening, Segment};
 use crate::shares::{Claim, Grant};
 use crate::signer::Stream;
 use crate::window::grain_bytes;
-use crate::{Block, Event, HEAD_BYTES, Message, Recovery, path, pipe};
+use crate::{Block, Config, Event, HEAD_BYTES, Message, Recovery, path, pipe};
 
 /// Urgent flows are not counted, and each may have this fraction of the path.
 const URGENT_SHARES: u16 = 8;
@@ -37,7 +37,10 @@ struct Early {
 /// Whether a segment calls for an acknowledgement, beyond any that is already due.
 pub(crate) enum Answer {
     Nothing,
+    /// With the next frame that goes that way, or after a moment.
     Soon,
+    /// Likewise, or as soon as the NIC has nothing else to do.
+    OnceIdle,
     Now,
 }
 
@@ -123,16 +126,19 @@ impl Receiver {
         }
         let is_new = !segment.bare && self.accept(context, segment);
         context.counters.frames_discarded += u64::from(!segment.bare && !is_new);
-
-        let is_routine = is_new
-            && skipped == 0
-            && self.early.is_empty()
-            && self.assembly.is_none()
-            && !segment.hungry;
         if self.ack_due || !segment.ask && skipped <= 0 {
-            Answer::Nothing
-        } else if is_routine && may_hold(&context.config, self.unanswered_bytes) {
+            return Answer::Nothing;
+        }
+        self.answer(&context.config, segment, is_new && skipped == 0)
+    }
+
+    /// When to acknowledge `segment`, which `is_next` if it was new and followed no gap.
+    fn answer(&mut self, config: &Config, segment: &Segment<'_>, is_next: bool) -> Answer {
+        let is_routine = is_next && self.early.is_empty() && self.assembly.is_none();
+        if is_routine && !segment.hungry && is_unawaited(config, self.unanswered_bytes) {
             Answer::Soon
+        } else if is_routine && segment.opening.is_some() && config.rate.is_none() {
+            Answer::OnceIdle
         } else {
             self.ack_due = true;
             Answer::Now

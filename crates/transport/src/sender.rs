@@ -1,14 +1,14 @@
 //! The sending end of a flow.
 //!
 //! The sender decides when it needs an acknowledgement, and asks: at the end of each message and a
-//! few times a window. No answer that it is waiting for is ever held back.
+//! few times a window. No answer that it may be waiting for is held back by a NIC that is idle.
 
 use graywire_wire::{Direction, Rank, Time};
 
 use crate::ack::{Ack, span_segments};
 use crate::endpoint::Context;
 use crate::flight::Flight;
-use crate::held::{HOLD, may_hold};
+use crate::held::{HOLD, is_unawaited};
 use crate::outbox::{Cut, Letter, Outbox};
 use crate::path::Path;
 use crate::rtt::Rtt;
@@ -157,8 +157,8 @@ impl Sender {
             return Some(at);
         }
         let mut timeout = self.rtt.timeout(*unanswered_probes);
-        if *unanswered_probes == 0 && may_hold(config, flight.flying_bytes().max(self.latest_bytes))
-        {
+        let unanswered_bytes = flight.flying_bytes().max(self.latest_bytes);
+        if *unanswered_probes == 0 && is_unawaited(config, unanswered_bytes) {
             timeout += HOLD;
         }
         (flight.flying_bytes() > 0).then(|| self.active_at + timeout)

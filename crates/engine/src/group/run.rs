@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use graywire_plan::{Action, Input, Member, Pace, Task};
-use graywire_sum::{Malformed, Operand, Reduction};
+use graywire_sum::{Malformed, Operand, Reduction, copy_into_cache};
 use graywire_transport::Heap;
 use graywire_wire::Rank;
 use rustc_hash::FxHashMap;
@@ -310,6 +310,6 @@ fn make(
 /// Copies the caller's bytes to where peers and NICs can read them.
 pub(super) fn share(bytes: &[u8], heap: &dyn Heap) -> Bytes {
     let mut block = heap.allocate(bytes.len());
-    (*block).as_mut().copy_from_slice(bytes);
+    copy_into_cache((*block).as_mut(), bytes);
     block.freeze(bytes.len())
 }

@@ -125,7 +125,8 @@ impl Core {
             store.append(append.key, append.value);
         }
         self.report();
-        let wake = self.next_wake(at, has_frames);
+        // What fell due during the turn is not worth an alarm.
+        let wake = Some(self.next_wake(at, has_frames)).filter(|&wake| wake > now()).unwrap_or(at);
         let patience = self.parts.engine.patience();
         Turn {
             doze: (wake > at && !patience.is_zero()).then(|| wake.min(at + patience)),
