@@ -9,7 +9,7 @@ should be the one that says no.
 | Option | Why not, or why |
 |---|---|
 | Assert on `size_of` | Kept as an early warning. It cannot see the stack or a heap. |
-| A `std` program with a counting allocator | It counts only what it is told of. The C library's data and the kernel's first stack are outside it, and alone exceed the limit. |
+| A `std` program with a counting allocator | It counts only what it is told of. The C library's data and the kernel's first stack are outside it, and alone exceed the limit: a program that only prints its own figures has 240 kB of data and 132 kB of stack. |
 | A memory cgroup | It needs root or delegation, and charges socket buffers and the emulated cables to the switch. |
 | A `no_std` static program under `RLIMIT_DATA` | Chosen. It needs no privilege, and anyone can read the result in `/proc`. |
 
