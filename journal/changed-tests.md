@@ -248,13 +248,20 @@ an hour; the counts in [docs/audit.md](../docs/audit.md) are the evidence, and n
 ## Two verdicts of the judge that were wrong
 
 Seeds 104117, 224627 and 245476 were traced, and in none did the system break a promise. **Each mend accepts something that was refused
-before,** so each is as narrow as we could make it, and has a test of both sides. Neither has been read by anyone else yet.
+before,** so each is as narrow as we could make it, and has a test of both sides.
 The check of names (`campaign/naming.rs`) is untouched.
 
 | Seeds | What happened | The rule now |
 |---|---|---|
 | 104117, 224627 | The root committed, and was paused before its word got out, until past the margin. The others settled that call as OK, and so the next one failed. The judge allows twice the time of the run's *undisturbed* collectives for work, and these took longer: 34 ms in the first seed | A timeout is also explained if the collective ended OK on every rank, the root was paused from before the margin until another rank had returned, and stalls cover half the wait. Such a collective was done without any more of the root's work |
 | 245476 | All of a server's links were sick, and were declared fit together. One rank heard of the second before the first, and left the first for 96 us. The judge dated the withdrawal by the first rank *anywhere* to hear it, 1 us earlier | A withdrawal counts once the rank that left the link has heard it, or 10 ms after anyone has. No rank can act on word that is still on its way |
+
+Both were then read by someone who wrote neither, and who did not rerun the three seeds. **Both are looser than before, as they say, and neither can hide a wrong
+result or a split outcome.**
+
+- *The withdrawal* is sound. It only keeps an earlier verdict of sickness standing for 10 ms more, and that verdict must itself have had a fault behind it.
+- *The root* is a little wider than its seeds need. The stalls that cover half the wait may be anyone's. So with a straggler of half the deadline, and the root paused
+  only from just before the margin, a system that wasted the other half would be excused. *To mend:* count the root's own pause alone towards that half.
 
 ## `chunk-added-twice.patch`, read by someone else
 
