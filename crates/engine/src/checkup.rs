@@ -43,7 +43,7 @@ pub(crate) struct Checkup {
     absence: Spells,
     /// Until when it pings the witnesses at every tick.
     sounds_until: Time,
-    /// Those of servers with no NIC in use are left out.
+    /// One seat for each of a few other servers.
     witnesses: [Option<Peer>; WITNESSES],
     mates: BTreeMap<Rank, Peer>,
 }
@@ -97,10 +97,12 @@ impl Checkup {
             self.absence.end(now);
         }
         self.next_tick = if now < self.ticks_until { now + allowance } else { Time::NEVER };
-        if now < self.sounds_until && health.is_usable(self.rank) {
-            self.choose_witnesses(health);
+        if now < self.sounds_until && health.is_in_service(self.rank) {
+            self.choose_witnesses(&(now - self.deadline..now), health);
             for witness in self.witnesses.iter_mut().flatten() {
-                witness.ping(self.rank, self.deadline, effects);
+                if health.is_in_service(witness.rank) {
+                    witness.ping(self.rank, self.deadline, effects);
+                }
             }
         }
     }
@@ -184,7 +186,7 @@ impl Checkup {
     }
 
     /// Picks NICs in use that this one reaches with no courier, in servers spread over the job.
-    fn choose_witnesses(&mut self, health: &Health) {
+    fn choose_witnesses(&mut self, window: &Range<Time>, health: &Health) {
         let (servers, own) = (self.layout.servers(), self.layout.server_of(self.rank));
         let count = (WITNESSES as u32).min(servers - 1);
         for (turn, seat) in (1..=count).zip(&mut self.witnesses) {
@@ -192,11 +194,15 @@ impl Checkup {
             let reachable = if self.cross_rail { nics.len() } else { 1 };
             let mut nics =
                 nics.iter().cycle().skip(self.layout.place_of(self.rank)).take(reachable);
-            *seat = nics.find(|&&nic| health.is_usable(nic)).map(|&rank| match seat.take() {
-                Some(same) if same.rank == rank => same,
-                Some(other) => Peer { silence: other.silence, ..Peer::new(rank) },
-                None => Peer::new(rank),
-            });
+            *seat = match (nics.find(|&&nic| health.is_in_service(nic)), seat.take()) {
+                (Some(&rank), Some(old)) if old.rank == rank => Some(old),
+                (Some(&rank), old) => {
+                    let silence = old.map(|it| it.silence).unwrap_or_default();
+                    Some(Peer { silence, ..Peer::new(rank) })
+                }
+                // A server that is cut off may be wrong about links, and must not forget its silences.
+                (None, old) => old.filter(|it| !it.silence.within(window).is_zero()),
+            };
         }
     }
 }

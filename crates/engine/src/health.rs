@@ -41,9 +41,12 @@ impl Health {
     }
 
     pub fn is_usable(&self, nic: Rank) -> bool {
-        !self.excluded.contains(&nic)
-            && !self.exited.contains(&nic)
-            && !self.shunned.contains_key(&nic)
+        self.is_in_service(nic) && !self.shunned.contains_key(&nic)
+    }
+
+    /// Whether the job uses it, though this rank may pass it over.
+    pub fn is_in_service(&self, nic: Rank) -> bool {
+        !self.excluded.contains(&nic) && !self.exited.contains(&nic)
     }
 
     /// Passes over `couriers` for a while, and forgives those whose while is over. Unlike a verdict,

@@ -81,7 +81,14 @@ impl Mail {
         }
         let urgent = letter.note.is_urgent();
         let queue = (!urgent).then_some(&*nic);
-        let path = self.router.choose(now, letter.to, letter.body.len(), queue, health);
+        // These test the two NICs, so they do not go round one that is merely shunned.
+        let is_test = matches!(letter.note, Note::Ping(_) | Note::Pong(_));
+        let path = if is_test && health.is_in_service(self.rank) && health.is_in_service(letter.to)
+        {
+            Path { out: self.rank, into: letter.to }
+        } else {
+            self.router.choose(now, letter.to, letter.body.len(), queue, health)
+        };
         let token = self.take_token();
         for courier in path.couriers(&letter) {
             self.watchdog.entrust(now, courier);
