@@ -46,6 +46,8 @@ pub(crate) struct Checkup {
     /// One seat for each of a few other servers.
     witnesses: [Option<Peer>; WITNESSES],
     mates: BTreeMap<Rank, Peer>,
+    /// The job's lossy links that are still in use, as of the last tick.
+    pub tolerated: Vec<Rank>,
 }
 
 struct Peer {
@@ -69,6 +71,7 @@ impl Checkup {
             sounds_until: Time::ZERO,
             witnesses: Default::default(),
             mates: BTreeMap::new(),
+            tolerated: Vec::new(),
         }
     }
 
@@ -97,6 +100,7 @@ impl Checkup {
             self.absence.end(now);
         }
         self.next_tick = if now < self.ticks_until { now + allowance } else { Time::NEVER };
+        self.tolerated = health.tolerated().collect();
         if now < self.sounds_until && health.is_in_service(self.rank) {
             self.choose_witnesses(&(now - self.deadline..now), health);
             for witness in self.witnesses.iter_mut().flatten() {

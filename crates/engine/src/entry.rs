@@ -56,7 +56,7 @@ pub(crate) enum Complaint {
     HeldUp {
         /// The worst that was wrong in its own server.
         ailment: Option<Finding>,
-        /// The neighbour that kept it waiting longest.
+        /// The worst that it knows of any other member.
         grievance: Option<Finding>,
     },
     Disagrees {
@@ -80,6 +80,8 @@ pub(crate) enum Lapse {
     Stopped,
     /// Its NIC was in use, and waited for several servers at once.
     Dark,
+    /// Its link was judged sick, and was used for want of a better.
+    Lossy,
     /// It did not answer. The fault may be at either end.
     Silent,
     /// It answered that it was doing something else.

@@ -116,6 +116,12 @@ impl Health {
         }
     }
 
+    /// The links that lose frames, and are used because their servers have no better.
+    pub fn tolerated(&self) -> impl Iterator<Item = Rank> {
+        let nics = self.without_clean_link.iter().flat_map(|&it| self.layout.members_of(it));
+        nics.copied().filter(|&nic| self.is_in_service(nic) && self.loss_ppm(nic) > Some(0))
+    }
+
     /// The worst that any judge says of a link, or `None` if it is clean.
     pub fn loss_ppm(&self, link: Rank) -> Option<u32> {
         let judged = self.verdicts.range((link, Judge::Switch)..=(link, Judge::Operator));

@@ -42,6 +42,8 @@ pub(super) fn weight(finding: &Finding, roster: &Roster) -> Duration {
         Lapse::Dark => lasted - lasted / 4,
         // It may be waiting for somebody else, in another communicator.
         Lapse::Late => lasted / 2,
+        // Most such links do little harm, and a verdict outlasts its fault.
+        Lapse::Lossy => lasted / 16,
     };
     // A rank outside the communicator is at most a courier.
     if roster.member_of(rank).is_some() { weight } else { weight / 2 }
@@ -132,23 +134,27 @@ impl Inquest {
     fn ailment_near(&self, rank: Rank, roster: &Roster) -> Option<(Duration, Rank)> {
         let known = self.findings.iter().map(|(_, it)| it).chain(self.pleas.values().flatten());
         let ailments = known.filter(|it| {
-            matches!(it.lapse, Lapse::Stopped | Lapse::Dark)
+            matches!(it.lapse, Lapse::Stopped | Lapse::Dark | Lapse::Lossy)
                 && roster.culprit(it.rank).server == roster.culprit(rank).server
         });
         ailments.map(|it| (weight(it, roster), it.rank)).max()
     }
 
-    /// With little known against either end, that little decides, and then who has more accusers.
+    /// With little known against either end, the likelier is the one that has yet to plead, then the one
+    /// with any ailment, and then the one with more accusers.
     fn guess(&self, by: Rank, accused: Rank, roster: &Roster) -> Cause {
         let accusers = |rank| {
             let names = |it: &Finding| (it.rank, it.lapse) == (rank, Lapse::Silent);
             self.findings.iter().filter(|it| names(&it.1)).count()
         };
-        let suspicion = |rank| (self.ailment_near(rank, roster).map(|it| it.0), accusers(rank));
+        let suspicion = |rank| {
+            let ailment = self.ailment_near(rank, roster).map(|it| it.0);
+            (!self.pleas.contains_key(&rank), ailment, accusers(rank))
+        };
         let [likelier, other] =
             if suspicion(by) > suspicion(accused) { [by, accused] } else { [accused, by] };
         match suspicion(other) {
-            (None, 0) => Cause::Silent(roster.culprit(likelier)),
+            (_, None, 0) => Cause::Silent(roster.culprit(likelier)),
             _ => Cause::Apart(roster.culprit(likelier), roster.culprit(other)),
         }
     }

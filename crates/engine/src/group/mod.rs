@@ -179,9 +179,13 @@ impl Group {
             Note::Reader => executor.handle_reader(from),
             Note::Credit(bytes) => executor.handle_credit(from, bytes),
             Note::Ballot(ballot) => self.participant.handle_ballot(from, letter.epoch, ballot),
-            Note::Answer { called, idle } => {
-                settlement.roll_call.handle_answer(pen.effects.now, from, called, idle)
-            }
+            Note::Answer { called, idle } => settlement.roll_call.handle_answer(
+                pen.effects.now,
+                from,
+                called,
+                idle,
+                &letter.body,
+            ),
             Note::Fragment(fragment) => {
                 self.inbox.handle_fragment(from, fragment, letter.body, pen)
             }
@@ -192,7 +196,7 @@ impl Group {
             }
             Note::Ask { number, signature, overdue } => {
                 pen.effects.overdue = overdue.or(pen.effects.overdue);
-                settlement.roll_call.answer(from, executor, pen);
+                settlement.roll_call.handle_question(from);
                 if executor.get(number).is_some_and(|call| call.stamp.signature != signature) {
                     self.dispute(number, from, effects);
                 }

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use graywire_plan::Member;
 use graywire_wire::Time;
 
@@ -18,7 +19,7 @@ use super::executor::{Executor, Pending};
 use super::inquest::weight;
 use super::roster::{Pen, Roster};
 use crate::checkup::Checkup;
-use crate::entry::{Complaint, Finding, Lapse};
+use crate::entry::{Complaint, Finding, Lapse, encode};
 use crate::mail::Note;
 use crate::outcome::Tree;
 use crate::spells::{GRAVE_FRACTION, Spells, allowance, length, overlap};
@@ -29,6 +30,8 @@ const LONGEST_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) struct RollCall {
     last_round: Time,
     neighbours: BTreeMap<Member, Neighbour>,
+    /// Those whose questions have yet to be answered.
+    askers: Vec<Member>,
     /// When this member's join or latest collective committed.
     progress_at: Option<Time>,
     /// The worst of each kind, as of the last review.
@@ -47,6 +50,8 @@ struct Neighbour {
     missing: Option<(u64, Duration)>,
     /// When it last kept this member waiting, though it was free to call.
     lateness: Range<Time>,
+    /// What it last said ailed its server, and when. It may not get to tell the log itself.
+    hearsay: Option<(Finding, Time)>,
 }
 
 impl RollCall {
@@ -77,17 +82,37 @@ impl RollCall {
         }
     }
 
-    /// A member that still waits for an earlier call, or for its join, is not idle.
-    pub fn answer(&self, to: Member, calls: &Executor, pen: &mut Pen<'_>) {
-        let free_since = self.progress_at.filter(|_| calls.pending().next().is_none());
-        let idle = free_since.map(|since| pen.effects.now - since).unwrap_or_default();
-        pen.say(to, Note::Answer { called: calls.next_number(), idle });
+    pub fn handle_question(&mut self, from: Member) {
+        self.askers.push(from);
     }
 
-    pub fn handle_answer(&mut self, now: Time, from: Member, called: u64, idle: Duration) {
+    pub fn answer(&mut self, calls: &Executor, checkup: &Checkup, pen: &mut Pen<'_>) {
+        if self.askers.is_empty() {
+            return;
+        }
+        // A member that still waits for an earlier call, or for its join, is not idle.
+        let free_since = self.progress_at.filter(|_| calls.pending().next().is_none());
+        let now = pen.effects.now;
+        let idle = free_since.map(|since| now - since).unwrap_or_default();
+        let ailment = worst_ailment(checkup, &(now - checkup.deadline()..now), pen.roster);
+        let body = ailment.map(|it| Bytes::from(encode(&it))).unwrap_or_default();
+        for to in self.askers.drain(..) {
+            pen.send(to, Note::Answer { called: calls.next_number(), idle }, body.clone());
+        }
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        now: Time,
+        from: Member,
+        called: u64,
+        idle: Duration,
+        body: &[u8],
+    ) {
         let Some(neighbour) = self.neighbours.get_mut(&from) else { return };
         let (number, called_at) = neighbour.question;
         neighbour.silence.end(now);
+        neighbour.hearsay = postcard::from_bytes(body).ok().map(|ailment| (ailment, now));
         neighbour.missing = (called <= number).then_some((number, idle));
         if called <= number {
             neighbour.lateness = called_at.max(now - idle)..now;
@@ -106,12 +131,10 @@ impl RollCall {
         let deadline = deadline.unwrap_or(checkup.deadline());
         let (window, oldest) = (now - deadline..now, calls.pending().next().map(|it| it.0));
         let is_grave = |it: &Finding| it.lasted > deadline / GRAVE_FRACTION;
-        let matters = |it: &Finding| it.lapse != Lapse::Dark || roster.layout.servers() > 1;
-        let ailments = checkup.ailments(&window).filter(matters);
-        self.ailment = ailments.max_by_key(|it| weight(it, roster));
+        self.ailment = worst_ailment(checkup, &window, roster);
         self.is_ailing = self.ailment.is_some_and(|it| is_grave(&it));
 
-        let grievances = self.neighbours.iter().flat_map(|(&member, it)| {
+        let seen = self.neighbours.iter().flat_map(|(&member, it)| {
             let late = match it.missing {
                 Some((number, idle)) if Some(number) == oldest => idle.min(deadline),
                 _ => length(&overlap(&it.lateness, &window)),
@@ -119,7 +142,17 @@ impl RollCall {
             [(Lapse::Late, late), (Lapse::Silent, checkup.unexcused(&it.silence, &window))]
                 .map(|(lapse, lasted)| Finding { rank: roster.rank_of(member), lapse, lasted })
         });
-        self.grievance = grievances.rev().filter(is_grave).max_by_key(|it| weight(it, roster));
+        let heard = self.neighbours.values().filter_map(|it| it.hearsay).map(|(it, at)| Finding {
+            lasted: length(&overlap(&(at - it.lasted..at), &window)),
+            ..it
+        });
+        // Everyone knows of these, so the root speaks for all.
+        let lossy = checkup.tolerated.iter().filter(|_| roster.me == 0);
+        let lossy = lossy.map(|&rank| Finding { rank, lapse: Lapse::Lossy, lasted: deadline });
+        let grievances = seen.chain(heard).chain(lossy).filter(is_grave);
+        let grievances =
+            grievances.filter(|it| roster.member_of(it.rank).is_some() && matters(it, roster));
+        self.grievance = grievances.rev().max_by_key(|it| weight(it, roster));
     }
 
     pub fn ailment(&self) -> Option<Finding> {
@@ -130,4 +163,13 @@ impl RollCall {
         let (ailment, grievance) = (self.ailment.filter(|_| self.is_ailing), self.grievance);
         ailment.or(grievance).map(|_| Complaint::HeldUp { ailment, grievance })
     }
+}
+
+fn worst_ailment(checkup: &Checkup, window: &Range<Time>, roster: &Roster) -> Option<Finding> {
+    checkup.ailments(window).filter(|it| matters(it, roster)).max_by_key(|it| weight(it, roster))
+}
+
+/// A communicator within one server uses no NIC.
+fn matters(finding: &Finding, roster: &Roster) -> bool {
+    roster.layout.servers() > 1 || !matches!(finding.lapse, Lapse::Dark | Lapse::Lossy)
 }

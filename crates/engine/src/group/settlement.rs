@@ -71,6 +71,7 @@ impl Settlement {
         let now = pen.effects.now;
         self.deadline = calls.pressing().map(|call| call.deadline).or(self.deadline);
         self.store_silent_since = pen.effects.store_silent_since;
+        self.roll_call.answer(calls, checkup, pen);
         if self.troubled_at.is_some() || alarm_at(calls) <= now {
             self.roll_call.review(now, self.deadline, calls, checkup, pen.roster);
         }

@@ -45,7 +45,8 @@ pub(crate) enum Note {
         /// Its deadline, once a grave part of that has gone.
         overdue: Option<Duration>,
     },
-    /// The sender has made the calls below this number, and has had none under way for so long.
+    /// The sender has made the calls below this number, and has had none under way for so long. The body,
+    /// if any, is what has ailed its server.
     Answer {
         called: u64,
         idle: Duration,
