@@ -263,6 +263,10 @@ result or a split outcome.**
 - *The root* is a little wider than its seeds need. The stalls that cover half the wait may be anyone's. So with a straggler of half the deadline, and the root paused
   only from just before the margin, a system that wasted the other half would be excused. *To mend:* count the root's own pause alone towards that half.
 
+That is since mended as asked. One more change came after the reading, and **has not been read:** a withdrawal that a rank reads in the very
+instant in which it leaves the link no longer counts as heard, since one batch of verdicts can hold both, in either order. Seed 245476 showed
+that once its timing had shifted. `obeys_old_order` makes the same allowance, and the 10 ms still bound it.
+
 ## `chunk-added-twice.patch`, read by someone else
 
 **Sound: it plants that bug, and is caught for it.** When a piece arrives at a slot that is already filled, the patch gives the task one more operand

@@ -160,61 +160,9 @@ failed: **switches were in the launcher's own group,** and a paused one died and
 
 ## Whom an error names
 
-The [audit](../docs/audit.md) saw a healthy rank named when a server could send but not hear, and nobody named when one
-fault followed another. The campaign had checked only that a failure had *some* cause. With a check of the name it found
-the first in 6 of 3,000 seeds.
+That has [its own file](naming.md).
 
-Both came of taking one snapshot of who was silent at the alarm, and counting accusers. A deaf rank's accusation gets
-through like any other, and one accuser against one was settled by who wrote first. And a rank that had used up the deadline
-but was back by the alarm was silent to nobody.
-
-- **The log is a third party.** Accuser and accused must each write that they have read the accusation, which a deaf, mute or
-  paused rank cannot. Only eight accusations are heard, two for each accused, so a silent root costs two more writes.
-- **The close says how many hearings had time to be answered.** Otherwise an accusation that lands just before it
-  would convict whichever party was a millisecond slower.
-- **If both answer,** one that could hear other servers is believed, and one that had no other to ask only if most of
-  the accused's neighbours agree.
-- **Silence is added up over the call,** and a rank that finds it has not been running says so. Who held up a call is
-  remembered after it commits, since the next call fails if another member has just given up on that one.
-
-Two guesses were wrong, and the campaign showed it. "A rank that was fenced was the one cut off" named bystanders in 4 of
-20,000 seeds, since everyone is fenced when the store is down. Even as a mere tie-break it was wrong (seed 58087), and it is gone. And we had a root
-whose servers had all been silent, and were back, accuse one of them and count on being outvoted. The others often have no
-call under way, and so no vote (seeds 5965 and 18507). It blames itself again, which is wrong only when all the others were
-paused together. The check excuses that, as it does any name for a fault above the access links.
-
-**It is not perfect, and the campaign says so.** The first version had no wrong name in seeds 0 to 19,999, on which it was tuned, and
-15 in the next 30,000. The rule of the majority and the memory of the last call mended eight of those. We also let a crowd of accusers
-outvote one that hears others; it mended nothing and broke seed 10579. Seeds 50,000 to 69,999, which we had not seen, then had eight, two of
-which were that tie-break. In what is left the roll call itself is misled:
-
-| Seeds | What happens |
-|---|---|
-| 20558 | The root's own link loses 30%, and by chance only one neighbour seems silent to it |
-| 27810, 46789 | With detection off, some of one rank's letters go through a dead NIC of another |
-| 41465, 42372 | A paused rank is the courier of one that has no call under way, and so asks nobody. That one is named |
-| 30843, 38827 | Nobody is named: the one witness is cut off from the store, or a partition flaps every millisecond |
-
-Those and the rest of 28 in the first 100,000 seeds fell into four kinds, and each got a rule (`engine/src/group/inquest.rs`).
-
-| Kind | Seeds | Rule |
-|---|---|---|
-| Both parties plead, and nothing tells which end is at fault: one has no third server to ask, or asks it by another NIC | 32733, 86718, 88374, 89909 | Stop guessing, and name both: "rank 2 (server 1) lost touch with rank 0 (server 0)" |
-| One rank that hears others accuses a neighbour, and several accuse it | 20558, 46789; 10579 the other way round | The same. Letting the crowd win mended the first two and broke the third |
-| The root is summoned on no suspicion, and a slow store keeps its plea back | 48483, 75055, 82694 | It is excused if anything else shows that it runs |
-| The evidence is not in yet | 30843, 35018 | With no accusation and no deadline near, the close waits. A rank that found most neighbours silent blames itself before it calls them late |
-
-The audit then found one more, in direct mode, where a letter keeps to its sender's rail: a paused rank was carrying the root's questions to
-its healthy neighbour, which was named. So an accusation now passes on to any rank of the same server that the accused blames itself.
-
-That mends 15 of the 28. In the other 13 the error names the right server, but second, and since callers act on the first name the
-campaign [still fails them](changed-tests.md). A rule that picks better would need evidence that the roll call does not gather: which
-courier each question went by.
-
-At `825da3f` seeds 0 to 99,999 make 12 million calls, and **18 fail, all by their names**; in 16 the right server is the second one named. Seeds 200,000 to
-249,999, not seen before, have seven of those, and two more. In 224627 a pause fails a step that the judge thinks it should not; in a
-like seed, 104117, the pause had run past the margin of the call before. In 245476 a link is left a second after every link had been dead for 65 ms.
-Neither has been traced.
+## Checks
 
 Just before `c98e448`, on a machine with a load of about 60:
 

@@ -140,9 +140,10 @@ fn instigators(outage: &Outage, recording: &Recording) -> impl Iterator<Item = R
     first.map(|seen| seen.rank)
 }
 
-/// Whether a rank that began `outage` had by then heard this judge's verdict of this version.
+/// Whether a rank that began `outage` had heard this judge's verdict of this version. What is read in
+/// the same instant may come after the exclusion.
 fn had_heard(outage: &Outage, word: (Judge, u64), recording: &Recording) -> bool {
-    recording.observations.iter().filter(|seen| seen.at <= outage.from).any(|seen| {
+    recording.observations.iter().filter(|seen| seen.at < outage.from).any(|seen| {
         matches!(seen.event, Seen::Verdict { verdict, .. }
             if (Link::Access(verdict.link), (verdict.judge, verdict.version)) == (outage.link, word))
             && instigators(outage, recording).any(|rank| rank == seen.rank)

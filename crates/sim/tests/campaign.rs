@@ -53,6 +53,14 @@ fn seeds_in_which_the_first_of_two_names_is_wrong() {
 }
 
 #[test]
+fn seeds_that_the_judge_once_got_wrong() {
+    for seed in [104_117, 224_627, 245_476] {
+        let tally = campaign::run_seed(seed);
+        assert!(tally.violations.is_empty(), "{tally}");
+    }
+}
+
+#[test]
 fn seeds_in_which_a_server_has_to_examine_itself() {
     let couriers = [19_011, 31_412, 41_465, 42_372, 55_073, 58_316, 80_697];
     let roots = [32_733, 62_702, 63_434, 99_352];

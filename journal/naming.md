@@ -1,0 +1,68 @@
+# Whom an error names
+
+## The problem
+
+"Step 812 failed: rank 1207 (server 150) stopped answering" is acted on: a caller shrinks the job by that server. But in an
+all-reduce everybody waits for everybody, silence looks the same from both ends of a path, a letter may go by any NIC of either
+server, and whoever used up the deadline may be back when it runs out. The campaign checks every name against the faults that
+it applied, and so does the [audit](../docs/audit.md).
+
+## First design: accusations, and rules for weighing them
+
+A member that has waited long asks its neighbours in the tree how far they have got, and at the alarm accuses one. A snapshot
+and a count of accusers named a healthy rank in 6 of 3,000 seeds, since a deaf rank's accusation gets through like any other.
+Two mends from that time remain:
+
+- **The log is a third party.** Accuser and accused must each write that they have read the accusation, which a deaf, mute or
+  paused rank cannot. Only eight accusations are heard, two for each accused, so a silent root costs two more writes.
+- **The close says how many hearings had time to be answered.** Otherwise an accusation that lands just before it
+  would convict whichever party was a millisecond slower.
+
+The rest grew by one rule for each kind of failing seed, to eight ranked grades of evidence and four *views* that an accuser could
+have had (`8aef4b7`). The first version was clean on the 20,000 seeds that it was tuned on, and wrong in 15 of the next 30,000.
+The last was wrong in 18 of 100,000, and in 8 of the audit's 5,672. Three guesses along the way were wrong:
+
+- "A rank that was fenced was the one cut off" named bystanders in 4 of 20,000 seeds: everyone is fenced when the store is down.
+- A root that had lost all its servers accused one, and counted on being outvoted. The others often have no call under way, and so no vote.
+- Letting a crowd of accusers outvote one that hears others mended two seeds and broke another.
+
+Reading the 18 showed that no rule could do better, since **the evidence was not there**. In ten a question had gone by a
+courier or a NIC that nobody tested. In four the culprit was a root that knew nothing of its own fault, and so was cleared. And ranking by kind
+of evidence let a harmless pause at the end outrank 1.6 s of delay before it.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| A. Record the couriers and NICs of each question and answer | No new traffic | It lengthens the list of suspects and tests none of them. A NIC that no question crosses stays unseen |
+| B. Ask each neighbour by every rail | Finds a dead NIC | Still cannot tell the two ends of a rail apart where a rank has one neighbour, which is most of them |
+| C. Each server examines itself, and findings are weighed by time lost | Tests have no courier, so a finding names one rank. Idle ranks and non-members take part | Pings, and a timer |
+
+A and B were rejected on paper. C ships (`engine/src/checkup.rs`, `group/roll_call.rs`, `group/inquest.rs`).
+
+- Once a call has used an eighth of its deadline, the ranks that wait for it, and those they ask, ping their *mates* in shared memory.
+  Each of those pings four *witnesses* in other servers from its own NIC, 32 times a deadline. A call that is not overdue sends nothing more.
+- Every finding is a rank, a lapse, and how much of the last deadline it lasted. The longest is named. A NIC that is *dark*
+  counts for three quarters, as its witnesses may all have stopped, and a late rank for half, as it may be waiting for another.
+- A silence between two servers goes to whichever has an ailment a quarter as long, or stays away from its hearing.
+- A late rank says how long it has been idle, so one that was only just freed weighs little.
+
+The views, the grades, the guess at a courier and the memory of the last call are gone. The inquest and the roll call are
+shorter, but with the checkup there is more code than before, not less.
+
+## What went wrong
+
+| Found by | What | Mend |
+|---|---|---|
+| Seeds 1713, 6431 | With one ping a round, and any answer ending the darkness, a link that lost 30% looked healthy | Ping four times as often, add up the waits for each witness, and let a plea tell of the slightest |
+| Seed 9686 | Both witnesses were paused before their first call, and so had no timer to miss | Every request starts the timer |
+| The audit, `direct-silences`, seed 4 | A server that is cut off shuns every courier after 250 ms, and so had no witnesses left. **The campaign could not show this: its deadlines are 300 ms at most** | Pings ignore shunning |
+| Seed 259670 | The one rank that knew could not reach the log in time | An answer tells of its server's ailment too |
+| Seed 207761 | A link that flickered never kept a question waiting long, but its switch had condemned it | A sick link that is still in use is a finding, with a sixteenth of the weight |
+| Seeds 262899, 263367 | The store came back too late for a whole hearing | A party that has yet to plead is the likelier |
+| Seeds 143286, 205607 | The store went down amid a mismatch, and a close overtook the other party's testimony | A witness does not close until it has read its own |
+
+## Figures
+
+The campaign's check of names is as it was. Of the failures in seeds 0 to 2,999, those that name nobody fell from 46 to 15,
+and those that name two ranks from 120 to 66, before the last five mends above.
