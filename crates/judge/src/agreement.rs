@@ -215,17 +215,19 @@ impl<'a> Court<'a> {
         let stalled = covered(stalls, from, until);
         // Work that is interrupted may have to be done twice.
         self.usual.is_none_or(|usual| stalled + 2 * usual + self.slack >= patience)
-            || stalled >= patience / 2 && self.root_sat_on_commit(parts, until)
+            || self.root_sat_on_commit(parts, from + patience / 2, until)
     }
 
-    /// Whether the root was paused from before `until`, and meanwhile the collective ended OK. Then
+    /// Whether the root was paused from `midway` through the wait until the collective ended OK. Then
     /// its work was done in time, however little the usual figure allows for that.
-    fn root_sat_on_commit(&self, parts: &[Part<'_>], until: Time) -> bool {
+    fn root_sat_on_commit(&self, parts: &[Part<'_>], midway: Time, until: Time) -> bool {
         let others = parts.iter().filter(|part| part.rank != 0);
         let Some(ended) = others.filter_map(Part::returned_at).min() else { return false };
         let is_root = |harm: &Harm| matches!(harm, Harm::Paused(ranks) if ranks.contains(&0));
         parts.iter().all(Part::is_ok)
-            && self.during(until, until).any(|it| is_root(&it.harm) && it.until >= ended)
+            && self
+                .during(midway, midway)
+                .any(|it| is_root(&it.harm) && it.until >= ended.max(until))
     }
 }
 

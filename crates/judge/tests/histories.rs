@@ -207,6 +207,7 @@ fn a_root_that_is_paused_with_a_commit_explains_the_next_failure() {
     fails(1, 300, 1000).breaks("explains");
     fails(0, 300, 900).breaks("explains");
     fails(0, 600, 1000).breaks("explains");
+    fails(0, 800, 1000).with(Harm::Paused(vec![1]), 105, 500).breaks("explains");
 }
 
 #[test]
