@@ -30,6 +30,7 @@ pub(crate) enum Life {
 pub(crate) enum Input {
     Local(Rank, Message),
     Entry(Arc<[u8]>),
+    StoreSilence(Option<Time>),
     Exit { rank: Rank, incarnation: u32 },
     Carrier(bool),
 }
@@ -229,6 +230,7 @@ impl Process {
         {
             match input {
                 Input::Local(from, message) => self.engine.handle_local(now, from, message),
+                Input::StoreSilence(since) => self.engine.handle_store_silence(since),
                 Input::Entry(value) => self.engine.handle_entry(now, &value),
                 Input::Exit { rank, incarnation } => {
                     self.engine.handle_exit(now, rank, incarnation, false)

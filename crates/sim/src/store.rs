@@ -67,6 +67,12 @@ impl Store {
         self.schedule(now, rank as usize);
     }
 
+    /// Whether `rank`'s pings go unanswered.
+    pub fn is_silent_to(&self, rank: Rank) -> bool {
+        let Cut { to_store, from_store } = self.sessions[rank as usize].cut;
+        to_store || from_store
+    }
+
     /// Says what is lost between `rank` and the store, whichever of them is at fault.
     pub fn set_cut(&mut self, now: Time, rank: Rank, cut: Cut) {
         self.sessions[rank as usize].cut = cut;

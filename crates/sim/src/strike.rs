@@ -70,6 +70,15 @@ impl World {
         Ok(())
     }
 
+    /// A real client notices at its next ping. This one does at once, and so gives up the soonest.
+    fn cut_from_store(&mut self, rank: Rank, cut: Cut) {
+        let (now, was_silent) = (self.now, self.store.is_silent_to(rank));
+        self.store.set_cut(now, rank, cut);
+        if self.store.is_silent_to(rank) != was_silent {
+            post(&mut self.servers, rank, now, Input::StoreSilence((!was_silent).then_some(now)));
+        }
+    }
+
     fn settle_ranks(&mut self, lives: &BTreeMap<Process, Life>) {
         let (now, topology) = (self.now, self.topology());
         let mut exits = Vec::new();
@@ -94,7 +103,7 @@ impl World {
             }
             let is_out = life != Life::Running || lives.contains_key(&Process::Store);
             let out = Cut { to_store: is_out, from_store: is_out };
-            self.store.set_cut(now, rank, self.partition(rank) | out);
+            self.cut_from_store(rank, self.partition(rank) | out);
             self.settle_carrier(rank);
         }
         for (rank, incarnation) in exits {
