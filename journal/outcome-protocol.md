@@ -149,6 +149,16 @@ In the last run the machine's load passed 100, and one Failed call was 3 ms late
 suspicion of the store, which grows more patient after each outage, and over a tenth of the fenced calls got no more slack than before. It now goes by the age of the unanswered ping.
 With a deadline under 1.5 s the ping may not have been sent in time, and the slack may be the old one.
 
+It has a price: a store that comes back in those last 175 ms no longer saves the rank. With the simulator's ranks told of a silence at once, seeds 0 to 19,999
+fence 7,551 calls where they fenced 5,616, of 138,000 that do not succeed. Neither run broke a promise.
+
+## Links that mend together
+
+A run of `killed-rank` on a busy machine broke P4. After its partition all eight links of a server are in use, for want of a clean one, and are then declared fit over some 40 ms.
+At the first such word every rank left the other seven, and took each back as its own word came. A rank that heard them in another order left a link that was fit already. The judge has an
+allowance for word that is on its way, and this outlasted it. But the departures were needless in any order. So a sick link that was in use is now kept for 100 ms after its server has a clean one again
+(`engine/src/health.rs`). The next run had none of them, finished all its steps, and lost 1.24 s to a kill with 1 s of downtime; the machine was still not quiet.
+
 ## A paused rank that died of SIGHUP
 
 When a shell ends, the kernel hangs up on stopped processes in any group that it leaves behind. Two ranks in their supervisor's group, one of them stopped, outlived five kills of the

@@ -12,11 +12,14 @@ use crate::Event;
 /// When a server has no clean link, it uses those that lose at most this many times the least.
 const LEAST_SICK_FACTOR: u32 = 4;
 const SHUNNED_FOR: Duration = Duration::from_secs(1);
+/// Links that fell sick together are declared fit together, but the words come one by one. So when the
+/// first of a server's is, the sick ones that it has been using are kept for this long.
+const SPARED_FOR: Duration = Duration::from_millis(100);
 /// A link that loses this much is worth using only if all do.
 const HOPELESS_PPM: u32 = 500_000;
 
 /// Every judge's latest verdict on every link. Ranks that have heard the same verdicts, in any order,
-/// exclude the same links.
+/// soon exclude the same links.
 pub(crate) struct Health {
     layout: Arc<Layout>,
     /// With each, when this rank first heard of that spell of sickness.
@@ -24,6 +27,8 @@ pub(crate) struct Health {
     excluded: BTreeSet<Rank>,
     exited: BTreeSet<Rank>,
     without_clean_link: BTreeSet<u32>,
+    /// Sick links that are not excluded yet, and until when.
+    spared: BTreeMap<Rank, Time>,
     /// Couriers that have let this rank down, and until when they are passed over.
     shunned: BTreeMap<Rank, Time>,
 }
@@ -36,6 +41,7 @@ impl Health {
             excluded: BTreeSet::new(),
             exited: BTreeSet::new(),
             without_clean_link: BTreeSet::new(),
+            spared: BTreeMap::new(),
             shunned: BTreeMap::new(),
         }
     }
@@ -90,8 +96,17 @@ impl Health {
         }
     }
 
+    pub fn next_wake(&self) -> Time {
+        self.spared.values().copied().min().unwrap_or(Time::NEVER)
+    }
+
+    /// The links that are no longer spared. [`review`](Self::review) must follow.
+    pub fn take_overdue(&mut self, now: Time) -> Vec<Rank> {
+        self.spared.extract_if(.., |_, until| *until <= now).map(|(link, _)| link).collect()
+    }
+
     /// Decides afresh which of a server's links to exclude.
-    pub fn review(&mut self, server: u32, mut report: impl FnMut(Event)) {
+    pub fn review(&mut self, now: Time, server: u32, mut report: impl FnMut(Event)) {
         let nics = self.layout.members_of(server);
         let running = nics.iter().filter(|nic| !self.exited.contains(nic));
         // `None`, a clean link, is the least of all.
@@ -100,18 +115,20 @@ impl Health {
             0..HOPELESS_PPM => (least * LEAST_SICK_FACTOR).min(HOPELESS_PPM - 1),
             _ => u32::MAX,
         });
-        if tolerated.is_none() {
-            self.without_clean_link.remove(&server);
-        } else if self.without_clean_link.insert(server) {
+        let is_mending = tolerated.is_none() && self.without_clean_link.remove(&server);
+        if tolerated.is_some() && self.without_clean_link.insert(server) {
             report(Event::NoCleanPath { server });
         }
         for &link in nics {
-            if self.loss_ppm(link) > tolerated {
-                if self.excluded.insert(link) {
-                    report(Event::Excluded { link });
+            if self.loss_ppm(link) <= tolerated {
+                self.spared.remove(&link);
+                if self.excluded.remove(&link) {
+                    report(Event::Restored { link });
                 }
-            } else if self.excluded.remove(&link) {
-                report(Event::Restored { link });
+            } else if is_mending && !self.excluded.contains(&link) {
+                self.spared.insert(link, now + SPARED_FOR);
+            } else if !self.spared.contains_key(&link) && self.excluded.insert(link) {
+                report(Event::Excluded { link });
             }
         }
     }
@@ -139,5 +156,29 @@ impl Health {
             ((nics - lost) * 1000 / nics).max(1) as u16
         };
         lost.into_iter().map(|(server, lost)| (server, permille(server, lost))).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use graywire_wire::{Direction, Sickness, Symptom};
+
+    use super::*;
+
+    #[test]
+    fn a_server_that_mends_leaves_only_the_links_that_stay_sick() {
+        let mut health = Health::new(Arc::new(Layout::uniform(1, 3, 1)));
+        let (symptom, direction) = (Symptom::Drained, Direction::Both);
+        let sick = Sickness { symptom, direction, loss_ppm: 1_000_000, hold_ms: 0 };
+        let verdicts = (0..3).map(|link| (link, Some(sick))).chain([(0, None), (1, None)]);
+        for (version, (link, sickness)) in (0..).zip(verdicts) {
+            health.learn(Time::ZERO, Verdict { link, judge: Judge::Switch, version, sickness });
+            health.review(Time::ZERO, 0, drop);
+            assert!(version < 2 || health.excluded().is_empty());
+        }
+        let later = health.next_wake();
+        assert_eq!((later - Time::ZERO, health.take_overdue(later)), (SPARED_FOR, vec![2]));
+        health.review(later, 0, drop);
+        assert_eq!(health.excluded(), &BTreeSet::from([2]));
     }
 }

@@ -77,6 +77,10 @@ impl Links {
         if !stopped.is_empty() {
             self.mail.reroute(now, &mut self.nic.transport, &self.health);
         }
+        let overdue = self.health.take_overdue(now);
+        if !overdue.is_empty() {
+            self.review(overdue, effects);
+        }
         if let Some(scout) = &mut self.nic.scout {
             self.mail.pass_hails(effects.now, scout);
         }
@@ -87,7 +91,8 @@ impl Links {
     }
 
     pub fn next_wake(&self) -> Time {
-        self.nic.next_wake().min(self.mail.watchdog.next_wake()).min(self.checkup.next_wake())
+        let wake = self.nic.next_wake().min(self.mail.watchdog.next_wake());
+        wake.min(self.checkup.next_wake()).min(self.health.next_wake())
     }
 
     pub fn has_work(&self) -> bool {
@@ -150,7 +155,7 @@ impl Links {
             servers.insert(self.layout.server_of(link));
         }
         for server in servers {
-            self.health.review(server, |event| effects.report(event));
+            self.health.review(effects.now, server, |event| effects.report(event));
         }
         self.mail.reroute(effects.now, &mut self.nic.transport, &self.health);
         self.changed = true;
