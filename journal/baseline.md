@@ -3,8 +3,12 @@
 The tag `baseline` is commit `c566c78`: the first on which `graywire run scenarios/gray-link.toml` went
 from start to finish as real processes with every promise held. Later versions are measured against it.
 
-    git worktree add ../baseline baseline && cd ../baseline && cargo build --release
-    target/release/graywire run scenarios/gray-link.toml
+    benchmarks/peers/run --baseline
+
+builds it under `target/`, and gives it a turn in every row of the comparison with other libraries and on
+`scenarios/floor.toml`. The tag has no `graywire perf`, so what is built is 8945850, two commits later, which adds
+that command and changes nothing else. Its program, `target/peers/baseline/target/release/graywire`, runs other
+scenarios too.
 
 ## Its figures
 

@@ -38,7 +38,7 @@ the 4 KiB ratio may be the machine's. One round on a shared Xeon gave 1.07x Gloo
 Differences under 10% below are noise unless they repeat. Memory counts the ranks' private pages and
 heaps, and not the kernel's socket buffers.
 
-The commit tagged `baseline` has no `graywire perf`. The first commit that has one, 8945850, took 126 ms
+The [baseline](baseline.md) took 126 ms
 for 2 x 8 `ordered`, 157 for `exact`, 287 for 16 x 1, and 683 µs for 16 x 1 at 4 KiB.
 
 ## What helped at first
@@ -134,6 +134,39 @@ results in and out, 15 in the kernel's one copy, 7 on checksums and 3 adding. Th
 4,000 datagrams, half of them acknowledgements, and waiting for the slowest rank. Splicing straight from
 the caller's buffer is the next thing to try. It needs every frame of a call to be withdrawn before the
 call returns, however it ends.
+
+## One rank a server, 64 MiB, again
+
+Runs of one program ranged from 62 to 140 ms within minutes, which hides any change of a tenth. So settings were
+switched from one call to the next within a run, and each rank timed the parts of its turns. On the Xeon, in a calm
+minute, in ms a call and as the mean of all ranks (six calls each):
+
+| | Whole call | Receiving | Copying in, adding, stowing | Sending | Copying out | Datagrams sent |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 66.9 | 19.0 | 16.7 | 17.4 | 10.0 | 3,801 |
+| **Acknowledgements held while busy** | 62.2 | 18.2 | 16.6 | 14.0 | 9.5 | 2,494 |
+| The same, with twice the window and the hold | 65.3 | 18.3 | 17.2 | 15.3 | 9.6 | 2,561 |
+| Copies by whole lines, with the input prefetched | 66.8 | 19.0 | 16.8 | 17.4 | 9.5 | 3,796 |
+| **The same, claiming the lines to be written** | 67.1 | 19.2 | 15.9 | 17.4 | 9.4 | 3,790 |
+
+The copies' gain is small, and shows only in their own columns. In a second run the two kept changes together took
+the call from 74.3 to 66.4 ms, and the acknowledgements alone to between 70 and 76.
+
+Holding acknowledgements had been rejected above. What is new is that a rank lets them go as soon as it has nothing
+else to do (`transport/src/held.rs`), so that no larger window is needed. They also go in front of the payload whose
+datagram they share, as one behind it prevents the splice. A lead of two or five rounds, half the turn and half the
+window each gained nothing.
+
+**The slowest rank sets the time.** In slow runs one or two ranks take half as long again as the rest over the same
+work, for seconds on end: 127 ms with no idle time, while the others idle for 20 to 30. It is most marked in system
+calls, so we suppose that their virtual processors share a core. That, and not the count of passes, is why the
+ratio to Gloo moves so much. Alternating runs gave 81, 85 and 107 ms before and 74, 83 and 109 after, with Gloo at
+119 and 129; on a busy machine, 128 to 139 before and 128 to 149 after, with Gloo at 164 and 193. **So 1.2x is usual,
+and still not certain.** An owner handles twice the datagrams of a server that owns nothing, so the cure may be to
+treat a slow rank as the planner treats a weak server. That has not been built.
+
+Helper threads for the copy-out would gain nothing: a bare copy of 16 x 64 MiB takes 10 ms on 16 threads, and no
+less on 32. The same result is checksummed for each of 15 readers, which by the profile costs about 1 ms.
 
 ## One rank a server, 4 KiB
 

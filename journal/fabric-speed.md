@@ -56,3 +56,47 @@ No one item is above an eighth: fetching inputs 0.38 CPU-s, the switches' own co
 0.34, exact sums 0.38, waking and sleeping about 0.3. The switches stall on cache misses, since a frame has left
 the cache by the end of its delay. Copying the last large bucket out cannot start before it commits, and adds
 10 to 20 ms to every step.
+
+## The last fifth over the floor
+
+`floor.toml` has a floor of 140 ms. It takes 146 in the simulator, and 162 to 178 as real processes on a shared Xeon,
+as that machine's host is calm or busy. Each rank's first frame, last frame, commit and return were logged. In a calm run
+of eleven steps, which took 162 ms with three windows of results in reserve:
+
+| | ms |
+|---|--:|
+| The floor | 140 |
+| Headers and acknowledgements. Probes took 0.04 | 3.5 |
+| Until the last NIC sends its first frame (the median NIC: 1) | 6 |
+| From its last frame to the commit | 2 |
+| Until the last rank has copied its result out | 10 |
+
+Between those ends the links are full: the slowest NIC's last frame follows the slowest first one by 143.5 ms, give or
+take 2, in every step. The ends are the price of 64 ranks on 32 cores, all of which want one at the same instant.
+To fill its window a rank fetches and adds 5 MB, which takes it up to 3 ms. To copy out the last large bucket takes it 2.5, and
+a bare program needs 6 to 7 for the 940 MB of all ranks. That copy cannot begin before the commit, nor can the bucket commit
+before the earlier ones.
+
+Settings were switched from step to step within a run, five to ten steps each, and are given against that run's own control.
+
+| Change | ms | |
+|---|---|---|
+| Streaming with AVX-512 | 6.9 to 6.4 in the bare program | Kept |
+| Two windows of results in reserve, not one; two and a half | 167.4 to 164.3; 164.7 to 161.1 | See below |
+| Turns of 300 KB | 164.7 to 163.9 | Within the noise |
+| Short slices from the scheduler | 164.7 to 164.6, and 167.6 to 170.4 | No |
+| Both of those | 164.1 to 162.2, and 185 to 179 on a busy machine | Worth another look |
+| Resting between turns while the link is busy | 165.8 to 166.2 | No. The first frames left sooner, and the last did not |
+| Yielding between turns | 167.6 to 173.9 | No. The commit spread in 3 ms, not 9, and the copying ended no sooner |
+| Pinning ranks to one core, or to four | 167.6 to 173.1; 185.0 to 186.5 | No. The copy-out was 1 to 2 ms shorter, and stalls cost more |
+| Twice the NIC's lead; twice the window | 164.7 to 171.7; to 163.8 | No |
+| Ignoring congestion marks | 164.1 to 163.1 | Within the noise |
+
+**The second window of reserve** covers a rank that begins late. In three alternating runs it gave 165, 167 and 170 ms,
+against 167, 170 and 171 without it, and 167, 172 and 178 at 8aef4b7. Beside a weak server it costs 1%, since the step then ends in a long
+run of results, of which that server cannot take a smaller share. Held only while all servers are healthy, it leaves a
+step with a fault as it was in the scale model (185 ms on `gray-link`) and shortens the twin's (181 to 179). So the *ratio* of the two
+rises, from 1.02 to 1.03, and on `dead-link` by 0.007.
+
+What remains is that the slowest NIC ends 3 to 6 ms after the median one. Its neighbours could take its last pieces, but a NIC
+sheds by its backlog, which the window caps, and so a lag shows too late. It would have to publish all that it has left to send.

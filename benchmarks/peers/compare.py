@@ -93,7 +93,9 @@ def fabric(program: str, sum_mode: str, work: Work) -> Run:
             "--set",
             f"job.steps={work.warmup + work.timed}",
         ]
-        subprocess.run(command, check=True, capture_output=True)
+        ended = subprocess.run(command, check=False, capture_output=True, text=True)
+        if ended.returncode != 0:
+            sys.exit(ended.stderr + ended.stdout)
         report = json.loads(Path(file.name).read_text())
     # With no fault, a run and its twin are two samples of one thing.
     steps = [step for run in (report, report["twin"]) for step in run["steps"][work.warmup :]]
