@@ -135,17 +135,11 @@ impl RollCall {
         self.is_ailing = self.ailment.is_some_and(|it| is_grave(&it));
 
         let seen = self.neighbours.iter().flat_map(|(&member, it)| {
-            let late = match it.missing {
-                Some((number, idle)) if Some(number) == oldest => idle.min(deadline),
-                _ => length(&overlap(&it.lateness, &window)),
-            };
-            [(Lapse::Late, late), (Lapse::Silent, checkup.unexcused(&it.silence, &window))]
+            let silence = checkup.unexcused(&it.silence, &window);
+            [(Lapse::Late, it.late_for(oldest, &window)), (Lapse::Silent, silence)]
                 .map(|(lapse, lasted)| Finding { rank: roster.rank_of(member), lapse, lasted })
         });
-        let heard = self.neighbours.values().filter_map(|it| it.hearsay).map(|(it, at)| Finding {
-            lasted: length(&overlap(&(at - it.lasted..at), &window)),
-            ..it
-        });
+        let heard = self.neighbours.values().filter_map(|it| it.hearsay_within(&window));
         // Everyone knows of these, so the root speaks for all.
         let lossy = checkup.tolerated.iter().filter(|_| roster.me == 0);
         let lossy = lossy.map(|&rank| Finding { rank, lapse: Lapse::Lossy, lasted: deadline });
@@ -162,6 +156,21 @@ impl RollCall {
     pub fn complaint(&self) -> Option<Complaint> {
         let (ailment, grievance) = (self.ailment.filter(|_| self.is_ailing), self.grievance);
         ailment.or(grievance).map(|_| Complaint::HeldUp { ailment, grievance })
+    }
+}
+
+impl Neighbour {
+    /// One that has still not made the `oldest` call has been late for as long as it has been idle.
+    fn late_for(&self, oldest: Option<u64>, window: &Range<Time>) -> Duration {
+        match self.missing {
+            Some((number, idle)) if Some(number) == oldest => idle.min(length(window)),
+            _ => length(&overlap(&self.lateness, window)),
+        }
+    }
+
+    fn hearsay_within(&self, window: &Range<Time>) -> Option<Finding> {
+        let (ailment, at) = self.hearsay?;
+        Some(Finding { lasted: length(&overlap(&(at - ailment.lasted..at), window)), ..ailment })
     }
 }
 
