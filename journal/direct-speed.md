@@ -165,6 +165,8 @@ ratio to Gloo moves so much. Alternating runs gave 81, 85 and 107 ms before and 
 and still not certain.** An owner handles twice the datagrams of a server that owns nothing, so the cure may be to
 treat a slow rank as the planner treats a weak server. That has not been built.
 
+At 4 KiB nothing changed that seven shuffled runs each could show (172 µs before and 177 after, in a range of 131 to 219).
+
 Helper threads for the copy-out would gain nothing: a bare copy of 16 x 64 MiB takes 10 ms on 16 threads, and no
 less on 32. The same result is checksummed for each of 15 readers, which by the profile costs about 1 ms.
 
