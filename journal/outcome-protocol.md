@@ -108,7 +108,8 @@ tests showed that it need not be, and each ended in Fenced for a rank that was r
 
 Whoever is about to close an epoch that could leave someone behind asks the root's children for their last votes. One that is asked votes no
 more, which makes its answer as good as a frozen vote, and it answers at once, whatever its deadline and however far it has read the log. An
-answer speaks for a whole subtree. The question goes further down only past a member that has exited or does not answer. The close carries the lowest answer.
+answer speaks for a whole subtree. The question goes further down only past a member that has exited or does not answer. The close carries the lowest answer. A closer that
+oversleeps must still wait for answers: the first version asked and closed in one breath.
 
 The model check asserts what this buys: **if the closer was not left waiting for an answer, no member is behind the record.** So it takes a
 timeout, on a rank that was heard neither over the fabric nor through the store. No protocol can do without that timeout unless it has the third phase, since

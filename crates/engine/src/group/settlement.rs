@@ -84,8 +84,7 @@ impl Settlement {
         if agenda.canvass <= now {
             let has_asked = participant.canvass(&pen.roster.layout);
             self.next_wave_at = Some(if has_asked { now + slots.wave() } else { Time::NEVER });
-        }
-        if agenda.close <= now {
+        } else if agenda.close <= now {
             self.closed = true;
             let ripe = now - slots.hearing().max(self.store_delay(calls));
             let hearings = self.hearings_at.partition_point(|&at| at <= ripe) as u8;
@@ -136,10 +135,12 @@ impl Settlement {
 
     fn agenda(&self, participant: &Participant, calls: &Executor, roster: &Roster) -> Agenda {
         let close = self.close_at(participant, calls, roster);
+        let canvass = self.canvass_at(close, participant, roster);
         Agenda {
             freeze: self.freeze_at(participant, calls, roster),
-            canvass: self.canvass_at(close, participant, roster),
-            close,
+            canvass,
+            // However late this member has woken, those whom it asks get time to answer.
+            close: if canvass == Time::NEVER { close } else { close.max(canvass) },
             fence: calls.pressing().map_or(Time::NEVER, |call| match self.store_silent_since {
                 Some(since) => call.cut_off_fence_at(since),
                 None => call.fence_at(),

@@ -120,6 +120,22 @@ fn nor_is_a_slow_child_of_a_parent_that_is_paused() {
 }
 
 #[test]
+fn nor_is_a_slow_rank_when_the_closer_oversleeps() {
+    let mut job = Job::new(3, 1);
+    job.lagging.insert(2, DEADLINE / 3);
+    empty_broadcast(&mut job, 1);
+    job.run_for(Duration::from_millis(10));
+    job.kill(0);
+    // Long enough for rank 1 to read its own vote, and not to ask anyone.
+    job.run_for(Duration::from_millis(12));
+    job.set_paused(1, true);
+    job.run_for(Duration::from_millis(300));
+    job.set_paused(1, false);
+    job.run_for(DEADLINE);
+    assert_was_not_fenced(job, 2);
+}
+
+#[test]
 fn nor_is_a_rank_whose_peers_are_in_more_of_a_hurry() {
     for is_heard_over_the_fabric in [true, false] {
         let mut job = Job::new(8, 1);
