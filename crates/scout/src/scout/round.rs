@@ -43,7 +43,10 @@ impl Scout {
     pub(super) fn run_timers(&mut self, now: Time) {
         let stall = now - self.next_round();
         if now >= self.round_at {
-            self.round_at = now + self.run_round(now);
+            // A late round does not put off the next, or a busy machine would thin the evidence.
+            let due = self.round_at;
+            let interval = self.run_round(now);
+            self.round_at = (due + interval).max(now + interval / 4);
         }
         for index in 0..self.silences.len() {
             self.silences[index].stalls.note(now, stall);
