@@ -83,7 +83,7 @@ pub(crate) struct Cadence {
     pub patrol: Pace,
     /// For how many of its rounds traffic can stand in after it has passed.
     pub rounds_of_credit: u64,
-    /// For a link that has had none for a while.
+    /// For a link whose job has stopped.
     pub rest: Pace,
     /// For a link that is out of service, or in no hurry.
     pub probation: Pace,
@@ -111,6 +111,11 @@ pub(crate) struct Cadence {
 
 impl Cadence {
     pub fn new(config: &Config, layout: &Layout, reach: Reach) -> Self {
+        let unpaced = Self::unpaced(config, layout);
+        config.rate.map_or(unpaced, |rate| Self::paced(unpaced, rate, config, reach))
+    }
+
+    fn unpaced(config: &Config, layout: &Layout) -> Self {
         let tuning = tuning(config, layout);
         let full_bytes = (config.frame_bytes + MAX_OVERHEAD_BYTES / 2).min(MOST_FULL_BYTES);
         let full = (TRIAL_FULL_BYTES / full_bytes).clamp(4, 16);
@@ -125,7 +130,7 @@ impl Cadence {
         // With no wire to go gray, probes would only slow small calls.
         let is_loopback = config.frame_bytes > LOOPBACK_FRAME_BYTES;
         let patrol = if is_loopback { pace(25 * MS, 1, 0) } else { pace(10 * MS, 56, 0) };
-        let unpaced = Self {
+        Self {
             tuning,
             full_bytes,
             patrol,
@@ -146,10 +151,11 @@ impl Cadence {
             patience: 6 * MS + 2 * config.round_trip,
             grace: 40 * MS + 2 * config.round_trip,
             grace_stalls: 1,
-        };
-        let Some(rate) = config.rate else {
-            return unpaced;
-        };
+        }
+    }
+
+    fn paced(unpaced: Self, rate: Rate, config: &Config, reach: Reach) -> Self {
+        let tuning = unpaced.tuning;
         let queue = rate.time_for(config.queue_bytes);
         // A mirror's probes need no echoes, so twice as many cost the same.
         let share = if reach.steered { 2 } else { 1 };

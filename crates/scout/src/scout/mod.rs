@@ -198,10 +198,13 @@ impl Scout {
         else {
             return;
         };
+        let was_alarmed = self.is_alarmed(now);
         let witness = &mut self.witnesses[index];
         match witness.hear(now, self.arrived.unwrap_or(now), &echo, self.traffic.is_busy(now)) {
             Some(Heard::InTime { round_trip, is_early }) => {
-                if is_early {
+                if was_alarmed {
+                    self.round_at = self.round_at.min(now);
+                } else if is_early {
                     self.round_at = self.round_at.min(now + witness.reordering(now, &self.cadence));
                 }
                 let ended =

@@ -40,6 +40,11 @@ impl Scout {
         alarms.fold(self.round_at, Time::min)
     }
 
+    /// Whether nobody has answered for so long that rounds send nothing, until somebody does.
+    pub(super) fn is_alarmed(&self, now: Time) -> bool {
+        now >= self.silences[Scope::Everybody as usize].alarm_at(&self.cadence)
+    }
+
     pub(super) fn run_timers(&mut self, now: Time) {
         let stall = now - self.next_round();
         if now >= self.round_at {
@@ -63,7 +68,7 @@ impl Scout {
         self.weigh(now);
         self.traffic.want_quiet(now, self.court.awaits_quiet());
         let is_traffic_ample = self.watch.begin_round(now, &self.cadence);
-        if now >= self.silences[Scope::Everybody as usize].alarm_at(&self.cadence) {
+        if self.is_alarmed(now) {
             return self.cadence.patrol.interval;
         }
         let Cadence { patrol, rest, probation, .. } = self.cadence;
