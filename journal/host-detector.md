@@ -150,7 +150,7 @@ With a message for each probe it is 75 ms (36 onsets, worst 115). Only a resting
 
 Testing the faster trial against P4 showed that direct mode had never kept it. A queue that drains in under 2 ms does not make an
 echo slow, so its drops were taken for the wire's. What tells them apart is that they stop with the traffic. A trial now only
-*indicts*, and each juror must then lose a probe while both ends are quiet. If no quiet comes, the NIC *hushes* its transport, for at most 80 ms.
+*indicts*, and each juror must then lose a probe while both ends are quiet. If no quiet comes, the NIC *hushes* its transport, for at most 80 ms (now 160).
 
 | Healthy links left in 5 s, of 8 (real, one run each) | 500 Mbit/s, 64 packets | 200 Mbit/s, 32 packets |
 |---|--:|--:|
@@ -165,6 +165,72 @@ We had not expected the scouts to be the congestion: with every NIC hushed, thei
 25 ms of the times above, which were 41 and 58 ms at the median without it. Five seconds are no proof of one reroute an hour, least of all
 in the last column.
 
+## Direct mode on a busy machine
+
+The third audit saw 227 ms on a quiet machine, and 916 on a loaded one. We logged every trial's probes, with six ranks and eight
+spinning processes on four cores. Gossip was a few milliseconds. The rest was this:
+
+| Where the time went | What was done |
+|---|---|
+| A trial kept 48 probes in flight, and its confirmation 16. Each batch waited for two processes to get a core | A *sweep* keeps 128 in flight to each of two jurors, and sends without sleeping |
+| An echo that took 2 ms was no evidence, though it had only waited for a core | Both ends date a frame by the kernel's clock, and the witness says how long it held it |
+| Every probe tried both directions, at about 4 us a datagram | A trial tries the direction that lost, and the other shares datagrams |
+| The innocent end's trial kept the sick NIC busy, and so not quiet | The accuser is examined last |
+| Twelve losses were needed, since the quiet ones came on top | They count toward the eight |
+| A hush ran out after 80 ms, and the next was 250 ms away | It may last 160 ms |
+| A stall of 6 ms raised the alarm for a dead link, and the trial then slept 10 ms | The first echo wakes it |
+| A step with over 100 ms of computing let the NIC rest | It stays at work for twice the second longest of its last eight pauses |
+| A dead link's grace was four times the worst stall, for the sake of emulated switches | Once, where there are none |
+
+Three guesses were wrong. The first version had the sweep and the kernel's dates, and was no better under load (medians of 148 and 344 ms): it slept
+100 us between batches, and each sleep cost 2 ms. We took the kernel's dates for exact, but a sender is often preempted in mid-batch
+by the very process that it woke, which made half of all probes seem to have queued. One prompt probe now speaks for the next 64. And
+we expected much of sending trials as trains. It gave 124 ms against 148, in one noisy run, and a virtual link loses a train whole, so we did not keep it.
+
+0.5% in either direction (real; 3 servers of 2 NICs unless said; 32 cores shared with other work; "before" is `8aef4b7`):
+
+| | Load average | Onsets | Median | Worst | Over 200 ms |
+|---|--:|--:|--:|--:|--:|
+| 800 KB every 50 ms, before | 86 | 126 | 127 | 261 | 11 |
+| beside it, all but the last two changes to the scout | 86 | 145 | 61 | 179 | 0 |
+| **now** | 58 | 135 | 57 | 193 | 0 |
+| 4 MB without a pause, **now** | 52 | 101 | 42 | 69 | 0 |
+| Every 400 ms, 4 x 3, before | 51 | 70 | 181 | 390 | 31 |
+| **now**, with a router that loses trains whole | 58 | 88 | 57 | 149 | 0 |
+| Every 50 ms, on four cores with four spinning processes, before | 51 | 85 | 223 | 946 | 48 |
+| all but the last two changes | 51 | 107 | 97 | 331 | 6 |
+| **now** | 72 | 90 | 87 | 195 | 0 |
+| Every 50 ms, beside three audits at once, all but the last change | over 125 | 103 | 85 | 731 | 18 |
+| No traffic, 4 x 3, all but the last two changes | 51 | 134 | 132 | 908 | 52 |
+
+The audit's own `direct-links` and `direct-busy`, side by side, in ms:
+
+| Seeds | Load average | 0.5% | 5% | Dead |
+|---|--:|---|---|---|
+| 1 to 5, all but the last two changes | 73 to 116 | 39 to 118 | 22 to 74 | 54 to 106 |
+| 6 to 11, three at once, all but the last change | 127 to 270 | 43 to 766; **15 of 24 over** | 82 to 613; **3 of 12** | 55 to 445; **9 of 36** |
+| 6 to 11, one at a time, **now** | 49 to 65 | 47 to 115, of 24 | 20 to 97, of 12 | 53 to 82, of 36 |
+
+So the promise needs a processor. A verdict takes some 3,000 datagrams, and a starved rank cannot send them in time.
+The rest of the tail is chance: at 11,200 datagrams a second, one onset in 270 shows no loss for 100 ms.
+
+**Cost.** The kernel is four fifths of a patrol's cost, so only fewer datagrams help. Traffic now stands in for up to three rounds, counted
+in arrivals, since a train that arrives whole was one chance. A rank that steps every 50 ms took 8.2 and 9.8% of a core, against 10.5 and 9.0 before
+and about 5 with no detector: little was gained, as the patrol also grew by a sixth. One that steps every 400 ms takes 5.7%, up from 2.3. An idle one
+takes 0.7 to 0.8%, as before, and 0.99% in one run of twelve ranks on a loaded machine.
+
+**Other tenants.** The kernel's dates also show a queue. A loss now confirms only if the next probe stood in queues for under 0.4 ms, and a trial whose delayed
+probes are lost eight times as often as its prompt ones acquits. The sweep may fill a queue itself, so it goes on only while losses come singly.
+
+| Healthy links left, of 6 (real, one run each) | Before | With the sweep | **And 8 probes at a time, and losses set against delay** |
+|---|--:|--:|--:|
+| 200 Mbit/s, 32 packets, a tenant sending 210 | 1 in 8 s | 0 in 8 s | 0 in 40 s |
+| 100 Mbit/s, 16 packets, a tenant sending 90 | 6 in 15 s | 6 in 15 s | 0 in 40 s |
+| The same queue and no tenant, under 4 MB without a pause | 3 in 15 s | 6 in 15 s | 0 in 40 s (7.6 million drops) |
+
+The last step first made runs of ten losses unconvictable, since a run swallowed a whole batch and no prompt echo followed it. The last loss of a
+run is now the one that counts, and a nudge is four probes. 2% in runs of ten takes 248 ms at the median, against 651 before.
+
 ## Limits
 
 - Loss that spares small frames is found in 170 to 350 ms at the median at 0.5% (model), since full-size probes get only spare
@@ -172,7 +238,9 @@ in the last column.
 - Direct mode has no mirror. With two servers on one rail, either end of a sick path may be blamed, or both, and a server
   whose witnesses all lie beyond a sick spine can be blamed for it.
 - Direct mode does not convict a link that loses only under load, which is just what a full queue does. A hush does
-  not stop another tenant's traffic, so drops that it causes at a short queue can still convict.
+  not stop another tenant's traffic, so its drops can still convict if the queue drains in under 0.4 ms or is never empty.
+- The mirror trusts marks. In the simulator a tenant at 95% of a link, in bursts of 500 ms, overflows the host's own sending queue, which does not mark, and convicts it.
+- Frames that are only out of order open trials. Behind a shaper that dropped nothing, a stepping rank took 28% of a core (35% before), mostly for full-size probes.
 - Under lasting congestion hushes grow rare, down to one a minute, and a verdict may wait for the end of the step.
 - An interface whose frames exceed 10,000 bytes is taken for loopback, and is not patrolled.
 - A leaf whose every uplink is gray, and not dead, is not left.
