@@ -65,7 +65,7 @@ fn seeds_in_which_a_server_has_to_examine_itself() {
     let couriers = [19_011, 31_412, 41_465, 42_372, 55_073, 58_316, 80_697];
     let roots = [32_733, 62_702, 63_434, 99_352];
     let (lossy, slow_store) = ([1713, 6431], [76_866, 81_047, 95_530, 143_286, 205_607]);
-    let elusive = [207_761, 259_670, 262_899, 263_367];
+    let elusive = [93_243, 207_761, 259_670, 262_899, 263_367];
     for seed in couriers.into_iter().chain(roots).chain(lossy).chain(slow_store).chain(elusive) {
         let tally = campaign::run_seed(seed);
         assert!(tally.violations.is_empty(), "{tally}");

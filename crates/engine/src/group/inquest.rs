@@ -149,7 +149,7 @@ impl Inquest {
         };
         let suspicion = |rank| {
             let ailment = self.ailment_near(rank, roster).map(|it| it.0);
-            (!self.pleas.contains_key(&rank), ailment, accusers(rank))
+            (self.summons(rank) && !self.pleas.contains_key(&rank), ailment, accusers(rank))
         };
         let [likelier, other] =
             if suspicion(by) > suspicion(accused) { [by, accused] } else { [accused, by] };
