@@ -97,7 +97,7 @@ against 167, 170 and 171 without it, and 167, 172 and 178 at 8aef4b7. Beside a w
 run of results, of which that server cannot take a smaller share. Held only while all servers are healthy, it leaves a
 step with a fault as it was in the scale model (185 ms on `gray-link`) and shortens the twin's (181 to 179). So the *ratio* of the two
 rises, from 1.02 to 1.03, and on `dead-link` by 0.007.
-It was left out for that reason; it is one factor in `Reserve::suit`.
+It is kept all the same, since no step is slower for it.
 
 What remains is that the slowest NIC ends 3 to 6 ms after the median one. Its neighbours could take its last pieces, but a NIC
 sheds by its backlog, which the window caps, and so a lag shows too late. It would have to publish all that it has left to send.

@@ -125,7 +125,8 @@ impl Planner {
         writer.tasks
     }
 
-    fn is_uneven(&self) -> bool {
+    /// Whether some server has less than another.
+    pub fn is_uneven(&self) -> bool {
         self.permille_range.0 < self.permille_range.1
     }
 

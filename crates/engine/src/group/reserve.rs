@@ -14,6 +14,9 @@ use crate::mail::{Label, Note};
 
 /// How many times as much a weak server holds back, since every result waits for its partial sums.
 const WEAK_FACTOR: usize = 3;
+/// How many times as much is held back while no server is weak, to cover a rank that began late. Beside
+/// a weak one that would end the step with a long run of results, of which it cannot take a smaller share.
+const HEALTHY_FACTOR: usize = 2;
 
 pub(super) struct Reserve {
     usual_bytes: usize,
@@ -29,7 +32,12 @@ impl Reserve {
 
     /// Adapts to the servers' health, as `planner` has it.
     pub fn suit(&mut self, planner: &Planner, me: Member) {
-        self.limit_bytes = self.usual_bytes * if planner.is_weak(me) { WEAK_FACTOR } else { 1 };
+        let factor = match (planner.is_uneven(), planner.is_weak(me)) {
+            (false, _) => HEALTHY_FACTOR,
+            (true, true) => WEAK_FACTOR,
+            (true, false) => 1,
+        };
+        self.limit_bytes = factor * self.usual_bytes;
     }
 
     pub fn push(&mut self, to: Member, label: Label, piece: Bytes) {
