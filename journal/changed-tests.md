@@ -262,11 +262,12 @@ result or a split outcome.**
 - *The withdrawal* is sound. It only keeps an earlier verdict of sickness standing for 10 ms more, and that verdict must itself have had a fault behind it.
 - *The root* is a little wider than its seeds need. The stalls that cover half the wait may be anyone's. So with a straggler of half the deadline, and the root paused
   only from just before the margin, a system that wasted the other half would be excused. *To mend:* count the root's own pause alone towards that half.
-  `54b9312` does so, and the same reader found that it only narrows the excuse.
 
-That is since mended as asked. One more change came after the reading, and **has not been read:** a withdrawal that a rank reads in the very
+That is since mended as asked (`54b9312`), which the same reader found only to narrow the excuse. One more change came after the first reading: a withdrawal that a rank reads in the very
 instant in which it leaves the link no longer counts as heard, since one batch of verdicts can hold both, in either order. Seed 245476 showed
 that once its timing had shifted. `obeys_old_order` makes the same allowance, and the 10 ms still bound it.
+That reader found it **looser, and with no test of its own.** It needs an earlier verdict with a fault behind it, so no link that was always healthy is
+excused. But a rank that left a link *because* it was declared fit would now pass. *To mend:* go by the order of that rank's own events, and not by their times.
 
 ## `chunk-added-twice.patch`, read by someone else
 
