@@ -14,8 +14,6 @@ use crate::{Disturbance, Harm, Recording};
 const HEALTHY_LOSS: f64 = 1e-5;
 /// A verdict may come this long after its fault has ended, since evidence and notices take time.
 const AFTERMATH: Duration = Duration::from_secs(1);
-/// How long word that a link is fit again may take to reach every rank.
-const NOTICE: Duration = Duration::from_millis(10);
 
 /// One time that one link was out of service.
 #[derive(Clone, Copy, Debug)]
@@ -114,11 +112,10 @@ fn date_verdicts(outages: &mut [Outage], recording: &Recording) {
         let own = first_heard
             .range((outage.link, Judge::Switch, 0)..=(outage.link, Judge::Operator, u64::MAX));
         let mut standing = Vec::new();
-        for (&(_, judge, version), &(at, is_sick)) in own.filter(|(_, (at, _))| *at <= outage.from)
-        {
+        for (&(_, judge, _), &(at, is_sick)) in own.filter(|(_, (at, _))| *at <= outage.from) {
             if is_sick {
                 standing.push((at, judge));
-            } else if outage.from - at > NOTICE || had_heard(outage, (judge, version), recording) {
+            } else {
                 standing.retain(|&(_, earlier)| earlier != judge);
             }
         }
@@ -131,31 +128,15 @@ fn date_verdicts(outages: &mut [Outage], recording: &Recording) {
     }
 }
 
-/// The ranks that began `outage`.
-fn instigators(outage: &Outage, recording: &Recording) -> impl Iterator<Item = Rank> {
-    let is_own = |link| Link::Access(link) == outage.link;
-    let first = recording.observations.iter().filter(move |seen| {
-        seen.at == outage.from && matches!(seen.event, Seen::Excluded { link } if is_own(link))
-    });
-    first.map(|seen| seen.rank)
-}
-
-/// Whether a rank that began `outage` had heard this judge's verdict of this version. What is read in
-/// the same instant may come after the exclusion.
-fn had_heard(outage: &Outage, word: (Judge, u64), recording: &Recording) -> bool {
-    recording.observations.iter().filter(|seen| seen.at < outage.from).any(|seen| {
-        matches!(seen.event, Seen::Verdict { verdict, .. }
-            if (Link::Access(verdict.link), (verdict.judge, verdict.version)) == (outage.link, word))
-            && instigators(outage, recording).any(|rank| rank == seen.rank)
-    })
-}
-
 /// Whether the rank that began `outage` knew of a drain, and not yet that it had been called off.
 fn obeys_old_order(outage: &Outage, recording: &Recording) -> bool {
     let until_then = || recording.observations.iter().filter(|seen| seen.at <= outage.from);
     let is_own = |link| Link::Access(link) == outage.link;
-    instigators(outage, recording).any(|first| {
-        let orders = until_then().filter(|seen| seen.rank == first).filter_map(|seen| {
+    let mut excluding = until_then().filter(|seen| {
+        seen.at == outage.from && matches!(seen.event, Seen::Excluded { link } if is_own(link))
+    });
+    excluding.any(|first| {
+        let orders = until_then().filter(|seen| seen.rank == first.rank).filter_map(|seen| {
             let Seen::Verdict { verdict, .. } = seen.event else { return None };
             (verdict.judge == Judge::Operator && is_own(verdict.link)).then_some((seen.at, verdict))
         });

@@ -187,23 +187,6 @@ fn a_withdrawn_verdict_excuses_nothing() {
 }
 
 #[test]
-fn a_withdrawal_counts_once_it_has_reached_the_rank_or_should_have() {
-    let false_reroutes = |rank, before_ms: u64| {
-        let edit = |run: &mut Recording| {
-            run.changes.push(Change { event: 0, on: false, at: at(ONSET_MS + 50) });
-            let words = [(0, 10, Some(SICKNESS)), (rank, 1500 - before_ms, None)];
-            for (version, (rank, ms, sickness)) in (1..).zip(words) {
-                let verdict = Verdict { link: LINK, judge: Judge::Switch, version, sickness };
-                let event = Event::Verdict { verdict, firsthand: true };
-                run.observations.push(Observation { rank, at: at(ONSET_MS + ms), event });
-            }
-        };
-        judge(GRAY, 100, LINK, 1500, edit).false_reroutes
-    };
-    assert_eq!([false_reroutes(1, 1), false_reroutes(0, 1), false_reroutes(1, 11)], [0, 1, 1]);
-}
-
-#[test]
 fn a_switch_one_byte_too_large_breaks_the_fifth() {
     assert!(!judge(GRAY, 100, LINK, 20, |run| run.switch_bytes_max += 1).promises.bounded);
 }
