@@ -72,12 +72,14 @@ impl<'a> Court<'a> {
     fn new(history: &'a History, ledger: &'a Ledger<'a>, slack: Duration) -> Self {
         let undisturbed = ledger.collectives.values().filter_map(|parts| {
             let from = parts.iter().map(|part| part.called).max()?;
-            let until = parts.iter().filter_map(Part::returned_at).max()?;
-            let is_calm = !history
-                .disturbances
-                .iter()
-                .any(|it| it.harm != Harm::StoreOut && it.overlaps(from, until));
-            (is_calm && parts.iter().all(Part::is_ok)).then(|| until - from)
+            let is_calm = |&until: &Time| {
+                let mut disturbances = history.disturbances.iter();
+                !disturbances.any(|it| it.harm != Harm::StoreOut && it.overlaps(from, until))
+            };
+            // Its work is done once any rank has returned, whatever then befalls the others.
+            let returns = parts.iter().filter_map(Part::returned_at);
+            let until = [returns.clone().max()?, returns.min()?].into_iter().find(is_calm)?;
+            parts.iter().all(Part::is_ok).then(|| until - from)
         });
         Self { history, ledger, slack, usual: undisturbed.max() }
     }
@@ -215,19 +217,6 @@ impl<'a> Court<'a> {
         let stalled = covered(stalls, from, until);
         // Work that is interrupted may have to be done twice.
         self.usual.is_none_or(|usual| stalled + 2 * usual + self.slack >= patience)
-            || self.root_sat_on_commit(parts, from + patience / 2, until)
-    }
-
-    /// Whether the root was paused from `midway` through the wait until the collective ended OK. Then
-    /// its work was done in time, however little the usual figure allows for that.
-    fn root_sat_on_commit(&self, parts: &[Part<'_>], midway: Time, until: Time) -> bool {
-        let others = parts.iter().filter(|part| part.rank != 0);
-        let Some(ended) = others.filter_map(Part::returned_at).min() else { return false };
-        let is_root = |harm: &Harm| matches!(harm, Harm::Paused(ranks) if ranks.contains(&0));
-        parts.iter().all(Part::is_ok)
-            && self
-                .during(midway, midway)
-                .any(|it| is_root(&it.harm) && it.until >= ended.max(until))
     }
 }
 

@@ -192,22 +192,21 @@ fn fails_at_once(mut story: Story, attempt: u32, called_ms: u64) -> Story {
 }
 
 #[test]
-fn a_root_that_is_paused_with_a_commit_explains_the_next_failure() {
-    let fails = |rank, from_ms, until_ms| {
-        let mut story = Story::new().ok(&[1, 2], 950).ok(&[0], 1000);
+fn work_that_was_done_before_a_pause_began_counts_as_usual() {
+    let fails = |root_ms, from_ms, until_ms| {
+        let mut story = Story::new().ok(&[1, 2], 950).ok(&[0], root_ms);
         let (next, deadline) = (problem(2), Duration::from_millis(DEADLINE_MS));
         for rank in 0..RANKS {
             let outcome = Outcome::Failed { step: 2, cause: "trouble".into() };
             story.note(rank, 1010, Act::Called { problem: next, deadline });
             story.note(rank, 1010, Act::Returned { id: next.id, outcome });
         }
-        story.with(Harm::Paused(vec![rank]), from_ms, until_ms)
+        story.with(Harm::Paused(vec![0]), from_ms, until_ms)
     };
-    fails(0, 300, 1000).holds();
-    fails(1, 300, 1000).breaks("explains");
-    fails(0, 300, 900).breaks("explains");
-    fails(0, 600, 1000).breaks("explains");
-    fails(0, 800, 1000).with(Harm::Paused(vec![1]), 105, 500).breaks("explains");
+    fails(299, 300, 1000).holds();
+    fails(1000, 300, 1000).breaks("explains");
+    fails(110, 300, 1000).breaks("explains");
+    fails(299, 300, 400).breaks("explains");
 }
 
 #[test]
