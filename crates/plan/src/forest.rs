@@ -2,12 +2,13 @@
 //!
 //! It takes four hops, or two with one group, and only the owners' traffic crosses the spines. Sums
 //! are made in the order of the servers and then of the groups, whoever makes them, so a change of
-//! owner changes no bit of the result.
+//! owner changes no bit of the result. With dozens of groups, [`Districts`] add two hops more.
 
 use std::sync::Arc;
 
 use crate::axis::Axis;
 use crate::balance::{Weights, weigh};
+use crate::districts::Districts;
 use crate::excusal;
 use crate::holdings::Holdings;
 use crate::lanes::{LARGEST_SMALL_GROUP, Lanes};
@@ -23,6 +24,7 @@ pub(crate) struct Forest {
     owners: Vec<Holdings>,
     /// The group that is the root, by [`Pick::variant`].
     roots: Holdings,
+    districts: Districts,
     grid: Grid,
     /// One for each open lane, or none if this one serves for all.
     by_lane: Vec<Arc<Self>>,
@@ -67,7 +69,8 @@ impl Forest {
             owners: Axis::of(largest, owners.iter()),
             variants: Axis::of(groups.len(), [&roots].into_iter()),
         };
-        Self { groups, seats, owners, roots, grid, by_lane: Vec::new() }
+        let districts = Districts::new(&weights.roots);
+        Self { groups, seats, owners, roots, districts, grid, by_lane: Vec::new() }
     }
 
     /// A forest for each of `lanes`, in which the servers that have lost it own nothing.
@@ -113,10 +116,19 @@ impl Forest {
         if self.groups[group].len() > 1 {
             node.folds.push(self.groups[group].clone());
         }
+        let head_of = |district| owner_in(self.districts.head(district, root_group));
+        let district = self.districts.of(group);
+        if head_of(district) != server {
+            node.parent = Some(head_of(district));
+            return node;
+        }
+        if self.groups.len() > 1 {
+            node.folds.push(self.districts.groups(district).map(owner_in).collect());
+        }
         if server != root {
             node.parent = Some(root);
-        } else if self.groups.len() > 1 {
-            node.folds.push((0..self.groups.len()).map(owner_in).collect());
+        } else if self.districts.count() > 1 {
+            node.folds.push((0..self.districts.count()).map(head_of).collect());
         }
         node
     }

@@ -25,6 +25,7 @@ mod balance;
 mod bundled;
 mod cut;
 mod direct;
+mod districts;
 mod excusal;
 mod forest;
 mod holdings;

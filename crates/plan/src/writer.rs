@@ -18,6 +18,8 @@ pub(crate) enum Step {
     Server,
     /// The sum over its group, for itself.
     Group,
+    /// The sum over its district, for itself.
+    District,
     /// What it sends toward the root.
     Up,
     /// The result.
@@ -179,7 +181,7 @@ impl<'a> Writer<'a> {
             task.action = Action::Combine;
         }
         let bundles = self.bundle(chunk, node);
-        for (fold, step) in node.folds.iter().zip([Step::Server, Step::Group]) {
+        for (fold, step) in node.folds.iter().zip([Step::Server, Step::Group, Step::District]) {
             let so_far = if task.action == Action::Copy {
                 task.inputs[0]
             } else {

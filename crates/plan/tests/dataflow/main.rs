@@ -161,6 +161,31 @@ proptest! {
 }
 
 #[test]
+fn dozens_of_groups_take_a_third_level_that_keeps_its_order() {
+    let healthy = Job {
+        layout: Layout::uniform(2 * 38, 1, 2),
+        options: Options {
+            schedule: Schedule::Auto,
+            piece_bytes: 16,
+            window_bytes: 0,
+            non_blocking: true,
+            processor_bound: false,
+        },
+        weak: Vec::new(),
+        shape: Shape { fixed_order: true, ..common::shape(Collective::AllReduce, 200) },
+    };
+    let weak = [3, 40, 41].map(|server| Weak { server, permille: 300, lanes_out: 0 });
+    let job = Job { weak: weak.into(), ..healthy.clone() };
+    job.sums(Collective::AllReduce, |_| 0..200);
+    for collective in [Collective::AllReduce, Collective::Reduce(51)] {
+        assert!(job.run(|_| collective.clone()) == healthy.run(|_| collective.clone()));
+    }
+    let mut planner = graywire_plan::Planner::new(job.layout.clone().into(), job.options, &[]);
+    let tasks = (0..job.layout.size()).flat_map(|member| planner.plan(member, &job.shape));
+    assert_eq!(tasks.map(|task| task.inputs.len()).max(), Some(7));
+}
+
+#[test]
 fn a_group_too_large_for_one_owner_is_split() {
     for servers_per_leaf in [1, 70] {
         let job = Job {

@@ -1,0 +1,61 @@
+//! A third level for the tree schedule, where there are too many groups for one root to hear from.
+//!
+//! A call has only a few hundred chunks, so in a large job few members are roots at all, and each would
+//! take a partial sum from every group at once. So the groups form *districts*. In each, one group is the
+//! *head* for a chunk: its owner sums the district, and only the heads' owners speak to the root.
+
+use std::ops::Range;
+
+use crate::shares::{Shares, even_part};
+
+/// Up to this many groups are one district. A root then hears from no more than a large group's owner does.
+const LARGEST_DISTRICT: usize = 32;
+
+/// What a group that should be the root of nothing weighs, so that every district has a head.
+const LEAST_WEIGHT: f64 = 1e-9;
+
+#[derive(Debug)]
+pub(crate) struct Districts {
+    /// Each one's groups, and how they share the work of a head.
+    all: Vec<(Range<usize>, Shares)>,
+}
+
+impl Districts {
+    /// A group is a head about as much as it is a root, which `weights` say. They do not move a group
+    /// to another district, since that would change the order of sums.
+    pub fn new(weights: &[f64]) -> Self {
+        let groups = weights.len();
+        let count = if groups > LARGEST_DISTRICT { groups.isqrt() } else { 1 };
+        let district = |index| {
+            let groups = even_part(groups, count, index);
+            let weights = weights[groups.clone()].iter().map(|it| it.max(LEAST_WEIGHT));
+            (groups, Shares::weighted(&Vec::from_iter(weights)))
+        };
+        Self { all: (0..count).map(district).collect() }
+    }
+
+    pub fn count(&self) -> usize {
+        self.all.len()
+    }
+
+    /// The district that `group` is in.
+    pub fn of(&self, group: usize) -> usize {
+        self.all.partition_point(|(groups, _)| groups.end <= group)
+    }
+
+    pub fn groups(&self, district: usize) -> Range<usize> {
+        self.all[district].0.clone()
+    }
+
+    /// The group that is the head of `district` when group `root` is the root.
+    pub fn head(&self, district: usize, root: usize) -> usize {
+        let home = self.of(root);
+        if district == home {
+            return root;
+        }
+        // Every root has a point of its own, and together they are spread evenly.
+        let (theirs, (groups, shares)) = (self.groups(home), &self.all[district]);
+        let place = (root - theirs.start) as f64 + (home as f64 + 0.5) / self.count() as f64;
+        groups.start + shares.find(place / theirs.len() as f64)
+    }
+}
