@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use graywire_transport::{Heap, Message, Outbound};
-use graywire_wire::{Direction, Judge, Rank, Sickness, Symptom, Time, Verdict};
+use graywire_transport::{Heap, Message, Outbound, Queue};
+use graywire_wire::{Direction, Judge, Rank, Sickness, Symptom, Time, Verdict, prefetch};
 
 use crate::effects::Effects;
 use crate::entry::{Entry, encode};
@@ -172,6 +172,19 @@ impl Engine {
         self.links.learn(vec![verdict], Origin::Firsthand, &mut self.effects);
     }
 
+    /// Starts to bring into the cache what any turn needs, for a driver that runs many engines by turns.
+    pub fn prefetch(&self) {
+        self.effects.letters.prefetch(16);
+        self.links.mail.prefetch();
+        self.links.nic.transport.prefetch();
+        self.groups.values().for_each(|group| prefetch::<Group>(group));
+    }
+
+    /// The same for a frame that it will soon be given.
+    pub fn anticipate(&self, frame: &[u8]) {
+        self.links.nic.transport.anticipate(frame);
+    }
+
     /// Takes a frame from the NIC, unchecked.
     pub fn handle_frame(&mut self, now: Time, frame: &[u8]) {
         self.links.nic.handle_frame(now, frame);
@@ -249,6 +262,9 @@ impl Engine {
         effects.now = now;
         links.checkup.tick(&links.health, effects);
         links.service(effects);
+        for letter in links.mail.received() {
+            groups.get(&letter.group).inspect(|group| group.anticipate(letter));
+        }
         while let Some(letter) = links.receive(effects) {
             match self.shelf.fetch(letter.group, groups) {
                 Some(group) => group.handle_letter(letter, effects),
@@ -320,7 +336,7 @@ impl Engine {
 
     /// The next thing that observers may care about.
     pub fn poll_event(&mut self) -> Option<(Time, Event)> {
-        self.effects.events.pop_front()
+        self.effects.events.take_next()
     }
 
     /// When to run the loop again if no input comes; in the past if there is work now.

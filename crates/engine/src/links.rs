@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use graywire_plan::Layout;
-use graywire_transport::Heap;
+use graywire_transport::{Heap, Queue};
 use graywire_wire::{Rank, Time, Verdict};
 
 use crate::checkup::Checkup;
@@ -100,7 +100,7 @@ impl Links {
     }
 
     pub fn post(&mut self, effects: &mut Effects) {
-        while let Some(letter) = effects.letters.pop_front() {
+        while let Some(letter) = effects.letters.take_next() {
             if !self.health.exited().contains(&letter.to) {
                 self.mail.send(effects.now, letter, &mut self.nic.transport, &self.health);
             }

@@ -3,7 +3,7 @@
 //! A frame is copied in once and moves from wire to wire by its link alone. The slot freed last is
 //! used first, so only as many pages are ever touched as there were frames in flight.
 
-use graywire_wire::Time;
+use graywire_wire::{Time, prefetch};
 
 use crate::Memory;
 
@@ -17,6 +17,8 @@ const FRAME: usize = 20;
 
 /// The size of a slot for a short frame, and the unit in which slots are placed.
 const SHORT_SLOT_BYTES: usize = 64;
+/// How much of the next free slot to ask for, which is all that most frames need.
+const PREFETCHED_BYTES: usize = 256;
 const NO_SLOT: u32 = u32::MAX;
 
 /// One frame's place in the pool.
@@ -119,6 +121,8 @@ impl<M: Memory> Pool<M> {
     fn take(&mut self, class: usize) -> Option<Slot> {
         if let Some(slot) = self.freed[class] {
             self.freed[class] = self.next(slot);
+            self.freed[class]
+                .inspect(|&next| self.prefetch(next, self.slot_bytes[class].min(PREFETCHED_BYTES)));
             return Some(slot);
         }
         let start = self.ever_used_bytes;
@@ -126,6 +130,10 @@ impl<M: Memory> Pool<M> {
             self.ever_used_bytes += self.slot_bytes[class];
             Slot((start / SHORT_SLOT_BYTES) as u32)
         })
+    }
+
+    fn prefetch(&self, slot: Slot, bytes: usize) {
+        prefetch(&self.bytes[self.start(slot)..][..bytes]);
     }
 
     fn start(&self, slot: Slot) -> usize {
@@ -173,8 +181,13 @@ impl Line {
 
     pub(crate) fn pop<M: Memory>(&mut self, pool: &Pool<M>) -> Option<Slot> {
         let (first, last) = self.ends?;
+        prefetch(pool.frame(first));
         match pool.next(first) {
-            Some(next) => (self.ends, self.first_due) = (Some((next, last)), pool.due(next)),
+            Some(next) => {
+                (self.ends, self.first_due) = (Some((next, last)), pool.due(next));
+                // Its time will be wanted as soon as `next` leaves.
+                pool.next(next).inspect(|&after| pool.prefetch(after, SHORT_SLOT_BYTES));
+            }
             None => *self = Self::EMPTY,
         }
         Some(first)

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use graywire_wire::{Direction, Frame, Kind, Rank, Time};
+use graywire_wire::{Direction, Frame, Kind, Rank, Time, prefetch};
 use rustc_hash::FxHashMap;
 
 use crate::ack::Ack;
@@ -18,7 +18,7 @@ use crate::segment::Segment;
 use crate::sender::Sender;
 use crate::shares::Shares;
 use crate::signer::{Signer, Stream};
-use crate::{Config, Counters, Event, FlowId, Heap, MAX_BODY_BYTES, Message, Outbound};
+use crate::{Config, Counters, Event, FlowId, Heap, MAX_BODY_BYTES, Message, Outbound, Queue};
 
 /// Set in the order of every bulk message, which puts it after all urgent ones.
 const BULK: u64 = 1 << 63;
@@ -167,6 +167,23 @@ impl Endpoint {
         tokens
     }
 
+    /// Starts to bring into the cache what any turn needs.
+    pub fn prefetch(&self) {
+        self.context.events.prefetch(8);
+        self.acks_due.prefetch(8);
+    }
+
+    /// The same for the flow that `frame` seems to be of.
+    pub fn anticipate(&self, frame: &[u8]) {
+        let Some(peer) = Frame::claimed_source(frame) else { return };
+        let id = FlowId { peer, urgent: false };
+        match Kind::of(frame) {
+            Some(Kind::Data) => _ = self.receivers.get(&id).inspect(|it| prefetch::<Receiver>(it)),
+            Some(Kind::Ack) => _ = self.senders.get(&id).inspect(|it| prefetch::<Filed>(it)),
+            _ => {}
+        }
+    }
+
     /// Takes a `Data` or `Ack` frame.
     pub fn handle_frame(&mut self, now: Time, frame: &Frame<'_>) {
         let taken = match frame.kind {
@@ -233,7 +250,7 @@ impl Endpoint {
 
     /// As [`poll_frame`](Self::poll_frame), but a large payload is not copied.
     pub fn poll_outbound(&mut self, now: Time, data: bool, out: &mut [u8]) -> Option<Outbound> {
-        if let Some(id) = self.acks_due.pop_front() {
+        if let Some(id) = self.acks_due.take_next() {
             return self.write_ack(id, out);
         }
         let next = if data { self.next_sender(now) } else { None };
@@ -267,6 +284,7 @@ impl Endpoint {
         act: impl FnOnce(&mut Sender, &mut Context) -> T,
     ) -> Option<T> {
         let flow = self.senders.get_mut(&id)?;
+        flow.sender.prefetch();
         let result = act(&mut flow.sender, &mut self.context);
         self.agenda.refile(&self.context.config, id, flow);
         Some(result)
@@ -279,7 +297,7 @@ impl Endpoint {
 
     /// The next thing to act on.
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.context.events.pop_front()
+        self.context.events.take_next()
     }
 
     /// The next peer with which frames were lost with no sign of congestion, which way they were crossing
@@ -307,7 +325,8 @@ impl Endpoint {
     /// Whether the bulk flow to `peer` is a good way for another message. It is not if it is losing so
     /// much that the message would be late.
     pub fn wants_more(&self, now: Time, peer: Rank) -> bool {
-        self.senders.get(&FlowId { peer, urgent: false }).is_none_or(|it| it.sender.wants_more(now))
+        let flow = self.senders.get(&FlowId { peer, urgent: false });
+        flow.inspect(|it| prefetch::<Filed>(it)).is_none_or(|it| it.sender.wants_more(now))
     }
 
     /// Whether any flow may be losing that much.

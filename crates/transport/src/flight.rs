@@ -12,9 +12,9 @@ use std::collections::VecDeque;
 
 use graywire_wire::Time;
 
-use crate::Recovery;
 use crate::ack::Ack;
 use crate::outbox::Cut;
+use crate::{Queue, Recovery};
 
 /// Serials are 16 bits on the wire, so fewer than that many may await an echo.
 const MAX_TRANSMISSIONS: usize = 1 << 15;
@@ -68,6 +68,11 @@ pub(crate) struct Flight {
 }
 
 impl Flight {
+    pub fn prefetch(&self) {
+        self.entries.prefetch(2);
+        self.log.prefetch(2);
+    }
+
     /// The weight of what is presumed to be in the network.
     pub fn flying_bytes(&self) -> usize {
         self.flying_bytes
@@ -116,7 +121,7 @@ impl Flight {
         let mut news = News::default();
         while self.first_place < expected {
             self.set_state(0, State::Held);
-            news.delivered += self.entries.pop_front().map_or(0, |entry| entry.cut.last.into());
+            news.delivered += self.entries.take_next().map_or(0, |entry| entry.cut.last.into());
             self.first_place += 1;
         }
         let count = self.entries.len();
@@ -136,7 +141,7 @@ impl Flight {
 
     /// Forgets the oldest transmission, which has had its chance, and says whether it was lost.
     fn retire_transmission(&mut self, recovery: Recovery) -> bool {
-        let Some(Transmission { place, .. }) = self.log.pop_front() else {
+        let Some(Transmission { place, .. }) = self.log.take_next() else {
             return false;
         };
         let flying = State::Flying(self.first_serial);

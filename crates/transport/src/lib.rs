@@ -35,6 +35,7 @@ mod outbox;
 mod pace;
 mod path;
 mod pipe;
+mod queue;
 mod receiver;
 mod rtt;
 mod segment;
@@ -54,6 +55,7 @@ pub use endpoint::Endpoint;
 pub use heap::{Block, Heap, PrivateHeap};
 pub use outbound::Outbound;
 pub use path::reverse as reverse_path;
+pub use queue::Queue;
 pub use segment::original_bytes;
 
 /// The size of a message's head.

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use crate::Message;
 use crate::segment::Opening;
+use crate::{Message, Queue};
 
 /// A message that has not been delivered.
 pub(crate) struct Letter {
@@ -41,6 +41,10 @@ impl Outbox {
     pub fn push(&mut self, letter: Letter) {
         self.uncut_bytes += letter.message.body.len();
         self.letters.push_back(letter);
+    }
+
+    pub fn prefetch(&self) {
+        self.letters.prefetch(2);
     }
 
     pub fn uncut_bytes(&self) -> usize {
@@ -93,7 +97,7 @@ impl Outbox {
 
     /// Drops the oldest message, whose last cut has been acknowledged, and returns its token.
     pub fn deliver(&mut self) -> Option<u64> {
-        let letter = self.letters.pop_front()?;
+        let letter = self.letters.take_next()?;
         self.delivered += 1;
         self.cursor -= 1;
         Some(letter.token)

@@ -4,6 +4,7 @@
 
 #![no_std]
 
+mod cache;
 mod crc;
 pub mod datagram;
 pub mod frame;
@@ -13,6 +14,7 @@ mod time;
 mod topology;
 mod verdict;
 
+pub use cache::{prefetch, prefetch_at};
 pub use frame::{Frame, Kind};
 pub use key::Key;
 pub use scale::Scale;

@@ -351,6 +351,7 @@ impl Executor {
         if task.to.contains(&me) {
             run.accept(me, tag, piece);
         }
+        run.shed();
         if run.is_finished() {
             self.progress.push_back(Progress::Held(number, *stamp));
         }

@@ -25,6 +25,8 @@ pub(super) struct Kept {
     heap: Option<Arc<dyn Heap>>,
     slab: Option<Slab>,
     pieces: Pieces,
+    /// How many to make room for when the first comes.
+    expected: usize,
     bytes: usize,
 }
 
@@ -40,12 +42,17 @@ impl Kept {
         Self { heap: Some(heap), ..Self::default() }
     }
 
+    pub fn expect(&mut self, pieces: usize) {
+        self.expected = pieces;
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
     pub fn push(&mut self, offset: usize, piece: Bytes) {
         self.bytes += piece.len();
+        self.pieces.reserve_exact(std::mem::take(&mut self.expected));
         if self.slab.as_ref().is_some_and(|slab| slab.used_bytes + piece.len() > SLAB_BYTES) {
             self.seal();
         }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use graywire_sum::copy_past_cache;
+use graywire_wire::prefetch;
 
 use super::executor::Pending;
 use crate::effects::Effects;
@@ -11,6 +12,8 @@ use crate::{Buffers, Done, Event, GroupId, Ticket};
 
 /// A result this large would not stay in a core's share of the cache anyway.
 const UNCACHED_BYTES: usize = 2 << 20;
+/// How far ahead of the copying to ask for pieces.
+const PREFETCHED_PIECES: usize = 4;
 
 struct Committed {
     seq: u64,
@@ -42,6 +45,8 @@ impl Landing {
             while bytes > 0
                 && let Some((offset, piece)) = call.pieces.pop()
             {
+                let ahead = call.pieces.len().checked_sub(PREFETCHED_PIECES);
+                ahead.inspect(|&ahead| prefetch(&call.pieces[ahead].1[..]));
                 if output.len() >= UNCACHED_BYTES {
                     copy_past_cache(&mut output[offset..], &piece);
                 } else {

@@ -4,7 +4,7 @@
 //!
 //! | Part | Concern |
 //! |---|---|
-//! | [`executor`], [`run`], [`runnable`], [`offer`], [`reserve`] | Moving and folding a collective's pieces |
+//! | [`executor`], [`run`], [`directory`], [`runnable`], [`offer`], [`reserve`] | Moving and folding a collective's pieces |
 //! | [`replan`] | Which plan a collective runs |
 //! | [`crate::outcome`] | Whether it committed |
 //! | [`settlement`], [`timing`] | When to end an epoch |
@@ -13,6 +13,7 @@
 //! | [`inbox`] | Send and receive |
 
 mod blame;
+mod directory;
 mod executor;
 mod inbox;
 mod inquest;
@@ -158,6 +159,16 @@ impl Group {
             };
             self.weak = servers.iter().filter_map(ours).collect();
             self.weak.sort_by_key(|weak| weak.server);
+        }
+    }
+
+    /// Starts to bring into the cache what it will take to handle `letter`.
+    pub fn anticipate(&self, letter: &Letter) {
+        if let Note::Piece(label) = letter.note
+            && let Some(run) = self.epoch.executor.get(label.number).and_then(|it| it.run.as_ref())
+            && let Some(from) = self.roster.member_of(letter.from)
+        {
+            run.anticipate((from, label.tag), label.partial);
         }
     }
 

@@ -7,11 +7,11 @@ use bytes::Bytes;
 use graywire_plan::{Action, Input, Member, Pace, Task};
 use graywire_sum::{Malformed, Operand, Reduction, copy_into_cache};
 use graywire_transport::Heap;
-use graywire_wire::Rank;
-use rustc_hash::FxHashMap;
+use graywire_wire::{Rank, prefetch};
 use smallvec::SmallVec;
 
 use super::Kit;
+use super::directory::{Directory, Name};
 use super::kept::Kept;
 use super::offer::{Lease, Offer, Offered};
 use crate::Buffers;
@@ -69,20 +69,24 @@ enum Slot {
 
 pub(super) struct Run {
     reduction: Reduction,
-    /// Each with the first of its slots.
+    /// Each with the first of its slots. The paced ones come last, and [go first](Self::shed).
     tasks: Vec<(Task, usize)>,
     /// In the order of the tasks, so that pieces which come at about the same time lie together.
     slots: Vec<Slot>,
-    /// Each piece's slot, by sender and tag.
-    places: FxHashMap<(Member, u32), u32>,
+    /// Each piece's slot.
+    places: Directory<u32>,
     /// The pieces that are only to be kept, each with its bytes in the output until it has come. Most
     /// tasks are no more than that, and need not be run.
-    finals: FxHashMap<(Member, u32), Range<usize>>,
+    finals: Directory<Range<usize>>,
     /// How many pieces each task still waits for.
     missing: Vec<u32>,
     /// For each pace, the tasks that come next: all the paced ones in order, and the free that are ready.
     queues: [VecDeque<usize>; 3],
+    free_tasks: usize,
+    size: usize,
     unfinished: usize,
+    /// How many of those are only pieces to keep.
+    awaited_finals: usize,
     /// Held for as long as peers may read the input.
     _lease: Option<Lease>,
     pub kept: Kept,
@@ -96,15 +100,27 @@ impl Run {
             reduction,
             tasks: Vec::with_capacity(tasks.len() - finals),
             slots: Vec::with_capacity(count),
-            places: FxHashMap::with_capacity_and_hasher(count, Default::default()),
-            finals: FxHashMap::with_capacity_and_hasher(finals, Default::default()),
+            places: Directory::with_room_for(count),
+            finals: Directory::with_room_for(finals),
             missing: Vec::with_capacity(tasks.len() - finals),
             queues: Default::default(),
+            free_tasks: 0,
+            size: tasks.len() + count,
             unfinished: tasks.len(),
+            awaited_finals: finals,
             _lease: lease,
             kept,
         };
-        tasks.into_iter().for_each(|task| run.add(task));
+        run.kept.expect(tasks.iter().filter(|task| task.keep.is_some()).count());
+        let mut paced = Vec::with_capacity(tasks.len() - finals);
+        for task in tasks {
+            match task.pace {
+                Pace::Free => run.add(task),
+                Pace::Stage | Pace::Feed => paced.push(task),
+            }
+        }
+        run.free_tasks = run.tasks.len();
+        paced.into_iter().for_each(|task| run.add(task));
         run
     }
 
@@ -114,9 +130,9 @@ impl Run {
         let (bytes, is_free) = (task.elements * element_bytes, task.pace == Pace::Free);
         if let Some(first) = task.keep.filter(|_| is_final(&task)) {
             let place = first * element_bytes..first * element_bytes + bytes;
-            return self.finals.extend(pieces(&task).map(|name| (name, place.clone())));
+            return pieces(&task).for_each(|name| self.finals.insert(name, place.clone()));
         }
-        self.places.extend(pieces(&task).zip(first_slot as u32..));
+        pieces(&task).zip(first_slot as u32..).for_each(|(name, at)| self.places.insert(name, at));
         let takes_partial = task.keep.is_none() || task.action != Action::Copy;
         let slot = |_| Slot::Awaited { task: index as u32, bytes, takes_partial, is_free };
         self.slots.extend(pieces(&task).map(slot));
@@ -135,22 +151,50 @@ impl Run {
 
     /// How large its plan is, in tasks and pieces.
     pub fn size(&self) -> usize {
-        self.tasks.len() + self.slots.len() + self.finals.len()
+        self.size
+    }
+
+    /// Frees the paced tasks once they have all run, and then the others. Those are most
+    /// of its memory, and dozens of calls may be waiting for a slow server.
+    pub fn shed(&mut self) {
+        let needed = match self.has(Pace::Stage) || self.has(Pace::Feed) {
+            true => return,
+            false if self.unfinished == self.awaited_finals => 0,
+            false => self.free_tasks,
+        };
+        if let Some(&(_, first_slot)) = self.tasks.get(needed) {
+            self.tasks = self.tasks.drain(..needed).collect();
+            self.slots = self.slots.drain(..first_slot).collect();
+        }
     }
 
     pub fn is_finished(&self) -> bool {
         self.unfinished == 0
     }
 
+    /// Starts to bring into the cache what [`accept`](Self::accept) will look up.
+    pub fn anticipate(&self, name: Name, partial: bool) {
+        prefetch(self);
+        self.places.prefetch(name);
+        prefetch(&self.missing[..self.missing.len().min(96)]);
+        if !partial {
+            self.finals.prefetch(name);
+        }
+    }
+
     pub fn accept(&mut self, from: Member, tag: u32, piece: Piece) -> Arrival {
         let plain_bytes = (!piece.partial).then_some(piece.bytes.len());
-        match plain_bytes.and_then(|_| self.finals.get_mut(&(from, tag))) {
-            None => self.fill(self.place(from, tag), plain_bytes, Slot::Filled(piece)),
+        match plain_bytes.and_then(|_| self.finals.get_mut((from, tag))) {
+            None => {
+                let place = self.place(from, tag);
+                self.fill(place, plain_bytes, Slot::Filled(piece))
+            }
             Some(place) if place.start == place.end => Arrival::Duplicate,
             Some(place) if place.len() != piece.bytes.len() => Arrival::Foreign,
             Some(place) => {
                 self.kept.push(std::mem::take(place).start, piece.bytes);
                 self.unfinished -= 1;
+                self.awaited_finals -= 1;
                 Arrival::Accepted
             }
         }
@@ -160,16 +204,17 @@ impl Run {
         let Ok(Offer { guard, slices }) = postcard::from_bytes(body) else {
             return Arrival::Foreign;
         };
-        // Looking them all up first lets their cache misses overlap.
+        slices.iter().for_each(|&(tag, ..)| self.places.prefetch((from, tag)));
         let places: Vec<_> = slices.iter().map(|&(tag, ..)| self.place(from, tag)).collect();
+        places.iter().flatten().filter_map(|&at| self.slots.get(at as usize)).for_each(prefetch);
         let arrivals = slices.into_iter().zip(places).map(|((_, address, bytes), place)| {
             self.fill(place, Some(bytes), Slot::Offered(Offered { owner, address, guard }))
         });
         arrivals.max().unwrap_or(Arrival::Foreign)
     }
 
-    fn place(&self, from: Member, tag: u32) -> Option<u32> {
-        self.places.get(&(from, tag)).copied()
+    fn place(&mut self, from: Member, tag: u32) -> Option<u32> {
+        self.places.get_mut((from, tag)).copied()
     }
 
     /// `plain_bytes` is the length of the contents, unless they are a partial sum.
@@ -177,7 +222,9 @@ impl Run {
         let Some(place) = place else {
             return Arrival::Foreign;
         };
-        let slot = &mut self.slots[place as usize];
+        let Some(slot) = self.slots.get_mut(place as usize) else {
+            return Arrival::Duplicate;
+        };
         match *slot {
             Slot::Awaited { task, bytes, takes_partial, is_free }
                 if plain_bytes.map_or(takes_partial, |plain| plain == bytes) =>
@@ -187,6 +234,7 @@ impl Run {
                 *missing -= 1;
                 if *missing == 0 && is_free {
                     self.queues[Pace::Free as usize].push_back(task as usize);
+                    prefetch(&self.tasks[task as usize]);
                 }
             }
             Slot::Awaited { .. } => return Arrival::Foreign,
@@ -214,7 +262,14 @@ impl Run {
     ) -> Result<(&Task, Piece), Halt> {
         let index = self.queues[pace as usize].pop_front().ok_or(Malformed)?;
         let (task, first_slot) = &self.tasks[index];
+        prefetch(&task.to[..]);
+        prefetch(&self.slots[*first_slot..self.slots.len().min(first_slot + task.inputs.len())]);
         let slots = &mut self.slots[*first_slot..][..pieces(task).count()];
+        for slot in &*slots {
+            if let Slot::Filled(piece) = slot {
+                prefetch(&piece.bytes[..]);
+            }
+        }
         let mut filled = slots.iter();
         let element_bytes = self.reduction.dtype.bytes();
         let bytes = task.elements * element_bytes;
@@ -259,7 +314,7 @@ impl Run {
 }
 
 /// The sender and tag of each piece that `task` takes.
-fn pieces(task: &Task) -> impl Iterator<Item = (Member, u32)> {
+fn pieces(task: &Task) -> impl Iterator<Item = Name> {
     task.inputs.iter().filter_map(|input| match *input {
         Input::Piece { from, tag } => Some((from, tag)),
         Input::Own(_) => None,

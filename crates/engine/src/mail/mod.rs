@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use graywire_plan::Layout;
 use graywire_scout::{HAIL_BYTES, Scout};
-use graywire_transport::{Endpoint, Event, Message};
+use graywire_transport::{Endpoint, Event, Message, Queue};
 use graywire_wire::{Rank, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -182,12 +182,22 @@ impl Mail {
         }
     }
 
+    pub fn prefetch(&self) {
+        self.local.prefetch(16);
+        self.received.prefetch(16);
+    }
+
+    /// What [`Self::poll_received`] has to give.
+    pub fn received(&self) -> impl Iterator<Item = &Letter> {
+        self.received.iter().map(|(letter, _)| letter)
+    }
+
     pub fn poll_received(&mut self) -> Option<(Letter, Source)> {
-        self.received.pop_front()
+        self.received.take_next()
     }
 
     pub fn poll_local(&mut self) -> Option<(Rank, Message)> {
-        self.local.pop_front()
+        self.local.take_next()
     }
 
     pub fn has_work(&self) -> bool {

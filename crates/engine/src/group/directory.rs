@@ -1,0 +1,65 @@
+//! Finds what a plan says of a piece, by its sender and tag.
+//!
+//! A plan has usually left the cache by the time its pieces come. So this table keeps each name beside its
+//! value, and can say where to look before it is asked: a batch of pieces then costs one miss, not two each.
+
+use graywire_plan::Member;
+use graywire_wire::prefetch;
+
+/// A piece's sender and tag.
+pub(super) type Name = (Member, u32);
+
+/// No member has this number.
+const VACANT: Name = (Member::MAX, 0);
+
+/// Open addressing with linear probing. A quarter of the entries stay vacant, which ends every search.
+pub(super) struct Directory<T>(Box<[(Name, T)]>);
+
+impl<T: Clone + Default> Directory<T> {
+    /// It must never be given more than `names`.
+    pub fn with_room_for(names: usize) -> Self {
+        Self(vec![(VACANT, T::default()); names + names / 3 + 1].into())
+    }
+
+    pub fn insert(&mut self, name: Name, value: T) {
+        self.0[self.search(name)] = (name, value);
+    }
+
+    pub fn get_mut(&mut self, name: Name) -> Option<&mut T> {
+        let (found, value) = &mut self.0[self.search(name)];
+        (*found != VACANT).then_some(value)
+    }
+
+    pub fn prefetch(&self, name: Name) {
+        let home = self.home(name);
+        prefetch(&self.0[home..self.0.len().min(home + 3)]);
+    }
+
+    /// Where `name` is, or would go.
+    fn search(&self, name: Name) -> usize {
+        let mut index = self.home(name);
+        while self.0[index].0 != name && self.0[index].0 != VACANT {
+            index = if index + 1 < self.0.len() { index + 1 } else { 0 };
+        }
+        index
+    }
+
+    fn home(&self, (from, tag): Name) -> usize {
+        let hash = (u64::from(from) << 32 | u64::from(tag)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let hash = (hash ^ hash >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        ((u128::from(hash) * self.0.len() as u128) >> 64) as usize
+    }
+}
+
+#[test]
+fn a_full_directory_finds_its_own_names_and_no_others() {
+    for count in 0..200 {
+        let mut directory = Directory::with_room_for(count as usize);
+        (0..count).for_each(|n| directory.insert((n % 8, 5 * n), n));
+        for n in 0..count + 8 {
+            assert_eq!(directory.get_mut((n % 8, 5 * n)).copied(), (n < count).then_some(n));
+            assert_eq!(directory.get_mut((n % 8 + 1, 5 * n)), None);
+        }
+        assert_eq!(directory.get_mut(VACANT), None);
+    }
+}
