@@ -111,5 +111,3 @@ but on a slower machine it took 305 to 389 ms against 275, because an emulated s
 - **A ring on a long step cost 1.25,** and 1.16 with queues four times as deep. Halving the window made its two halves overlap (227 ms against 241), but
   slowed the twin from 192 to 229. We concluded that no plan could relieve it, [which was wrong](schedules.md#the-ring).
 - **A lost leaf costs its group 8/7 at best,** so links lost in the same group on top of that pass 15%.
-- **With 128 groups** a bucket has too few chunks for its roots, each of which hears from 127 others. A third level
-  would cure it.

@@ -14,7 +14,7 @@ part has its own random stream, and a test checks that one thread and four give 
 this design was built.
 
 What it approximates: a busy host wakes once for eight frames; the store and the scenario's events wait
-for the end of a round (at most 1 ms); computing takes no time. A step of `gray-link` costs 5 to 7 CPU
+for the end of a round (at most 1 ms); computing takes no time, except [in a model](model-costs.md). A step of `gray-link` costs 5 to 7 CPU
 seconds, about a third of it for inputs, the oracle and digests and most of the rest for copying.
 
 ## The oracle
@@ -160,7 +160,7 @@ elements were right.
 | Memory | 20.6 GiB | 20 GiB: **missed** |
 
 Even perfect use of 32 cores would take 5.7 minutes, and it used 18. The profile is flat and all cache misses: 9% finds a piece's
-place in its plan, and no other function has over 5%. Memory stays under 16.3 GiB until the first fault; what grows then was not found.
+place in its plan, and no other function has over 5%. [simulator-speed.md](simulator-speed.md) says what was done about that.
 
 ### Against the full simulator
 
@@ -175,7 +175,8 @@ place in its plan, and no other function has over 5%. Memory stays under 16.3 Gi
 
 Against real processes (go-back-N, medians of the [sweeps](../benchmarks/reports/faults/README.md)) the model's ratios are within 3%: 1.036 against 1.029, and 1.133
 against 1.11. Its twin is 8% fast on `gray-link`, where they take 196 ms, but **18% fast on `sick-switch`**, where they take about 232. That misses
-the 10% wanted. The full simulator is nearly as far off, so the likely cause is that 192 ranks share 32 cores, and the simulator charges nothing for computing.
+the 10% wanted. The full simulator is nearly as far off, so the likely cause is that 192 ranks share 32 cores, and the simulator charged nothing for computing.
+The model [now does](model-costs.md).
 
 ### 32,768 ranks
 
@@ -192,4 +193,8 @@ stops after a server's worth. A planner still has a seat for each *server*, and 
 
 **That ratio is weak evidence.** Fault-free steps took from 3.14 to 3.48 ms, which is three times the floor, and queues
 dropped 1.7 million frames. The likely cause, not proven: a bucket has 256 chunks, so only 256 ranks are its roots, and each
-takes a partial sum from 127 other groups. A job this large wants a third level.
+takes a partial sum from 127 other groups.
+
+So beyond 32 groups the planner now has a third level (`plan/districts.rs`). On one rail of that job, which is 4,096 servers of one NIC with an
+eighth of each bucket, a fault-free step went from 2.27 to 1.32 ms over a floor of 1.0, and queue drops from 50,032 to none. With 32 groups and two
+levels it takes 1.25. Cutting roots finer would instead have multiplied every server's messages. `ordered` sums of such jobs have a new order.

@@ -37,7 +37,7 @@ impl Sim {
             Some(bytes) => {
                 scenario.scale_model(Scale { bytes, frames: self.train, stretch: self.stretch })
             }
-            None if self.model => graywire_sim::model(&scenario),
+            None if self.model => graywire_sim::timed_model(&scenario),
             None => graywire_sim::fit(&scenario),
         };
         self.output.check()?;

@@ -69,7 +69,8 @@ impl<'a> Ledger<'a> {
                 inspection: None,
                 intact: None,
             };
-            let key = (problem.id, entry.rank, entry.incarnation);
+            // A rank's entries come together, so this order keeps a long history's lookups in the cache.
+            let key = (entry.rank, entry.incarnation, problem.id);
             if entry.rank >= problem.ranks || parts.insert(key, part).is_some() {
                 ledger.strays.push(entry);
             }
@@ -80,7 +81,7 @@ impl<'a> Ledger<'a> {
             else {
                 continue;
             };
-            let part = parts.get_mut(&(id, entry.rank, entry.incarnation));
+            let part = parts.get_mut(&(entry.rank, entry.incarnation, id));
             let is_first = part.is_some_and(|part| match &entry.act {
                 Act::Returned { outcome, .. } => {
                     part.returned.replace((entry.at, outcome)).is_none()
@@ -93,7 +94,7 @@ impl<'a> Ledger<'a> {
                 ledger.strays.push(entry);
             }
         }
-        for ((id, ..), part) in parts {
+        for ((.., id), part) in parts {
             ledger.collectives.entry(id).or_default().push(part);
         }
         let firsts = ledger.collectives.keys().filter(|id| id.index == 0);

@@ -162,6 +162,11 @@ impl Problem {
             .map(|slice| ((self.first_checker() + slice) % u64::from(self.ranks)) as Rank)
     }
 
+    /// Whether `rank` has a slice to check, which makes its inspection slow among many ranks.
+    pub fn is_checked_by(&self, rank: Rank) -> bool {
+        !self.slice(rank).is_empty()
+    }
+
     /// The elements that `rank` checks.
     pub(crate) fn slice(&self, rank: Rank) -> Range<usize> {
         let ranks = u64::from(self.ranks);

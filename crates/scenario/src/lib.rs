@@ -46,6 +46,9 @@ pub struct Scenario {
     /// What it stands for, if it is a [model](Self::scale_model) of something larger.
     #[serde(default)]
     pub scale: Scale,
+    /// Whether the simulation of such a model lets computing take time.
+    #[serde(default)]
+    pub charges_computing: bool,
 }
 
 /// What the command line adds to a file.
@@ -101,6 +104,7 @@ impl Scenario {
             fabric,
             job,
             scale: Scale::FULL,
+            charges_computing: false,
         })
     }
 

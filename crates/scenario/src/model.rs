@@ -27,7 +27,7 @@ impl Scenario {
         for event in &mut events {
             event.kind.shrink(scale, frame_bytes, fabric.frame_bytes);
         }
-        Self { seed: self.seed, fabric, job: self.job.shrink(scale), events, scale }
+        Self { seed: self.seed, fabric, job: self.job.shrink(scale), events, scale, ..*self }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Frames on their way from one part of the simulation to another.
 
-use graywire_wire::Time;
+use graywire_wire::{Time, prefetch, prefetch_at};
 
 /// What a paused process's socket holds before it overflows.
 const SOCKET_BYTES: usize = 1 << 20;
@@ -13,6 +13,8 @@ pub(crate) struct Batch {
     /// Each frame's time, and where it ends.
     frames: Vec<(Time, usize)>,
     taken: usize,
+    /// Where the last one ends.
+    end: usize,
     /// Frames that came after all these, and found no room.
     missed: u32,
 }
@@ -20,7 +22,7 @@ pub(crate) struct Batch {
 impl Batch {
     /// Room for one more frame, which [`Self::commit`] keeps.
     pub fn room(&mut self, bytes: usize) -> &mut [u8] {
-        let start = self.start_of(self.frames.len());
+        let start = self.end;
         if self.bytes.len() < start + bytes {
             self.bytes.resize(start + bytes, 0);
         }
@@ -28,7 +30,8 @@ impl Batch {
     }
 
     pub fn commit(&mut self, at: Time, length: usize) {
-        self.frames.push((at, self.start_of(self.frames.len()) + length));
+        self.end += length;
+        self.frames.push((at, self.end));
     }
 
     pub fn push(&mut self, at: Time, frame: &[u8]) {
@@ -48,6 +51,25 @@ impl Batch {
         Some((at, &self.bytes[self.start_of(self.taken - 1)..end]))
     }
 
+    /// Starts to bring its frames into the cache.
+    pub fn prefetch(&self) {
+        if self.len() > 0 {
+            prefetch(&self.frames[self.taken..]);
+            prefetch(&self.bytes[..self.end]);
+        }
+    }
+
+    /// The same for the place of the next few.
+    pub fn prefetch_room(&self) {
+        prefetch_at(self.frames.as_ptr_range().end.cast(), 4 * size_of::<(Time, usize)>());
+        prefetch(&self.bytes[self.end..self.bytes.len().min(self.end + 2048)]);
+    }
+
+    /// All that it holds.
+    pub fn frames(&self) -> impl Iterator<Item = &[u8]> {
+        (self.taken..self.frames.len()).map(|at| &self.bytes[self.start_of(at)..self.frames[at].1])
+    }
+
     pub fn take_missed(&mut self) -> u32 {
         std::mem::take(&mut self.missed)
     }
@@ -58,7 +80,7 @@ impl Batch {
 
     pub fn clear(&mut self) {
         self.frames.clear();
-        (self.taken, self.missed) = (0, 0);
+        (self.taken, self.end, self.missed) = (0, 0, 0);
     }
 
     /// Takes all of `other`'s frames, without copying if the reader has kept up.
@@ -66,8 +88,9 @@ impl Batch {
         if self.len() == 0 {
             std::mem::swap(self, other);
         } else {
+            self.forget_taken();
             while let Some((at, frame)) = other.pop(Time::NEVER) {
-                if self.start_of(self.frames.len()) < SOCKET_BYTES {
+                if self.end < SOCKET_BYTES {
                     self.push(at, frame);
                 } else {
                     self.missed += 1;
@@ -75,6 +98,17 @@ impl Batch {
             }
         }
         other.clear();
+    }
+
+    fn forget_taken(&mut self) {
+        let start = self.start_of(self.taken);
+        if start == 0 {
+            return;
+        }
+        self.bytes.copy_within(start..self.end, 0);
+        self.frames.drain(..std::mem::take(&mut self.taken));
+        self.frames.iter_mut().for_each(|(_, end)| *end -= start);
+        self.end -= start;
     }
 
     fn start_of(&self, index: usize) -> usize {

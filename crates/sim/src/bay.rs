@@ -18,6 +18,7 @@ pub(crate) fn move_from_switches(
     servers: &mut [Server],
     parallel: bool,
 ) -> usize {
+    switches.iter_mut().for_each(|switch| switch.has_sent = false);
     let (leaves, spines) = switches.split_at_mut(topology.leaves() as usize);
     let mut bays: Vec<_> = bays(topology, leaves, servers).collect();
     for spine in spines.iter_mut() {

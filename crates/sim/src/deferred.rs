@@ -4,6 +4,7 @@
 //! made, and only a result is ever whole: from its commit until it has been checked.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use graywire_engine::Buffers;
@@ -19,11 +20,16 @@ pub(crate) struct Shelf {
     blank: Arc<[u8]>,
     /// The calls in progress, in the order of where their inputs begin there.
     inputs: Mutex<Vec<(usize, Problem)>>,
+    /// Where to look first among those.
+    last_read: AtomicUsize,
+    /// How much its owner has read, of anyone's inputs.
+    bytes_read: AtomicUsize,
 }
 
 impl Shelf {
     pub fn new(blank: Arc<[u8]>) -> Self {
-        Self { blank, inputs: Mutex::default() }
+        let (inputs, last_read, bytes_read) = Default::default();
+        Self { blank, inputs, last_read, bytes_read }
     }
 
     /// Whether `memory` stands for an input.
@@ -35,10 +41,24 @@ impl Shelf {
     pub fn read(&self, rank: Rank, address: u64, out: &mut [u8]) -> Option<()> {
         let at = (address as usize).checked_sub(self.blank.as_ptr() as usize)?;
         let inputs = self.inputs();
-        // The oldest calls are the ones being read, so a search from the front is the quickest.
-        let (start, problem) = inputs.iter().find(|(start, it)| at < start + it.bytes())?;
-        problem.fill_from(rank, at.checked_sub(*start)? / problem.dtype.bytes(), out);
+        let has = |index: &usize| {
+            inputs.get(*index).is_some_and(|(start, it)| (*start..start + it.bytes()).contains(&at))
+        };
+        let last = self.last_read.load(Ordering::Relaxed);
+        let index = [last, last + 1].into_iter().chain(0..inputs.len()).find(has)?;
+        self.last_read.store(index, Ordering::Relaxed);
+        let (start, problem) = &inputs[index];
+        problem.fill_from(rank, (at - start) / problem.dtype.bytes(), out);
         Some(())
+    }
+
+    /// A server runs on one thread at a time, so nothing can come between the load and the store.
+    pub fn count_read(&self, bytes: usize) {
+        self.bytes_read.store(self.bytes_read.load(Ordering::Relaxed) + bytes, Ordering::Relaxed);
+    }
+
+    pub fn take_bytes_read(&self) -> usize {
+        self.bytes_read.swap(0, Ordering::Relaxed)
     }
 
     fn inputs(&self) -> MutexGuard<'_, Vec<(usize, Problem)>> {
@@ -89,6 +109,7 @@ impl Buffers for Deferred {
     }
 
     fn input_at<'a>(&'a self, bytes: Range<usize>, room: &'a mut [u8]) -> Option<&'a [u8]> {
+        self.shelf.count_read(room.len());
         self.problem.fill_from(self.rank, bytes.start / self.problem.dtype.bytes(), room);
         Some(room)
     }

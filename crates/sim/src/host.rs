@@ -7,10 +7,13 @@ use std::time::Duration;
 use graywire_engine::{Append, Block, Completion, Engine, GroupId, Heap, Message};
 use graywire_judge::{Entry, Observation};
 use graywire_scenario::Milestone;
+use graywire_transport::Queue;
 use graywire_wire::frame::MAX_OVERHEAD_BYTES;
 use graywire_wire::{Rank, Time};
 
 use crate::batch::Batch;
+use crate::meter::Meter;
+use crate::processor::{Processors, Work};
 use crate::setup::Setup;
 use crate::view::View;
 use crate::worker::{Context, Worker};
@@ -42,6 +45,10 @@ pub(crate) struct Output {
     pub appends: Vec<(Rank, Append)>,
     pub observations: Vec<Observation>,
     pub progress: Vec<(Time, Milestone, u32)>,
+    /// For how long they have become busy in this round, in all.
+    pub busy: Duration,
+    /// All that they have been charged for while they had calls open.
+    pub work: Work,
 }
 
 struct Process {
@@ -53,6 +60,8 @@ struct Process {
     held: Option<Completion>,
     ran_at: Time,
     timer: Time,
+    /// `None` if computing takes no time.
+    meter: Option<Meter>,
 }
 
 pub(crate) struct Host {
@@ -131,6 +140,7 @@ impl Host {
             held: None,
             ran_at: now,
             timer: now,
+            meter: setup.processors.as_ref().map(|_| Meter::new(&setup.scenario)),
         });
     }
 
@@ -167,15 +177,50 @@ impl Host {
         workers.for_each(|(_, worker)| worker.do_chores());
     }
 
-    /// When it next runs, in a round that ends at `end`: it leaves no frame for the round after.
+    /// When it next runs, in a round that ends at `end`.
     pub fn next_wake(&self, setup: &Setup, end: Time) -> Time {
         let Some(process) = self.process.as_ref().filter(|_| self.life == Life::Running) else {
             return Time::NEVER;
         };
-        let rested = process.ran_at + setup.nap;
         let input = process.inputs.front().map_or(Time::NEVER, |&(at, _)| at);
-        let frame = self.from_leaf.first_at().max(rested.min(end));
-        frame.min(input.min(process.timer).max(rested).min(process.timer.max(end)))
+        let wanted = match setup.processors.as_ref().and_then(|it| it.tick) {
+            // As the library's driver does, it dozes for as long as its engine has patience.
+            Some(tick) => {
+                let nic = self.neighbours.own as u32;
+                let frame = Processors::arrival(tick, self.from_leaf.first_at(), nic);
+                frame.min(input).max(process.ran_at + process.engine.patience()).min(process.timer)
+            }
+            // It leaves no frame for the round after.
+            None => {
+                let rested = process.ran_at + setup.nap;
+                let frame = self.from_leaf.first_at().max(rested.min(end));
+                frame.min(input.min(process.timer).max(rested).min(process.timer.max(end)))
+            }
+        };
+        wanted.max(self.busy_until())
+    }
+
+    /// When it will have done what it last woke for.
+    pub fn busy_until(&self) -> Time {
+        let meter = self.process.as_ref().and_then(|process| process.meter.as_ref());
+        meter.map_or(Time::ZERO, |meter| meter.busy_until)
+    }
+
+    /// Starts to bring into the cache what a wake-up needs.
+    pub fn prefetch(&self) {
+        self.from_leaf.prefetch();
+        self.to_leaf.prefetch_room();
+        if let Some(process) = &self.process {
+            process.inputs.prefetch(16);
+            process.engine.prefetch();
+        }
+    }
+
+    /// The same for its frames' flows, which can be found only once [`Self::prefetch`] has borne fruit.
+    pub fn anticipate(&self) {
+        if let Some(process) = self.process.as_ref().filter(|_| self.life == Life::Running) {
+            self.from_leaf.frames().for_each(|frame| process.engine.anticipate(frame));
+        }
     }
 
     /// Whether it waits for the round to end.
@@ -183,8 +228,26 @@ impl Host {
         self.process.as_ref().is_some_and(|process| process.held.is_some())
     }
 
-    /// One wake-up: all input, then as many turns of the driver's loop as the engine asks for.
+    /// One wake-up, and the bill for it.
     pub fn run(&mut self, setup: &Setup, now: Time, output: &mut Output) {
+        self.take_turns(setup, now, output);
+        if let Some(processors) = &setup.processors
+            && let Some(Process { meter: Some(meter), workers, timer, .. }) = &mut self.process
+        {
+            meter.work.local_messages += output.locals.len() as u64;
+            let work = meter.settle(now, processors);
+            output.busy += meter.busy_until - now;
+            if workers.iter().any(|(_, worker)| worker.is_calling()) {
+                output.work += work;
+            }
+            if meter.is_landing() {
+                *timer = now;
+            }
+        }
+    }
+
+    /// All input, then as many turns of the driver's loop as the engine asks for.
+    fn take_turns(&mut self, setup: &Setup, now: Time, output: &mut Output) {
         let Some(process) = &mut self.process else {
             return;
         };
@@ -199,8 +262,15 @@ impl Host {
                 return;
             }
             output.locals.extend(std::iter::from_fn(|| engine.poll_local()));
+            let mut sent_at = now;
+            if let Some((meter, processors)) = process.meter.as_mut().zip(setup.processors.as_ref())
+            {
+                meter.count_input(self.neighbours.take_bytes_read());
+                sent_at = now + processors.time_for(meter.work);
+            }
             while let Some((_, length)) = engine.poll_frame(now, self.to_leaf.room(longest)) {
-                self.to_leaf.commit(now, length);
+                process.meter.iter_mut().for_each(|it| it.count_frame(self.to_leaf.room(length)));
+                self.to_leaf.commit(sent_at, length);
             }
             let rank = self.rank;
             output.appends.extend(std::iter::from_fn(|| Some((rank, engine.poll_append()?))));
@@ -220,13 +290,14 @@ impl Host {
 impl Process {
     fn take_input(&mut self, now: Time, frames: &mut Batch) {
         while let Some((_, frame)) = frames.pop(now) {
+            self.meter.iter_mut().for_each(|meter| meter.count_frame(frame));
             self.engine.handle_frame(now, frame);
         }
         if let missed @ 1.. = frames.take_missed() {
             self.engine.handle_missed(missed);
         }
         while self.inputs.front().is_some_and(|&(at, _)| at <= now)
-            && let Some((_, input)) = self.inputs.pop_front()
+            && let Some((_, input)) = self.inputs.take_next()
         {
             match input {
                 Input::Local(from, message) => self.engine.handle_local(now, from, message),
@@ -259,12 +330,18 @@ impl Process {
             worker.advance(&mut context);
         }
         context.engine.advance(now);
+        if let Some(meter) = &mut self.meter {
+            std::iter::from_fn(|| context.engine.poll_completion()).for_each(|it| meter.hold(it));
+        }
         let mut has_completed = false;
         let mut released = self.held.take();
         loop {
             let is_fresh = released.is_none();
-            let Some(completion) = released.take().or_else(|| context.engine.poll_completion())
-            else {
+            let next = || match &mut self.meter {
+                Some(meter) => meter.release(),
+                None => context.engine.poll_completion(),
+            };
+            let Some(completion) = released.take().or_else(next) else {
                 return has_completed;
             };
             has_completed = true;

@@ -1,17 +1,21 @@
 //! The shipped engine and switch, with real payload, in deterministic virtual time.
 //!
 //! Only the drivers differ from a run of real processes. Memory, the store and the training loop are
-//! modelled, and computing takes no time. A scenario and its seed decide everything that happens,
+//! modelled, and computing takes time only in a scale model. A scenario and its seed decide everything that happens,
 //! however many threads share the work.
 
 mod audit;
 mod batch;
 mod bay;
 pub mod campaign;
+mod crew;
 mod deferred;
 mod host;
+mod landmarks;
 mod luck;
+mod meter;
 mod prelude;
+mod processor;
 mod room;
 mod server;
 mod setup;
@@ -29,8 +33,9 @@ use graywire_link::Misfit;
 use graywire_scenario::{Scenario, UNTIMED_STEPS};
 
 pub use audit::{Loss, audit_losses};
+pub use processor::Work;
 use room::check_memory;
-pub use room::{fit, model};
+pub use room::{fit, model, timed_model};
 use setup::Setup;
 use world::World;
 
@@ -59,11 +64,26 @@ pub fn run(scenario: &Scenario) -> Result<Recording, Error> {
 }
 
 /// As [`run`], telling `progress` how many steps are done whenever that grows.
-pub fn run_watched(scenario: &Scenario, progress: &dyn Fn(u64)) -> Result<Recording, Error> {
+pub fn run_watched(
+    scenario: &Scenario,
+    progress: &(dyn Fn(u64) + Sync),
+) -> Result<Recording, Error> {
     check_memory(scenario, 1)?;
     let mut world = World::new(Setup::new(scenario, &[]))?;
-    world.run(progress)?;
+    match world.setup.is_large {
+        true => crew::on_alert(|| world.run(progress))?,
+        false => world.run(progress)?,
+    }
     Ok(world.finish().0)
+}
+
+/// What the ranks do in a [`timed_model`] of `scenario` while they have calls open, to set prices by.
+pub fn count_work(scenario: &Scenario) -> Result<Work, Error> {
+    let mut world = World::new(Setup::new(&timed_model(scenario), &[]))?;
+    world.run(&|_| {})?;
+    let mut work = Work::default();
+    world.servers.iter().for_each(|server| work += server.output.work);
+    Ok(work)
 }
 
 /// Simulates `scenario` and its twin, side by side if both fit, and judges them.

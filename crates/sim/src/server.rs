@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use fastrand::Rng;
-use graywire_wire::Time;
+use graywire_wire::{Time, prefetch};
 
 use crate::deferred::Shelf;
 use crate::host::{Host, Input, Output};
@@ -51,9 +51,19 @@ impl Server {
         }
     }
 
+    /// Among thousands of hosts, none is still in the cache from the last round.
+    fn prefetch(&self) {
+        self.hosts.iter().for_each(prefetch);
+        self.hosts.iter().for_each(Host::prefetch);
+        self.hosts.iter().for_each(Host::anticipate);
+    }
+
     /// Lives through the round from `start` to `end`.
     pub fn run(&mut self, setup: &Setup, start: Time, end: Time) {
         let nics = self.hosts.len();
+        if setup.is_large {
+            self.prefetch();
+        }
         let mut wakes: Vec<_> = self.hosts.iter().map(|host| host.next_wake(setup, end)).collect();
         let mut held = vec![false; nics];
         while let Some((place, &wake)) = (wakes.iter().enumerate())
@@ -64,7 +74,7 @@ impl Server {
             let host = &mut self.hosts[place];
             host.run(setup, now, &mut self.output);
             (wakes[place], held[place]) = (host.next_wake(setup, end), host.is_held());
-            let from = host.rank;
+            let (from, sent_at) = (host.rank, host.busy_until().max(now));
             for (to, message) in self.output.locals.drain(..) {
                 assert_eq!(
                     to as usize / nics,
@@ -73,7 +83,7 @@ impl Server {
                 );
                 let latency = luck::between(&mut self.rng, LOCAL_LATENCY[0], LOCAL_LATENCY[1]);
                 let place = to as usize % nics;
-                self.hosts[place].post(now + latency, Input::Local(from, message));
+                self.hosts[place].post(sent_at + latency, Input::Local(from, message));
                 wakes[place] = self.hosts[place].next_wake(setup, end);
             }
         }

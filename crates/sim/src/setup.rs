@@ -11,6 +11,8 @@ use graywire_scenario::{Milestone, Scale, Scenario};
 use graywire_wire::{Key, Rank};
 
 use crate::luck;
+use crate::processor::Processors;
+use crate::room::is_large;
 use crate::workload::Workload;
 
 /// A busy host wakes once for this many frames, as a NIC that moderates its interrupts would have it.
@@ -27,6 +29,8 @@ pub(crate) struct Setup {
     /// The scenario's own first, then any that run beside it on communicators of their own.
     pub workloads: Vec<Arc<Workload>>,
     pub key: Key,
+    /// Whether one run has work for every core, and far more state than the cache holds.
+    pub is_large: bool,
     /// The least time between two wake-ups of a host, unless a round ends between them.
     pub nap: Duration,
     /// The length of a round.
@@ -37,6 +41,8 @@ pub(crate) struct Setup {
     pub memory: Option<Arc<File>>,
     /// In a scale model, what stands in the place of every rank's inputs.
     pub blank: Option<Arc<[u8]>>,
+    /// `None` if computing takes no time.
+    pub processors: Option<Processors>,
     layout: Arc<Layout>,
 }
 
@@ -61,10 +67,12 @@ impl Setup {
                 _ => (round / 2).min(LONGEST_NAP),
             },
             round,
+            is_large: is_large(scenario),
             blank: (scale != Scale::FULL)
                 .then(|| vec![0; scenario.job.step_bytes() as usize].into()),
             awaited_returns: returns.collect(),
             memory: None,
+            processors: scenario.charges_computing.then(|| Processors::new(scenario)),
             layout: Arc::new(fabric.layout()),
         }
     }

@@ -34,6 +34,8 @@ pub(crate) struct Switch {
     pub wake: Time,
     /// No frame reaches it earlier than this, however long it lay in the socket.
     pub woke_at: Time,
+    /// Whether frames wait at its ports to be moved.
+    pub has_sent: bool,
     incarnation: u32,
 }
 
@@ -53,6 +55,7 @@ impl Switch {
             steering: Vec::new(),
             wake: Time::ZERO,
             woke_at: Time::ZERO,
+            has_sent: false,
             incarnation: 0,
         };
         switch.boot(setup, Time::ZERO)?;
@@ -85,7 +88,9 @@ impl Switch {
         let Some(chassis) = self.chassis.as_mut().filter(|_| self.life == Life::Running) else {
             return;
         };
-        for (index, port) in (0..).zip(&mut self.ports) {
+        for index in 0..self.ports.len() as u32 {
+            self.ports.get(index as usize + 1).inspect(|next| next.inbound.prefetch());
+            let port = &mut self.ports[index as usize];
             while let Some((at, frame)) = port.inbound.pop(Time::NEVER) {
                 chassis.handle_frame(at, index, frame);
             }
@@ -94,6 +99,7 @@ impl Switch {
             }
         }
         chassis.drain(end, |delivery| {
+            self.has_sent = true;
             let at = delivery.at.max(self.woke_at);
             self.ports[delivery.port as usize].outbound.push(at, delivery.frame);
         });

@@ -20,6 +20,13 @@ pub(crate) struct View {
     pub shelves: Vec<Arc<Shelf>>,
 }
 
+impl View {
+    /// In a scale model, how many bytes of inputs this rank has read since it was last asked.
+    pub fn take_bytes_read(&self) -> usize {
+        self.shelves.get(self.own).map_or(0, |shelf| shelf.take_bytes_read())
+    }
+}
+
 impl Neighbours for View {
     fn publish_backlog(&self, bytes: u64) {
         self.backlogs[self.own].store(bytes, Ordering::Relaxed);
@@ -47,7 +54,10 @@ impl Neighbours for View {
 
     fn fetch(&self, peer: Rank, address: u64, out: &mut [u8], guard: u64, secret: u64) -> bool {
         match self.shelves.get(peer as usize % self.backlogs.len()) {
-            Some(shelf) => shelf.read(peer, address, out).is_some(),
+            Some(shelf) => {
+                self.shelves[self.own].count_read(out.len());
+                shelf.read(peer, address, out).is_some()
+            }
             None => self.read(peer, address, out, guard) == Some(secret),
         }
     }

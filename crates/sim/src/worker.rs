@@ -19,6 +19,9 @@ use crate::luck;
 use crate::prelude::Place;
 use crate::workload::{Operands, Workload};
 
+/// In a scale model, how long a result may take up memory before it is checked.
+const CHECK_WITHIN: Duration = Duration::from_micros(500);
+
 /// What a process's workers use, and where they leave their traces.
 pub(crate) struct Context<'a> {
     pub now: Time,
@@ -54,7 +57,7 @@ pub(crate) struct Worker {
     in_flight: Vec<(Ticket, usize)>,
     unchecked: Vec<(Time, CallId, Outcome)>,
     is_filled: bool,
-    /// Where inputs are shown, if buffers are [`Deferred`]. That leaves no chores.
+    /// Where inputs are shown, if buffers are [`Deferred`].
     shelf: Option<Arc<Shelf>>,
     pub entries: Vec<Entry>,
 }
@@ -83,6 +86,10 @@ impl Worker {
             shelf,
             entries: Vec::new(),
         };
+        // A call leaves three entries, and thousands of lists that doubled would waste a gigabyte.
+        worker
+            .entries
+            .reserve_exact(3 * worker.operands.len() * context.job.steps.min(64) as usize);
         worker.join(context);
         worker
     }
@@ -102,6 +109,10 @@ impl Worker {
         (completion.result.is_ok() && self.in_flight.contains(&last)).then_some(self.step as u32)
     }
 
+    pub fn is_calling(&self) -> bool {
+        matches!(self.phase, Phase::Calling { .. })
+    }
+
     /// How many steps are behind it.
     pub fn step(&self) -> u64 {
         self.step
@@ -116,22 +127,34 @@ impl Worker {
 
     /// When [`Self::do_chores`] can be put off no longer.
     pub fn chores_due(&self) -> Time {
-        if self.is_filled || self.shelf.is_some() { Time::NEVER } else { self.next_wake() }
+        match self.shelf {
+            Some(_) => self.unchecked.first().map_or(Time::NEVER, |&(at, ..)| at + CHECK_WITHIN),
+            None if self.is_filled => Time::NEVER,
+            None => self.next_wake(),
+        }
     }
 
     /// Checks the last results and makes the next inputs. That takes no virtual time and much real
     /// time, so the simulation has all workers do it at once, on all cores.
     pub fn do_chores(&mut self) {
         for (at, id, outcome) in std::mem::take(&mut self.unchecked) {
-            let operands = &self.operands[id.index as usize];
-            self.record(at, self.workload.check(id, self.member, &outcome, operands));
+            self.check(at, id, &outcome);
         }
-        if self.chores_due() < Time::NEVER {
+        if self.shelf.is_none() && self.chores_due() < Time::NEVER {
             self.is_filled = true;
             for index in 0..self.operands.len() {
                 self.workload.fill(self.id(index), self.member, &mut self.operands[index]);
             }
         }
+    }
+
+    fn check(&mut self, at: Time, id: CallId, outcome: &Outcome) {
+        let operands = &mut self.operands[id.index as usize];
+        let act = self.workload.check(id, self.member, outcome, operands);
+        if self.shelf.is_some() {
+            *operands = Operands::default();
+        }
+        self.record(at, act);
     }
 
     /// Ends the compute gap, if it is over.
@@ -207,12 +230,12 @@ impl Worker {
         let (_, index) = self.in_flight.remove(place);
         let id = self.id(index);
         self.operands[index] = operands.unwrap_or_default();
-        self.unchecked.push((now, id, outcome.clone()));
-        self.record(now, Act::Returned { id, outcome });
-        if self.shelf.is_some() {
-            self.do_chores();
-            self.operands[index] = Operands::default();
+        self.record(now, Act::Returned { id, outcome: outcome.clone() });
+        // The few ranks that consult the oracle are neighbours, and would hold up the whole round.
+        if self.shelf.is_none() || self.workload.problem(id).is_checked_by(self.member) {
+            return self.unchecked.push((now, id, outcome));
         }
+        self.check(now, id, &outcome);
     }
 
     fn go_on(&mut self, made: usize, context: &mut Context<'_>) {

@@ -13,11 +13,11 @@ use graywire_judge::{Entry, Recording};
 use graywire_link::{Misfit, SwitchId};
 use graywire_scenario::{Kind, Milestone, Timeline};
 use graywire_wire::{Rank, Time, Topology};
-use rayon::prelude::*;
 
 use crate::bay;
+use crate::crew::Crew;
 use crate::host::{Host, Input};
-use crate::room::is_large;
+use crate::landmarks::Landmarks;
 use crate::server::Server;
 use crate::setup::Setup;
 use crate::store::Store;
@@ -46,6 +46,7 @@ pub(crate) struct World {
     /// For each workload, the most steps that any rank has behind it, and since when.
     furthest: Vec<(u64, Time)>,
     frames_moved: usize,
+    landmarks: Landmarks,
 }
 
 impl World {
@@ -69,6 +70,7 @@ impl World {
             passed: BTreeMap::new(),
             furthest: vec![(0, Time::ZERO); setup.workloads.len()],
             frames_moved: 0,
+            landmarks: Landmarks::default(),
             setup,
         })
     }
@@ -108,20 +110,34 @@ impl World {
             (first + self.setup.round).min(self.timeline.next_wake()).min(limit).max(self.now);
         let (setup, start) = (&self.setup, std::mem::replace(&mut self.now, end));
         let is_busy = self.frames_moved >= PARALLEL_FRAMES;
-        let parallel =
-            is_large(&setup.scenario) || is_busy && self.topology().ranks() >= PARALLEL_RANKS;
+        let (topology, is_large) = (self.topology(), setup.is_large);
+        let crew = match is_busy && topology.ranks() >= PARALLEL_RANKS {
+            _ if is_large => Crew::All,
+            true => Crew::Some,
+            false => Crew::One,
+        };
 
-        each(&mut self.switches, parallel, |it| it.wake <= end, |it| it.run(setup, end));
-        let (topology, is_large) = (self.topology(), is_large(&setup.scenario));
-        self.frames_moved =
-            bay::move_from_switches(&topology, &mut self.switches, &mut self.servers, is_large);
+        crew.each(&mut self.switches, |it| it.wake <= end, |it| it.run(setup, end));
+        self.frames_moved = match self.switches.iter().any(|it| it.has_sent) {
+            true => {
+                bay::move_from_switches(&topology, &mut self.switches, &mut self.servers, is_large)
+            }
+            false => 0,
+        };
         if self.servers.iter().any(|server| server.chores_due <= end) {
             self.do_chores();
         }
         let setup = &self.setup;
-        each(&mut self.servers, parallel, |it| it.wake <= end, |it| it.run(setup, start, end));
-        bay::move_from_hosts(&topology, &mut self.switches, &mut self.servers, is_large);
+        let has_run = self.servers.iter().any(|it| it.wake <= end);
+        crew.each(&mut self.servers, |it| it.wake <= end, |it| it.run(setup, start, end));
+        if has_run {
+            bay::move_from_hosts(&topology, &mut self.switches, &mut self.servers, is_large);
+        }
 
+        if let Some(processors) = &mut self.setup.processors {
+            let busy = self.servers.iter_mut().map(|it| std::mem::take(&mut it.output.busy));
+            processors.handle_round(end - start, busy.sum());
+        }
         self.collect();
         let servers = &mut self.servers;
         self.store.advance(end, |rank, entry| post(servers, rank, end, Input::Entry(entry)));
@@ -132,7 +148,8 @@ impl World {
         let bytes = self.setup.scenario.job.step_bytes() * u64::from(self.topology().ranks());
         let mut hosts: Vec<_> =
             self.servers.iter_mut().flat_map(|server| &mut server.hosts).collect();
-        each(&mut hosts, bytes >= PARALLEL_BYTES, |_| true, |host| host.do_chores());
+        let crew = if bytes >= PARALLEL_BYTES { Crew::Some } else { Crew::One };
+        crew.each(&mut hosts, |_| true, |host| host.do_chores());
         self.servers.iter_mut().for_each(|server| server.chores_due = Time::NEVER);
     }
 
@@ -147,7 +164,9 @@ impl World {
                 if let Seen::Excluded { link } = seen.event {
                     leaves.push(topology.attachment(link).0 as usize);
                 }
-                self.recording.observations.push(seen);
+                let kept =
+                    if self.setup.is_large { self.landmarks.absorb(seen) } else { Some(seen) };
+                self.recording.observations.extend(kept);
             }
             progress.append(&mut output.progress);
         }
@@ -226,6 +245,7 @@ impl World {
         self.sample();
         let mut recording = self.recording;
         recording.ended = self.now;
+        recording.observations.extend(self.landmarks.into_observations());
         for switch in self.switches {
             recording.steering.extend(switch.steering);
         }
@@ -258,18 +278,4 @@ pub(crate) fn post(servers: &mut [Server], rank: Rank, at: Time, input: Input) {
     host(servers, rank).post(at, input);
     let server = &mut servers[rank as usize / servers[0].hosts.len()];
     server.wake = server.wake.min(at);
-}
-
-fn each<T: Send>(
-    parts: &mut [T],
-    parallel: bool,
-    is_due: impl Fn(&T) -> bool,
-    run: impl Fn(&mut T) + Sync,
-) {
-    let due = parts.iter_mut().filter(|part| is_due(part));
-    if parallel {
-        due.collect::<Vec<_>>().into_par_iter().with_max_len(4).for_each(&run);
-    } else {
-        due.for_each(run);
-    }
 }

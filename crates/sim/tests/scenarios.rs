@@ -144,6 +144,22 @@ fn a_scale_model_takes_about_as_long_as_its_original() {
 }
 
 #[test]
+fn computing_costs_more_where_ranks_outnumber_the_cores() {
+    let slowdown = |servers| {
+        let buckets = r#"job.buckets=["2 x f32[500000]"]"#;
+        let scenario = load("floor", &[buckets, servers, "job.steps=3", "job.compute=10ms"]);
+        let [free, timed] = [graywire_sim::model, graywire_sim::timed_model].map(|model| {
+            let report = graywire_sim::report(&model(&scenario)).unwrap();
+            assert_right_and_quiet(&report);
+            report.twin.comm_ms_p50
+        });
+        timed / free
+    };
+    let (few, many) = (slowdown("fabric.servers=2"), slowdown("fabric.servers=24"));
+    assert!(1.0 < few && few < many, "{few}, {many}");
+}
+
+#[test]
 fn a_spine_with_too_many_leaves_stands_for_a_switch_on_each_rail() {
     let shape = ["fabric.servers=66", "fabric.nics=2", "fabric.servers_per_leaf=1"];
     let events = ["job.steps=4", "event.0.at=step 0", "event.0.target=s5.n1", "event.0.rate=0.05"];
