@@ -331,7 +331,8 @@ impl Process {
         }
         context.engine.advance(now);
         if let Some(meter) = &mut self.meter {
-            std::iter::from_fn(|| context.engine.poll_completion()).for_each(|it| meter.hold(it));
+            std::iter::from_fn(|| context.engine.poll_completion())
+                .for_each(|it| meter.hold(it, setup.is_large));
         }
         let mut has_completed = false;
         let mut released = self.held.take();

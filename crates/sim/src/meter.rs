@@ -44,11 +44,15 @@ impl Meter {
         self.work.input_bytes += self.scale.grow(bytes) as u64;
     }
 
-    /// Keeps `completion` from the caller until its result has been paid for.
-    pub fn hold(&mut self, mut completion: Completion) {
+    /// Keeps `completion` from the caller until its result has been paid for. A large run pays
+    /// afterwards instead, since a burst of commits would hold gigabytes of results at once.
+    pub fn hold(&mut self, mut completion: Completion, is_large: bool) {
         let buffers = completion.buffers.as_mut().filter(|_| completion.result.is_ok());
-        let bytes = buffers.map_or(0, |it| self.scale.grow(it.lengths()[1]));
-        self.landing.push_back((bytes as u64, completion));
+        let mut bytes = buffers.map_or(0, |it| self.scale.grow(it.lengths()[1])) as u64;
+        if is_large {
+            self.work.output_bytes += std::mem::take(&mut bytes);
+        }
+        self.landing.push_back((bytes, completion));
     }
 
     pub fn release(&mut self) -> Option<Completion> {
@@ -63,7 +67,7 @@ impl Meter {
     pub fn settle(&mut self, now: Time, processors: &Processors) -> Work {
         let mut work = Work { wakes: 1, ..std::mem::take(&mut self.work) };
         for (bytes, _) in &mut self.landing {
-            let paid = (*bytes).min(processors.turn_bytes() - work.output_bytes);
+            let paid = (*bytes).min(processors.turn_bytes().saturating_sub(work.output_bytes));
             *bytes -= paid;
             work.output_bytes += paid;
         }
