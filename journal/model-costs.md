@@ -20,3 +20,17 @@ The counts rise and fall together, so the sum is better known than any one price
 
 **Corvane** has no such machine: at these prices a rank would compute for seconds in a step of 13 ms, which would hide any fault. Its ranks have a core
 each, a thousand times as fast, as its NICs are. That is an assumption, and cannot be validated here.
+
+## How close it comes
+
+Thirteen steps, one run each, with prices that were fixed beforehand. The twin's communication in ms, and the first fault's ratio.
+
+| | Uncharged | Model | Real | Real, on an earlier day |
+|---|--:|--:|--:|--:|
+| `sick-switch` | 190 | 260; 1.078 | 264; 1.021 | 232 |
+| `gray-link` | 181 | 185; 1.034 | 211; 1.035 | 196 |
+| `dead-link` | | 194; 1.026 | 231; 1.124 | 211 to 225 |
+
+So a full machine is now modelled, but **one that is not full is still 6 to 16% slower than its model**, and the machine's own speed
+moves by as much as the 10% wanted. What is missing is probably at the end of a step: the fitted price of a result's byte is far less than
+it can be when 64 ranks copy at once, and nothing is charged for waking a core that has halted. Neither was measured.

@@ -23,11 +23,14 @@ When a server is slow, the others plan and feed dozens of buckets ahead of it: 6
 for tasks that had run. Now a run sheds its paced tasks and then the rest, and its list of results is made at its final size. Real ranks gain the same.
 A large run also keeps only the last rank's news of each call, where it had kept 11 million events.
 
+Five whole steps with both faults then took 149 s and about 15.5 GiB, but for one spike to 18.4. That was probably results waiting in the model of
+computing after a burst of commits, so a large run now hands them over at once. The ratios were 1.006 and 1.110.
+
 ## What failed
 
 **Longer trains.** A flow's segment is at most half its window, so a piece goes in several. Four times that halved the frames, saved a tenth of the
 CPU, and moved fault-free steps by 1%. But after a gray link steps cost 1.22 where they had cost 1.01, presumably because a courier's letters then
-go one to a round trip. It was taken out. The whole scenario took 287 s with it. A model must be checked with its faults.
+go one to a round trip. It was taken out. The whole scenario took 287 s and 23 GiB with it. A model must be checked with its faults.
 
 **Telling the allocator never to give memory back** changed nothing.
 
