@@ -35,8 +35,11 @@ pub(crate) struct Checkup {
     rank: Rank,
     layout: Arc<Layout>,
     cross_rail: bool,
-    /// That of the last call that this rank made or heard of.
+    /// That of the last call that this rank made or heard of, and when it runs out.
     deadline: Duration,
+    expires_at: Time,
+    /// That of the call which runs out last, and takes over then.
+    lasting_deadline: Duration,
     /// The timer by which it notices its own pauses, and until when that is kept running.
     next_tick: Time,
     ticks_until: Time,
@@ -65,6 +68,8 @@ impl Checkup {
             layout: Arc::clone(&config.layout),
             cross_rail: config.network.cross_rail,
             deadline: Duration::ZERO,
+            expires_at: Time::ZERO,
+            lasting_deadline: Duration::ZERO,
             next_tick: Time::NEVER,
             ticks_until: Time::ZERO,
             absence: Spells::default(),
@@ -85,21 +90,27 @@ impl Checkup {
 
     /// Watches this rank's clock for as long as a request with this deadline may wait for it.
     pub fn keep_time(&mut self, now: Time, deadline: Duration) {
-        self.deadline = deadline;
-        self.ticks_until = self.ticks_until.max(now + deadline);
+        (self.deadline, self.expires_at) = (deadline, now + deadline);
+        if self.expires_at >= self.ticks_until {
+            (self.lasting_deadline, self.ticks_until) = (deadline, self.expires_at);
+        }
         self.next_tick = self.next_tick.min(now + allowance(deadline));
     }
 
     pub fn tick(&mut self, health: &Health, effects: &mut Effects) {
-        let (now, allowance) = (effects.now, allowance(self.deadline));
+        let now = effects.now;
         if now < self.next_tick {
             return;
         }
-        if now - self.next_tick > allowance {
+        if now - self.next_tick > allowance(self.deadline) {
             self.absence.begin(self.next_tick);
             self.absence.end(now);
         }
-        self.next_tick = if now < self.ticks_until { now + allowance } else { Time::NEVER };
+        if now >= self.expires_at {
+            self.deadline = self.lasting_deadline;
+        }
+        let is_ticking = now < self.ticks_until;
+        self.next_tick = if is_ticking { now + allowance(self.deadline) } else { Time::NEVER };
         self.tolerated = health.tolerated().collect();
         if now < self.sounds_until && health.is_in_service(self.rank) {
             self.choose_witnesses(&(now - self.deadline..now), health);

@@ -1,6 +1,6 @@
 //! Everything below the communicators: this rank's NIC, its mail, and its view of all links' health.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use graywire_plan::Layout;
@@ -32,6 +32,8 @@ pub(crate) struct Links {
     pub checkup: Checkup,
     /// Whether the excluded links have changed since the planners were told.
     pub changed: bool,
+    /// Verdicts are read together, or a rank that wakes from a pause would obey each that is long withdrawn.
+    unread: BTreeMap<Source, Vec<Verdict>>,
 }
 
 impl Links {
@@ -49,17 +51,24 @@ impl Links {
             health: Health::new(Arc::clone(&config.layout)),
             checkup: Checkup::new(config),
             changed: false,
+            unread: BTreeMap::new(),
         }
     }
 
     /// Acts on all that has arrived, up to the next letter for a communicator.
     pub fn receive(&mut self, effects: &mut Effects) -> Option<Letter> {
         loop {
-            let (letter, source) = self.mail.poll_received()?;
+            let Some((letter, source)) = self.mail.poll_received() else {
+                for (source, verdicts) in std::mem::take(&mut self.unread) {
+                    self.learn(verdicts, Origin::Hearsay(source), effects);
+                }
+                return None;
+            };
             match letter.note {
                 Note::Verdicts => {
-                    let verdicts = postcard::from_bytes(&letter.body).unwrap_or_default();
-                    self.learn(verdicts, Origin::Hearsay(source), effects);
+                    let verdicts: Vec<Verdict> =
+                        postcard::from_bytes(&letter.body).unwrap_or_default();
+                    self.unread.entry(source).or_default().extend(verdicts);
                 }
                 Note::Ping(deadline) => self.checkup.handle_ping(letter.from, deadline, effects),
                 Note::Pong(dark) => self.checkup.handle_pong(effects.now, letter.from, dark),

@@ -48,7 +48,7 @@ pub(crate) struct Mail {
 }
 
 /// Whether a letter's author is in this server.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Source {
     Local,
     Remote,

@@ -234,3 +234,31 @@ fn a_crowd_is_told_in_time_of_a_root_that_exits_in_the_midst_of_a_commit() {
         }
     }
 }
+
+#[test]
+fn a_short_deadline_does_not_keep_an_idle_rank_awake() {
+    let mut job = Job::new(2, 1);
+    for deadline in [Duration::from_secs(300), Duration::from_millis(30)] {
+        let now = job.now;
+        let tickets = [0, 1].map(|rank| {
+            let barrier = Request::Collective(call(Collective::Barrier, 0), buffers(&[], 0));
+            (rank, job.engine(rank).submit(now, GroupId::WORLD, barrier, deadline))
+        });
+        tickets.into_iter().for_each(|ticket| assert!(job.wait(ticket).result.is_ok()));
+    }
+    job.run_for(Duration::from_secs(1));
+    let now = job.now;
+    assert!(job.engine(0).next_wake() - now > Duration::from_millis(10));
+}
+
+#[test]
+fn a_paused_courier_is_named_and_not_the_rank_whose_mail_it_had() {
+    let mut job = Job::new(3, 2);
+    let now = job.now;
+    job.engine(4).drain(now, 4, true, 1);
+    job.run_for(Duration::from_millis(50));
+    let tickets = job.ranks().into_iter().map(|rank| job.all_reduce(rank, 100_000));
+    let tickets = Vec::from_iter(tickets.filter(|&(rank, _)| rank != 5));
+    job.set_paused(5, true);
+    assert_all_fail(&mut job, tickets, "step 0 failed: rank 5 (server 2) stopped answering");
+}
