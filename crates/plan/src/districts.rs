@@ -9,7 +9,7 @@ use std::ops::Range;
 use crate::shares::{Shares, even_part};
 
 /// Up to this many groups are one district. A root then hears from no more than a large group's owner does.
-const LARGEST_DISTRICT: usize = 32;
+pub(crate) const LARGEST_DISTRICT: usize = 32;
 
 /// What a group that should be the root of nothing weighs, so that every district has a head.
 const LEAST_WEIGHT: f64 = 1e-9;

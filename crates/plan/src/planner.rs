@@ -22,6 +22,9 @@ const LARGEST_GROUP: usize = 64;
 /// The most servers for which one level is better than two once some are weak.
 const LARGEST_FLAT_JOB: usize = 32;
 
+// One level can keep the order of sums of two, but not of three.
+const _: () = assert!(LARGEST_FLAT_JOB <= crate::districts::LARGEST_DISTRICT);
+
 /// With fewer servers, two more hops cost a small sum more than one owner's messages do.
 const SMALLEST_SQUARE_JOB: usize = 12;
 
