@@ -265,7 +265,7 @@ result or a split outcome.**
 
 That is since mended as asked (`54b9312`), which the same reader found only to narrow the excuse. One more change came after the first reading: a withdrawal that a rank reads in the very
 instant in which it leaves the link no longer counts as heard, since one batch of verdicts can hold both, in either order. Seed 245476 showed
-that once its timing had shifted.
+that once its timing had shifted. That reader found it **looser, and with no test of its own:** a rank that left a link *because* it was declared fit would have passed.
 
 **Both excuses were then taken out again,** since a test that fails may be replaced only by one as strict.
 
@@ -273,8 +273,6 @@ that once its timing had shifted.
 - *The root:* the allowance for work is again twice the longest that was measured undisturbed. What was wrong was the measuring: a collective counted only
   if nothing happened until its *last* return, so in seed 224627 a pause of one and a half deadlines explained nothing. Now one also counts up to its first return.
   Seed 104117 still fails, and stays as an ignored test. Its first call took 34 ms, just over twice a later one, and the pause did the rest.
-That reader found it **looser, and with no test of its own.** It needs an earlier verdict with a fault behind it, so no link that was always healthy is
-excused. But a rank that left a link *because* it was declared fit would now pass. *To mend:* go by the order of that rank's own events, and not by their times.
 
 ## `chunk-added-twice.patch`, read by someone else
 
@@ -283,10 +281,56 @@ and one more slot, holding the copy. It moves the later tasks' first slots and t
 task runs when it would have, with one contribution twice, and no other task is disturbed. Seed 6 reports wrong elements in a result that committed, which is the check of P1 and
 no crash; 13 of the first 1,000 seeds fail, and none does without the patch. It does not plant the case of a copy that comes after its task has run, which has nothing to be added to.
 
-## Changed with the canvass, and not yet read by anyone else
+## Changed with the canvass
 
 | Change | Meant to be |
 |---|---|
 | Two tests that kill every rank in turn share one loop | Stricter. One checked the culprit and the other the count of commits; both now check both |
 | `a_pause_past_the_deadline_fails_the_step_everywhere` | Stricter. Only the paused rank may be fenced. **It then failed once,** at a load of 90 and just after a build, and the message was not kept. 93 runs that were made to find the cause showed none. Syncs took up to 84 ms during another build, and about 110 would fence everyone, but that is a guess. The test stands as it is |
 | The audit starts each child in a process group of its own | No check, fault or time changes. A paused rank no longer dies with the audit's shell |
+
+## From `8aef4b7` to `d8cfdf5`, read by a reviewer
+
+Read by someone who wrote none of these changes, the three just above included. **One check is looser than at `8aef4b7`: the judge's allowance for work.**
+Beyond it, no fault test's limit, timing, workload or seed was changed after a failure, and no seed that was replayed at `8aef4b7` was dropped.
+
+| Change | Verdict |
+|---|---|
+| The judge's `usual` also counts a collective up to its first return | **Looser,** though sound. See below |
+| The judge's two excuses, and their tests, are gone | `outages.rs` is as it was at `8aef4b7`. Seed 245476 passes, and so did seeds 0 to 7,999 under this rule |
+| Seed 104117 is an ignored test | A known failure, kept in sight. It passed only while the excuse stood |
+| Seeds 20558, 46789, 86718 and 89909 are replayed again, with 25 more | Stricter, and the check of names is untouched. A replayed seed's timing shifts, so it may stop reaching what it was kept for |
+| The inquest's unit test of a paused courier | Deleted with the rule that it tested. The reviewer wrote the same case for whole engines, and that now stands in its place |
+| `die_in_turn`; only the paused rank may be fenced | Stricter, as meant. The one failure of the latter is still unexplained |
+| The model check's canvass | Stricter. The old models take no canvass step and keep every property, and two more bugs are planted. Two of the three new models are ignored for their length |
+| The engine's new tests of settling | Added. That of a crowd pauses ranks 320 to 383, and so does not try silence among the *first* members. **There the 500 ms are missed:** see below |
+| Simulated ranks are told of the store's silence | No check changes. A rank that is cut off gives up sooner, so fewer seeds try a fence at the last moment |
+| A simulated socket forgets frames that have been read | A little milder, and right: they used to count towards its overflow |
+| Large simulations keep only the last rank's news of each call | Alike. The judge reads no more of those, and P1 and P2 are judged from the history |
+| A scale model puts off some checks of results by 500 us | Alike. They are all made before a buffer is used again |
+| `--model`, and any scenario too large to run in full, charges for computing | No limit changes, but the twin pays too, which moves P3's ratio either way. Ratios from before do not compare. The campaign is not charged |
+| `scripts/planted-bugs`; `graywire compare` | Stricter. A comparison resumed from an older file takes its runs for right |
+| Three planted patches | They plant the same bugs, and all apply. The reviewer did not run the hunt |
+| The scout's harness moved, and dates arrivals as the driver does | Alike, with three tests added. Its table sets no limit; the worst case of an idle link that loses 0.5% of large frames rose from 769 to 830 ms |
+| The planner's count of bytes follows relayed lanes | Alike for the old cases, which lose no lane. No figure in the snapshot rose. Its `bound` is for forests, so a ring may beat it |
+| The copy's test; the fuzzers' slack and field lengths | The first now tries every instruction set, and lengths past a page. The fuzzers assert nothing new and nothing less |
+| `scripts/test` always runs the Python tests; `validate-model` refuses a run with no ratio | Stricter |
+| The benchmarks: a twin for five seeds and not ten, the floor scenario, new loads | No target changes, and none is a fault test |
+| The audit's process groups | No check changes |
+| New tests in `cli`, `link`, `switch`, `scenario`, `store`, `transport`, `plan`, `sim` and Python | Added, and replace nothing |
+
+**The allowance for work** is a maximum, now taken over more collectives, so it can only grow; it is stricter only in a run that had no undisturbed collective.
+Seed 224627 failed before and passes by it. What it adds is time that really was spent undisturbed, and that would have counted had the fault come a moment later.
+It bears only on whether a timeout had a cause, and cannot hide a wrong result, a split outcome or a late return. Its weakness is an old one: a single
+slow collective raises the allowance for the whole run.
+
+**What the campaign does not try.** Most of its runs end before a link's hold of 1 s does, so clean seeds say little about return to service.
+With deadlines eight times as long, 5 of seeds 0 to 1,499 broke P4 at `ae32938`:
+
+- In 15, 94, 1071 and 1372 a rank comes back from a pause or a partition, reads that a link is sick and then that it is fit, and leaves it for no time at all.
+  `3edb14c` mends the first three.
+- In 176 a server that is mending spares a link that is still down. Word that another link is fit waits behind it for those 100 ms, and two ranks leave that link for 0.1 ms.
+
+**An exit in a crowd whose first members are silent.** Take the crowd's test, with 2,048 ranks and votes under way, but pause the first ranks and kill the last.
+With 64, 128, 256 and 512 paused, all have the error after 480, 512, 592 and 672 ms of virtual time, at `c691a78`. The silent keep their turns, both
+to freeze and to close. *To mend:* count the turns to close from the member whose vote came first.
