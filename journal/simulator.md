@@ -1,7 +1,7 @@
 # The simulator, the judge and the campaign
 
-CPU times here were taken on a 32-core machine under a load of 30 to 250, so they are high. Virtual
-times do not depend on load.
+Unless a machine is called idle, CPU times here were taken on 32 cores under a load of 30 to 250, so they
+are high. Virtual times do not depend on load.
 
 ## Rounds instead of one queue of events
 
@@ -149,18 +149,23 @@ save most of the memory, but would starve a large ring, which needs many buckets
 
 ### Where Corvane stands
 
-All of `corvane.toml`, at `0aa2529` ([report](../benchmarks/reports/sim-corvane.json), without its figures for each link). Fault-free steps took 12.7 ms over a floor of 10.0, and all 192 billion
-elements were right.
+All of `corvane.toml`, three times at `d8cfdf5`, on a 32-core AMD EPYC that was otherwise idle. The virtual times were the same in each run.
+Fault-free steps took 12.7 ms over a floor of 10.0, all 192 billion elements were right, and all five promises held.
 
 | | Measured | Target |
 |---|--:|--:|
 | Gray link: rerouted; ratio | 21 ms; 1.003 | 200 ms; 1.02 |
-| Sick leaf: rerouted; ratio | 30 ms; 1.106 | 200 ms; 1.15 |
-| Time, with other work on the machine for half of it | 10 min, and 11,000 CPU s | 5 min: **missed** |
-| Memory | 20.6 GiB | 20 GiB: **missed** |
+| Sick leaf: rerouted; ratio | 30 ms; 1.104 | 200 ms; 1.15 |
+| Time, s | 316, 285, 275 | 300: met at the median, **missed** by the first run |
+| CPU, s | 9,420, 8,760, 8,400 | |
+| Peak memory, GiB | 15.6 in each | 20 |
 
-Even perfect use of 32 cores would take 5.7 minutes, and it used 18. The profile is flat and all cache misses: 9% finds a piece's
-place in its plan, and no other function has over 5%. [simulator-speed.md](simulator-speed.md) says what was done about that.
+The margin on time is 5% at the median, which is less than the runs differ by.
+
+At `0aa2529` ([report](../benchmarks/reports/sim-corvane.json), without its figures for each link) the ratios were 1.003 and 1.106, and it missed both limits:
+20.6 GiB, and 10 minutes with other work on the machine for half of them. Its 11,000 CPU seconds would have taken 5.7 minutes with perfect use of
+32 cores, and it used 18. The profile was flat and all cache misses: 9% went to finding a piece's place in its plan, and no other function had over 5%.
+[simulator-speed.md](simulator-speed.md) says what was done about that.
 
 ### Against the full simulator
 
@@ -187,14 +192,28 @@ built. The job's traffic never leaves its rail, so that is non-blocking for it, 
 No engine holds or scans anything for each rank. The one scan, of who should log a re-plan or a failure, now
 stops after a server's worth. A planner still has a seat for each *server*, and a root a flow to each group.
 
-`corvane-32768.toml` has 8 buckets and 5 steps, and took 3,140 CPU seconds and 49 GiB
+`corvane-32768.toml` has 8 buckets and 5 steps. Its first run took 3,140 CPU seconds and 49 GiB
 ([report](../benchmarks/reports/sim-corvane-32768.json), without its figures for each link). Every rank had left the gray link after
 17 ms, all 67 billion elements were right, and the one settled step took 1.031 times the twin's one timed step.
 
-**That ratio is weak evidence.** Fault-free steps took from 3.14 to 3.48 ms, which is three times the floor, and queues
-dropped 1.7 million frames. The likely cause, not proven: a bucket has 256 chunks, so only 256 ranks are its roots, and each
-takes a partial sum from 127 other groups.
+**That ratio was weak evidence.** Fault-free steps took from 3.14 to 3.48 ms, which is three times the floor, and queues
+dropped 1.7 million frames. The likely cause: a bucket has 256 chunks, so only 256 ranks were its roots, and each
+took a partial sum from 127 other groups.
 
 So beyond 32 groups the planner now has a third level (`plan/districts.rs`). On one rail of that job, which is 4,096 servers of one NIC with an
 eighth of each bucket, a fault-free step went from 2.27 to 1.32 ms over a floor of 1.0, and queue drops from 50,032 to none. With 32 groups and two
 levels it takes 1.25. Cutting roots finer would instead have multiplied every server's messages. `ordered` sums of such jobs have a new order.
+
+The whole job, three times at `d8cfdf5` on the same idle 32-core AMD EPYC, again with equal virtual times:
+
+| | First run, two levels | At `d8cfdf5` |
+|---|--:|--:|
+| Fault-free steps, ms (the floor is 1.05) | 3.14 to 3.48 | 1.66 to 1.73 |
+| Queue drops | 1.7 million | 0 |
+| Gray link: rerouted; ratio | 17 ms; 1.031 | 22 ms; 1.035 |
+| Time, s | | 94, 88, 85 |
+| CPU, s | 3,140 | 2,710, 2,540, 2,450 |
+| Peak memory, GiB | 49 | 38.9, 39.0, 38.9 |
+
+All 67 billion elements were right, and all five promises held. The ratio is above the 1.02 that Corvane's gray link is held to, and still rests on one
+settled step, where fault-free steps differ by 5%.
