@@ -334,3 +334,10 @@ With deadlines eight times as long, 5 of seeds 0 to 1,499 broke P4 at `ae32938`:
 **An exit in a crowd whose first members are silent.** Take the crowd's test, with 2,048 ranks and votes under way, but pause the first ranks and kill the last.
 With 64, 128, 256 and 512 paused, all have the error after 480, 512, 592 and 672 ms of virtual time, at `c691a78`. The silent keep their turns, both
 to freeze and to close. *To mend:* count the turns to close from the member whose vote came first.
+
+## The fourth audit's own two faults, read by someone else
+
+| Change | Verdict |
+|---|---|
+| Its ranks go idle at the same roll call | As strict. Each looked for the order by itself, so in seeds 2 and 4 some were still waiting in a call when the others stopped, and the step rightly failed. No check, fault or time changes |
+| Its clock is set by the quickest of twenty bracketed readings | Stricter. One reading, if the process was descheduled in it, shifted all of that rank's times, which could hide lateness as well as invent earliness |

@@ -70,12 +70,14 @@ and those that name two ranks from 120 to 66, before the last five mends above.
 | Run | Commit | Result |
 |---|---|---|
 | Seeds 0 to 99,999 | `c691a78` | 12.1 million calls, **nothing broken** |
-| Seeds 500,000 to 559,999, not seen before | `c691a78` | No wrong name. In 503278 the judge finds no cause for a failure; that is not traced |
-| Seeds 0 to 7,999, with deadlines eight times as long | A little earlier | No wrong name, but 47 seeds took a healthy link out of service, which is reported first. Those are not traced |
+| Seeds 500,000 to 559,999, not seen before | `c691a78` | No wrong name. In 503278 the judge finds no cause for a failure. It was a pause of 253 ms against a deadline of 200, which the judge [now sees](changed-tests.md) |
+| Seeds 0 to 7,999, with deadlines eight times as long | A little earlier | No wrong name, but 47 seeds took a healthy link out of service, which is reported first. Those that were traced were ranks that woke and obeyed a withdrawn verdict. Reading verdicts together took 17 in 4,000 to 10 |
+| Seeds 0 to 99,999 | `d8cfdf5` | 12.1 million calls, **nothing broken** |
+| 50,000 more, not seen before | `d8cfdf5` | **Two wrong names,** in 6100708 and 6220068, both with one NIC a server. They are kept as an ignored test |
 | The audit's `direct-silences` and `storm`, nine seeds, three of them with `silences` | A little earlier | 1,174 names judged, none wrong |
 
 Each range that was new found something until the last: four wrong names in seeds 200,000 to 299,999, and the mend for two of those broke 93243,
 by holding a missing plea against a rank that was never summoned. So expect a wrong name in some tens of thousands of seeds, and not never.
 
 In one of those audits, at a load of 270, 59 calls seemed to return before all ranks had called. Each was rank 3's, by at most 2.4 ms, and that
-rank's median return was 2.2 ms ahead of the others' throughout. We take that for an offset in the audit's clock, which each process sets once.
+rank's median return was 2.2 ms ahead of the others' throughout. It was an offset in the audit's clock, which each process set by one reading.

@@ -69,6 +69,16 @@ fn a_seed_whose_first_call_is_slower_than_the_judge_allows() {
     assert!(tally.violations.is_empty(), "{tally}");
 }
 
+/// One names a healthy rank beside a paused one, and the other names the lossy server second.
+#[test]
+#[ignore = "these seeds still fail"]
+fn seeds_that_still_name_the_wrong_rank() {
+    for seed in [6_100_708, 6_220_068] {
+        let tally = campaign::run_seed(seed);
+        assert!(tally.violations.is_empty(), "{tally}");
+    }
+}
+
 #[test]
 fn seeds_in_which_a_server_has_to_examine_itself() {
     let couriers = [19_011, 31_412, 41_465, 42_372, 55_073, 58_316, 80_697];
