@@ -32,6 +32,8 @@ then sent in the first half of a step and received in the second, and small chan
 
 The router had been told that a rail which has lost a server is short of work. It no longer is, so that code went.
 
+On real processes the ratio with both links out went from 1.12 to 1.07, and with one only from 1.10 to 1.09: see [results.md](results.md#faults).
+
 ## What it costs, and what failed
 
 - **Two NICs of one server** went from 191.0 to 193.2 on `gray-link`, and four faults on a short step from 50.2 to 51.6. A rank with no link now sends all

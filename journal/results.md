@@ -1,16 +1,51 @@
 # Where the figures stand
 
-Real processes on a virtual machine with 32 Intel cores, whose own speed varies: fault-free steps of `dead-link` took from 211 to 225 ms
-within two minutes. One twin serves ten seeds, so a median ratio is uncertain by about 0.02.
+Real processes on a virtual machine with 32 Intel cores, whose own speed varies: fault-free steps of `dead-link` took from 209 to 245 ms
+within three hours. One twin serves five seeds, and a median ratio is uncertain by about 0.02.
 
 ## Faults
 
-[`benchmarks/reports/faults`](../benchmarks/reports/faults/README.md) has twenty seeds of every shipped fault under both transports.
+[`benchmarks/reports/faults`](../benchmarks/reports/faults/README.md) has twenty seeds of every shipped fault under both transports, at `d8cfdf5`.
+The [sweep before it](../benchmarks/reports/faults-one-plan/README.md) had one plan for all lanes. Median ratios, go-back-N and selective repeat:
 
-- **`dead-link` misses its 1.09,** at 1.09 to 1.13, and four runs of its forty were over P3's 1.15. [large-groups.md](large-groups.md) has what was tried.
-- `flapping` and `congestion` ran on machines of 8 cores, where half the runs of `congestion` did not keep up. They are held to no time of communication.
-- The cost of detection has ten pairs of runs for each transport.
+| | Before | [A plan for each lane](lost-lanes.md) | Target |
+|---|--:|--:|--:|
+| `gray-link` | 1.029, 1.034 | 1.006, 0.992 | 1.05 |
+| `dead-link`, the dead one | 1.100, 1.093 | 1.081, **1.095** | 1.09 |
+| and then the gray one | 1.131, 1.110 | 1.062, 1.075 | 1.09 |
+| Two NICs | 1.083, 1.091 | 1.049, 1.035 | 1.12 |
+| `sick-switch` | 1.103, 1.084 | 1.067, 1.067 | 1.15 |
+
+- **Not all of that is gain.** The machine was slower this time: `gray-link`'s twin took 1.53 times the floor, where it had taken 1.40, and a slow twin hides part of a fault.
+  The earlier version was as slow in the same minute (230 and 229 ms on `dead-link`, against 231 and 229). The simulator gains only on `dead-link`, by 0.03.
+- **`dead-link` misses its 1.09 in one cell of four,** and two runs of its forty were over P3's 1.15, at up to 1.21. One fault costs more than two, which the
+  simulator does not show. We suspect the slivers: with one weak group every lane has seven cells, and with two alike most have four.
+- `flapping` and `congestion` ran on machines of 8 cores. `flapping` ran three at a time there, which was too many: only 2 runs of 40 kept up, and **four broke P3**
+  while starved, at up to 1.36. Its one removal and its return within 1.7 s do not depend on that.
 - [An earlier sweep](../benchmarks/reports/faults-first-ten/README.md) of ten seeds was worse for two NICs (1.124), and once reached 1.27 on `dead-link`.
+
+## Right answers, at d8cfdf5
+
+Seeds 0 to 99,999 of the campaign broke nothing in 12.1 million calls, and nor did 1,049 kills, pauses and partitions of real processes. Of 50,000 seeds that
+had not been seen, two [named the wrong rank](naming.md#figures). Seed 104117 still [fails the judge](changed-tests.md).
+
+## Speed against `baseline`, at d8cfdf5
+
+Three alternating rounds on an idle 32-core AMD EPYC, which is slower at this than the Intel machine. The median round, and the worst.
+
+| | `baseline` | `d8cfdf5` | Gloo | Open MPI: TCP; shared memory |
+|---|--:|--:|--:|--:|
+| 2 x 8, 64 MiB, `ordered`, ms | 125 (135) | 64 (68) | 176 (188) | 198 (203); 124 (128) |
+| The same, `exact` | 153 (160) | 83 (99) | | |
+| 16 x 1, 64 MiB, `ordered` | 272 (275) | 162 (166) | | |
+| 16 x 1, 4 KiB, `ordered`, us | 421 (553) | 197 (221) | 12,370 (13,360) | 126 (147); 13 (14) |
+| `floor`, over the floor | 2.02 (2.07) | 1.48 (1.50) | | |
+| The same, `exact` | 2.32 (2.43) | 1.77 (1.80) | | |
+| MiB a server, 2 x 8; 16 x 1 | 160; 74 | 116; 75 | | |
+| An idle rank, % of a core | 0.76 | 0.39 to 0.45 | | |
+
+There 16 x 1 is only **1.09 times as fast as Gloo,** and `floor` **misses both limits.** [direct-speed.md](direct-speed.md) and
+[fabric-speed.md](fabric-speed.md#the-last-fifth-over-the-floor) say where the time goes.
 
 ## Speed, at 825da3f
 
@@ -63,7 +98,7 @@ Two earlier sweeps were worse, and are kept beside these.
 | `floor`, 12 steps | 1.18 of the floor, and 1.35 with exact sums. Earlier runs on a less quiet machine gave 1.26 to 1.56 |
 | `congestion-hour` (8 ranks, at 40c6c15) | 3,709 s and 4.9 million queue drops; no reroute |
 
-## Against `baseline`
+## Against `baseline`, at dc1e9f2
 
 Three alternating runs of shortened scenarios on an idle 32-core AMD EPYC, a slower machine. Twin's communication, ms.
 

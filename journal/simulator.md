@@ -178,7 +178,7 @@ At `0aa2529` ([report](../benchmarks/reports/sim-corvane.json), without its figu
 | `sick-switch` | model | 190.4 | 1.134 |
 | | every byte | 193.4 | 1.123 |
 
-Against real processes (go-back-N, medians of the [sweeps](../benchmarks/reports/faults/README.md)) the model's ratios are within 3%: 1.036 against 1.029, and 1.133
+Against real processes (go-back-N, medians of the [sweeps](../benchmarks/reports/faults-one-plan/README.md)) the model's ratios are within 3%: 1.036 against 1.029, and 1.133
 against 1.11. Its twin is 8% fast on `gray-link`, where they take 196 ms, but **18% fast on `sick-switch`**, where they take about 232. That misses
 the 10% wanted. The full simulator is nearly as far off, so the likely cause is that 192 ranks share 32 cores, and the simulator charged nothing for computing.
 The model [now does](model-costs.md).
