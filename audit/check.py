@@ -11,6 +11,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 import check_fabric
+import messages
 import oracle
 import workload
 from record import Record
@@ -87,8 +88,11 @@ class Checker:
             for call in calls:
                 if call["outcome"]:
                     self.deadline(call)
-            if self.job.get("faults_known", True):
+            if self.job.get("faults_known", True) or self.record.of("faults listed"):
                 self.causes(calls)
+        messages.check(self.record, self.verdict, self.any_is_grave)
+        for line in self.record.of("send") + self.record.of("receive"):
+            self.deadline(line | {"call": line["event"]}, "a send or receive ends by its deadline")
         self.order()
         self.mismatches()
         self.recovery()
@@ -178,7 +182,7 @@ class Checker:
                 "P2 OK only once all have called", whole and first > last - 1e-3, story
             )
 
-    def deadline(self, call: dict) -> None:
+    def deadline(self, call: dict, check: str = "P2 by the deadline") -> None:
         due = call["began"] + self.deadline_s
         for fault in self.during(due - margin_s(self.deadline_s), call["at"]):
             if fault["kind"] == "pause" and call["rank"] in fault["ranks"]:
@@ -187,15 +191,16 @@ class Checker:
         stalled = (
             late_s > 0 and self.verdict.stalled_s(due - 0.25, call["at"], call["life"]) >= late_s
         )
-        self.verdict.judge(
-            "P2 by the deadline", late_s <= 0, f"{late_s:.3f} s late: {name(call)}", stalled
-        )
+        self.verdict.judge(check, late_s <= 0, f"{late_s:.3f} s late: {name(call)}", stalled)
 
     def is_grave(self, fault: dict) -> bool:
         """Whether the promises let this fault, alone, fail a step."""
         if fault["kind"] in ("pause", "straggle", "partition"):
             return fault["until"] - fault["at"] > self.deadline_s / 2
         return fault["kind"] in ("kill", "mismatch", "abandon")
+
+    def any_is_grave(self, since: float, until: float) -> bool:
+        return any(map(self.is_grave, self.during(since, until)))
 
     def causes(self, calls: list[dict]) -> None:
         errors = having("failed", calls) + having("fenced", calls)
@@ -286,6 +291,12 @@ class Checker:
             for c in calls
             if c["outcome"] in ("failed", "fenced")
         ]
+        errors += [
+            line | {"call": line["event"]}
+            for line in self.record.of("send") + self.record.of("receive")
+            if line["outcome"] in ("failed", "fenced")
+        ]
+        shrunk_at = min((line["at"] for line in self.record.of("shrunk")), default=float("inf"))
         for fault in self.faults:
             at = fault["at"]
             others = [
@@ -299,7 +310,8 @@ class Checker:
                 or any(o["kind"] != "junk" for o in others)
             ):
                 continue
-            for rank in set(range(self.job["size"])) - set(fault["ranks"]):
+            size = self.job["final_size" if at > shrunk_at else "size"]
+            for rank in set(range(size)) - set(fault["ranks"]):
                 joins = [
                     j["at"] for j in self.record.of("joined") if j["rank"] == rank and j["at"] < at
                 ]
@@ -331,6 +343,8 @@ class Checker:
             )
         for line in self.record.of("store"):
             self.verdict.judge(f"the default store {line['promise']}", line["held"], str(line))
+        for line in self.record.of("operator"):
+            self.verdict.judge(line["promise"], line["held"], str(line))
         ended = {line["rank"] for line in self.record.of("end")}
         size = self.job.get("final_size", self.job["size"])
         for line in self.record.of("shrunk"):
@@ -340,9 +354,11 @@ class Checker:
             self.verdict.judge(
                 "no error but the documented ones", False, f"{line['life']}: {line['text']}"
             )
+        shrunk_at = {line["life"]: line["at"] for line in self.record.of("shrunk")}
         for line in self.record.of("joined"):
+            asked = size if line["at"] >= shrunk_at.get(line["life"], float("inf")) else None
             self.verdict.judge(
-                "membership never changes", line["size"] == self.job["size"], str(line)
+                "membership never changes", line["size"] == (asked or self.job["size"]), str(line)
             )
         for rank, starts in Counter(line["rank"] for line in self.record.of("start")).items():
             kills = sum(fault["kind"] == "kill" and rank in fault["ranks"] for fault in self.faults)

@@ -20,6 +20,9 @@ def check(record: Record, collectives: dict, faults: list[dict], verdict: Verdic
         verdict.judge("a stranger cannot join", not line["joined"], str(line))
     for line in record.of("junk"):
         verdict.counts["junk and replayed datagrams"] += line["sent"]
+    for line in record.of("queue drops"):
+        verdict.counts["queue drops"] += line["count"]
+        verdict.judge("the record is sound", line["count"] > 0, "no queue overflowed")
     if record.job.get("steady"):
         gray = [fault for fault in faults if "link" in fault]
         for fault in gray:
@@ -58,6 +61,9 @@ def reroute(record: Record, fault: dict, verdict: Verdict) -> None:
         stalled = verdict.stalled_s(fault["at"], min(last, fault["until"])) >= took_s - REROUTE_S
         story = f"{fault['name']} on link {fault['link']}: {took_s * 1e3:.0f} ms"
         verdict.judge("P3 rerouted in 200 ms", took_s <= REROUTE_S, story, stalled)
+    else:
+        story = f"{fault['name']} on link {fault['link']}"
+        verdict.judge("a link that is owed no 200 ms is left", math.isfinite(took_s), story)
 
 
 def slowdowns(collectives: dict, gray: list[dict], verdict: Verdict) -> None:

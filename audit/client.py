@@ -14,8 +14,10 @@ import sys
 import threading
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
+import messages
 import numpy as np
 import workload
 from record import Writer, now
@@ -28,7 +30,7 @@ ABSENT, OPENING, OPEN = range(3)
 SCRIBBLE = 0x3C3C
 
 
-def outcome_of(action: Callable[[], object]) -> dict:
+def outcome_of(action: Callable[[], object], *timeouts: type[Exception]) -> dict:
     try:
         action()
     except graywire.StepFailed as error:
@@ -36,6 +38,8 @@ def outcome_of(action: Callable[[], object]) -> dict:
         return {"outcome": "failed", "step": error.step, "text": str(error), **named}
     except graywire.Fenced as error:
         return {"outcome": "fenced", "step": error.step, "text": str(error)}
+    except timeouts as error:
+        return {"outcome": "timed out", "text": str(error)}
     return {"outcome": "ok"}
 
 
@@ -63,13 +67,19 @@ class Client:
         self.rank = int(os.environ["RANK"])
         self.log = Writer(folder, f"rank-{self.rank}", self.job.get("durable", False))
         self.log.write("start", pid=os.getpid())
-        self.step = self.calls = self.epoch = 0
+        self.step = self.calls = self.letters = self.group = 0
+        self.epoch = ""
         self.subgroup = {"state": ABSENT, "name": 0}
         self.given_back: list[tuple[int, tuple]] = []
         self.reused: list[tuple[int, tuple]] = []
 
     def run(self) -> None:
-        self.comm = graywire.init(deadline=self.job["deadline_s"], sum=self.job["sum"])
+        out = json.loads(os.environ.get("AUDIT_WITHOUT_SERVERS", "[]"))
+        self.comm = graywire.init(
+            deadline=self.job["deadline_s"], sum=self.job["sum"], without_servers=out
+        )
+        if out:
+            self.has_shrunk(known={0})
         self.joined()
         if self.job.get("steady"):
             threading.Thread(target=self.watch_links, daemon=True).start()
@@ -81,9 +91,10 @@ class Client:
                 self.log.write("end", status=self.comm.status())
                 return self.comm.close()
             if roll is None or not self.take_step(roll):
-                if (self.folder / "shrink").exists():
-                    return self.end_without_last_server()
-                self.recover()
+                if (self.folder / "shrink").exists() and self.group == 0:
+                    self.shrink()
+                else:
+                    self.recover()
             for number, buffers in self.given_back:
                 self.log.write("recheck", call=number, after=workload.digest(buffers))
             self.given_back.clear()
@@ -92,8 +103,11 @@ class Client:
                 self.log.write("reused", call=number, held=held)
             self.reused.clear()
 
+    def epochs(self) -> dict[int, int]:
+        return {group["group"]: group["epoch"] for group in self.comm.status()["groups"]}
+
     def joined(self) -> None:
-        self.epoch = self.comm.status()["groups"][0]["epoch"]
+        self.epoch = f"{self.group}.{self.epochs()[self.group]}"
         self.log.write("joined", epoch=self.epoch, size=self.comm.size, servers=self.comm.servers)
 
     def recover(self) -> None:
@@ -104,14 +118,17 @@ class Client:
             except (graywire.TimedOut, graywire.StepFailed, graywire.Fenced) as error:
                 self.log.write("unrecovered", text=repr(error))
 
-    def end_without_last_server(self) -> None:
+    def shrink(self) -> None:
+        known = set(self.epochs())
         self.comm = self.comm.shrink([self.comm.servers[-1]])
-        self.job["size"], self.epoch = self.comm.size, -1
+        self.has_shrunk(known)
+        self.joined()
+
+    def has_shrunk(self, known: set[int]) -> None:
+        (self.group,) = set(self.epochs()) - known
+        self.job["size"] = self.job["final_size"]
         self.subgroup = {"state": ABSENT, "name": 0}
         self.log.write("shrunk", size=self.comm.size)
-        roll = self.roll_call()
-        if roll is not None and self.take_step(roll):
-            self.log.write("end")
 
     def watch_links(self) -> None:
         known: list[int] = []
@@ -210,7 +227,32 @@ class Client:
                 self.subgroup = {"state": ABSENT, "name": 0}
                 good &= call.group != "world"
         self.step += good
-        return good
+        return good and (not self.job.get("messages") or self.exchange_messages())
+
+    def exchange_messages(self) -> bool:
+        """Sends a message of each tag to one rank and takes one from another, which change each step."""
+        size = self.job["size"]
+        hop = 1 + (self.step - 1) % (size - 1)
+        to, source = (self.rank + hop) % size, (self.rank - hop) % size
+        for tag in [*range(len(messages.SIZES))] * 2:
+            self.letters += 1
+            body = messages.compose(os.getpid(), self.letters, tag)
+            about = {"to": to, "tag": tag, "serial": self.letters}
+            self.log.write("posted", digest=workload.digest((body,)), **about)
+            began = now()
+            end = outcome_of(partial(self.comm.send, body, to, tag), graywire.TimedOut)
+            self.log.write("send", began=began, **about, **end)
+            body.fill(SCRIBBLE)  # A send that has returned has copied it.
+            if end["outcome"] != "ok":
+                return end["outcome"] == "timed out"
+        for tag in [*reversed(range(len(messages.SIZES)))] * 2:
+            out, began = np.full(messages.SIZES[tag], SCRIBBLE, np.int64), now()
+            end = outcome_of(partial(self.comm.receive, out, source, tag), graywire.TimedOut)
+            end |= {"began": began, "at": now(), "intact": bool((out == SCRIBBLE).all())}
+            self.log.write("receive", source=source, tag=tag, digest=workload.digest((out,)), **end)
+            if end["outcome"] != "ok":
+                return end["outcome"] == "timed out"
+        return True
 
     def overlap(
         self, calls: list[Call], buffers: list, labels: list[int], order: dict

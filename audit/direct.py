@@ -175,11 +175,13 @@ class Cluster:
             time.sleep(for_s)
             shell("nft flush table ip audit")
 
-    def on_link(self, loss: float, ways: str) -> None:
+    def on_link(self, loss: float, ways: str, idle: bool = False) -> None:
         link = self.harness.fresh_link()
         port, name = f"s{link // self.nics}n{link % self.nics}", f"direct {loss:.1%} {ways}"
         name += ", busy" * (self.harness.job["gap_s"] == 0)
-        self.drop("link", name, port, ways, loss, self.deadline_s * 1.1, link=link, promised=True)
+        name += ", idle" * idle
+        for_s = self.deadline_s * 1.1
+        self.drop("link", name, port, ways, loss, for_s, link=link, promised=not idle)
 
     def server(self) -> tuple[int, list[int]]:
         server = self.harness.victim() // self.nics
@@ -271,6 +273,59 @@ def gray_links(harness: Harness, share: float) -> None:
     cluster.ranks.finish()
 
 
+def idle_links(harness: Harness, share: float) -> None:
+    """Hosts alone promise no 200 ms for an idle link, so its time is only reported."""
+    cluster = Cluster(harness, 3)
+
+    def episode(loss: float, ways: str) -> None:
+        (harness.folder / "idle").touch()
+        time.sleep(1)
+        cluster.on_link(loss, ways, idle=True)
+        (harness.folder / "idle").unlink()
+        harness.wait(harness.no_link_is_out, "a link that never returned")
+
+    cases = [(1, "in out"), (0.005, "in"), (0.005, "out")]
+    harness.play([partial(episode, *case) for case in cases], share)
+    cluster.ranks.finish()
+
+
+def congestion(harness: Harness, share: float) -> None:
+    """P4 for hosts alone: the job overflows a short queue before every NIC, and all lose 1e-5."""
+    cluster = Cluster(harness, 3)
+    ports = [f"s{server}n{nic}" for server in range(3) for nic in range(cluster.nics)]
+    harness.await_progress("the start", 60)
+    script = [
+        f"tc qdisc add dev {port} root tbf rate 100mbit burst 15k limit 45k" for port in ports
+    ]
+    script += ["nft add rule ip audit in meta l4proto udp numgen random mod 100000 lt 1 drop"]
+    with harness.fault("congestion", "short queues", partial(shell, "\n".join(script))):
+        time.sleep(25 * share)
+        harness.await_progress("congestion")
+    queues = json.loads(subprocess.check_output(["tc", "-s", "-j", "qdisc"]))
+    harness.log.write("queue drops", count=sum(queue["drops"] for queue in queues))
+    cluster.ranks.finish()
+
+
+def naps(harness: Harness, share: float) -> None:
+    """A rank or a server that is kept from running for a moment has a healthy link all the same."""
+    cluster = Cluster(harness, 3)
+    strikes, deadlines = (cluster.on_rank, cluster.on_server), (0.015, 0.03, 0.06, 0.15, 0.3)
+    harness.play([partial(strike, "pause", d) for strike in strikes for d in deadlines * 2], share)
+    cluster.ranks.finish()
+
+
+def messages(harness: Harness, share: float) -> None:
+    """Send and receive, through faults that may lose no message and through some that may."""
+    cluster = Cluster(harness, 3)
+    links = [(1, "in"), (1, "out"), (0.05, "in out")]
+    episodes = [partial(cluster.on_link, *link) for link in links]
+    episodes += [partial(cluster.on_rank, "pause", length) for length in (0.3, 1.3)]
+    episodes += [partial(cluster.on_rank, "kill", 0.2), partial(cluster.on_server, "kill", 0.2)]
+    episodes += [partial(cluster.partition, "in out", length) for length in (0.3, 1.3)]
+    harness.play(episodes, share)
+    cluster.ranks.finish()
+
+
 def silences(harness: Harness, share: float) -> None:
     """Whom errors name: partitions each way, alone and on the heels of a pause."""
     cluster = Cluster(harness, 3)
@@ -312,7 +367,7 @@ def storm(harness: Harness, share: float) -> None:
 def embedded(harness: Harness, share: float) -> None:
     """Direct mode with nothing set up: the store starts by itself, and rank 0 is among the victims.
 
-    In the end the last server dies for good, and the others go on without it.
+    Then the last server dies for good. The others go on without it, and are struck in their turn.
     """
     variables = {
         "MASTER_ADDR": "127.0.0.1",
@@ -331,4 +386,14 @@ def embedded(harness: Harness, share: float) -> None:
     with harness.fault(
         "kill", "kill server, and shrink", lambda: [one.kill() for one in lost], ranks=[4, 5]
     ):
-        harness.wait(ranks.have_ended, "a shrink")
+        harness.size = harness.job["final_size"]
+        harness.await_progress("a shrink")
+    ranks.variables["AUDIT_WITHOUT_SERVERS"] = "[2]"
+    time.sleep(2 * harness.job["deadline_s"])  # Until that kill can excuse nothing.
+    episodes = [
+        partial(ranks.strike, "kill", victims, 0.4, "once shrunk") for victims in ([0], [3], [2, 3])
+    ]
+    episodes += [partial(ranks.strike, "pause", [2], 2.6, "once shrunk")]
+    episodes += [partial(harness.strike_in_step, "kill", "returned")]
+    harness.play(episodes, share)
+    ranks.finish()

@@ -171,6 +171,16 @@ def delay_reroutes(record: Record) -> None:
     shift("excluded", "at", 0.21)(record)
 
 
+def received(record: Record) -> dict:
+    """A message that a rank took far from any fault that could excuse its loss."""
+    checker = check.Checker(record)
+    for line in record.of("receive"):
+        near = (line["began"] - 2 * checker.deadline_s, line["at"] + 2 * checker.deadline_s)
+        if line["outcome"] == "ok" and not checker.any_is_grave(*near):
+            return line
+    raise LookupError
+
+
 LIES: list[tuple[str, Callable[[Record], object]]] = [
     ("P1 exact all-reduce", lambda record: wrong_result(record, flip_last_bit)),
     ("P1 exact all-reduce", lambda record: wrong_result(record, add_one_twice)),
@@ -187,6 +197,19 @@ LIES: list[tuple[str, Callable[[Record], object]]] = [
     ("P2 the error names the culprit", blame_a_bystander),
     ("P2 the error names the culprit's server", blame_another_server),
     ("buffers are the caller's once a call ends", deny("reused")),
+    ("a message is whole, and the receiver's", lambda record: received(record).update(digest="0")),
+    (
+        "a message comes once, and in order",
+        lambda record: record.of("receive").append(received(record)),
+    ),
+    (
+        "a message is lost only with cause",
+        lambda record: record.of("receive").remove(received(record)),
+    ),
+    (
+        "a send or receive fails only with cause",
+        lambda record: received(record).update(outcome="timed out"),
+    ),
     ("a mismatch fails all, and is named", blame_another),
     ("an exit is told in 500 ms", delay_errors),
     ("the job recovers", lambda record: record.of("end").pop()),

@@ -3,11 +3,13 @@
 Four ranks in direct mode, on two servers that share this machine. No fault is applied.
 """
 
+import contextlib
 import os
 import re
 import secrets
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -16,6 +18,7 @@ import numpy as np
 import graywire
 
 SIZE, ELEMENTS = 4, 100_003
+DEADLINE_S, BACKLOG_MIB, PIECE_MIB = 10, 256, 32
 FOLDS = {"product": np.multiply, "and": np.bitwise_and, "or": np.bitwise_or, "xor": np.bitwise_xor}
 
 
@@ -47,6 +50,24 @@ def messages(comm: graywire.Communicator) -> Iterator[tuple[str, bool]]:
         heard[sender] += 1
 
 
+def backlog(comm: graywire.Communicator) -> Iterator[tuple[str, bool]]:
+    """Rank 0 sends to a rank of the other server, which receives only once a send has timed out."""
+    piece, sent = np.zeros(PIECE_MIB << 20, "u1"), np.zeros(1, "i8")
+    if comm.rank == 0:
+        with contextlib.suppress(graywire.TimedOut):
+            while sent[0] < 2 * BACKLOG_MIB // PIECE_MIB:
+                piece.fill(sent[0])
+                comm.send(piece, SIZE - 1)
+                sent += 1
+        yield "a sender stops 256 MiB ahead", abs(sent[0] * PIECE_MIB - BACKLOG_MIB) <= PIECE_MIB
+    else:
+        time.sleep(DEADLINE_S)
+    comm.broadcast(sent, 0)
+    for number in range(sent[0] * (comm.rank == SIZE - 1)):
+        comm.receive(piece, 0)
+        yield "messages that waited are whole and in order", bool((piece == number).all())
+
+
 def still_works(comm: graywire.Communicator) -> bool:
     comm.all_reduce(ones := np.ones(9, "i4"))
     return bool((ones == SIZE).all())
@@ -75,8 +96,8 @@ def shared_memory(_: graywire.Communicator) -> Iterator[tuple[str, bool]]:
 
 
 def be_rank() -> int:
-    comm = graywire.init(deadline=10)
-    groups = (operations, messages, misuse, shared_memory)
+    comm = graywire.init(deadline=DEADLINE_S)
+    groups = (operations, messages, misuse, shared_memory, backlog)
     results = [result for group in groups for result in group(comm)]
     for promise, held in results:
         os.write(1, f"{'held' if held else 'BROKEN'}: {promise}\n".encode())

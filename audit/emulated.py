@@ -1,5 +1,6 @@
 """Trials on the emulated fabric, through `graywire launch` and `graywire fault`."""
 
+import json
 import os
 import subprocess
 import time
@@ -163,6 +164,17 @@ def processes(harness: Harness, share: float, **job: str) -> None:
     fabric.finish()
 
 
+def messages(harness: Harness, share: float) -> None:
+    """Send and receive, over links that damage, repeat and reorder frames, and past a dead leaf."""
+    fabric = Fabric(harness, 3, 2, "200Mbit")
+    events = ["loss rate=0.2 burst=8", "down", "corrupt rate=0.05"]
+    events += ["duplicate rate=0.2 by=300ms", "reorder rate=0.1 by=5ms"]
+    episodes = [partial(fabric.on_link, event) for event in events]
+    episodes += [partial(fabric.on_switch, "leaf0", "kill"), partial(fabric.on_rank, "kill", 0.3)]
+    harness.play(episodes, share)
+    fabric.finish()
+
+
 def silences(harness: Harness, share: float) -> None:
     """Whom errors name when a server can only send, or only hear, from any point of a step."""
     fabric = Fabric(harness, 3, harness.job["size"] // 3, "200Mbit")
@@ -222,6 +234,50 @@ def congestion(harness: Harness, share: float) -> None:
         fabric.apply("s0.n0,s1.n1,s2.n0", "incast senders=16 frames=32 every=100ms")
         time.sleep(30 * share)
         harness.await_progress("congestion")
+    fabric.finish()
+
+
+def operator(harness: Harness, share: float) -> None:
+    """The runbook: `status` says what is wrong, and a link can be drained under load."""
+    fabric = Fabric(harness, 3, 2, "100Mbit")
+
+    def ask(*words: str) -> subprocess.CompletedProcess:
+        command = [GRAYWIRE, *words, "--job", str(fabric.launcher.pid)]
+        return subprocess.run(command, capture_output=True, text=True, timeout=30)
+
+    def expect(promise: str, field: str, ranks: list[int]) -> None:
+        found = [entry["rank"] for entry in json.loads(ask("status", "--json").stdout)[field]]
+        harness.log.write("operator", promise=promise, held=found == ranks, found=found)
+
+    def gray() -> None:
+        target, link = fabric.link()
+        strike = partial(fabric.apply, target, "loss rate=0.005")
+        with harness.fault("link", "0.5%, for status", strike, link=link, promised=True):
+            time.sleep(0.5)
+            expect("status names a sick link", "sick_links", [link])
+            fabric.apply(target, "clear")
+        harness.wait(harness.no_link_is_out, "a link that never returned")
+
+    def silent() -> None:
+        rank = harness.victim()
+        strike = partial(fabric.apply, f"rank{rank}", "pause")
+        with harness.fault("pause", "pause rank", strike, ranks=[rank]):
+            expect("status names a silent rank", "silent", [rank])
+            fabric.apply(f"rank{rank}", "clear")
+
+    def drain() -> None:
+        target, link = fabric.link()
+        with harness.fault(
+            "link", "drain", partial(ask, "drain", target), link=link, promised=False
+        ):
+            expect("status names a drained link", "sick_links", [link])
+            refused = ask("drain", f"s{link // 2}.n{1 - link % 2}").returncode != 0
+            harness.log.write("operator", promise="the last link is not drained", held=refused)
+            harness.await_progress("a drain")
+            ask("undrain", target)
+        harness.wait(harness.no_link_is_out, "a link that was undrained")
+
+    harness.play([gray, silent, drain] * 2, share)
     fabric.finish()
 
 

@@ -36,6 +36,7 @@ class Harness:
         self.read_to: dict[Path, int] = {}
         self.ok_at: dict[int, float] = {}
         self.links: list[int] = []
+        self.size = job["size"]  # Less, once the job has shrunk.
         self.over = False
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
 
@@ -109,7 +110,7 @@ class Harness:
 
     def await_progress(self, after: str, patience_s: float = RECOVERY_S) -> None:
         """Waits for every rank to succeed in a call that it begins from now on."""
-        since, ranks = now(), range(self.job["size"])
+        since, ranks = now(), range(self.size)
 
         def ready() -> bool:
             self.follow_ranks()
@@ -143,7 +144,7 @@ class Harness:
 
     def victim(self) -> int:
         """Often the root of the world's votes, or of the subgroup's."""
-        return self.random.choice([0, 0, 1, *self.random.sample(range(self.job["size"]), 2)])
+        return self.random.choice([0, 0, 1, *self.random.sample(range(self.size), 2)])
 
     def fresh_link(self) -> int:
         """Takes the links in turn, since one that relapses is rightly held out for much longer."""

@@ -1,4 +1,4 @@
-"""One machine's part of an audit that spans several, in direct mode with etcd. See README.md.
+"""One machine's part of an audit that spans several, in direct mode. See README.md.
 
 After a power loss, run the same command again with the same folders.
 """
@@ -33,6 +33,12 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--ranks", type=int, default=2, help="on each machine")
     parser.add_argument("--deadline", type=float, default=4)
     parser.add_argument("--sum", choices=["exact", "ordered"], default="exact")
+    parser.add_argument(
+        "--store",
+        choices=["etcd", "default"],
+        default="etcd",
+        help="the default store is lost with the first host, so keep that one's power on",
+    )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--port", type=int, default=23790, help="etcd takes this and the next five")
     parser.add_argument(
@@ -76,7 +82,7 @@ def main() -> int:
         "sum": args.sum,
         "seed": args.seed,
     }
-    job |= {"gap_s": 0.02, "durable": True, "faults_known": False}
+    job |= {"gap_s": 0.02, "durable": True, "faults_known": False, "nics": args.ranks}
     folder = args.out.absolute() / f"machine{args.index}"
     with Harness(folder, job) as harness:
         # The earliest record's name has the time of the first run, which thus outlives a power loss.
@@ -84,7 +90,9 @@ def main() -> int:
             min(int(path.stem.split("-")[1]) for path in folder.glob("harness-*")) / 1e9
             + args.seconds
         )
-        variables = {"GRAYWIRE_STORE": start_etcd(harness, hosts, args), "MASTER_ADDR": hosts[0]}
+        variables = {"MASTER_ADDR": hosts[0], "MASTER_PORT": str(args.port)}
+        if args.store == "etcd":
+            variables["GRAYWIRE_STORE"] = start_etcd(harness, hosts, args)
         mine = range(args.index * args.ranks, (args.index + 1) * args.ranks)
         ranks = Ranks(harness, args.ranks, variables, {rank: [] for rank in mine})
         while (left_s := until - now()) > 0 and not ranks.have_ended():

@@ -41,6 +41,12 @@ TRIALS = {
     "bulk-lone": (unaided.bulk, BULK | {"nics": 1, "sum": "ordered"}),
     "bulk-signed": (partial(unaided.bulk, GRAYWIRE_AUTHENTICATE_DATA="true"), BULK | {"nics": 1}),
     "direct-busy": (direct.gray_links, {"steady": 1 << 21, "gap_s": 0}),
+    "messages": (emulated.messages, EMULATED | {"messages": True}),
+    "direct-messages": (direct.messages, {"messages": True}),
+    "direct-idle": (direct.idle_links, STEADY | {"deadline_s": 2}),
+    "direct-congestion": (direct.congestion, STEADY),
+    "direct-naps": (direct.naps, STEADY | {"deadline_s": 2, "gap_s": 0.01}),
+    "operator": (emulated.operator, EMULATED | STEADY),
     "congestion": (emulated.congestion, EMULATED | STEADY),
     "long-congestion": (
         lambda harness, share: emulated.congestion(harness, 8 * share),
@@ -56,10 +62,10 @@ TRIALS = {
 }
 # The trials of a wave run side by side. The last two measure time, and have the machine to themselves.
 WAVES = [
-    ["network", "processes", "processes-ring", "direct", "embedded"],
+    ["network", "processes", "processes-ring", "direct", "embedded", "direct-congestion"],
     ["network-ordered", "storm", "congestion", "replay", "junk", "direct-links"],
-    ["silences", "direct-silences", "own-store", "bulk-lone"],
-    ["bulk", "bulk-signed"],
+    ["silences", "direct-silences", "own-store", "bulk-lone", "direct-messages", "operator"],
+    ["bulk", "bulk-signed", "messages", "direct-naps", "direct-idle"],
     ["direct-busy"],
     ["gray-links"],
 ]

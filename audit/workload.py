@@ -36,7 +36,8 @@ class Call:
 
 def subgroup_members(size: int) -> tuple[int, ...]:
     """Leaves out rank 0 and takes uneven shares of the servers, so its root is not the world's."""
-    return tuple(rank for rank in range(size) if rank % 3)
+    members = tuple(rank for rank in range(size) if rank % 3)
+    return members if len(members) > 2 else tuple(range(1, size))  # A tie needs three addends.
 
 
 def batch(job: dict, step: int, token: str, with_subgroup: bool) -> list[Call]:
