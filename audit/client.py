@@ -84,9 +84,10 @@ class Client:
         if self.job.get("steady"):
             threading.Thread(target=self.watch_links, daemon=True).start()
         while True:
-            while (self.folder / "idle").exists():
-                time.sleep(0.01)
             roll = self.roll_call()
+            # All go idle at the same roll call, or one would leave the others waiting in the next.
+            while roll is not None and roll[:, 5].any() and (self.folder / "idle").exists():
+                time.sleep(0.01)
             if roll is not None and roll[:, 2].any():
                 self.log.write("end", status=self.comm.status())
                 return self.comm.close()
@@ -145,9 +146,8 @@ class Client:
 
     def roll_call(self) -> np.ndarray | None:
         stop, nonce = (self.folder / "stop").exists(), random.SystemRandom().getrandbits(62)
-        mine = np.array(
-            [nonce, self.step, stop, self.subgroup["state"], self.subgroup["name"]], np.int64
-        )
+        idle, subgroup = (self.folder / "idle").exists(), self.subgroup
+        mine = np.array([nonce, self.step, stop, subgroup["state"], subgroup["name"], idle], "i8")
         roll = np.zeros((self.job["size"], len(mine)), np.int64)
         number = self.announce(nonce=nonce, before=workload.digest((mine, roll)))
         began = now()

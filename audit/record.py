@@ -8,7 +8,16 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 TICK_S, STALL_S = 0.01, 0.02
-_EPOCH_S = time.time() - time.monotonic()
+
+
+def read_epoch() -> tuple[float, float]:
+    """How long the reading took, which bounds its error, and the wall clock less the monotonic one."""
+    before, wall, after = time.monotonic(), time.time(), time.monotonic()
+    return after - before, wall - after
+
+
+# One reading would be wrong for life if the process were descheduled in the middle of it.
+_EPOCH_S = min(read_epoch() for _ in range(20))[1]
 
 
 def now() -> float:
