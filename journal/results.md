@@ -22,12 +22,28 @@ The [sweep before it](../benchmarks/reports/faults-one-plan/README.md) had one p
   simulator does not show. We suspect the slivers: with one weak group every lane has seven cells, and with two alike most have four.
 - `flapping` and `congestion` ran on machines of 8 cores. `flapping` ran three at a time there, which was too many: only 2 runs of 40 kept up, and **four broke P3**
   while starved, at up to 1.36. Its one removal and its return within 1.7 s do not depend on that.
+- Detection cost 0.7% and 0.4% of a congested step at the median of twenty pairs, and 2.3% at worst.
 - [An earlier sweep](../benchmarks/reports/faults-first-ten/README.md) of ten seeds was worse for two NICs (1.124), and once reached 1.27 on `dead-link`.
 
 ## Right answers, at d8cfdf5
 
 Seeds 0 to 99,999 of the campaign broke nothing in 12.1 million calls, and nor did 1,049 kills, pauses and partitions of real processes. Of 50,000 seeds that
 had not been seen, two [named the wrong rank](naming.md#figures). Seed 104117 still [fails the judge](changed-tests.md).
+
+## Speed, at d8cfdf5
+
+Median of three alternating rounds, and the worst round. Every program was a fifth or so slower than [the time before](#speed-at-825da3f).
+
+| 16 ranks | 64 MiB, ms | 4 KiB, us |
+|---|--:|--:|
+| 2 x 8, `ordered`; `exact` | 64.7 (77.5); 71.7 (72.0) | 82 (85); 83 (107) |
+| 16 x 1, `ordered`; `exact` | 126 (132); 132 (144) | 205 (212); 217 (222) |
+| Gloo | 185 (188) | 12,730 (12,940) |
+| Open MPI over TCP; shared memory | 226 (227); 146 (148) | 133 (134); 21 (23) |
+
+But 4 KiB was slower by more than that: 16 x 1 takes 1.5 times Open MPI's time, where it took 1.07. **That may be a regression,** and has not been traced.
+Memory was 108 MiB a server of 320 allowed, and 77 of 208; an idle rank took at most 0.62% of a core.
+`floor` took 1.25 times the floor (1.26 at worst), which **misses 1.2**, and 1.48 with exact sums.
 
 ## Speed against `baseline`, at d8cfdf5
 
