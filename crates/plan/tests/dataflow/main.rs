@@ -160,17 +160,20 @@ proptest! {
     }
 }
 
+/// So that a short buffer has chunks for every owner of a large job.
+const TINY_PIECES: Options = Options {
+    schedule: Schedule::Auto,
+    piece_bytes: 16,
+    window_bytes: 0,
+    non_blocking: true,
+    processor_bound: false,
+};
+
 #[test]
 fn dozens_of_groups_take_a_third_level_that_keeps_its_order() {
     let healthy = Job {
         layout: Layout::uniform(2 * 38, 1, 2),
-        options: Options {
-            schedule: Schedule::Auto,
-            piece_bytes: 16,
-            window_bytes: 0,
-            non_blocking: true,
-            processor_bound: false,
-        },
+        options: TINY_PIECES,
         weak: Vec::new(),
         shape: Shape { fixed_order: true, ..common::shape(Collective::AllReduce, 200) },
     };
@@ -190,13 +193,7 @@ fn a_group_too_large_for_one_owner_is_split() {
     for servers_per_leaf in [1, 70] {
         let job = Job {
             layout: Layout::uniform(70, 1, servers_per_leaf),
-            options: Options {
-                schedule: Schedule::Auto,
-                piece_bytes: 16,
-                window_bytes: 0,
-                non_blocking: true,
-                processor_bound: false,
-            },
+            options: TINY_PIECES,
             weak: vec![Weak { server: 69, permille: 500, lanes_out: 0 }],
             shape: common::shape(Collective::AllReduce, 100),
         };
