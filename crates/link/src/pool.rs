@@ -54,7 +54,7 @@ impl<M: Memory> Pool<M> {
 
     /// Whether a frame of any length can be stored.
     pub(crate) fn has_room(&self) -> bool {
-        self.ever_used_bytes + self.slot_bytes[1] <= self.bytes.len() || !self.freed.contains(&None)
+        self.ever_used_bytes + self.slot_bytes[1] <= self.bytes.len() || self.freed[1].is_some()
     }
 
     /// Copies in a frame that takes `wire_bytes` on a wire. `None` if there is no room for it.
@@ -126,10 +126,24 @@ impl<M: Memory> Pool<M> {
             return Some(slot);
         }
         let start = self.ever_used_bytes;
-        (start + self.slot_bytes[class] <= self.bytes.len()).then(|| {
-            self.ever_used_bytes += self.slot_bytes[class];
-            Slot((start / SHORT_SLOT_BYTES) as u32)
-        })
+        if start + self.slot_bytes[class] > self.bytes.len() {
+            return if class == 0 { self.split() } else { None };
+        }
+        self.ever_used_bytes += self.slot_bytes[class];
+        Some(Slot((start / SHORT_SLOT_BYTES) as u32))
+    }
+
+    /// Cuts a free long slot into short ones, and takes the first. Otherwise a pool that long frames
+    /// had once filled would never again have room for reports and acknowledgements.
+    #[cold]
+    fn split(&mut self) -> Option<Slot> {
+        let first = self.take(1)?;
+        for index in 1..(self.slot_bytes[1] / SHORT_SLOT_BYTES) as u32 {
+            let slot = Slot(first.0 + index);
+            let next = self.freed[0].replace(slot);
+            self.set_next(slot, next);
+        }
+        Some(first)
     }
 
     fn prefetch(&self, slot: Slot, bytes: usize) {

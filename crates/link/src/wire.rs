@@ -32,7 +32,6 @@ pub(crate) struct Wire {
     free_at: Time,
     free_at_fraction: u64,
     line: Line,
-
     /// Frames that reached the far end and that a fault holds there: all of them, or a few.
     delayed: Line,
     overtaken: Line,
@@ -55,7 +54,6 @@ impl Wire {
             free_at: Time::ZERO,
             free_at_fraction: 0,
             line: Line::EMPTY,
-
             delayed: Line::EMPTY,
             overtaken: Line::EMPTY,
             hazards: Hazards::default(),
@@ -133,7 +131,6 @@ impl Wire {
             return self.overtaken.pop(pool);
         }
         let slot = self.line.pop(pool)?;
-
         if self.hazards.is_empty() && self.delayed.first_due() == Time::NEVER {
             self.unload(pool, slot);
             return Some(slot);

@@ -139,6 +139,18 @@ fn a_full_packet_buffer_misses_frames_and_recovers() {
 }
 
 #[test]
+fn a_packet_buffer_that_long_frames_once_filled_has_room_for_short_ones() {
+    let mut rig = Rig::new(config());
+    let long = data(1, 0, LENGTH);
+    (0..50_000).for_each(|_| rig.chassis.handle_frame(Time::ZERO, UPLINK, &long));
+    rig.run(1000 * MS);
+    rig.arrivals.clear();
+    (0..100).for_each(|number| rig.chassis.handle_frame(rig.now, 0, &data(1, number, 20)));
+    rig.run(10 * MS);
+    assert_eq!(rig.numbers(), Vec::from_iter(0..100));
+}
+
+#[test]
 fn nonsense_is_survived() {
     let mut rig = Rig::new(config());
     let forever = Duration::MAX;

@@ -6,7 +6,7 @@ mod clockwork;
 
 use core::fmt;
 
-use graywire_switch::{Change, PortTelemetry, Switch};
+use graywire_switch::{Change, PortTelemetry};
 use graywire_wire::{Kind, Time};
 
 use crate::agenda::Agenda;
@@ -54,7 +54,8 @@ impl Chassis<crate::Heap> {
     /// A switch that has just been powered on.
     pub fn new(config: &Config, now: Time) -> Result<Self, Misfit> {
         config.check()?;
-        let switch = Switch::new(config.switch(), now).ok_or(config.too_many_ports())?;
+        let switch = graywire_switch::Switch::new(config.switch(), now);
+        let switch = switch.ok_or(config.too_many_ports())?;
         Ok(Self::assemble(config, switch.into(), &mut crate::Heap, now))
     }
 }
@@ -256,11 +257,6 @@ impl<M: Memory> Chassis<M> {
     /// The next link that the switch has taken out of service or returned.
     pub fn poll_change(&mut self) -> Option<Change> {
         self.switch.poll_change()
-    }
-
-    /// The switch.
-    pub fn switch(&self) -> &Switch {
-        &self.switch
     }
 
     /// Brings a port into line with its faults.
