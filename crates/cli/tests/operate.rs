@@ -145,6 +145,21 @@ fn status_names_a_link_a_switch_and_a_rank_and_a_link_can_be_drained() {
 }
 
 #[test]
+fn one_fault_too_many_for_a_link_is_refused_and_the_job_goes_on() {
+    let job = Watched::emulated();
+    for _ in 0..8 {
+        job.tell("fault s1.n1 delay by=10us");
+    }
+    let (refused, why) = job.ask("fault access delay by=10us");
+    assert!(refused == Some(2) && why.contains("at most 8"), "{why}");
+    job.tell("fault s0.n1 delay by=10us");
+    assert!(job.tell("fault s1.n1 clear").contains("cleared 8"));
+    job.tell("fault access delay by=10us");
+    let step = job.until("it answers", |it| it["step"].is_u64())["step"].as_u64();
+    job.until("the job goes on", |it| it["step"].as_u64() > step);
+}
+
+#[test]
 fn a_direct_job_names_who_is_late_and_who_died_and_leaves_a_trace() {
     let mut job = Watched::direct();
     std::fs::write(job.bench.path("hold2"), "").unwrap();

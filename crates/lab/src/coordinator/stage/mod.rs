@@ -236,13 +236,14 @@ impl<'a> Stage<'a> {
     fn steer(&mut self, turn: Steering) {
         let last = self.recording.steering.iter().rfind(|it| it.link == turn.link);
         if matches!(turn.link, Link::Uplink { .. }) && last.is_some_and(|it| it.sick) != turn.sick {
-            let name = turn.link.name(&self.scenario.fabric.topology);
-            self.notice(format!(
-                "{name} {} service",
-                if turn.sick { "leaves" } else { "returns to" }
-            ));
+            self.announce(turn.link, turn.sick);
         }
         self.recording.steering.push(turn);
+    }
+
+    fn announce(&mut self, link: Link, is_out: bool) {
+        let name = link.name(&self.scenario.fabric.topology);
+        self.notice(format!("{name} {} service", if is_out { "leaves" } else { "returns to" }));
     }
 
     fn observe(&mut self, seen: Observation) {
@@ -261,11 +262,7 @@ impl<'a> Stage<'a> {
                 let (leaf, _) = self.scenario.fabric.topology.attachment(link);
                 let machine = self.roster.placement.machine_of_switch(SwitchId::Leaf(leaf));
                 self.roster.send(machine, Order::Sample);
-                let name = Link::Access(link).name(&self.scenario.fabric.topology);
-                self.notice(format!(
-                    "{name} {} service",
-                    if is_out { "leaves" } else { "returns to" }
-                ));
+                self.announce(Link::Access(link), is_out);
             }
         }
         self.recording.observations.push(seen);

@@ -3,35 +3,72 @@
 use std::collections::BTreeSet;
 
 use graywire::now;
-use graywire_scenario::{Link, Target};
+use graywire_link::{Fault, MAX_FAULTS, Misfit, SwitchId};
+use graywire_scenario::{Event, Link, Target};
 
 use super::Stage;
 use crate::control::{Answer, Request};
+
+/// A request that has been understood.
+enum Deed {
+    Begin(Event),
+    Clear(Vec<Target>),
+}
 
 impl Stage<'_> {
     pub(super) fn handle_request(&mut self, request: Request) -> Answer {
         let Request::Fault { target, kind, keys } = &request;
         let topology = &self.scenario.fabric.topology;
-        let event = match kind.as_str() {
-            "clear" => {
-                Err(Target::parse(target, topology).map_err(|why| format!("target: {why}"))?)
-            }
-            _ => Ok(self.scenario.event(target, kind, keys).map_err(|error| error.to_string())?),
+        let deed = match kind.as_str() {
+            "clear" => Deed::Clear(
+                Target::parse(target, topology).map_err(|why| format!("target: {why}"))?,
+            ),
+            _ => Deed::Begin(
+                self.scenario.event(target, kind, keys).map_err(|error| error.to_string())?,
+            ),
         };
         let done = format!("{kind} on {target}");
         if self.is_twin {
             self.roster.deferred.push(request);
             return Ok(format!("{done} waits until the fault-free twin has finished"));
         }
-        let answer = match event {
-            Ok(event) => {
+        let answer = match deed {
+            Deed::Begin(event) => {
+                self.find_room(&event).map_err(|misfit| format!("{misfit}; clear one first"))?;
                 self.timeline.add(now(), event);
                 done
             }
-            Err(targets) => format!("cleared {} events on {target}", self.clear(&targets)),
+            Deed::Clear(targets) => format!("cleared {} events on {target}", self.clear(&targets)),
         };
         self.apply_changes();
         Ok(answer)
+    }
+
+    /// A switch that is given more faults than a link can bear would end the whole run.
+    fn find_room(&self, event: &Event) -> Result<(), Misfit> {
+        let topology = &self.scenario.fabric.topology;
+        let events = self.under_way().map(|id| &self.timeline.events()[id]);
+        let borne: Vec<_> = events.flat_map(|event| event.faults(topology)).collect();
+        let added = event.faults(topology);
+        let is_overloaded = |switch: SwitchId| {
+            (0..switch.ports(topology)).any(|port| {
+                let count = |faults: &[Fault]| {
+                    faults.iter().filter(|it| it.site.covers(topology, switch, port)).count()
+                };
+                count(&added) > 0 && count(&added) + count(&borne) > MAX_FAULTS
+            })
+        };
+        match SwitchId::all(topology).any(is_overloaded) {
+            true => Err(Misfit::Faults { most: MAX_FAULTS }),
+            false => Ok(()),
+        }
+    }
+
+    /// The events that have begun and are not over. One that flaps may be off just now.
+    fn under_way(&self) -> impl Iterator<Item = usize> {
+        let begun: BTreeSet<_> = self.recording.changes.iter().map(|change| change.event).collect();
+        let at = now();
+        begun.into_iter().filter(move |&id| self.timeline.ends_at(id) > at)
     }
 
     /// Ends every event that has begun on any part of `targets`, and counts them.
@@ -48,9 +85,7 @@ impl Stage<'_> {
             each.collect()
         };
         let (named, at) = (parts(targets), now());
-        let begun: BTreeSet<_> = self.recording.changes.iter().map(|change| change.event).collect();
-        let ended: Vec<_> = (begun.into_iter())
-            .filter(|&id| self.timeline.ends_at(id) > at)
+        let ended: Vec<_> = (self.under_way())
             .filter(|&id| !parts(&self.timeline.events()[id].targets).is_disjoint(&named))
             .collect();
         ended.iter().for_each(|&id| self.timeline.end(at, id));
