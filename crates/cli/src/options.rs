@@ -149,10 +149,8 @@ impl Site {
         program: Program,
         launch: Option<Launch>,
     ) -> Result<(Setup, Scenario), Failure> {
-        // Ranks reach the store through the lab's proxy, and would only find that it never answers.
-        if let Some(Err(error)) = self.store.as_deref().map(str::parse::<graywire_store::Address>) {
-            return Err(Failure::input(format_args!("--store: {error}")));
-        }
+        let store = self.store.as_deref().map(str::parse::<graywire_store::Address>).transpose();
+        let store = store.map_err(|error| Failure::input(format_args!("--store: {error}")))?;
         let cluster = self.machines.as_deref().map(|list| self.cluster(list)).transpose()?;
         let mut limits =
             graywire_lab::limits(cluster.as_ref().map_or(1, |it| it.machines.len() as u32));
@@ -163,7 +161,7 @@ impl Site {
         let setup = Setup {
             cluster,
             launch,
-            store: self.store.clone(),
+            store,
             datagram_bytes: self.datagram_bytes.map(Into::into),
             ..Setup::new(program)
         };

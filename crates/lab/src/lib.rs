@@ -43,7 +43,6 @@ pub use process::Program;
 
 /// Holds the secret that the machines of one run share.
 pub const KEY_VARIABLE: &str = "GRAYWIRE_KEY";
-const SWITCH_PORTS: u32 = 128;
 
 /// Why the lab could not do what it was asked.
 #[derive(Debug, thiserror::Error)]
@@ -69,7 +68,7 @@ pub struct Setup {
     /// The machines, if there are several.
     pub cluster: Option<Cluster>,
     /// A store to use in place of the embedded one.
-    pub store: Option<String>,
+    pub store: Option<graywire_store::Address>,
     /// The largest datagram to send, in place of the largest that needs no fragments.
     pub datagram_bytes: Option<usize>,
 }
@@ -130,7 +129,7 @@ pub struct Run {
 
 /// What a scenario must fit in to run on `machines` like this one.
 pub fn limits(machines: u32) -> Limits {
-    Limits { ports: SWITCH_PORTS, memory_bytes: os::memory_bytes(), machines }
+    Limits { ports: graywire_link::MAX_PORTS as u32, memory_bytes: os::memory_bytes(), machines }
 }
 
 /// The coordinator, with this machine's agent.

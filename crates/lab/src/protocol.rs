@@ -31,7 +31,7 @@ impl Hello {
             env!("CARGO_PKG_VERSION"),
             scenario,
             setup.launch.is_some(),
-            &setup.store,
+            setup.store.as_ref().map(ToString::to_string),
             cluster.map(|cluster| (cluster.machines.len(), cluster.port)),
         );
         Self {

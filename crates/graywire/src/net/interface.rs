@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
 
+use graywire_store::Address;
 use nix::ifaddrs::getifaddrs;
 use nix::net::if_::InterfaceFlags;
 use nix::sys::socket::SockaddrStorage;
@@ -69,8 +70,8 @@ pub fn resolve(host: impl ToSocketAddrs + std::fmt::Debug) -> Result<SocketAddr,
 fn route_to_job(settings: &Settings) -> Result<IpAddr, Error> {
     let mut target = resolve((settings.master.as_str(), 1))?;
     if let Some(store) = settings.store.as_ref().filter(|_| target.ip().is_loopback()) {
-        let first = store.trim_start_matches("etcd://").split(',').next();
-        target = first.and_then(|host| resolve(host).ok()).unwrap_or(target);
+        let first = |mut it: Address| resolve(it.servers_mut().first()?.as_str()).ok();
+        target = store.parse().ok().and_then(first).unwrap_or(target);
     }
     if target.ip().is_loopback() {
         return Ok(target.ip());

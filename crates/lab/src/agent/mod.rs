@@ -120,17 +120,9 @@ pub fn run(
     let _endpoint = Endpoint::listen(&job, move |request, reply| {
         let _ = requests.send(Input::Request(request, reply));
     })?;
-    let (notes, early) = greet(reader, writer, hello, &inbox, placement)?;
+    let (notes, clock) = greet(reader, writer, hello, &inbox, placement)?;
     let mut agent = Agent {
-        context: Context {
-            setup,
-            placement,
-            machine: hello.machine,
-            job,
-            inbox,
-            notes,
-            clock: early,
-        },
+        context: Context { setup, placement, machine: hello.machine, job, inbox, notes, clock },
         key,
         share: None,
         asking: BTreeMap::new(),

@@ -9,13 +9,12 @@ use std::net::Ipv4Addr;
 use std::ops::Range;
 
 use graywire_scenario::Cut;
+use graywire_store::Address;
 use graywire_wire::Rank;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{oneshot, watch};
-
-const ETCD: &str = "etcd://";
 
 /// Serves on a thread of its own until it is dropped.
 pub struct Proxy {
@@ -24,20 +23,18 @@ pub struct Proxy {
 }
 
 impl Proxy {
-    /// `store` is `HOST:PORT` or `etcd://HOST:PORT,...`.
-    pub fn start(ranks: Range<Rank>, store: &str) -> io::Result<Self> {
+    pub fn start(ranks: Range<Rank>, store: &Address) -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
-        let scheme = if store.starts_with(ETCD) { ETCD } else { "" };
         let mut ways = BTreeMap::new();
         for rank in ranks {
             let (cut, watched) = watch::channel(Cut::default());
-            let mut addresses = Vec::new();
-            for member in store[scheme.len()..].split(',') {
+            let mut address = store.clone();
+            for server in address.servers_mut() {
                 let listener = runtime.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, 0)))?;
-                addresses.push(listener.local_addr()?.to_string());
-                runtime.spawn(accept(listener, member.to_owned(), watched.clone()));
+                let upstream = std::mem::replace(server, listener.local_addr()?.to_string());
+                runtime.spawn(accept(listener, upstream, watched.clone()));
             }
-            ways.insert(rank, (format!("{scheme}{}", addresses.join(",")), cut));
+            ways.insert(rank, (address.to_string(), cut));
         }
         let (stop, stopped) = oneshot::channel();
         std::thread::spawn(move || runtime.block_on(stopped));

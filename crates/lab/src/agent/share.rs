@@ -8,6 +8,7 @@ use std::time::Duration;
 use graywire::control::{Endpoint, MONITOR_VARIABLE, Post, Question};
 use graywire::now;
 use graywire_scenario::{Cut, Event, Kind, Process, Scenario};
+use graywire_store::Address;
 use graywire_wire::{Key, Time};
 use nix::unistd::Pid;
 
@@ -53,12 +54,13 @@ impl Share {
         let is_host = context.machine == 0 && setup.store.is_none();
         let address = placement.listening(placement.store());
         let store = is_host.then(|| Store::start(&setup.program, address, key));
-        let upstream = setup.store.clone().unwrap_or(placement.store().to_string());
+        let embedded = Address::Embedded(placement.store().to_string());
+        let upstream = setup.store.as_ref().unwrap_or(&embedded);
         Ok(Self {
             store: store.transpose()?,
             switches: Switches::start(context, &scenario, key, life)?,
-            monitor: open_monitor(context, key, upstream.clone())?,
-            proxy: Proxy::start(placement.ranks_on(context.machine), &upstream)?,
+            monitor: open_monitor(context, key, upstream.to_string())?,
+            proxy: Proxy::start(placement.ranks_on(context.machine), upstream)?,
             ranks: None,
             in_force: BTreeMap::new(),
             stop_by: None,
