@@ -36,9 +36,8 @@ def init(
         settings["GRAYWIRE_DEADLINE"] = str(deadline)
     if sum is not None:
         settings["GRAYWIRE_SUM"] = sum
-    # Bytes that are not text cannot cross into Rust, and no variable of ours has any.
     world = Communicator(
-        _native.Communicator({k: v for k, v in settings.items() if (k + v).isprintable()})
+        _native.Communicator({k: v for k, v in settings.items() if _is_text(k + v)})
     )
     owner = os.getpid()
     # A forked child has the engine's memory but not its thread, and must not speak for the rank.
@@ -47,6 +46,11 @@ def init(
         return world.shrink(without_servers)
     world.recover()
     return world
+
+
+def _is_text(variable: str) -> bool:
+    """Python hides an environment's other bytes in surrogates, which cannot cross into Rust."""
+    return not any("\ud800" <= character <= "\udfff" for character in variable)
 
 
 class Handle:

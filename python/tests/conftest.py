@@ -87,6 +87,8 @@ class Job:
             "GRAYWIRE_SERVER": rank // 2,
         }
         os.environ |= {**self.variables, **{name: str(value) for name, value in place.items()}}
+        # A shell's `&` starts the suite with SIGINT ignored, and Python then installs no handler.
+        signal.signal(signal.SIGINT, signal.default_int_handler)
         try:
             pipe.send((main(), None))
         except BaseException:

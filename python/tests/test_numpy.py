@@ -132,6 +132,12 @@ def test_bad_arguments_are_refused_and_break_nothing(job):
     job.run(main)
 
 
+def test_a_variable_is_dropped_only_if_it_is_not_text():
+    # A key that is read from a file often ends in a newline, and must not be left out for that.
+    with pytest.raises(ValueError, match=r"RANK.*one"):
+        graywire.init(variables={"RANK": "one\n", "WORLD_SIZE": "1", "OTHER": "\udcff"})
+
+
 def test_without_a_launcher_the_error_says_so():
     with pytest.raises(ValueError, match="RANK is not set"):
         graywire.init(variables={"RANK": ""})
