@@ -16,6 +16,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import messages
 import numpy as np
@@ -69,7 +70,7 @@ class Client:
         self.log.write("start", pid=os.getpid())
         self.step = self.calls = self.letters = self.group = 0
         self.epoch = ""
-        self.subgroup = {"state": ABSENT, "name": 0}
+        self.subgroup: dict[str, Any] = {"state": ABSENT, "name": 0}
         self.given_back: list[tuple[int, tuple]] = []
         self.reused: list[tuple[int, tuple]] = []
 
@@ -161,6 +162,7 @@ class Client:
         states, names = roll[:, 3], roll[:, 4]
         if states.min() != ABSENT and len(set(names)) == 1:
             return states.min() == OPEN
+        subgroup: dict[str, Any]
         self.subgroup = subgroup = {"state": OPENING, "name": int(roll[0, 0])}
         members = workload.subgroup_members(self.job["size"])
 
@@ -203,7 +205,7 @@ class Client:
         calls = workload.batch(self.job, self.step, token, with_subgroup)
         calls, order = [call for call in calls if self.rank in call.members], self.take_order()
         labels = [self.step + (order.get("in") == "step")] + [self.step] * (len(calls) - 1)
-        changes = {
+        changes: dict[Any, dict[str, Any]] = {
             "size": {"elements": calls[0].elements + 1},
             "type": {"dtype": "i32"},
             "op": {"op": "max"},

@@ -384,7 +384,10 @@ def embedded(harness: Harness, share: float) -> None:
     (harness.folder / "shrink").touch()
     lost = [ranks.processes.pop(rank) for rank in (4, 5)]
     with harness.fault(
-        "kill", "kill server, and shrink", lambda: [one.kill() for one in lost], ranks=[4, 5]
+        "kill",
+        "kill server, and shrink",
+        lambda: [one.kill() for one in lost],  # type: ignore[func-returns-value]
+        ranks=[4, 5],
     ):
         harness.size = harness.job["final_size"]
         harness.await_progress("a shrink")

@@ -19,7 +19,12 @@ import graywire
 
 SIZE, ELEMENTS = 4, 100_003
 DEADLINE_S, BACKLOG_MIB, PIECE_MIB = 10, 256, 32
-FOLDS = {"product": np.multiply, "and": np.bitwise_and, "or": np.bitwise_or, "xor": np.bitwise_xor}
+FOLDS: dict[graywire.Op, np.ufunc] = {
+    "product": np.multiply,
+    "and": np.bitwise_and,
+    "or": np.bitwise_or,
+    "xor": np.bitwise_xor,
+}
 
 
 def integers(rank: int) -> np.ndarray:

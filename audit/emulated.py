@@ -6,6 +6,7 @@ import subprocess
 import time
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 from harness import CLIENT, Harness
 from record import now
@@ -46,7 +47,7 @@ class Fabric:
         command = [GRAYWIRE, "fault", "--job", str(self.launcher.pid), target, *event.split()]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL, timeout=20)
 
-    def strike(self, kind: str, target: str, event: str, for_s: float, **fields: object) -> None:
+    def strike(self, kind: str, target: str, event: str, for_s: float, **fields: Any) -> None:
         name = fields.pop("name", f"{target.rstrip('0123456789.n')} {event}")
         with self.harness.fault(kind, name, partial(self.apply, target, event), **fields):
             time.sleep(for_s)

@@ -9,7 +9,7 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from record import Writer, now
@@ -130,7 +130,7 @@ class Harness:
                     self.ok_at[int(path.name.split("-")[1])] = json.loads(text)["began"]
                     break
 
-    def play(self, episodes: list[Callable[[], None]], share: float = 1) -> None:
+    def play(self, episodes: Sequence[Callable[[], object]], share: float = 1) -> None:
         """Plays a share of the episodes in a random order, each once the job is going again."""
         self.await_progress("the start", 60)
         time.sleep(1.5)

@@ -6,9 +6,11 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import check
 import direct
@@ -19,11 +21,11 @@ from harness import Harness
 from record import Record
 from verdict import Verdict
 
-JOB = {"size": 6, "deadline_s": 2, "sum": "exact", "gap_s": 0.02}
-EMULATED = {"emulated": True}
+JOB: dict[str, Any] = {"size": 6, "deadline_s": 2, "sum": "exact", "gap_s": 0.02}
+EMULATED: dict[str, Any] = {"emulated": True}
 STEADY = {"steady": 200_003, "deadline_s": 5, "gap_s": 0.05}
 BULK = {"bulk": True, "size": 5, "gap_s": 0}
-TRIALS = {
+TRIALS: dict[str, tuple[Callable[[Harness, float], None], dict[str, Any]]] = {
     "network": (emulated.network, EMULATED | {"size": 12}),
     "network-ordered": (
         partial(emulated.network, transport="selective"),

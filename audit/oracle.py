@@ -18,7 +18,7 @@ def reduce(dtype: str, op: str, values: list[int]) -> int:
         return float_sum(dtype, values)
     modulus = 1 << BITS[dtype]
     signed = [value - modulus if 2 * value >= modulus else value for value in values]
-    return {"sum": sum, "min": min, "max": max}[op](signed) % modulus
+    return {"sum": sum, "min": min, "max": max}[op](signed) % modulus  # type: ignore[operator]
 
 
 def float_sum(dtype: str, values: list[int]) -> int:

@@ -2,6 +2,7 @@
 
 import socket
 import time
+from typing import Any
 
 from harness import Harness
 
@@ -9,6 +10,8 @@ IP_PROTOCOL, UDP = 0x0800, 17
 
 
 class Stranger:
+    heard: list[bytes]
+
     def __init__(self, harness: Harness):
         self.harness, self.heard = harness, []
         self.listen(0.3)
@@ -26,7 +29,7 @@ class Stranger:
     def forge(self, how: str) -> bytes:
         draw = self.harness.random
         packet = draw.choice(self.heard)
-        body = bytearray(packet[28:])
+        body: Any = bytearray(packet[28:])
         if how == "junk":
             cut = draw.randrange(len(body))
             flipped = body[:cut] + bytes([body[cut] ^ 1 << draw.randrange(8)]) + body[cut + 1 :]

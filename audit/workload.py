@@ -158,5 +158,5 @@ class Data:
 def digest(buffers: tuple[np.ndarray, ...]) -> str:
     state = hashlib.sha256()
     for buffer in buffers:
-        state.update(buffer)
+        state.update(buffer)  # type: ignore[arg-type]
     return state.hexdigest()[:20]
