@@ -5,6 +5,16 @@ mod common;
 use common::{Bench, eventually};
 
 #[test]
+fn too_many_events_on_one_link_are_bad_input_to_both_drivers() {
+    let bench = Bench::new(&[r#"target = "s0.n0", kind = "delay", background = true"#; 9]);
+    for command in ["sim s.toml", "run s.toml"] {
+        let output = bench.output(command);
+        assert_eq!(output.status.code(), Some(2), "{output:?}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains("at most 8 events"));
+    }
+}
+
+#[test]
 fn bad_input_is_named_and_starts_nothing() {
     let bench = Bench::new(&[r#"target = "s9.n0", kind = "down""#]);
     let cases = [

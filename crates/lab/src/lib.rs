@@ -47,7 +47,7 @@ pub const KEY_VARIABLE: &str = "GRAYWIRE_KEY";
 /// Why the lab could not do what it was asked.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// The request is at fault, and nothing was started.
+    /// The request is at fault.
     #[error("{0}")]
     Input(String),
     /// Part of the lab itself broke down.

@@ -93,7 +93,11 @@ pub enum Note {
         request: Request,
     },
     /// The agent cannot do its part.
-    Trouble(String),
+    Trouble {
+        what: String,
+        /// Whether the scenario asked for what cannot be done.
+        is_input: bool,
+    },
     /// `End` is done.
     Down {
         switch_bytes_max: u64,

@@ -215,7 +215,8 @@ impl Agent<'_> {
                 self.context.tell(share.finish());
             }
             if let Err(error) = done {
-                self.context.tell(Note::Trouble(error.to_string()));
+                let is_input = matches!(error, Error::Input(_));
+                self.context.tell(Note::Trouble { what: error.to_string(), is_input });
             }
         }
     }

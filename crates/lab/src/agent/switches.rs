@@ -47,7 +47,10 @@ struct Switch {
 
 impl From<graywire_switchd::Error> for Error {
     fn from(error: graywire_switchd::Error) -> Self {
-        Self::Broken(error.to_string())
+        match error {
+            graywire_switchd::Error::Misfit(misfit) => Self::Input(misfit.to_string()),
+            _ => Self::Broken(error.to_string()),
+        }
     }
 }
 

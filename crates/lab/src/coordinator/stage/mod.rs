@@ -221,10 +221,11 @@ impl<'a> Stage<'a> {
                     self.recording.switch_bytes_max.max(switch_bytes_max);
                 self.recording.carriage += carriage;
             }
-            Note::Trouble(what) if self.roster.placement.machines() == 1 => {
+            Note::Trouble { what, is_input: true } => return Err(Error::Input(what)),
+            Note::Trouble { what, .. } if self.roster.placement.machines() == 1 => {
                 return Err(Error::Broken(what));
             }
-            Note::Trouble(what) => {
+            Note::Trouble { what, .. } => {
                 return Err(Error::Broken(format!("on machine {machine}: {what}")));
             }
             _ => {}
