@@ -2,7 +2,7 @@
 //!
 //! A process has one file, which each failure replaces, so both memory and disk are bounded.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, DirBuilder};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::thread::JoinHandle;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use graywire_engine::Event;
+use graywire_engine::{Cause, Event, GroupId};
 use graywire_wire::{Key, Rank, Time};
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +61,8 @@ pub(crate) struct Recorder {
     pub tally: Tally,
     /// Collectives under way, and since when there have been any.
     open: (u32, Time),
+    /// How many collectives each communicator had committed when it last failed.
+    failed_after: BTreeMap<GroupId, u64>,
     writes_on_failure: bool,
     writer: Option<JoinHandle<()>>,
 }
@@ -82,6 +84,7 @@ impl Recorder {
             },
             tally: Tally::default(),
             open: (0, Time::ZERO),
+            failed_after: BTreeMap::new(),
             writes_on_failure: directory.map_or(by_default, |given| given != "off"),
             writer: None,
         }
@@ -128,9 +131,16 @@ impl Recorder {
             Event::Replanned { .. } => tally.replans += 1,
             Event::Fenced { .. } => tally.fencings += 1,
             Event::Excluded { link } if *link == self.flight.rank => tally.reroutes += 1,
-            Event::Failed { cause, .. } => {
-                tally.failures += 1;
-                tally.last_failure = Some((at, cause.clone()));
+            Event::Failed { group, committed, cause, .. } => {
+                // Recovery itself ends epochs, as ranks drop their calls and a replacement arrives.
+                // Counting those would make one death look like a job that keeps failing.
+                let is_at_standstill =
+                    self.failed_after.insert(*group, *committed) == Some(*committed);
+                if !(is_at_standstill && matches!(cause, Cause::Restarted(_) | Cause::Abandoned(_)))
+                {
+                    tally.failures += 1;
+                    tally.last_failure = Some((at, cause.clone()));
+                }
             }
             _ => {}
         }
@@ -140,5 +150,31 @@ impl Recorder {
 impl Drop for Recorder {
     fn drop(&mut self) {
         let _ = self.writer.take().map(JoinHandle::join);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use graywire_engine::Culprit;
+
+    use super::*;
+
+    #[test]
+    fn a_death_and_the_recovery_from_it_are_one_failure() {
+        let own = Process { rank: 1, incarnation: 0 };
+        let mut recorder = Recorder::new(&Settings::new(1, 2), Key([0; 16]), own, 0);
+        let who = Culprit { rank: 0, server: 0 };
+        let story = [
+            (5, Cause::Exited(who), 1),
+            (5, Cause::Abandoned(who), 1),
+            (5, Cause::Restarted(who), 1),
+            (5, Cause::Silent(who), 2),
+            (6, Cause::Restarted(who), 3),
+        ];
+        for (epoch, (committed, cause, count)) in (0..).zip(story) {
+            let group = GroupId::WORLD;
+            recorder.note(Time::ZERO, Event::Failed { group, epoch, committed, cause });
+            assert_eq!(recorder.tally.failures, count);
+        }
     }
 }

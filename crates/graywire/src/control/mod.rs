@@ -90,7 +90,7 @@ pub struct Tally {
     pub collectives: u64,
     /// The time for which at least one was under way.
     pub busy: Duration,
-    /// Epochs that failed.
+    /// Epochs that failed, other than those that recovery itself ended.
     pub failures: u64,
     /// Times that it gave up on learning an outcome.
     pub fencings: u64,
