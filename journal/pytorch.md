@@ -44,8 +44,8 @@ form is in the tests.
 
 Inside rank 0 it dies with rank 0, just when the survivors need it to agree on what happened. The library's own
 answer, in which the ranks of the master's machine take over from one another, needs a known port next to
-`MASTER_PORT`, and PyTorch's `file://` and `tcp://` rendezvous set no such variable. So rank 0 starts a small
-process on free ports, which lives while any rank holds a connection to it.
+`MASTER_PORT`, and PyTorch's `file://` and `tcp://` rendezvous set no such variable. So rank 0 first started a small
+process of its own, on free ports. The library has since [done the same for every job](store.md#where-the-embedded-store-runs), and rank 0 now only picks the port.
 
 ## PyTorch's suite
 
@@ -53,3 +53,10 @@ Under its own name Graywire passed 65 tests and failed 1, which looked like succ
 Gloo passes had been *skipped* by name. Registered in Gloo's place it first failed 60. Most were searches for
 profiler events named `gloo:*`. Several were a crash in DDP, which went away once the group's backend type no longer
 claimed to be Gloo's. One was a real gap, the sequence number. Six remain, and are listed.
+
+## Found by reading, and by trying bad arguments
+
+- `None` stood both for an array that a call does not have and for what a caller might pass. So `all_reduce(None)`, as for a
+  missing gradient, was a call of no elements that succeeded if every rank made it. It is now a `TypeError`.
+- Variables that were not printable were left out on their way to Rust, to avoid bytes that are not text. That took any
+  `GRAYWIRE_KEY` that ended in a newline. Only the bytes that are not text are left out now.

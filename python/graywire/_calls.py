@@ -10,6 +10,9 @@ from graywire._native import Memory
 Op = Literal["sum", "avg", "product", "min", "max", "and", "or", "xor"]
 Result = TypeVar("Result")
 
+#: Stands for an array that a call does not have. A caller's None, such as a missing gradient, is an error.
+_ABSENT = object()
+
 
 class Call(NamedTuple):
     """One collective, as the extension module reads it."""
@@ -35,8 +38,8 @@ def _describe(
     send: Sequence[int] = (),
     receive: Sequence[int] = (),
 ) -> Call:
-    given = None if source is None else Buffer.of(source)
-    taken = given if target is source else None if target is None else Buffer.of(target)
+    given = None if source is _ABSENT else Buffer.of(source)
+    taken = given if target is source else None if target is _ABSENT else Buffer.of(target)
     if given and taken and given.dtype != taken.dtype:
         raise TypeError(f"the input is {given.dtype} but the output is {taken.dtype}")
     # A call's count is that of one member's block.
@@ -74,7 +77,7 @@ class Calls(ABC, Generic[Result]):
 
     def barrier(self, *, step: int | None = None) -> Result:
         """Ends once every member has called it."""
-        return self._make(_describe("barrier", None, None), step)
+        return self._make(_describe("barrier", _ABSENT, _ABSENT), step)
 
     def all_reduce(self, array: Any, op: Op = "sum", *, step: int | None = None) -> Result:
         """Combines all members' ``array``, element by element, and leaves the result in each."""
@@ -82,12 +85,12 @@ class Calls(ABC, Generic[Result]):
 
     def reduce(self, array: Any, root: int, op: Op = "sum", *, step: int | None = None) -> Result:
         """Combines all members' ``array`` into ``root``'s. The others' is left as it was."""
-        target = array if self.rank == root else None
+        target = array if self.rank == root else _ABSENT
         return self._make(_describe("reduce", array, target, op=op, root=root), step)
 
     def broadcast(self, array: Any, root: int, *, step: int | None = None) -> Result:
         """Copies ``root``'s ``array`` over every other member's."""
-        source, target = (array, None) if self.rank == root else (None, array)
+        source, target = (array, _ABSENT) if self.rank == root else (_ABSENT, array)
         return self._make(_describe("broadcast", source, target, root=root), step)
 
     def all_gather(self, array: Any, out: Any, *, step: int | None = None) -> Result:
@@ -102,12 +105,12 @@ class Calls(ABC, Generic[Result]):
 
     def gather(self, array: Any, out: Any, root: int, *, step: int | None = None) -> Result:
         """Fills ``root``'s ``out`` with every member's ``array``. The others' ``out`` is ignored."""
-        target = out if self.rank == root else None
+        target = out if self.rank == root else _ABSENT
         return self._make(_describe("gather", array, target, root=root), step)
 
     def scatter(self, array: Any, out: Any, root: int, *, step: int | None = None) -> Result:
         """Fills each member's ``out`` with its run of ``root``'s ``array``. The others' is ignored."""
-        source = array if self.rank == root else None
+        source = array if self.rank == root else _ABSENT
         return self._make(_describe("scatter", source, out, root=root), step)
 
     def all_to_all(

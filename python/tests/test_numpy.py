@@ -117,6 +117,8 @@ def test_bad_arguments_are_refused_and_break_nothing(job):
             (ValueError, "read-only", lambda: comm.all_reduce(b"bytes")),
             (TypeError, "format", lambda: comm.all_reduce(np.ones(2, ">f4"))),
             (TypeError, "format", lambda: comm.all_reduce(np.array([None]))),
+            (TypeError, "NoneType", lambda: comm.all_reduce(None)),
+            (TypeError, "NoneType", lambda: comm.broadcast(None, root=0)),
             (TypeError, "unsigned", lambda: comm.all_reduce(np.ones(2, "u4"), "max")),
             (TypeError, "f64.*f32", lambda: comm.all_gather(np.ones(1), np.ones(4, "f4"))),
             (ValueError, "median", lambda: comm.all_reduce(np.ones(2), "median")),
