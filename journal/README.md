@@ -22,7 +22,7 @@ chosen. A figure is as it was measured then, on the code of that time.
 - [hostile-input.md](hostile-input.md): fuzzing, and what a stranger can and cannot do.
 - [pytorch.md](pytorch.md): what kind of backend, and recovering several groups at once.
 - [operator.md](operator.md): naming the culprit while the job is stuck.
-- [link-carrier.md](link-carrier.md): emulated links that keep exact time over UDP.
+- [link-carrier.md](link-carrier.md): what carries an emulated link, and how it keeps exact time.
 - [lab.md](lab.md): running the fabric as real processes, on one machine or many.
 - [scaling-out.md](scaling-out.md): 4,096 real ranks, twice, and what only that size showed.
 - [simulator.md](simulator.md): virtual time, the judge, and the campaign of random faults.

@@ -3,13 +3,52 @@
 **The problem.** `gray-link` has 64 links of 48,000 frames a second each way, and its switches share the machine
 with 64 ranks. The emulator must be cheap, and its own lateness must never look like a fault or like congestion.
 
-Figures are from `cargo run --release -p graywire-switchd --example throughput`: one leaf, 8 hosts at 400 Mbit/s,
+## Which carrier
+
+The starting design called for UDP in batches, on one figure from planning: a core moved 0.4 M frames a
+second one by one, and 11.6 M in batches. **The rivals were measured only afterwards,** by
+[a small program](../benchmarks/carriers/carriers.c) and not inside the emulator.
+
+It moves frames of 1,045 bytes over one hop, 16 at a time as a switch's tick does, and copies each into the carrier and out again.
+Processor time is that of both ends. *Awake* is one thread that reads what it has just sent, so everything is in its cache.
+*Woken* is two processes on two cores, each asleep until the other's batch comes. Medians of five alternating rounds, on an idle
+virtual machine:
+
+| Carrier | Awake: M frames a core-second | Awake: ns a byte | Woken: ns a byte | A lone frame, woken: us |
+|---|--:|--:|--:|--:|
+| UDP, a datagram for each frame | 0.40 | 2.37 | 5.05 | 41 |
+| The same, by `sendmmsg` and `recvmmsg` | 0.40 | 2.37 | 5.12 | 44 |
+| UDP with GSO and GRO | 3.26 | 0.29 | 2.24 | 47 |
+| **UDP, many frames in a datagram** | 3.15 | 0.30 | 2.39 | 44 |
+| TCP | 1.98 | 0.48 | 2.47 | 46 |
+| Unix stream | 3.33 | 0.29 | 1.95 | 36 |
+| Unix datagrams of many frames | 3.17 | 0.30 | 2.16 | 41 |
+| A ring in shared memory, with a futex | 10.35 | 0.09 | 2.25 | 39 |
+
+Rounds differed by up to 70% when woken, so most of the last two columns is a tie. An earlier run, with other work on the machine, gave the
+same picture with more scatter.
+
+- **The kernel charges by the datagram, not by the call.** `sendmmsg` alone gains nothing, and any way of batching gains five to eight times.
+- **The planning figure does not carry over.** With 16 frames in a batch and their copies counted, it is 3.2 M and not 11.6.
+- **A wake-up costs more than the batch that it announces,** here about seven times as much, with the cache misses that follow it. That hides every difference among the batching
+  carriers, the ring included. What pays is to wake less often, which is [the tick](#the-tick).
+
+So the present carrier stays:
+
+| Rival | Why not |
+|---|---|
+| GSO and GRO | No cheaper, and all of a batch's frames but the last must be of one length. A link mixes payload, acknowledgements, reports and probes. Direct mode does use GSO, to fit a real NIC's MTU |
+| TCP | Dearer. Between machines it would hold every frame behind a lost segment for as long as the repair takes, where a lost datagram is simply [counted](#the-carriers-own-losses) |
+| Unix sockets | Perhaps a fifth cheaper when woken, but they do not cross machines, so the fabric would need two carriers |
+| Shared memory | A third of the cost while awake, and the only one that might make a busy switch much faster: the kernel's copies are 18 to 25% of [its time](#what-a-frame-costs). But it does not cross machines either, and a rank on the fabric would no longer run the socket code that it runs in direct mode. Not built |
+
+The figures from here on are from `cargo run --release -p graywire-switchd --example throughput`: one leaf, 8 hosts at 400 Mbit/s,
 0.37 M frames a second. The machine had 32 cores and a load of 10 to 33 from other work unless stated, so
 differences under 15% are noise.
 
 ## Time is a stamp on the frame, not the moment of handling
 
-A wake-up costs about 20 us here, and a frame lasts 21 us, so frames must be handled in batches. But a batch
+A wake-up costs 20 to 40 us here, and a frame lasts 21 us, so frames must be handled in batches. But a batch
 handled "now" is a burst that never happened, and it would overflow queues. So each frame is stamped by the kernel
 as it reaches the socket (`SO_TIMESTAMPNS`), its arrival is computed from that, and the chassis takes arrivals in
 order. A test shows that polling after every frame and after every 500 gives the same drops and the same times.

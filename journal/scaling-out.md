@@ -106,7 +106,7 @@ Its reports are `benchmarks/reports/scale-first-*.json`. The deadline was 60 s, 
   | 1%, and more rounds when the cut is uneven | | 3,858, with 875 drops |
 
   The row in bold was kept for a while. It was only part of a cure: with the scenario's small second bucket too, it takes
-  about 1.5 to 1.21, and four groups of 16 from 1.16 to 1.18. [schedules.md](schedules.md) has the rest. To reproduce:
+  about 1.5 to 1.21, and four groups of 16 from 1.16 to 1.18. [large-groups.md](large-groups.md) has the rest. To reproduce:
 
       graywire sim scenarios/4096-ranks.toml --set fabric.servers=64 --set job.steps=4 \
           --set 'event=[{at="1s", target="s5.n5", kind="loss", rate=1.0}]'

@@ -41,7 +41,7 @@ Percent of the link, with 200 frames in flight (model; the snapshot has the whol
 | 5% | 8.3 | 91.0 | 32.8 | 85.7 |
 | 20% | 2.0 | 71.8 | 10.0 | 69.9 |
 
-**The disease** is the third row. `gray-link` with `detection=off`, `schedule=ring` and `striping=static`
+**The trouble that Graywire exists for** is the third row. `gray-link` with `detection=off`, `schedule=ring` and `striping=static`
 has a ratio of 2.17 under go-back-N, and 1.01 under selective repeat (sim, one seed, 7 steps). No window is
 cut for those losses, so the rewinds alone do it. It follows that a NIC with good selective repeat hardly
 needs rerouting at 0.5%; it still does for heavy loss and dead links.
