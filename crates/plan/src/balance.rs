@@ -21,9 +21,10 @@ const LONGEST_TIME: f64 = 1e9;
 /// they hardly matter, so evening out a trifle would move nearly all of them, and cut every cell finer.
 const EVEN_ROOTS_WORTH: f64 = 1.01;
 
-/// The same between two groups, where moving roots only trades sending for receiving. The group with
-/// few then sends early in a step and receives late, and loses more time than the bytes save.
-const EVEN_PAIR_WORTH: f64 = 1.05;
+/// The same where slivers are shunned: uneven roots need them along both axes, which can triple the messages.
+/// And between two groups, where they only trade sending for receiving: the group with few sends early
+/// in a step and receives late, and loses more time than the bytes save.
+const COARSE_EVEN_ROOTS_WORTH: f64 = 1.05;
 
 /// The time that a server of full bandwidth takes.
 pub(crate) fn load(width: f64, root: f64, fan: f64) -> f64 {
@@ -55,6 +56,7 @@ fn bisect(mut high: f64, holds: impl Fn(f64) -> bool) -> (f64, f64) {
 }
 
 /// The weights of a two-level forest, in no particular unit.
+#[derive(Clone)]
 pub(crate) struct Weights {
     /// How much each server owns within its group.
     pub owners: Vec<Vec<f64>>,
@@ -62,8 +64,34 @@ pub(crate) struct Weights {
     pub roots: Vec<f64>,
 }
 
+impl Weights {
+    /// The same, but every group owns as the `pattern` does.
+    pub fn following(mut self, pattern: Option<usize>) -> Self {
+        if let Some(pattern) = pattern {
+            let owned = self.owners[pattern].clone();
+            self.owners.fill(owned);
+        }
+        self
+    }
+}
+
+/// A group whose weights every other could take without becoming the slowest: seat for seat it has no
+/// more bandwidth than any, and it has as many roots.
+///
+/// Groups that own alike need no slivers, which in a group of four nearly double the messages.
+pub(crate) fn pattern(groups: &[Vec<u16>], roots: &[f64]) -> Option<usize> {
+    let total = |group: &usize| groups[*group].iter().copied().map(u32::from).sum::<u32>();
+    let weakest = (0..groups.len()).min_by_key(total)?;
+    let can_follow = |(group, &root): (&Vec<u16>, &f64)| {
+        group.len() == groups[weakest].len()
+            && group.iter().zip(&groups[weakest]).all(|(ours, theirs)| ours >= theirs)
+            && root <= roots[weakest]
+    };
+    groups.iter().zip(roots).all(can_follow).then_some(weakest)
+}
+
 /// Weighs a forest, given the bandwidth of each server of each group in thousandths.
-pub(crate) fn weigh(groups: &[Vec<u16>], width: f64) -> Weights {
+pub(crate) fn weigh(groups: &[Vec<u16>], width: f64, shuns_slivers: bool) -> Weights {
     // Most groups are alike, and so are most servers of a group: each kind is solved once.
     let censuses: Vec<_> = groups.iter().map(|group| census(group.iter().copied())).collect();
     let kinds = census(censuses.iter());
@@ -73,7 +101,8 @@ pub(crate) fn weigh(groups: &[Vec<u16>], width: f64) -> Weights {
         roots.sum::<f64>() >= 1.0
     });
     let even = 1.0 / groups.len() as f64;
-    let worth = if groups.len() == 2 { EVEN_PAIR_WORTH } else { EVEN_ROOTS_WORTH };
+    let is_coarse = shuns_slivers || groups.len() == 2;
+    let worth = if is_coarse { COARSE_EVEN_ROOTS_WORTH } else { EVEN_ROOTS_WORTH };
     let stay_even = kinds.iter().all(|&(kind, _)| model(kind).copes(even, time * worth));
     let most_root = |kind| if stay_even { even } else { model(kind).most_root(time) };
     let most: BTreeMap<_, _> = kinds.iter().map(|&(kind, _)| (kind, most_root(kind))).collect();

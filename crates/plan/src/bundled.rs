@@ -20,7 +20,7 @@ pub(crate) struct Bundled {
 impl Bundled {
     /// As [`Forest::new`].
     pub fn new(groups: Vec<Vec<u32>>, permille: &[u16], width: f64, lanes: &Lanes) -> Self {
-        let flat = Forest::new(vec![groups.concat()], permille, width, lanes);
+        let flat = Forest::new(vec![groups.concat()], permille, width, false, lanes);
         Self::over(&Arc::new(flat), &groups.into())
     }
 

@@ -8,6 +8,7 @@
 //! A server sends in *passes* over the owners. However uneven the variants are, each pass takes an
 //! equal portion of every cell, or half the owners would be swamped while the rest waited.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -23,6 +24,9 @@ const SMALL_BYTES: usize = 4096;
 
 /// A smaller sliver than this makes is not worth its message.
 const SLIVERS_PER_PIECE: f64 = 32.0;
+
+/// With this many of a relayed lane's pieces each, its couriers are even enough. More only cost messages.
+const PIECES_PER_COURIER: usize = 4;
 
 /// So few variants are worth small chunks: taking turns among them would be visibly uneven.
 const FEW_VARIANTS: usize = 4;
@@ -93,9 +97,19 @@ impl Cut {
         Self { elements, sizes, owners, variants, rounds, lanes, round_passes, is_parted }
     }
 
-    /// Cuts a lane where `grid` says. A server begins each pass over the owners just after `home`, so
-    /// that the servers do not all send to one owner at once.
-    pub fn strand(&self, grid: &Grid, home: f64) -> Rc<Strand> {
+    /// Cuts each lane where its grid says. A server begins each pass over the owners just after `home`,
+    /// so that the servers do not all send to one owner at once.
+    pub fn strands<'a>(&self, grids: impl Iterator<Item = &'a Grid>, home: f64) -> Vec<Rc<Strand>> {
+        let mut made = BTreeMap::new();
+        let strand = |grid| {
+            Rc::clone(
+                made.entry(std::ptr::from_ref(grid)).or_insert_with(|| self.strand(grid, home)),
+            )
+        };
+        grids.map(strand).collect()
+    }
+
+    fn strand(&self, grid: &Grid, home: f64) -> Rc<Strand> {
         let (Sizes { usual, small }, passes) = (self.sizes, self.round_passes);
         let cut = |axis: &Axis, across: usize| {
             let strips = across * self.lanes * self.rounds;
@@ -156,11 +170,11 @@ impl Cut {
         lanes: &Lanes,
     ) -> impl Iterator<Item = Chunk> {
         let (lane, Span { start, end }) = (lanes.nth(chunk.lane), chunk.span);
-        let pieces_per_owner = self.passes() * strand.cells.shares.count().div_ceil(self.owners);
-        let wanted = match self.owners > LARGEST_SMALL_GROUP {
-            true => 1,
-            false => lanes.couriers(lane).div_ceil(pieces_per_owner),
-        };
+        let (couriers, cells) = (lanes.couriers(lane), strand.cells.shares.count());
+        // Enough that each owner's go by all couriers, unless the lane has plenty as it is.
+        let spread = couriers.div_ceil(self.passes() * cells.div_ceil(self.owners));
+        let plenty = (couriers * PIECES_PER_COURIER).div_ceil(self.passes() * cells);
+        let wanted = if self.owners > LARGEST_SMALL_GROUP { 1 } else { spread.min(plenty) };
         let slices = wanted.min((end - start) / self.sizes.small).max(1);
         let first_id = chunk.id * lanes.most_couriers();
         (0..slices).map(move |index| Chunk {

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use crate::axis::Axis;
-use crate::balance::{Weights, weigh};
+use crate::balance::{Weights, pattern, weigh};
 use crate::districts::Districts;
 use crate::excusal;
 use crate::holdings::Holdings;
@@ -31,8 +31,15 @@ pub(crate) struct Forest {
 }
 
 impl Forest {
-    /// `permille` is indexed by server, and `width` is a partial sum's size over a result's.
-    pub fn new(groups: Vec<Vec<u32>>, permille: &[u16], width: f64, lanes: &Lanes) -> Self {
+    /// `permille` is indexed by server, and `width` is a partial sum's size over a result's. A call
+    /// that `is_brief` gives up a little balance for fewer messages.
+    pub fn new(
+        groups: Vec<Vec<u32>>,
+        permille: &[u16],
+        width: f64,
+        is_brief: bool,
+        lanes: &Lanes,
+    ) -> Self {
         // The weakest are seated first, so that all groups want their cuts in the same few cells.
         let mut seatings = groups.clone();
         let mut seats = vec![(0, 0); permille.len()];
@@ -45,10 +52,16 @@ impl Forest {
         let bandwidths =
             |servers: &Vec<u32>| servers.iter().map(|&s| permille[s as usize]).collect();
         let bandwidths: Vec<Vec<u16>> = seatings.iter().map(bandwidths).collect();
-        let weights = weigh(&bandwidths, width);
-        let mut forest = Self::lay_out(groups.into(), seats.into(), &seatings, &weights);
-        if lanes.are_relayed() && forest.grid.owners.places <= LARGEST_SMALL_GROUP {
-            forest.by_lane = forest.excuse(&seatings, &weights, lanes);
+        let are_small = groups.iter().all(|group| group.len() <= LARGEST_SMALL_GROUP);
+        let weights = weigh(&bandwidths, width, are_small && is_brief);
+        if !are_small {
+            return Self::lay_out(groups.into(), seats.into(), &seatings, &weights);
+        }
+        let pattern = pattern(&bandwidths, &weights.roots);
+        let followed = weights.clone().following(pattern);
+        let mut forest = Self::lay_out(groups.into(), seats.into(), &seatings, &followed);
+        if lanes.are_relayed() {
+            forest.by_lane = forest.excuse(&seatings, &weights, pattern, lanes);
         }
         forest
     }
@@ -73,17 +86,24 @@ impl Forest {
         Self { groups, seats, owners, roots, districts, grid, by_lane: Vec::new() }
     }
 
-    /// A forest for each of `lanes`, in which the servers that have lost it own nothing.
-    fn excuse(&self, seatings: &[Vec<u32>], weights: &Weights, lanes: &Lanes) -> Vec<Arc<Self>> {
+    /// A forest for each of `lanes`, in which the servers that have lost it own nothing. Only in the other
+    /// lanes can all groups follow a `pattern`: no detour would relieve a healthy group in a lost one.
+    fn excuse(
+        &self,
+        seatings: &[Vec<u32>],
+        weights: &Weights,
+        pattern: Option<usize>,
+        lanes: &Lanes,
+    ) -> Vec<Arc<Self>> {
         let by_group = seatings.iter().zip(&weights.owners).map(|(seating, weights)| {
             excusal::by_lane(weights, lanes.open(), |place, lane| {
                 lanes.is_out(seating[place], lane)
             })
         });
         let by_group: Vec<_> = by_group.collect();
-        let forest = |index: usize| {
+        let forest = |index: usize, pattern| {
             let owners = by_group.iter().map(|group| group[index].clone()).collect();
-            let weights = Weights { owners, roots: weights.roots.clone() };
+            let weights = Weights { owners, roots: weights.roots.clone() }.following(pattern);
             let (groups, seats) = (Arc::clone(&self.groups), Arc::clone(&self.seats));
             Arc::new(Self::lay_out(groups, seats, seatings, &weights))
         };
@@ -91,8 +111,8 @@ impl Forest {
         let mut clean = None;
         let lanes =
             lanes.open().iter().enumerate().map(|(index, &lane)| match lanes.is_relayed(lane) {
-                true => forest(index),
-                false => Arc::clone(clean.get_or_insert_with(|| forest(index))),
+                true => forest(index, None),
+                false => Arc::clone(clean.get_or_insert_with(|| forest(index, pattern))),
             });
         lanes.collect()
     }

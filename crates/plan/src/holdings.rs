@@ -10,6 +10,8 @@
 //! end to end        | w |     x     |     y     |     z     |
 //! handing over      | w |x|y|z|    x    |    y    |    z    |
 //! ```
+//!
+//! Slivers are the last resort, for where the groups cannot all follow one [pattern](crate::balance::pattern).
 
 use crate::shares::Shares;
 

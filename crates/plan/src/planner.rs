@@ -1,6 +1,7 @@
 //! Chooses the trees for a collective, and walks its chunks along them.
 
 use std::collections::BTreeMap;
+use std::iter::repeat_n;
 use std::sync::Arc;
 
 use smallvec::smallvec;
@@ -20,7 +21,7 @@ use crate::{Collective, Layout, Member, Options, Pace, Schedule, Shape, Task, We
 const LARGEST_GROUP: usize = 64;
 
 /// The most servers for which one level is better than two once some are weak.
-const LARGEST_FLAT_JOB: usize = 32;
+const LARGEST_FLAT_JOB: usize = 16;
 
 // One level can keep the order of sums of two, but not of three.
 const _: () = assert!(LARGEST_FLAT_JOB <= crate::districts::LARGEST_DISTRICT);
@@ -56,6 +57,8 @@ pub struct Planner {
 struct Family {
     form: Form,
     partial_percent: u32,
+    /// The chunks all set out at about the same time, so hops and messages count as well as bytes.
+    is_brief: bool,
     /// A server that is in none of the trees.
     without: Option<u32>,
 }
@@ -69,8 +72,6 @@ enum Form {
     /// One level that adds in the order of two.
     Bundled,
     Ring,
-    /// A ring whose chunks all set out at about the same time.
-    BriefRing,
     /// A ring with no relief, no turns and no change of lanes, whose order of summation never changes.
     PlainRing,
 }
@@ -154,16 +155,11 @@ impl Planner {
             if cut.lanes() < lanes.count() { turn as usize % lanes.count() } else { 0 };
         let server = writer.server;
         let (lead, mut fed) = (self.lead(form, shape, &cut), 0_usize);
-        let own_trees = |lane: usize| trees.in_lane(lane % lanes.count());
-        let usual = cut.strand(trees.grid(), trees.home(server));
-        let strand = |lane| match own_trees(first_lane + lane) {
-            Some(trees) => cut.strand(trees.grid(), trees.home(server)),
-            None => usual.clone(),
-        };
-        let strands: Vec<_> = (0..cut.lanes()).map(strand).collect();
+        let trees_of = |lane: usize| trees.in_lane(lane % lanes.count()).unwrap_or(&*trees);
+        let grids = (0..cut.lanes()).map(|lane| trees_of(first_lane + lane).grid());
+        let strands = cut.strands(grids, trees.home(server));
         for (chunk, pick) in cut.weave(&strands, turn, first_lane) {
-            let (trees, strand) =
-                (own_trees(chunk.lane).unwrap_or(&*trees), &strands[chunk.lane - first_lane]);
+            let (trees, strand) = (trees_of(chunk.lane), &strands[chunk.lane - first_lane]);
             for chunk in cut.deal(chunk, strand, lanes) {
                 let (keep, first) = (chunk.span.start, writer.tasks.len());
                 writer.sum(&chunk, || trees.node(server, pick), Audience::All, keep);
@@ -206,7 +202,7 @@ impl Planner {
         let lanes = if summing || self.layout.servers() > 1 { self.lanes } else { 1 };
         let cut = Cut::new(shape.elements, lanes, trees.grid(), sizes);
         let home = if above && server != apex { trees.home(server) } else { 0.0 };
-        let strands = vec![cut.strand(trees.grid(), home); cut.lanes()];
+        let strands = cut.strands(repeat_n(trees.grid(), cut.lanes()), home);
         for (chunk, pick) in cut.weave(&strands, shape.turn, self.layout.place_of(root)) {
             let keep = chunk.span.start;
             if summing {
@@ -246,7 +242,6 @@ impl Planner {
     fn form(&self, shape: &Shape, sizes: Sizes) -> Form {
         match self.options.schedule {
             Schedule::Ring if shape.fixed_order => Form::PlainRing,
-            Schedule::Ring if self.is_brief(shape) => Form::BriefRing,
             Schedule::Ring => Form::Ring,
             Schedule::Auto if self.is_worth_squaring(shape, sizes) => Form::Square,
             Schedule::Auto if is_small(shape, sizes) => Form::OneLevel,
@@ -277,7 +272,8 @@ impl Planner {
     }
 
     fn trees(&mut self, form: Form, shape: &Shape, without: Option<u32>) -> Arc<dyn Trees> {
-        let family = Family { form, partial_percent: shape.partial_percent.max(100), without };
+        let (partial_percent, is_brief) = (shape.partial_percent.max(100), self.is_brief(shape));
+        let family = Family { form, partial_percent, is_brief, without };
         if let Some(trees) = self.cache.get(&family) {
             return Arc::clone(trees);
         }
@@ -298,9 +294,8 @@ impl Planner {
         let order = groups.concat();
         let width = f64::from(family.partial_percent) / 100.0;
         match family.form {
-            Form::Ring | Form::BriefRing => {
-                let is_brief = family.form == Form::BriefRing;
-                return Arc::new(Ring::new(order, &self.permille, width, is_brief));
+            Form::Ring => {
+                return Arc::new(Ring::new(order, &self.permille, width, family.is_brief));
             }
             Form::PlainRing => {
                 let permille = vec![FULL_PERMILLE; self.permille.len()];
@@ -316,14 +311,14 @@ impl Planner {
         if family.form == Form::Bundled && groups.len() > 1 {
             return Arc::new(Bundled::new(groups, &self.permille, width, &self.open_lanes));
         }
-        Arc::new(Forest::new(groups, &self.permille, width, &self.open_lanes))
+        Arc::new(Forest::new(groups, &self.permille, width, family.is_brief, &self.open_lanes))
     }
 }
 
 impl Form {
     /// A re-planned ring cannot be rooted at a weak server.
     fn with_any_root(self) -> Self {
-        if matches!(self, Self::Ring | Self::BriefRing) { Self::PlainRing } else { self }
+        if self == Self::Ring { Self::PlainRing } else { self }
     }
 }
 

@@ -204,6 +204,23 @@ fn relaying_a_lost_lane_burdens_the_other_nics_little() {
 }
 
 #[test]
+fn a_lost_link_adds_few_messages() {
+    let messages = |job: Job| {
+        let options = Options { window_bytes: 1 << 20, piece_bytes: 64 << 10, ..job.options };
+        let mut planner = Planner::new(Arc::clone(&job.layout), options, &job.weak);
+        let shape =
+            Shape { partial_percent: 125, ..common::shape(Collective::AllReduce, 1_000_003) };
+        let tasks = (0..job.layout.size()).flat_map(|member| planner.plan(member, &shape));
+        tasks.map(|task| task.to.len()).sum::<usize>() as f64
+    };
+    for (servers, per_leaf) in [(8, 4), (12, 4), (16, 16), (32, 8)] {
+        let job = || Job::new(servers, NICS, per_leaf, Schedule::Tree);
+        let ratio = messages(job().lose(2, 6)) / messages(job());
+        assert!(ratio < 1.3, "{servers} servers, {per_leaf} a leaf: {ratio}");
+    }
+}
+
+#[test]
 fn other_collectives_cross_into_each_server_once_by_all_lanes() {
     for schedule in [Schedule::Tree, Schedule::Ring] {
         let job = Job::new(8, NICS, 4, schedule);

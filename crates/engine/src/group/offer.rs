@@ -10,6 +10,7 @@
 
 use std::collections::BTreeMap;
 use std::hint::black_box;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering, fence};
 
 use graywire_plan::{Input, Member, Pace, Task};
@@ -18,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Neighbours;
 
-/// Below this, the system calls cost more than the copy that they save.
+/// With less than this for a peer, the system calls cost more than the copy that they save.
 pub(super) const LEAST_OFFERED_BYTES: usize = 8 << 10;
 
 /// The owner's promise that its input is intact. It must be dropped before the buffer is given up.
@@ -30,8 +31,11 @@ impl Lease {
         Self(Box::new(AtomicU64::new(secret | 1)))
     }
 
-    /// Takes out of `tasks` those that would stage so many bytes of `input` for a peer that `takes`
-    /// them as an offer, and returns each peer's.
+    /// Takes out of `tasks` those that would stage `input` for a peer that `takes` so many bytes as an
+    /// offer, and returns each peer's.
+    ///
+    /// A peer is offered all its slices or none. It feeds them in order, so a single one that was
+    /// staged would make the rest wait for this process to run.
     pub fn offer(
         &self,
         tasks: &mut Vec<Task>,
@@ -39,18 +43,18 @@ impl Lease {
         element_bytes: usize,
         takes: impl Fn(Member, usize) -> bool,
     ) -> BTreeMap<Member, Offer> {
-        let (guard, mut offers) = (self.guard(), BTreeMap::new());
+        let mut totals = BTreeMap::<Member, usize>::new();
+        for (peer, elements) in tasks.iter().filter_map(staging) {
+            *totals.entry(peer).or_default() += elements.len() * element_bytes;
+        }
+        let takers = totals.into_iter().filter(|&(peer, bytes)| takes(peer, bytes));
+        let empty = |(peer, _)| (peer, Offer { guard: self.guard(), slices: Vec::new() });
+        let mut offers: BTreeMap<_, _> = takers.map(empty).collect();
         tasks.retain(|task| {
-            let (&[Input::Own(first)], &[peer]) = (&task.inputs[..], &task.to[..]) else {
-                return true;
-            };
-            let bytes = task.elements * element_bytes;
-            if task.pace != Pace::Stage || task.keep.is_some() || !takes(peer, bytes) {
-                return true;
-            }
-            let address = input[first * element_bytes..][..bytes].as_ptr() as u64;
-            let offer = offers.entry(peer).or_insert(Offer { guard, slices: Vec::new() });
-            offer.slices.push((task.tag, address, bytes));
+            let Some((peer, elements)) = staging(task) else { return true };
+            let Some(offer) = offers.get_mut(&peer) else { return true };
+            let slice = &input[elements.start * element_bytes..elements.end * element_bytes];
+            offer.slices.push((task.tag, slice.as_ptr() as u64, slice.len()));
             false
         });
         offers
@@ -58,6 +62,16 @@ impl Lease {
 
     fn guard(&self) -> Guard {
         Guard { address: self.0.as_ptr() as u64, secret: self.0.load(Ordering::Relaxed) }
+    }
+}
+
+/// The peer and the elements, if all that `task` does is stage some input for one peer.
+fn staging(task: &Task) -> Option<(Member, Range<usize>)> {
+    match (&task.inputs[..], &task.to[..], task.pace, task.keep) {
+        (&[Input::Own(first)], &[peer], Pace::Stage, None) => {
+            Some((peer, first..first + task.elements))
+        }
+        _ => None,
     }
 }
 
