@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use clap::Args;
-use graywire_sim::campaign;
+use graywire_sim::campaign::{self, Family};
 
 use crate::Failure;
 use crate::options::parse_seeds;
@@ -18,19 +18,30 @@ pub struct Campaign {
     /// Print one seed's scenario file instead, with all that happened in its run as comments
     #[arg(long, value_name = "SEED", conflicts_with = "seeds")]
     tell: Option<u64>,
+    /// Make deadlines and faults eight times as long, so that they outlast a sick link's hold
+    #[arg(long)]
+    long: bool,
+    /// Have the job go on stepping for seconds, while its links return to service
+    #[arg(long, conflicts_with = "long")]
+    leisurely: bool,
 }
 
 impl Campaign {
     pub fn execute(self) -> Result<u8, Failure> {
+        let family = match (self.long, self.leisurely) {
+            (true, _) => Family::Long,
+            (_, true) => Family::Leisurely,
+            _ => Family::Short,
+        };
         if let Some(seed) = self.tell {
-            crate::say(campaign::story(seed));
+            crate::say(campaign::story(family, seed));
             return Ok(0);
         }
         let seeds = *self.seeds.start()..self.seeds.end().saturating_add(1);
         let display = Display::new("seeds", seeds.end - seeds.start);
         let done = AtomicU64::new(0);
         let progress = |_: &_| display.advance(done.fetch_add(1, Ordering::Relaxed) + 1, "");
-        let tally = campaign::run(seeds, &progress);
+        let tally = campaign::run(family, seeds, &progress);
         drop(display);
         crate::say(&tally);
         Ok(u8::from(!tally.violations.is_empty()))

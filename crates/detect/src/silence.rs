@@ -23,6 +23,9 @@ impl Stall {
     }
 }
 
+/// Half the shortest hold, at the usual tick.
+const LONG_AWAY_TICKS: u8 = 64;
+
 const FRAME_IN: u8 = 1;
 const COUNTED_IN: u8 = 2;
 const REPORT_IN: u8 = 4;
@@ -37,6 +40,8 @@ pub(crate) struct Silence {
     peer_received: u16,
     /// What has been seen since the last tick.
     seen: u8,
+    /// Ticks with no report, whatever the reason.
+    away_ticks: u8,
 }
 
 impl Silence {
@@ -60,6 +65,7 @@ impl Silence {
         let saw = |what: u8| seen & what != 0;
         let age = |ticks: u8, ended: bool| if ended { 0 } else { ticks.saturating_add(1) };
         self.inbound.empty = age(self.inbound.empty, saw(FRAME_IN));
+        self.away_ticks = age(self.away_ticks, saw(REPORT_IN));
         if saw(REPORT_IN) {
             self.inbound.unreported = 0;
             self.outbound.empty = age(self.outbound.empty, saw(FRAME_OUT));
@@ -69,6 +75,11 @@ impl Silence {
             self.inbound.unreported = self.inbound.unreported.saturating_add(1);
         }
         saw(REPORT_OUT)
+    }
+
+    /// Whether the far end had long said nothing when this tick began.
+    pub fn was_away(&self) -> bool {
+        self.away_ticks >= LONG_AWAY_TICKS
     }
 
     /// Forgets the silence so far.

@@ -87,7 +87,10 @@ impl Watch {
             let sample = echo.since(self.echo);
             answered |= sample.frames > 0;
             if comparable {
-                self.outbound.add(sample);
+                // A host that wakes tells of losses that may be long over. If not, there will be more.
+                if !self.silence.was_away() {
+                    self.outbound.add(sample);
+                }
                 self.lost_out = self.lost_out.saturating_add_signed(sample.lost);
             }
             self.echo = echo;

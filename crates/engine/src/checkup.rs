@@ -24,9 +24,8 @@ use graywire_wire::{Rank, Time};
 use crate::effects::Effects;
 use crate::entry::{Finding, Lapse};
 use crate::health::Health;
-use crate::mail::{Letter, Note};
+use crate::mail::Note;
 use crate::spells::{GRAVE_FRACTION, Spells, allowance, length, overlap};
-use crate::{Config, GroupId};
 
 /// Enough that they are seldom all in trouble themselves.
 const WITNESSES: usize = 4;
@@ -35,22 +34,19 @@ pub(crate) struct Checkup {
     rank: Rank,
     layout: Arc<Layout>,
     cross_rail: bool,
-    /// That of the last call that this rank made or heard of, and when it runs out.
+    /// That of the last call that this rank made or heard of, and when that was.
     deadline: Duration,
-    expires_at: Time,
-    /// That of the call which runs out last, and takes over then.
-    lasting_deadline: Duration,
-    /// The timer by which it notices its own pauses, and until when that is kept running.
+    called_at: Time,
+    /// The timer by which it notices its own pauses.
     next_tick: Time,
-    ticks_until: Time,
     absence: Spells,
     /// Until when it pings the witnesses at every tick.
     sounds_until: Time,
     /// One seat for each of a few other servers.
     witnesses: [Option<Peer>; WITNESSES],
     mates: BTreeMap<Rank, Peer>,
-    /// The job's lossy links that are still in use, as of the last tick.
-    pub tolerated: Vec<Rank>,
+    /// This server's lossy links that are still in use, as of the last tick.
+    tolerated: Vec<Rank>,
 }
 
 struct Peer {
@@ -62,16 +58,14 @@ struct Peer {
 }
 
 impl Checkup {
-    pub fn new(config: &Config) -> Self {
+    pub fn new(rank: Rank, layout: Arc<Layout>, cross_rail: bool) -> Self {
         Self {
-            rank: config.rank,
-            layout: Arc::clone(&config.layout),
-            cross_rail: config.network.cross_rail,
+            rank,
+            layout,
+            cross_rail,
             deadline: Duration::ZERO,
-            expires_at: Time::ZERO,
-            lasting_deadline: Duration::ZERO,
+            called_at: Time::ZERO,
             next_tick: Time::NEVER,
-            ticks_until: Time::ZERO,
             absence: Spells::default(),
             sounds_until: Time::ZERO,
             witnesses: Default::default(),
@@ -88,12 +82,9 @@ impl Checkup {
         self.next_tick
     }
 
-    /// Watches this rank's clock for as long as a request with this deadline may wait for it.
+    /// Watches this rank's clock closely enough for a request with this deadline.
     pub fn keep_time(&mut self, now: Time, deadline: Duration) {
-        (self.deadline, self.expires_at) = (deadline, now + deadline);
-        if self.expires_at >= self.ticks_until {
-            (self.lasting_deadline, self.ticks_until) = (deadline, self.expires_at);
-        }
+        (self.deadline, self.called_at) = (deadline, now);
         self.next_tick = self.next_tick.min(now + allowance(deadline));
     }
 
@@ -106,12 +97,13 @@ impl Checkup {
             self.absence.begin(self.next_tick);
             self.absence.end(now);
         }
-        if now >= self.expires_at {
-            self.deadline = self.lasting_deadline;
-        }
-        let is_ticking = now < self.ticks_until;
-        self.next_tick = if is_ticking { now + allowance(self.deadline) } else { Time::NEVER };
-        self.tolerated = health.tolerated().collect();
+        // An earlier call may outlast the last one, but had it been overdue it would have said so by now.
+        let idle = now - self.called_at;
+        let least_deadline =
+            if idle < self.deadline { self.deadline } else { idle * GRAVE_FRACTION };
+        self.next_tick = now + allowance(least_deadline);
+        let mates = self.layout.members_of(self.layout.server_of(self.rank));
+        self.tolerated = mates.iter().copied().filter(|&it| health.is_tolerated(it)).collect();
         if now < self.sounds_until && health.is_in_service(self.rank) {
             self.choose_witnesses(&(now - self.deadline..now), health);
             for witness in self.witnesses.iter_mut().flatten() {
@@ -138,7 +130,7 @@ impl Checkup {
             self.sound(effects.now, deadline);
         }
         let dark = self.darkness(&(effects.now - deadline..effects.now));
-        say(self.rank, from, Note::Pong(dark), effects);
+        effects.send_upkeep(self.rank, from, Note::Pong(dark), Bytes::new());
     }
 
     pub fn handle_pong(&mut self, now: Time, from: Rank, dark: Duration) {
@@ -168,7 +160,8 @@ impl Checkup {
             both(mate.rank, self.while_running(&mate.silence, window), dark)
         });
         let own = both(self.rank, self.absence.within(window), self.darkness(window));
-        mates.chain(own).filter(|it| !it.lasted.is_zero())
+        let lossy = |&rank| Finding { rank, lapse: Lapse::Lossy, lasted: length(window) };
+        mates.chain(own).chain(self.tolerated.iter().map(lossy)).filter(|it| !it.lasted.is_zero())
     }
 
     /// How much of `window` another's `silence` covers, leaving out what this rank could not have heard.
@@ -176,6 +169,14 @@ impl Checkup {
     pub fn unexcused(&self, silence: &Spells, window: &Range<Time>) -> Duration {
         let dark = self.of_most_witnesses(|theirs| silence.shared(theirs, window));
         self.while_running(silence, window).saturating_sub(dark)
+    }
+
+    /// For how much of `window` this NIC has now reached nobody.
+    pub fn isolation(&self, window: &Range<Time>) -> Duration {
+        self.of_most_witnesses(|silence| {
+            let spell = silence.open_within(window);
+            length(&spell).saturating_sub(self.absence.within(&spell))
+        })
     }
 
     fn darkness(&self, window: &Range<Time>) -> Duration {
@@ -234,12 +235,37 @@ impl Peer {
         let may_answer = (self.pinged_at..self.pinged_at + deadline).contains(&now);
         if self.silence.begin(now + allowance(deadline)) || !may_answer {
             self.pinged_at = now;
-            say(from, self.rank, Note::Ping(deadline), effects);
+            effects.send_upkeep(from, self.rank, Note::Ping(deadline), Bytes::new());
         }
     }
 }
 
-fn say(from: Rank, to: Rank, note: Note, effects: &mut Effects) {
-    let (group, epoch) = (GroupId::WORLD, 0);
-    effects.letters.push_back(Letter { from, to, group, epoch, note, body: Bytes::new() });
+#[cfg(test)]
+mod tests {
+    use graywire_wire::{Direction, Judge, Sickness, Symptom, Verdict};
+
+    use super::*;
+    use crate::gossip::Word;
+
+    /// So that its plea tells of it, whatever else it has to complain of.
+    #[test]
+    fn a_lossy_link_that_is_in_use_ails_its_own_server() {
+        let (layout, deadline) = (Arc::new(Layout::uniform(2, 1, 1)), Duration::from_secs(1));
+        let mut health = Health::new(Arc::clone(&layout), false, Time::ZERO);
+        let (symptom, direction) = (Symptom::Lossy, Direction::Both);
+        let sickness = Some(Sickness { symptom, direction, loss_ppm: 300_000, hold_ms: 1000 });
+        let verdict = Verdict { link: 0, judge: Judge::Host, version: 1, sickness };
+        health.learn(Time::ZERO, Word { verdict, is_fresh: true });
+        health.review(Time::ZERO, 0, drop);
+        let ailments = [0, 1].map(|rank| {
+            let mut checkup = Checkup::new(rank, Arc::clone(&layout), true);
+            checkup.keep_time(Time::ZERO, deadline);
+            checkup.tick(&health, &mut Effects { now: checkup.next_wake(), ..Effects::default() });
+            checkup.ailments(&(Time::ZERO..Time::ZERO + deadline)).collect::<Vec<_>>()
+        });
+        assert_eq!(
+            ailments,
+            [vec![Finding { rank: 0, lapse: Lapse::Lossy, lasted: deadline }], vec![]]
+        );
+    }
 }

@@ -1,11 +1,14 @@
+//! The one place where the engine's parts leave their output.
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use graywire_wire::Time;
+use bytes::Bytes;
+use graywire_wire::{Rank, Time};
 
 use crate::entry::Entry;
-use crate::mail::Letter;
-use crate::{Buffers, Completion, Done, Error, Event, Ticket};
+use crate::mail::{Letter, Note};
+use crate::{Buffers, Completion, Done, Error, Event, GroupId, Ticket};
 
 /// What the engine's parts have produced, and the engine has yet to pass on.
 #[derive(Default)]
@@ -26,6 +29,11 @@ pub(crate) struct Effects {
 impl Effects {
     pub fn report(&mut self, event: Event) {
         self.events.push_back((self.now, event));
+    }
+
+    /// Sends a letter that is about the links, and belongs to no communicator.
+    pub fn send_upkeep(&mut self, from: Rank, to: Rank, note: Note, body: Bytes) {
+        self.letters.push_back(Letter { from, to, group: GroupId::WORLD, epoch: 0, note, body });
     }
 
     pub fn complete(

@@ -187,7 +187,7 @@ impl Engine {
 
     /// Takes a frame from the NIC, unchecked.
     pub fn handle_frame(&mut self, now: Time, frame: &[u8]) {
-        self.links.nic.handle_frame(now, frame);
+        self.links.handle_frame(now, frame);
     }
 
     /// Learns that the frames which follow came in one message, and when the kernel received it. A
@@ -422,7 +422,8 @@ impl Engine {
         self.unreported
             .retain(|&(other, theirs), _| other != rank || (theirs, true) > (incarnation, exited));
         match (rank == self.config.rank, exited) {
-            (true, _) => {}
+            (true, true) => {}
+            (true, false) => self.links.health.note_announcement(self.effects.now),
             (false, true) => self.links.handle_exit(rank, &mut self.effects),
             (false, false) => self.links.handle_replacement(rank, &mut self.effects),
         }

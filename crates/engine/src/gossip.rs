@@ -12,12 +12,21 @@
 //! that may be lost, so it is passed on like any other news.
 
 use graywire_plan::Layout;
-use graywire_wire::Rank;
+use graywire_wire::{Rank, Verdict};
+use serde::{Deserialize, Serialize};
 
 use crate::health::Health;
 
 /// With no more servers than this, shortcuts would save too few hops to be worth their messages.
 const FEW_SERVERS: u32 = 16;
+
+/// A verdict, as one rank tells it to another.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Word {
+    pub verdict: Verdict,
+    /// Whether it has come straight from its judge, as far as any teller knows.
+    pub is_fresh: bool,
+}
 
 /// The ranks that `rank` passes news to, if it is the first in its server to hear it.
 pub(crate) fn audience(layout: &Layout, health: &Health, rank: Rank) -> Vec<Rank> {
@@ -62,7 +71,7 @@ mod tests {
     #[test]
     fn news_reaches_512_servers_in_three_hops() {
         let layout = Arc::new(Layout::uniform(512, 8, 32));
-        let health = Health::new(Arc::clone(&layout));
+        let health = Health::new(Arc::clone(&layout), false, Default::default());
         let mut told = BTreeSet::from([317]);
         for _ in 0..3 {
             for server in told.clone() {

@@ -1,20 +1,27 @@
 //! Which NICs this rank will use.
+//!
+//! A link is left at once on a *fresh* verdict, which cannot have been withdrawn yet since its hold is
+//! still running. Any other may have been, with the word on its way: one that waited in a backlog while
+//! this rank was out of touch, or an old one that matters again because a better link is back. So that
+//! is *doubted* for a moment first, and the link is left only if it still stands.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use graywire_plan::Layout;
-use graywire_wire::{Judge, Rank, Time, Verdict};
+use graywire_wire::{Judge, Rank, Sickness, Time, Verdict};
 
 use crate::Event;
+use crate::gossip::Word;
 
 /// When a server has no clean link, it uses those that lose at most this many times the least.
 const LEAST_SICK_FACTOR: u32 = 4;
 const SHUNNED_FOR: Duration = Duration::from_secs(1);
-/// Links that fell sick together are declared fit together, but the words come one by one. So when the
-/// first of a server's is, the sick ones that it has been using are kept for this long.
-const SPARED_FOR: Duration = Duration::from_millis(100);
+/// Half the shortest hold. The other half is for the way here.
+const FRESH_FOR: Duration = Duration::from_millis(500);
+/// Long enough for a withdrawal to arrive, or a backlog to be sent again.
+const DOUBTED_FOR: Duration = Duration::from_millis(100);
 /// A link that loses this much is worth using only if all do.
 const HOPELESS_PPM: u32 = 500_000;
 
@@ -22,27 +29,39 @@ const HOPELESS_PPM: u32 = 500_000;
 /// soon exclude the same links.
 pub(crate) struct Health {
     layout: Arc<Layout>,
-    /// With each, when this rank first heard of that spell of sickness.
-    verdicts: BTreeMap<(Rank, Judge), (Verdict, Time)>,
+    verdicts: BTreeMap<(Rank, Judge), Heard>,
     excluded: BTreeSet<Rank>,
     exited: BTreeSet<Rank>,
     without_clean_link: BTreeSet<u32>,
-    /// Sick links that are not excluded yet, and until when.
-    spared: BTreeMap<Rank, Time>,
+    /// The links that are to be left unless their verdicts are withdrawn, and when at the earliest.
+    doubted: BTreeMap<Rank, Time>,
     /// Couriers that have let this rank down, and until when they are passed over.
     shunned: BTreeMap<Rank, Time>,
+    last_frame_at: Time,
+    /// Until when what arrives may be a backlog.
+    behind_until: Time,
+}
+
+struct Heard {
+    verdict: Verdict,
+    /// When this rank first heard of that spell of sickness.
+    since: Time,
+    /// `Time::ZERO` if it was not fresh when it came.
+    fresh_until: Time,
 }
 
 impl Health {
-    pub fn new(layout: Arc<Layout>) -> Self {
+    pub fn new(layout: Arc<Layout>, is_newcomer: bool, now: Time) -> Self {
         Self {
             layout,
             verdicts: BTreeMap::new(),
             excluded: BTreeSet::new(),
             exited: BTreeSet::new(),
             without_clean_link: BTreeSet::new(),
-            spared: BTreeMap::new(),
+            doubted: BTreeMap::new(),
             shunned: BTreeMap::new(),
+            last_frame_at: now,
+            behind_until: if is_newcomer { Time::NEVER } else { Time::ZERO },
         }
     }
 
@@ -71,20 +90,40 @@ impl Health {
     }
 
     pub fn verdicts(&self) -> impl Iterator<Item = (Verdict, Time)> {
-        self.verdicts.values().copied()
+        self.verdicts.values().map(|it| (it.verdict, it.since))
     }
 
-    /// Records a verdict, and says whether it is news. [`review`](Self::review) must follow.
-    pub fn learn(&mut self, now: Time, verdict: Verdict) -> bool {
-        let key = (verdict.link, verdict.judge);
+    /// Notes that a NIC which is watched, and so never quiet for long, has received something.
+    pub fn note_frame(&mut self, now: Time) {
+        if now - std::mem::replace(&mut self.last_frame_at, now) > FRESH_FOR {
+            self.behind_until = self.behind_until.max(now + DOUBTED_FOR);
+        }
+    }
+
+    /// Notes that the log has announced this process, so that others will tell it what it has missed.
+    pub fn note_announcement(&mut self, now: Time) {
+        self.behind_until = now + DOUBTED_FOR;
+    }
+
+    /// Records what has been said, and returns what to pass on if it is news. [`review`](Self::review) must follow.
+    pub fn learn(&mut self, now: Time, Word { verdict, is_fresh }: Word) -> Option<Word> {
+        let (key, is_fresh) = ((verdict.link, verdict.judge), is_fresh && now >= self.behind_until);
+        // A rank that doubts a verdict may be the first to tell of it, and must not slow the rest.
+        let standing = |it: &Heard| (it.verdict.version, it.fresh_until > Time::ZERO);
         let since = match self.verdicts.get(&key) {
-            _ if verdict.link >= self.layout.size() => return false,
-            Some((known, _)) if known.version >= verdict.version => return false,
-            Some((known, since)) if known.sickness.is_some() => *since,
+            _ if verdict.link >= self.layout.size() => return None,
+            Some(known) if standing(known) >= (verdict.version, is_fresh) => return None,
+            Some(known) if known.verdict.sickness.is_some() => known.since,
             _ => now,
         };
-        self.verdicts.insert(key, (verdict, since));
-        true
+        let fresh_until = if is_fresh { now + FRESH_FOR } else { Time::ZERO };
+        self.verdicts.insert(key, Heard { verdict, since, fresh_until });
+        Some(Word { verdict, is_fresh })
+    }
+
+    pub fn knows(&self, verdict: &Verdict) -> bool {
+        let known = self.verdicts.get(&(verdict.link, verdict.judge));
+        known.is_some_and(|it| it.verdict.version >= verdict.version)
     }
 
     /// Records that a NIC's process has ended, or is back. [`review`](Self::review) must follow.
@@ -97,16 +136,18 @@ impl Health {
     }
 
     pub fn next_wake(&self) -> Time {
-        self.spared.values().copied().min().unwrap_or(Time::NEVER)
+        self.doubted.values().min().map_or(Time::NEVER, |&until| until.max(self.behind_until))
     }
 
-    /// The links that are no longer spared. [`review`](Self::review) must follow.
-    pub fn take_overdue(&mut self, now: Time) -> Vec<Rank> {
-        self.spared.extract_if(.., |_, until| *until <= now).map(|(link, _)| link).collect()
+    /// The links that have been doubted for long enough. [`review`](Self::review) must follow.
+    pub fn overdue(&self, now: Time) -> Vec<Rank> {
+        let overdue =
+            self.doubted.iter().filter(|&(_, &until)| until.max(self.behind_until) <= now);
+        overdue.map(|(&link, _)| link).collect()
     }
 
-    /// Decides afresh which of a server's links to exclude.
-    pub fn review(&mut self, now: Time, server: u32, mut report: impl FnMut(Event)) {
+    /// Decides afresh which of a server's links to exclude, and says whether it has begun to doubt any.
+    pub fn review(&mut self, now: Time, server: u32, mut report: impl FnMut(Event)) -> bool {
         let nics = self.layout.members_of(server);
         let running = nics.iter().filter(|nic| !self.exited.contains(nic));
         // `None`, a clean link, is the least of all.
@@ -115,34 +156,41 @@ impl Health {
             0..HOPELESS_PPM => (least * LEAST_SICK_FACTOR).min(HOPELESS_PPM - 1),
             _ => u32::MAX,
         });
-        let is_mending = tolerated.is_none() && self.without_clean_link.remove(&server);
-        if tolerated.is_some() && self.without_clean_link.insert(server) {
+        if tolerated.is_none() {
+            self.without_clean_link.remove(&server);
+        } else if self.without_clean_link.insert(server) {
             report(Event::NoCleanPath { server });
         }
+        let mut has_new_doubt = false;
         for &link in nics {
+            let doubted_until = self.doubted.remove(&link);
             if self.loss_ppm(link) <= tolerated {
-                self.spared.remove(&link);
                 if self.excluded.remove(&link) {
                     report(Event::Restored { link });
                 }
-            } else if is_mending && !self.excluded.contains(&link) {
-                self.spared.insert(link, now + SPARED_FOR);
-            } else if !self.spared.contains_key(&link) && self.excluded.insert(link) {
-                report(Event::Excluded { link });
+            } else if !self.excluded.contains(&link) {
+                let until = doubted_until.unwrap_or(now + DOUBTED_FOR);
+                let is_fresh = self.sicknesses(link).any(|(_, fresh_until)| now < fresh_until);
+                if is_fresh || until.max(self.behind_until) <= now {
+                    self.excluded.insert(link);
+                    report(Event::Excluded { link });
+                } else {
+                    self.doubted.insert(link, until);
+                    has_new_doubt |= doubted_until.is_none();
+                }
             }
         }
+        has_new_doubt
     }
 
-    /// The links that lose frames, and are used because their servers have no better.
-    pub fn tolerated(&self) -> impl Iterator<Item = Rank> {
-        let nics = self.without_clean_link.iter().flat_map(|&it| self.layout.members_of(it));
-        nics.copied().filter(|&nic| self.is_in_service(nic) && self.loss_ppm(nic) > Some(0))
+    /// Whether it loses frames, and is used for want of a better.
+    pub fn is_tolerated(&self, nic: Rank) -> bool {
+        self.is_in_service(nic) && self.loss_ppm(nic) > Some(0)
     }
 
     /// The worst that any judge says of a link, or `None` if it is clean.
     pub fn loss_ppm(&self, link: Rank) -> Option<u32> {
-        let judged = self.verdicts.range((link, Judge::Switch)..=(link, Judge::Operator));
-        judged.filter_map(|(_, (verdict, _))| Some(verdict.sickness?.loss_ppm)).max()
+        self.sicknesses(link).map(|(sickness, _)| sickness.loss_ppm).max()
     }
 
     /// The thousandths of its bandwidth that each server with an excluded link has left.
@@ -157,28 +205,73 @@ impl Health {
         };
         lost.into_iter().map(|(server, lost)| (server, permille(server, lost))).collect()
     }
+
+    /// What the judges hold against a link, each with until when it is fresh.
+    fn sicknesses(&self, link: Rank) -> impl Iterator<Item = (Sickness, Time)> {
+        let judged = self.verdicts.range((link, Judge::Switch)..=(link, Judge::Operator));
+        judged.filter_map(|(_, it)| Some((it.verdict.sickness?, it.fresh_until)))
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use graywire_wire::{Direction, Sickness, Symptom};
+    use graywire_wire::{Direction, Symptom};
 
     use super::*;
 
+    const LATER: Time = Time(2_000_000_000);
+
+    /// One server of three links.
+    fn health() -> Health {
+        Health::new(Arc::new(Layout::uniform(1, 3, 1)), false, Time::ZERO)
+    }
+
+    fn tell(health: &mut Health, now: Time, link: Rank, is_sick: bool, is_fresh: bool) {
+        let (symptom, direction) = (Symptom::Silent, Direction::Both);
+        let sick = Sickness { symptom, direction, loss_ppm: 1_000_000, hold_ms: 1000 };
+        let (version, sickness) = if is_sick { (1, Some(sick)) } else { (2, None) };
+        let verdict = Verdict { link, judge: Judge::Switch, version, sickness };
+        health.learn(now, Word { verdict, is_fresh });
+        health.review(now, 0, drop);
+    }
+
+    #[track_caller]
+    fn assert_leaves_after_a_doubt(mut health: Health, link: Rank) {
+        assert!(health.excluded().is_empty());
+        let due = health.next_wake();
+        assert_eq!((due - LATER, health.overdue(due)), (DOUBTED_FOR, vec![link]));
+        health.review(due, 0, drop);
+        assert_eq!(health.excluded(), &BTreeSet::from([link]));
+        assert_eq!(health.next_wake(), Time::NEVER);
+    }
+
     #[test]
     fn a_server_that_mends_leaves_only_the_links_that_stay_sick() {
-        let mut health = Health::new(Arc::new(Layout::uniform(1, 3, 1)));
-        let (symptom, direction) = (Symptom::Drained, Direction::Both);
-        let sick = Sickness { symptom, direction, loss_ppm: 1_000_000, hold_ms: 0 };
-        let verdicts = (0..3).map(|link| (link, Some(sick))).chain([(0, None), (1, None)]);
-        for (version, (link, sickness)) in (0..).zip(verdicts) {
-            health.learn(Time::ZERO, Verdict { link, judge: Judge::Switch, version, sickness });
-            health.review(Time::ZERO, 0, drop);
-            assert!(version < 2 || health.excluded().is_empty());
+        let mut health = health();
+        (0..3).for_each(|link| tell(&mut health, Time::ZERO, link, true, true));
+        for link in 0..2 {
+            tell(&mut health, LATER, link, false, true);
+            assert!(health.excluded().is_empty());
         }
-        let later = health.next_wake();
-        assert_eq!((later - Time::ZERO, health.take_overdue(later)), (SPARED_FOR, vec![2]));
-        health.review(later, 0, drop);
-        assert_eq!(health.excluded(), &BTreeSet::from([2]));
+        assert_leaves_after_a_doubt(health, 2);
+    }
+
+    #[test]
+    fn a_backlog_takes_out_only_the_links_that_are_still_sick() {
+        let mut health = health();
+        health.note_frame(LATER);
+        for (link, is_sick) in [(0, true), (1, true), (0, false)] {
+            tell(&mut health, LATER, link, is_sick, true);
+        }
+        assert_leaves_after_a_doubt(health, 1);
+    }
+
+    #[test]
+    fn fresh_word_ends_a_doubt_at_once() {
+        let mut health = health();
+        tell(&mut health, LATER, 1, true, false);
+        assert!(health.excluded().is_empty());
+        tell(&mut health, LATER, 1, true, true);
+        assert_eq!(health.excluded(), &BTreeSet::from([1]));
     }
 }

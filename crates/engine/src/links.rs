@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use graywire_plan::Layout;
 use graywire_transport::{Heap, Queue};
 use graywire_wire::{Rank, Time, Verdict};
@@ -10,10 +11,11 @@ use graywire_wire::{Rank, Time, Verdict};
 use crate::checkup::Checkup;
 use crate::effects::Effects;
 use crate::entry::encode;
+use crate::gossip::Word;
 use crate::health::Health;
 use crate::mail::{Letter, Mail, Note, Source};
 use crate::nic::Nic;
-use crate::{Config, Event, GroupId, Neighbours, gossip};
+use crate::{Config, Event, Neighbours, gossip};
 
 /// Where verdicts came from, which decides who has to be told.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,7 +35,7 @@ pub(crate) struct Links {
     /// Whether the excluded links have changed since the planners were told.
     pub changed: bool,
     /// Verdicts are read together, or a rank that wakes from a pause would obey each that is long withdrawn.
-    unread: BTreeMap<Source, Vec<Verdict>>,
+    unread: BTreeMap<Source, Vec<Word>>,
 }
 
 impl Links {
@@ -48,27 +50,35 @@ impl Links {
             layout: Arc::clone(&config.layout),
             nic: Nic::new(config, heap, now),
             mail: Mail::new(config, neighbours),
-            health: Health::new(Arc::clone(&config.layout)),
-            checkup: Checkup::new(config),
+            health: Health::new(Arc::clone(&config.layout), config.incarnation > 0, now),
+            checkup: Checkup::new(
+                config.rank,
+                Arc::clone(&config.layout),
+                config.network.cross_rail,
+            ),
             changed: false,
             unread: BTreeMap::new(),
         }
+    }
+
+    pub fn handle_frame(&mut self, now: Time, frame: &[u8]) {
+        if self.nic.is_watched() {
+            self.health.note_frame(now);
+        }
+        self.nic.handle_frame(now, frame);
     }
 
     /// Acts on all that has arrived, up to the next letter for a communicator.
     pub fn receive(&mut self, effects: &mut Effects) -> Option<Letter> {
         loop {
             let Some((letter, source)) = self.mail.poll_received() else {
-                for (source, verdicts) in std::mem::take(&mut self.unread) {
-                    self.learn(verdicts, Origin::Hearsay(source), effects);
-                }
+                self.read_verdicts(effects);
                 return None;
             };
             match letter.note {
                 Note::Verdicts => {
-                    let verdicts: Vec<Verdict> =
-                        postcard::from_bytes(&letter.body).unwrap_or_default();
-                    self.unread.entry(source).or_default().extend(verdicts);
+                    let words: Vec<Word> = postcard::from_bytes(&letter.body).unwrap_or_default();
+                    self.unread.entry(source).or_default().extend(words);
                 }
                 Note::Ping(deadline) => self.checkup.handle_ping(letter.from, deadline, effects),
                 Note::Pong(dark) => self.checkup.handle_pong(effects.now, letter.from, dark),
@@ -85,10 +95,6 @@ impl Links {
         self.health.shun(now, &stopped);
         if !stopped.is_empty() {
             self.mail.reroute(now, &mut self.nic.transport, &self.health);
-        }
-        let overdue = self.health.take_overdue(now);
-        if !overdue.is_empty() {
-            self.review(overdue, effects);
         }
         if let Some(scout) = &mut self.nic.scout {
             self.mail.pass_hails(effects.now, scout);
@@ -116,23 +122,50 @@ impl Links {
         }
     }
 
+    /// Takes verdicts that have come straight from their judges.
+    pub fn learn(&mut self, verdicts: Vec<Verdict>, origin: Origin, effects: &mut Effects) {
+        let words = verdicts.into_iter().map(|verdict| Word { verdict, is_fresh: true });
+        self.hear(words, origin, effects);
+    }
+
+    /// A doubt is settled only after reading, as the withdrawal may have come while this rank slept.
+    fn read_verdicts(&mut self, effects: &mut Effects) {
+        for (source, words) in std::mem::take(&mut self.unread) {
+            self.hear(words, Origin::Hearsay(source), effects);
+        }
+        let overdue = self.health.overdue(effects.now);
+        if !overdue.is_empty() {
+            self.review(overdue, effects);
+        }
+    }
+
     /// The reflex: leaves the links that the verdicts condemn, and passes the news on.
-    pub fn learn(&mut self, mut verdicts: Vec<Verdict>, origin: Origin, effects: &mut Effects) {
-        verdicts.retain(|&verdict| self.health.learn(effects.now, verdict));
-        if verdicts.is_empty() {
+    fn hear(
+        &mut self,
+        words: impl IntoIterator<Item = Word>,
+        origin: Origin,
+        effects: &mut Effects,
+    ) {
+        let mut news = Vec::new();
+        for word @ Word { verdict, .. } in words {
+            let is_known = self.health.knows(&verdict);
+            let Some(word) = self.health.learn(effects.now, word) else { continue };
+            news.push(word);
+            if !is_known {
+                effects.report(Event::Verdict { verdict, firsthand: origin == Origin::Firsthand });
+            }
+        }
+        if news.is_empty() {
             return;
         }
-        for &verdict in &verdicts {
-            effects.report(Event::Verdict { verdict, firsthand: origin == Origin::Firsthand });
-        }
-        self.review(verdicts.iter().map(|verdict| verdict.link), effects);
+        self.review(news.iter().map(|word| word.verdict.link), effects);
         // A local peer that passes news on has already told all but this rank's shortcuts.
         let audience = match origin {
             Origin::Hearsay(Source::Local) => gossip::shortcuts,
             _ => gossip::audience,
         };
         let ranks = audience(&self.layout, &self.health, self.rank);
-        self.tell(ranks, &verdicts, effects);
+        self.tell(ranks, &news, effects);
     }
 
     pub fn handle_exit(&mut self, rank: Rank, effects: &mut Effects) {
@@ -147,11 +180,16 @@ impl Links {
         self.handle_exit(rank, effects);
         self.health.set_exited(rank, false);
         self.review([rank], effects);
-        let verdicts: Vec<_> = self.health.verdicts().map(|(verdict, _)| verdict).collect();
-        if !verdicts.is_empty()
-            && gossip::audience(&self.layout, &self.health, self.rank).contains(&rank)
-        {
-            self.tell([rank], &verdicts, effects);
+        self.retell(|listener| listener == rank, effects);
+    }
+
+    /// Tells all that this rank knows, to those of its audience whom `pick` selects.
+    fn retell(&self, pick: impl Fn(Rank) -> bool, effects: &mut Effects) {
+        let old = |(verdict, _)| Word { verdict, is_fresh: false };
+        let words: Vec<_> = self.health.verdicts().map(old).collect();
+        if !words.is_empty() {
+            let audience = gossip::audience(&self.layout, &self.health, self.rank);
+            self.tell(audience.into_iter().filter(|&it| pick(it)), &words, effects);
         }
     }
 
@@ -163,22 +201,20 @@ impl Links {
             self.nic.set_excluded(link, is_doubtful);
             servers.insert(self.layout.server_of(link));
         }
-        for server in servers {
-            self.health.review(effects.now, server, |event| effects.report(event));
+        servers.retain(|&it| self.health.review(effects.now, it, |event| effects.report(event)));
+        // Word may be stuck behind a doubted link. Each rank tells by its own rail, so one gets through.
+        if !servers.is_empty() {
+            let is_doubted = |rank| servers.contains(&self.layout.server_of(rank));
+            self.retell(|listener| is_doubted(listener) || is_doubted(self.rank), effects);
         }
         self.mail.reroute(effects.now, &mut self.nic.transport, &self.health);
         self.changed = true;
     }
 
-    fn tell(
-        &self,
-        ranks: impl IntoIterator<Item = Rank>,
-        verdicts: &[Verdict],
-        effects: &mut Effects,
-    ) {
-        let (from, body) = (self.rank, bytes::Bytes::from(encode(&verdicts)));
-        let (group, note) = (GroupId::WORLD, Note::Verdicts);
-        let letter = |to| Letter { from, to, group, epoch: 0, note, body: body.clone() };
-        effects.letters.extend(ranks.into_iter().map(letter));
+    fn tell(&self, ranks: impl IntoIterator<Item = Rank>, words: &[Word], effects: &mut Effects) {
+        let body = Bytes::from(encode(&words));
+        for to in ranks {
+            effects.send_upkeep(self.rank, to, Note::Verdicts, body.clone());
+        }
     }
 }

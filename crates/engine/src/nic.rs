@@ -70,6 +70,11 @@ impl Nic {
         }
     }
 
+    /// Whether a detector keeps frames coming, even when the job is idle.
+    pub fn is_watched(&self) -> bool {
+        self.port.is_some() || self.scout.is_some()
+    }
+
     pub fn handle_frame(&mut self, now: Time, bytes: &[u8]) {
         let Some(frame) = Frame::parse(bytes) else {
             self.frames_invalid += 1;

@@ -40,8 +40,13 @@ impl Spells {
 
     /// How much of `window` they cover.
     pub fn within(&self, window: &Range<Time>) -> Duration {
-        let open = self.open_since.map(|since| since..Time::NEVER);
-        self.past.iter().chain(&open).map(|spell| length(&overlap(spell, window))).sum()
+        let past = self.past.iter().map(|spell| length(&overlap(spell, window)));
+        past.sum::<Duration>() + length(&self.open_within(window))
+    }
+
+    /// The part of `window` that is covered by a spell which is not over.
+    pub fn open_within(&self, window: &Range<Time>) -> Range<Time> {
+        overlap(&(self.open_since.unwrap_or(Time::NEVER)..Time::NEVER), window)
     }
 
     /// How much of `window` they cover together with those of `others` that are over.

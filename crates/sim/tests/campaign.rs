@@ -1,34 +1,68 @@
 //! As many seeds of the campaign as the machine has time for.
 
-use graywire_sim::campaign;
+use graywire_sim::campaign::{self, Family};
+
+fn cores() -> u64 {
+    std::thread::available_parallelism().map_or(2, usize::from) as u64
+}
+
+#[track_caller]
+fn replay(family: Family, seeds: impl IntoIterator<Item = u64>) {
+    for seed in seeds {
+        let tally = campaign::run_seed(family, seed);
+        assert!(tally.violations.is_empty(), "{tally}");
+    }
+}
 
 #[test]
 fn random_faults_break_no_promise() {
-    let cores = std::thread::available_parallelism().map_or(2, usize::from) as u64;
-    let tally = campaign::run(0..(250 * cores).clamp(2000, 4000), &|_| {});
+    let tally = campaign::run(Family::Short, 0..(250 * cores()).clamp(2000, 4000), &|_| {});
     assert!(tally.violations.is_empty(), "{tally}");
     // A campaign in which nothing went wrong would show nothing.
     assert!(tally.failed > tally.seeds && tally.fenced > tally.seeds / 20, "{tally}");
 }
 
 #[test]
+fn nor_do_faults_that_outlast_a_hold() {
+    let tally = campaign::run(Family::Long, 0..(50 * cores()).clamp(200, 800), &|_| {});
+    assert!(tally.violations.is_empty(), "{tally}");
+    assert!(tally.failed > tally.seeds && tally.returns > tally.seeds, "{tally}");
+}
+
+#[test]
+fn links_return_to_service_under_a_job_that_goes_on() {
+    let tally = campaign::run(Family::Leisurely, 0..(15 * cores()).clamp(60, 240), &|_| {});
+    assert!(tally.violations.is_empty(), "{tally}");
+    assert!(tally.returns > tally.seeds, "{tally}");
+}
+
+#[test]
+fn seeds_that_once_left_a_link_on_stale_word() {
+    let (mending, backlog) = ([176, 3111, 3471], [1372, 1788, 3031, 3139, 3181, 3246]);
+    let old_losses = [2550];
+    replay(Family::Long, mending.into_iter().chain(backlog).chain(old_losses));
+}
+
+#[test]
 fn a_seed_tells_the_same_story_every_time() {
     for seed in 0..40 {
-        assert_eq!(campaign::story(seed), campaign::story(seed), "seed {seed}");
+        assert_eq!(
+            campaign::story(Family::Short, seed),
+            campaign::story(Family::Short, seed),
+            "seed {seed}"
+        );
     }
 }
 
 #[test]
 fn a_witness_found_sick_during_a_trial_convicts_nobody() {
-    let tally = campaign::run_seed(37_445);
-    assert!(tally.violations.is_empty(), "{tally}");
+    replay(Family::Short, [37_445]);
 }
 
 /// In this one a server reorders frames, and only its NICs are left to bear witness.
 #[test]
 fn one_servers_trouble_convicts_no_other() {
-    let tally = campaign::run_seed(67_865);
-    assert!(tally.violations.is_empty(), "{tally}");
+    replay(Family::Short, [67_865]);
 }
 
 #[test]
@@ -37,27 +71,18 @@ fn seeds_that_once_named_the_wrong_rank_or_none_or_fenced_a_newcomer() {
         [544, 1577, 1698, 1713, 2682, 7187, 8373, 9686, 10_579, 18_507, 21_025, 24_519, 58_087];
     let (unnamed, fenced) = ([8991, 23_674], [714, 1801]);
     let muddled = [30_843, 35_018, 48_483, 75_055, 82_694, 88_374];
-    for seed in misnamed.into_iter().chain(unnamed).chain(fenced).chain(muddled) {
-        let tally = campaign::run_seed(seed);
-        assert!(tally.violations.is_empty(), "{tally}");
-    }
+    replay(Family::Short, misnamed.into_iter().chain(unnamed).chain(fenced).chain(muddled));
 }
 
 /// In these the server at fault was once named second.
 #[test]
 fn seeds_in_which_the_first_of_two_names_is_wrong() {
-    for seed in [20_558, 46_789, 86_718, 89_909] {
-        let tally = campaign::run_seed(seed);
-        assert!(tally.violations.is_empty(), "{tally}");
-    }
+    replay(Family::Short, [20_558, 46_789, 86_718, 89_909]);
 }
 
 #[test]
 fn seeds_with_a_root_that_was_paused_or_a_server_that_mended() {
-    for seed in [224_627, 245_476] {
-        let tally = campaign::run_seed(seed);
-        assert!(tally.violations.is_empty(), "{tally}");
-    }
+    replay(Family::Short, [224_627, 245_476]);
 }
 
 /// The first call takes 34 ms, and the root is then paused for 142, which together pass the 150 ms that
@@ -65,18 +90,13 @@ fn seeds_with_a_root_that_was_paused_or_a_server_that_mended() {
 #[test]
 #[ignore = "this seed still fails"]
 fn a_seed_whose_first_call_is_slower_than_the_judge_allows() {
-    let tally = campaign::run_seed(104_117);
-    assert!(tally.violations.is_empty(), "{tally}");
+    replay(Family::Short, [104_117]);
 }
 
-/// One names a healthy rank beside a paused one, and the other names the lossy server second.
+/// One named a healthy rank whose witnesses were all paused, and the other named the lossy server second.
 #[test]
-#[ignore = "these seeds still fail"]
-fn seeds_that_still_name_the_wrong_rank() {
-    for seed in [6_100_708, 6_220_068] {
-        let tally = campaign::run_seed(seed);
-        assert!(tally.violations.is_empty(), "{tally}");
-    }
+fn seeds_in_which_a_hearing_lacked_what_was_known() {
+    replay(Family::Short, [6_100_708, 6_220_068]);
 }
 
 #[test]
@@ -85,8 +105,8 @@ fn seeds_in_which_a_server_has_to_examine_itself() {
     let roots = [32_733, 62_702, 63_434, 99_352];
     let (lossy, slow_store) = ([1713, 6431], [76_866, 81_047, 95_530, 143_286, 205_607]);
     let elusive = [93_243, 207_761, 259_670, 262_899, 263_367];
-    for seed in couriers.into_iter().chain(roots).chain(lossy).chain(slow_store).chain(elusive) {
-        let tally = campaign::run_seed(seed);
-        assert!(tally.violations.is_empty(), "{tally}");
-    }
+    replay(
+        Family::Short,
+        couriers.into_iter().chain(roots).chain(lossy).chain(slow_store).chain(elusive),
+    );
 }

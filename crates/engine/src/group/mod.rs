@@ -318,7 +318,8 @@ impl Group {
 
     /// What an entry means for this communicator's outcomes; the rest of it goes toward the blame.
     fn read(&mut self, entry: &Entry) -> Option<Fact> {
-        let (roster, blame) = (&self.roster, &mut self.epoch.settlement.blame);
+        let (roster, Settlement { blame, first_voter, .. }) =
+            (&self.roster, &mut self.epoch.settlement);
         match *entry {
             Entry::Exited { rank, .. } => {
                 let member = roster.member_of(rank)?;
@@ -338,6 +339,7 @@ impl Group {
             Entry::Motion { epoch, by, ref motion, .. } => match *motion {
                 Motion::Freeze { vote, complaint } => {
                     blame.note_freeze(by, complaint, roster);
+                    *first_voter = first_voter.or(roster.member_of(by));
                     Some(Fact::Frozen { epoch, vote })
                 }
                 Motion::Testify { signature, ref call } => {

@@ -34,11 +34,11 @@ pub(super) struct RollCall {
     askers: Vec<Member>,
     /// When this member's join or latest collective committed.
     progress_at: Option<Time>,
-    /// The worst of each kind, as of the last review.
+    /// The worst of each kind, as of the last review. A plea tells of the slightest ailment, and a
+    /// complaint only of a grave one.
     ailment: Option<Finding>,
+    grave_ailment: Option<Finding>,
     grievance: Option<Finding>,
-    /// Whether the ailment is grave enough to complain of. A plea tells of the slightest.
-    is_ailing: bool,
 }
 
 #[derive(Default)]
@@ -86,7 +86,13 @@ impl RollCall {
         self.askers.push(from);
     }
 
-    pub fn answer(&mut self, calls: &Executor, checkup: &Checkup, pen: &mut Pen<'_>) {
+    pub fn answer(
+        &mut self,
+        deadline: Duration,
+        calls: &Executor,
+        checkup: &Checkup,
+        pen: &mut Pen<'_>,
+    ) {
         if self.askers.is_empty() {
             return;
         }
@@ -94,7 +100,7 @@ impl RollCall {
         let free_since = self.progress_at.filter(|_| calls.pending().next().is_none());
         let now = pen.effects.now;
         let idle = free_since.map(|since| now - since).unwrap_or_default();
-        let ailment = worst_ailment(checkup, &(now - checkup.deadline()..now), pen.roster);
+        let ailment = worst(checkup.ailments(&(now - deadline..now)), pen.roster);
         let body = ailment.map(|it| Bytes::from(encode(&it))).unwrap_or_default();
         for to in self.askers.drain(..) {
             pen.send(to, Note::Answer { called: calls.next_number(), idle }, body.clone());
@@ -123,30 +129,24 @@ impl RollCall {
     pub fn review(
         &mut self,
         now: Time,
-        deadline: Option<Duration>,
+        deadline: Duration,
         calls: &Executor,
         checkup: &Checkup,
         roster: &Roster,
     ) {
-        let deadline = deadline.unwrap_or(checkup.deadline());
         let (window, oldest) = (now - deadline..now, calls.pending().next().map(|it| it.0));
         let is_grave = |it: &Finding| it.lasted > deadline / GRAVE_FRACTION;
-        self.ailment = worst_ailment(checkup, &window, roster);
-        self.is_ailing = self.ailment.is_some_and(|it| is_grave(&it));
+        self.ailment = worst(checkup.ailments(&window), roster);
+        self.grave_ailment = worst(checkup.ailments(&window).filter(is_grave), roster);
 
         let seen = self.neighbours.iter().flat_map(|(&member, it)| {
-            let silence = checkup.unexcused(&it.silence, &window);
+            let silence = it.silent_for(!roster.is_local(member), checkup, &window);
             [(Lapse::Late, it.late_for(oldest, &window)), (Lapse::Silent, silence)]
                 .map(|(lapse, lasted)| Finding { rank: roster.rank_of(member), lapse, lasted })
         });
         let heard = self.neighbours.values().filter_map(|it| it.hearsay_within(&window));
-        // Everyone knows of these, so the root speaks for all.
-        let lossy = checkup.tolerated.iter().filter(|_| roster.me == 0);
-        let lossy = lossy.map(|&rank| Finding { rank, lapse: Lapse::Lossy, lasted: deadline });
-        let grievances = seen.chain(heard).chain(lossy).filter(is_grave);
-        let grievances =
-            grievances.filter(|it| roster.member_of(it.rank).is_some() && matters(it, roster));
-        self.grievance = grievances.rev().max_by_key(|it| weight(it, roster));
+        let is_member = |it: &Finding| roster.member_of(it.rank).is_some();
+        self.grievance = worst(seen.chain(heard).filter(is_grave).filter(is_member).rev(), roster);
     }
 
     pub fn ailment(&self) -> Option<Finding> {
@@ -154,7 +154,7 @@ impl RollCall {
     }
 
     pub fn complaint(&self) -> Option<Complaint> {
-        let (ailment, grievance) = (self.ailment.filter(|_| self.is_ailing), self.grievance);
+        let (ailment, grievance) = (self.grave_ailment, self.grievance);
         ailment.or(grievance).map(|_| Complaint::HeldUp { ailment, grievance })
     }
 }
@@ -168,14 +168,24 @@ impl Neighbour {
         }
     }
 
+    /// A NIC may have been dark since before this member had a question. One in another server that has
+    /// not answered for most of the wait was out of reach for as long, and the hearing is about all of it.
+    fn silent_for(&self, is_remote: bool, checkup: &Checkup, window: &Range<Time>) -> Duration {
+        let unanswered = length(&self.silence.open_within(window));
+        let is_lost = is_remote && unanswered > length(window) / 2;
+        let isolation = if is_lost { checkup.isolation(window) } else { Duration::ZERO };
+        checkup.unexcused(&self.silence, window).max(isolation)
+    }
+
     fn hearsay_within(&self, window: &Range<Time>) -> Option<Finding> {
         let (ailment, at) = self.hearsay?;
         Some(Finding { lasted: length(&overlap(&(at - ailment.lasted..at), window)), ..ailment })
     }
 }
 
-fn worst_ailment(checkup: &Checkup, window: &Range<Time>, roster: &Roster) -> Option<Finding> {
-    checkup.ailments(window).filter(|it| matters(it, roster)).max_by_key(|it| weight(it, roster))
+/// Of equals, the last.
+fn worst(findings: impl Iterator<Item = Finding>, roster: &Roster) -> Option<Finding> {
+    findings.filter(|it| matters(it, roster)).max_by_key(|it| weight(it, roster))
 }
 
 /// A communicator within one server uses no NIC.

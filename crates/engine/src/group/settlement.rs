@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use graywire_plan::Member;
 use graywire_wire::Time;
 
 use super::blame::Blame;
@@ -23,6 +24,8 @@ pub(super) struct Settlement {
     troubled_at: Option<Time>,
     /// When it first read a frozen vote.
     first_vote_at: Option<Time>,
+    /// Whose vote that was. It was running and could write a moment ago, so turns to close begin with it.
+    pub first_voter: Option<Member>,
     /// When it read of each hearing.
     hearings_at: Vec<Time>,
     store_silent_since: Option<Time>,
@@ -71,9 +74,10 @@ impl Settlement {
         let now = pen.effects.now;
         self.deadline = calls.pressing().map(|call| call.deadline).or(self.deadline);
         self.store_silent_since = pen.effects.store_silent_since;
-        self.roll_call.answer(calls, checkup, pen);
+        let deadline = self.deadline.unwrap_or(checkup.deadline());
+        self.roll_call.answer(deadline, calls, checkup, pen);
         if self.troubled_at.is_some() || alarm_at(calls) <= now {
-            self.roll_call.review(now, self.deadline, calls, checkup, pen.roster);
+            self.roll_call.review(now, deadline, calls, checkup, pen.roster);
         }
         self.testify(calls, pen);
         let agenda = self.agenda(participant, calls, pen.roster);
@@ -128,6 +132,14 @@ impl Settlement {
         if self.blame.is_certain(roster) { slots.brisk() } else { slots }
     }
 
+    /// Those before the first voter have let one turn go by already, and so come last.
+    fn turn_to_close(&self, participant: &Participant, roster: &Roster) -> u32 {
+        let before = |member| participant.ledger().survivors_before(member);
+        let first = self.first_voter.unwrap_or(0);
+        let lap = if roster.me < first { before(roster.size()) } else { 0 };
+        before(roster.me) + lap - before(first)
+    }
+
     fn complaint(&self, roster: &Roster) -> Option<Complaint> {
         let is_wanted = !self.blame.is_certain(roster) && !self.blame.inquest.has_heard_enough();
         self.roll_call.complaint().filter(|_| is_wanted)
@@ -177,7 +189,7 @@ impl Settlement {
         let Some(at) = self.first_vote_at.filter(|_| is_wanted) else {
             return Time::NEVER;
         };
-        let (slots, turn) = (self.slots(roster), participant.ledger().survivors_before(roster.me));
+        let (slots, turn) = (self.slots(roster), self.turn_to_close(participant, roster));
         self.next_wave_at.unwrap_or(match turn < CROWD {
             true => at + slots.wave() + slots.stagger(turn),
             false => close - slots.hearing(),
@@ -189,7 +201,7 @@ impl Settlement {
         else {
             return Time::NEVER;
         };
-        let (slots, turn) = (self.slots(roster), participant.ledger().survivors_before(roster.me));
+        let (slots, turn) = (self.slots(roster), self.turn_to_close(participant, roster));
         let (grace, reserve) = (slots.grace(roster.size(), false), slots.reserve(turn));
         let may_fence = participant.may_leave_behind(&roster.layout);
         let at_most = |wait: Duration| (at + wait).min(alarm_at(calls)).max(at + grace);

@@ -1,5 +1,6 @@
 //! Who is named, and who is fenced, when faults are partial or follow each other.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use graywire_engine::{Error, GroupId, Request, Ticket, settling_margin};
@@ -213,25 +214,37 @@ fn a_rank_gives_up_sooner_only_if_the_store_has_long_been_silent() {
 /// A long deadline makes for long slots, and in a crowd the usual grace is then about a second.
 #[test]
 fn a_crowd_is_told_in_time_of_a_root_that_exits_in_the_midst_of_a_commit() {
-    for (killed, paused) in [(0..64, 0..0), (0..1, 320..384)] {
-        let mut job = Job::new(32, 64);
-        let (now, deadline) = (job.now, Duration::from_secs(300));
-        let mut start = |rank| {
-            let calls = [Collective::Broadcast(0), Collective::Barrier];
-            let requests = calls.map(|it| Request::Collective(call(it, 0), buffers(&[], 0)));
-            (rank, requests.map(|it| job.engine(rank).submit(now, GroupId::WORLD, it, deadline))[1])
-        };
-        let tickets: Vec<_> =
-            (killed.end..2048).filter(|it| !paused.contains(it)).map(&mut start).collect();
-        job.run_for(Duration::from_millis(10));
-        paused.for_each(|rank| job.set_paused(rank, true));
-        killed.for_each(|rank| job.kill(rank));
-        let killed_at = job.now;
-        for ticket in tickets {
-            let Ended { at, result, .. } = job.wait(ticket);
-            assert!(matches!(result, Err(Error::Failed { .. })), "{result:?}");
-            assert!(at - killed_at < Duration::from_millis(500), "{:?}", at - killed_at);
-        }
+    assert_crowd_is_told_in_time(64, 0..64, 0..0);
+    assert_crowd_is_told_in_time(1, 0..1, 320..384);
+}
+
+#[test]
+fn and_of_any_exit_though_its_first_members_are_silent() {
+    for silent in [128, 512, 1536] {
+        assert_crowd_is_told_in_time(0, 2047..2048, 0..silent);
+    }
+}
+
+/// The ranks from `first_caller` on make two calls, unless they are to be paused.
+#[track_caller]
+fn assert_crowd_is_told_in_time(first_caller: Rank, killed: Range<Rank>, paused: Range<Rank>) {
+    let mut job = Job::new(32, 64);
+    let (now, deadline) = (job.now, Duration::from_secs(300));
+    let mut start = |rank| {
+        let calls = [Collective::Broadcast(0), Collective::Barrier];
+        let requests = calls.map(|it| Request::Collective(call(it, 0), buffers(&[], 0)));
+        (rank, requests.map(|it| job.engine(rank).submit(now, GroupId::WORLD, it, deadline))[1])
+    };
+    let callers = (first_caller..2048).filter(|it| !paused.contains(it));
+    let tickets: Vec<_> = callers.map(&mut start).filter(|it| !killed.contains(&it.0)).collect();
+    job.run_for(Duration::from_millis(10));
+    paused.for_each(|rank| job.set_paused(rank, true));
+    killed.for_each(|rank| job.kill(rank));
+    let killed_at = job.now;
+    for ticket in tickets {
+        let Ended { at, result, .. } = job.wait(ticket);
+        assert!(matches!(result, Err(Error::Failed { .. })), "{result:?}");
+        assert!(at - killed_at < Duration::from_millis(500), "{:?}", at - killed_at);
     }
 }
 
@@ -261,4 +274,20 @@ fn a_paused_courier_is_named_and_not_the_rank_whose_mail_it_had() {
     let tickets = Vec::from_iter(tickets.filter(|&(rank, _)| rank != 5));
     job.set_paused(5, true);
     assert_all_fail(&mut job, tickets, "step 0 failed: rank 5 (server 2) stopped answering");
+}
+
+/// Its NIC has been dark for longer than it has waited for this call, but only because nobody else runs.
+#[test]
+fn the_one_rank_that_runs_does_not_name_itself() {
+    let mut job = Job::new(3, 1);
+    let now = job.now;
+    let pair = [0, 1].map(|rank| job.engine(rank).open(now, "pair", &[1, 0]).unwrap())[0];
+    job.join(pair, &[0, 1]);
+    job.set_paused(0, true);
+    job.set_paused(2, true);
+    job.all_reduce(1, 1000);
+    job.run_for(DEADLINE * 3 / 5);
+    let barrier = Request::Collective(call(Collective::Barrier, 0), buffers(&[], 0));
+    let ticket = job.submit(1, pair, barrier);
+    assert_all_fail(&mut job, vec![ticket], &silent(0));
 }

@@ -9,6 +9,7 @@ use graywire_scenario::{Scenario, Tensor};
 use graywire_sum::Dtype;
 use graywire_wire::{Topology, Wiring};
 
+use super::Family;
 use crate::luck;
 use crate::prelude::{Difference, Drain, Prelude, Quarrel};
 use crate::workload::Workload;
@@ -21,7 +22,7 @@ fn twist(seed: u64, twist: &str) -> Option<Rng> {
 }
 
 /// The scenario file of `seed`.
-pub fn scenario(seed: u64) -> String {
+pub fn scenario(family: Family, seed: u64) -> String {
     let mut rng = luck::stream(seed, "campaign", &[]);
     let servers = pick(&mut rng, &[1, 2, 2, 2, 3, 3, 3, 4, 5, 7]);
     let topology = Topology {
@@ -31,14 +32,15 @@ pub fn scenario(seed: u64) -> String {
         servers_per_leaf: rng.u32(1..=servers),
         spines: rng.u32(1..=2),
     };
+    let stretch = if family == Family::Long { 8 } else { 1 };
     let mut draw = Draw {
         topology,
         steps: rng.u32(3..=5),
-        deadline_us: pick(&mut rng, &[200_000, 200_000, 300_000]),
+        deadline_us: pick(&mut rng, &[200_000, 200_000, 300_000]) * stretch,
         link_delay_us: pick(&mut rng, &[20, 100, 250, 500]),
         rng,
     };
-    let mut text = format!("seed = {}\n{}{}", seed % (1 << 63), draw.fabric(), draw.job());
+    let mut text = format!("seed = {}\n{}{}", seed % (1 << 63), draw.fabric(), draw.job(family));
     // Faults that begin together are what overlapping failures are made of.
     let mut step = draw.rng.u32(0..draw.steps - 1);
     for _ in 0..pick(&mut draw.rng, &[0, 1, 1, 1, 2, 2, 2, 3, 3, 4, 6]) {
@@ -188,17 +190,20 @@ impl Draw {
         )
     }
 
-    fn job(&mut self) -> String {
+    fn job(&mut self, family: Family) -> String {
         let (buckets, scalars) = (self.rng.u32(1..=3), self.rng.u32(0..=2));
         let buckets: Vec<_> =
             (0..buckets).map(|_| self.tensor(&[1, 10, 300, 3000, 3000, 20_000])).collect();
         let scalars: Vec<_> = (0..scalars).map(|_| self.tensor(&[1, 3])).collect();
-        let mut text =
-            format!("\n[job]\nsteps = {}\ndeadline = \"{}us\"\n", self.steps, self.deadline_us);
+        let (steps, gaps) = match family {
+            Family::Short | Family::Long => (self.steps, ["0ms", "2ms", "10ms"]),
+            Family::Leisurely => (self.steps + 4, ["500ms", "600ms", "700ms"]),
+        };
+        let mut text = format!("\n[job]\nsteps = {steps}\ndeadline = \"{}us\"\n", self.deadline_us);
         text += &format!("buckets = {buckets:?}\nscalars = {scalars:?}\n");
         text += &format!("authenticate_data = {}\n", self.rng.u32(0..8) == 0);
         let choices: [(&str, &[&str]); 8] = [
-            ("compute", &["0ms", "2ms", "10ms"]),
+            ("compute", &gaps),
             ("jitter", &["0ms", "1ms", "5ms"]),
             ("sum", &["exact", "exact", "ordered"]),
             ("schedule", &["auto", "ring", "tree"]),

@@ -2,6 +2,7 @@
 
 mod draw;
 mod naming;
+mod service;
 mod story;
 
 use std::error::Error;
@@ -14,7 +15,8 @@ use std::time::Duration;
 
 use graywire_engine::{Cause, Event as Seen};
 use graywire_judge::{
-    Disturbance, Entry, Harm, History, Recording, Violation, check, false_reroutes, overtakings,
+    Disturbance, Entry, Harm, History, Observation, Recording, Violation, check, false_reroutes,
+    overtakings,
 };
 use graywire_plan::Collective;
 use graywire_scenario::{Milestone, Options, Scenario};
@@ -28,6 +30,17 @@ use crate::setup::Setup;
 use crate::workload::Workload;
 use crate::world::World;
 
+/// Which job a seed stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Family {
+    /// Deadlines of 300 ms at most. These are quick to run, but over before a sick link's hold is.
+    Short,
+    /// Deadlines and faults eight times as long, which outlast holds and every timer of the engine's.
+    Long,
+    /// The short faults, in a job that goes on stepping for seconds, while its links return to service.
+    Leisurely,
+}
+
 /// What some seeds showed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
@@ -37,6 +50,8 @@ pub struct Tally {
     pub simulated: Duration,
     /// Times that an event came into force.
     pub strikes: u64,
+    /// Times that a rank took a link back into service.
+    pub returns: u64,
     /// Calls, over all ranks.
     pub calls: u64,
     /// Of those, how many failed.
@@ -50,17 +65,17 @@ pub struct Tally {
 }
 
 /// Runs `seeds` on all of rayon's threads, and tells `progress` of each that is done.
-pub fn run(seeds: Range<u64>, progress: &(dyn Fn(&Tally) + Sync)) -> Tally {
-    let tallies = seeds.par_bridge().map(run_seed).inspect(progress);
+pub fn run(family: Family, seeds: Range<u64>, progress: &(dyn Fn(&Tally) + Sync)) -> Tally {
+    let tallies = seeds.par_bridge().map(|seed| run_seed(family, seed)).inspect(progress);
     let mut tally = tallies.reduce(Tally::default, Tally::merge);
     tally.violations.sort();
     tally
 }
 
 /// Runs one seed. A panic counts as a violation.
-pub fn run_seed(seed: u64) -> Tally {
+pub fn run_seed(family: Family, seed: u64) -> Tally {
     let mut tally = Tally { seeds: 1, ..Tally::default() };
-    let trial = || Trial::run(seed).map_err(|error| error.to_string())?.judge(&mut tally);
+    let trial = || Trial::run(family, seed).map_err(|error| error.to_string())?.judge(&mut tally);
     let outcome = panic::catch_unwind(panic::AssertUnwindSafe(trial));
     let outcome = outcome.unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
@@ -81,8 +96,8 @@ struct Trial {
 }
 
 impl Trial {
-    fn run(seed: u64) -> Result<Self, Box<dyn Error>> {
-        let scenario = Scenario::parse(&scenario(seed), &Options::default())?;
+    fn run(family: Family, seed: u64) -> Result<Self, Box<dyn Error>> {
+        let scenario = Scenario::parse(&scenario(family, seed), &Options::default())?;
         let beside = draw::side_workloads(&scenario);
         let mut setup = Setup::new(&scenario, &beside);
         if seed % 2 == 1 {
@@ -98,9 +113,12 @@ impl Trial {
     }
 
     fn judge(self, tally: &mut Tally) -> Result<(), String> {
-        let misnaming = self.misnaming().or_else(|| self.needless_fencing());
+        let injustice =
+            self.misnaming().or_else(|| self.needless_fencing()).or_else(|| self.lost_link());
         let Self { scenario, recording, beside, stuck } = self;
         tally.simulated = recording.ended - recording.launched;
+        let is_return = |it: &&Observation| matches!(it.event, Seen::Restored { .. });
+        tally.returns = recording.observations.iter().filter(is_return).count() as u64;
         tally.strikes = recording.changes.iter().filter(|change| change.on).count() as u64;
 
         let history = recording.history(&scenario);
@@ -125,7 +143,7 @@ impl Trial {
                 let link = reroute.link.name(&scenario.fabric.topology);
                 Err(format!("healthy {link} was taken out at {} ms", reroute.at_ms))
             }
-            None => misnaming.map_or(Ok(()), Err),
+            None => injustice.map_or(Ok(()), Err),
         }
     }
 }
@@ -186,6 +204,7 @@ impl Tally {
         self.seeds += other.seeds;
         self.simulated += other.simulated;
         self.strikes += other.strikes;
+        self.returns += other.returns;
         self.calls += other.calls;
         self.failed += other.failed;
         self.fenced += other.fenced;

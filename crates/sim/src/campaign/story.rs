@@ -3,13 +3,13 @@
 use graywire_engine::Event as Seen;
 use graywire_judge::Act;
 
-use super::{Trial, run_seed, scenario};
+use super::{Family, Trial, run_seed, scenario};
 
 /// The scenario file of `seed`, followed by everything that happened as comments.
-pub fn story(seed: u64) -> String {
-    let mut text = scenario(seed) + "\n";
-    let lines = Trial::run(seed).map(|trial| trial.lines()).unwrap_or_default();
-    for line in lines.iter().map(String::as_str).chain(run_seed(seed).to_string().lines()) {
+pub fn story(family: Family, seed: u64) -> String {
+    let mut text = scenario(family, seed) + "\n";
+    let lines = Trial::run(family, seed).map(|trial| trial.lines()).unwrap_or_default();
+    for line in lines.iter().map(String::as_str).chain(run_seed(family, seed).to_string().lines()) {
         text += &format!("# {line}\n");
     }
     text
