@@ -76,12 +76,18 @@ impl Standing {
         !self.is_fit() && self.ticks_left <= ticks
     }
 
+    /// Whether it is out of service, but has been clean for half the shortest hold.
+    pub fn is_convalescent(&self, tuning: &Tuning) -> bool {
+        let clean_ticks = self.hold_ticks(tuning).saturating_sub(self.ticks_left);
+        !self.is_fit() && clean_ticks >= tuning.ticks_in(Duration::from_secs(HOLDS_S[0].into()) / 2)
+    }
+
     /// Takes it out of service, or starts its hold again. Returns whether the verdict changed.
     pub fn convict(&mut self, finding: Finding, tuning: &Tuning) -> bool {
         if self.is_fit() {
             self.removals = (self.removals + 1).min(HOLDS_S.len() as u8);
         }
-        self.ticks_left = tuning.ticks_in(self.hold()).max(tuning.proof_ticks + 1);
+        self.ticks_left = self.hold_ticks(tuning);
         let changed = self.finding.is_none_or(|earlier| finding.is_far_from(&earlier));
         if changed {
             self.finding = Some(finding);
@@ -110,6 +116,10 @@ impl Standing {
             self.finding = finding;
         }
         changed
+    }
+
+    fn hold_ticks(&self, tuning: &Tuning) -> u16 {
+        tuning.ticks_in(self.hold()).max(tuning.proof_ticks + 1)
     }
 
     fn hold(&self) -> Duration {

@@ -44,6 +44,11 @@ fn seeds_that_once_left_a_link_on_stale_word() {
 }
 
 #[test]
+fn seeds_with_an_uplink_that_was_only_serving_its_hold_or_a_link_that_never_returned() {
+    replay(Family::Leisurely, [504, 549, 835, 916]);
+}
+
+#[test]
 fn a_seed_tells_the_same_story_every_time() {
     for seed in 0..40 {
         assert_eq!(

@@ -6,7 +6,7 @@ use graywire_detect::notice::{self, Entry, Place};
 use graywire_detect::{Finding, Rider};
 use graywire_wire::{Direction, Sickness, Symptom, Time};
 
-use crate::port::Neighbour;
+use crate::port::{Neighbour, Port};
 use crate::{Change, Switch};
 
 /// How long a restarted leaf watches its links before it withdraws whatever it said in an earlier life.
@@ -143,6 +143,11 @@ impl Switch {
         for uplink in uplinks {
             let sickness = uplink.watch.standing().sickness()?;
             least = least.filter(|it| it.loss_ppm <= sickness.loss_ppm).or(Some(sickness));
+        }
+        // An uplink that is only serving its hold is used for want of a better, and is no reason to leave.
+        let is_convalescent = |it: &Port| it.watch.standing().is_convalescent(&self.uplink);
+        if self.own_sickness.is_none() && uplinks.iter().any(is_convalescent) {
+            return None;
         }
         let leaves = topology.spine_ports();
         let alone = uplinks.iter().any(|it| it.unreachable().len() <= leaves / 2);

@@ -139,9 +139,12 @@ impl Scout {
         }
     }
 
-    /// Takes the PHY's word that the carrier is down. Only probes can bring the link back.
+    /// Takes the PHY's word that the carrier is down. Only probes can bring the link back, so a job of
+    /// one server, which has nobody to probe and no use for the link, lets it pass.
     pub fn handle_carrier_loss(&mut self) {
-        self.court.convict(Finding::dead(Symptom::NoCarrier, Direction::Both));
+        if self.layout.servers() > 1 {
+            self.court.convict(Finding::dead(Symptom::NoCarrier, Direction::Both));
+        }
     }
 
     /// Learns that frames reached this host and found no room, which is no fault of the link's.

@@ -14,6 +14,9 @@ use crate::luck;
 use crate::prelude::{Difference, Drain, Prelude, Quarrel};
 use crate::workload::Workload;
 
+/// How many times longer the deadlines are in the families that outlast a hold.
+const STRETCH: u32 = 8;
+
 /// Whether `seed` draws the `twist`, and the stream to draw it from. Each has its own, so that to add
 /// one changes nothing else that a seed draws.
 fn twist(seed: u64, twist: &str) -> Option<Rng> {
@@ -32,7 +35,7 @@ pub fn scenario(family: Family, seed: u64) -> String {
         servers_per_leaf: rng.u32(1..=servers),
         spines: rng.u32(1..=2),
     };
-    let stretch = if family == Family::Long { 8 } else { 1 };
+    let stretch = if family == Family::Long { STRETCH } else { 1 };
     let mut draw = Draw {
         topology,
         steps: rng.u32(3..=5),
@@ -195,11 +198,14 @@ impl Draw {
         let buckets: Vec<_> =
             (0..buckets).map(|_| self.tensor(&[1, 10, 300, 3000, 3000, 20_000])).collect();
         let scalars: Vec<_> = (0..scalars).map(|_| self.tensor(&[1, 3])).collect();
-        let (steps, gaps) = match family {
-            Family::Short | Family::Long => (self.steps, ["0ms", "2ms", "10ms"]),
-            Family::Leisurely => (self.steps + 4, ["500ms", "600ms", "700ms"]),
+        let (steps, deadline_us, gaps) = match family {
+            Family::Short | Family::Long => (self.steps, self.deadline_us, ["0ms", "2ms", "10ms"]),
+            // The checks look only a deadline or two back for a failure's cause, so a gap must fit in one.
+            Family::Leisurely => {
+                (self.steps + 4, self.deadline_us * STRETCH, ["500ms", "600ms", "700ms"])
+            }
         };
-        let mut text = format!("\n[job]\nsteps = {steps}\ndeadline = \"{}us\"\n", self.deadline_us);
+        let mut text = format!("\n[job]\nsteps = {steps}\ndeadline = \"{deadline_us}us\"\n");
         text += &format!("buckets = {buckets:?}\nscalars = {scalars:?}\n");
         text += &format!("authenticate_data = {}\n", self.rng.u32(0..8) == 0);
         let choices: [(&str, &[&str]); 8] = [
