@@ -25,8 +25,8 @@ const SMALL_BYTES: usize = 4096;
 /// A smaller sliver than this makes is not worth its message.
 const SLIVERS_PER_PIECE: f64 = 32.0;
 
-/// With this many of a relayed lane's pieces each, its couriers are even enough. More only cost messages.
-const PIECES_PER_COURIER: usize = 4;
+/// Slicing a relayed lane beyond this many pieces costs more in messages than it gains in balance.
+const PLENTY_OF_PIECES: usize = 32;
 
 /// So few variants are worth small chunks: taking turns among them would be visibly uneven.
 const FEW_VARIANTS: usize = 4;
@@ -173,7 +173,7 @@ impl Cut {
         let (couriers, cells) = (lanes.couriers(lane), strand.cells.shares.count());
         // Enough that each owner's go by all couriers, unless the lane has plenty as it is.
         let spread = couriers.div_ceil(self.passes() * cells.div_ceil(self.owners));
-        let plenty = (couriers * PIECES_PER_COURIER).div_ceil(self.passes() * cells);
+        let plenty = PLENTY_OF_PIECES.div_ceil(self.passes() * cells);
         let wanted = if self.owners > LARGEST_SMALL_GROUP { 1 } else { spread.min(plenty) };
         let slices = wanted.min((end - start) / self.sizes.small).max(1);
         let first_id = chunk.id * lanes.most_couriers();

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use smallvec::smallvec;
 
+use crate::balance::census;
 use crate::bundled::Bundled;
 use crate::cut::{Chunk, Cut, Sizes};
 use crate::direct::shifted;
@@ -22,9 +23,13 @@ const LARGEST_GROUP: usize = 64;
 
 /// The most servers for which one level is better than two once some are weak.
 const LARGEST_FLAT_JOB: usize = 16;
+/// The same where groups are under [`SMALLEST_STURDY_GROUP`].
+const LARGEST_FLAT_JOB_OF_PAIRS: usize = 32;
+/// A smaller group cannot make up for one weak server.
+const SMALLEST_STURDY_GROUP: usize = 4;
 
 // One level can keep the order of sums of two, but not of three.
-const _: () = assert!(LARGEST_FLAT_JOB <= crate::districts::LARGEST_DISTRICT);
+const _: () = assert!(LARGEST_FLAT_JOB_OF_PAIRS <= crate::districts::LARGEST_DISTRICT);
 
 /// With fewer servers, two more hops cost a small sum more than one owner's messages do.
 const SMALLEST_SQUARE_JOB: usize = 12;
@@ -268,7 +273,11 @@ impl Planner {
     /// But a weak server's load can then go only to its few neighbours, and its late partial sums
     /// have four hops before them.
     fn spends_spines(&self) -> bool {
-        self.options.non_blocking && self.permille.len() <= LARGEST_FLAT_JOB && self.is_uneven()
+        let servers = self.permille.len();
+        let groups = || census((0..servers as u32).map(|it| self.layout.leaf_group_of(it))).len();
+        let is_few = servers <= LARGEST_FLAT_JOB
+            || servers <= LARGEST_FLAT_JOB_OF_PAIRS && servers < groups() * SMALLEST_STURDY_GROUP;
+        self.options.non_blocking && self.is_uneven() && is_few
     }
 
     fn trees(&mut self, form: Form, shape: &Shape, without: Option<u32>) -> Arc<dyn Trees> {
