@@ -12,15 +12,12 @@ use crate::entry::{Entry, encode};
 use crate::group::{Allowance, Group, Roster};
 use crate::links::{Links, Origin};
 use crate::mail::Letter;
+use crate::processes::{Processes, Stage};
 use crate::shelf::Shelf;
 use crate::{
     Append, Completion, Config, Culprit, Detour, Error, Event, GroupId, Neighbours, Request,
     Snapshot, Ticket,
 };
-
-/// How long a goodbye goes unreported. When a job ends, its ranks are gone by then, and the store is
-/// spared an entry for each.
-const GOODBYE_GRACE: Duration = Duration::from_millis(200);
 
 /// One rank's whole protocol, as a state machine that opens no socket and reads no clock.
 ///
@@ -39,10 +36,7 @@ pub struct Engine {
     unopened: Vec<Letter>,
     /// The log so far, without repeats, for communicators that are opened later.
     log: Vec<Entry>,
-    /// For each rank that the log has spoken of: its latest process, and whether that has exited.
-    processes: BTreeMap<Rank, (u32, bool)>,
-    /// Exits seen here, each with when to put it in the log.
-    unreported: BTreeMap<(Rank, u32), Time>,
+    processes: Processes,
     effects: Effects,
     next_ticket: u64,
     has_work: bool,
@@ -75,8 +69,7 @@ impl Engine {
             rosters: BTreeMap::new(),
             unopened: Vec::new(),
             log: Vec::new(),
-            processes: BTreeMap::new(),
-            unreported: BTreeMap::new(),
+            processes: Processes::default(),
             effects,
             next_ticket: 0,
             has_work: false,
@@ -219,10 +212,9 @@ impl Engine {
     /// Learns for certain that a process has ended; `clean` if it said goodbye first.
     pub fn handle_exit(&mut self, now: Time, rank: Rank, incarnation: u32, clean: bool) {
         self.effects.now = now;
-        if rank != self.config.rank && self.is_news(rank, (incarnation, true)) {
+        let is_peer = rank != self.config.rank && rank < self.config.layout.size();
+        if is_peer && self.processes.witness(now, rank, incarnation, clean) {
             self.links.handle_exit(rank, &mut self.effects);
-            self.unreported
-                .insert((rank, incarnation), if clean { now + GOODBYE_GRACE } else { now });
         }
     }
 
@@ -294,10 +286,7 @@ impl Engine {
             links.checkup.examine(deadline, &links.health, effects);
         }
         self.shelf.stow(groups);
-        self.unreported.retain(|&(rank, incarnation), due| {
-            effects.entries.extend((*due <= now).then_some(Entry::Exited { rank, incarnation }));
-            *due > now
-        });
+        self.processes.report(effects);
         links.post(effects);
     }
 
@@ -346,7 +335,7 @@ impl Engine {
         }
         let nic = if self.is_superseded() { Time::NEVER } else { self.links.next_wake() };
         let groups = self.groups.values().map(|group| group.next_wake());
-        groups.chain(self.unreported.values().copied()).fold(nic, Time::min)
+        groups.fold(nic.min(self.processes.next_wake()), Time::min)
     }
 
     /// How long input may go unread at no cost, because the link has plenty to send anyway. A driver
@@ -398,30 +387,20 @@ impl Engine {
     }
 
     fn is_superseded(&self) -> bool {
-        let latest = self.processes.get(&self.config.rank);
-        latest.is_some_and(|&(incarnation, _)| incarnation > self.config.incarnation)
-    }
-
-    /// Whether a process's `(incarnation, exited)` is later than what the log has said of its rank.
-    fn is_news(&self, rank: Rank, state: (u32, bool)) -> bool {
-        rank < self.config.layout.size()
-            && state > self.processes.get(&rank).copied().unwrap_or_default()
+        self.processes.stage_of(self.config.rank).incarnation > self.config.incarnation
     }
 
     /// Follows an exit or a replacement. `false` if the entry is out of date, and must be ignored.
     fn track_process(&mut self, entry: &Entry) -> bool {
-        let (rank, incarnation, exited) = match *entry {
+        let (rank, incarnation, has_exited) = match *entry {
             Entry::Exited { rank, incarnation } => (rank, incarnation, true),
             Entry::Replaced { rank, incarnation } => (rank, incarnation, false),
             Entry::Motion { .. } => return true,
         };
-        if !self.is_news(rank, (incarnation, exited)) {
+        if !self.processes.read(rank, Stage { incarnation, has_exited }) {
             return false;
         }
-        self.processes.insert(rank, (incarnation, exited));
-        self.unreported
-            .retain(|&(other, theirs), _| other != rank || (theirs, true) > (incarnation, exited));
-        match (rank == self.config.rank, exited) {
+        match (rank == self.config.rank, has_exited) {
             (true, true) => {}
             (true, false) => self.links.health.note_announcement(self.effects.now),
             (false, true) => self.links.handle_exit(rank, &mut self.effects),

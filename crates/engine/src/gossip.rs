@@ -24,7 +24,7 @@ const FEW_SERVERS: u32 = 16;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Word {
     pub verdict: Verdict,
-    /// Whether it has come straight from its judge, as far as any teller knows.
+    /// Whether it has come straight from its judge, as far as any teller knows, or is vouched for.
     pub is_fresh: bool,
 }
 

@@ -102,7 +102,7 @@ impl Health {
 
     /// Notes that the log has announced this process, so that others will tell it what it has missed.
     pub fn note_announcement(&mut self, now: Time) {
-        self.behind_until = now + DOUBTED_FOR;
+        self.behind_until = now;
     }
 
     /// Records what has been said, and returns what to pass on if it is news. [`review`](Self::review) must follow.

@@ -26,6 +26,7 @@ mod mail;
 mod neighbours;
 mod nic;
 pub mod outcome;
+mod processes;
 mod shelf;
 mod spells;
 

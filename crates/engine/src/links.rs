@@ -180,13 +180,18 @@ impl Links {
         self.handle_exit(rank, effects);
         self.health.set_exited(rank, false);
         self.review([rank], effects);
-        self.retell(|listener| listener == rank, effects);
+        // A newcomer need not doubt what the job is acting on already.
+        self.retell(|listener| listener == rank, self.health.excluded(), effects);
     }
 
-    /// Tells all that this rank knows, to those of its audience whom `pick` selects.
-    fn retell(&self, pick: impl Fn(Rank) -> bool, effects: &mut Effects) {
-        let old = |(verdict, _)| Word { verdict, is_fresh: false };
-        let words: Vec<_> = self.health.verdicts().map(old).collect();
+    /// Tells all that this rank knows to those of its audience whom `pick` selects. It is old news,
+    /// except for the links that are `vouched` for.
+    fn retell(&self, pick: impl Fn(Rank) -> bool, vouched: &BTreeSet<Rank>, effects: &mut Effects) {
+        let word = |(verdict, _): (Verdict, _)| Word {
+            verdict,
+            is_fresh: vouched.contains(&verdict.link),
+        };
+        let words: Vec<_> = self.health.verdicts().map(word).collect();
         if !words.is_empty() {
             let audience = gossip::audience(&self.layout, &self.health, self.rank);
             self.tell(audience.into_iter().filter(|&it| pick(it)), &words, effects);
@@ -205,7 +210,8 @@ impl Links {
         // Word may be stuck behind a doubted link. Each rank tells by its own rail, so one gets through.
         if !servers.is_empty() {
             let is_doubted = |rank| servers.contains(&self.layout.server_of(rank));
-            self.retell(|listener| is_doubted(listener) || is_doubted(self.rank), effects);
+            let pick = |listener| is_doubted(listener) || is_doubted(self.rank);
+            self.retell(pick, &BTreeSet::new(), effects);
         }
         self.mail.reroute(effects.now, &mut self.nic.transport, &self.health);
         self.changed = true;

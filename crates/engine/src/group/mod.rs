@@ -50,9 +50,9 @@ use self::settlement::Settlement;
 pub use self::timing::settling_margin;
 use crate::checkup::Checkup;
 use crate::effects::Effects;
-use crate::entry::{Complaint, Entry, Motion};
+use crate::entry::{Complaint, Entry};
 use crate::mail::{Letter, Note};
-use crate::outcome::{Fact, Output, Participant, Record, Standing, Tree};
+use crate::outcome::{Output, Participant, Record, Standing, Tree};
 use crate::{Cause, Config, Event, GroupSnapshot, Neighbours, Network};
 
 /// What every epoch is built from.
@@ -218,7 +218,7 @@ impl Group {
     }
 
     pub fn handle_entry(&mut self, entry: &Entry, effects: &mut Effects) {
-        if let Some(fact) = self.read(entry) {
+        if let Some(fact) = self.epoch.settlement.read(entry, self.epoch.number, &self.roster) {
             self.participant.handle_fact(fact);
             self.follow_outcome(effects);
             self.epoch.settlement.observe(effects.now, &self.participant);
@@ -278,7 +278,7 @@ impl Group {
         !self.landing.is_empty()
     }
 
-    pub fn ranks(&self) -> impl Iterator<Item = graywire_wire::Rank> {
+    pub fn ranks(&self) -> impl Iterator<Item = Rank> {
         (0..self.roster.size()).map(|member| self.roster.rank_of(member))
     }
 
@@ -314,48 +314,6 @@ impl Group {
             executor.plan_next(planner, pen);
         }
         executor.next_unplanned() > first
-    }
-
-    /// What an entry means for this communicator's outcomes; the rest of it goes toward the blame.
-    fn read(&mut self, entry: &Entry) -> Option<Fact> {
-        let (roster, Settlement { blame, first_voter, .. }) =
-            (&self.roster, &mut self.epoch.settlement);
-        match *entry {
-            Entry::Exited { rank, .. } => {
-                let member = roster.member_of(rank)?;
-                blame.note_cause(Cause::Exited(roster.culprit(rank)));
-                Some(Fact::Exited(member))
-            }
-            Entry::Replaced { rank, incarnation } => {
-                let member = roster.member_of(rank)?;
-                blame.note_cause(Cause::Restarted(roster.culprit(rank)));
-                Some(Fact::Replaced { member, incarnation })
-            }
-            Entry::Motion { group, epoch, .. }
-                if (group, epoch) != (roster.id, self.epoch.number) =>
-            {
-                None
-            }
-            Entry::Motion { epoch, by, ref motion, .. } => match *motion {
-                Motion::Freeze { vote, complaint } => {
-                    blame.note_freeze(by, complaint, roster);
-                    *first_voter = first_voter.or(roster.member_of(by));
-                    Some(Fact::Frozen { epoch, vote })
-                }
-                Motion::Testify { signature, ref call } => {
-                    blame.note_testimony(by, signature, call);
-                    None
-                }
-                Motion::Plead(ailment) => {
-                    blame.inquest.note_plea(by, ailment);
-                    None
-                }
-                Motion::Close { hearings, canvassed } => {
-                    blame.inquest.note_close(hearings.into());
-                    Some(Fact::Closed { epoch, canvassed })
-                }
-            },
-        }
     }
 
     fn dispute(&mut self, number: u64, with: Member, effects: &mut Effects) {

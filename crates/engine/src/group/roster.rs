@@ -7,6 +7,7 @@ use graywire_plan::{Layout, Member};
 use graywire_wire::Rank;
 use rustc_hash::FxHashMap;
 
+use crate::effects::Effects;
 use crate::mail::{Letter, Note};
 use crate::{Culprit, GroupId};
 
@@ -86,24 +87,13 @@ impl Roster {
     pub fn culprit(&self, rank: Rank) -> Culprit {
         Culprit { rank, server: self.job.server_of(rank) }
     }
-
-    pub fn letter(&self, to: Member, epoch: u32, note: Note, body: Bytes) -> Letter {
-        Letter {
-            from: self.rank_of(self.me),
-            to: self.rank_of(to),
-            group: self.id,
-            epoch,
-            note,
-            body,
-        }
-    }
 }
 
 /// Writes one epoch's letters.
 pub(super) struct Pen<'a> {
     pub roster: &'a Roster,
     pub epoch: u32,
-    pub effects: &'a mut crate::effects::Effects,
+    pub effects: &'a mut Effects,
 }
 
 impl Pen<'_> {
@@ -112,6 +102,8 @@ impl Pen<'_> {
     }
 
     pub fn send(&mut self, to: Member, note: Note, body: Bytes) {
-        self.effects.letters.push_back(self.roster.letter(to, self.epoch, note, body));
+        let Self { roster, epoch, .. } = *self;
+        let (from, to) = (roster.rank_of(roster.me), roster.rank_of(to));
+        self.effects.letters.push_back(Letter { from, to, group: roster.id, epoch, note, body });
     }
 }

@@ -1,4 +1,4 @@
-//! This member's part in ending a troubled epoch: what it writes to the log, and when.
+//! This member's part in ending a troubled epoch: what it reads in the log, what it writes there, and when.
 
 use std::time::Duration;
 
@@ -10,9 +10,10 @@ use super::executor::{Executor, Pending};
 use super::roll_call::RollCall;
 use super::roster::{Pen, Roster};
 use super::timing::{CROWD, LATE_VOTES, Slots};
+use crate::Cause;
 use crate::checkup::Checkup;
 use crate::entry::{Complaint, Entry, Motion};
-use crate::outcome::Participant;
+use crate::outcome::{Fact, Participant};
 
 #[derive(Default)]
 pub(super) struct Settlement {
@@ -25,7 +26,7 @@ pub(super) struct Settlement {
     /// When it first read a frozen vote.
     first_vote_at: Option<Time>,
     /// Whose vote that was. It was running and could write a moment ago, so turns to close begin with it.
-    pub first_voter: Option<Member>,
+    first_voter: Option<Member>,
     /// When it read of each hearing.
     hearings_at: Vec<Time>,
     store_silent_since: Option<Time>,
@@ -46,7 +47,44 @@ struct Agenda {
 }
 
 impl Settlement {
-    /// Follows every entry of the log.
+    /// What an entry means for the outcomes of `current`, which is this epoch. The rest of it goes toward the blame.
+    pub fn read(&mut self, entry: &Entry, current: u32, roster: &Roster) -> Option<Fact> {
+        let blame = &mut self.blame;
+        match *entry {
+            Entry::Exited { rank, .. } => {
+                let member = roster.member_of(rank)?;
+                blame.note_cause(Cause::Exited(roster.culprit(rank)));
+                Some(Fact::Exited(member))
+            }
+            Entry::Replaced { rank, incarnation } => {
+                let member = roster.member_of(rank)?;
+                blame.note_cause(Cause::Restarted(roster.culprit(rank)));
+                Some(Fact::Replaced { member, incarnation })
+            }
+            Entry::Motion { group, epoch, .. } if (group, epoch) != (roster.id, current) => None,
+            Entry::Motion { epoch, by, ref motion, .. } => match *motion {
+                Motion::Freeze { vote, complaint } => {
+                    blame.note_freeze(by, complaint, roster);
+                    self.first_voter = self.first_voter.or(roster.member_of(by));
+                    Some(Fact::Frozen { epoch, vote })
+                }
+                Motion::Testify { signature, ref call } => {
+                    blame.note_testimony(by, signature, call);
+                    None
+                }
+                Motion::Plead(ailment) => {
+                    blame.inquest.note_plea(by, ailment);
+                    None
+                }
+                Motion::Close { hearings, canvassed } => {
+                    blame.inquest.note_close(hearings.into());
+                    Some(Fact::Closed { epoch, canvassed })
+                }
+            },
+        }
+    }
+
+    /// Follows every fact, once the ledger has it.
     pub fn observe(&mut self, now: Time, participant: &Participant) {
         if participant.ledger().is_troubled() {
             self.troubled_at.get_or_insert(now);

@@ -1,3 +1,5 @@
+//! Who waits for whose votes.
+
 use graywire_plan::{Layout, Member};
 
 /// Servers under one server. Two levels reach 1,057 servers, and three reach 33,825.
