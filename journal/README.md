@@ -5,6 +5,7 @@ chosen. A figure is as it was measured then, on the code of that time.
 
 - [detector.md](detector.md): how a switch tells a gray link from a busy one, and when it trusts it again.
 - [host-detector.md](host-detector.md): the same from hosts alone, which see only whole paths.
+- [stale-verdicts.md](stale-verdicts.md): not leaving a link on a verdict that has been withdrawn.
 - [memory-cap.md](memory-cap.md): having the kernel hold a switch to 32 KB.
 - [transport.md](transport.md): streams with no handshake, finding losses, and sharing a receiver's link.
 - [schedules.md](schedules.md): trees and rings, and giving a weak server less to move.

@@ -61,6 +61,11 @@ shorter, but with the checkup there is more code than before, not less.
 | Seed 207761 | A link that flickered never kept a question waiting long, but its switch had condemned it | A sick link that is still in use is a finding, with a sixteenth of the weight |
 | Seeds 262899, 263367 | The store came back too late for a whole hearing | A party that has yet to plead is the likelier |
 | Seeds 143286, 205607 | The store went down amid a mismatch, and a close overtook the other party's testimony | A witness does not close until it has read its own |
+| Seed 6100708 | Everyone else was paused, so the one rank that ran was dark, and for longer than it had waited for this call. That outweighed a neighbour who stayed away from its hearing | A neighbour that is still silent was out of reach for as long as the NIC has reached nobody |
+| Seed 6220068 | Only the root told of lossy links, and it may name one grievance, so a slight silence displaced its own link's loss of 40% | A lossy link is its own server's ailment, and so is in its plea |
+
+The checkup once kept two deadlines and two expiries, to follow calls of different lengths. It now keeps the last call's, and when that has run out its
+timer slows in proportion to the time since: an earlier call that was overdue would have restarted it.
 
 ## Figures
 
@@ -73,7 +78,7 @@ and those that name two ranks from 120 to 66, before the last five mends above.
 | Seeds 500,000 to 559,999, not seen before | `c691a78` | No wrong name. In 503278 the judge finds no cause for a failure. It was a pause of 253 ms against a deadline of 200, which the judge [now sees](changed-tests.md) |
 | Seeds 0 to 7,999, with deadlines eight times as long | A little earlier | No wrong name, but 47 seeds took a healthy link out of service, which is reported first. Those that were traced were ranks that woke and obeyed a withdrawn verdict. Reading verdicts together took 17 in 4,000 to 10 |
 | Seeds 0 to 99,999 | `d8cfdf5` | 12.1 million calls, **nothing broken** |
-| 50,000 more, not seen before | `d8cfdf5` | **Two wrong names,** in 6100708 and 6220068, both with one NIC a server. They are kept as an ignored test |
+| 50,000 more, not seen before | `d8cfdf5` | **Two wrong names,** in 6100708 and 6220068, both with one NIC a server. Both are mended above, and replayed |
 | The audit's `direct-silences` and `storm`, nine seeds, three of them with `silences` | A little earlier | 1,174 names judged, none wrong |
 
 Each range that was new found something until the last: four wrong names in seeds 200,000 to 299,999, and the mend for two of those broke 93243,

@@ -1,0 +1,51 @@
+# Verdicts that are out of date
+
+## The problem
+
+The campaign's runs were mostly over before a sick link's hold of 1 s was, so 100,000 clean seeds said little about return to service.
+With deadlines and faults eight times as long, 10 of 4,000 seeds took a healthy link out. We had put that down to two cases. Tracing all ten found four.
+
+| Seeds | What happened |
+|---|---|
+| 1372, 1788, 3031, 3139, 3181, 3246 | A rank comes back from a partition, or from behind a paused leaf. Its backlog says "sick", and up to 16 ms later "fit" |
+| 3111 | The same within one turn, after a pause |
+| 176, 3471 | A server with no clean link mends. Its links are cleared one by one, so the first makes the others look worth leaving. A timer spared them for 100 ms, but only if the first was wholly clean; and in 176 the word was stuck behind a spared link that was dead |
+| 2550 | A paused host wakes and reports losses of two seconds ago, and its leaf convicts a link that is long since well |
+
+## Options
+
+| Option | Against |
+|---|---|
+| A. Date each verdict | It needs clocks that agree, which nothing else does, and a switch has none |
+| B. Recall letters that have been overtaken | Frames in a paused switch cannot be recalled, and it does nothing for a server that mends |
+| C. Avoid the link at once, and report that only later | It keeps no dead link in use. But the traffic would move just as before, and only the judge would not see it |
+| D. Act at once only on a verdict that cannot have been withdrawn, and doubt any other for 100 ms | A dead link can stay in use for that long |
+
+A to C were rejected on paper. D ships (`engine/src/health.rs`), and replaces the timer for servers that mend.
+
+A verdict stands for at least its hold. So it is *fresh* for half a second after it is heard, unless this NIC has just ended half a second of silence,
+or the process is a replacement that the log has yet to announce. A teller says whether its word is fresh. Fresh word of a verdict that is known
+already counts as news, or one rank that had just woken could slow the whole job's reflex. When a doubt begins, each rank tells all it knows again by its own
+rail, which gets round a dead link.
+
+**The 100 ms on a dead link remain.** Nothing that a rank knows tells a link that is still dead from one whose acquittal is on its way. They come at the end
+of a second or more in which the server had no link at all. To be rid of them, a judge would have to repeat its verdict when a mate is cleared.
+
+For 2550, a leaf now leaves out of its score what a host reports in the first tick after half a second of saying nothing.
+
+## What went wrong
+
+- The first version took whatever it was told for fresh, so a replacement trusted verdicts that were seconds old (3111), and so did the mates of a rank that had been cut off (3139).
+- A doubt ran out during a pause, and was settled on waking, before the withdrawal had been read (3111 again).
+- The second version had every replacement doubt a dead link that the whole job was avoiding. Its tellers now vouch for those.
+
+## Two more families of seeds
+
+`campaign --long` is the draw above. `--leisurely` keeps the short faults, and has the job go on for four more steps, with gaps of about 600 ms.
+All families now also check that no rank avoids a link once its hold and a second have passed with no fault. The first 1,500 leisurely seeds found:
+
+| Seeds | What happened | Mend |
+|---|---|---|
+| 504 | All uplinks were out. The others returned, and one that had relapsed served a longer hold, so its leaf declared itself cut off a second after the fault | An uplink that has been clean for half a second is no reason to begin that |
+| 549, 835, 916 | In a job of one server that judges by hosts, a link that lost its carrier never returned, having nobody to probe | Such a job ignores the carrier |
+| 35 others | The family's own fault: see [changed-tests.md](changed-tests.md#the-leisurely-family-and-seed-104117) | |
