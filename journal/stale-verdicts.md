@@ -21,12 +21,12 @@ With deadlines and faults eight times as long, 10 of 4,000 seeds took a healthy 
 | C. Avoid the link at once, and report that only later | It keeps no dead link in use. But the traffic would move just as before, and only the judge would not see it |
 | D. Act at once only on a verdict that cannot have been withdrawn, and doubt any other for 100 ms | A dead link can stay in use for that long |
 
-A to C were rejected on paper. D ships (`engine/src/health.rs`), and replaces the timer for servers that mend.
+A and C were rejected on paper. D ships (`engine/src/health.rs`), with B for what a reader cannot know to be late. It replaces the timer for servers that mend.
 
 A verdict stands for at least its hold. So it is *fresh* for half a second after it is heard, unless this NIC has just ended half a second of silence,
 or the process is a replacement that the log has yet to announce. A teller says whether its word is fresh. Fresh word of a verdict that is known
-already counts as news, or one rank that had just woken could slow the whole job's reflex. When a doubt begins, each rank tells all it knows again by its own
-rail, which gets round a dead link.
+already counts as news, or one rank that had just woken could slow the whole job's reflex. A letter that is still
+unacknowledged after 250 ms is taken back and rewritten with what its author knows then. And a withdrawal is told by every rank on its own rail, which gets round a dead link or a paused contact.
 
 **The 100 ms on a dead link remain.** Nothing that a rank knows tells a link that is still dead from one whose acquittal is on its way. They come at the end
 of a second or more in which the server had no link at all. To be rid of them, a judge would have to repeat its verdict when a mate is cleared.
@@ -38,6 +38,9 @@ For 2550, a leaf now leaves out of its score what a host reports in the first ti
 - The first version took whatever it was told for fresh, so a replacement trusted verdicts that were seconds old (3111), and so did the mates of a rank that had been cut off (3139).
 - A doubt ran out during a pause, and was settled on waking, before the withdrawal had been read (3111 again).
 - The second version had every replacement doubt a dead link that the whole job was avoiding. Its tellers now vouch for those.
+- The third was clean on the 4,000 seeds that it was made for, and wrong in 7 of the next 8,000. In three a backlog came over a lossy uplink or the like, so the reader's NIC
+  had never been silent: hence the rewriting. In three the withdrawal went only to a rank that was paused, and in one it seems to have crossed a slow link. That version told everything again when a doubt began,
+  which telling withdrawals on every rail replaced. That also mended short seed 7001818, an older wrong name, in which the end of a drain was stuck behind the drained link.
 
 ## Two more families of seeds
 

@@ -8,6 +8,9 @@
 //! of a server also share out *shortcuts*: with eight, each takes one digit of the distance in base
 //! nine, and three hops are enough.
 //!
+//! A withdrawal is told by every rank that hears it, each on its own rail, since it often has to get past
+//! links that are still dead.
+//!
 //! A leaf's verdict usually comes sooner still, in a bulletin that the switches copy to every host. But
 //! that may be lost, so it is passed on like any other news.
 
@@ -21,7 +24,7 @@ use crate::health::Health;
 const FEW_SERVERS: u32 = 16;
 
 /// A verdict, as one rank tells it to another.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Word {
     pub verdict: Verdict,
     /// Whether it has come straight from its judge, as far as any teller knows, or is vouched for.

@@ -20,6 +20,8 @@ const LEAST_SICK_FACTOR: u32 = 4;
 const SHUNNED_FOR: Duration = Duration::from_secs(1);
 /// Half the shortest hold. The other half is for the way here.
 const FRESH_FOR: Duration = Duration::from_millis(500);
+/// For how long after hearing a verdict a rank may still send it as fresh.
+pub(crate) const TOLD_FRESH_FOR: Duration = Duration::from_millis(250);
 /// Long enough for a withdrawal to arrive, or a backlog to be sent again.
 const DOUBTED_FOR: Duration = Duration::from_millis(100);
 /// A link that loses this much is worth using only if all do.
@@ -121,6 +123,15 @@ impl Health {
         Some(Word { verdict, is_fresh })
     }
 
+    /// What to say now in place of a word that has yet to arrive.
+    pub fn update(&self, now: Time, word: Word) -> Word {
+        let known = self.verdicts.get(&(word.verdict.link, word.verdict.judge));
+        known.map_or(word, |it| {
+            let is_fresh = word.is_fresh && now + (FRESH_FOR - TOLD_FRESH_FOR) < it.fresh_until;
+            Word { verdict: it.verdict, is_fresh }
+        })
+    }
+
     pub fn knows(&self, verdict: &Verdict) -> bool {
         let known = self.verdicts.get(&(verdict.link, verdict.judge));
         known.is_some_and(|it| it.verdict.version >= verdict.version)
@@ -146,8 +157,8 @@ impl Health {
         overdue.map(|(&link, _)| link).collect()
     }
 
-    /// Decides afresh which of a server's links to exclude, and says whether it has begun to doubt any.
-    pub fn review(&mut self, now: Time, server: u32, mut report: impl FnMut(Event)) -> bool {
+    /// Decides afresh which of a server's links to exclude.
+    pub fn review(&mut self, now: Time, server: u32, mut report: impl FnMut(Event)) {
         let nics = self.layout.members_of(server);
         let running = nics.iter().filter(|nic| !self.exited.contains(nic));
         // `None`, a clean link, is the least of all.
@@ -161,7 +172,6 @@ impl Health {
         } else if self.without_clean_link.insert(server) {
             report(Event::NoCleanPath { server });
         }
-        let mut has_new_doubt = false;
         for &link in nics {
             let doubted_until = self.doubted.remove(&link);
             if self.loss_ppm(link) <= tolerated {
@@ -176,11 +186,9 @@ impl Health {
                     report(Event::Excluded { link });
                 } else {
                     self.doubted.insert(link, until);
-                    has_new_doubt |= doubted_until.is_none();
                 }
             }
         }
-        has_new_doubt
     }
 
     /// Whether it loses frames, and is used for want of a better.

@@ -1,6 +1,6 @@
 //! Everything below the communicators: this rank's NIC, its mail, and its view of all links' health.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,7 +12,7 @@ use crate::checkup::Checkup;
 use crate::effects::Effects;
 use crate::entry::encode;
 use crate::gossip::Word;
-use crate::health::Health;
+use crate::health::{Health, TOLD_FRESH_FOR};
 use crate::mail::{Letter, Mail, Note, Source};
 use crate::nic::Nic;
 use crate::{Config, Event, Neighbours, gossip};
@@ -36,6 +36,8 @@ pub(crate) struct Links {
     pub changed: bool,
     /// Verdicts are read together, or a rank that wakes from a pause would obey each that is long withdrawn.
     unread: BTreeMap<Source, Vec<Word>>,
+    /// When each telling will no longer be fresh, if it is still on its way.
+    outdated_at: VecDeque<Time>,
 }
 
 impl Links {
@@ -58,6 +60,7 @@ impl Links {
             ),
             changed: false,
             unread: BTreeMap::new(),
+            outdated_at: VecDeque::new(),
         }
     }
 
@@ -76,10 +79,7 @@ impl Links {
                 return None;
             };
             match letter.note {
-                Note::Verdicts => {
-                    let words: Vec<Word> = postcard::from_bytes(&letter.body).unwrap_or_default();
-                    self.unread.entry(source).or_default().extend(words);
-                }
+                Note::Verdicts => self.unread.entry(source).or_default().extend(words_of(&letter)),
                 Note::Ping(deadline) => self.checkup.handle_ping(letter.from, deadline, effects),
                 Note::Pong(dark) => self.checkup.handle_pong(effects.now, letter.from, dark),
                 _ => return Some(letter),
@@ -107,6 +107,7 @@ impl Links {
 
     pub fn next_wake(&self) -> Time {
         let wake = self.nic.next_wake().min(self.mail.watchdog.next_wake());
+        let wake = self.outdated_at.front().map_or(wake, |&at| wake.min(at));
         wake.min(self.checkup.next_wake()).min(self.health.next_wake())
     }
 
@@ -137,6 +138,10 @@ impl Links {
         if !overdue.is_empty() {
             self.review(overdue, effects);
         }
+        if let due @ 1.. = self.outdated_at.partition_point(|&at| at <= effects.now) {
+            self.outdated_at.drain(..due);
+            self.update_letters(effects);
+        }
     }
 
     /// The reflex: leaves the links that the verdicts condemn, and passes the news on.
@@ -160,8 +165,9 @@ impl Links {
         }
         self.review(news.iter().map(|word| word.verdict.link), effects);
         // A local peer that passes news on has already told all but this rank's shortcuts.
+        let has_withdrawal = news.iter().any(|word| word.verdict.sickness.is_none());
         let audience = match origin {
-            Origin::Hearsay(Source::Local) => gossip::shortcuts,
+            Origin::Hearsay(Source::Local) if !has_withdrawal => gossip::shortcuts,
             _ => gossip::audience,
         };
         let ranks = audience(&self.layout, &self.health, self.rank);
@@ -181,20 +187,28 @@ impl Links {
         self.health.set_exited(rank, false);
         self.review([rank], effects);
         // A newcomer need not doubt what the job is acting on already.
-        self.retell(|listener| listener == rank, self.health.excluded(), effects);
-    }
-
-    /// Tells all that this rank knows to those of its audience whom `pick` selects. It is old news,
-    /// except for the links that are `vouched` for.
-    fn retell(&self, pick: impl Fn(Rank) -> bool, vouched: &BTreeSet<Rank>, effects: &mut Effects) {
         let word = |(verdict, _): (Verdict, _)| Word {
             verdict,
-            is_fresh: vouched.contains(&verdict.link),
+            is_fresh: self.health.excluded().contains(&verdict.link),
         };
         let words: Vec<_> = self.health.verdicts().map(word).collect();
-        if !words.is_empty() {
-            let audience = gossip::audience(&self.layout, &self.health, self.rank);
-            self.tell(audience.into_iter().filter(|&it| pick(it)), &words, effects);
+        if !words.is_empty()
+            && gossip::audience(&self.layout, &self.health, self.rank).contains(&rank)
+        {
+            self.tell([rank], &words, effects);
+        }
+    }
+
+    /// Rewrites the letters that have been held up for too long to pass for fresh.
+    fn update_letters(&mut self, effects: &mut Effects) {
+        let (now, health) = (effects.now, &self.health);
+        let updated =
+            |letter: &Letter| words_of(letter).into_iter().map(|it| health.update(now, it));
+        let is_outdated =
+            |letter: &Letter| letter.note == Note::Verdicts && updated(letter).ne(words_of(letter));
+        for letter in self.mail.take_back(&mut self.nic.transport, is_outdated) {
+            let body = encode(&updated(&letter).collect::<Vec<_>>()).into();
+            effects.letters.push_back(Letter { body, ..letter });
         }
     }
 
@@ -206,21 +220,27 @@ impl Links {
             self.nic.set_excluded(link, is_doubtful);
             servers.insert(self.layout.server_of(link));
         }
-        servers.retain(|&it| self.health.review(effects.now, it, |event| effects.report(event)));
-        // Word may be stuck behind a doubted link. Each rank tells by its own rail, so one gets through.
-        if !servers.is_empty() {
-            let is_doubted = |rank| servers.contains(&self.layout.server_of(rank));
-            let pick = |listener| is_doubted(listener) || is_doubted(self.rank);
-            self.retell(pick, &BTreeSet::new(), effects);
+        for server in servers {
+            self.health.review(effects.now, server, |event| effects.report(event));
         }
         self.mail.reroute(effects.now, &mut self.nic.transport, &self.health);
         self.changed = true;
     }
 
-    fn tell(&self, ranks: impl IntoIterator<Item = Rank>, words: &[Word], effects: &mut Effects) {
+    fn tell(
+        &mut self,
+        ranks: impl IntoIterator<Item = Rank>,
+        words: &[Word],
+        effects: &mut Effects,
+    ) {
+        self.outdated_at.push_back(effects.now + TOLD_FRESH_FOR);
         let body = Bytes::from(encode(&words));
         for to in ranks {
             effects.send_upkeep(self.rank, to, Note::Verdicts, body.clone());
         }
     }
+}
+
+fn words_of(letter: &Letter) -> Vec<Word> {
+    postcard::from_bytes(&letter.body).unwrap_or_default()
 }

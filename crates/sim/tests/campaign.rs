@@ -44,6 +44,12 @@ fn seeds_that_once_left_a_link_on_stale_word() {
 }
 
 #[test]
+fn seeds_in_which_word_was_held_up_on_its_way() {
+    replay(Family::Long, [4927, 5051, 5547, 6022, 8877, 9457, 11_243]);
+    replay(Family::Short, [7_001_818]);
+}
+
+#[test]
 fn seeds_with_an_uplink_that_was_only_serving_its_hold_or_a_link_that_never_returned() {
     replay(Family::Leisurely, [504, 549, 835, 916]);
 }

@@ -117,6 +117,11 @@ impl Mail {
         });
     }
 
+    /// Takes back the unacknowledged letters that `pick` selects.
+    pub fn take_back(&mut self, nic: &mut Endpoint, pick: impl Fn(&Letter) -> bool) -> Vec<Letter> {
+        self.recall(nic, |letter, _| pick(letter))
+    }
+
     /// Deals with a process that has ended, and with it all that it carried or was sent.
     pub fn forget(&mut self, now: Time, rank: Rank, nic: &mut Endpoint, health: &Health) {
         self.recalled.extend(self.carrying.values().filter(|&&(author, _)| author == rank));
