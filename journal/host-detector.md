@@ -231,6 +231,93 @@ probes are lost eight times as often as its prompt ones acquits. The sweep may f
 The last step first made runs of ten losses unconvictable, since a run swallowed a whole batch and no prompt echo followed it. The last loss of a
 run is now the one that counts, and a nudge is four probes. 2% in runs of ten takes 248 ms at the median, against 651 before.
 
+## Resting or not
+
+P3 says 200 ms "mid-step or idle", and an idle rank is to take under 1% of a core. In direct mode the two cannot both hold, so `watch_idle_links`
+chooses. It does no more than keep the patrol of a working NIC going.
+
+The default was also weaker than it need be. A NIC woke only when it sent a frame, and then patrolled at the usual pace for 120 ms. A rank that
+calls before the others gets no help from their probes, and so by the odds would miss 0.5% about one time in thirty. Now any call wakes it, and it makes up the rounds
+that it missed, up to 1,400 probes in 50 ms. In the model, a lone caller whose NIC carries nothing convicts within 100 ms in each of 40 seeds.
+
+0.5%, either direction (real; 4 x 3; three or four jobs at once on a machine that others overloaded, and where an idle rank with no detector took 0.20% of a core and not 0.08):
+
+| | Timed from | Load average | Onsets | Median | Worst | Over 200 ms | Idle, of a core |
+|---|---|--:|--:|--:|--:|--:|--:|
+| **Watched** | the onset | 20, 62 | 134 | 57, 66 | 126 | 0 | 12 to 14% |
+| | | 87 | 118 | 77 | 245 | 3 | |
+| Resting, and all ranks then call; before | the call | 20 | 24 | 56 | 194 | 0 | 1.2 to 1.7% |
+| | | 74 | 110 | 81, 88 | 291 | 2 | |
+| **now** | | 20, 62 | 52 | 64, 61 | 447 | 1 | 1.2 to 1.8% |
+| | | 74 | 108 | 85, 87 | 211 | 3 | |
+| **now**, a call of one element | | 62, 87 | 78 | 71, 81 | 227 | 1 | |
+| Resting, and only the link's own rank calls; before | the call | 55 | 32 | 108 | 363 | 9 | |
+| **now** | | 55 | 36 | 47 | 127 | 0 | |
+
+We expected catching up to shorten all of these times, but it helps only the lone caller. When all ranks call together, the old patrol found a first loss soon enough, and the trial is most of the wait.
+The onset of 447 ms was not traced.
+
+## Complaints that lead nowhere
+
+Behind a shaper that only reorders, every late frame was a complaint, and a trial of 1,400 full-size probes followed each acquittal. The transport
+could wait to see whether the frame turns up, but a queue's drops cause the same waste. So the scout rations what traffic may ask for: four acquittals
+at once, and then one a second. While traffic is distrusted it does not stand in for the patrol, whose probes do wait out disorder, so 0.5% is still found in time.
+
+| | Before | **Now** |
+|---|--:|--:|
+| Scout frames a second from one NIC, with 0.2% of frames late (model) | 163,686 | 22,326 |
+| A stepping rank's share of a core behind a 1 Gbit/s shaper, 3 x 2 (real, overloaded machine, one run) | 85% | 36% |
+| The same, 4 x 3 | 68% | 35% |
+
+The price is that on such a network, loss that spares small frames may wait a second or two for its trial.
+
+## A tenant in the host's own queue
+
+A tenant that took one link for 95% of the time, in bursts of 500 ms, got it convicted. We put that down to the sending queue's unmarked drops being
+counted as the wire's, and cured that, and the link was convicted all the same. There were two faults, and that run had met the other.
+
+**Lossy.** A probe that stood 20 ms in the sending queue still vouched for the one before it. A limit on delay would need the queue's length, which is not known, and would
+discard the evidence of a slow link whose own traffic queues. But a burst enters that queue all at once, so a full queue drops its *tail*. A loss now counts only if the
+next probe met no queue, or left at the same instant and got through.
+
+**Dead.** The full queue let none of the alarm's probes in, for up to 2.3 s. Rounds 4 ms apart are few tries at a queue that has room only at moments. Taking the queue's
+delay for a stall, to lengthen the grace, did not cure it. Now a silence that follows long queues is met with *knocks*, about one for each frame's time.
+
+| Runs with a false reroute (sim; 20, 100 and 400 Mbit/s; loads of 0.7, 0.95 and 1; up, or both ways) | |
+|---|--:|
+| Before | 36 of 36 |
+| A longer grace | 36 of 36 |
+| And the rule for bursts | 35 of 72, none as lossy |
+| **The rule for bursts, and knocks** | 0 of 36, in 990 s and 10 million drops |
+
+The first case, in three seeds of 120 steps, made none in 439 s. That is far from proof of one an hour.
+
+| Time to leave a link that is really sick; median and worst of 8 seeds (sim, 100 Mbit/s) | 0.5%, before | **now** | Dead, before | **now** |
+|---|---|---|---|---|
+| No tenant to speak of | 69, 78 ms | 69, 78 | 127, 127 | 127, 127 |
+| A load of 0.3, in bursts of 4 ms | 72, 103 | 72, 103 | 126, 126 | 130, 131 |
+| 0.7, in bursts of 100 ms | 4 were out already | 94, 451 | 4 were out already | 155, 170 |
+| 0.95, in bursts of 500 ms | all were out already | 797, 1,768 | all were out already | 249, 277 |
+
+Keeping P4 has a price here, since the false reroute was good for the job. With the link left, a step took 25 ms. With it kept, a step takes 1,069 ms, against 420 with the switches' detector
+and 85 with none (10 steps): against a tenant that never yields, probes are what overflows the queue. At a load of 1 neither detector's job meets its deadline.
+Probes should give way to a standing queue. That was not built, because a slow link and a delayed one look the same and must still be probed.
+
+## Slow links
+
+Dynamic striping was supposed to make slowness harmless. It does not when the slow direction is down: a link at a quarter of its rate made a step 6.1 times as long, against 0.92 with the switches.
+
+Delay cannot be the test, as congestion adds it too. But a patrol's probes leave back to back, and whatever comes between them on their way back from the mirror is delivered to the same NIC.
+So while they arrive, bytes must arrive at the line rate. Timing from the end of one batch of arrivals to the end of another makes that independent of how often the process wakes.
+
+| Share of the rate that is left (sim, `slow-link`, one seed) | 0.25 | 0.5 | 0.7 | 0.9 |
+|---|--:|--:|--:|--:|
+| Rerouted, down | 102 ms | 141 | 125 | kept |
+| Rerouted, up | 77 ms | 133 | 133 | kept |
+| The step afterwards, against its twin | 0.90 | 0.90 | 0.90 | 0.99 |
+
+A switch takes 48 ms for the first. Real processes took 334 (one run), since they see frames in larger batches.
+
 ## Limits
 
 - Loss that spares small frames is found in 170 to 350 ms at the median at 0.5% (model), since full-size probes get only spare
@@ -239,10 +326,10 @@ run is now the one that counts, and a nudge is four probes. 2% in runs of ten ta
   whose witnesses all lie beyond a sick spine can be blamed for it.
 - Direct mode does not convict a link that loses only under load, which is just what a full queue does. A hush does
   not stop another tenant's traffic, so its drops can still convict if the queue drains in under 0.4 ms or is never empty.
-- The mirror trusts marks. In the simulator a tenant at 95% of a link, in bursts of 500 ms, overflows the host's own sending queue, which does not mark, and convicts it.
-- Frames that are only out of order open trials. Behind a shaper that dropped nothing, a stepping rank took 28% of a core (35% before), mostly for full-size probes.
+- Probes do not give way to another tenant's standing queue, and so slow a job that must share it.
 - Under lasting congestion hushes grow rare, down to one a minute, and a verdict may wait for the end of the step.
 - An interface whose frames exceed 10,000 bytes is taken for loopback, and is not patrolled.
-- A leaf whose every uplink is gray, and not dead, is not left.
+- A leaf whose every uplink is gray, and not dead, is not left. At 0.5% a step then took 1.63 times as long, against 0.97 with the switches (sim). With
+  two leaf groups, a host could not tell its own leaf from the far one without witnesses on other rails.
 - A server with one NIC cannot hail, and has nowhere else to send anyway.
-- Slowness is not looked for.
+- Slowness is looked for only by a mirror, so not in direct mode, and not in a scale model. A link whose patrol has under three full-size probes a round is timed only under traffic.

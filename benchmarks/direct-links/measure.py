@@ -6,6 +6,7 @@ datagrams by nftables. It needs root or user namespaces, and no packet leaves th
 
     cargo build --release -p graywire --example watch_links
     benchmarks/direct-links/measure.py --load idle
+    GRAYWIRE_WATCH_IDLE_LINKS=true benchmarks/direct-links/measure.py --load idle
 """
 
 import argparse
@@ -23,20 +24,25 @@ import threading
 import time
 from pathlib import Path
 
-# The elements of each all-reduce, and the milliseconds between them.
+# The elements of each all-reduce, and the milliseconds between them. A job that wakes rests
+# until its link has gone bad, and then calls once.
 LOADS = {
     "busy": (1 << 20, 0),
     "steps": (200_003, 50),
     "slow-steps": (200_003, 400),
     "idle": (1, 3_600_000),
+    "waking": (200_003, "-"),
+    "waking-small": (1, "-"),
 }
 PATIENCE_S = 5
+REST_S = 0.5
 
 
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--program", default="target/release/examples/watch_links")
     parser.add_argument("--load", choices=LOADS, default="busy")
+    parser.add_argument("--alone", action="store_true", help="only the sick link's rank wakes")
     parser.add_argument("--servers", type=int, default=4)
     parser.add_argument("--nics", type=int, default=3)
     parser.add_argument("--loss", type=float, default=0.005)
@@ -111,6 +117,7 @@ class Job:
     def __init__(self, hosts: list[subprocess.Popen], args: argparse.Namespace):
         self.lines: queue.Queue[list[str]] = queue.Queue()
         self.leavers: dict[int, list[float]] = {}
+        self.wakes, self.calls_alone = LOADS[args.load][1] == "-", args.alone
         shared = os.environ | {
             "MASTER_ADDR": f"10.1.{args.nics}.2",
             "MASTER_PORT": str(random.randrange(10_000, 30_000)),
@@ -124,7 +131,9 @@ class Job:
             place = {"RANK": str(rank), "LOCAL_RANK": str(nic), "GRAYWIRE_SERVER": str(server)}
             command = f"nsenter -n -t {hosts[server].pid} {args.program}".split()
             command += map(str, LOADS[args.load])
-            process = subprocess.Popen(command, env=shared | place, stdout=-1, stderr=-3, text=True)
+            process = subprocess.Popen(
+                command, env=shared | place, stdin=-1, stdout=-1, stderr=-3, text=True
+            )
             self.ranks.append(process)
             threading.Thread(target=self.listen, args=[process], daemon=True).start()
         for _ in self.ranks:
@@ -148,12 +157,19 @@ class Job:
         time.sleep(span_s)
         return (used_ns() - before) / 1e7 / span_s / len(self.ranks)
 
+    def call(self, link: int) -> None:
+        for rank in [self.ranks[link]] if self.calls_alone else self.ranks:
+            print(file=rank.stdin, flush=True)
+
     def time_to_leave_ms(self, link: int, port: str, way: str, chance: str) -> float:
-        """From just before the rule is added until the last rank has left the link."""
+        """Until the last rank has left the link, from just before the rule is added or the call."""
         nft = subprocess.Popen(["nft", "-f", "-"], stdin=-1, text=True)
-        time.sleep(random.uniform(0.05, 0.12))
+        time.sleep(random.uniform(0.05, 0.12) + (REST_S if self.wakes else 0))
         onset = time.monotonic()
         nft.communicate(f"add rule ip faults {way} {way[0]}ifname {port} {chance} drop\n")
+        if self.wakes:
+            onset = time.monotonic()
+            self.call(link)
         while len(self.leavers.get(link, [])) < len(self.ranks):
             if time.monotonic() > onset + PATIENCE_S:
                 return float("inf")

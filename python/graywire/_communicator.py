@@ -17,6 +17,7 @@ def init(
     *,
     deadline: float | None = None,
     sum: Literal["exact", "ordered"] | None = None,
+    watch_idle_links: bool | None = None,
     without_servers: Sequence[int] = (),
     variables: Mapping[str, str] | None = None,
 ) -> "Communicator":
@@ -27,6 +28,8 @@ def init(
     Args:
         deadline: The seconds that a call may take, in place of ``GRAYWIRE_DEADLINE``.
         sum: How floats are added, in place of ``GRAYWIRE_SUM``.
+        watch_idle_links: Whether a link that goes bad while the job is idle is still left within
+            200 ms, at a cost in processor time, in place of ``GRAYWIRE_WATCH_IDLE_LINKS``.
         without_servers: For a replacement in a job that has shrunk: all the servers that are out. It
             then joins the shrunk communicator.
         variables: Any others to use in place of the environment's.
@@ -36,6 +39,8 @@ def init(
         settings["GRAYWIRE_DEADLINE"] = str(deadline)
     if sum is not None:
         settings["GRAYWIRE_SUM"] = sum
+    if watch_idle_links is not None:
+        settings["GRAYWIRE_WATCH_IDLE_LINKS"] = json.dumps(watch_idle_links)
     world = Communicator(
         _native.Communicator({k: v for k, v in settings.items() if _is_text(k + v)})
     )

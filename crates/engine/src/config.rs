@@ -37,6 +37,9 @@ pub struct Policy {
     pub transport: Recovery,
     /// Who watches the links.
     pub detection: Detection,
+    /// Whether direct mode watches an idle job's links as closely as a working one's. That holds them to
+    /// P3's 200 ms, for about nine times the processor time of a rank that rests.
+    pub watch_idle_links: bool,
     /// Where a sick link's traffic goes.
     pub detour: Detour,
     /// Whether payload is authenticated too, and not just checksummed.

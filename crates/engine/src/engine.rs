@@ -136,6 +136,7 @@ impl Engine {
         self.next_ticket += 1;
         let ticket = Ticket(self.next_ticket);
         self.links.checkup.keep_time(now, deadline);
+        self.links.nic.handle_call(now);
         match self.groups.get_mut(&group) {
             Some(group) => group.submit(ticket, request, called_at, deadline, &mut self.effects),
             None => {

@@ -55,8 +55,11 @@ impl Nic {
             _ => None,
         };
         let reach = Reach { cross_rail: network.cross_rail, steered: network.fabric.is_some() };
-        let scout = (policy.detection != Detection::Off && port.is_none())
+        let mut scout = (policy.detection != Detection::Off && port.is_none())
             .then(|| Scout::new(transport, Arc::clone(&config.layout), reach, now));
+        if policy.watch_idle_links {
+            scout.iter_mut().for_each(Scout::never_rest);
+        }
         Self {
             rank,
             ranks: config.layout.size(),
@@ -76,6 +79,9 @@ impl Nic {
     }
 
     pub fn handle_frame(&mut self, now: Time, bytes: &[u8]) {
+        if let Some(scout) = &mut self.scout {
+            scout.handle_delivery(now, bytes.len());
+        }
         let Some(frame) = Frame::parse(bytes) else {
             self.frames_invalid += 1;
             return;
@@ -101,6 +107,12 @@ impl Nic {
     pub fn handle_arrival(&mut self, at: Time) {
         if let Some(scout) = &mut self.scout {
             scout.handle_arrival(at);
+        }
+    }
+
+    pub fn handle_call(&mut self, now: Time) {
+        if let Some(scout) = &mut self.scout {
+            scout.handle_call(now);
         }
     }
 

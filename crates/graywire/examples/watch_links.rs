@@ -2,6 +2,7 @@
 //!
 //!     watch_links ELEMENTS GAP_MS
 //!
+//! With `-` for the gap, it calls once for each line of its standard input.
 //! `benchmarks/direct-links/` starts it, with the variables that torchrun would set.
 
 use std::error::Error;
@@ -10,22 +11,26 @@ use std::time::Duration;
 use graywire::{Communicator, Event, Op};
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let numbers: Vec<usize> =
-        std::env::args().skip(1).map(|word| word.parse()).collect::<Result<_, _>>()?;
-    let [elements, gap_ms] = numbers[..] else {
+    let words: Vec<String> = std::env::args().skip(1).collect();
+    let [elements, gap_ms] = &words[..] else {
         return Err("usage: watch_links ELEMENTS GAP_MS".into());
     };
+    let gap = (gap_ms != "-").then(|| gap_ms.parse().map(Duration::from_millis)).transpose()?;
     let world = Communicator::from_env()?;
     world.observe(|at, event| {
         if let Event::Excluded { link } = event {
             println!("left {link} {}", at.0);
         }
     });
-    let mut gradients = vec![0.0_f32; elements];
+    let mut gradients = vec![0.0_f32; elements.parse()?];
     world.all_reduce(&mut gradients, Op::Sum)?;
     println!("ready");
     loop {
-        std::thread::sleep(Duration::from_millis(gap_ms as u64));
+        match gap {
+            Some(gap) => std::thread::sleep(gap),
+            None if std::io::stdin().read_line(&mut String::new())? == 0 => return Ok(()),
+            None => {}
+        }
         world.all_reduce(&mut gradients, Op::Sum)?;
     }
 }

@@ -165,6 +165,7 @@ impl Settings {
             ("GRAYWIRE_STRIPING", show(policy.striping)),
             ("GRAYWIRE_TRANSPORT", show(policy.transport)),
             ("GRAYWIRE_DETECTION", show(policy.detection)),
+            ("GRAYWIRE_WATCH_IDLE_LINKS", show(policy.watch_idle_links)),
             ("GRAYWIRE_DETOUR", show(policy.detour)),
             ("GRAYWIRE_AUTHENTICATE_DATA", show(policy.authenticate_data)),
             ("GRAYWIRE_FABRIC", show(self.fabric)),
@@ -266,6 +267,9 @@ impl Variables<'_> {
             striping: self.get("GRAYWIRE_STRIPING")?.unwrap_or(base.striping),
             transport: self.get("GRAYWIRE_TRANSPORT")?.unwrap_or(base.transport),
             detection: self.get("GRAYWIRE_DETECTION")?.unwrap_or(base.detection),
+            watch_idle_links: self
+                .get("GRAYWIRE_WATCH_IDLE_LINKS")?
+                .unwrap_or(base.watch_idle_links),
             detour: self.get("GRAYWIRE_DETOUR")?.unwrap_or(base.detour),
             authenticate_data: self
                 .get("GRAYWIRE_AUTHENTICATE_DATA")?
@@ -291,6 +295,7 @@ mod tests {
             server: Some("12".into()),
             deadline: Duration::from_millis(1500),
             sum: SumMode::Ordered,
+            policy: Policy { watch_idle_links: true, ..Policy::default() },
             ..Settings::new(3, 8)
         };
         let env = settings.to_env();

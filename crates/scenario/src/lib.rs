@@ -132,6 +132,8 @@ impl Scenario {
             striping: self.job.striping,
             transport: self.job.transport,
             detection: self.job.detection.into(),
+            // On a fabric, no detector ever rests.
+            watch_idle_links: false,
             detour: self.job.detour,
             authenticate_data: self.job.authenticate_data,
         }

@@ -25,6 +25,8 @@ const TRIAL_FULL_BYTES: usize = 16 << 10;
 const LOOPBACK_FRAME_BYTES: usize = 10_000;
 /// What an unknown link is taken for when setting thresholds. A faster guess only makes them stricter.
 const PRESUMED_RATE: Rate = Rate(100_000_000_000);
+/// A prime, so that knocks do not keep step with whatever fills the queue.
+const LEAST_KNOCK_INTERVAL: Duration = Duration::from_micros(37);
 
 /// One round of probes.
 #[derive(Clone, Copy, Debug)]
@@ -85,12 +87,18 @@ pub(crate) struct Cadence {
     pub rounds_of_credit: u64,
     /// For a link whose job has stopped.
     pub rest: Pace,
+    /// For one whose job has started again, and that may have gone bad meanwhile.
+    pub catching_up: Pace,
+    /// The most rounds of that which a rest may leave owing.
+    pub most_arrears: u32,
     /// For a link that is out of service, or in no hurry.
     pub probation: Pace,
     /// For a link under suspicion.
     pub trial: Pace,
     /// For a link that has lost one of its trial's probes too.
     pub pursuit: Pace,
+    /// How much of the trust in traffic's complaints an acquittal uses up.
+    pub acquittal_cost: Duration,
     /// `None` if queues mark before they drop.
     pub unmarked: Option<Unmarked>,
     /// An echo vouches for the queues that a probe met if its own probe left at most this much later,
@@ -103,6 +111,8 @@ pub(crate) struct Cadence {
     pub reordering: Duration,
     /// How long nobody may answer before everybody is asked.
     pub patience: Duration,
+    /// The time between knocks at a queue that may be full.
+    pub knock_interval: Duration,
     /// How long a witness that is known to be running may fail to answer.
     pub grace: Duration,
     /// A grace also lasts this many times the worst recent stall.
@@ -136,9 +146,13 @@ impl Cadence {
             patrol,
             rounds_of_credit: 2,
             rest: pace(60 * MS, if is_loopback { 1 } else { 32 }, 0),
+            catching_up: if is_loopback { patrol } else { Pace { interval: 2 * MS, ..patrol } },
+            // At 0.5%, one link in a thousand loses none of so many probes.
+            most_arrears: 25,
             probation: pace(tuning.tick, 3, 3),
             trial,
             pursuit: trial,
+            acquittal_cost: 1000 * MS,
             unmarked: Some(Unmarked {
                 sweep: Pace { most_unanswered: 256, ..pace(5 * US, 32, 3) },
                 confirmation: Pace { most_unanswered: 1, ..pace(150 * US, 8, 2) },
@@ -149,6 +163,7 @@ impl Cadence {
             ready_within: 20 * MS,
             reordering: 2 * MS + config.round_trip,
             patience: 6 * MS + 2 * config.round_trip,
+            knock_interval: LEAST_KNOCK_INTERVAL,
             grace: 40 * MS + 2 * config.round_trip,
             grace_stalls: 1,
         }
@@ -166,15 +181,19 @@ impl Cadence {
             patrol,
             rounds_of_credit: 0,
             rest: patrol,
+            catching_up: patrol,
             probation: patrol,
             trial: Pace::budgeted(rate, &tuning, MS, 48_000, [8, 4]),
             pursuit: Pace::budgeted(rate, &tuning, MS, 144_000, [8, 4]),
+            // Its trials take only a share of the link, and little processor time.
+            acquittal_cost: Duration::ZERO,
             unmarked: None,
             // A queue that was full goes on marking until half of it has drained.
             vouch_within: queue / 3,
             vouch_queueing: slowest_echo - config.round_trip,
             ready_within: slowest_echo,
             patience: unpaced.patience + queue,
+            knock_interval: LEAST_KNOCK_INTERVAL.max(rate.time_for(config.frame_bytes)),
             grace: unpaced.grace + queue,
             // An emulated switch is a process, which may stall as this one does, and for longer.
             grace_stalls: 4,

@@ -139,14 +139,15 @@ impl Court {
         }
     }
 
-    /// Ends the trials that can be ended, and drops those with a juror who `is_unreliable`.
+    /// Ends the trials that can be ended, and drops those with a juror who `is_unreliable`. Says whether any
+    /// ended in an acquittal.
     pub fn deliberate(
         &mut self,
         now: Time,
         cadence: &Cadence,
         is_unreliable: impl Fn(usize) -> bool,
-    ) {
-        let proving = self.is_proving();
+    ) -> bool {
+        let (proving, mut has_acquitted) = (self.is_proving(), false);
         for size in Size::BOTH {
             let docket = &mut self.dockets[size as usize];
             docket.trial.take_if(|trial| trial.jury().any(&is_unreliable));
@@ -159,10 +160,12 @@ impl Court {
                         complaint.direction = trial.focus();
                     }
                     (docket.rest_until, docket.cleared) = (now + REST, proving);
+                    has_acquitted = true;
                 }
                 None => {}
             }
         }
+        has_acquitted
     }
 
     /// Takes the link out of service, or starts its hold again.

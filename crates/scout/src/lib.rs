@@ -9,6 +9,7 @@
 //!   process's wait for a core is taken for congestion.
 //! - If nobody echoes at all, or nobody beyond the leaf, a witness is *hailed* through the server's other
 //!   NICs. The link is dead if the witness is running.
+//! - A mirror also shows a link that is slow, by how a train of probes comes back.
 //!
 //! | Module | Mechanism |
 //! |---|---|
@@ -18,6 +19,7 @@
 //! | `panel`, `witness` | Whom to probe, and what became of each probe |
 //! | `trial`, `traffic`, `transit` | Gray links, and how they differ from full queues |
 //! | `silence`, `hail`, `stalls` | Dead links |
+//! | `speed` | Slow links |
 //! | `court` | Verdicts, holds and return to service |
 //! | `scout` | What to send next |
 
@@ -28,6 +30,7 @@ mod panel;
 mod scout;
 mod signal;
 mod silence;
+mod speed;
 mod stalls;
 mod traffic;
 mod transit;

@@ -6,6 +6,10 @@
 //!
 //! The same goes for a leaf whose every uplink is dead, which leaves its hosts' links as useless. There
 //! the silence is that of the witnesses beyond it, asked by way of each spine in turn.
+//!
+//! A queue that another tenant keeps full has room only at moments, which a round every few milliseconds
+//! can miss for seconds on end. So if the link's queues were lately long, the scout also *knocks*: it
+//! sends single probes, about as often as a frame can leave.
 
 use std::time::Duration;
 
@@ -22,6 +26,8 @@ const ALARMED_INTERVAL: Duration = Duration::from_millis(4);
 const ALARMED_ROUNDS: usize = 128;
 /// The rounds that a grace must hold, or it may have been this process that was not running.
 const GRACE_ROUNDS: usize = 6;
+/// A queue that delays a probe by more may be about to overflow.
+const LONG_QUEUE: Duration = Duration::from_millis(4);
 
 /// Whose silence is listened to.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,14 +56,16 @@ pub(crate) struct Silence {
     since: Option<Time>,
     rounds: usize,
     round_at: Time,
+    knock_at: Time,
     sightings: Vec<Sighting>,
+    queueing: Stalls,
     pub stalls: Stalls,
 }
 
 impl Silence {
     pub fn new(scope: Scope) -> Self {
-        let (sightings, stalls) = Default::default();
-        Self { scope, since: None, rounds: 0, round_at: Time::ZERO, sightings, stalls }
+        let (since, rounds, round_at, knock_at, sightings, queueing, stalls) = Default::default();
+        Self { scope, since, rounds, round_at, knock_at, sightings, queueing, stalls }
     }
 
     pub fn handle_probe(&mut self, now: Time) {
@@ -71,6 +79,24 @@ impl Silence {
         }
         (self.rounds, self.round_at) = (0, Time::ZERO);
         self.sightings.clear();
+    }
+
+    /// Learns how long a probe stood in this link's own queues.
+    pub fn note_queueing(&mut self, now: Time, queueing: Duration) {
+        self.queueing.note(now, queueing);
+    }
+
+    /// When the next knock is due, unless an echo comes first.
+    pub fn next_knock(&self, cadence: &Cadence) -> Time {
+        let alarm_at = self.alarm_at(cadence);
+        let is_wanted = self.rounds < ALARMED_ROUNDS && self.queueing.worst(alarm_at) > LONG_QUEUE;
+        if is_wanted { alarm_at.max(self.knock_at) } else { Time::NEVER }
+    }
+
+    /// Counts a knock, and returns the number of the round that it falls in.
+    pub fn count_knock(&mut self, now: Time, cadence: &Cadence) -> usize {
+        self.knock_at = now + cadence.knock_interval;
+        self.rounds
     }
 
     /// When everybody must next be asked, unless an echo comes first.
@@ -104,6 +130,8 @@ impl Silence {
             return false;
         };
         let grace = cadence.grace.max(cadence.grace_stalls * self.stalls.worst(now));
+        // What gets into a full queue still has to get out of it.
+        let grace = grace + self.queueing.worst(now);
         hail.sent >= first.at + grace && self.rounds >= first.round + GRACE_ROUNDS
     }
 }

@@ -1,19 +1,35 @@
 //! How closely a link that is under no suspicion is watched.
 //!
 //! Every datagram is a chance to see a first loss, so probes need only make up what traffic lacks. And
-//! a job that steps is at work between its steps too: it is told from an idle one by its rhythm.
+//! a job that steps is at work between its steps too: it is told from an idle one by its rhythm. An
+//! idle one *rests*, and makes up the rounds that it missed as soon as it works again.
+//!
+//! Traffic is trusted only while its complaints lead somewhere. Frames that are out of order, or that a
+//! queue dropped, would otherwise open one trial after another.
 
 use std::time::Duration;
 
 use graywire_wire::Time;
 
-use crate::cadence::Cadence;
+use crate::cadence::{Cadence, Pace};
+use crate::signal::Purpose;
 
 /// A NIC is at work for at least this long after its last payload. A shorter lull is not noted.
 const LEAST_AT_WORK: Duration = Duration::from_millis(120);
 /// A longer lull is no part of a rhythm.
 const LONGEST_LULL: Duration = Duration::from_secs(10);
 const LULLS: usize = 8;
+/// So many acquittals may come at once before traffic is distrusted. One sick peer causes two or three.
+const FREE_ACQUITTALS: u32 = 4;
+
+/// What a round must do for a link that is in service and not on trial.
+#[derive(Clone, Copy)]
+pub(crate) struct Duty {
+    pub pace: Pace,
+    pub purpose: Purpose,
+    /// Whether traffic has done it already.
+    pub is_done: bool,
+}
 
 /// What the transport's traffic has lately done for the patrol.
 #[derive(Default)]
@@ -25,13 +41,29 @@ pub(crate) struct Watch {
     is_arrival_counted: bool,
     /// The chances of a loss that traffic has given, up and down, and that have spared no probes yet.
     chances: [u64; 2],
+    /// Whether this rank has made a call since the last round.
+    has_called: bool,
     worked_at: Option<Time>,
     at_work_until: Time,
     /// The latest first.
     lulls: [Duration; LULLS],
+    /// The rounds that were missed in a rest, and are still to be made up.
+    arrears: u32,
+    /// When past acquittals will have been paid for, and from when they leave room for another.
+    paid_at: Time,
+    trusted_from: Time,
 }
 
 impl Watch {
+    pub fn never_rest(&mut self) {
+        self.at_work_until = Time::NEVER;
+    }
+
+    #[inline]
+    pub fn note_call(&mut self) {
+        self.has_called = true;
+    }
+
     /// Says whether any are new.
     pub fn note_sent(&mut self, total_frames: u64) -> bool {
         std::mem::replace(&mut self.frames_sent[0], total_frames) != total_frames
@@ -53,13 +85,36 @@ impl Watch {
         }
     }
 
-    /// Begins a round, and says whether traffic has done the patrol's work for it.
-    pub fn begin_round(&mut self, now: Time, cadence: &Cadence) -> bool {
+    pub fn note_acquittal(&mut self, now: Time, cadence: &Cadence) {
+        let free = FREE_ACQUITTALS * cadence.acquittal_cost;
+        // Trials that probes open are not rationed, and must not run up a debt without end.
+        self.paid_at = self.paid_at.clamp(now, now + free) + cadence.acquittal_cost;
+        self.trusted_from = self.paid_at - free;
+    }
+
+    /// Whether traffic's losses may open a trial. If not, it cannot stand in for the patrol either.
+    pub fn trusts_traffic(&self, now: Time) -> bool {
+        now >= self.trusted_from
+    }
+
+    pub fn begin_round(&mut self, now: Time, cadence: &Cadence) -> Duty {
         let sent = self.frames_sent[0] - self.frames_sent[1];
         self.frames_sent[1] = self.frames_sent[0];
-        if sent > 0 {
-            self.note_work(now);
+        if std::mem::take(&mut self.has_called) || sent > 0 {
+            self.note_work(now, cadence);
         }
+        let is_done = self.spend_chances(sent, cadence) && self.trusts_traffic(now);
+        let (pace, purpose) = match self.arrears {
+            _ if !self.is_at_work(now) => (cadence.rest, Purpose::Rest),
+            0 => (cadence.patrol, Purpose::Patrol),
+            _ => (cadence.catching_up, Purpose::Patrol),
+        };
+        self.arrears = self.arrears.saturating_sub(1);
+        Duty { pace, purpose, is_done }
+    }
+
+    /// Says whether traffic has given a round's worth.
+    fn spend_chances(&mut self, sent: u64, cadence: &Cadence) -> bool {
         let received = self.arrivals.as_mut().map_or(sent, std::mem::take);
         let chances = [self.chances[0] + sent, self.chances[1] + received];
         // A NIC is party to its own probes, and to as many of others'.
@@ -70,11 +125,14 @@ impl Watch {
         is_ample
     }
 
+    #[inline]
     pub fn is_at_work(&self, now: Time) -> bool {
         now < self.at_work_until
     }
 
-    fn note_work(&mut self, now: Time) {
+    fn note_work(&mut self, now: Time, cadence: &Cadence) {
+        let missed = (now - self.at_work_until).div_duration_f64(cadence.patrol.interval) as u32;
+        self.arrears = self.arrears.max(missed.min(cadence.most_arrears));
         let lull = self.worked_at.replace(now).map_or(Duration::ZERO, |at| now - at);
         if (LEAST_AT_WORK / 2..LONGEST_LULL).contains(&lull) {
             self.lulls.rotate_right(1);
@@ -83,6 +141,8 @@ impl Watch {
         // One lull is no rhythm, so the second longest counts.
         let mut lulls = self.lulls;
         lulls.sort_unstable();
-        self.at_work_until = now + LEAST_AT_WORK.max(2 * lulls[LULLS - 2]);
+        if self.at_work_until != Time::NEVER {
+            self.at_work_until = now + LEAST_AT_WORK.max(2 * lulls[LULLS - 2]);
+        }
     }
 }

@@ -3,6 +3,8 @@
 //! A probe is lost only if a later one is answered, so a witness that is paused or gone loses none.
 //! A loss is held against the wire only if the next echo *vouches* for the path: it left soon after,
 //! and met no long queue, so no queue can have been full just before it.
+//! Even on a fabric that marks, the NIC's own sending queue does not, and its length is not known. But
+//! a burst enters that queue all at once, so if it drops one probe it drops the rest of the burst too.
 //! An echo that turns up after all shows how long this path may keep one, and the next is given longer.
 
 use std::collections::VecDeque;
@@ -39,8 +41,11 @@ pub(crate) enum Heard {
     /// It was awaited.
     InTime {
         round_trip: Duration,
+        queueing: Duration,
         /// Whether it has overtaken others, which may be lost.
         is_early: bool,
+        /// Whether it comes next after the probe that it left behind, in one train.
+        follows: bool,
     },
     /// Its probe had been given up for lost.
     Late,
@@ -98,6 +103,7 @@ struct Pending {
     answer: Option<Answer>,
     /// Whether this host dropped frames while the echo was awaited.
     excused: bool,
+    follows: bool,
     busy: bool,
 }
 
@@ -166,8 +172,16 @@ impl Witness {
         oldest.map_or(Duration::ZERO, |probe| now - probe.sent)
     }
 
-    /// Records a probe, and returns its number. `busy` is said of this NIC's traffic.
-    pub fn send(&mut self, now: Time, size: Size, focus: Direction, busy: bool) -> u32 {
+    /// Records a probe, and returns its number. `busy` is said of this NIC's traffic, and `follows` if
+    /// the probe leaves right behind the last.
+    pub fn send(
+        &mut self,
+        now: Time,
+        size: Size,
+        focus: Direction,
+        busy: bool,
+        follows: bool,
+    ) -> u32 {
         if self.pending.len() == MOST_PENDING {
             self.pop();
         }
@@ -177,6 +191,7 @@ impl Witness {
             focus,
             answer: None,
             excused: false,
+            follows,
             busy,
         });
         self.unanswered += 1;
@@ -195,18 +210,20 @@ impl Witness {
         if probe.answer.is_some() {
             return None;
         }
-        let round_trip = now - probe.sent;
+        let (round_trip, follows) = (now - probe.sent, probe.follows);
+        let queueing = self.gauge.queueing(now, arrived - (probe.sent + echo.held));
         probe.answer = Some(Answer {
             at: now,
-            queueing: self.gauge.queueing(now, arrived - (probe.sent + echo.held)),
+            queueing,
             heard: echo.heard,
             marked: echo.marked,
             busy: busy || echo.troubled,
         });
         let following = self.pending.len() - 1 - index;
         let is_early = following + 1 < self.unanswered;
+        let follows = follows && following + 1 == self.unanswered;
         self.unanswered = self.unanswered.min(following);
-        Some(Heard::InTime { round_trip, is_early })
+        Some(Heard::InTime { round_trip, queueing, is_early, follows })
     }
 
     /// How long an overtaken probe is waited for.
@@ -243,7 +260,10 @@ impl Witness {
         // A queue that dropped this probe was full, and has had only so long to drain for the next.
         let queues = self.gauge.read((sent - probe.sent) + answer.queueing);
         let was_emptied = cadence.unmarked.is_some() && queues != Queues::Long;
+        let may_have_overflowed =
+            cadence.unmarked.is_none() && queues != Queues::Short && sent > probe.sent;
         let is_prompt = sent - probe.sent <= cadence.vouch_within
+            && !may_have_overflowed
             && (answer.queueing <= cadence.vouch_queueing || was_emptied);
         let fate = match (is_prompt, ahead) {
             _ if answer.marked || probe.excused => Fate::Doubtful,

@@ -135,6 +135,49 @@ fn hosts_alone_leave_a_leaf_with_no_way_up_and_no_other() {
 }
 
 #[test]
+fn hosts_alone_leave_a_slow_link() {
+    for direction in ["event.0.direction=up", "event.0.direction=down"] {
+        let set = ["job.detection=host", "job.steps=4", "event.0.at=step 2 + 2ms", direction];
+        let report = report("faults/slow-link", &set);
+        assert_right_and_quiet(&report);
+        assert!(report.faults[0].rerouted_ms.is_some_and(|ms| ms < 200.0), "{report}");
+    }
+}
+
+/// The tenant overflows the host's own sending queue, which does not mark, and at times shuts it out.
+fn beside_a_tenant(set: &[&str]) -> Report {
+    let text = r#"
+        fabric = { servers = 4, nics = 2, servers_per_leaf = 2, nic_rate = "100Mbit" }
+        job = { steps = 6, buckets = ["f32[20003]"], detection = "host" }
+        event = [{ target = "s1.n0", kind = "cross", load = 0.95, burst_time = "500ms" }]"#;
+    let set = set.iter().map(|&it| it.to_owned()).collect();
+    let scenario = Scenario::parse(text, &Options { set, ..Options::default() }).unwrap();
+    graywire_sim::report(&scenario).unwrap()
+}
+
+#[test]
+fn hosts_alone_bear_with_a_tenants_long_bursts_and_still_find_a_gray_link() {
+    for change in ["seed=1", "event.0.direction=up", "fabric.nic_rate=20Mbit"] {
+        let report = beside_a_tenant(&[change]);
+        assert_right_and_quiet(&report);
+        assert!(report.congestion_drops > 1000 && report.reroutes.is_empty(), "{report}");
+    }
+    let gray = ["event.1.target=s1.n0", "event.1.kind=loss", "event.1.at=step 2"];
+    let report =
+        beside_a_tenant(&[&gray[..], &["event.1.rate=0.005", "event.0.load=0.5"]].concat());
+    assert_right_and_quiet(&report);
+    assert!(report.faults[0].rerouted_ms.is_some(), "{report}");
+}
+
+#[test]
+#[ignore = "fails: no link is left, but probes keep the queue overflowing and steps miss their deadline"]
+fn hosts_alone_bear_with_a_tenant_that_never_stops() {
+    let report = beside_a_tenant(&["event.0.load=1.0"]);
+    assert!(report.congestion_drops > 1000 && report.reroutes.is_empty(), "{report}");
+    assert_right_and_quiet(&report);
+}
+
+#[test]
 fn a_scale_model_takes_about_as_long_as_its_original() {
     let buckets = r#"job.buckets=["8 x f32[500000]"]"#;
     let original = load("floor", &[buckets, "fabric.servers=4", "fabric.nics=2", "job.steps=3"]);

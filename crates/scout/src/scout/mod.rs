@@ -9,7 +9,7 @@ use std::time::Duration;
 use graywire_detect::Finding;
 use graywire_plan::Layout;
 use graywire_transport::{Config, Endpoint, reverse_path};
-use graywire_wire::{Direction, Frame, Rank, Symptom, Time, Verdict};
+use graywire_wire::{Direction, Frame, Rank, Scale, Symptom, Time, Verdict};
 
 use self::round::Order;
 use crate::cadence::Cadence;
@@ -18,6 +18,7 @@ use crate::hail::{HAIL_BYTES, Hail};
 use crate::panel::{self, Reach};
 use crate::signal::{Echo, Probe, Purpose, Signal, Size};
 use crate::silence::{Scope, Silence};
+use crate::speed::Speedometer;
 use crate::traffic::Traffic;
 use crate::watch::Watch;
 use crate::witness::{Heard, Vantage, Witness};
@@ -53,6 +54,7 @@ pub struct Scout {
     witnesses: Vec<Witness>,
     court: Court,
     silences: Vec<Silence>,
+    speedometer: Option<Speedometer>,
     round_at: Time,
     beat_at: Time,
     /// Rotates the witness of a heartbeat.
@@ -76,7 +78,10 @@ impl Scout {
         let witnesses = panel::witnesses(&layout, config.rank, reach);
         let scopes =
             [Scope::Everybody].into_iter().chain(reach.steered.then_some(Scope::BeyondTheLeaf));
+        // A scale model's frames do not take the time that their length would say.
+        let rate = config.rate.filter(|_| reach.steered && config.scale == Scale::FULL);
         Self {
+            speedometer: rate.map(|rate| Speedometer::new(rate, cadence.full_bytes)),
             round_at: if witnesses.is_empty() { Time::NEVER } else { now },
             court: Court::new(&config, cadence.tuning, now),
             config,
@@ -96,14 +101,35 @@ impl Scout {
         }
     }
 
+    /// Makes it watch an idle job's link as closely as a working one's.
+    pub fn never_rest(&mut self) {
+        self.watch.never_rest();
+    }
+
+    /// Learns that this rank has made a call. That ends a rest even if the call's frames leave by other NICs.
+    #[inline]
+    pub fn handle_call(&mut self, now: Time) {
+        self.watch.note_call();
+        self.end_rest(now);
+    }
+
+    #[inline]
+    fn end_rest(&mut self, now: Time) {
+        if !self.watch.is_at_work(now) && !self.witnesses.is_empty() {
+            self.round_at = self.round_at.min(now + self.cadence.catching_up.interval);
+        }
+    }
+
     /// Takes what the transport has seen since the last call.
     pub fn observe(&mut self, now: Time, transport: &mut Endpoint) {
-        if self.watch.note_sent(transport.counters().frames_sent) && !self.witnesses.is_empty() {
-            // It may have been resting.
-            self.round_at = self.round_at.min(now + self.cadence.patrol.interval);
+        if self.watch.note_sent(transport.counters().frames_sent) {
+            self.end_rest(now);
         }
         while let Some((peer, direction, lost)) = transport.poll_loss() {
             let earlier = self.traffic.note_loss(now, peer);
+            if !self.watch.trusts_traffic(now) {
+                continue;
+            }
             self.suspect(now, Size::Small, Complaint { peer, direction });
             if lost > 1 || earlier.is_some_and(|at| now - at < SECOND_LOSS_WITHIN) {
                 self.suspect(now, Size::Full, Complaint { peer, direction });
@@ -119,11 +145,27 @@ impl Scout {
         self.watch.note_arrival();
     }
 
+    /// Learns of any frame that the link delivers, even another tenant's, before it is handled.
+    #[inline]
+    pub fn handle_delivery(&mut self, now: Time, bytes: usize) {
+        if let Some(speedometer) = &mut self.speedometer {
+            speedometer.note_received(now, bytes);
+        }
+    }
+
     /// Learns of one of the transport's frames, sent or received.
     #[inline]
     pub fn handle_traffic(&mut self, now: Time, bytes: usize) {
         self.traffic.note_frame(now, bytes);
         self.watch.note_frame(true);
+        self.break_train(now);
+    }
+
+    #[inline]
+    fn break_train(&mut self, now: Time) {
+        if let Some(speedometer) = &mut self.speedometer {
+            speedometer.note_sent(now, false);
+        }
     }
 
     /// The transport must send nothing before this.
@@ -150,6 +192,7 @@ impl Scout {
     /// Learns that frames reached this host and found no room, which is no fault of the link's.
     pub fn handle_overflow(&mut self) {
         self.witnesses.iter_mut().for_each(Witness::excuse);
+        self.speedometer.iter_mut().for_each(Speedometer::excuse);
     }
 
     /// Takes a `Scout` frame.
@@ -204,19 +247,31 @@ impl Scout {
         let was_alarmed = self.is_alarmed(now);
         let witness = &mut self.witnesses[index];
         match witness.hear(now, self.arrived.unwrap_or(now), &echo, self.traffic.is_busy(now)) {
-            Some(Heard::InTime { round_trip, is_early }) => {
+            Some(Heard::InTime { round_trip, queueing, is_early, follows }) => {
                 if was_alarmed {
                     self.round_at = self.round_at.min(now);
                 } else if is_early {
                     self.round_at = self.round_at.min(now + witness.reordering(now, &self.cadence));
                 }
-                let ended =
-                    self.silences.iter_mut().filter(|it| it.scope.includes(witness.vantage));
+                let vantage = witness.vantage;
+                let ended = self.silences.iter_mut().filter(|it| it.scope.includes(vantage));
                 ended.for_each(|silence| silence.handle_echo(now, round_trip));
                 self.court.credit(now);
+                if vantage == Vantage::Mirror {
+                    self.handle_reflection(now, queueing, follows);
+                }
             }
             Some(Heard::Late) => self.court.dismiss(index),
             None => {}
+        }
+    }
+
+    /// Takes what only a mirror can tell: of this link's own queues, and of its speed.
+    fn handle_reflection(&mut self, now: Time, queueing: Duration, follows: bool) {
+        self.silences.iter_mut().for_each(|silence| silence.note_queueing(now, queueing));
+        if self.speedometer.as_mut().is_some_and(|it| it.note_probe(follows)) {
+            let (symptom, direction) = (Symptom::Slow, Direction::Both);
+            self.court.convict(Finding { symptom, direction, loss_ppm: 0 });
         }
     }
 
@@ -241,6 +296,9 @@ impl Scout {
             self.run_timers(now);
         }
         let answer = self.answers.pop_front().map(|answer| answer.leave(now));
+        if answer.is_some() {
+            self.break_train(now);
+        }
         let (to, path, signal) = answer.or_else(|| self.next_probe(now, spare))?;
         let is_full = signal.probe().is_some_and(|probe| probe.size == Size::Full);
         let least_bytes = if is_full { self.cadence.full_bytes } else { 0 };

@@ -7,13 +7,14 @@ use std::time::Duration;
 use graywire_wire::{Direction, Rank, Time};
 
 use super::Scout;
-use crate::cadence::{Cadence, Pace};
+use crate::cadence::Pace;
 use crate::court::Complaint;
 use crate::hail::Hail;
 use crate::panel;
 use crate::signal::{Probe, Purpose, Signal, Size};
 use crate::silence::Scope;
 use crate::trial::Trial;
+use crate::watch::Duty;
 use crate::witness::{Fate, Vantage, Witness};
 
 /// After a round in which every juror owed too many answers.
@@ -36,7 +37,9 @@ impl Order {
 
 impl Scout {
     pub(super) fn next_round(&self) -> Time {
-        let alarms = self.silences.iter().map(|silence| silence.next_round(&self.cadence));
+        let cadence = &self.cadence;
+        let alarms =
+            self.silences.iter().map(|it| it.next_round(cadence).min(it.next_knock(cadence)));
         alarms.fold(self.round_at, Time::min)
     }
 
@@ -59,6 +62,10 @@ impl Scout {
                 let round = self.silences[index].count_round(now, &self.cadence);
                 self.ask_everybody(now, self.silences[index].scope, round);
             }
+            if now >= self.silences[index].next_knock(&self.cadence) {
+                let round = self.silences[index].count_knock(now, &self.cadence);
+                self.knock(self.silences[index].scope, round);
+            }
         }
     }
 
@@ -67,16 +74,10 @@ impl Scout {
         self.probes.iter_mut().for_each(VecDeque::clear);
         self.weigh(now);
         self.traffic.want_quiet(now, self.court.awaits_quiet());
-        let is_traffic_ample = self.watch.begin_round(now, &self.cadence);
+        let Duty { pace, purpose, is_done } = self.watch.begin_round(now, &self.cadence);
         if self.is_alarmed(now) {
             return self.cadence.patrol.interval;
         }
-        let Cadence { patrol, rest, probation, .. } = self.cadence;
-        let (patrol, purpose) = if self.watch.is_at_work(now) {
-            (patrol, Purpose::Patrol)
-        } else {
-            (rest, Purpose::Rest)
-        };
         if now >= self.beat_at {
             // Each witness in turn, so that one who was mute is heard when it is back.
             self.turn = (self.turn + 1) % self.witnesses.len();
@@ -86,11 +87,11 @@ impl Scout {
         if self.court.is_sitting() {
             self.examine(now, self.pace_of_trials(now))
         } else if !self.court.is_fit() {
-            self.patrol(now, probation, Purpose::Evidence)
-        } else if is_traffic_ample {
-            patrol.interval
+            self.patrol(now, self.cadence.probation, Purpose::Evidence)
+        } else if is_done {
+            pace.interval
         } else {
-            self.patrol(now, patrol, purpose)
+            self.patrol(now, pace, purpose)
         }
     }
 
@@ -183,10 +184,13 @@ impl Scout {
         }
         // A juror that has been found sick since the trial opened would not be chosen now.
         let is_fit = self.court.is_fit();
-        self.court.deliberate(now, &self.cadence, |index| {
+        let has_acquitted = self.court.deliberate(now, &self.cadence, |index| {
             let juror = &self.witnesses[index];
             juror.is_mute(now, &self.cadence) || (juror.excluded && is_fit)
         });
+        if has_acquitted && is_fit {
+            self.watch.note_acquittal(now, &self.cadence);
+        }
         for size in self.court.unproven() {
             self.open_trial(now, size, None);
         }
@@ -245,6 +249,14 @@ impl Scout {
         }
     }
 
+    fn knock(&mut self, scope: Scope, round: usize) {
+        let suits = |it: &Witness| scope.includes(it.vantage) && !it.excluded;
+        if let Some(witness) = self.witnesses.iter().position(suits) {
+            let knock = Order { path: round as u8, ..Order::new(witness, Purpose::Evidence) };
+            self.probes[Size::Small as usize].push_back(knock);
+        }
+    }
+
     pub(super) fn next_probe(&mut self, now: Time, spare: bool) -> Option<(Rank, u8, Signal)> {
         let [small, full] = &mut self.probes;
         let (order, size) = match small.pop_front() {
@@ -258,7 +270,9 @@ impl Scout {
         let begun = self.silences.iter_mut().filter(|it| it.scope.includes(witness.vantage));
         begun.for_each(|silence| silence.handle_probe(now));
         let Order { purpose, focus, path, .. } = order;
-        let number = witness.send(now, size, focus, self.traffic.is_busy(now));
+        let is_for_mirror = witness.vantage == Vantage::Mirror;
+        let follows = self.speedometer.as_mut().is_some_and(|it| it.note_sent(now, is_for_mirror));
+        let number = witness.send(now, size, focus, self.traffic.is_busy(now), follows);
         let probe = Probe { incarnation: self.config.incarnation, number, size, purpose, focus };
         Some((witness.rank, path, Signal::Probe(probe)))
     }

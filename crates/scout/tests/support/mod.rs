@@ -27,7 +27,7 @@ pub const DIRECT: Links = Links {
 
 pub struct Nic {
     pub transport: Endpoint,
-    scout: Scout,
+    pub scout: Scout,
     is_direct: bool,
     /// If its process shares a core: it runs in one millisecond of so many, and in which.
     pub slice: (u64, u64),
