@@ -204,10 +204,8 @@ impl Run {
         let Ok(Offer { guard, slices }) = postcard::from_bytes(body) else {
             return Arrival::Foreign;
         };
-        slices.iter().for_each(|&(tag, ..)| self.places.prefetch((from, tag)));
-        let places: Vec<_> = slices.iter().map(|&(tag, ..)| self.place(from, tag)).collect();
-        places.iter().flatten().filter_map(|&at| self.slots.get(at as usize)).for_each(prefetch);
-        let arrivals = slices.into_iter().zip(places).map(|((_, address, bytes), place)| {
+        let arrivals = slices.into_iter().map(|(tag, address, bytes)| {
+            let place = self.place(from, tag);
             self.fill(place, Some(bytes), Slot::Offered(Offered { owner, address, guard }))
         });
         arrivals.max().unwrap_or(Arrival::Foreign)
