@@ -55,8 +55,21 @@ pub(crate) struct Ledger<'a> {
 impl<'a> Ledger<'a> {
     pub fn new(entries: &'a [Entry]) -> Self {
         let mut ledger = Self::default();
+        // Taken a process at a time, a long history's lookups stay in the cache.
+        let process = |entry: &Entry| (entry.rank, entry.incarnation);
+        let mut sorted = Vec::from_iter(entries);
+        sorted.sort_by_key(|entry| process(entry));
+        sorted.chunk_by(|a, b| process(a) == process(b)).for_each(|own| ledger.add_process(own));
+        let firsts = ledger.collectives.keys().filter(|id| id.index == 0);
+        let attempts =
+            firsts.map(|&id| (ledger.attempt_began(id), CallId { index: u32::MAX, ..id }));
+        ledger.attempts = attempts.collect();
+        ledger
+    }
+
+    fn add_process(&mut self, entries: &[&'a Entry]) {
         let mut parts = BTreeMap::new();
-        for entry in entries {
+        for &entry in entries {
             let Act::Called { problem, deadline } = &entry.act else {
                 continue;
             };
@@ -69,19 +82,17 @@ impl<'a> Ledger<'a> {
                 inspection: None,
                 intact: None,
             };
-            // A rank's entries come together, so this order keeps a long history's lookups in the cache.
-            let key = (entry.rank, entry.incarnation, problem.id);
-            if entry.rank >= problem.ranks || parts.insert(key, part).is_some() {
-                ledger.strays.push(entry);
+            if entry.rank >= problem.ranks || parts.insert(problem.id, part).is_some() {
+                self.strays.push(entry);
             }
         }
-        for entry in entries {
+        for &entry in entries {
             let (Act::Returned { id, .. } | Act::Inspected { id, .. } | Act::Compared { id, .. }) =
                 entry.act
             else {
                 continue;
             };
-            let part = parts.get_mut(&(entry.rank, entry.incarnation, id));
+            let part = parts.get_mut(&id);
             let is_first = part.is_some_and(|part| match &entry.act {
                 Act::Returned { outcome, .. } => {
                     part.returned.replace((entry.at, outcome)).is_none()
@@ -91,17 +102,12 @@ impl<'a> Ledger<'a> {
                 Act::Called { .. } => false,
             });
             if !is_first {
-                ledger.strays.push(entry);
+                self.strays.push(entry);
             }
         }
-        for ((.., id), part) in parts {
-            ledger.collectives.entry(id).or_default().push(part);
+        for (id, part) in parts {
+            self.collectives.entry(id).or_default().push(part);
         }
-        let firsts = ledger.collectives.keys().filter(|id| id.index == 0);
-        let attempts =
-            firsts.map(|&id| (ledger.attempt_began(id), CallId { index: u32::MAX, ..id }));
-        ledger.attempts = attempts.collect();
-        ledger
     }
 
     /// The collectives of `last`'s attempt, up to that one.
