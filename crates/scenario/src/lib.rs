@@ -154,6 +154,21 @@ impl Scenario {
         }
     }
 
+    /// The same where switches are processes. A spine is then one thread, so whatever its links' rates
+    /// it blocks beyond some number of frames a second, and plans must not count on more.
+    pub fn network_of_processes(&self) -> Network {
+        /// About a third of what saturates a spine that has a core and its cache to itself.
+        const SPINE_FRAMES_PER_SECOND: u64 = 500_000;
+        let (mut network, topology) = (self.network(), self.fabric.topology);
+        let nic_bytes = (self.fabric.nic_rate.0 / 8).saturating_mul(self.scale.frames.into());
+        let nic_frames = nic_bytes / network.frame_bytes as u64;
+        let servers_elsewhere = topology.servers.saturating_sub(topology.servers_per_leaf);
+        let crossing_frames = nic_frames.saturating_mul((servers_elsewhere * topology.nics).into());
+        network.non_blocking &=
+            crossing_frames <= SPINE_FRAMES_PER_SECOND * u64::from(topology.spines);
+        network
+    }
+
     /// The least time in which the NICs could carry one step.
     pub fn floor_ms(&self) -> f64 {
         let topology = self.fabric.topology;

@@ -1,4 +1,5 @@
-//! What a scale model's ranks are charged for in a scenario: `work FILE`. See `scripts/calibrate-model`.
+//! What a scale model's ranks and switches are charged for in a scenario: `work FILE`.
+//! See `scripts/calibrate-model`.
 
 use std::error::Error;
 
@@ -7,6 +8,7 @@ use graywire_scenario::{Options, Scenario};
 fn main() -> Result<(), Box<dyn Error>> {
     let path = std::env::args().nth(1).ok_or("which scenario file?")?;
     let scenario = Scenario::load(path.as_ref(), &Options::default())?;
-    println!("{:?}", graywire_sim::count_work(&scenario)?);
+    let [ranks, switches] = graywire_sim::count_work(&scenario)?;
+    println!("{ranks:?}\n{switches:?}");
     Ok(())
 }

@@ -11,8 +11,7 @@ use graywire_engine::Buffers;
 use graywire_judge::Problem;
 use graywire_wire::Rank;
 
-/// What an output holds until a call writes it.
-const UNWRITTEN: u8 = 0x5a;
+use crate::workload::UNWRITTEN;
 
 /// What one rank's peers can read in place.
 pub(crate) struct Shelf {

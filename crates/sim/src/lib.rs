@@ -1,10 +1,19 @@
 //! The shipped engine and switch, with real payload, in deterministic virtual time.
 //!
 //! Only the drivers differ from a run of real processes. Memory, the store and the training loop are
-//! modelled, and computing takes time only in a scale model. A scenario and its seed decide everything that happens,
-//! however many threads share the work.
+//! modelled, and computing takes time only in a scale model. A scenario and its seed decide everything
+//! that happens, however many threads share the work.
+//!
+//! | Concern | Modules, from the outside in |
+//! |---|---|
+//! | Time, in rounds | `world`, with its `setup`; `strike` applies events, and `crew` shares out threads |
+//! | The fabric | `switch`, `store`; `bay` moves each `batch` of frames over its link |
+//! | A rank | `server`, `host`, `process`, and its `view` of its peers |
+//! | What it runs | `worker`, `workload`, `prelude` |
+//! | Scale models | `room` chooses one, `processor` charges for computing, and inputs are `deferred` |
+//! | Large runs | `twin` and `landmarks` spare them time and memory |
+//! | Checks | [`campaign`] draws faults at random, and `losses` compares counters with the wire |
 
-mod audit;
 mod batch;
 mod bay;
 pub mod campaign;
@@ -12,9 +21,10 @@ mod crew;
 mod deferred;
 mod host;
 mod landmarks;
+mod losses;
 mod luck;
-mod meter;
 mod prelude;
+mod process;
 mod processor;
 mod room;
 mod server;
@@ -32,7 +42,7 @@ use graywire_judge::{Recording, Report};
 use graywire_link::Misfit;
 use graywire_scenario::{Scenario, UNTIMED_STEPS};
 
-pub use audit::{Loss, audit_losses};
+pub use losses::{Loss, audit_losses};
 pub use processor::Work;
 use room::check_memory;
 pub use room::{fit, model, timed_model};
@@ -77,13 +87,14 @@ pub fn run_watched(
     Ok(world.finish().0)
 }
 
-/// What the ranks do in a [`timed_model`] of `scenario` while they have calls open, to set prices by.
-pub fn count_work(scenario: &Scenario) -> Result<Work, Error> {
+/// What the ranks do in a [`timed_model`] of `scenario` while they have calls open, and what the
+/// switches do for them, to set prices by.
+pub fn count_work(scenario: &Scenario) -> Result<[Work; 2], Error> {
     let mut world = World::new(Setup::new(&timed_model(scenario), &[]))?;
     world.run(&|_| {})?;
     let mut work = Work::default();
     world.servers.iter().for_each(|server| work += server.output.work);
-    Ok(work)
+    Ok([work, world.switched])
 }
 
 /// Simulates `scenario` and its twin, side by side if both fit, and judges them.

@@ -8,8 +8,9 @@ use fastrand::Rng;
 use graywire_wire::{Time, prefetch};
 
 use crate::deferred::Shelf;
-use crate::host::{Host, Input, Output};
+use crate::host::Host;
 use crate::luck;
+use crate::process::{Input, Output};
 use crate::setup::Setup;
 use crate::view::View;
 

@@ -81,6 +81,11 @@ impl Setup {
         self.scenario.scale != Scale::FULL
     }
 
+    /// Where the fabric is modelled as processes on the ranks' cores, how often a switch sends.
+    pub fn tick(&self) -> Option<Duration> {
+        self.processors.as_ref()?.tick
+    }
+
     pub fn engine(&self, rank: Rank, incarnation: u32) -> Config {
         Config {
             rank,
@@ -88,7 +93,10 @@ impl Setup {
             layout: self.layout.clone(),
             key: self.key,
             policy: self.scenario.policy(),
-            network: self.scenario.network(),
+            network: match self.tick() {
+                Some(_) => self.scenario.network_of_processes(),
+                None => self.scenario.network(),
+            },
         }
     }
 }

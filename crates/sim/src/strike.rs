@@ -9,7 +9,8 @@ use graywire_link::{Chassis, Heap, Misfit};
 use graywire_scenario::{Change, Cut, Event, Kind, Process};
 use graywire_wire::{Rank, Time, Topology};
 
-use crate::host::{Input, Life};
+use crate::host::Life;
+use crate::process::Input;
 use crate::world::{World, post};
 
 impl World {

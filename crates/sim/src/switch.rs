@@ -10,6 +10,7 @@ use graywire_wire::Time;
 
 use crate::batch::Batch;
 use crate::host::Life;
+use crate::processor::SwitchMeter;
 use crate::setup::Setup;
 
 /// How far ahead of its link a host may run, as for real processes.
@@ -36,6 +37,8 @@ pub(crate) struct Switch {
     pub woke_at: Time,
     /// Whether frames wait at its ports to be moved.
     pub has_sent: bool,
+    /// `None` unless it shares the ranks' cores.
+    pub meter: Option<SwitchMeter>,
     incarnation: u32,
 }
 
@@ -56,6 +59,9 @@ impl Switch {
             wake: Time::ZERO,
             woke_at: Time::ZERO,
             has_sent: false,
+            meter: setup
+                .tick()
+                .map(|tick| SwitchMeter::new(&setup.scenario, tick, id.ports(topology))),
             incarnation: 0,
         };
         switch.boot(setup, Time::ZERO)?;
@@ -88,12 +94,16 @@ impl Switch {
         let Some(chassis) = self.chassis.as_mut().filter(|_| self.life == Life::Running) else {
             return;
         };
+        // A rank that queues for a core dates its frames long ahead. They stay off the wire until then,
+        // or its NIC would send no keepalives meanwhile, and the link would seem dead.
+        let sent_by = if self.meter.is_some() { end } else { Time::NEVER };
         for index in 0..self.ports.len() as u32 {
             self.ports.get(index as usize + 1).inspect(|next| next.inbound.prefetch());
             let port = &mut self.ports[index as usize];
-            while let Some((at, frame)) = port.inbound.pop(Time::NEVER) {
+            while let Some((at, frame)) = port.inbound.pop(sent_by) {
                 chassis.handle_frame(at, index, frame);
             }
+            self.wake = self.wake.min(port.inbound.first_at());
             if let missed @ 1.. = port.inbound.take_missed() {
                 chassis.handle_missed(index, missed);
             }
@@ -101,6 +111,7 @@ impl Switch {
         chassis.drain(end, |delivery| {
             self.has_sent = true;
             let at = delivery.at.max(self.woke_at);
+            self.meter.iter_mut().for_each(|it| it.count_frame(at, delivery.port, delivery.frame));
             self.ports[delivery.port as usize].outbound.push(at, delivery.frame);
         });
         while let Some(change) = chassis.poll_change() {
@@ -110,7 +121,7 @@ impl Switch {
                 sick: change.sickness.is_some(),
             });
         }
-        self.wake = chassis.next_wake();
+        self.wake = self.wake.min(chassis.next_wake());
     }
 
     pub fn sample(&self, at: Time) -> Option<Sample> {

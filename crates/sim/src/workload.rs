@@ -12,7 +12,7 @@ use graywire_wire::Rank;
 use crate::prelude::Prelude;
 
 /// What an output holds until a call writes it.
-const UNWRITTEN: u8 = 0x5a;
+pub(crate) const UNWRITTEN: u8 = 0x5a;
 
 /// A training loop on one communicator.
 #[derive(Clone, Debug)]

@@ -16,8 +16,10 @@ use graywire_wire::{Rank, Time, Topology};
 
 use crate::bay;
 use crate::crew::Crew;
-use crate::host::{Host, Input};
+use crate::host::Host;
 use crate::landmarks::Landmarks;
+use crate::process::Input;
+use crate::processor::Work;
 use crate::server::Server;
 use crate::setup::Setup;
 use crate::store::Store;
@@ -41,6 +43,8 @@ pub(crate) struct World {
     pub store: Store,
     pub timeline: Timeline,
     pub recording: Recording,
+    /// All that the switches have been charged for.
+    pub switched: Work,
     /// How many ranks have passed each milestone, in each attempt.
     passed: BTreeMap<(Milestone, u32), u32>,
     /// For each workload, the most steps that any rank has behind it, and since when.
@@ -67,6 +71,7 @@ impl World {
                 simulated: true,
                 ..Recording::default()
             },
+            switched: Work::default(),
             passed: BTreeMap::new(),
             furthest: vec![(0, Time::ZERO); setup.workloads.len()],
             frames_moved: 0,
@@ -134,14 +139,25 @@ impl World {
             bay::move_from_hosts(&topology, &mut self.switches, &mut self.servers, is_large);
         }
 
-        if let Some(processors) = &mut self.setup.processors {
-            let busy = self.servers.iter_mut().map(|it| std::mem::take(&mut it.output.busy));
-            processors.handle_round(end - start, busy.sum());
-        }
+        self.share_cores(end - start);
         self.collect();
         let servers = &mut self.servers;
         self.store.advance(end, |rank, entry| post(servers, rank, end, Input::Entry(entry)));
         self.strike()
+    }
+
+    /// Tells the cores of all that was done in a round of this `length`, if they are shared.
+    fn share_cores(&mut self, length: Duration) {
+        let Some(processors) = self.setup.processors.as_mut().filter(|it| it.tick.is_some()) else {
+            return;
+        };
+        let busy = self.servers.iter_mut().map(|it| std::mem::take(&mut it.output.busy));
+        let mut switched = Work::default();
+        for meter in self.switches.iter_mut().filter_map(|it| it.meter.as_mut()) {
+            switched += std::mem::take(&mut meter.work);
+        }
+        processors.handle_round(length, busy.sum(), switched);
+        self.switched += switched;
     }
 
     fn do_chores(&mut self) {
@@ -257,14 +273,6 @@ impl World {
         }
         recording.entries = histories.remove(0);
         (recording, histories)
-    }
-}
-
-/// Where `id` is among all switches, leaves first.
-pub(crate) fn place(topology: &Topology, id: SwitchId) -> usize {
-    match id {
-        SwitchId::Leaf(leaf) => leaf as usize,
-        SwitchId::Spine(spine) => (topology.leaves() + spine) as usize,
     }
 }
 

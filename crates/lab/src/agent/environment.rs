@@ -39,7 +39,7 @@ pub fn variables(
         sum: scenario.job.sum,
         policy: scenario.policy(),
         fabric: Some(Attachment {
-            network: network(scenario),
+            network: scenario.network_of_processes(),
             leaf: placement.switch(SwitchId::Leaf(leaf)),
             port,
             socket: Socket::Bind(placement.listening(placement.rank(rank))),
@@ -70,17 +70,4 @@ pub fn variables(
         variables.push((LOG_VARIABLE.into(), "off".into()));
     }
     variables
-}
-
-/// The scenario's network as it really is here. A spine is one thread, so whatever its links' rates it
-/// blocks beyond some number of frames a second, and plans must not count on more.
-fn network(scenario: &Scenario) -> graywire::Network {
-    /// About a third of what saturates a spine that has a core and its cache to itself.
-    const SPINE_FRAMES_PER_SECOND: u64 = 500_000;
-    let (mut network, topology) = (scenario.network(), scenario.fabric.topology);
-    let nic_frames = scenario.fabric.nic_rate.0 / 8 / network.frame_bytes as u64;
-    let servers_elsewhere = topology.servers.saturating_sub(topology.servers_per_leaf);
-    let crossing_frames = nic_frames.saturating_mul((servers_elsewhere * topology.nics).into());
-    network.non_blocking &= crossing_frames <= SPINE_FRAMES_PER_SECOND * u64::from(topology.spines);
-    network
 }

@@ -1,43 +1,45 @@
-//! Keeps account of one process's computing, where [that takes time](crate::processor).
+//! Keeps account of one process's computing.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
+use fastrand::Rng;
 use graywire_engine::Completion;
 use graywire_scenario::Scenario;
-use graywire_transport::original_bytes;
-use graywire_wire::frame::{self, MAX_OVERHEAD_BYTES};
-use graywire_wire::{Scale, Time};
+use graywire_wire::{Kind, Rank, Scale, Time};
 
-use crate::processor::{Processors, Work};
+use super::{Processors, Work};
+use crate::luck;
 
+/// A rank's.
 pub(crate) struct Meter {
     scale: Scale,
     frame_bytes: usize,
     /// In the present wake-up.
     pub work: Work,
+    /// How many times as long as is usual that has to queue for a core.
+    luck: f64,
+    rng: Rng,
     /// Calls that the engine has ended, each with the bytes of its result that are yet to be paid for.
     landing: VecDeque<(u64, Completion)>,
     pub busy_until: Time,
 }
 
 impl Meter {
-    pub fn new(scenario: &Scenario) -> Self {
+    pub fn new(scenario: &Scenario, rank: Rank) -> Self {
         Self {
             scale: scenario.scale,
             frame_bytes: scenario.fabric.frame_bytes,
             work: Work::default(),
+            luck: 1.0,
+            rng: luck::stream(scenario.seed, "scheduler", &[rank.into()]),
             landing: VecDeque::new(),
             busy_until: Time::ZERO,
         }
     }
 
-    /// Counts all the frames that `frame` stands for.
     pub fn count_frame(&mut self, frame: &[u8]) {
-        let probes = u64::from(frame::train(frame)).max(1);
-        let bytes = original_bytes(frame, self.scale, self.frame_bytes);
-        let longest = self.scale.grow(self.frame_bytes) / self.scale.frames as usize;
-        self.work.frames += probes * bytes.div_ceil(longest + MAX_OVERHEAD_BYTES) as u64;
-        self.work.wire_bytes += probes * bytes as u64;
+        self.work.count_frame(frame, self.scale, self.frame_bytes);
     }
 
     pub fn count_input(&mut self, bytes: usize) {
@@ -63,6 +65,11 @@ impl Meter {
         !self.landing.is_empty()
     }
 
+    /// How long the present wake-up has taken so far.
+    pub fn elapsed(&self, processors: &Processors) -> Duration {
+        processors.time_for(self.work, self.luck)
+    }
+
     /// Ends the wake-up that began `now`, after one turn's copying of results.
     pub fn settle(&mut self, now: Time, processors: &Processors) -> Work {
         let mut work = Work { wakes: 1, ..std::mem::take(&mut self.work) };
@@ -71,7 +78,46 @@ impl Meter {
             *bytes -= paid;
             work.output_bytes += paid;
         }
-        self.busy_until = now + processors.time_for(work);
+        self.busy_until = now + processors.time_for(work, self.luck);
+        if processors.tick.is_some() {
+            self.luck = -(1.0 - self.rng.f64()).ln();
+        }
         work
+    }
+}
+
+/// A switch's, where that is a process on the ranks' cores. It is never late, but they have the less.
+pub(crate) struct SwitchMeter {
+    scale: Scale,
+    frame_bytes: usize,
+    tick: Duration,
+    /// When each port last began a batch.
+    batches: Vec<Time>,
+    /// Since this was last taken.
+    pub work: Work,
+}
+
+impl SwitchMeter {
+    pub fn new(scenario: &Scenario, tick: Duration, ports: u32) -> Self {
+        Self {
+            scale: scenario.scale,
+            frame_bytes: scenario.fabric.frame_bytes,
+            tick,
+            batches: vec![Time::ZERO; ports as usize],
+            work: Work::default(),
+        }
+    }
+
+    /// Counts `frame` if it is the job's.
+    pub fn count_frame(&mut self, at: Time, port: u32, frame: &[u8]) {
+        if !matches!(Kind::of(frame), Some(Kind::Data | Kind::Ack)) {
+            return;
+        }
+        self.work.count_frame(frame, self.scale, self.frame_bytes);
+        let began = &mut self.batches[port as usize];
+        if at >= *began + self.tick {
+            *began = at;
+            self.work.wakes += 1;
+        }
     }
 }

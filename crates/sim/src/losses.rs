@@ -7,7 +7,7 @@ use graywire_link::SwitchId;
 use graywire_scenario::{Link, Scenario};
 
 use crate::setup::Setup;
-use crate::world::{World, place};
+use crate::world::World;
 use crate::{Error, check_memory};
 
 /// Long enough for every queue to empty, and for reports to cross each link both ways.
@@ -44,7 +44,7 @@ pub fn audit_losses(scenario: &Scenario) -> Result<(Recording, Vec<Loss>), Error
 
 fn loss(world: &World, leaf: u32, port: u32) -> Option<Loss> {
     let topology = world.topology();
-    let chassis = |id| world.switches[place(&topology, id)].chassis.as_ref();
+    let chassis = |id| world.switches.iter().find(|it| it.id == id)?.chassis.as_ref();
     let (near, link) =
         (chassis(SwitchId::Leaf(leaf))?, Link::at(SwitchId::Leaf(leaf), port, &topology));
     let (seen, stats) = (near.telemetry(port)?, near.stats(port));
