@@ -14,8 +14,22 @@ planner cuts every piece in as many. And a miss is not dear in itself: over a gi
 | Each thread keeps its own servers; queues start again from their first slot; a plan's tables and a flow are prefetched | 28.2 | 530 |
 | Threads stay awake between phases (their waiting counts as CPU); the oracle's few callers run side by side; empty phases are skipped | 21.6 | 616 |
 
-Prefetching by itself showed nothing on a busy machine, and was not measured apart on the idle one. Thin link-time optimisation then took
-the servers' share of a shorter run from 11.3 to 10.0 s. None of these changes moved a virtual time.
+Thin link-time optimisation then took the servers' share of a shorter run from 11.3 to 10.0 s. None of these changes moved a virtual time.
+
+### What the engine's prefetching is worth
+
+Real ranks run it too, so it has to earn its place. One step of 2,048 ranks and 7 buckets, on one thread of a busy Intel machine, in user CPU seconds.
+Each column's five runs were made side by side.
+
+| Left out | | | | Mean |
+|---|--:|--:|--:|--:|
+| Nothing | 33.0 | 31.1 | 31.1 | |
+| A letter's place in its plan (`Group::anticipate`) | 34.3 | 33.0 | 33.9 | +6% |
+| A task's slots and pieces (`Run::execute`, `Run::fill`) | 33.6 | 32.9 | 32.4 | +4% |
+| An offer's slots | 33.1 | 31.7 | 31.1 | +1% |
+| All three | 33.6 | 32.6 | 34.0 | +5% |
+
+The first two stay, and the third is gone. The rows do not add up, so each is good to about 2%. Real ranks were not timed with and without.
 
 ## Memory
 
@@ -36,5 +50,21 @@ go one to a round trip. It was taken out. The whole scenario took 287 s and 23 G
 
 ## Left
 
-About a fifth of the servers' phase is waiting for the last thread, since a server that plans or lands a bucket takes milliseconds.
+About a fifth of the servers' phase is waiting for the last thread. To see why, every part of every round of a first step (4,096 ranks,
+13 buckets) was timed on one thread, and the times were replayed on 32:
+
+| The servers' phase | s |
+|---|--:|
+| Shared out perfectly | 3.60 |
+| As it is | 5.96 |
+| The server that has gone longest without a slow round first | 5.98 |
+| The one that was slowest in the last round first | 5.90 |
+| The slowest first, by an oracle | 5.14 |
+
+So no order that could be known helps. The stragglers take 6 to 10 ms where the median is under 1, at random, and are probably huge pages
+being touched for the first time: clearing pages was 24% of a short run's profile on this virtual machine. That would be why a first run is the slowest.
+Keeping freed memory again changed nothing (146 and 148 CPU seconds for four steps of 1,280 ranks).
+
+Judging takes one core. Much of it went to one map of every rank's calls, so the judge now sorts a history a process at a time. Planning is about
+a fifth of the CPU, in a dozen functions of 1 or 2% each.
 Making, folding and checking elements is about a tenth of the CPU, which is all that tracking contributions could save.
