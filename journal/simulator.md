@@ -78,6 +78,8 @@ The checks added with them, of [whom an error names and who is fenced](outcome-p
 
 ## 4,096 ranks of 2 GB
 
+`benchmarks/simulated/run` makes the reports of this section.
+
 That is 8 TB of inputs, 750 million frames and 180 million messages a step. `graywire sim` runs a *scale
 model* of it, and says so: all the ranks, switches, buckets, pieces and events, with real, checked payload.
 
@@ -192,7 +194,7 @@ built. The job's traffic never leaves its rail, so that is non-blocking for it, 
 No engine holds or scans anything for each rank. The one scan, of who should log a re-plan or a failure, now
 stops after a server's worth. A planner still has a seat for each *server*, and a root a flow to each group.
 
-`corvane-32768.toml` has 8 buckets and 5 steps. Its first run took 3,140 CPU seconds and 49 GiB
+`corvane-32768.toml` has 8 buckets, and had 5 steps. Its first run took 3,140 CPU seconds and 49 GiB
 ([report](../benchmarks/reports/sim-corvane-32768.json), without its figures for each link). Every rank had left the gray link after
 17 ms, all 67 billion elements were right, and the one settled step took 1.031 times the twin's one timed step.
 
@@ -216,4 +218,4 @@ The whole job, three times at `d8cfdf5` on the same idle 32-core AMD EPYC, again
 | Peak memory, GiB | 49 | 38.9, 39.0, 38.9 |
 
 All 67 billion elements were right, and all five promises held. The ratio is above the 1.02 that Corvane's gray link is held to, and still rests on one
-settled step, where fault-free steps differ by 5%.
+settled step, where fault-free steps differ by 5%. The scenario now has 8 steps: two timed before the fault, and three after the one that it hits.
