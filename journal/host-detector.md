@@ -271,6 +271,14 @@ at once, and then one a second. While traffic is distrusted it does not stand in
 
 The price is that on such a network, loss that spares small frames may wait a second or two for its trial.
 
+The audit's eight direct-mode trials, run once and all together at a load of 55 to 68, then broke P3: `direct-busy` took 229, 237 and 304 ms for its three lossy links.
+Nothing else broke. We suspected the rationing, and ran both versions side by side under 4 MB without a pause, at a load of 73. They miss alike, so it is the want of a processor:
+
+| 3 x 2 (real; two jobs each at 0.5%) | Onsets at 0.5% | Medians | Over 200 ms | Onsets at 5% | Over 200 ms |
+|---|--:|--:|--:|--:|--:|
+| Before | 123 | 134, 134 | 29 | 68 | 2 |
+| **Now** | 121 | 150, 144 | 26 | 65 | 2 |
+
 ## A tenant in the host's own queue
 
 A tenant that took one link for 95% of the time, in bursts of 500 ms, got it convicted. We put that down to the sending queue's unmarked drops being
