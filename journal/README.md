@@ -12,6 +12,7 @@ chosen. A figure is as it was measured then, on the code of that time.
 - [fault-cost.md](fault-cost.md): making the time that a fault costs as small as its bytes.
 - [large-groups.md](large-groups.md): why a lost link cost 44% at 4,096 ranks when its bytes cost 1%.
 - [lost-lanes.md](lost-lanes.md): what a lane should carry once its link is out.
+- [slivers.md](slivers.md): why one fault cost more than two, and other floods of small messages.
 - [exact-sums.md](exact-sums.md): rounding once, without doubling the bytes on the wire.
 - [engine.md](engine.md): ranks that share memory and NICs, and survive each other's deaths.
 - [shared-memory.md](shared-memory.md): a heap for each rank, so that a death leaves nothing to repair.

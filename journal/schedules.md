@@ -85,8 +85,23 @@ ring is *broken* beside the weak server more often, on either side, which makes 
 | A short step on 4 servers, breaking | 50 | 53 | 58 (75 hanging) | 56 |
 | The same on 8 | 60 | 65 | 86 (90 hanging) | 79 |
 
-A path has only two ends, so many weak servers still hang, as do those of a long call when that moves fewer bytes. Two lost NICs still cost a ring of eight
+A path has only two ends, so many weak servers still hang. Two lost NICs still cost a ring of eight
 over 15%: queue drops at the change from sums to results on a long step, and fourteen hops of wider cells on a short one.
+
+**A wrong guess that stood for a while:** that a long call would overlap its halves, so that bytes would decide and hanging would win. We had never timed one.
+In a scale model with one NIC out, over the twin:
+
+| Servers x NICs | 32 MB: hanging | breaking | 128 MB: hanging | breaking |
+|---|--:|--:|--:|--:|
+| 4 x 4 | 1.33 | 1.21 | 1.36 | 1.14 |
+| 4 x 8 | 1.22 | 1.07 | 1.30 | 1.17 |
+| 8 x 4 | 1.39 | 1.15 | 1.33 | 1.17 |
+| 8 x 8 | 1.32 | 1.04 | 1.44 | 1.18 |
+| 8 x 8, two weak servers | 1.55 | 1.15 | 1.62 | 1.19 |
+| 4 x 4, two weak servers | 1.43 | **1.66** | 1.29 | **1.49** |
+
+So one or two weak servers now break the ring at any length, though the last row loses by it, and the planner's table of bytes got worse (1.016 to 1.032
+for eight servers). A very long ring is still over 15%. Three or more weak servers on a long call go by bytes, and have not been timed.
 
 The order of a ring's sum depends on its path, so with `ordered` sums a ring is never re-planned (1.135 for one NIC); a tree always can be.
 

@@ -14,9 +14,10 @@ use crate::balance::{census, least_time, load, most_fan};
 use crate::shares::Shares;
 use crate::tree::{Grid, Node, Pick, Trees};
 
-/// Servers that hang are at one depth in every path. In a *brief* ring, whose chunks all set out at about
-/// the same time, they get all their work in one hop. So hanging must save this much in bytes.
-const BRIEF_HANGING_WORTH: f64 = 1.25;
+/// Servers that hang are at one depth in every path, so their work comes in bursts, and a call takes about
+/// this much longer than its bytes say. That counts against hanging if the call is *brief*, with all its
+/// chunks setting out together, or if a path has an end for each weak server.
+const HANGING_WORTH: f64 = 1.25;
 
 /// A server's share may be several cells, and it must begin with what follows the last of them.
 const NEAR_THE_END: f64 = 0.999;
@@ -41,8 +42,10 @@ impl Ring {
         let bandwidths: Vec<u16> = order.iter().map(|&server| bandwidth(server)).collect();
         let (mut roots, breaking_time) = breaking(&bandwidths, width);
         let (mut strong, mut weak) = (order, Vec::new());
-        let rival_time = breaking_time / if is_brief { BRIEF_HANGING_WORTH } else { 1.0 };
-        if let Some((best, time)) = hanging(&census(bandwidths.into_iter()), width, rival_time) {
+        let kinds = census(bandwidths.into_iter());
+        let weak_servers: usize = kinds.iter().rev().skip(1).map(|&(_, count)| count).sum();
+        let worth = if is_brief || weak_servers <= 2 { HANGING_WORTH } else { 1.0 };
+        if let Some((best, time)) = hanging(&kinds, width, breaking_time / worth) {
             let others = strong.extract_if(.., |&mut server| bandwidth(server) < best);
             weak.extend(others.map(|server| (server, on_path(bandwidth(server), width, time))));
             weak.sort_by(|a, b| b.1.total_cmp(&a.1));
