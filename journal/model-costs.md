@@ -22,7 +22,7 @@ So the guess was a fifth right. Most is lost in the first half, while ranks fold
 
 - **Ranks queue for a core long before all cores are full.** They were queued for 36% of the step, with a quarter of the cores idle. In that first half one turn in a
   hundred took 5 to 13 ms, and a NIC has only 2 ms of frames in hand. A rank that dozed woke 0.2 ms late at the median, and 1 to 2 ms one time in ten.
-- **Inputs were free, and results nearly.** One fit over all counts could not tell inputs from frames, and the function that copies results had been renamed.
+- **Inputs were free, and results nearly.** One fit over all counts could not tell inputs from frames, and the script did not know the function that copies results.
 - **Switches took five or six cores,** more where frames cross spines, and were priced as part of each rank's frames.
 
 On `dead-link` it also ran another plan: real ranks are told that a spine of one thread blocks, and the model's were not.
@@ -55,3 +55,14 @@ each, a thousand times as fast, as its NICs are. That is an assumption, and cann
 
 **The machine moves by far more than the 10% wanted.** Real `gray-link` has taken 196 ms on one day, 211 on another, and 240 to 300 within one hour of a third.
 So prices are good only for the hour in which they were measured: calibrate, build and run `scripts/validate-model` without a break.
+
+The prices in the tree were measured half an hour before these runs, on a slightly earlier version. Ten steps with gaps of 100 ms and the fault in step 3, one run each, built without
+link-time optimisation. The twin's communication in ms, and the fault's ratio:
+
+| | Model | Real | The model is off by |
+|---|--:|--:|--:|
+| `gray-link` | 309; 1.023 | 283; 0.876 | +9% |
+| `sick-switch` | 331; 1.008 | 332; 1.060 | 0% |
+| `dead-link` | 323; 1.009 | 274; 0.992 | +18% |
+
+A real ratio of 0.876 is the machine's drift over ten seconds, so these real ratios are no evidence. At such prices the model's steps wait for cores and not for links, which hides what a lost link costs.
