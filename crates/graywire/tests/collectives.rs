@@ -71,6 +71,11 @@ fn at_an_ordinary_mtu() {
 }
 
 #[test]
+fn with_one_rank_a_server() {
+    Job::of(&[1, 1, 1]).run(every_collective);
+}
+
+#[test]
 fn on_one_server() {
     Job::of(&[3]).run(every_collective);
 }

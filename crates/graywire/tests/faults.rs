@@ -120,6 +120,29 @@ fn a_pause_past_the_deadline_fails_the_step_everywhere() {
     });
 }
 
+/// Lone ranks send from their callers' buffers, so the sleeper's socket fills with references to those.
+#[test]
+fn a_buffer_that_is_reused_after_an_error_spoils_no_sum() {
+    Job { pause: Duration::from_secs(4), ..Job::of(&[1, 1, 1]) }.run(|world| {
+        let mut buffer = vec![1; 10 * ELEMENTS];
+        world.all_reduce(&mut buffer, Op::Sum).unwrap();
+        if world.rank() == 2 {
+            std::thread::sleep(Duration::from_millis(300));
+            pause();
+        }
+        match world.with_deadline(Duration::from_secs(2)).all_reduce(&mut buffer, Op::Sum) {
+            Err(Error::Failed { step: 1, .. }) => {}
+            Err(Error::Fenced { step: 1 }) if world.rank() == 2 => {}
+            other => panic!("{other:?}"),
+        }
+        assert!(buffer.iter().all(|&element: &i32| element == 3));
+        buffer.fill(5);
+        assert_eq!(world.recover(), Ok(1));
+        world.all_reduce(&mut buffer, Op::Sum).unwrap();
+        assert!(buffer.iter().all(|&element| element == 15));
+    });
+}
+
 #[test]
 fn a_panic_in_the_engine_is_an_error_for_every_waiter() {
     Job::of(&[2]).run(|world| {

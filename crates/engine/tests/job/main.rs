@@ -3,4 +3,5 @@
 mod calls;
 mod failures;
 mod harness;
+mod loans;
 mod settling;

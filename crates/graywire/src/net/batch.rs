@@ -51,6 +51,8 @@ pub struct Batch {
     trains: Vec<Train>,
     /// How many trains the kernel has taken.
     sent: usize,
+    /// Whether the rest have had to wait, and so have payloads of their own.
+    has_waited: bool,
     envelope: Envelope,
     /// How envelopes are sealed, if their receiver believes them.
     pub seal: Option<(Key, Addressee)>,
@@ -72,6 +74,7 @@ impl Batch {
             arena,
             trains: Vec::new(),
             sent: 0,
+            has_waited: false,
             envelope,
             seal: None,
             datagram_bytes,
@@ -175,7 +178,7 @@ impl Batch {
         while self.sent < self.trains.len() {
             match self.splice_next(socket).unwrap_or_else(|| self.copy_next(socket)) {
                 Sent::Taken(count) => self.sent += count,
-                Sent::Blocked => return,
+                Sent::Blocked => return self.wait(),
                 Sent::Refused => self.sent += 1,
                 Sent::CannotSegment => {
                     self.max_segments = 1;
@@ -184,7 +187,19 @@ impl Batch {
             }
         }
         self.trains.clear();
-        self.sent = 0;
+        (self.sent, self.has_waited) = (0, false);
+    }
+
+    /// A payload may lie in a caller's buffer, whose call must end on time even if the kernel never has room.
+    fn wait(&mut self) {
+        self.trains.drain(..std::mem::take(&mut self.sent));
+        if !std::mem::replace(&mut self.has_waited, true) {
+            for span in self.trains.iter_mut().flat_map(|train| &mut train.spans) {
+                if let Span::Payload(payload) = span {
+                    *payload = Bytes::copy_from_slice(payload);
+                }
+            }
+        }
     }
 
     /// `None` if the next train must be copied after all.
