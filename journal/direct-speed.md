@@ -4,9 +4,9 @@
 fresh inputs for every library, every result checked, three rounds in turn. "2 x 8" is two servers of
 eight ranks; in "16 x 1" every byte crosses a socket.
 
-## Where it stands
+## Where it stood
 
-A quiet virtual machine with 32 AMD EPYC cores, at 7a02e89. Each cell is the median of three rounds'
+[results.md](results.md) has later figures. A quiet virtual machine with 32 AMD EPYC cores, at 7a02e89. Each cell is the median of three rounds'
 medians, with the worst round in brackets. The last row ran in turn with the others.
 
 | | 64 MiB, ms | 4 KiB, µs |
@@ -132,8 +132,7 @@ process's buffer.
 **What is left.** On the Xeon a rank spends about 16 ms a call copying its input to the heap, 15 streaming
 results in and out, 15 in the kernel's one copy, 7 on checksums and 3 adding. The rest is the cost of
 4,000 datagrams, half of them acknowledgements, and waiting for the slowest rank. Splicing straight from
-the caller's buffer is the next thing to try. It needs every frame of a call to be withdrawn before the
-call returns, however it ends.
+the caller's buffer [came later](#sending-from-the-callers-buffer).
 
 ## One rank a server, 64 MiB, again
 
@@ -169,6 +168,40 @@ At 4 KiB nothing changed that seven shuffled runs each could show (172 µs befor
 
 Helper threads for the copy-out would gain nothing: a bare copy of 16 x 64 MiB takes 10 ms on 16 threads, and no
 less on 32. The same result is checksummed for each of 15 readers, which by the profile costs about 1 ms.
+
+## Sending from the caller's buffer
+
+On the EPYC a rank spent, in ms of a call of about 155: 23 streaming results in and out, 19 in the kernel's one copy, 17 on checksums,
+about 20 copying its input to the heap and 6 adding. Most of the rest is the kernel's price for each datagram, and waiting. Our first guess was
+that the copies had been tuned for the Xeon. They had not: in a bare program on 16 threads, `memcpy` and four ways of reading the input
+all took 13.3 to 13.8 ms, and seven ways of streaming a result out took 21.0 to 22.3. The memory is the limit, so only leaving a pass out helps.
+
+Settings were switched from call to call within a run, 10 to 12 calls each. Every pair is one run, since runs differ by a quarter.
+
+| Change, on the EPYC | Without, and with, ms | |
+|---|---|---|
+| **The input is lent to the transport, and not copied** | 155, 142; 170, 152; 149, 138; 156, 137; 199, 181; 171, 150; and once 198, 227 | Kept |
+| A second thread for the spliced sends, which reads no payload | 160, 162; 164, 157; 146, 142 | No: 2% for a second core |
+| Checksumming a result once for its 15 readers | 160, 164; 162, 157 | No |
+| Turns of 128 KiB, not 256 | 159, 154; 152, 151; 178, 193; 153, 155 | No |
+| Pieces of 52 KiB, not 56, with no loans | 203, 199; 163, 171; 197, 198 | Needed, so that 14 pages hold a piece wherever it begins |
+| Splicing the head too, which makes room for 56 KiB again | 181, 178; 150, 153; and 227, 190 | No |
+
+**On the Xeon, spliced loans lose about 3%:** 172, 173; 159, 170; 171, 170; and 162, 169, on a day when it was slow and shared. Its profile says why. The copy to the heap went
+(17 ms a call), but the checksum now reads cold memory (11 became 20), the kernel's copy slowed (25 to 34), and small pages cost more to pin and release.
+Prefetching in the checksum did not help (173, 180). They are kept because **at an MTU of 9,000, which is what a real network has, both processors gain 6%:**
+234 to 221 ms on the EPYC, and 239 to 225 on the Xeon. At 1 MiB they changed nothing on the EPYC (3.5 ms). An MTU of 1,500 was not timed.
+
+**Whole programs differ by less than that.** Five alternating rounds gave 153 ms (156 at worst), against 159 (169) at be7c031 and 186 for Gloo:
+1.22 times its speed, from 1.17. Three rounds on a slower EPYC gave 193, 189 and 203, which is no gain, and only 1.05 times. We do not know why. So
+**1.2x is met on some such machines and not on others.** Memory and an idle rank's cost are as they were, and 4 KiB is within its noise.
+
+**Getting the buffer back** was the hard part. To withdraw loans at the commit would put a wait between the commit and the copy-out, which
+a caller that gives up cannot afford. So a rank does not vote until its loans have been acknowledged, which in an all-reduce they are by the
+time that the results come. A call that fails replaces its loans with copies as it completes, and a batch that the kernel has no room for does
+the same. Each loan keeps its request from ending, so a mistake in any of that would be a late call, and never a read of freed memory.
+Pages that are still in a socket when the caller overwrites them fail the checksum, as any damaged frame does. Only a rank that is alone in its
+server lends: a courier may be paused with the letter in its hands.
 
 ## One rank a server, 4 KiB
 

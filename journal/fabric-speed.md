@@ -101,3 +101,45 @@ It is kept all the same, since no step is slower for it.
 
 What remains is that the slowest NIC ends 3 to 6 ms after the median one. Its neighbours could take its last pieces, but a NIC
 sheds by its backlog, which the window caps, and so a lag shows too late. It would have to publish all that it has left to send.
+
+## The same on an EPYC, where it is a half
+
+There `floor.toml` takes 195 to 220 ms. We had called that a shortage of processors, but a step keeps only 22 of the 32 busy. It uses 4.3 CPU-seconds:
+
+| | CPU-s |
+|---|--:|
+| Ranks' copies out of the kernel, nearly all of them fetching neighbours' inputs | 0.78 |
+| Copying results out | 0.48 |
+| Ranks' other copies 0.28, sums 0.15, checksums 0.07 | 0.50 |
+| Ranks' waking and sleeping | 0.24 |
+| The rest of the ranks' work, none of it over 0.04 | 1.30 |
+| Switches: their own code 0.49, and the kernel's 0.55 | 1.04 |
+
+To see what the step waits for, work was left out of some steps of a run, ten steps each, at the price of wrong results:
+
+| | ms | Over the floor |
+|---|--:|--:|
+| Everything | 204 | 1.46 |
+| Inputs are not fetched | 181 | 1.29 |
+| Results are not copied out | 175 | 1.25 |
+| Neither | 154 | 1.10 |
+
+**So the miss is the two passes over the callers' memory.** The protocol, the sums and the emulator together fit in 1.10. Both passes run at about the speed
+of the machine's memory: on 32 threads a bare program fetches a GiB in 11.5 ms, and streams one from memory to memory in 17, whichever instructions it uses. A step has about 2 GB of each,
+and the last 940 MB cannot start before the commit. Callers' buffers in shared memory would save part of the fetch, but a tensor is not there, and saving all of it
+would still miss. Writing results before the commit would save the other, and [break the promise](direct-speed.md#one-rank-a-server-64-mib) that a failed call leaves its buffer untouched.
+
+In a step of 223 ms the average NIC stood idle for 23 because its rank came late, and for 20 because its windows were shut. Curing either mostly feeds the other:
+
+| Change, within one run unless marked | Without, and with, ms |
+|---|---|
+| A lead of 4 ms, not 2 | 218, 220 |
+| With that, windows of 4 ms more | 218, 213; 204, 198 |
+| Turns of 256 KiB, with short slices, or with yielding (separate runs) | 211, 209; 211, 205 |
+| Frames of 4 KiB, which spares the switches most of their work on each (separate runs) | 223, 218 |
+| Copying earlier buckets out a little each millisecond | 204, 201 |
+| Copying out in order of address | 204, 202 |
+| Those two, turns of 512 KiB, a lead of 3 ms and windows of 2 ms more | 204, 196 |
+| The last three of those on a busy Xeon | 198, 186 |
+
+None was kept. The last two rows deserve another look, but larger windows once cost `dead-link` thousands of drops, and they were not tried with faults.
