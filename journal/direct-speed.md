@@ -200,6 +200,7 @@ Prefetching in the checksum did not help (173, 180). They are kept because **at 
 a caller that gives up cannot afford. So a rank does not vote until its loans have been acknowledged, which in an all-reduce they are by the
 time that the results come. A call that fails replaces its loans with copies as it completes, and a batch that the kernel has no room for does
 the same. Each loan keeps its request from ending, so a mistake in any of that would be a late call, and never a read of freed memory.
+The batch's copies were at first spliced too, and freed while the kernel still referred to them, so they arrived damaged. They are now sent the ordinary way.
 Pages that are still in a socket when the caller overwrites them fail the checksum, as any damaged frame does. Only a rank that is alone in its
 server lends: a courier may be paused with the letter in its hands.
 

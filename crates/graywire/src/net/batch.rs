@@ -202,12 +202,15 @@ impl Batch {
         }
     }
 
+    /// The copies of a batch that has waited are freed once sent, so the kernel must not refer to them.
+    fn splices(&self, train: &Train) -> bool {
+        self.splicer.is_some() && !self.has_waited && train.is_for_splicing()
+    }
+
     /// `None` if the next train must be copied after all.
     fn splice_next(&mut self, socket: &Socket) -> Option<Sent> {
-        let (splicer, train) = (self.splicer.as_mut()?, &self.trains[self.sent]);
-        if !train.is_for_splicing() {
-            return None;
-        }
+        let train = self.trains.get(self.sent).filter(|train| self.splices(train))?;
+        let splicer = self.splicer.as_mut()?;
         let slices: SmallVec<[_; 8]> = train.slices(&self.arena).map(IoSlice::new).collect();
         let [head @ .., payload, trailer] = &slices[..] else { return None };
         let trailer = (**trailer).try_into().ok()?;
@@ -220,7 +223,7 @@ impl Batch {
 
     /// Sends the next train, and all that follow it until one that is for splicing.
     fn copy_next(&self, socket: &Socket) -> Sent {
-        let is_copied = |train: &&Train| self.splicer.is_none() || !train.is_for_splicing();
+        let is_copied = |train: &&Train| !self.splices(train);
         let (next, later) = self.trains[self.sent..].split_at(1);
         socket.send(next.iter().chain(later.iter().take_while(is_copied)).map(|train| Outgoing {
             to: train.to,
@@ -269,6 +272,30 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn a_frame_that_had_to_wait_needs_its_payload_no_more_and_arrives_whole() {
+        let receiver = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        receiver.set_read_timeout(Some(std::time::Duration::from_secs(30))).unwrap();
+        let socket = Socket::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (payload, length) = (Bytes::from(vec![7; 48 << 10]), (48 << 10) + 20);
+        let mut batch = Batch::new(Envelope::default(), 60_000, 59_000, 64);
+        let mut frame = Some(Outbound { to: 0, length, payload: Some(payload.clone()) });
+        batch.fill(|out| {
+            let frame = frame.take()?;
+            out[..length].fill(7);
+            Some((receiver.local_addr().ok(), frame))
+        });
+        batch.wait();
+        assert!(payload.is_unique());
+        batch.send(&socket);
+        // This is likely to be given the memory of the batch's copy.
+        std::hint::black_box(vec![9_u8; payload.len()]);
+        let mut datagram = vec![0; 1 << 16];
+        let datagram_bytes = receiver.recv(&mut datagram).unwrap();
+        let frames = Envelope::open(&datagram[..datagram_bytes]).unwrap().1;
+        assert!(frames.eq([&vec![7; length][..]]));
+    }
 
     proptest! {
         /// Cuts the trains as the kernel would, and reads the frames back.
