@@ -23,7 +23,7 @@ With deadlines and faults eight times as long, 10 of 4,000 seeds took a healthy 
 
 A and C were rejected on paper. D ships (`engine/src/health.rs`), with B for what a reader cannot know to be late. It replaces the timer for servers that mend.
 
-A verdict stands for at least its hold. So it is *fresh* for half a second after it is heard, unless this NIC has just ended half a second of silence,
+A verdict stands for at least its hold. So it is *fresh* when it is heard, unless this NIC has just ended half a second of silence,
 or the process is a replacement that the log has yet to announce. A teller says whether its word is fresh. Fresh word of a verdict that is known
 already counts as news, or one rank that had just woken could slow the whole job's reflex. A letter that is still
 unacknowledged after 250 ms is taken back and rewritten with what its author knows then. And a withdrawal is told by every rank on its own rail, which gets round a dead link or a paused contact.
@@ -41,6 +41,7 @@ For 2550, a leaf now leaves out of its score what a host reports in the first ti
 - The third was clean on the 4,000 seeds that it was made for, and wrong in 7 of the next 8,000. In three a backlog came over a lossy uplink or the like, so the reader's NIC
   had never been silent: hence the rewriting. In three the withdrawal went only to a rank that was paused, and in one it seems to have crossed a slow link. That version told everything again when a doubt began,
   which telling withdrawals on every rail replaced. That also mended short seed 7001818, an older wrong name, in which the end of a drain was stuck behind the drained link.
+- A verdict at first stayed fresh for half a second. A replacement hears its leaf's standing verdicts as new, and in 3609 acted on one 460 ms later, as it was withdrawn.
 
 ## Two more families of seeds
 

@@ -1,6 +1,6 @@
 //! Which NICs this rank will use.
 //!
-//! A link is left at once on a *fresh* verdict, which cannot have been withdrawn yet since its hold is
+//! A link is left at once on hearing a *fresh* verdict, which cannot have been withdrawn yet since its hold is
 //! still running. Any other may have been, with the word on its way: one that waited in a backlog while
 //! this rank was out of touch, or an old one that matters again because a better link is back. So that
 //! is *doubted* for a moment first, and the link is left only if it still stands.
@@ -18,8 +18,8 @@ use crate::gossip::Word;
 /// When a server has no clean link, it uses those that lose at most this many times the least.
 const LEAST_SICK_FACTOR: u32 = 4;
 const SHUNNED_FOR: Duration = Duration::from_secs(1);
-/// Half the shortest hold. The other half is for the way here.
-const FRESH_FOR: Duration = Duration::from_millis(500);
+/// After a silence of half the shortest hold, what arrives may be out of date.
+const LONG_SILENCE: Duration = Duration::from_millis(500);
 /// For how long after hearing a verdict a rank may still send it as fresh.
 pub(crate) const TOLD_FRESH_FOR: Duration = Duration::from_millis(250);
 /// Long enough for a withdrawal to arrive, or a backlog to be sent again.
@@ -48,8 +48,8 @@ struct Heard {
     verdict: Verdict,
     /// When this rank first heard of that spell of sickness.
     since: Time,
-    /// `Time::ZERO` if it was not fresh when it came.
-    fresh_until: Time,
+    /// When it came, if it was fresh.
+    fresh_at: Option<Time>,
 }
 
 impl Health {
@@ -97,7 +97,7 @@ impl Health {
 
     /// Notes that a NIC which is watched, and so never quiet for long, has received something.
     pub fn note_frame(&mut self, now: Time) {
-        if now - std::mem::replace(&mut self.last_frame_at, now) > FRESH_FOR {
+        if now - std::mem::replace(&mut self.last_frame_at, now) > LONG_SILENCE {
             self.behind_until = self.behind_until.max(now + DOUBTED_FOR);
         }
     }
@@ -111,15 +111,14 @@ impl Health {
     pub fn learn(&mut self, now: Time, Word { verdict, is_fresh }: Word) -> Option<Word> {
         let (key, is_fresh) = ((verdict.link, verdict.judge), is_fresh && now >= self.behind_until);
         // A rank that doubts a verdict may be the first to tell of it, and must not slow the rest.
-        let standing = |it: &Heard| (it.verdict.version, it.fresh_until > Time::ZERO);
+        let standing = |it: &Heard| (it.verdict.version, it.fresh_at.is_some());
         let since = match self.verdicts.get(&key) {
             _ if verdict.link >= self.layout.size() => return None,
             Some(known) if standing(known) >= (verdict.version, is_fresh) => return None,
             Some(known) if known.verdict.sickness.is_some() => known.since,
             _ => now,
         };
-        let fresh_until = if is_fresh { now + FRESH_FOR } else { Time::ZERO };
-        self.verdicts.insert(key, Heard { verdict, since, fresh_until });
+        self.verdicts.insert(key, Heard { verdict, since, fresh_at: is_fresh.then_some(now) });
         Some(Word { verdict, is_fresh })
     }
 
@@ -127,7 +126,7 @@ impl Health {
     pub fn update(&self, now: Time, word: Word) -> Word {
         let known = self.verdicts.get(&(word.verdict.link, word.verdict.judge));
         known.map_or(word, |it| {
-            let is_fresh = word.is_fresh && now + (FRESH_FOR - TOLD_FRESH_FOR) < it.fresh_until;
+            let is_fresh = word.is_fresh && it.fresh_at.is_some_and(|at| now < at + TOLD_FRESH_FOR);
             Word { verdict: it.verdict, is_fresh }
         })
     }
@@ -180,7 +179,7 @@ impl Health {
                 }
             } else if !self.excluded.contains(&link) {
                 let until = doubted_until.unwrap_or(now + DOUBTED_FOR);
-                let is_fresh = self.sicknesses(link).any(|(_, fresh_until)| now < fresh_until);
+                let is_fresh = self.sicknesses(link).any(|(_, fresh_at)| fresh_at == Some(now));
                 if is_fresh || until.max(self.behind_until) <= now {
                     self.excluded.insert(link);
                     report(Event::Excluded { link });
@@ -214,10 +213,10 @@ impl Health {
         lost.into_iter().map(|(server, lost)| (server, permille(server, lost))).collect()
     }
 
-    /// What the judges hold against a link, each with until when it is fresh.
-    fn sicknesses(&self, link: Rank) -> impl Iterator<Item = (Sickness, Time)> {
+    /// What the judges hold against a link, each with when it came, if it was fresh.
+    fn sicknesses(&self, link: Rank) -> impl Iterator<Item = (Sickness, Option<Time>)> {
         let judged = self.verdicts.range((link, Judge::Switch)..=(link, Judge::Operator));
-        judged.filter_map(|(_, it)| Some((it.verdict.sickness?, it.fresh_until)))
+        judged.filter_map(|(_, it)| Some((it.verdict.sickness?, it.fresh_at)))
     }
 }
 

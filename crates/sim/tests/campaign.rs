@@ -38,7 +38,7 @@ fn links_return_to_service_under_a_job_that_goes_on() {
 
 #[test]
 fn seeds_that_once_left_a_link_on_stale_word() {
-    let (mending, backlog) = ([176, 3111, 3471], [1372, 1788, 3031, 3139, 3181, 3246]);
+    let (mending, backlog) = ([176, 3111, 3471, 3609], [1372, 1788, 3031, 3139, 3181, 3246]);
     let old_losses = [2550];
     replay(Family::Long, mending.into_iter().chain(backlog).chain(old_losses));
 }
