@@ -53,3 +53,6 @@ All families now also check that no rank avoids a link once its hold and a secon
 | 504 | All uplinks were out. The others returned, and one that had relapsed served a longer hold, so its leaf declared itself cut off a second after the fault | An uplink that has been clean for half a second is no reason to begin that |
 | 549, 835, 916 | In a job of one server that judges by hosts, a link that lost its carrier never returned, having nobody to probe | Such a job ignores the carrier |
 | 35 others | The family's own fault: see [changed-tests.md](changed-tests.md#the-leisurely-family-and-seed-104117) | |
+
+**Leisurely seed 894 still fails,** and is an ignored test. Under host detection a link stays out though its hold ran out two seconds before the end: a trial of full-size frames
+opens just after the conviction, and never reaches an outcome. Why is not known. Dropping old trials would bring the link back, but would hide whatever stalls this one.

@@ -54,6 +54,13 @@ fn seeds_with_an_uplink_that_was_only_serving_its_hold_or_a_link_that_never_retu
     replay(Family::Leisurely, [504, 549, 835, 916]);
 }
 
+/// The hosts judge. A trial of full-size frames that opens just after the conviction never ends.
+#[test]
+#[ignore = "this seed still fails"]
+fn a_seed_whose_link_never_returns() {
+    replay(Family::Leisurely, [894]);
+}
+
 #[test]
 fn a_seed_tells_the_same_story_every_time() {
     for seed in 0..40 {
