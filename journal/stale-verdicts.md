@@ -56,3 +56,14 @@ All families now also check that no rank avoids a link once its hold and a secon
 
 **Leisurely seed 894 still fails,** and is an ignored test. Under host detection a link stays out though its hold ran out two seconds before the end: a trial of full-size frames
 opens just after the conviction, and never reaches an outcome. Why is not known. Dropping old trials would bring the link back, but would hide whatever stalls this one.
+
+## Figures
+
+| Family | Seeds | Broke a promise |
+|---|---|---|
+| Short | 0 to 9,999, and 20,000 from 9,000,000, not seen before | One: 9013054 names a healthy rank as late, as it did before any of this. It is not traced, and is an ignored test |
+| Long | 0 to 799, and 3,000 from 20,000, not seen before | None |
+| Leisurely | 0 to 239 | None |
+
+Just before the last mend, 30,000 short seeds broke none, 10,000 long ones broke one (3609), and 1,500 leisurely ones broke one (894).
+What it costs thousands of ranks to tell withdrawals on every rail was not measured.

@@ -54,6 +54,13 @@ fn seeds_with_an_uplink_that_was_only_serving_its_hold_or_a_link_that_never_retu
     replay(Family::Leisurely, [504, 549, 835, 916]);
 }
 
+/// Two ranks flicker while the store is paused, and a third is named as late.
+#[test]
+#[ignore = "this seed still fails"]
+fn a_seed_that_still_names_the_wrong_rank() {
+    replay(Family::Short, [9_013_054]);
+}
+
 /// The hosts judge. A trial of full-size frames that opens just after the conviction never ends.
 #[test]
 #[ignore = "this seed still fails"]
