@@ -149,6 +149,11 @@ class Checker:
     def one_outcome(self, calls: list[dict]) -> None:
         done, failed = having("ok", calls), having("failed", calls)
         self.verdict.counts.update(f"calls {call['outcome'] or 'cut short'}" for call in calls)
+        self.verdict.counts.update(
+            f"lent calls {call['outcome']}, then {call['taken']}"
+            for call in calls
+            if "taken" in call
+        )
         story = "; ".join(map(name, done[:1] + failed[:1]))
         self.verdict.judge("P2 never OK here and Failed there", not (done and failed), story)
         labels = {call.get("label") for call in calls}
@@ -195,7 +200,7 @@ class Checker:
 
     def is_grave(self, fault: dict) -> bool:
         """Whether the promises let this fault, alone, fail a step."""
-        if fault["kind"] in ("pause", "straggle", "partition"):
+        if fault["kind"] in ("pause", "straggle", "partition", "slow"):
             return fault["until"] - fault["at"] > self.deadline_s / 2
         return fault["kind"] in ("kill", "mismatch", "abandon")
 

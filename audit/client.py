@@ -21,6 +21,7 @@ from typing import Any
 import messages
 import numpy as np
 import workload
+from loan import Loan
 from record import Writer, now
 from workload import Call
 
@@ -44,8 +45,10 @@ def outcome_of(action: Callable[[], object], *timeouts: type[Exception]) -> dict
     return {"outcome": "ok"}
 
 
-def begin(comm: graywire.Communicator, call: Call, buffers: tuple, step: int) -> Callable[[], None]:
-    """Starts the call, and returns what waits for it."""
+def begin(
+    comm: graywire.Communicator, call: Call, buffers: tuple, step: int, blocking: bool = False
+) -> Callable[[], None]:
+    """Starts the call, and returns what waits for it; or returns what makes a blocking one."""
     array, out = (
         graywire.Buffer.bfloat16(bits) if call.dtype == "bf16" else bits.view(NUMPY[call.dtype])
         for bits in buffers
@@ -59,6 +62,8 @@ def begin(comm: graywire.Communicator, call: Call, buffers: tuple, step: int) ->
         "scatter": (array, out, call.root),
         "barrier": (),
     }.get(call.kind, (array, out))
+    if blocking:
+        return partial(getattr(comm, call.kind), *arguments, step=step)
     return getattr(comm.start, call.kind)(*arguments, step=step).wait
 
 
@@ -67,17 +72,23 @@ class Client:
         self.folder, self.job = folder, json.loads((folder / "job.json").read_text())
         self.rank = int(os.environ["RANK"])
         self.log = Writer(folder, f"rank-{self.rank}", self.job.get("durable", False))
-        self.log.write("start", pid=os.getpid())
-        self.step = self.calls = self.letters = self.group = 0
+        self.log.write(
+            "start", pid=os.getpid(), threads=[t.native_id for t in threading.enumerate()]
+        )
+        self.step = self.calls = self.letters = self.group = self.nudges = 0
         self.epoch = ""
         self.subgroup: dict[str, Any] = {"state": ABSENT, "name": 0}
         self.given_back: list[tuple[int, tuple]] = []
         self.reused: list[tuple[int, tuple]] = []
+        self.loans: list[list[Loan]] = []
 
     def run(self) -> None:
         out = json.loads(os.environ.get("AUDIT_WITHOUT_SERVERS", "[]"))
         self.comm = graywire.init(
-            deadline=self.job["deadline_s"], sum=self.job["sum"], without_servers=out
+            deadline=self.job["deadline_s"],
+            sum=self.job["sum"],
+            without_servers=out,
+            **self.job.get("settings", {}),
         )
         if out:
             self.has_shrunk(known={0})
@@ -87,8 +98,8 @@ class Client:
         while True:
             roll = self.roll_call()
             # All go idle at the same roll call, or one would leave the others waiting in the next.
-            while roll is not None and roll[:, 5].any() and (self.folder / "idle").exists():
-                time.sleep(0.01)
+            if roll is not None and roll[:, 5].any():
+                self.rest()
             if roll is not None and roll[:, 2].any():
                 self.log.write("end", status=self.comm.status())
                 return self.comm.close()
@@ -104,6 +115,14 @@ class Client:
                 held = all((buffer == SCRIBBLE).all() for buffer in buffers)
                 self.log.write("reused", call=number, held=held)
             self.reused.clear()
+
+    def rest(self) -> None:
+        """Waits until the job is to go on, or is nudged to take one step."""
+        while (self.folder / "idle").exists():
+            if (self.folder / f"nudge-{self.nudges}").exists():
+                self.nudges += 1
+                return
+            time.sleep(0.01)
 
     def epochs(self) -> dict[int, int]:
         return {group["group"]: group["epoch"] for group in self.comm.status()["groups"]}
@@ -201,7 +220,8 @@ class Client:
     def take_step(self, roll: np.ndarray) -> bool:
         """Returns whether the world communicator is still good."""
         self.step, token = int(roll[:, 1].max()), workload.digest((roll[:, 0].copy(),))
-        with_subgroup = not self.job.get("steady") and self.tend_subgroup(roll)
+        world_only = self.job.get("steady") or self.job.get("lent")
+        with_subgroup = not world_only and self.tend_subgroup(roll)
         calls = workload.batch(self.job, self.step, token, with_subgroup)
         calls, order = [call for call in calls if self.rank in call.members], self.take_order()
         labels = [self.step + (order.get("in") == "step")] + [self.step] * (len(calls) - 1)
@@ -220,7 +240,7 @@ class Client:
         ]
         time.sleep(self.job["gap_s"])
         self.misbehave({**order, "key": f"{token}/0"}, "before")
-        ends = self.overlap(calls, buffers, labels, order)
+        ends = (self.lend if self.job.get("lent") else self.overlap)(calls, buffers, labels, order)
         good = True
         for call, number, held, end in zip(calls, numbers, buffers, ends, strict=True):
             self.log.write("return", call=number, after=workload.digest(held), **end)
@@ -276,6 +296,27 @@ class Client:
         for index, end in enumerate(ends):
             if self.job.get("bulk") and end["outcome"] != "ok":
                 buffers[index] = self.reuse(first + index, buffers[index])
+        return ends
+
+    def lend(self, calls: list[Call], buffers: list, labels: list[int], order: dict) -> list[dict]:
+        """Like `overlap`, but takes the buffers back the instant that a call ends, however it does."""
+        loans = [[Loan(buffer) for buffer in held] for held in buffers]
+        blocking = len(calls) == 1 and not order["kind"]
+        waits, ends, first = [], [], self.calls - len(calls) + 1
+        for call, lent, label in zip(calls, loans, labels, strict=True):
+            arrays = tuple(loan.lent for loan in lent)
+            waits.append((now(), begin(self.comm, call, arrays, label, blocking)))
+        self.misbehave(order, "started")
+        for (began, wait), lent in zip(waits, loans, strict=True):
+            how = random.choice([Loan.spoil, Loan.revoke])
+            ends.append({**outcome_of(wait), "began": began, "at": now(), "taken": how.__name__})
+            for loan in lent:
+                how(loan)
+        for index, lent in enumerate(loans):
+            buffers[index] = self.reuse(first + index, tuple(loan.own for loan in lent))
+            for loan, copy in zip(lent, buffers[index], strict=True):
+                loan.mend(copy)
+        self.loans = loans  # Their addresses stay out of bounds until the next step has ended.
         return ends
 
     def reuse(self, number: int, buffers: tuple) -> tuple:

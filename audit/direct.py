@@ -29,6 +29,18 @@ def shell(script: str, inside: int | None = None) -> None:
     subprocess.run([*prefix, "sh", "-ec", script], check=True)
 
 
+def start_dropping(ports: str, ways: str, loss: float) -> None:
+    chance = f"numgen random mod 1000 lt {round(loss * 1000)}" if loss < 1 else ""
+    rules = "".join(
+        f'add rule ip audit {way} {way[0]}ifname "{ports}" {chance} drop\n' for way in ways.split()
+    )
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+
+
+def stop_dropping() -> None:
+    shell("nft flush table ip audit")
+
+
 def etcd_command(member: int, clients: list[str], peers: list[str], data: Path) -> list[str]:
     client, peer = f"http://{clients[member]}", peers[member]
     cluster = ",".join(f"m{index}={url}" for index, url in enumerate(peers))
@@ -165,23 +177,23 @@ class Cluster:
         for_s: float,
         **fields: object,
     ) -> None:
-        chance = f"numgen random mod 1000 lt {round(loss * 1000)}" if loss < 1 else ""
-        rules = "".join(
-            f'add rule ip audit {way} {way[0]}ifname "{ports}" {chance} drop\n'
-            for way in ways.split()
-        )
-        strike = partial(subprocess.run, ["nft", "-f", "-"], input=rules, text=True, check=True)
-        with self.harness.fault(kind, name, strike, **fields):
+        with self.harness.fault(kind, name, partial(start_dropping, ports, ways, loss), **fields):
             time.sleep(for_s)
-            shell("nft flush table ip audit")
+            stop_dropping()
 
     def on_link(self, loss: float, ways: str, idle: bool = False) -> None:
         link = self.harness.fresh_link()
-        port, name = f"s{link // self.nics}n{link % self.nics}", f"direct {loss:.1%} {ways}"
+        port, name = self.port(link), f"direct {loss:.1%} {ways}"
         name += ", busy" * (self.harness.job["gap_s"] == 0)
         name += ", idle" * idle
         for_s = self.deadline_s * 1.1
-        self.drop("link", name, port, ways, loss, for_s, link=link, promised=not idle)
+        watched = "watch_idle_links" in self.harness.job.get("settings", {})
+        name += " and watched" * watched
+        promised = not idle or watched or loss == 1
+        self.drop("link", name, port, ways, loss, for_s, link=link, promised=promised)
+
+    def port(self, link: int) -> str:
+        return f"s{link // self.nics}n{link % self.nics}"
 
     def server(self) -> tuple[int, list[int]]:
         server = self.harness.victim() // self.nics
@@ -269,22 +281,6 @@ def gray_links(harness: Harness, share: float) -> None:
         harness.wait(harness.no_link_is_out, "a link that never returned")
 
     cases = [(1, "in"), (1, "out"), (1, "in out"), (0.05, "in out"), (0.005, "in"), (0.005, "out")]
-    harness.play([partial(episode, *case) for case in cases], share)
-    cluster.ranks.finish()
-
-
-def idle_links(harness: Harness, share: float) -> None:
-    """Hosts alone promise no 200 ms for an idle link, so its time is only reported."""
-    cluster = Cluster(harness, 3)
-
-    def episode(loss: float, ways: str) -> None:
-        (harness.folder / "idle").touch()
-        time.sleep(1)
-        cluster.on_link(loss, ways, idle=True)
-        (harness.folder / "idle").unlink()
-        harness.wait(harness.no_link_is_out, "a link that never returned")
-
-    cases = [(1, "in out"), (0.005, "in"), (0.005, "out")]
     harness.play([partial(episode, *case) for case in cases], share)
     cluster.ranks.finish()
 

@@ -65,7 +65,7 @@ def change(outcome: str, /, **fields: object) -> Callable[[Record], None]:
 
 
 def vary_ordered_bits(record: Record) -> None:
-    if record.job["sum"] != "ordered":
+    if record.job["sum"] != "ordered" or record.job.get("lent"):  # Its inputs never repeat.
         raise LookupError
     for end in record.of("return")[:200]:
         end["after"] = "0"
@@ -165,10 +165,42 @@ def blame_a_bystander(record: Record) -> None:
 
 def delay_reroutes(record: Record) -> None:
     if not record.job.get("steady") or not any(
-        fault.get("promised") for fault in record.of("fault")
+        fault.get("promised") and not fault.get("from_call") for fault in record.of("fault")
     ):
         raise LookupError
     shift("excluded", "at", 0.21)(record)
+
+
+def having_faults(record: Record, field: str) -> list[dict]:
+    if faults := [fault for fault in record.of("fault") if fault.get(field)]:
+        return faults
+    raise LookupError
+
+
+def delay_past_the_call(record: Record) -> None:
+    having_faults(record, "from_call")
+    shift("excluded", "at", 0.3)(record)
+
+
+def take_back_a_dead_link(record: Record) -> None:
+    flaps = {fault["fault"] for fault in having_faults(record, "flaps")}
+    ends = [line["at"] for line in record.of("healed") if line["fault"] in flaps]
+    lines = record.of("excluded")
+    lines += [lines[0] | {"at": end - 0.01, "links": []} for end in ends]
+    lines.sort(key=lambda line: line["at"])
+
+
+def spin(record: Record) -> None:
+    if not any(line["promised"] for line in record.of("rest")):
+        raise LookupError
+    shift("rest", "share", 0.01)(record)
+
+
+def crash_a_rank(record: Record) -> None:
+    """As a read of a revoked buffer would."""
+    if not record.job.get("lent"):
+        raise LookupError
+    record.of("start").append(record.of("start")[0])
 
 
 def received(record: Record) -> dict:
@@ -214,6 +246,10 @@ LIES: list[tuple[str, Callable[[Record], object]]] = [
     ("an exit is told in 500 ms", delay_errors),
     ("the job recovers", lambda record: record.of("end").pop()),
     ("P3 rerouted in 200 ms", delay_reroutes),
+    ("P3 rerouted in 200 ms from the next call", delay_past_the_call),
+    ("P3 a flapping link is left, and kept out", take_back_a_dead_link),
+    ("an idle rank takes under 1% of a core", spin),
+    ("survivors keep running", crash_a_rank),
     ("P3 then within 15%", slow_gray_steps),
     ("P4 at most one needless reroute", leave_links),
     ("P4 at most one needless reroute", leave_a_mended_link),

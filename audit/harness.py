@@ -165,7 +165,7 @@ class Harness:
         self.order(self.victim(), kind=kind, name=f"{kind} once {when}", when=when, after_s=after_s)
         time.sleep(0.1)
 
-    def no_link_is_out(self) -> bool:
-        text = next(self.folder.glob("rank-0-*.jsonl")).read_text()
+    def no_link_is_out(self, rank: int = 0) -> bool:
+        text = next(self.folder.glob(f"rank-{rank}-*.jsonl")).read_text()
         _, found, rest = text.rpartition('"links": ')
         return not found or rest.startswith("[]")

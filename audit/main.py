@@ -16,6 +16,9 @@ import check
 import direct
 import doctor
 import emulated
+import flapping
+import idle
+import lone
 import unaided
 from harness import Harness
 from record import Record
@@ -25,6 +28,8 @@ JOB: dict[str, Any] = {"size": 6, "deadline_s": 2, "sum": "exact", "gap_s": 0.02
 EMULATED: dict[str, Any] = {"emulated": True}
 STEADY = {"steady": 200_003, "deadline_s": 5, "gap_s": 0.05}
 BULK = {"bulk": True, "size": 5, "gap_s": 0}
+LENT = BULK | {"lent": True, "nics": 1}
+WATCHED: dict[str, Any] = {"settings": {"watch_idle_links": True}}
 TRIALS: dict[str, tuple[Callable[[Harness, float], None], dict[str, Any]]] = {
     "network": (emulated.network, EMULATED | {"size": 12}),
     "network-ordered": (
@@ -45,7 +50,16 @@ TRIALS: dict[str, tuple[Callable[[Harness, float], None], dict[str, Any]]] = {
     "direct-busy": (direct.gray_links, {"steady": 1 << 21, "gap_s": 0}),
     "messages": (emulated.messages, EMULATED | {"messages": True}),
     "direct-messages": (direct.messages, {"messages": True}),
-    "direct-idle": (direct.idle_links, STEADY | {"deadline_s": 2}),
+    "direct-idle": (idle.links, STEADY | {"deadline_s": 2}),
+    "direct-watched": (idle.watched_links, STEADY | WATCHED | {"deadline_s": 2}),
+    "direct-waking": (idle.next_call, STEADY | {"deadline_s": 2, "steady": 3, "gap_s": 0.01}),
+    "rest": (idle.rest_on_fabric, EMULATED),
+    "direct-rest": (idle.rest_direct, {}),
+    "direct-rest-watched": (idle.rest_direct, WATCHED),
+    "lone": (lone.lent_buffers, LENT | {"size": 3}),
+    "lone-ordered": (lone.lent_buffers, LENT | {"size": 4, "sum": "ordered"}),
+    "flapping": (flapping.on_fabric, EMULATED | STEADY | {"deadline_s": 2, "nics": 2}),
+    "direct-flapping": (flapping.in_direct_mode, STEADY | {"deadline_s": 2, "nics": 2}),
     "direct-congestion": (direct.congestion, STEADY),
     "direct-naps": (direct.naps, STEADY | {"deadline_s": 2, "gap_s": 0.01}),
     "operator": (emulated.operator, EMULATED | STEADY),
@@ -68,6 +82,7 @@ WAVES = [
     ["network-ordered", "storm", "congestion", "replay", "junk", "direct-links"],
     ["silences", "direct-silences", "own-store", "bulk-lone", "direct-messages", "operator"],
     ["bulk", "bulk-signed", "messages", "direct-naps", "direct-idle"],
+    ["lone", "lone-ordered", "flapping", "direct-flapping", "direct-watched", "direct-waking"],
     ["direct-busy"],
     ["gray-links"],
 ]

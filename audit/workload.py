@@ -7,7 +7,7 @@ yet every element is checked, and a piece that lands in the wrong place or attem
 
 import hashlib
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 import oracle
@@ -41,7 +41,7 @@ def subgroup_members(size: int) -> tuple[int, ...]:
 
 
 def batch(job: dict, step: int, token: str, with_subgroup: bool) -> list[Call]:
-    """One step's overlapping calls. The first is always an all-reduce of f32."""
+    """One step's overlapping calls. The first is an all-reduce of f32, unless the job is `lent`."""
     world = tuple(range(job["size"]))
     draw = random.Random(
         f"{job['seed']} {step % ORDERED_CYCLE if job['sum'] == 'ordered' else token}"
@@ -63,6 +63,12 @@ def batch(job: dict, step: int, token: str, with_subgroup: bool) -> list[Call]:
         return Call(kind, dtype, elements, op, flavour, root, draw.getrandbits(60), members, group)
 
     dtypes = list(oracle.BITS)
+    if job.get("lent"):
+        draw.seed(token)
+        kinds = draw.choices(["all_reduce"] * 3 + OTHERS, k=draw.randint(1, 3))
+        calls = [call(kind, draw.choice(dtypes)) for kind in kinds]
+        # These inputs never repeat, so ordered sums must be of values that are exact in any order.
+        return [replace(c, flavour="tame") if job["sum"] == "ordered" else c for c in calls]
     calls = [call("all_reduce", dtype) for dtype in ["f32", *draw.sample(dtypes, 3)]]
     calls.insert(draw.randint(1, 4), call(draw.choice([*OTHERS, "barrier"]), draw.choice(dtypes)))
     if with_subgroup:
