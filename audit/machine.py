@@ -44,6 +44,11 @@ def arguments() -> argparse.Namespace:
     parser.add_argument(
         "--strike-every", type=float, help="mean seconds between faults of this machine's own"
     )
+    parser.add_argument(
+        "--lent",
+        action="store_true",
+        help="large calls, whose buffers are taken back at once; strikes abandon them",
+    )
     return parser.parse_args()
 
 
@@ -61,7 +66,9 @@ def start_etcd(harness: Harness, hosts: list[str], args: argparse.Namespace) -> 
 def strike(harness: Harness, ranks: Ranks) -> None:
     draw, deadline_s = harness.random, harness.job["deadline_s"]
     rank, kind = draw.choice(list(ranks.processes)), draw.choice(["kill", "pause", "commit"])
-    if kind == "commit":
+    if harness.job["lent"]:
+        harness.post(rank, kind="abandon", when="started", after_s=draw.expovariate(30))
+    elif kind == "commit":
         harness.post(rank, kind="kill", name="kill once returned", when="returned")
     else:
         ranks.strike(
@@ -83,6 +90,7 @@ def main() -> int:
         "seed": args.seed,
     }
     job |= {"gap_s": 0.02, "durable": True, "faults_known": False, "nics": args.ranks}
+    job |= {"bulk": args.lent, "lent": args.lent}
     folder = args.out.absolute() / f"machine{args.index}"
     with Harness(folder, job) as harness:
         # The earliest record's name has the time of the first run, which thus outlives a power loss.
