@@ -9,6 +9,7 @@ import json
 import os
 import secrets
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -285,7 +286,15 @@ def gray_links(harness: Harness, share: float) -> None:
     cluster.ranks.finish()
 
 
-def congestion(harness: Harness, share: float) -> None:
+def send_bursts(addresses: list[str]) -> None:
+    """Another tenant: three queues' worth at once, to a port where nothing listens."""
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        for address in addresses:
+            for _ in range(100):
+                sender.sendto(bytes(1400), (address, 9))
+
+
+def congestion(harness: Harness, share: float, tenant: bool = False) -> None:
     """P4 for hosts alone: the job overflows a short queue before every NIC, and all lose 1e-5."""
     cluster = Cluster(harness, 3)
     ports = [f"s{server}n{nic}" for server in range(3) for nic in range(cluster.nics)]
@@ -295,6 +304,8 @@ def congestion(harness: Harness, share: float) -> None:
     ]
     script += ["nft add rule ip audit in meta l4proto udp numgen random mod 100000 lt 1 drop"]
     with harness.fault("congestion", "short queues", partial(shell, "\n".join(script))):
+        if tenant:
+            harness.every(0.02, partial(send_bursts, ["10.1.0.2", "10.2.1.2", "10.3.0.2"]))
         time.sleep(25 * share)
         harness.await_progress("congestion")
     queues = json.loads(subprocess.check_output(["tc", "-s", "-j", "qdisc"]))
