@@ -180,7 +180,7 @@ Settings were switched from call to call within a run, 10 to 12 calls each. Ever
 
 | Change, on the EPYC | Without, and with, ms | |
 |---|---|---|
-| **The input is lent to the transport, and not copied** | 155, 142; 170, 152; 149, 138; 156, 137; 199, 181; 171, 150; and once 198, 227 | Kept |
+| **The input is lent to the transport, and not copied** | 155, 142; 170, 152; 149, 138; 156, 137; 199, 181; 171, 150; and once 198, 227 | Built, and taken out again |
 | A second thread for the spliced sends, which reads no payload | 160, 162; 164, 157; 146, 142 | No: 2% for a second core |
 | Checksumming a result once for its 15 readers | 160, 164; 162, 157 | No |
 | Turns of 128 KiB, not 256 | 159, 154; 152, 151; 178, 193; 153, 155 | No |
@@ -189,12 +189,15 @@ Settings were switched from call to call within a run, 10 to 12 calls each. Ever
 
 **On the Xeon, spliced loans lose about 3%:** 172, 173; 159, 170; 171, 170; and 162, 169, on a day when it was slow and shared. Its profile says why. The copy to the heap went
 (17 ms a call), but the checksum now reads cold memory (11 became 20), the kernel's copy slowed (25 to 34), and small pages cost more to pin and release.
-Prefetching in the checksum did not help (173, 180). They are kept because **at an MTU of 9,000, which is what a real network has, both processors gain 6%:**
+Prefetching in the checksum did not help (173, 180). But **at an MTU of 9,000, which is what a real network has, both processors gain 6%:**
 234 to 221 ms on the EPYC, and 239 to 225 on the Xeon. At 1 MiB they changed nothing on the EPYC (3.5 ms). An MTU of 1,500 was not timed.
 
 **Whole programs differ by less than that.** Five alternating rounds gave 153 ms (156 at worst), against 159 (169) at be7c031 and 186 for Gloo:
 1.22 times its speed, from 1.17. Three rounds on a slower EPYC gave 193, 189 and 203, which is no gain, and only 1.05 times. We do not know why. So
 **1.2x is met on some such machines and not on others.** Memory and an idle rank's cost are as they were, and 4 KiB is within its noise.
+
+**So loans were taken out again;** they are in 5acdddb and 590c222. They gain 4% on one machine and lose 2 or 3% on two others. For that they lent a caller's memory to the kernel
+through unsafe code, made a vote wait for acknowledgements, and ran in no simulated campaign. The 6% would be worth another try on a real network.
 
 **Getting the buffer back** was the hard part. To withdraw loans at the commit would put a wait between the commit and the copy-out, which
 a caller that gives up cannot afford. So a rank does not vote until its loans have been acknowledged, which in an all-reduce they are by the

@@ -5,7 +5,6 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
 use graywire_plan::{Collective, Member};
 use graywire_sum::{Dtype, Op, SumMode};
 use graywire_wire::Rank;
@@ -42,19 +41,6 @@ pub trait Buffers: Any + Send {
     /// These bytes of the input. A simulation that keeps none makes them in `room`, which is as long.
     fn input_at<'a>(&'a self, bytes: Range<usize>, _room: &'a mut [u8]) -> Option<&'a [u8]> {
         self.input().get(bytes)
-    }
-
-    /// These bytes of the input, to be sent from where they lie. Only a driver has reason to offer that.
-    ///
-    /// Every such *loan* has been dropped before the output is written, and before the call completes
-    /// however it ends, provided that the driver keeps no [`Outbound`](crate::Outbound) past its turn.
-    fn lend(&self, _bytes: Range<usize>) -> Option<Bytes> {
-        None
-    }
-
-    /// Whether any loan has yet to be dropped.
-    fn is_lent(&self) -> bool {
-        false
     }
 }
 

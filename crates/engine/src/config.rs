@@ -111,8 +111,8 @@ const PIECE_TIME: Duration = Duration::from_micros(1300);
 const MAX_PIECE_BYTES: usize = 256 << 10;
 const MAX_WINDOW_BYTES: usize = 4 << 20;
 /// Without pacing the limit is memory's speed, so all that is in flight should fit in the cache. A
-/// piece touches no more pages than one datagram can refer to, wherever in a caller's buffer it begins.
-const UNPACED_PIECE_BYTES: usize = 52 << 10;
+/// piece is as many pages as one datagram can refer to.
+const UNPACED_PIECE_BYTES: usize = 56 << 10;
 const UNPACED_WINDOW_BYTES: usize = 1 << 20;
 /// What one turn may copy or fold for each communicator, so that the NIC is never left for long.
 const TURN_BYTES: usize = 1 << 20;

@@ -321,11 +321,7 @@ impl Engine {
 
     /// The next request that has ended.
     pub fn poll_completion(&mut self) -> Option<Completion> {
-        let completion = self.effects.completions.pop_front()?;
-        if let Some(buffers) = completion.buffers.as_ref().filter(|buffers| buffers.is_lent()) {
-            self.links.reclaim(buffers.input(), &mut self.effects);
-        }
-        Some(completion)
+        self.effects.completions.pop_front()
     }
 
     /// The next thing that observers may care about.

@@ -123,15 +123,6 @@ impl Links {
         }
     }
 
-    /// Ends the loans of a failed call's `input`. Its letters are sent again from copies, and not dropped,
-    /// since another call may have the same input.
-    pub fn reclaim(&mut self, input: &[u8], effects: &mut Effects) {
-        self.post(effects);
-        let is_lent = |letter: &Letter| input.as_ptr_range().contains(&letter.body.as_ptr());
-        let letters = self.mail.take_back(&mut self.nic.transport, is_lent).into_iter();
-        effects.letters.extend(letters.map(|it| Letter { body: it.body.to_vec().into(), ..it }));
-    }
-
     /// Takes verdicts that have come straight from their judges.
     pub fn learn(&mut self, verdicts: Vec<Verdict>, origin: Origin, effects: &mut Effects) {
         let words = verdicts.into_iter().map(|verdict| Word { verdict, is_fresh: true });

@@ -120,7 +120,7 @@ fn a_pause_past_the_deadline_fails_the_step_everywhere() {
     });
 }
 
-/// Lone ranks send from their callers' buffers, so the sleeper's socket fills with references to those.
+/// Lone ranks splice their payloads, so the sleeper's socket fills with references to their memory.
 #[test]
 fn a_buffer_that_is_reused_after_an_error_spoils_no_sum() {
     Job { pause: Duration::from_secs(4), ..Job::of(&[1, 1, 1]) }.run(|world| {

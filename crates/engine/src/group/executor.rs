@@ -271,11 +271,8 @@ impl Executor {
         *staged = staged.saturating_sub(bytes as usize);
     }
 
-    /// A result does not count as held while any of the input is lent, so no commit finds a loan in its way.
     pub fn poll_progress(&mut self) -> Option<Progress> {
-        let is_lent = |number| self.get(number).is_some_and(|call| call.buffers.is_lent());
-        let must_wait = |it: &Progress| matches!(*it, Progress::Held(number, _) if is_lent(number));
-        self.progress.remove(self.progress.iter().position(|it| !must_wait(it))?)
+        self.progress.pop_front()
     }
 
     /// Runs tasks until none is ready or the allowance is spent.

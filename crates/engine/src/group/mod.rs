@@ -63,9 +63,6 @@ struct Kit {
     key: Key,
     options: Options,
     network: Network,
-    /// This member, if it may send from its caller's buffer. A rank with neighbours may not, since it
-    /// could not take back what it had given a courier.
-    borrower: Option<Member>,
 }
 
 /// Everything that is thrown away when an epoch ends.
@@ -128,9 +125,7 @@ impl Group {
             non_blocking: config.network.non_blocking,
             processor_bound: config.network.rate.is_none(),
         };
-        let Config { rank, key, network, ref layout, .. } = *config;
-        let borrower = (layout.members_of(layout.server_of(rank)).len() == 1).then_some(roster.me);
-        let kit = Kit { heap, neighbours, key, options, network, borrower };
+        let kit = Kit { heap, neighbours, key: config.key, options, network: config.network };
         let tree = Tree::new(&roster.layout, roster.me);
         let participant = Participant::new(roster.me, config.incarnation, roster.size(), tree);
         Self {

@@ -16,9 +16,6 @@ use super::kept::Kept;
 use super::offer::{Lease, Offer, Offered};
 use crate::Buffers;
 
-/// A smaller piece is copied sooner than it is acknowledged, which a call that has lent it must wait for.
-const LEAST_LENT_BYTES: usize = 32 << 10;
-
 /// A task's product.
 #[derive(Clone)]
 pub(super) struct Piece {
@@ -295,10 +292,7 @@ impl Run {
             && slots.iter().all(|it| matches!(it, Slot::Filled(_)));
         let mut product = match task.action {
             Action::Copy if is_passed_on => None,
-            _ => Some(match borrow(task, input, element_bytes, kit) {
-                Some(loan) => (loan, false),
-                None => make(task, &operands, &self.reduction, &*kit.heap)?,
-            }),
+            _ => Some(make(task, &operands, &self.reduction, &*kit.heap)?),
         };
         drop(operands);
 
@@ -331,15 +325,6 @@ fn is_final(task: &Task) -> bool {
         && task.keep.is_some()
         && task.to.is_empty()
         && matches!(task.inputs[..], [Input::Piece { .. }])
-}
-
-/// The caller's own bytes, if all that `task` does is feed them to the network. Only mail then has them.
-fn borrow(task: &Task, input: &dyn Buffers, element_bytes: usize, kit: &Kit) -> Option<Bytes> {
-    let (me, &[Input::Own(first)]) = (kit.borrower?, &task.inputs[..]) else { return None };
-    let bytes = first * element_bytes..(first + task.elements) * element_bytes;
-    let only_sends = (task.action, task.pace, task.keep) == (Action::Copy, Pace::Feed, None)
-        && !task.to.contains(&me);
-    (only_sends && bytes.len() >= LEAST_LENT_BYTES).then(|| input.lend(bytes))?
 }
 
 /// The task's new bytes, and whether they are a partial.

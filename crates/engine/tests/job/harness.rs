@@ -4,11 +4,9 @@
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::File;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use graywire_engine::*;
 use graywire_plan::{Collective, Layout};
 use graywire_sum::{Dtype, Op, SumMode};
@@ -60,7 +58,7 @@ pub struct Ended {
 }
 
 pub struct Pair {
-    input: Arc<[u8]>,
+    input: Vec<u8>,
     output: Vec<u8>,
 }
 
@@ -69,14 +67,7 @@ impl Buffers for Pair {
         &self.input
     }
     fn output(&mut self) -> &mut [u8] {
-        assert!(!self.is_lent());
         &mut self.output
-    }
-    fn lend(&self, bytes: Range<usize>) -> Option<Bytes> {
-        Some(Bytes::from_owner(Arc::clone(&self.input)).slice(bytes))
-    }
-    fn is_lent(&self) -> bool {
-        Arc::strong_count(&self.input) > 1
     }
 }
 
@@ -284,7 +275,6 @@ impl Job {
         }
         while let Some(Completion { ticket, result, buffers }) = engine.poll_completion() {
             let pair = buffers.map(|buffers| (buffers as Box<dyn Any>).downcast::<Pair>().unwrap());
-            assert!(!pair.iter().any(|pair| pair.is_lent()), "a loan outlived its call");
             let words = pair.iter().flat_map(|pair| pair.output.as_chunks().0);
             let output = words.copied().map(i32::from_le_bytes).collect();
             self.completions.insert((rank, ticket), Ended { at: now, result, output });

@@ -3,5 +3,4 @@
 mod calls;
 mod failures;
 mod harness;
-mod loans;
 mod settling;

@@ -7,7 +7,6 @@
 //! afterwards would cost more than a small all-reduce does.
 
 mod core;
-mod custody;
 mod inbox;
 mod log;
 mod sleep;

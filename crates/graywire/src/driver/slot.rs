@@ -11,7 +11,6 @@ use graywire_engine::{Buffers, Done, Request};
 use graywire_wire::Time;
 use parking_lot::{Condvar, Mutex};
 
-use super::custody::Custody;
 use crate::{Error, now};
 
 pub type Callback = Box<dyn FnOnce(Result<Done, Error>) + Send>;
@@ -36,6 +35,12 @@ pub struct Promise {
     slot: Option<Arc<Slot>>,
     result: OnceLock<Result<Done, Error>>,
     desk: Arc<Desk>,
+}
+
+/// The caller's buffers while the engine has them.
+struct Lent {
+    buffers: Option<Box<dyn Buffers>>,
+    promise: Arc<Promise>,
 }
 
 /// What all of a driver's requests share.
@@ -84,13 +89,6 @@ impl Promise {
     pub fn keep(&self, result: Result<Done, Error>) {
         let _ = self.result.set(result);
     }
-
-    /// Leaves the caller's buffers where it can take them once the request has ended.
-    pub fn give_back(&self, buffers: Box<dyn Buffers>) {
-        if let Some(slot) = &self.slot {
-            slot.held.lock().buffers = Some(buffers);
-        }
-    }
 }
 
 impl Drop for Promise {
@@ -112,6 +110,23 @@ impl Drop for Promise {
     }
 }
 
+impl Buffers for Lent {
+    fn input(&self) -> &[u8] {
+        self.buffers.as_ref().map_or(&[], |buffers| buffers.input())
+    }
+    fn output(&mut self) -> &mut [u8] {
+        self.buffers.as_mut().map_or(&mut [], |buffers| buffers.output())
+    }
+}
+
+impl Drop for Lent {
+    fn drop(&mut self) {
+        if let Some(slot) = &self.promise.slot {
+            slot.held.lock().buffers = self.buffers.take();
+        }
+    }
+}
+
 impl Desk {
     /// Makes the two ends of a request, and the request as the engine must be given it.
     pub fn accept(self: &Arc<Self>, mut request: Request) -> (Arc<Slot>, Arc<Promise>, Request) {
@@ -122,7 +137,7 @@ impl Desk {
             desk: self.clone(),
         });
         if let Some(buffers) = buffers_of(&mut request) {
-            *buffers = Box::new(Custody::new(take(buffers), promise.clone()));
+            *buffers = Box::new(Lent { buffers: Some(take(buffers)), promise: promise.clone() });
         }
         (slot, promise, request)
     }
@@ -174,6 +189,6 @@ fn buffers_of(request: &mut Request) -> Option<&mut Box<dyn Buffers>> {
     }
 }
 
-pub(super) fn take(buffers: &mut Box<dyn Buffers>) -> Box<dyn Buffers> {
+fn take(buffers: &mut Box<dyn Buffers>) -> Box<dyn Buffers> {
     std::mem::replace(buffers, Box::new(Vec::new()))
 }

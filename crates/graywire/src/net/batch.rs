@@ -51,8 +51,6 @@ pub struct Batch {
     trains: Vec<Train>,
     /// How many trains the kernel has taken.
     sent: usize,
-    /// Whether the rest have had to wait, and so have payloads of their own.
-    has_waited: bool,
     envelope: Envelope,
     /// How envelopes are sealed, if their receiver believes them.
     pub seal: Option<(Key, Addressee)>,
@@ -74,7 +72,6 @@ impl Batch {
             arena,
             trains: Vec::new(),
             sent: 0,
-            has_waited: false,
             envelope,
             seal: None,
             datagram_bytes,
@@ -178,7 +175,7 @@ impl Batch {
         while self.sent < self.trains.len() {
             match self.splice_next(socket).unwrap_or_else(|| self.copy_next(socket)) {
                 Sent::Taken(count) => self.sent += count,
-                Sent::Blocked => return self.wait(),
+                Sent::Blocked => return,
                 Sent::Refused => self.sent += 1,
                 Sent::CannotSegment => {
                     self.max_segments = 1;
@@ -187,30 +184,15 @@ impl Batch {
             }
         }
         self.trains.clear();
-        (self.sent, self.has_waited) = (0, false);
-    }
-
-    /// A payload may lie in a caller's buffer, whose call must end on time even if the kernel never has room.
-    fn wait(&mut self) {
-        self.trains.drain(..std::mem::take(&mut self.sent));
-        if !std::mem::replace(&mut self.has_waited, true) {
-            for span in self.trains.iter_mut().flat_map(|train| &mut train.spans) {
-                if let Span::Payload(payload) = span {
-                    *payload = Bytes::copy_from_slice(payload);
-                }
-            }
-        }
-    }
-
-    /// The copies of a batch that has waited are freed once sent, so the kernel must not refer to them.
-    fn splices(&self, train: &Train) -> bool {
-        self.splicer.is_some() && !self.has_waited && train.is_for_splicing()
+        self.sent = 0;
     }
 
     /// `None` if the next train must be copied after all.
     fn splice_next(&mut self, socket: &Socket) -> Option<Sent> {
-        let train = self.trains.get(self.sent).filter(|train| self.splices(train))?;
-        let splicer = self.splicer.as_mut()?;
+        let (splicer, train) = (self.splicer.as_mut()?, &self.trains[self.sent]);
+        if !train.is_for_splicing() {
+            return None;
+        }
         let slices: SmallVec<[_; 8]> = train.slices(&self.arena).map(IoSlice::new).collect();
         let [head @ .., payload, trailer] = &slices[..] else { return None };
         let trailer = (**trailer).try_into().ok()?;
@@ -223,7 +205,7 @@ impl Batch {
 
     /// Sends the next train, and all that follow it until one that is for splicing.
     fn copy_next(&self, socket: &Socket) -> Sent {
-        let is_copied = |train: &&Train| !self.splices(train);
+        let is_copied = |train: &&Train| self.splicer.is_none() || !train.is_for_splicing();
         let (next, later) = self.trains[self.sent..].split_at(1);
         socket.send(next.iter().chain(later.iter().take_while(is_copied)).map(|train| Outgoing {
             to: train.to,
@@ -272,30 +254,6 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-
-    #[test]
-    fn a_frame_that_had_to_wait_needs_its_payload_no_more_and_arrives_whole() {
-        let receiver = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-        receiver.set_read_timeout(Some(std::time::Duration::from_secs(30))).unwrap();
-        let socket = Socket::bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let (payload, length) = (Bytes::from(vec![7; 48 << 10]), (48 << 10) + 20);
-        let mut batch = Batch::new(Envelope::default(), 60_000, 59_000, 64);
-        let mut frame = Some(Outbound { to: 0, length, payload: Some(payload.clone()) });
-        batch.fill(|out| {
-            let frame = frame.take()?;
-            out[..length].fill(7);
-            Some((receiver.local_addr().ok(), frame))
-        });
-        batch.wait();
-        assert!(payload.is_unique());
-        batch.send(&socket);
-        // This is likely to be given the memory of the batch's copy.
-        std::hint::black_box(vec![9_u8; payload.len()]);
-        let mut datagram = vec![0; 1 << 16];
-        let datagram_bytes = receiver.recv(&mut datagram).unwrap();
-        let frames = Envelope::open(&datagram[..datagram_bytes]).unwrap().1;
-        assert!(frames.eq([&vec![7; length][..]]));
-    }
 
     proptest! {
         /// Cuts the trains as the kernel would, and reads the frames back.

@@ -6,8 +6,7 @@
 //!
 //! The kernel reads the pages whenever the datagram is received, so they should not change before.
 //! A message keeps its memory until it is acknowledged or withdrawn, so only a frame that nobody needs
-//! any more can be spoilt, and it then fails its check, which was computed before. That goes for a
-//! caller's buffer too, which it may overwrite as soon as its call has failed.
+//! any more can be spoilt, and it then fails its check.
 
 use std::io::IoSlice;
 use std::net::SocketAddr;
