@@ -344,7 +344,7 @@ to freeze and to close. *To mend:* count the turns to close from the member whos
 
 ## The leisurely family, and seed 104117
 
-Written by the author of the changes, and **not yet read by anyone else.** No rule of the judge's or of the campaign's was changed, and one was added.
+Written by the author of the changes, and checked [below](#the-check-of-the-changes-since-be7c031). No rule of the judge's or of the campaign's was changed, and one was added.
 
 **The leisurely family was redrawn after it failed,** before it was first committed in working order. It had gaps of 500 to 700 ms and deadlines of 200 or 300, and 35 of 1,500 seeds
 failed the check of names or of causes. Two were traced. In seed 100 a rank is paused for 202 ms, computes for 500, and is rightly named as late, but the check looks back only two deadlines.
@@ -362,3 +362,29 @@ in a run of the same seed with no faults.
 384, 400, 416 and 432 ms. The silent still keep their turns to freeze, 16 ms for each doubling, so by that arithmetic 500 ms would be missed beyond some 16,000 of them. The crowd's test now shares its body with the new one.
 
 **The unit test of a server that mends** now clears its links two seconds after they fell sick, and not in the same instant, which no hold allows. It asserts as before.
+
+## The check of the changes since be7c031
+
+By someone who wrote none of them. It is by reading, except where a run is given.
+
+| Change | Verdict |
+|---|---|
+| The ring's column of the envelope | **Looser in bytes,** in nine rows, and at worst from 1.067 to 1.143. It records a choice that [timings](schedules.md) support in five cases of six. No assertion changed, and nor did the tree's column. No test holds the ring to the time that it gained |
+| The scout's times to a verdict | As strict. Seven rows moved, either way. The worst case of `0.5% of large` went from 347 to 361 ms, and was over 200 before. Those under 200 still are |
+| The tenant at a load of 1, ignored | A new test of a real miss, which the guarantees state. Nothing that passed was set aside. But its first assertion, that no link is left, is said to hold and is now run by nobody |
+| Seeds 894 and 9013054, ignored | Real misses, rightly kept. Seeds 6100708 and 6220068 are no longer ignored |
+| Seed 104117 | Still ignored, with the judge unchanged. We did not check the argument against the judge |
+| The leisurely family's longer deadlines | **Looser than its first draft,** though nothing older is weakened: no family now has a timeout after a long gap. See below |
+| The crowd's test; the server that mends; the campaign's replays | As strict, with the same seeds and limits |
+| The judge's ledger, by process | The same rules. Only the order of stray entries changes |
+| The audit's types | No check changes |
+| The audit's idle and flapping links | Stricter for a dead idle link. The excuse for a rank that wakes applies only to the new flapping trials |
+| Ctrl-C in Python | As strict. It restores Python's own handler, which a shell's `&` had left out, before Graywire is started |
+| The tests of loans | Removed with the loans. The two that use real processes are kept |
+
+**The leisurely family's 33 untraced failures were the check's fault, as its author held.** We ran the first draft, with its short deadlines, and let the check of names look
+back one gap further. Of 1,500 seeds only 333 then failed, which is traced above. That would be the stricter family, and it needs only that and a mend for 333.
+
+**Two runs found nothing.** `ordered` sums kept their order in 360 random jobs of 6 to 35 servers, with up to three weak, in brief calls and long.
+Loans outlived no call, split no outcome and missed no deadline in 1,500 random faults over seven collectives. Their one fault, which damaged frames
+that had waited for room in the kernel, was found by reading, and mended in 590c222.

@@ -194,7 +194,7 @@ Prefetching in the checksum did not help (173, 180). But **at an MTU of 9,000, w
 
 **Whole programs differ by less than that.** Five alternating rounds gave 153 ms (156 at worst), against 159 (169) at be7c031 and 186 for Gloo:
 1.22 times its speed, from 1.17. Three rounds on a slower EPYC gave 193, 189 and 203, which is no gain, and only 1.05 times. We do not know why. So
-**1.2x is met on some such machines and not on others.** Memory and an idle rank's cost are as they were, and 4 KiB is within its noise.
+**with loans, 1.2x was met on some such machines and not on others; without them it was met on neither.** Memory and an idle rank's cost are as they were, and 4 KiB is within its noise.
 
 **So loans were taken out again;** they are in 5acdddb and 590c222. They gain 4% on one machine and lose 2 or 3% on two others. For that they lent a caller's memory to the kernel
 through unsafe code, made a vote wait for acknowledgements, and ran in no simulated campaign. The 6% would be worth another try on a real network.

@@ -61,10 +61,10 @@ fn a_seed_that_still_names_the_wrong_rank() {
     replay(Family::Short, [9_013_054]);
 }
 
-/// The hosts judge. A trial of full-size frames that opens just after the conviction never ends.
+/// The hosts judge. Four probes that are lost just after the conviction take seconds to make up for.
 #[test]
 #[ignore = "this seed still fails"]
-fn a_seed_whose_link_never_returns() {
+fn a_seed_whose_link_returns_too_late() {
     replay(Family::Leisurely, [894]);
 }
 
