@@ -54,10 +54,8 @@ All families now also check that no rank avoids a link once its hold and a secon
 | 549, 835, 916 | In a job of one server that judges by hosts, a link that lost its carrier never returned, having nobody to probe | Such a job ignores the carrier |
 | 35 others | The family's own fault: see [changed-tests.md](changed-tests.md#the-leisurely-family-and-seed-104117) | |
 
-**Leisurely seed 894 still fails,** and is an ignored test. Under host detection a link stays out though its hold ran out two seconds before the end: a trial of full-size frames
-opens just after the conviction, and loses four probes in the last of the fault. That is too few to convict, and each costs 1,024 clean ones, which come at two a millisecond.
-It had 936 of the 1,400 that acquit when the run ended. So the trial is not stalled, but every such loss keeps the link out for half a second more.
-Forgiving the debt as the hold ends would mend that, and would let a gray link back more often. How much more has not been measured, so it was not done.
+**Leisurely seed 894** looked like a trial that had stalled, and was one in debt. It lost four probes as the fault ended, too few to convict again, and each
+takes 1,024 clean ones to repay, at two a millisecond. A link that is due back is now acquitted by an unbroken clean record, as it would be in a fresh trial.
 
 ## Figures
 

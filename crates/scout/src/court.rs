@@ -151,6 +151,7 @@ impl Court {
         for size in Size::BOTH {
             let docket = &mut self.dockets[size as usize];
             docket.trial.take_if(|trial| trial.jury().any(&is_unreliable));
+            docket.trial.iter_mut().filter(|_| proving).for_each(Trial::forgive);
             match docket.trial.as_mut().and_then(|trial| trial.deliberate(cadence)) {
                 Some(Outcome::Guilty(finding)) => self.convict(finding),
                 Some(Outcome::Innocent) => {

@@ -48,6 +48,8 @@ pub(crate) enum Outcome {
 struct Juror {
     witness: usize,
     credit: i64,
+    /// Clean probes since its last loss.
+    run: i64,
     gaps: u32,
     quiet_gaps: u32,
 }
@@ -76,8 +78,13 @@ impl Trial {
         let quiet_gaps_each = cadence.unmarked.map_or(0, |_| gaps_each / 2);
         let mut score = Score::default();
         score.add(Sample { frames: 1, lost: 1, gaps: 1 });
-        let jurors =
-            jury.iter().map(|&witness| Juror { witness, credit: 0, gaps: 0, quiet_gaps: 0 });
+        let jurors = jury.iter().map(|&witness| Juror {
+            witness,
+            credit: 0,
+            run: 0,
+            gaps: 0,
+            quiet_gaps: 0,
+        });
         Self {
             jurors: jurors.collect(),
             gaps_each,
@@ -145,7 +152,9 @@ impl Trial {
     pub fn widen(&mut self, direction: Direction) {
         if !covers(self.focus, direction) {
             self.focus = Direction::Both;
-            self.jurors.iter_mut().for_each(|juror| juror.credit = juror.credit.min(0));
+            self.jurors
+                .iter_mut()
+                .for_each(|juror| (juror.credit, juror.run) = (juror.credit.min(0), 0));
         }
     }
 
@@ -160,6 +169,7 @@ impl Trial {
         match fate {
             Fate::Clean if covers(probe.focus, self.focus) => {
                 self.jurors[seat].credit += 1;
+                self.jurors[seat].run += 1;
                 self.score.add(Sample { frames: 1, lost: 0, gaps: 0 });
             }
             Fate::Lost { gap, last, crowded, direction } => {
@@ -190,6 +200,7 @@ impl Trial {
 
     fn charge(&mut self, seat: usize, gap: bool, direction: Direction) {
         self.jurors[seat].credit -= LOSS_DEBIT;
+        self.jurors[seat].run = 0;
         self.jurors[seat].gaps += u32::from(gap);
         self.gaps[direction as usize] += u32::from(gap);
         self.score.add(Sample { frames: 1, lost: 1, gaps: gap.into() });
@@ -205,6 +216,14 @@ impl Trial {
         }
         if !is_cramped {
             self.crowding = self.crowding.saturating_add_signed(if crowded { 1 } else { -1 });
+        }
+    }
+
+    /// Lets an unbroken clean record acquit, whatever was lost before it. The last losses of a fault that
+    /// has passed may be too few to convict again, and would take seconds to work off.
+    pub fn forgive(&mut self) {
+        for juror in self.jurors.iter_mut().filter(|juror| juror.run >= CLEAN_RECORD) {
+            juror.credit = juror.run;
         }
     }
 

@@ -61,10 +61,9 @@ fn a_seed_that_still_names_the_wrong_rank() {
     replay(Family::Short, [9_013_054]);
 }
 
-/// The hosts judge. Four probes that are lost just after the conviction take seconds to make up for.
+/// The hosts judge. A trial of full-size frames loses four probes just after the conviction, and no more.
 #[test]
-#[ignore = "this seed still fails"]
-fn a_seed_whose_link_returns_too_late() {
+fn a_seed_whose_link_was_slow_to_return() {
     replay(Family::Leisurely, [894]);
 }
 
