@@ -61,7 +61,7 @@ takes 1,024 clean ones to repay, at two a millisecond. A link that is due back i
 
 | Family | Seeds | Broke a promise |
 |---|---|---|
-| Short | 0 to 9,999, and 20,000 from 9,000,000, not seen before | One: 9013054 names a healthy rank as late, as it did before any of this. It is not traced, and is an ignored test |
+| Short | 0 to 9,999, and 20,000 from 9,000,000, not seen before | One, since mended: in 9013054 a fenced rank, having no call under way, said that it had long been idle, and was named as late |
 | Long | 0 to 799, and 3,000 from 20,000, not seen before | None |
 | Leisurely | 0 to 239 | None |
 

@@ -54,10 +54,9 @@ fn seeds_with_an_uplink_that_was_only_serving_its_hold_or_a_link_that_never_retu
     replay(Family::Leisurely, [504, 549, 835, 916]);
 }
 
-/// Two ranks flicker while the store is paused, and a third is named as late.
+/// Two ranks flicker while the store is paused, and a third is fenced. It was named as late for the next call.
 #[test]
-#[ignore = "this seed still fails"]
-fn a_seed_that_still_names_the_wrong_rank() {
+fn a_seed_in_which_a_fenced_rank_seemed_idle() {
     replay(Family::Short, [9_013_054]);
 }
 

@@ -104,6 +104,7 @@ impl Group {
     /// Ends every request, now that this member's standing has dropped.
     pub(super) fn fail_requests(&mut self, standing: Standing, effects: &mut Effects) {
         self.cause = self.epoch.settlement.blame.cause(&self.roster);
+        self.epoch.settlement.roll_call.note_failure();
         if standing == Standing::Fenced {
             effects.report(Event::Fenced { group: self.roster.id, epoch: self.epoch.number });
         }

@@ -65,6 +65,11 @@ impl RollCall {
         self.progress_at = Some(now);
     }
 
+    /// A member whose calls have failed has none under way, but is not free to make the next.
+    pub fn note_failure(&mut self) {
+        self.progress_at = None;
+    }
+
     pub fn ask(&mut self, number: u64, oldest: &Pending, tree: &Tree, pen: &mut Pen<'_>) {
         let (now, &Pending { called_at, deadline, stamp, .. }) = (pen.effects.now, oldest);
         if now < self.next_wake(oldest) {
