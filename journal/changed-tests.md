@@ -388,3 +388,6 @@ back one gap further. Of 1,500 seeds only 333 then failed, which is traced above
 **Two runs found nothing.** `ordered` sums kept their order in 360 random jobs of 6 to 35 servers, with up to three weak, in brief calls and long.
 Loans outlived no call, split no outcome and missed no deadline in 1,500 random faults over seven collectives. Their one fault, which damaged frames
 that had waited for room in the kernel, was found by reading, and mended in 590c222.
+
+Since that check, seeds 894 and 9013054 have been mended in the system and are no longer ignored, a test holds the long ring to its time, and the tenant's
+first assertion is a live test of its own. The leisurely family stays as it was redrawn.

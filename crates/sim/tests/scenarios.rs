@@ -4,6 +4,7 @@ use std::path::Path;
 
 use graywire_judge::Report;
 use graywire_scenario::{Options, Scenario};
+use graywire_wire::Scale;
 
 const SMALL: &str = r#"job.buckets=["f32[65536]", "bf16[300007]"]"#;
 
@@ -170,11 +171,25 @@ fn hosts_alone_bear_with_a_tenants_long_bursts_and_still_find_a_gray_link() {
 }
 
 #[test]
-#[ignore = "fails: no link is left, but probes keep the queue overflowing and steps miss their deadline"]
-fn hosts_alone_bear_with_a_tenant_that_never_stops() {
+fn hosts_alone_keep_a_link_whose_tenant_never_stops() {
     let report = beside_a_tenant(&["event.0.load=1.0"]);
     assert!(report.congestion_drops > 1000 && report.reroutes.is_empty(), "{report}");
+}
+
+#[test]
+#[ignore = "fails: probes keep the queue overflowing, and steps miss their deadline"]
+fn steps_finish_beside_a_tenant_that_never_stops() {
+    assert_right_and_quiet(&beside_a_tenant(&["event.0.load=1.0"]));
+}
+
+#[test]
+fn a_long_ring_with_one_link_out_stays_within_the_promise() {
+    let long = ["job.schedule=ring", r#"job.buckets=["f32[8000000]"]"#, "job.steps=6"];
+    let scenario = load("gray-link", &[&long[..], &["event.0.at=gap 0 + 1ms"]].concat());
+    let model = scenario.scale_model(Scale { bytes: 16, frames: 16, stretch: 1 });
+    let report = graywire_sim::report(&model).unwrap();
     assert_right_and_quiet(&report);
+    assert!(report.faults[0].settled_comm_ratio.is_some_and(|it| it < 1.15), "{report}");
 }
 
 #[test]
