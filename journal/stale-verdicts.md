@@ -67,3 +67,9 @@ takes 1,024 clean ones to repay, at two a millisecond. A link that is due back i
 
 Just before the last mend, 30,000 short seeds broke none, 10,000 long ones broke one (3609), and 1,500 leisurely ones broke one (894).
 What it costs thousands of ranks to tell withdrawals on every rail was not measured.
+
+## A paused rank at the door
+
+The audit paused one rank and killed a link on its rail, among three servers. The paused rank's healthy neighbour heard of that only when the sleeper woke, 2.4 s later: a conviction
+entered each server by one rank. Larger jobs have shortcuts on other rails. Telling every rail's whole audience, as withdrawals do, would cost a letter for each doubling of the
+servers, so up to 16 servers each rank now tells only the next on its own rail.
