@@ -391,3 +391,8 @@ that had waited for room in the kernel, was found by reading, and mended in 590c
 
 Since that check, seeds 894 and 9013054 have been mended in the system and are no longer ignored, a test holds the long ring to its time, and the tenant's
 first assertion is a live test of its own. The leisurely family stays as it was redrawn.
+
+## Two changes to the audit's checker, after it failed
+
+Read by someone who did not write them. **A message whose send raised an error is no longer counted as lost.** That is right: such a send promises nothing, and it is still
+judged on whether it had cause to fail. **The planted lie about a late exit now delays sends and receives too,** which changes no check, and only makes the lie a whole one.

@@ -56,13 +56,12 @@ each, a thousand times as fast, as its NICs are. That is an assumption, and cann
 **The machine moves by far more than the 10% wanted.** Real `gray-link` has taken 196 ms on one day, 211 on another, and 240 to 300 within one hour of a third.
 So prices are good only for the hour in which they were measured: calibrate, build and run `scripts/validate-model` without a break.
 
-The prices in the tree were measured half an hour before these runs, on a slightly earlier version. Ten steps with gaps of 100 ms and the fault in step 3, one run each, built without
-link-time optimisation. The twin's communication in ms, and the fault's ratio:
+The prices in the tree were measured at `a3b7ce9`, and the runs below followed at once. Thirteen steps, one run each. The twin's communication in ms, and the fault's ratio:
 
 | | Model | Real | The model is off by |
 |---|--:|--:|--:|
-| `gray-link` | 309; 1.023 | 283; 0.876 | +9% |
-| `sick-switch` | 331; 1.008 | 332; 1.060 | 0% |
-| `dead-link` | 323; 1.009 | 274; 0.992 | +18% |
+| `gray-link` | 246; 1.031 | 230; 1.007 | +7.0%; +2.4% |
+| `sick-switch` | 278; 1.029 | 278; 1.122 | +0.2%; -8.3% |
 
-A real ratio of 0.876 is the machine's drift over ten seconds, so these real ratios are no evidence. At such prices the model's steps wait for cores and not for links, which hides what a lost link costs.
+An earlier try, with prices half an hour old and no link-time optimisation, was off by +9% and 0% on the same twins, and by **+18%** on `dead-link` (323 against 274 ms).
+Its real ratio for `gray-link`, 0.876, was the machine's drift. At such prices the model's steps wait for cores and not for links, which hides part of what a lost link costs.
