@@ -66,7 +66,7 @@ def on_fabric(harness: Harness, share: float) -> None:
 
 
 def in_direct_mode(harness: Harness, share: float) -> None:
-    cluster = Cluster(harness, 3)
+    cluster = Cluster(harness, harness.size // 2)
     play(
         harness,
         share,

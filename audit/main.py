@@ -60,6 +60,10 @@ TRIALS: dict[str, tuple[Callable[[Harness, float], None], dict[str, Any]]] = {
     "lone-ordered": (lone.lent_buffers, LENT | {"size": 4, "sum": "ordered"}),
     "flapping": (flapping.on_fabric, EMULATED | STEADY | {"deadline_s": 2, "nics": 2}),
     "direct-flapping": (flapping.in_direct_mode, STEADY | {"deadline_s": 2, "nics": 2}),
+    "direct-flapping-4": (
+        flapping.in_direct_mode,
+        STEADY | {"deadline_s": 2, "nics": 2, "size": 8},
+    ),
     "direct-congestion": (direct.congestion, STEADY),
     "direct-tenant": (partial(direct.congestion, tenant=True), STEADY),
     "direct-naps": (direct.naps, STEADY | {"deadline_s": 2, "gap_s": 0.01}),
@@ -88,6 +92,7 @@ WAVES = [
         "lone-ordered",
         "flapping",
         "direct-flapping",
+        "direct-flapping-4",
         "direct-watched",
         "direct-waking",
         "direct-tenant",
