@@ -84,7 +84,7 @@ def delay_errors(record: Record) -> None:
     kills = any(fault["kind"] == "kill" for fault in record.of("fault"))
     if not kills or not check.check(record, 0).judged["an exit is told in 500 ms"]:
         raise LookupError
-    for end in record.of("return"):
+    for end in record.of("return") + record.of("send") + record.of("receive"):
         end["at"] += 0.6 * (end["outcome"] != "ok")
 
 

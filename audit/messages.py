@@ -41,9 +41,13 @@ def check(record: Record, verdict: Verdict, is_excused: Callable[[float, float],
             latest[flow], arrived[line["digest"]] = sent["serial"], line["at"]
     lost = "a message is lost only with cause"
     deadline_s = record.job["deadline_s"]
+    # A send that raised an error promised nothing. Whether it had cause to is judged below.
+    refused = {(s["life"], s["serial"]) for s in record.of("send") if s["outcome"] != "ok"}
     for flow, lines in flows.items():
         # Those after the last to arrive may be waiting still. A receive that wants one times out.
         for sent in (line for line in lines if line["serial"] <= latest.get(flow, 0)):
+            if (sent["life"], sent["serial"]) in refused:
+                continue
             held = sent["digest"] in arrived or is_excused(sent["at"], sent["at"] + deadline_s)
             verdict.judge(lost, held, str(sent))
     for line in record.of("send") + record.of("receive"):
