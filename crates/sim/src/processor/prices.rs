@@ -4,19 +4,19 @@ use super::Work;
 
 /// In nanoseconds on an idle machine, the kernel's part included.
 pub(super) const RANK: Work<f64> = Work {
-    wakes: 7538.318,
-    frames: 884.396,
-    wire_bytes: 0.817,
-    local_messages: 5334.666,
-    input_bytes: 0.389,
-    output_bytes: 0.143,
+    wakes: 6077.039,
+    frames: 899.711,
+    wire_bytes: 0.404,
+    local_messages: 5308.944,
+    input_bytes: 0.354,
+    output_bytes: 0.095,
 };
 
 /// Likewise.
 pub(super) const SWITCH: Work<f64> = Work {
-    wakes: 1037.181,
-    frames: 673.345,
-    wire_bytes: 0.961,
+    wakes: 3011.242,
+    frames: 386.158,
+    wire_bytes: 0.664,
     local_messages: 0.000,
     input_bytes: 0.000,
     output_bytes: 0.000,
