@@ -73,3 +73,6 @@ What it costs thousands of ranks to tell withdrawals on every rail was not measu
 The audit paused one rank and killed a link on its rail, among three servers. The paused rank's healthy neighbour heard of that only when the sleeper woke, 2.4 s later: a conviction
 entered each server by one rank. Larger jobs have shortcuts on other rails. Telling every rail's whole audience, as withdrawals do, would cost a letter for each doubling of the
 servers, so up to 16 servers each rank now tells only the next on its own rail.
+
+**That was too thrifty.** The next audit still saw 409 ms. When the one before is the dead link itself, its letter goes round by the paused rank's rail, and waits there.
+So up to 16 servers every rank now tells all of its rail's audience, which is at most four letters.

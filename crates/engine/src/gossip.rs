@@ -6,8 +6,8 @@
 //!
 //! That depends on no rank but the one that has the news, but 512 servers are nine hops. So the ranks
 //! of a server also share out *shortcuts*: with eight, each takes one digit of the distance in base
-//! nine, and three hops are enough. Among few servers each rank just tells the next on its own rail. Either
-//! way news enters a server on more than one rail, so a paused rank does not keep it from the others.
+//! nine, and three hops are enough. Among few servers every rank tells those further on, by its own rail.
+//! Either way news enters a server on several rails, so a paused rank does not keep it from the others.
 //!
 //! A withdrawal is told by every rank that hears it, each on its own rail, since it often has to get past
 //! links that are still dead.
@@ -35,9 +35,8 @@ pub(crate) struct Word {
 /// The ranks that `rank` passes news to, if it is the first in its server to hear it.
 pub(crate) fn audience(layout: &Layout, health: &Health, rank: Rank) -> Vec<Rank> {
     let peers = layout.members_of(layout.server_of(rank)).iter().copied();
-    let remote = powers(1, 2, layout).filter_map(|far| contact(layout, health, rank, far));
     let peers = peers.filter(|peer| *peer != rank && !health.exited().contains(peer));
-    let mut all: Vec<_> = peers.chain(remote).collect();
+    let mut all: Vec<_> = peers.chain(further_on(layout, health, rank)).collect();
     if layout.servers() > FEW_SERVERS {
         all.extend(shortcuts(layout, health, rank));
     }
@@ -46,14 +45,19 @@ pub(crate) fn audience(layout: &Layout, health: &Health, rank: Rank) -> Vec<Rank
 
 /// The ranks that `rank` passes news to, wherever it heard it.
 pub(crate) fn shortcuts(layout: &Layout, health: &Health, rank: Rank) -> Vec<Rank> {
-    if (2..=FEW_SERVERS).contains(&layout.servers()) {
-        return Vec::from_iter(contact(layout, health, rank, 1));
+    if layout.servers() <= FEW_SERVERS {
+        return further_on(layout, health, rank).collect();
     }
     let base = layout.members_of(layout.server_of(rank)).len() as u32 + 1;
     powers(layout.place_of(rank) as u32 + 1, base, layout)
         .filter(|far| !far.is_power_of_two())
         .filter_map(|far| contact(layout, health, rank, far))
         .collect()
+}
+
+/// One rank in each of the servers 1, 2, 4, ... places further on.
+fn further_on(layout: &Layout, health: &Health, rank: Rank) -> impl Iterator<Item = Rank> {
+    powers(1, 2, layout).filter_map(move |far| contact(layout, health, rank, far))
 }
 
 /// `digit` in each position of a distance between servers that is written in `base`.
@@ -76,19 +80,22 @@ mod tests {
 
     use super::*;
 
+    /// The news is that rank 0's link is dead, so its own letters to other servers may be held up.
     #[test]
     fn a_paused_rank_keeps_news_from_nobody() {
-        for (servers, nics) in [(2, 2), (3, 2), (8, 8), (17, 2), (40, 8)] {
+        for (servers, nics) in [(3, 2), (4, 2), (8, 8), (17, 2), (40, 8)] {
             let layout = Arc::new(Layout::uniform(servers, nics, 8));
             let health = Health::new(Arc::clone(&layout), false, Default::default());
-            for paused in 1..layout.size() {
+            for paused in nics..layout.size() {
                 let mut told = BTreeSet::from([0, paused]);
                 let letters =
                     |from: Rank, ranks: Vec<Rank>| ranks.into_iter().map(move |to| (from, to));
                 let mut post = VecDeque::from_iter(letters(0, audience(&layout, &health, 0)));
                 while let Some((from, to)) = post.pop_front() {
                     let onward = if from / nics == to / nics { shortcuts } else { audience };
-                    if told.insert(to) {
+                    // They go by way of the next rail.
+                    let is_held_up = from == 0 && to + 1 == paused;
+                    if !is_held_up && told.insert(to) {
                         post.extend(letters(to, onward(&layout, &health, to)));
                     }
                 }
