@@ -94,7 +94,7 @@ mod tests {
                 while let Some((from, to)) = post.pop_front() {
                     let onward = if from / nics == to / nics { shortcuts } else { audience };
                     // They go by way of the next rail.
-                    let is_held_up = from == 0 && to + 1 == paused;
+                    let is_held_up = from == 0 && to >= nics && to + 1 == paused;
                     if !is_held_up && told.insert(to) {
                         post.extend(letters(to, onward(&layout, &health, to)));
                     }
