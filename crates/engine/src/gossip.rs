@@ -80,26 +80,40 @@ mod tests {
 
     use super::*;
 
-    /// The news is that rank 0's link is dead, so its own letters to other servers may be held up.
+    /// Rank 0 has news, and its letters to those for whom it `is_held_up` never come.
+    #[track_caller]
+    fn assert_all_hear(servers: u32, nics: u32, paused: Rank, is_held_up: impl Fn(Rank) -> bool) {
+        let layout = Arc::new(Layout::uniform(servers, nics, 8));
+        let health = Health::new(Arc::clone(&layout), false, Default::default());
+        let mut told = BTreeSet::from([0, paused]);
+        let first = audience(&layout, &health, 0).into_iter().filter(|&to| !is_held_up(to));
+        let mut post = VecDeque::from_iter(first.map(|to| (0, to)));
+        while let Some((from, to)) = post.pop_front() {
+            let onward = if from / nics == to / nics { shortcuts } else { audience };
+            if told.insert(to) {
+                post.extend(onward(&layout, &health, to).into_iter().map(|next| (to, next)));
+            }
+        }
+        assert_eq!(told.len() as u32, layout.size(), "{servers} x {nics}, {paused} paused");
+    }
+
     #[test]
     fn a_paused_rank_keeps_news_from_nobody() {
+        for (servers, nics) in [(2, 2), (3, 2), (4, 2), (8, 8), (17, 2), (40, 8)] {
+            (1..servers * nics)
+                .for_each(|paused| assert_all_hear(servers, nics, paused, |_| false));
+        }
+    }
+
+    /// A dead link's letters go by way of the next rail, and may wait behind the paused rank there.
+    #[test]
+    fn nor_does_it_when_the_news_is_of_a_dead_link() {
         for (servers, nics) in [(3, 2), (4, 2), (8, 8), (17, 2), (40, 8)] {
-            let layout = Arc::new(Layout::uniform(servers, nics, 8));
-            let health = Health::new(Arc::clone(&layout), false, Default::default());
-            for paused in nics..layout.size() {
-                let mut told = BTreeSet::from([0, paused]);
-                let letters =
-                    |from: Rank, ranks: Vec<Rank>| ranks.into_iter().map(move |to| (from, to));
-                let mut post = VecDeque::from_iter(letters(0, audience(&layout, &health, 0)));
-                while let Some((from, to)) = post.pop_front() {
-                    let onward = if from / nics == to / nics { shortcuts } else { audience };
-                    // They go by way of the next rail.
-                    let is_held_up = from == 0 && to >= nics && to + 1 == paused;
-                    if !is_held_up && told.insert(to) {
-                        post.extend(letters(to, onward(&layout, &health, to)));
-                    }
+            for paused in nics..servers * nics {
+                assert_all_hear(servers, nics, paused, |to| to >= nics && to + 1 == paused);
+                if servers <= FEW_SERVERS {
+                    assert_all_hear(servers, nics, paused, |to| to >= nics);
                 }
-                assert_eq!(told.len() as u32, layout.size(), "{servers} x {nics}, {paused} paused");
             }
         }
     }
