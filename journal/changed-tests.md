@@ -396,3 +396,8 @@ first assertion is a live test of its own. The leisurely family stays as it was 
 
 Read by someone who did not write them. **A message whose send raised an error is no longer counted as lost.** That is right: such a send promises nothing, and it is still
 judged on whether it had cause to fail. **The planted lie about a late exit now delays sends and receives too,** which changes no check, and only makes the lie a whole one.
+
+## The test of news past a paused rank
+
+It was given held-up letters at `f72d403`, and failed, since it also held up one within a server, which has no courier. Someone else agreed that the test was wrong. But they found
+that the mended one had lost two cases of the first, and passed without the fix. It now has all the first's cases, and one in which none of the dead link's own letters arrives.

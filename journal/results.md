@@ -1,35 +1,64 @@
 # Where the figures stand
 
-Real processes on a virtual machine with 32 Intel cores, whose own speed varies: fault-free steps of `dead-link` took from 209 to 245 ms
-within three hours. One twin serves five seeds, and a median ratio is uncertain by about 0.02.
+Real processes on a virtual machine with 32 Intel cores, whose own speed varies: fault-free steps of `gray-link` took from 200 to 300 ms
+within three hours. One twin serves five seeds, and a median ratio is uncertain by about 0.02. `f72d403` differs from `a3b7ce9` only in who passes a verdict
+on in a small job, and in the model's prices.
 
 ## Faults
 
-[`benchmarks/reports/faults`](../benchmarks/reports/faults/README.md) has twenty seeds of every shipped fault under both transports, at `d8cfdf5`.
-The [sweep before it](../benchmarks/reports/faults-one-plan/README.md) had one plan for all lanes. Median ratios, go-back-N and selective repeat:
+[`benchmarks/reports/faults`](../benchmarks/reports/faults/README.md) has twenty seeds of every shipped fault under both transports, at `a3b7ce9`.
+The [sweep with one plan for all lanes](../benchmarks/reports/faults-one-plan/README.md) is kept too, and the one after it is in commit `4cdde29`.
+Median ratios, go-back-N and selective repeat:
 
-| | Before | [A plan for each lane](lost-lanes.md) | Target |
-|---|--:|--:|--:|
-| `gray-link` | 1.029, 1.034 | 1.006, 0.992 | 1.05 |
-| `dead-link`, the dead one | 1.100, 1.093 | 1.081, **1.095** | 1.09 |
-| and then the gray one | 1.131, 1.110 | 1.062, 1.075 | 1.09 |
-| Two NICs | 1.083, 1.091 | 1.049, 1.035 | 1.12 |
-| `sick-switch` | 1.103, 1.084 | 1.067, 1.067 | 1.15 |
+| | One plan | [A plan for each lane](lost-lanes.md) | [And no slivers](slivers.md) | Target |
+|---|--:|--:|--:|--:|
+| `gray-link` | 1.029, 1.034 | 1.006, 0.992 | 0.994, 0.990 | 1.05 |
+| `dead-link`, the dead one | 1.100, 1.093 | 1.081, 1.095 | 1.060, 1.039 | 1.09 |
+| and then the gray one | 1.131, 1.110 | 1.062, 1.075 | 1.056, 1.035 | 1.09 |
+| Two NICs | 1.083, 1.091 | 1.049, 1.035 | @TWO | 1.12 |
+| `sick-switch` | 1.103, 1.084 | 1.067, 1.067 | @SICK | 1.15 |
 
-- **Not all of that is gain.** The machine was slower this time: `gray-link`'s twin took 1.53 times the floor, where it had taken 1.40, and a slow twin hides part of a fault.
-  The earlier version was as slow in the same minute (230 and 229 ms on `dead-link`, against 231 and 229). The simulator gains only on `dead-link`, by 0.03.
-- **`dead-link` misses its 1.09 in one cell of four,** and two runs of its forty were over P3's 1.15, at up to 1.21. One fault costs more than two, which the
-  simulator does not show. We suspect the slivers: with one weak group every lane has seven cells, and with two alike most have four.
-- `flapping` and `congestion` ran on machines of 8 cores. `flapping` ran three at a time there, which was too many: only 2 runs of 40 kept up, and **four broke P3**
-  while starved, at up to 1.36. Its one removal and its return within 1.7 s do not depend on that.
-- Detection cost 0.7% and 0.4% of a congested step at the median of twenty pairs, and 2.3% at worst.
+- **A ratio under 1 is no gain from a fault.** The twin waits for cores as well as links, at 1.54 times the floor on `gray-link` and 1.66 on `dead-link` (1.61 the time before), and that hides part of
+  a lost link's cost. A twin's median also includes its first four steps, which are slower. The evidence that slivers mattered
+  is [the trial within one run](slivers.md#what-was-tried-on-real-processes), and not these columns.
+- `flapping` and `congestion` ran one at a time on machines of 8 cores, where their twins took 2.1 and about 5 times the floor.
+- Detection cost 0.7% and 0.4% of a congested step at the median of twenty pairs, and 2.3% at worst. That was at `4cdde29`, and was not measured again.
 - [An earlier sweep](../benchmarks/reports/faults-first-ten/README.md) of ten seeds was worse for two NICs (1.124), and once reached 1.27 on `dead-link`.
 
-## Right answers, at d8cfdf5
+## Right answers
 
-Seeds 0 to 99,999 of the campaign broke nothing in 12.1 million calls, and nor did 1,049 kills, pauses and partitions of real processes. Of 50,000 seeds that
-had not been seen, two [named the wrong rank](naming.md#figures). Seed 104117 still [fails the judge](changed-tests.md).
-All five planted bugs were caught within 1,000 seeds, and the kill of `killed-rank` cost 0.25 s beyond its downtime.
+At `a3b7ce9`, seeds 0 to 99,999 of the campaign broke nothing in 12.1 million calls. Nor did 20,000 seeds that had not been seen, 3,000 long ones, or 1,016 kills, pauses and
+partitions of real processes. @CAMP Seed 104117 still [fails the judge](changed-tests.md). The five planted bugs were last hunted at `d8cfdf5`, and all were caught.
+
+## Congestion for hours, at a3b7ce9
+
+[Three simulated hours](../benchmarks/reports/sim-healthy-hours.txt) of all 8,192 links lost 23.4 million frames on wires and 4.9 billion in queues, and no link was left. The bound is 1.1e-6.
+@HOUR
+
+## Speed and size, at a3b7ce9
+
+Three alternating rounds on an idle 32-core AMD EPYC. The median round, and the worst. The host disturbed `baseline`'s first.
+
+| | `baseline` | `a3b7ce9` | Gloo | Open MPI: TCP; shared memory |
+|---|--:|--:|--:|--:|
+| 2 x 8, 64 MiB, `ordered`, ms | 118 (150) | 63 (66) | 183 (185) | 245 (245); 132 (160) |
+| The same, `exact` | 147 (185) | 97 (102) | | |
+| 16 x 1, 64 MiB, `ordered` | 263 (323) | 162 (169) | | |
+| 16 x 1, 4 KiB, `ordered`, us | 563 (1,066) | 224 (304) | 13,654 (14,394) | 147 (149); 15 (16) |
+| `floor`, over the floor | 2.04 (2.29) | 1.47 (1.59) | | |
+| The same, `exact` | 2.36 (2.72) | 1.76 (1.77) | | |
+| MiB a server, 2 x 8; 16 x 1 | 167; 72 | 114; 75 | | |
+| An idle rank, % of a core | 0.68 to 0.74 | 0.40 to 0.50 | | |
+
+There 16 x 1 is **1.13 times as fast as Gloo,** short of 1.2, and `floor` **misses both limits.** On the Intel machine, at `f72d403`, `floor` took 1.21, 1.22 and 1.24 times the floor, which also **misses 1.2,**
+and 1.39 to 1.45 with exact sums. [fabric-speed.md](fabric-speed.md#the-same-on-an-epyc-where-it-is-a-half) and [direct-speed.md](direct-speed.md#sending-from-the-callers-buffer) have the profiles.
+
+| Simulated, on the EPYC | Seconds, three runs | GiB | Rerouted, and the ratio |
+|---|--:|--:|---|
+| `corvane` | 264, 265, 284 | 16.1 | The gray link in 21 ms, 1.004; the leaf in 29 ms, 1.102 |
+| `corvane-32768` | 133, 133, 157 | 39.1 | 17 ms, 1.021 |
+
+The `sim-corvane` reports in `benchmarks/reports` are of an earlier version; `benchmarks/simulated/run` writes them afresh.
 
 ## Speed, at d8cfdf5
 
@@ -45,24 +74,6 @@ Median of three alternating rounds, and the worst round. Every program was a fif
 4 KiB was slower by more than that, but so was the earlier version: in two alternating rounds 16 x 1 took 208 and 220 us at `a6f1e2c`, and 205 and 178 now.
 Memory was 108 MiB a server of 320 allowed, and 77 of 208; an idle rank took at most 0.62% of a core.
 `floor` took 1.25 times the floor (1.26 at worst), which **misses 1.2**, and 1.48 with exact sums.
-
-## Speed against `baseline`, at d8cfdf5
-
-Three alternating rounds on an idle 32-core AMD EPYC, which is slower at this than the Intel machine. The median round, and the worst.
-
-| | `baseline` | `d8cfdf5` | Gloo | Open MPI: TCP; shared memory |
-|---|--:|--:|--:|--:|
-| 2 x 8, 64 MiB, `ordered`, ms | 125 (135) | 64 (68) | 176 (188) | 198 (203); 124 (128) |
-| The same, `exact` | 153 (160) | 83 (99) | | |
-| 16 x 1, 64 MiB, `ordered` | 272 (275) | 162 (166) | | |
-| 16 x 1, 4 KiB, `ordered`, us | 421 (553) | 197 (221) | 12,370 (13,360) | 126 (147); 13 (14) |
-| `floor`, over the floor | 2.02 (2.07) | 1.48 (1.50) | | |
-| The same, `exact` | 2.32 (2.43) | 1.77 (1.80) | | |
-| MiB a server, 2 x 8; 16 x 1 | 160; 74 | 116; 75 | | |
-| An idle rank, % of a core | 0.76 | 0.39 to 0.45 | | |
-
-There 16 x 1 is only **1.09 times as fast as Gloo,** and `floor` **misses both limits.** [direct-speed.md](direct-speed.md) and
-[fabric-speed.md](fabric-speed.md#the-last-fifth-over-the-floor) say where the time goes.
 
 ## Speed, at 825da3f
 
