@@ -15,12 +15,13 @@ Median ratios, go-back-N and selective repeat:
 | `gray-link` | 1.029, 1.034 | 1.006, 0.992 | 0.994, 0.990 | 1.05 |
 | `dead-link`, the dead one | 1.100, 1.093 | 1.081, 1.095 | 1.060, 1.039 | 1.09 |
 | and then the gray one | 1.131, 1.110 | 1.062, 1.075 | 1.056, 1.035 | 1.09 |
-| Two NICs | 1.083, 1.091 | 1.049, 1.035 | @TWO | 1.12 |
-| `sick-switch` | 1.103, 1.084 | 1.067, 1.067 | @SICK | 1.15 |
+| Two NICs | 1.083, 1.091 | 1.049, 1.035 | 1.064, 1.056 | 1.12 |
+| `sick-switch` | 1.103, 1.084 | 1.067, 1.067 | 1.105, 1.103 | 1.15 |
 
 - **A ratio under 1 is no gain from a fault.** The twin waits for cores as well as links, at 1.54 times the floor on `gray-link` and 1.66 on `dead-link` (1.61 the time before), and that hides part of
   a lost link's cost. A twin's median also includes its first four steps, which are slower. The evidence that slivers mattered
   is [the trial within one run](slivers.md#what-was-tried-on-real-processes), and not these columns.
+- The last two rows are *worse* than before. They ran in a faster half hour, with twins at 1.42 and 1.50 times the floor where they had been at 1.50 and 1.66.
 - `flapping` and `congestion` ran one at a time on machines of 8 cores, where their twins took 2.1 and about 5 times the floor.
 - Detection cost 0.7% and 0.4% of a congested step at the median of twenty pairs, and 2.3% at worst. That was at `4cdde29`, and was not measured again.
 - [An earlier sweep](../benchmarks/reports/faults-first-ten/README.md) of ten seeds was worse for two NICs (1.124), and once reached 1.27 on `dead-link`.
@@ -28,12 +29,13 @@ Median ratios, go-back-N and selective repeat:
 ## Right answers
 
 At `a3b7ce9`, seeds 0 to 99,999 of the campaign broke nothing in 12.1 million calls. Nor did 20,000 seeds that had not been seen, 3,000 long ones, or 1,016 kills, pauses and
-partitions of real processes. @CAMP Seed 104117 still [fails the judge](changed-tests.md). The five planted bugs were last hunted at `d8cfdf5`, and all were caught.
+partitions of real processes. At `f72d403` the 100,000 and 1,500 long ones were clean again. Seed 104117 still [fails the judge](changed-tests.md). The five planted bugs were last hunted at `d8cfdf5`, and all were caught.
 
 ## Congestion for hours, at a3b7ce9
 
 [Three simulated hours](../benchmarks/reports/sim-healthy-hours.txt) of all 8,192 links lost 23.4 million frames on wires and 4.9 billion in queues, and no link was left. The bound is 1.1e-6.
-@HOUR
+Eight real ranks then ran the 9,600 steps of `congestion-hour` in 3,652 s, and announced no link leaving service. That was the run's twin, which has the same congestion and loss.
+The second hour was not waited for, so there is no judged report of it; the one at `40c6c15` is [below](#one-run-each-at-5d30a6e).
 
 ## Speed and size, at a3b7ce9
 
