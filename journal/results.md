@@ -22,6 +22,7 @@ Median ratios, go-back-N and selective repeat:
   a lost link's cost. A twin's median also includes its first four steps, which are slower. The evidence that slivers mattered
   is [the trial within one run](slivers.md#what-was-tried-on-real-processes), and not these columns.
 - The last two rows are *worse* than before. They ran in a faster half hour, with twins at 1.42 and 1.50 times the floor where they had been at 1.50 and 1.66.
+- So [five more seeds of `dead-link`](../benchmarks/reports/faults-faster-hour/README.md) were run then, with its twin at 1.50. Their medians were 1.03 to 1.05.
 - `flapping` and `congestion` ran one at a time on machines of 8 cores, where their twins took 2.1 and about 5 times the floor.
 - Detection cost 0.7% and 0.4% of a congested step at the median of twenty pairs, and 2.3% at worst. That was at `4cdde29`, and was not measured again.
 - [An earlier sweep](../benchmarks/reports/faults-first-ten/README.md) of ten seeds was worse for two NICs (1.124), and once reached 1.27 on `dead-link`.
