@@ -118,7 +118,7 @@ impl Network {
     }
 
     /// How many unacknowledged bytes keep a NIC busy, even by the longest path.
-    pub(crate) fn window_bytes(&self) -> usize {
+    pub fn window_bytes(&self) -> usize {
         self.sizes().window_bytes
     }
 

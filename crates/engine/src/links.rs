@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use graywire_multipath::{LinkEvent, Multipath, MultipathConfig};
+use graywire_multipath::{Board, LinkEvent, Multipath, MultipathConfig};
 use graywire_nic::{FrameCarrier, Monitoring, Reachability};
 use graywire_transport::Heap;
 use graywire_wire::{Rank, Time};
@@ -16,14 +16,15 @@ pub(crate) struct Links {
     pub multipath: Multipath<FrameCarrier>,
 }
 
-impl Links {
-    pub fn new(
-        config: &Config,
+impl Config {
+    /// The multipath layer of this rank, with a carrier for each of its endpoints.
+    pub fn multipath(
+        &self,
         heap: Arc<dyn Heap>,
-        neighbours: Arc<dyn Neighbours>,
+        board: Arc<dyn Board>,
         now: Time,
-    ) -> Self {
-        let Config { rank, incarnation, key, policy, network, ref map } = *config;
+    ) -> Multipath<FrameCarrier> {
+        let Config { rank, incarnation, key, policy, network, ref map } = *self;
         let monitoring = match (policy.detection, network.fabric) {
             (Detection::Off, _) => Monitoring::Off,
             (Detection::Switch, Some(fabric)) => Monitoring::Counts(fabric, network.link_delay),
@@ -62,7 +63,18 @@ impl Links {
             window_bytes: network.window_bytes(),
             shed_bytes: Some(network.window_bytes() / 4),
         };
-        Self { rank, multipath: Multipath::new(&settings, carriers, neighbours) }
+        Multipath::new(&settings, carriers, board)
+    }
+}
+
+impl Links {
+    pub fn new(
+        config: &Config,
+        heap: Arc<dyn Heap>,
+        neighbours: Arc<dyn Neighbours>,
+        now: Time,
+    ) -> Self {
+        Self { rank: config.rank, multipath: config.multipath(heap, neighbours, now) }
     }
 
     /// Acts on all that has arrived, up to the next message.

@@ -12,7 +12,7 @@ mod splice;
 
 use std::net::SocketAddr;
 
-use graywire_engine::{EndpointId, Engine, FrameCarrier};
+use graywire_engine::{EndpointId, Engine, FrameCarrier, Outbound};
 use graywire_wire::datagram::{self, Addressee, CarrierStalls, Envelope, Gaps};
 use graywire_wire::frame::MAX_OVERHEAD_BYTES;
 use graywire_wire::{Key, Rank, Time};
@@ -28,6 +28,22 @@ const MAX_READS: usize = 256;
 /// What a datagram of one frame holds beside its payload, at most. A probe of the path's MTU has just this much.
 const LONGEST_HEADERS_BYTES: usize =
     datagram::ENVELOPE_BYTES + datagram::PREFIX_BYTES + graywire_engine::MAX_SEGMENT_OVERHEAD_BYTES;
+
+/// Whatever has a carrier for each of a rank's interfaces.
+pub trait Carriers {
+    fn carrier(&mut self, index: usize) -> &mut FrameCarrier;
+    fn poll_outbound(&mut self, now: Time, index: usize, out: &mut [u8]) -> Option<Outbound>;
+}
+
+impl Carriers for Engine {
+    fn carrier(&mut self, index: usize) -> &mut FrameCarrier {
+        self.carrier(index)
+    }
+
+    fn poll_outbound(&mut self, now: Time, index: usize, out: &mut [u8]) -> Option<Outbound> {
+        self.poll_outbound(now, index, out)
+    }
+}
 
 /// Where datagrams go.
 pub enum Destination {
@@ -142,7 +158,7 @@ impl UdpNic {
     fn transmit(
         &mut self,
         route: &Destination,
-        engine: &mut Engine,
+        engine: &mut impl Carriers,
         index: usize,
         now: Time,
     ) -> bool {

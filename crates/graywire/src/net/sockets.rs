@@ -7,12 +7,12 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
-use graywire_engine::{Engine, NicMap};
+use graywire_engine::NicMap;
 use graywire_wire::{Rank, Time};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 
 use super::socket::DatagramSocket;
-use super::{Destination, NicConfig, UdpNic};
+use super::{Carriers, Destination, NicConfig, UdpNic};
 use crate::shm::heap::SharedHeap;
 
 pub struct SocketSet {
@@ -74,7 +74,7 @@ impl SocketSet {
 
     /// Gives the engine all that the sockets hold, and says whether there was anything. Also returns a time by
     /// which timers may run, as [`UdpNic::receive`] does.
-    pub fn receive(&mut self, engine: &mut Engine) -> (Time, bool) {
+    pub fn receive(&mut self, engine: &mut impl Carriers) -> (Time, bool) {
         let mut read = |index: usize| self.nics[index].receive(&self.route, engine.carrier(index));
         let (time, mut any) = read(self.preferred);
         if !self.ready.is_empty() {
@@ -87,7 +87,7 @@ impl SocketSet {
     }
 
     /// Sends one batch of frames by each socket, and says whether the engine has more.
-    pub fn transmit(&mut self, engine: &mut Engine, now: Time) -> bool {
+    pub fn transmit(&mut self, engine: &mut impl Carriers, now: Time) -> bool {
         let each = self.nics.iter_mut().enumerate();
         each.fold(false, |more, (index, nic)| nic.transmit(&self.route, engine, index, now) | more)
     }
