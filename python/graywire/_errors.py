@@ -12,7 +12,7 @@ class StepFailed(GraywireError):
     """The step failed, and succeeded on no rank.
 
     Attributes:
-        step: The call's label; by default, how many collectives came before it.
+        step: The call's label; by default, how many calls came before it, those that raised included.
         committed: How many of the communicator's collectives committed. No later one did.
         rank: The job's rank that is to blame, if one is.
         server: That rank's server.

@@ -67,7 +67,7 @@ pub struct Call {
     pub op: Op,
     /// How floats are added.
     pub sum: SumMode,
-    /// The caller's label for errors; by default, how many collectives came before.
+    /// The caller's label for errors; by default, how many calls came before, whether or not they succeeded.
     pub step: Option<u64>,
 }
 

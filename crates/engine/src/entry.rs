@@ -33,13 +33,12 @@ pub(crate) enum LogEntry {
 pub(crate) enum LogRecord {
     Freeze {
         vote: LastVote,
+        /// How many calls came before the epoch, if this rank has seen its join commit.
+        earlier_calls: Option<u64>,
         report: Option<FaultReport>,
     },
     /// The call that this rank made, where ranks disagree.
-    ReportCall {
-        signature: u64,
-        call: String,
-    },
+    ReportCall { signature: u64, call: String },
     /// Evidence of who is stalling a call. It ends nothing.
     Report(Report),
     Close {
@@ -128,7 +127,9 @@ impl LogRecord {
         match self {
             // The record needs each vote once, whoever cast it. So however many ranks freeze at
             // the same moment, the store has only a few entries to tell everyone of.
-            LogRecord::Freeze { vote: LastVote { count, committed, due }, report: None } => {
+            LogRecord::Freeze {
+                vote: LastVote { count, committed, due }, report: None, ..
+            } => {
                 format!("vote/{count}/{committed}/{due}")
             }
             // Likewise if they have seen nothing, or the whole job was paused: one name is enough.
@@ -174,7 +175,7 @@ mod tests {
         let name = |by: Rank| {
             let vote =
                 LastVote { count: 7 + u64::from(by % 2), committed: by.is_multiple_of(3), due: 8 };
-            let log_record = LogRecord::Freeze { vote, report: None };
+            let log_record = LogRecord::Freeze { vote, earlier_calls: None, report: None };
             LogEntry::LogRecord { group: GroupId::WORLD, epoch: 0, floor: 0, by, log_record }.name()
         };
         assert_eq!((0..4096).map(name).collect::<BTreeSet<_>>().len(), 4);

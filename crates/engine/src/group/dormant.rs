@@ -5,8 +5,7 @@ use std::time::Duration;
 use graywire_plan::Member;
 use graywire_wire::Time;
 
-use super::{Group, Membership};
-use crate::Cause;
+use super::{Causes, Group, Membership};
 use crate::outcome::Participant;
 
 pub(crate) enum Dormant {
@@ -19,23 +18,20 @@ pub(crate) struct Counters {
     membership: Membership,
     participant: Participant,
     next_number: u64,
-    next_step: u64,
     last_step: Option<u64>,
     readers: Box<[Member]>,
     deadline: Option<Duration>,
     free_since: Option<Time>,
-    /// `None` stands for the default.
-    cause: Option<Box<Cause>>,
+    causes: Causes,
 }
 
 impl Dormant {
     /// `group` must have no request under way.
     pub fn new(mut group: Box<Group>) -> Self {
-        let Group { epoch, participant, point_to_point, premature, label_resets, .. } = &mut *group;
+        let Group { epoch, participant, point_to_point, premature, .. } = &mut *group;
         let is_plain = !participant.ledger().is_troubled()
             && participant.ledger().floor() == 0
             && premature.is_empty()
-            && label_resets.is_empty()
             && point_to_point.is_unused()
             && epoch.diagnosis.is_unused()
             && epoch.replan.is_unused()
@@ -45,18 +41,17 @@ impl Dormant {
             epoch.replan.shed();
             return Self::Whole(group);
         }
-        let Group { membership, participant, epoch, cause, next_step, last_step, .. } = *group;
+        let Group { membership, participant, epoch, causes, last_step, .. } = *group;
         Self::Counters(Box::new(Counters {
             membership,
             // A copy has none of the room that the original's collections have grown.
             participant: participant.clone(),
             next_number: epoch.executor.next_number(),
-            next_step,
             last_step,
             readers: epoch.executor.readers.iter().copied().collect(),
             deadline: epoch.termination.deadline,
             free_since: epoch.diagnosis.probe.free_since,
-            cause: (cause != Cause::Deadline).then(|| Box::new(cause)),
+            causes,
         }))
     }
 
@@ -75,8 +70,7 @@ impl Dormant {
         group.epoch.executor.readers.extend(results.readers);
         group.epoch.termination.deadline = results.deadline;
         group.epoch.diagnosis.probe.free_since = results.free_since;
-        (group.next_step, group.last_step) = (results.next_step, results.last_step);
-        group.cause = results.cause.map_or(Cause::Deadline, |cause| *cause);
+        (group.causes, group.last_step) = (results.causes, results.last_step);
         group
     }
 }

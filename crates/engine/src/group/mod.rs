@@ -8,11 +8,12 @@
 //! | [`replan`] | Which plan a collective runs |
 //! | [`crate::outcome`] | Whether it committed |
 //! | [`termination`], [`timing`] | When to end an epoch |
-//! | [`diagnosis`] | Whose fault that was |
+//! | [`diagnosis`], [`causes`] | Whose fault that was, and which calls it failed |
 //! | [`results`], [`copy_out`] | Holding results, and handing them over |
 //! | [`point_to_point`], [`stream`] | Send and receive |
 //! | [`dormant`] | What is left of it once it is dropped |
 
+mod causes;
 mod copy_out;
 mod deferred;
 mod diagnosis;
@@ -34,13 +35,14 @@ mod stream;
 mod termination;
 mod timing;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use graywire_plan::{DegradedServer, Member, Options};
 use graywire_transport::Heap;
 use graywire_wire::{Rank, Time};
 
+use self::causes::Causes;
 use self::copy_out::CopyOut;
 use self::diagnosis::Diagnosis;
 pub(crate) use self::diagnosis::{SelfTest, tick};
@@ -55,10 +57,10 @@ use self::requests::Joiner;
 use self::termination::Termination;
 pub use self::timing::settling_margin;
 use crate::effects::Effects;
-use crate::entry::{FaultReport, LogEntry};
+use crate::entry::{FaultReport, LogEntry, LogRecord};
 use crate::message::{Message, MessageKind};
 use crate::outcome::{MemberState, Output, Participant, Record, Tree};
-use crate::{Cause, Config, Event, GroupSnapshot, Neighbours};
+use crate::{Config, Event, GroupSnapshot, Neighbours};
 use resources::Resources;
 
 /// Everything that is thrown away when an epoch ends.
@@ -66,6 +68,8 @@ struct Epoch {
     number: u32,
     /// How many collectives committed before it.
     first_seq: u64,
+    /// How many calls came before it, once the log has said.
+    earlier_calls: Option<u64>,
     executor: Executor,
     replan: Replan,
     termination: Termination,
@@ -77,6 +81,7 @@ impl Epoch {
         Self {
             number: participant.ledger().epoch(),
             first_seq: participant.ledger().earlier_collectives(),
+            earlier_calls: None,
             executor: Executor::new(resources.clone()),
             replan: Replan::new(Arc::clone(&membership.layout), resources.options),
             termination: Termination::default(),
@@ -100,12 +105,7 @@ pub(crate) struct Group {
     copy_out: CopyOut,
     point_to_point: PointToPoint,
     joiners: Vec<Joiner>,
-    /// Why the last epoch ended, or this member stopped being joined.
-    cause: Cause,
-    /// The default label of the next call, which keeps counting while calls fail.
-    next_step: u64,
-    /// For each join that its caller has yet to reach: the count of calls before it, and the label of the next.
-    label_resets: VecDeque<(u64, u64)>,
+    causes: Causes,
     last_step: Option<u64>,
     /// What the root wants the plan to allow for.
     degraded: Vec<DegradedServer>,
@@ -143,9 +143,7 @@ impl Group {
             premature: Vec::new(),
             copy_out: CopyOut::default(),
             joiners: Vec::new(),
-            cause: Cause::Deadline,
-            next_step: 0,
-            label_resets: VecDeque::new(),
+            causes: Causes::default(),
             last_step: None,
             degraded: Vec::new(),
         }
@@ -239,9 +237,18 @@ impl Group {
             return;
         }
         self.epoch.diagnosis.read(effects.now, entry, &self.membership);
+        if let LogEntry::LogRecord { log_record: LogRecord::Freeze { earlier_calls, .. }, .. } =
+            *entry
+        {
+            self.epoch.earlier_calls = self.epoch.earlier_calls.or(earlier_calls);
+        }
         let floor = self.participant.ledger().floor();
         if let Some(fact) = self.epoch.termination.read(entry, floor, &self.membership) {
             self.participant.handle_fact(fact);
+            if self.participant.ledger().epoch() != self.epoch.number {
+                let cause = self.epoch.diagnosis.cause(&self.membership);
+                self.causes.add(self.epoch.earlier_calls, cause);
+            }
             self.follow_outcome(effects);
             self.epoch.termination.observe(effects.now, &self.participant);
         }
@@ -360,6 +367,7 @@ impl Group {
             executor.plan(replan.planner(), budget, context);
         }
         while executor.wants_plan()
+            && !self.participant.has_quit()
             && let Some((planner, news)) = replan.planner_for(executor.next_unplanned())
         {
             if let Some(degraded) = news {
@@ -423,7 +431,6 @@ impl Group {
         executor.discard(&mut effects.garbage);
         let cause = diagnosis.cause(&self.membership);
         let (group, committed) = (self.membership.id, self.epoch.first_seq);
-        self.cause = cause.clone();
         effects.report(Event::Failed { group, epoch: record.epoch, committed, cause });
         self.point_to_point.end_epoch(&mut effects.garbage);
         self.resume_joiners();

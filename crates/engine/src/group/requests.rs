@@ -70,7 +70,7 @@ impl Group {
             }
             Request::Send { to: peer, tag, buffers } => {
                 let sender = Transfer { ticket, peer, tag, buffers, called_at, deadline };
-                match self.admit(self.next_step) {
+                match self.admit() {
                     Ok(()) => self.point_to_point.send(sender),
                     Err(error) => sender.fail(error, effects),
                 }
@@ -83,7 +83,7 @@ impl Group {
                 };
                 self.point_to_point
                     .receive(Transfer { ticket, peer, tag, buffers, called_at, deadline }, context);
-                if let Err(error) = self.admit(self.next_step) {
+                if let Err(error) = self.admit() {
                     self.point_to_point.fail(&error, effects);
                 }
             }
@@ -96,12 +96,11 @@ impl Group {
         self.follow_outcome(effects);
         // A call that has committed must still end OK, and before its caller looks at the buffer.
         self.copy_to_callers(usize::MAX, effects);
-        self.answer_joiners(Err(Error::Fenced { step: self.next_step }), effects);
+        self.answer_joiners(Err(Error::Fenced { step: self.participant.calls() }), effects);
     }
 
     pub(super) fn finish_joining(&mut self, effects: &mut Effects) {
         self.epoch.diagnosis.probe.free_since = Some(effects.now);
-        self.label_resets.push_back((self.participant.call_counts().1, self.snapshot().called));
         let context =
             &mut SendContext { membership: &self.membership, epoch: self.epoch.number, effects };
         self.epoch.executor.announce_reading(context);
@@ -126,20 +125,19 @@ impl Group {
 
     /// Ends every request, now that this member is no longer joined.
     pub(super) fn fail_requests(&mut self, member_state: MemberState, effects: &mut Effects) {
-        self.cause = self.epoch.diagnosis.cause(&self.membership);
         self.epoch.diagnosis.probe.free_since = None;
         if member_state == MemberState::Fenced {
             effects.report(Event::Fenced { group: self.membership.id, epoch: self.epoch.number });
         }
-        while let Some((_, PendingCall { ticket, step, run, buffers, .. })) =
+        while let Some((_, PendingCall { ticket, call, place, run, buffers, .. })) =
             self.epoch.executor.pop_below(u64::MAX)
         {
             if let Some(pieces) = run.map(|run| run.end(&mut effects.garbage)) {
                 effects.garbage.add(pieces);
             }
-            effects.complete(ticket, Err(self.refusal(step)), Some(buffers));
+            effects.complete(ticket, Err(self.refusal(place, call.step)), Some(buffers));
         }
-        let error = self.refusal(self.next_step);
+        let error = self.refusal(self.participant.calls(), None);
         self.point_to_point.fail(&error, effects);
         let ends =
             |joiner: &mut Joiner| !joiner.is_deferred || member_state == MemberState::Superseded;
@@ -160,15 +158,15 @@ impl Group {
         if let Err(problem) = call.check(&mut *buffers, &self.membership) {
             return effects.complete(ticket, Err(Error::Invalid(problem)), Some(buffers));
         }
-        self.follow_labels();
-        let step = call.step.unwrap_or(self.next_step);
-        (self.next_step, self.last_step) = (self.next_step + 1, Some(step));
+        let place = self.participant.calls();
+        let step = call.step.unwrap_or(place);
+        self.last_step = Some(step);
         let refusal = match self.participant.call() {
             Admission::Admitted => None,
-            Admission::Refused => Some(self.refusal(step)),
+            Admission::Refused => Some(self.refusal(place, call.step)),
             Admission::OutOfStep => {
                 self.freeze(FaultReport::OutOfStep, effects);
-                Some(Error::Fenced { step })
+                self.admit().err().map(|_| Error::Fenced { step })
             }
         };
         if let Some(error) = refusal {
@@ -183,7 +181,7 @@ impl Group {
             ticket,
             call,
             digest,
-            step,
+            place,
             buffers,
             called_at,
             deadline,
@@ -191,23 +189,16 @@ impl Group {
         });
     }
 
-    /// A member that is behind must label each call as those did who made it before the joins that have come since.
-    fn follow_labels(&mut self) {
-        let calls = self.participant.call_counts().0;
-        while let Some((first_call, label)) = self.label_resets.pop_front_if(|it| it.0 <= calls) {
-            self.next_step = label + (calls - first_call);
-        }
-    }
-
-    fn admit(&self, step: u64) -> Result<(), Error> {
+    fn admit(&self) -> Result<(), Error> {
         match self.participant.member_state() {
             MemberState::Joined => Ok(()),
-            _ => Err(self.refusal(step)),
+            _ => Err(self.refusal(self.participant.calls(), None)),
         }
     }
 
-    /// The error for a request that finds this member not joined.
-    fn refusal(&self, step: u64) -> Error {
+    /// The error for a request that finds this member not joined, after `place` calls.
+    fn refusal(&self, place: u64, label: Option<u64>) -> Error {
+        let step = label.unwrap_or(place);
         match self.participant.member_state() {
             MemberState::New | MemberState::Joined => {
                 Error::Invalid("the communicator has not been joined".into())
@@ -216,7 +207,7 @@ impl Group {
             MemberState::Superseded => Error::Superseded,
             MemberState::Failed => {
                 let committed = self.participant.ledger().earlier_collectives();
-                Error::Failed { step, committed, cause: self.cause.clone() }
+                Error::Failed { step, committed, cause: self.causes.of(place) }
             }
         }
     }
@@ -226,7 +217,6 @@ impl Group {
             self.participant.resync();
         }
         let GroupSnapshot { epoch, committed, .. } = self.snapshot();
-        self.follow_labels();
         self.answer_joiners(Ok(Done::Joined { epoch, committed }), effects);
     }
 

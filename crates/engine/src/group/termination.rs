@@ -264,6 +264,7 @@ pub(super) fn freeze(
     context: &mut SendContext<'_>,
 ) {
     if let Some(vote) = participant.freeze(due) {
-        context.append(participant.ledger().floor(), LogRecord::Freeze { vote, report });
+        let (floor, earlier_calls) = (participant.ledger().floor(), participant.earlier_calls());
+        context.append(floor, LogRecord::Freeze { vote, earlier_calls, report });
     }
 }

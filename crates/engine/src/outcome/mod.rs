@@ -24,7 +24,7 @@
 //! while an epoch ends some make more than others. So each member counts its caller's calls, refused ones
 //! included, and the join agrees on the highest count. **The epoch's first collective is the call after
 //! that one on every member.** A member that is behind refuses the calls in between, which some other
-//! caller has already seen fail. One that refuses a call beyond them ends the epoch.
+//! caller has already seen fail. One that is given a call beyond them, without a new join, ends the epoch.
 //!
 //! Nothing here knows the time. Freezing, closing and fencing are safe at any moment; when they are
 //! *wise* is decided elsewhere. That is what lets a model checker explore this very code.

@@ -31,7 +31,8 @@ pub enum Admission {
     Admitted,
     /// It is refused, for the reason that the [`MemberState`] now gives.
     Refused,
-    /// It is refused, though other members may be running it. It ends as fenced, and this member must freeze.
+    /// Other members may be running it, but this one must not, and must freeze. If it is then `Joined`, the call
+    /// takes the next number and ends as the record says. Otherwise it ends as fenced.
     OutOfStep,
 }
 
@@ -176,11 +177,16 @@ impl Participant {
         if self.member_state == MemberState::New {
             return Admission::Refused;
         }
-        let is_behind = self.is_behind();
+        let (is_behind, is_first) = (self.is_behind(), self.earlier_calls() == Some(self.calls()));
         self.left_behind &= !self.has_caught_up();
         self.calls = self.calls.map(|calls| calls.saturating_add(1));
         match self.member_state {
             MemberState::Joined if !is_behind => Admission::Admitted,
+            // Its caller went on after the last of the calls that it was behind by.
+            MemberState::Failed if is_first && self.is_in_epoch() => {
+                (self.member_state, self.joining) = (MemberState::Joined, false);
+                Admission::OutOfStep
+            }
             // Its vote for the join has let the others go on from a count that this call outruns.
             _ if self.voter.voted > 0 && !is_behind && self.is_in_epoch() => Admission::OutOfStep,
             MemberState::Joined | MemberState::Failed => {
@@ -192,9 +198,14 @@ impl Participant {
         }
     }
 
-    /// How many calls its caller has made, and how many come before the epoch that it has joined.
-    pub fn call_counts(&self) -> (u64, u64) {
-        (self.calls.unwrap_or(0), self.voter.most_calls)
+    /// How many calls its caller has made. All members give the same call the same place in this count.
+    pub fn calls(&self) -> u64 {
+        self.calls.unwrap_or(0)
+    }
+
+    /// How many calls come before the present epoch, if it knows that the join has committed.
+    pub fn earlier_calls(&self) -> Option<u64> {
+        (self.voter.committed > 0).then_some(self.voter.most_calls)
     }
 
     /// Counts as made the calls that this member is behind by. It must have joined.

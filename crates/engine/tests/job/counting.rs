@@ -110,7 +110,17 @@ fn batches_that_are_retried_out_of_step_fail_until_all_resync() {
         );
     }
     let results = behind.map(|ticket| job.wait(ticket).result.unwrap_err());
-    assert!(matches!(results, [Error::Failed { .. }, Error::Failed { .. }, Error::Fenced { .. }]));
+    assert!(
+        matches!(
+            results,
+            [
+                Error::Failed { step: 1, cause: Cause::Late(_), .. },
+                Error::Failed { step: 2, cause: Cause::Late(_), .. },
+                Error::Failed { step: 3, cause: Cause::OutOfStep(_), .. },
+            ]
+        ),
+        "{results:?}"
+    );
 
     job.run_for(MOMENT);
     for ticket in [0, 1].map(|rank| job.submit(rank, WORLD, Request::Resync)) {
@@ -151,7 +161,7 @@ fn the_same_call_fails_with_the_same_step_number_on_a_rank_that_is_behind() {
     }
     assert_in_step(&mut job, WORLD);
     let steps = [0, 1].map(|rank| job.engine(rank).snapshot().groups[0].step);
-    assert_eq!(steps, [Some(0); 2]);
+    assert_eq!(steps, [Some(3); 2]);
 }
 
 #[test]
@@ -163,13 +173,35 @@ fn so_it_does_when_that_rank_is_behind_by_two_joins() {
     let mut job = three_calls_and_one();
     job.join(WORLD, &[0, 1]);
     let fourth = add(&mut job, 0, WORLD, 1);
-    assert_eq!(step_of(&mut job, fourth), 0);
+    assert_eq!(step_of(&mut job, fourth), 3);
     job.run_for(MOMENT);
     job.join(WORLD, &[0, 1]);
-    for expected in [1, 2, 0] {
+    for expected in [1, 2, 3] {
         let ticket = add(&mut job, 1, WORLD, 1);
         assert_eq!(step_of(&mut job, ticket), expected);
         job.join(WORLD, &[1]);
     }
     assert_in_step(&mut job, WORLD);
+}
+
+#[test]
+fn a_call_has_one_error_however_many_epochs_ended_before_a_rank_made_it() {
+    let fail = |job: &mut Job, rank| {
+        let ticket = add(job, rank, WORLD, 1);
+        job.wait(ticket).result.unwrap_err()
+    };
+    let mut job = Job::new(3, 1);
+    let mut ahead = Vec::new();
+    for quitter in [1, 2] {
+        let now = job.now;
+        job.engine(quitter).abandon(now, WORLD);
+        job.run_for(MOMENT);
+        ahead.extend([fail(&mut job, 0), fail(&mut job, 0)]);
+        job.join(WORLD, &[0, 1, 2]);
+    }
+    for (place, (error, quitter)) in (0..).zip(ahead.iter().zip([1, 1, 2, 2])) {
+        let Error::Failed { step, cause: Cause::Abandoned(who), .. } = *error else { panic!() };
+        assert_eq!((step, who.rank), (place, quitter));
+        assert_eq!(fail(&mut job, 1), *error);
+    }
 }

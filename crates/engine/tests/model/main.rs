@@ -237,22 +237,23 @@ impl Protocol {
         let process = &mut state.processes[index];
         let epoch = process.participant.ledger().epoch();
         let nth = process.caller.count();
-        match process.participant.call() {
-            Admission::Admitted => {
-                let (_, open) = process.joined.get_or_insert((epoch, 1..1));
-                state.calls.admit(process.caller, (epoch, open.end));
-                open.end += 1;
-            }
+        let admission = process.participant.call();
+        if process.participant.member_state() == MemberState::Joined {
+            let (_, open) = process.joined.get_or_insert((epoch, 1..1));
+            state.calls.admit(process.caller, (epoch, open.end));
+            open.end += 1;
+        }
+        match admission {
             Admission::Refused if process.participant.member_state() == MemberState::Failed => {
                 state.calls.failed.insert(nth);
             }
-            Admission::Refused => {}
+            Admission::Admitted | Admission::Refused => {}
             Admission::OutOfStep => {
                 let vote = process.participant.freeze(u64::MAX);
                 let floor = process.participant.ledger().floor();
                 process.writing = vote.map(|vote| Fact::Frozen { epoch, floor, vote });
                 let is_failed = self.bug == Some(Bug::OutOfStepMeansFailed)
-                    && process.participant.member_state() == MemberState::Failed;
+                    && process.participant.member_state() != MemberState::Fenced;
                 state.calls.failed.extend(is_failed.then_some(nth));
             }
         }

@@ -53,6 +53,18 @@ impl Tally {
             }
         }
         // The count of a process that has been replaced is lost with it.
+        let mut errors = BTreeMap::new();
+        for Ending { call, result, .. } in endings {
+            if let Err(error @ Error::Failed { step, .. }) = result
+                && latest[&call.member] == call.incarnation
+            {
+                let is_counted = call.incarnation > 0 || *step + 1 == u64::from(call.nth);
+                let other = *errors.entry(step).or_insert(error);
+                if !is_counted || other != error {
+                    return Err(format!("{call:?} was told \"{error}\", and another \"{other}\""));
+                }
+            }
+        }
         for call in ok.into_iter().filter(|call| latest[&call.member] == call.incarnation) {
             for other in latest.iter().map(|(&member, &incarnation)| (member, incarnation)) {
                 let learned = distances.get(&(process(call), other)).copied();

@@ -60,7 +60,7 @@ impl Diagnosis {
             LogEntry::LogRecord { floor, by, ref log_record, .. } => (floor, by, log_record),
         };
         match *record {
-            LogRecord::Freeze { vote, report } => match report {
+            LogRecord::Freeze { vote, report, .. } => match report {
                 None => {
                     self.is_sequel |= vote.count <= floor;
                     self.reports.note_freeze();

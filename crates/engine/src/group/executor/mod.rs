@@ -30,8 +30,8 @@ pub(super) struct PendingCall {
     pub ticket: Ticket,
     pub call: Call,
     pub digest: CallDigest,
-    /// The label for errors.
-    pub step: u64,
+    /// How many calls came before it.
+    pub place: u64,
     pub called_at: Time,
     pub deadline: Duration,
     /// `None` until its planning begins. It comes before the buffers, so that its lease ends first.
