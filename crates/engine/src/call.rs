@@ -241,8 +241,11 @@ pub enum Cause {
     /// A rank's caller gave up.
     #[error("{0} abandoned the step")]
     Abandoned(FailedRank),
-    /// Every rank answered, but the data did not get through in time.
-    #[error("the deadline passed with every rank answering, so the network is too slow or lossy")]
+    /// Every rank answered, but the data did not get through in time, or the call before ended so much later on
+    /// some ranks that they could not make this one in time.
+    #[error(
+        "the deadline passed with every rank answering, so the network is too slow or lossy, or was in the call before"
+    )]
     Deadline,
     /// A rank's caller made the call when it had not recovered from an earlier one.
     #[error(

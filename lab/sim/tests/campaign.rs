@@ -133,7 +133,7 @@ fn seeds_with_a_root_that_was_paused_or_a_server_that_mended() {
 }
 
 /// A call times out while its commit is held up, and is settled as OK. That once failed the next call.
-/// Leisurely seed 333 is another, and runs with the known failures.
+/// Leisurely seed 333 is another, and is replayed below.
 #[test]
 fn seeds_in_which_a_timeout_failed_no_call_but_the_next() {
     replay(Family::Short, [104_117, 503_278]);
@@ -143,6 +143,20 @@ fn seeds_in_which_a_timeout_failed_no_call_but_the_next() {
 #[test]
 fn seeds_whose_fault_comes_before_a_long_gap() {
     replay(Family::Leisurely, [100, 109, 325, 1477, 2119]);
+}
+
+/// Each repeated the cause of a close from before a long gap, and so named a rank that was on time, or said
+/// that a late one had stopped answering.
+#[test]
+fn seeds_that_once_repeated_an_old_cause() {
+    replay(Family::Leisurely, [333, 513, 587, 705, 770, 846, 971, 1199, 1595, 1623, 1700]);
+    replay(Family::Leisurely, [2306, 2345, 2461, 2506, 2628, 2874]);
+}
+
+/// A rank that was paused and fenced went on with its batch, and was said to have called without recovering.
+#[test]
+fn a_seed_in_which_a_fenced_rank_made_another_call() {
+    replay(Family::Short, [51_407]);
 }
 
 /// One named a healthy rank whose probe targets were all paused, and the other named the lossy server second.

@@ -1,4 +1,4 @@
-//! The runs that are known to miss P3, or to fail the check of names. The judge makes no allowance for them.
+//! The runs that are known to miss P3, or to leave a healthy link idle. The judge makes no allowance for them.
 //!
 //! Each still runs, is named in the test's output, and fails the test if it gets worse or breaks any
 //! other promise. Take one off the list when the output says that it passes.
@@ -10,11 +10,6 @@ use graywire_sim::campaign::{self, Family};
 /// How many of the campaign's first `SEEDS` missed the 200 ms when they were listed.
 const SLOW_SEEDS: usize = 3;
 const SEEDS: u64 = 1000;
-
-/// Of leisurely seeds 0 to 2999, those whose error names a rank that had made its call, for a fault
-/// that was over more than two deadlines before and had made other ranks late.
-const MISNAMED: [u64; 15] =
-    [333, 513, 705, 770, 846, 971, 1199, 1595, 1623, 1700, 2306, 2345, 2506, 2628, 2874];
 
 /// Writes past the test harness, which keeps the output of a test that passes to itself.
 fn announce(run: &str, passes: bool, evidence: &str) {
@@ -40,18 +35,10 @@ fn replay(family: Family, command: &str, seed: u64, known: &str) {
     assert!(what.is_none_or(|it| it.contains(known)), "{run}: {what:?}");
 }
 
-#[test]
-fn seeds_that_name_a_punctual_rank_after_a_long_gap_break_nothing_else() {
-    for seed in MISNAMED {
-        replay(Family::Leisurely, "graywire campaign --leisurely", seed, "was wrongly put down to");
-    }
-}
-
-/// All that failed among seeds 0 to 99,999. Neither complaint is about a sum or an outcome.
+/// All that failed among seeds 0 to 99,999. The complaint is not about a sum or an outcome.
 #[test]
 fn the_rare_failures_of_the_campaign_are_no_worse() {
-    let idle_links = [31062, 44637, 50693, 61560].map(|seed| (seed, "was given no payload"));
-    for (seed, known) in idle_links.into_iter().chain([(51407, "was wrongly put down to")]) {
-        replay(Family::Short, "graywire campaign", seed, known);
+    for seed in [31062, 44637, 50693, 61560] {
+        replay(Family::Short, "graywire campaign", seed, "was given no payload");
     }
 }

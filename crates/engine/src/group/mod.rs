@@ -407,18 +407,15 @@ impl Group {
                         .say(to, MessageKind::CommitMessage(commit_message));
                 }
                 Output::Committed(count) => {
-                    self.epoch.diagnosis.probe.free_since = Some(effects.now);
                     while let Some((number, call)) = self.epoch.executor.pop_below(count) {
+                        self.epoch.diagnosis.probe.free_since = Some(effects.now);
                         self.copy_out.push(self.epoch.seq(number), call, effects);
                     }
                 }
                 Output::Joined => self.finish_joining(effects),
                 Output::Disagrees(number, with) => self.dispute(number, with, effects),
                 Output::Dropped(member_state) => self.fail_requests(member_state, effects),
-                Output::Resumed => {
-                    self.epoch.termination.resume(effects.now);
-                    self.epoch.diagnosis.resume(&self.membership);
-                }
+                Output::Resumed => self.epoch.termination.resume(effects.now),
                 Output::Ended(record) => self.begin_next_epoch(record, effects),
             }
         }

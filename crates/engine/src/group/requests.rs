@@ -165,7 +165,10 @@ impl Group {
             Admission::Admitted => None,
             Admission::Refused => Some(self.refusal(place, call.step)),
             Admission::OutOfStep => {
-                self.freeze(FaultReport::OutOfStep, effects);
+                // One that has quit is ending the epoch already, for an earlier reason.
+                if !self.participant.has_quit() {
+                    self.freeze(FaultReport::OutOfStep, effects);
+                }
                 self.admit().err().map(|_| Error::Fenced { step })
             }
         };

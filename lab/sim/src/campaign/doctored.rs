@@ -20,9 +20,15 @@ fn late_rank() -> SeedRun {
 }
 
 #[test]
-fn one_ranks_long_gap_excuses_no_other_ranks_name() {
+fn one_ranks_long_gap_excuses_no_other_name_or_cause() {
     let mut run = late_rank();
-    for wrong in [Cause::Silent(HEALTHY), Cause::Partitioned(HEALTHY, LATE)] {
+    for wrong in [
+        Cause::Silent(HEALTHY),
+        Cause::Partitioned(HEALTHY, LATE),
+        Cause::Late(HEALTHY),
+        Cause::Silent(LATE),
+        Cause::Deadline,
+    ] {
         for seen in &mut run.recording.observations {
             if let Seen::Failed { cause, .. } = &mut seen.event {
                 *cause = wrong.clone();

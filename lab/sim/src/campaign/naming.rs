@@ -65,11 +65,18 @@ impl SeedRun {
             let failure = Failure { group, cause, first_sign, has_fenced, closed, members };
             let GroupId(group) = group;
             // A fault that is aimed at a return strikes when the round ends.
-            let slack = self.recording.slack;
-            let was_just =
-                |at| self.is_just(&Failure { first_sign: at, closed: at + slack, ..failure });
-            let is_just =
-                self.is_just(&failure) || self.long_gap_began(&failure).is_some_and(was_just);
+            let then =
+                |at| Failure { first_sign: at, closed: at + self.recording.slack, ..failure };
+            let gap_began = |rank| self.long_gap_began(rank, &failure).map(then);
+            let is_just = self.is_just(&failure)
+                || match cause {
+                    Cause::Late(who) => gap_began(who.rank).is_some_and(|it| self.is_just(&it)),
+                    Cause::Deadline => {
+                        let late = members.iter().filter_map(|&it| Some((it, gap_began(it)?)));
+                        self.has_no_culprit(&failure, &Vec::from_iter(late))
+                    }
+                    _ => false,
+                };
             (!is_just).then(|| {
                 format!("epoch {epoch} of communicator {group:x} was wrongly put down to: {cause}")
             })
@@ -123,17 +130,28 @@ impl SeedRun {
         }
     }
 
-    /// When the rank that is named first began a gap that is longer than the deadline, if by the alarm
+    /// Whether nothing was done to any rank while the call waited, and each member that was `late` for it had
+    /// been held up in its last call by a fault that was not its own.
+    fn has_no_culprit(&self, failure: &Failure<'_>, late: &[(Rank, Failure<'_>)]) -> bool {
+        let was_held_up = |(rank, then): &(Rank, Failure<'_>)| {
+            let facts = self.facts(then);
+            let is_disturbed = facts.is_fabric || !facts.shaken.is_empty() || facts.is_struck();
+            is_disturbed && !facts.struck.contains(rank) && !facts.stragglers.contains(rank)
+        };
+        let called = failure.first_sign - self.scenario.job.deadline;
+        let mut meanwhile = self.in_force(called, failure.closed);
+        !late.is_empty()
+            && late.iter().all(was_held_up)
+            && meanwhile.all(|(event, _)| event.targets == [Target::Store])
+    }
+
+    /// When `rank` began a gap that is longer than the deadline, if by the alarm
     /// all its calls had returned and it had made no other. What made it late was in force then, and may
     /// be long over.
-    fn long_gap_began(&self, failure: &Failure<'_>) -> Option<Time> {
-        let (Cause::Late(who) | Cause::Silent(who) | Cause::Partitioned(who, _)) = failure.cause
-        else {
-            return None;
-        };
+    fn long_gap_began(&self, rank: Rank, failure: &Failure<'_>) -> Option<Time> {
         let job = Some(&self.scenario.job).filter(|job| job.compute > job.deadline)?;
         let alarm = failure.first_sign - settling_margin(job.deadline);
-        let own = self.recording.observations.iter().filter(|it| it.rank == who.rank);
+        let own = self.recording.observations.iter().filter(|it| it.rank == rank);
         let mut own = Vec::from_iter(own.filter(|it| it.at <= alarm));
         own.sort_by_key(|it| it.at);
         let (mut in_flight, mut returned) = (BTreeSet::new(), None);

@@ -34,10 +34,6 @@ pub(super) struct Diagnosis {
     mismatch: Option<Mismatch>,
     /// When this member read its own description of the mismatched call: `Time::NEVER` while that is on its way.
     described_at: Option<Time>,
-    /// The cause of the last close, if the epoch went on after it.
-    earlier: Option<Cause>,
-    /// Whether a vote shows that no call has committed since.
-    is_sequel: bool,
     /// A call that is reported may still succeed, so each time that one nears its alarm begins a new round.
     round: u32,
     /// When this member read the round's first report.
@@ -54,17 +50,14 @@ impl Diagnosis {
     /// Takes an entry that is about this epoch.
     pub fn read(&mut self, now: Time, entry: &LogEntry, membership: &Membership) {
         let name = |rank| membership.culprit(rank);
-        let (floor, by, record) = match *entry {
+        let (by, record) = match *entry {
             LogEntry::Exited { rank, .. } => return self.conclude(Cause::Exited(name(rank))),
             LogEntry::Replaced { rank, .. } => return self.conclude(Cause::Restarted(name(rank))),
-            LogEntry::LogRecord { floor, by, ref log_record, .. } => (floor, by, log_record),
+            LogEntry::LogRecord { by, ref log_record, .. } => (by, log_record),
         };
         match *record {
-            LogRecord::Freeze { vote, report, .. } => match report {
-                None => {
-                    self.is_sequel |= vote.count <= floor;
-                    self.reports.note_freeze();
-                }
+            LogRecord::Freeze { report, .. } => match report {
+                None => self.reports.note_freeze(),
                 Some(FaultReport::Abandoned) => self.conclude(Cause::Abandoned(name(by))),
                 Some(FaultReport::OutOfStep) => self.conclude(Cause::OutOfStep(name(by))),
                 Some(FaultReport::Disagrees { number, with }) => {
@@ -95,12 +88,6 @@ impl Diagnosis {
         self.certain.get_or_insert(cause);
     }
 
-    /// Notes a close that let the epoch go on.
-    pub fn resume(&mut self, membership: &Membership) {
-        self.earlier = Some(self.cause(membership)).filter(|it| it.culprit().is_some());
-        self.is_sequel = false;
-    }
-
     pub fn is_unused(&self) -> bool {
         self.round == 0 && self.reported == 0
     }
@@ -126,11 +113,7 @@ impl Diagnosis {
         (mismatch.and_then(|it| it.cause(membership)))
             .or_else(|| self.certain.clone())
             .or_else(|| mismatch.map(|it| Cause::SizeMismatch(membership.culprit(it.parties[1]))))
-            .or_else(|| match (self.reports.cause(membership), &self.earlier) {
-                // What held up the last commit has left a member behind, or made it late.
-                (None | Some(Cause::Late(_)), Some(it)) if self.is_sequel => Some(it.clone()),
-                (cause, _) => cause,
-            })
+            .or_else(|| self.reports.cause(membership))
             .unwrap_or(Cause::Deadline)
     }
 
@@ -169,15 +152,28 @@ impl Diagnosis {
             let stalls = stalls.filter(|it| it.lasted > least && !(is_alone && is_nic(it)));
             stalls.max_by_key(|it| weight(it, membership))
         };
+        let least = deadline / OVERDUE_FRACTION;
         let slightest = || worst(&mut own.stalls(&window), Duration::ZERO);
         if !self.probe.askers.is_empty() {
-            self.probe.answer(slightest(), calls, context);
+            // A member that still waits for an earlier call, or for its join, is not idle.
+            let free_since = self.probe.free_since.filter(|_| calls.pending().next().is_none());
+            let idle = free_since.map_or(Duration::ZERO, |since| {
+                // If its own stall made the last call end late, then that is no excuse.
+                let last_call = since - deadline..since;
+                let stall = worst(&mut own.stalls(&last_call).filter(|it| it.rank == me), least);
+                if stall.is_some_and(|it| it.kind != StallKind::Lossy) {
+                    Duration::MAX
+                } else {
+                    now - since
+                }
+            });
+            self.probe.answer(idle, slightest(), calls, context);
         }
         let mut append = |record| context.append(0, record);
         let opens = self.opens_at(calls, slots, membership) <= now;
         let turn = self.review_at.take_if(|at| *at + slots.stagger(membership.me) <= now);
         if opens || turn.is_some() && self.reported < self.round && !self.reports.is_full() {
-            let (round, least) = (self.round + u32::from(opens), deadline / OVERDUE_FRACTION);
+            let round = self.round + u32::from(opens);
             let peer = worst(&mut self.probe.stalls(&window, own, membership).rev(), least);
             let local = worst(&mut own.stalls(&window), least);
             if opens || local.or(peer).is_some() {

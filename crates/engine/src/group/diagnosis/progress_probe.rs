@@ -36,9 +36,9 @@ pub(crate) struct ProgressProbe {
 #[derive(Default)]
 struct CallProgress {
     silence: Intervals,
-    /// The number of the call that it was last asked about, and when this member made that.
-    question: (u64, Time),
-    /// When it last kept this member waiting, though it was free to call.
+    /// The number of the call that it was last asked about, when this member made that, and how long it had been idle.
+    question: (u64, Time, Duration),
+    /// When it last kept this member waiting, though it had had as long to make the call.
     lateness: Range<Time>,
     /// What it last said was wrong in its server, and when. It may not get to tell the log itself.
     told: Option<(Stall, Time)>,
@@ -68,7 +68,8 @@ impl ProgressProbe {
         {
             let neighbour = self.neighbours.entry(member).or_default();
             if neighbour.silence.begin(now + tick(deadline)) {
-                neighbour.question = (number, called_at);
+                neighbour.question =
+                    (number, called_at, called_at - self.free_since.unwrap_or(called_at));
                 context
                     .say(member, MessageKind::Ask { number, signature: digest.signature, overdue });
             }
@@ -78,13 +79,11 @@ impl ProgressProbe {
     /// Answers the questions that have come, and tells of the `worst` in this server.
     pub(super) fn answer(
         &mut self,
+        idle: Duration,
         worst: Option<Stall>,
         calls: &Executor,
         context: &mut SendContext<'_>,
     ) {
-        // A member that still waits for an earlier call, or for its join, is not idle.
-        let free_since = self.free_since.filter(|_| calls.pending().next().is_none());
-        let idle = free_since.map(|since| context.effects.now - since).unwrap_or_default();
         let body = worst.map(|it| Bytes::from(encode(&it))).unwrap_or_default();
         for to in self.askers.drain(..) {
             context.send(
@@ -104,11 +103,11 @@ impl ProgressProbe {
         body: &[u8],
     ) {
         let Some(neighbour) = self.neighbours.get_mut(&from) else { return };
-        let (number, called_at) = neighbour.question;
+        let (number, called_at, own_idle) = neighbour.question;
         neighbour.silence.end(now);
         neighbour.told = postcard::from_bytes(body).ok().map(|stall| (stall, now));
         if called <= number {
-            neighbour.lateness = called_at.max(now - idle)..now;
+            neighbour.lateness = called_at.max(now - idle.saturating_sub(own_idle))..now;
         }
     }
 
