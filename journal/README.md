@@ -80,7 +80,7 @@ The older entries use names that the code has since exchanged for the field's ow
 | complaint, grievance, ailment, `Lapse`, spell | fault report, peer fault, local fault, `StallKind`, interval |
 | roll call, checkup, mate, dark | progress probe, self-test, local peer, unreachable |
 | `Kit`, `Kept`, stow, landing | `Resources`, `ResultBuffer`, compact, copy-out |
-| `Reserve`, `Shelf`, allowance, parcel | `DeferredSends`, `IdleGroups`, budget, reassembly |
+| `Reserve`, `Shelf`, allowance, parcel | `DeferredSends`, `Groups`, budget, reassembly |
 | `Misfit`, `Apart`, `Culprit` | `SizeMismatch`, `Partitioned`, `FailedRank` |
 | scout | prober, in the crate `probe` |
 | court, docket, trial | link judge, test state, sequential test |

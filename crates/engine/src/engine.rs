@@ -13,7 +13,7 @@ use graywire_wire::{Direction, LinkFault, Rank, Symptom, Time, Verdict, VerdictS
 use crate::effects::Effects;
 use crate::entry::{LogEntry, encode};
 use crate::group::{Budget, Group, Membership, SelfTest, tick};
-use crate::idle_groups::IdleGroups;
+use crate::groups::Groups;
 use crate::links::Links;
 use crate::message::{Message, MessageKind};
 use crate::processes::{ProcessStage, Processes};
@@ -32,8 +32,7 @@ pub struct Engine {
     neighbours: Arc<dyn Neighbours>,
     links: Links,
     self_test: SelfTest,
-    groups: BTreeMap<GroupId, Box<Group>>,
-    idle_groups: IdleGroups,
+    groups: Groups,
     /// One for each list of ranks, which communicators of the same members share.
     memberships: BTreeMap<Vec<Rank>, Membership>,
     /// Messages for communicators that other members have opened first.
@@ -62,6 +61,8 @@ impl Engine {
             Arc::clone(&neighbours),
         );
         let mut effects = Effects { now, ..Effects::default() };
+        let mut groups = Groups::default();
+        groups.add(GroupId::WORLD, world, &mut effects);
         effects
             .entries
             .extend((incarnation > 0).then_some(LogEntry::Replaced { rank, incarnation }));
@@ -75,8 +76,7 @@ impl Engine {
             config,
             heap,
             neighbours,
-            groups: BTreeMap::from([(GroupId::WORLD, Box::new(world))]),
-            idle_groups: IdleGroups::default(),
+            groups,
             memberships: BTreeMap::new(),
             unopened: Vec::new(),
             processes: Processes::default(),
@@ -92,25 +92,24 @@ impl Engine {
     pub fn open(&mut self, now: Time, name: &str, ranks: &[Rank]) -> Result<GroupId, Error> {
         self.effects.now = now;
         let id = GroupId(self.config.key.tag("communicator", &[&encode(&(name, ranks))]) | 1);
-        if self.idle_groups.fetch(id, &mut self.groups, &mut self.effects).is_none() {
+        if self.groups.fetch(id, &mut self.effects).is_none() {
             if !self.memberships.contains_key(ranks) {
                 let membership =
                     Membership::subset(id, self.config.layout(), ranks, self.config.rank);
                 self.memberships.insert(ranks.to_vec(), membership.map_err(Error::Invalid)?);
             }
-            let mut group = Group::new(
+            let group = Group::new(
                 self.memberships[ranks].renamed(id),
                 &self.config,
                 Arc::clone(&self.heap),
                 Arc::clone(&self.neighbours),
             );
-            self.idle_groups.replay(id, &mut group, 0, &mut self.effects);
+            let group = self.groups.add(id, group, &mut self.effects);
             for message in self.unopened.extract_if(.., |message| message.group == id) {
                 group.handle_message(message, &mut self.effects);
             }
-            self.groups.insert(id, Box::new(group));
         }
-        self.idle_groups.hold(id);
+        self.groups.hold(id);
         self.has_opened = true;
         Ok(id)
     }
@@ -118,7 +117,7 @@ impl Engine {
     /// Undoes one [`open`](Self::open). After the last, and once its requests have ended, the
     /// communicator costs next to nothing until it is opened again.
     pub fn release(&mut self, group: GroupId) {
-        self.idle_groups.release(group);
+        self.groups.release(group);
     }
 
     /// Starts a request, which completes within `deadline` whatever happens.
@@ -147,7 +146,7 @@ impl Engine {
         let ticket = Ticket(self.next_ticket);
         self.self_test.keep_time(now, deadline);
         self.links.multipath.carriers_mut().iter_mut().for_each(|it| it.handle_call(now));
-        match self.groups.get_mut(&group) {
+        match self.groups.get_mut(group) {
             Some(group) => group.submit(ticket, request, called_at, deadline, &mut self.effects),
             None => {
                 let error = Error::Invalid("the communicator is not open".into());
@@ -162,14 +161,14 @@ impl Engine {
     /// so a driver should wait until [`is_copying_out`](Self::is_copying_out) is false.
     pub fn abandon(&mut self, now: Time, group: GroupId) {
         self.effects.now = now;
-        if let Some(group) = self.groups.get_mut(&group) {
+        if let Some(group) = self.groups.get_mut(group) {
             group.abandon(&mut self.effects);
         }
     }
 
     /// Whether a result or a message is only partly in its caller's buffer.
     pub fn is_copying_out(&self, group: GroupId) -> bool {
-        self.groups.get(&group).is_some_and(|group| group.is_copying_out())
+        self.groups.get(group).is_some_and(|group| group.is_copying_out())
     }
 
     /// Takes an access link out of service for the whole job, or ends that. `version` must grow from
@@ -240,17 +239,18 @@ impl Engine {
         if !self.track_process(&entry) {
             return;
         }
-        if let LogEntry::LogRecord { group, .. } = entry {
-            self.idle_groups.fetch(group, &mut self.groups, &mut self.effects);
+        match entry {
+            LogEntry::LogRecord { group, .. } => _ = self.groups.fetch(group, &mut self.effects),
+            _ => self.groups.activate_held(),
         }
-        for (&id, group) in &mut self.groups {
+        for (&id, group) in &mut self.groups.active {
             let epoch = group.epoch();
             group.handle_entry(&entry, &mut self.effects);
             if group.epoch() != epoch {
                 self.links.cancel(id, group.epoch(), &mut self.effects);
             }
         }
-        self.idle_groups.record(entry);
+        self.groups.record(entry);
     }
 
     /// Learns since when the store has not answered, or that it does. A driver need not say, but a
@@ -273,21 +273,24 @@ impl Engine {
                     self_test.handle_ping(message.from, deadline, effects)
                 }
                 MessageKind::Pong(lasted) => self_test.handle_pong(now, message.from, lasted),
-                _ => match self.idle_groups.fetch(message.group, groups, effects) {
+                _ => match groups.fetch(message.group, effects) {
                     Some(group) => group.handle_message(message, effects),
                     None => self.unopened.push(message),
                 },
             }
         }
-        let has_changed = links.multipath.take_change() | std::mem::take(&mut self.has_opened);
+        let has_changed = links.multipath.take_change();
         let health = links.multipath.health();
         if has_changed {
+            groups.activate_held();
+        }
+        if std::mem::take(&mut self.has_opened) || has_changed {
             let degraded = match self.config.policy.detour {
                 Detour::Spread => health.degraded_servers(),
                 Detour::Backup | Detour::Relay => BTreeMap::new(),
             };
             let unlinked = health.ranks_without_link();
-            groups.values_mut().for_each(|group| group.set_degraded(&degraded, &unlinked));
+            groups.active.values_mut().for_each(|group| group.set_degraded(&degraded, &unlinked));
         }
 
         self.has_work = false;
@@ -305,7 +308,7 @@ impl Engine {
             links => links,
         };
         let window_bytes = windows * self.config.network.window_bytes();
-        for (&id, group) in &mut *groups {
+        for (&id, group) in &mut groups.active {
             let network_bytes =
                 window_bytes.saturating_sub(links.multipath.undelivered_bytes(id.0));
             let mut budget =
@@ -319,7 +322,7 @@ impl Engine {
             self_test.start(deadline, |rank| !health.exited().contains(&rank), effects);
         }
         self.has_work |= effects.garbage.collect();
-        self.idle_groups.compact(groups);
+        groups.compact();
         self.processes.report(effects);
         links.send(effects);
     }
@@ -373,7 +376,7 @@ impl Engine {
             true => Time::NEVER,
             false => self.links.multipath.next_wake().min(self.self_test.next_wake()),
         };
-        let groups = self.groups.values().map(|group| group.next_wake());
+        let groups = self.groups.active.values().map(|group| group.next_wake());
         groups.fold(nic.min(self.processes.next_wake()), Time::min)
     }
 
@@ -389,18 +392,20 @@ impl Engine {
     pub fn is_drained(&self) -> bool {
         let has_sent_all = self.effects.messages.is_empty()
             && self.links.multipath.is_drained()
-            && self.groups.values().all(|it| it.has_sent_all());
+            && self.groups.active.values().all(|it| it.has_sent_all());
         (has_sent_all || self.is_superseded())
-            && !self.groups.values().any(|it| it.is_copying_out())
+            && !self.groups.active.values().any(|it| it.is_copying_out())
     }
 
     /// The present state, for an operator.
     pub fn snapshot(&self) -> Snapshot {
         let multipath = &self.links.multipath;
+        let mut groups = Vec::from_iter(self.groups.iter().map(Group::snapshot));
+        groups.sort_by_key(|it| it.group);
         let (health, carriers, totals) =
             (multipath.health(), multipath.carriers(), multipath.counters());
         Snapshot {
-            groups: self.groups.values().map(|group| group.snapshot()).collect(),
+            groups,
             faulty: health.verdicts().filter(|(verdict, _)| verdict.fault.is_some()).collect(),
             excluded: health.excluded().iter().copied().collect(),
             exited: health.exited().iter().copied().collect(),
@@ -425,7 +430,7 @@ impl Engine {
         let nearness = |&rank: &Rank| {
             culprit.map(|it| (it.server == self.config.layout().server_of(rank), it.rank == rank))
         };
-        let members = self.groups.get(&group).into_iter().flat_map(|it| it.ranks());
+        let members = self.groups.get(group).into_iter().flat_map(|it| it.ranks());
         let running = members.filter(|&rank| !self.has_exited(rank));
         // Every rank asks, so the search must not go through all the members.
         let nearby = culprit.map_or(0, |it| self.config.layout().members_of(it.server).len());

@@ -17,7 +17,7 @@ mod entry;
 mod event;
 mod garbage;
 mod group;
-mod idle_groups;
+mod groups;
 mod links;
 mod message;
 mod neighbours;

@@ -163,6 +163,10 @@ impl Ledger {
                 }
             }
             Fact::Frozen { epoch, floor, vote } if (epoch, floor) == (self.epoch, self.floor) => {
+                if vote.count == 0 {
+                    // No vote can be lower, so a close would add nothing.
+                    return Some(self.end(0));
+                }
                 self.troubled = true;
                 self.due = self.due.max(vote.due);
                 self.decided |= vote.committed;

@@ -229,3 +229,32 @@ fn a_subgroup_goes_on_where_it_was_whoever_drops_it_between_calls() {
     }
     assert_eq!(job.appends, 0);
 }
+
+#[test]
+fn a_subgroup_that_is_opened_after_a_replacement_costs_one_write() {
+    let mut job = Job::new(2, 1);
+    job.kill(1);
+    job.start(1);
+    job.run_for(DEADLINE);
+    let appends = job.appends;
+    use_subgroup(&mut job, "new");
+    assert_eq!(job.appends, appends + 1);
+}
+
+/// Such turns allocate nothing, so they are timed. The quickest of many is the same on a busy machine.
+#[test]
+fn subgroups_that_are_held_but_idle_add_nothing_to_a_turn() {
+    let [none, many] = [0, 1000].map(|count| {
+        let mut job = Job::new(2, 1);
+        (0..count).for_each(|name| _ = use_subgroup(&mut job, &name.to_string()));
+        job.run_for(DEADLINE);
+        let (now, engine) = (job.now, job.engine(0));
+        let turn = |_| {
+            let start = std::time::Instant::now();
+            engine.advance(now);
+            start.elapsed()
+        };
+        (0..1000).map(turn).min().unwrap()
+    });
+    assert!(many < 10 * none, "{many:?} against {none:?}");
+}
