@@ -87,6 +87,15 @@ pub(crate) enum StallKind {
     Silent,
     /// It answered that it was doing something else.
     Late,
+    /// So it did, but only because its last call had ended later than the asker's.
+    Behind,
+}
+
+impl StallKind {
+    /// Whether it is seen from within the rank's own server.
+    pub fn is_local(self) -> bool {
+        matches!(self, Self::Stopped | Self::Unreachable | Self::Lossy)
+    }
 }
 
 impl LogEntry {

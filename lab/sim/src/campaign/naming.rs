@@ -131,14 +131,18 @@ impl SeedRun {
     }
 
     /// Whether nothing was done to any rank while the call waited, and each member that was `late` for it had
-    /// been held up in its last call by a fault that was not its own.
+    /// been held up in its last call by a fault that was not its own, and had computed no longer than usual since.
     fn has_no_culprit(&self, failure: &Failure<'_>, late: &[(Rank, Failure<'_>)]) -> bool {
+        let job = &self.scenario.job;
+        let alarm = failure.first_sign - settling_margin(job.deadline) / 2;
         let was_held_up = |(rank, then): &(Rank, Failure<'_>)| {
             let facts = self.facts(then);
-            let is_disturbed = facts.is_fabric || !facts.shaken.is_empty() || facts.is_struck();
-            is_disturbed && !facts.struck.contains(rank) && !facts.stragglers.contains(rank)
+            let is_disturbed =
+                facts.is_fabric || !facts.shaken.is_empty() || !facts.struck.is_empty();
+            let is_prompt = alarm - then.first_sign <= job.compute + job.jitter + job.deadline / 8;
+            is_disturbed && !facts.struck.contains(rank) && is_prompt
         };
-        let called = failure.first_sign - self.scenario.job.deadline;
+        let called = failure.first_sign - job.deadline;
         let mut meanwhile = self.in_force(called, failure.closed);
         !late.is_empty()
             && late.iter().all(was_held_up)

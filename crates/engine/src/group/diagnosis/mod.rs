@@ -161,11 +161,7 @@ impl Diagnosis {
                 // If its own stall made the last call end late, then that is no excuse.
                 let last_call = since - deadline..since;
                 let stall = worst(&mut own.stalls(&last_call).filter(|it| it.rank == me), least);
-                if stall.is_some_and(|it| it.kind != StallKind::Lossy) {
-                    Duration::MAX
-                } else {
-                    now - since
-                }
+                if stall.is_some() { Duration::MAX } else { now - since }
             });
             self.probe.answer(idle, slightest(), calls, context);
         }

@@ -38,8 +38,10 @@ struct CallProgress {
     silence: Intervals,
     /// The number of the call that it was last asked about, when this member made that, and how long it had been idle.
     question: (u64, Time, Duration),
-    /// When it last kept this member waiting, though it had had as long to make the call.
+    /// When it last kept this member waiting, though it was free to call.
     lateness: Range<Time>,
+    /// Until when it had been free for no longer than this member was before calling.
+    excused_until: Time,
     /// What it last said was wrong in its server, and when. It may not get to tell the log itself.
     told: Option<(Stall, Time)>,
 }
@@ -107,7 +109,8 @@ impl ProgressProbe {
         neighbour.silence.end(now);
         neighbour.told = postcard::from_bytes(body).ok().map(|stall| (stall, now));
         if called <= number {
-            neighbour.lateness = called_at.max(now - idle.saturating_sub(own_idle))..now;
+            neighbour.lateness = called_at.max(now - idle)..now;
+            neighbour.excused_until = now - idle.saturating_sub(own_idle);
         }
     }
 
@@ -119,7 +122,8 @@ impl ProgressProbe {
         membership: &Membership,
     ) -> impl DoubleEndedIterator<Item = Stall> {
         self.neighbours.iter().flat_map(move |(&member, it)| {
-            let late = length(&overlap(&it.lateness, window));
+            let waited = overlap(&it.lateness, window);
+            let late = length(&overlap(&waited, &(it.excused_until..Time::NEVER)));
             let told = it.told.filter(|it| membership.member_of(it.0.rank).is_some()).map(
                 |(stall, at)| Stall {
                     lasted: length(&overlap(&(at - stall.lasted..at), window)),
@@ -128,6 +132,7 @@ impl ProgressProbe {
             );
             let seen = [
                 (StallKind::Late, late),
+                (StallKind::Behind, length(&waited) - late),
                 (StallKind::Silent, own.while_running(&it.silence, window)),
             ];
             let rank = membership.rank_of(member);

@@ -36,6 +36,8 @@ pub(super) fn weight(&Stall { rank, kind, lasted }: &Stall, membership: &Members
         StallKind::Unreachable => lasted - lasted / 4,
         // It may be waiting for somebody else, in another communicator.
         StallKind::Late => lasted / 2,
+        // Whatever delayed it has the better claim, if that was recent.
+        StallKind::Behind => lasted / 4,
         // Most such links do little harm, and a verdict outlasts its fault.
         StallKind::Lossy => lasted / 16,
     };
@@ -71,6 +73,7 @@ impl Reports {
         let causes = self.stalls.iter().map(|&(by, stall)| match stall.kind {
             StallKind::Silent => self.explain(by, stall, membership),
             StallKind::Late => (weight(&stall, membership), Cause::Late(name(stall.rank))),
+            StallKind::Behind => (weight(&stall, membership), Cause::Deadline),
             _ => (weight(&stall, membership), Cause::Silent(name(stall.rank))),
         });
         causes.rev().max_by_key(|&(weight, _)| weight).map(|(_, cause)| cause)
@@ -88,7 +91,7 @@ impl Reports {
         let server = |rank| membership.culprit(rank).server;
         let worst_near = |rank| {
             let known = self.stalls.iter().map(|(_, it)| it).chain(self.replies.values().flatten());
-            let local = known.filter(|it| !matches!(it.kind, StallKind::Silent | StallKind::Late));
+            let local = known.filter(|it| it.kind.is_local());
             local
                 .filter(|it| server(it.rank) == server(rank))
                 .map(|it| (weight(it, membership), it.rank))
