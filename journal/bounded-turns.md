@@ -53,11 +53,14 @@ next epoch. If every member is replaced while none holds the subgroup, its count
 A small all-reduce went from 42 to 260 us after those 10,000, and we blamed a table with an entry for each, which every turn scanned. Without it, it took 230 us.
 The rest was Python's: a communicator was in a reference cycle, so a dozen or so dropped ones stayed open until a full collection. It now takes 48 us.
 
+A subgroup that was held but idle still cost every turn a little: those 13 made the small all-reduce five times as slow. A turn now visits only the communicators that have
+work or a timer, and input moves one back among them (`engine/src/groups.rs`).
+
 ## Not mended
 
-- **A subgroup that is held but idle costs every turn a little.** Those 13 made the small all-reduce five times as slow.
 - **After a replacement, each new subgroup still ends an empty epoch through the store:** 4 ms in place of under 1. The replacement cannot tell a new name from one under
   which its predecessor voted, since a healthy epoch leaves nothing in the log. Survivors could vouch at the join that it is new. But then a late entry from the predecessor could lower the
   record of an epoch that is in use, and the rule that ends an epoch once all its members are new would be wrong. That is a change to the outcome protocol and its model.
+  What we did instead halves the writes: a frozen vote of 0 ends its epoch at once, since no close could commit less.
 - **Memory is not nothing.** To forget a name, all members would have to agree that none holds it.
 - Work still grows with the *number* of calls or messages that are open at once, and with the number of members.

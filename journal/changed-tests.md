@@ -653,3 +653,18 @@ One of the 35 was traced. The other 15 are wrong names and nothing else, and sti
 
 Read by someone who wrote neither `654b4be` nor `d5372be`. No assertion, seed or limit changed, and the tenant's test is stricter. **The snapshots are looser in places.** Beyond what their entries say,
 `time_to_a_verdict`'s worst cases rose: 0.5% upward on a busy link from 113 to 134 ms, downward from 88 to 104, and large frames alone from 563 to 752. The median for large frames on an idle link rose from 327 to 385.
+
+## Step numbers, causes and lateness
+
+Written by the author of the changes. They have yet to have a second reader.
+
+| Test or check | Change |
+|---|---|
+| `counting.rs`: the step numbers that three tests expect | A retry's default number is now the next in the count, and no longer the failed call's. The tests still demand one number on both ranks |
+| `batches_that_are_retried_out_of_step...` | Stricter. The third call must be Failed and not Fenced, and all three must have their numbers and causes |
+| The model's `call` | A call takes a number whenever its member is joined afterwards, which now includes the first call beyond those that it was behind by. The planted `OutOfStepMeansFailed` reports the same calls as before |
+| `campaign --unruly` | Stricter. A failed call must have its place as its step number, and the same error on every rank's last process |
+| `long_gap_began` | Stricter. It excuses only *late*, as in its first form, and no longer *stopped answering* or *lost touch* |
+| `has_no_culprit` | **New, and it accepts more.** The check refused every cause in leisurely seeds 705, 770 and 2506. It now accepts one that names nobody, if nothing but the store was disturbed during the call, and every member that had not called had been released during a fault, was not itself struck by it, and had since computed no longer than usual. Its first form refused any straggler in place of that last test, and seed 1595 failed it for one of 14 ms |
+| `doctored.rs` | Stricter. Seed 100 must also refuse a healthy rank as late, the late one as silent, and no name |
+| `known_failures.rs` | The 15 leisurely seeds and 51407 pass, and are replayed in `campaign.rs` |

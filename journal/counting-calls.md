@@ -65,3 +65,31 @@ The first name was a protocol number with a digest of 65 sample plans. The numbe
 we changed four of the planner's in turn, and the digest stayed the same each time.
 The name is now a digest of the library's source, which is also less code. It refuses builds that differ only in a comment, so a replacement cannot
 carry a fix into a running job. A build from before this check cannot name the other, and if it is rank 0 the rest time out.
+
+## One step number and one cause
+
+[A trial](unruly-callers.md) found that 1,448 of 32,405 failed calls had different step numbers on different ranks, and 6,868 different causes. Both were
+a rank's own state. The default label went back to the count of commits at each join, which a rank that misses a join cannot follow, and the cause was that of the
+latest epoch's end that the rank had read. Two rounds of patches to the labels had taken 69% to 4.5%.
+
+| Option for the cause | Why not |
+|---|---|
+| Promise only that the cause is some recent failure | Callers shrink the job by it, and must all leave out the same server |
+| The first end of an epoch since the last commit | It needs no count, but after "rank 1 exited" and a recovery, a pause of rank 2 would still be put down to rank 1 |
+| **The end of the last epoch that began at or before this call** | Chosen |
+
+Both are now functions of the call's place in the agreed count. The default step number *is* that place, so a retry has the next number, and `committed` in the error says how many succeeded.
+A frozen vote says in the log at which count its epoch began, since a rank that missed the join cannot know. If no vote says so, the epoch is taken for a recovery that
+did not finish, and changes no cause.
+
+A rank that was behind and started a batch was fenced in the batch's first call that was not behind. That call must not run, or a retried batch would add one bucket to another.
+But it need not be fenced: it now waits, unplanned, for the record, and fails with everyone else's. The model caught our first version, which also let in a rank that had outrun the count.
+
+| Seeds 1 and 3 of the trial, or 2,000 of `campaign --unruly` | Before | After |
+|---|--:|--:|
+| Failed calls with differing step numbers | 472 of 4,617 (seed 1) | 0 of 14,604 |
+| With differing causes | 1,539 of 4,617 (seed 1) | 14 of 14,604 |
+| Fenced calls, in the campaign | 16,320 | 13,885 |
+
+**In all 14, the odd cause went to a process that was ahead of the others and then ended.** Its count ended with it, the others later made those calls with its successor, and they failed for a new reason.
+Such calls may as well succeed, and the checker leaves them out for that reason, but only if it can place the successor by a sum, at or before the call. The trial is unchanged, and still reports them.

@@ -83,8 +83,7 @@ and those that name two ranks from 120 to 66, before the last five mends above.
 
 Each range that was new found something until the last: four wrong names in seeds 200,000 to 299,999, and the mend for two of those broke 93243,
 by holding a missing plea against a rank that was never summoned. So expect a wrong name in some tens of thousands of seeds, and not never.
-Where the gap between calls is longer than the deadline it is far commoner: 15 of leisurely seeds 0 to 2999. The cause of a close that let the epoch go on (`Diagnosis::earlier`) never expires, and overrides a later `Late`.
-Expiring it after two deadlines, by a flag in the logged report, mended 12 of the 15 and broke seed 2461, so it was not kept. In the other three the check seems to accept no name at all.
+Where the gap between calls is longer than the deadline it was far commoner, until [lateness was split in two](#whose-lateness-it-is).
 
 In one of those audits, at a load of 270, 59 calls seemed to return before all ranks had called. Each was rank 3's, by at most 2.4 ms, and that
 rank's median return was 2.2 ms ahead of the others' throughout. It was an offset in the audit's clock, which each process set by one reading.
@@ -126,3 +125,21 @@ The check of names was not changed. Both columns are seeds 700,000 to 729,999 an
 | Calls that were fenced | 17,194 | 15,953 |
 | Lines of diagnosis, without tests | 841 | 785 |
 | Lines of `termination.rs` | 383 | 265 |
+
+## Whose lateness it is
+
+A commit that is held up releases some ranks a deadline after others, so the next call fails, and the late ranks are innocent. To avoid naming them, the cause of the earlier close was
+kept and given again. It never expired, so 15 of leisurely seeds 0 to 2,999 named a rank that was on time and had long been well, and 35 more said that a late rank had stopped answering.
+
+| Option | Wrong, of those 3,000 |
+|---|---|
+| Let the earlier cause expire after two deadlines | 4, and most of the 35 stay. Three of the four have no right name: nobody has been at fault for longer than that |
+| Keep no earlier cause, and always name the late rank | Not run. It names a healthy rank in those three |
+| **Keep no earlier cause, and charge a rank only with its own lateness** | 0 |
+
+An answer already said how long its rank had been idle. The asker now allows it as long as it took itself between calls, unless the rank's own stall made its last call end late. The rest of the wait
+is a stall of its own kind, which names nobody. So a name rests only on what was measured in the last deadline, and nothing is carried from one close to the next.
+
+We first left that rest out. Then nothing outweighed a verdict that had outlasted its fault, and four seeds named its link. We also tried adding a rank's stall to its idle time, which fails for a pause that is longer than the deadline over which stalls are measured.
+
+Seed 51407 was apart from these. A rank that had been fenced went on with its batch, and reported itself for calling before it had recovered. A rank that has already quit the epoch now reports nothing more.

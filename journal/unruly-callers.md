@@ -63,6 +63,8 @@ The trial does not test P3, P4 or P5, nor faults of the store. All four runs exi
 The same four seeds were run once more at `2a8ab7b`, with that mended. The job always went on, and none of 416,316 results was wrong or mixed. Step numbers differed in 1,448 of 32,405 failed calls and causes in 6,868,
 and 81 of 143,991 calls failed while a path was left. Those came in three bursts: two with no rail in common, and **one with a single link that was dead one way,** which has not been traced.
 
+Step numbers, causes and the needless fence have [since been mended](counting-calls.md#one-step-number-and-one-cause).
+
 ## The outcome protocol, with three members
 
 [An epoch that goes on](resuming.md) had been checked with two members. With three, two calls and two freezes, every property holds in a chain (15.8 million states) and in a star (33.6 million).
