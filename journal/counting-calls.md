@@ -89,7 +89,7 @@ But it need not be fenced: it now waits, unplanned, for the record, and fails wi
 |---|--:|--:|
 | Failed calls with differing step numbers | 472 of 4,617 (seed 1) | 0 of 14,604 |
 | With differing causes | 1,539 of 4,617 (seed 1) | 14 of 14,604 |
-| Fenced calls, in the campaign | 16,320 | 13,885 |
+| Fenced calls, in the campaign | 16,320 | 14,234 |
 
 **In all 14, the odd cause went to a process that was ahead of the others and then ended.** Its count ended with it, the others later made those calls with its successor, and they failed for a new reason.
 Such calls may as well succeed, and the checker leaves them out for that reason, but only if it can place the successor by a sum, at or before the call. The trial is unchanged, and still reports them.
