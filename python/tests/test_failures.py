@@ -4,6 +4,7 @@ import os
 import pickle
 import signal
 import threading
+import time
 
 import numpy as np
 import pytest
@@ -184,3 +185,33 @@ def test_ctrl_c_ends_the_wait_for_ranks_that_never_start(job):
 
     job.start(main, 0)
     job.results(0)
+
+
+def test_a_failure_is_recorded_though_the_replacement_came_before_the_call(job, tmp_path):
+    joined, ended = fork.Barrier(job.size), fork.Event()
+    job.variables["GRAYWIRE_FLIGHTS"] = str(tmp_path)
+
+    def await_epoch(comm, epoch):
+        while comm.status()["groups"][0]["epoch"] < epoch:
+            time.sleep(0.01)
+
+    def main():
+        comm = graywire.init()
+        if comm.is_replacement:
+            return
+        joined.wait()
+        if comm.rank == 3:
+            die()
+        await_epoch(comm, 1)
+        ended.set()
+        await_epoch(comm, 2)
+        with pytest.raises(graywire.StepFailed, match=r"rank 3 .* exited"):
+            comm.barrier()
+        comm.recover()
+        comm.close()  # It waits for the record to be written.
+
+    job.start(main)
+    assert ended.wait(PATIENCE_S)
+    job.start(main, 3)
+    job.results()
+    assert len(list(tmp_path.glob("rank[012].0.json"))) == 3

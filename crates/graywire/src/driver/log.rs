@@ -19,7 +19,7 @@ pub struct Log {
     rank: Rank,
     map: Arc<NicMap>,
     style: String,
-    /// Epochs that have ended without yet failing a call here. When a job ends, the first exit ends
+    /// The first epoch to end since each join, until it fails a call here. When a job ends, the first exit ends
     /// its last epoch, and that is no failure.
     unfelt: BTreeMap<GroupId, (u32, Cause)>,
 }
@@ -59,7 +59,7 @@ impl Log {
                 self.say(Level::INFO, "re-plan", fields);
             }
             Event::Failed { group, epoch, ref cause, .. } => {
-                self.unfelt.insert(group, (epoch, cause.clone()));
+                self.unfelt.entry(group).or_insert((epoch, cause.clone()));
             }
             Event::Joined { group, .. } => drop(self.unfelt.remove(&group)),
             Event::Fenced { group, epoch } => {
