@@ -6,13 +6,13 @@
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 
+use crate::tuning::QUEUE_BYTES;
 use graywire_engine::Event;
 use graywire_wire::{Key, Rank, Time, datagram};
 use nix::sys::socket::{setsockopt, sockopt};
 
 const VARIABLE: &str = "GRAYWIRE_FEED";
 const PURPOSE: &str = "feed";
-const QUEUE_BYTES: usize = 4 << 20;
 
 /// A launcher's end of the feed. It listens on loopback, on a thread of its own, until dropped.
 #[derive(Debug)]

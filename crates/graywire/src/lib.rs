@@ -37,6 +37,7 @@ mod net;
 mod ports;
 mod settings;
 mod shm;
+mod tuning;
 mod watch;
 
 pub use buffers::Element;

@@ -21,6 +21,7 @@ use variables::Variables;
 
 use crate::Error;
 use crate::error::During;
+use crate::tuning::LEAST_MTU;
 
 const JOB_NAMES: [&str; 3] = ["GRAYWIRE_JOB", "SLURM_JOB_ID", "PMIX_NAMESPACE"];
 /// A key of fewer characters, or of fewer different ones, can be guessed from one recorded frame.
@@ -226,8 +227,8 @@ impl Settings {
             format!("there is no rank {rank} in a job of {size}")
         } else if !self.fabric.is_none_or(fits) {
             format!("the fabric must have one NIC for each of the {size} ranks")
-        } else if self.mtu.is_some_and(|mtu| mtu < 576) {
-            "the MTU must be at least 576".into()
+        } else if self.mtu.is_some_and(|mtu| mtu < LEAST_MTU) {
+            format!("the MTU must be at least {LEAST_MTU}")
         } else {
             return Ok(());
         };

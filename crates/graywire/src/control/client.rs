@@ -15,15 +15,11 @@ use serde::de::DeserializeOwned;
 use super::Question;
 use super::listener::{self, ControlListener, job_name};
 use super::packet::{ANSWER, MAX_BYTES, Packet, QUESTION};
+use crate::tuning::{QUEUE_BYTES, RETRY, SHORT_PATIENCE};
 use crate::{fresh_key, join};
 
-/// How long a question goes unanswered before it is asked again.
-const RETRY: Duration = Duration::from_millis(200);
-const LISTENER_PATIENCE: Duration = Duration::from_millis(500);
-const STORE_PATIENCE: Duration = Duration::from_millis(400);
 /// Any one welcome will do, but some of a machine's processes may be stopped.
 const MAX_KNOCKS: usize = 64;
-const QUEUE_BYTES: usize = 4 << 20;
 
 /// A running job, from the outside.
 #[derive(Clone, Debug)]
@@ -99,7 +95,7 @@ impl Job {
 
     fn consult(&mut self, store: &str) -> Result<(), Error> {
         let client = Client::connect(store, self.key, Box::new(drop)).map_err(Error::other)?;
-        let found = join::control_addresses(&client, STORE_PATIENCE)
+        let found = join::control_addresses(&client, SHORT_PATIENCE)
             .map_err(|error| Error::other(format!("cannot read the job's directory: {error}")))?;
         for (rank, (address, alternates)) in found {
             self.ranks.insert(rank, address);
@@ -233,7 +229,7 @@ fn choose(
 fn enter(listeners: &[ControlListener]) -> Option<(Key, String)> {
     let spread = listeners.iter().step_by(listeners.len().div_ceil(MAX_KNOCKS).max(1));
     let streams: Vec<_> = spread.filter_map(|listener| listener.connect().ok()).collect();
-    let until = Instant::now() + LISTENER_PATIENCE;
+    let until = Instant::now() + SHORT_PATIENCE;
     let welcome = |stream| listener::welcome(stream, Duration::from_millis(1));
     let turns = streams.iter().cycle().take_while(|_| Instant::now() < until);
     turns.filter_map(welcome).next()

@@ -15,11 +15,10 @@ use super::listener::{ControlListener, job_name};
 use super::packet::{ANSWER, MAX_BYTES, PART_BYTES, Packet, QUESTION};
 use crate::fork::Unshared;
 use crate::ports;
+use crate::tuning::MAX_READS;
 
 /// The pause after each question, which bounds what a flood of them can take from the job.
 const PAUSE: Duration = Duration::from_millis(1);
-/// How much junk is thrown away between pauses. Were it one datagram, a trickle would lock operators out.
-const MAX_READS: usize = 256;
 
 /// A bound port that does not answer yet.
 pub struct ControlSocket {
@@ -129,6 +128,7 @@ impl<F: FnMut(Question) -> Option<Vec<u8>>> ControlServer<F> {
             let packet = Packet::open(&datagram[..length], self.key, QUESTION);
             Some(packet.and_then(|it| Some((from, it.nonce, postcard::from_bytes(it.body).ok()?))))
         });
+        // Were only one datagram of junk thrown away between pauses, a trickle would lock operators out.
         let (from, nonce, question) = arrivals.take(MAX_READS).flatten().next()?;
         let answer = (self.answer)(question)?;
         let parts = u16::try_from(answer.len().div_ceil(PART_BYTES).max(1)).ok()?;

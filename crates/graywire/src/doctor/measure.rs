@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::rail::{Host, Nic, Rail};
 use crate::error::During;
+use crate::tuning::{LEAST_MTU, RETRY};
 use crate::watch::liveness_connection;
 use crate::{Error, net};
 
@@ -23,10 +24,8 @@ use crate::{Error, net};
 const REACH_SPAN: usize = 32;
 const NEAR_SPAN: usize = 2;
 const REACH_ROUNDS: u32 = 15;
-const RETRY: Duration = Duration::from_millis(200);
 /// How often a query is sent before its size is taken for too large, or its peer for gone.
 const TRIES: u32 = 5;
-const LEAST_MTU: usize = 576;
 /// Enough to lose 20 at 0.5%.
 const LOSS_DATAGRAMS: u64 = 4000;
 /// Short enough that no queue overflows.

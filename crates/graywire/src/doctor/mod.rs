@@ -20,6 +20,7 @@ use crate::error::During;
 use crate::join::bootstrap::Bootstrap;
 use crate::join::{absence, decode, encode, membership};
 use crate::net::interface;
+use crate::tuning::PATIENCE;
 use crate::{Error, Settings, fresh_key};
 pub use findings::Report;
 use measure::PathResult;
@@ -93,7 +94,7 @@ impl<'a> Run<'a> {
                     // Whoever has waited long enough ends the run for all.
                     match plan {
                         Some(plan) => read(&plan)?,
-                        None => run.claim("plan", &run.plan(settings)?, absence::PATIENCE)?,
+                        None => run.claim("plan", &run.plan(settings)?, PATIENCE)?,
                     }
                 };
             if plan.nonces.contains(&own.nonce) {
@@ -157,7 +158,7 @@ impl<'a> Run<'a> {
     }
 
     fn gather<T: DeserializeOwned>(&self, prefix: &str, count: usize) -> Result<Vec<T>, Error> {
-        let patience = if count == 1 { absence::PATIENCE } else { PHASE_PATIENCE };
+        let patience = if count == 1 { PATIENCE } else { PHASE_PATIENCE };
         let entries = self.store.wait_all(&self.name(prefix), count, patience);
         entries.during("waiting for the other machines")?.iter().map(|it| read(&it.1)).collect()
     }

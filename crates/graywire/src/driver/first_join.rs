@@ -10,11 +10,10 @@ use graywire_wire::Time;
 
 use super::log::Log;
 use crate::net::SocketSet;
+use crate::tuning::SHORT_PATIENCE;
 
 /// Long enough for a busy machine to have started its engines.
 const WARN_AFTER: Duration = Duration::from_secs(10);
-/// A message that is younger than this may only be on its way.
-const LEAST_WAIT: Duration = Duration::from_millis(500);
 const ADVICE: &str = "check firewalls and routes with `graywire doctor`";
 
 pub struct FirstJoin {
@@ -34,8 +33,10 @@ impl FirstJoin {
         if now < self.look_at {
             return;
         }
-        self.look_at = now + LEAST_WAIT / 2;
-        let oldest = engine.oldest_unacknowledged().filter(|&(_, since)| now - since >= LEAST_WAIT);
+        self.look_at = now + SHORT_PATIENCE / 2;
+        // A message that is younger may only be on its way.
+        let oldest =
+            engine.oldest_unacknowledged().filter(|&(_, since)| now - since >= SHORT_PATIENCE);
         self.evidence = oldest.map(|(rank, _)| {
             let addresses = Vec::from_iter(sockets.addresses_of(rank).map(|it| it.to_string()));
             format!(

@@ -28,14 +28,13 @@ use parking_lot::Mutex;
 
 use self::core::{Core, Observer};
 use crate::control::EventCounts;
+use crate::tuning::LINGER;
 use crate::{Error, FlightRecord, Settings, fork, now};
 pub use inbox::{DriverInbox, DriverInput, new_eventfd};
 use sleep::{OuterPoller, Poller};
 pub use slot::CompletionSlot;
 use slot::{Callback, Completions};
 
-/// How long a closing rank waits for what it has sent to arrive.
-const LINGER: Duration = Duration::from_secs(1);
 /// How many turns a caller whose call has ended will take to spare the thread from waking.
 const PARTING_TURNS: usize = 3;
 /// A call that follows the last this closely is likely to be followed as closely itself.

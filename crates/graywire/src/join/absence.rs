@@ -3,11 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use crate::tuning::PATIENCE;
 use graywire_store::Client;
 use graywire_wire::Rank;
 
-/// How long the store has to say who is there, once the wait is over.
-pub const PATIENCE: Duration = Duration::from_secs(2);
 const MOST_NAMES: usize = 16;
 
 /// Says which of `size` ranks have no entry under `prefix`. `None` if all have one, or the store does not answer.

@@ -10,7 +10,7 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use graywire_store::Client;
 use graywire_wire::{Key, Rank};
@@ -23,10 +23,8 @@ use super::store_daemon::DaemonArgs;
 use crate::error::During;
 use crate::fork::Unshared;
 use crate::net::interface::resolve;
+use crate::tuning::LINGER;
 use crate::{Error, Settings, fresh_key};
-
-/// How long the master's last rank keeps the store up for those elsewhere.
-const LINGER: Duration = Duration::from_secs(1);
 
 /// How many times this process has joined a job of each name, as each rank, with no key. To join
 /// again is to start a new job, even while the last one's other ranks are still leaving.
@@ -200,7 +198,7 @@ mod tests {
         let runtime_dir = here.dir_lease.as_ref().unwrap().runtime_dir.clone();
         let [ours, theirs] =
             [(); 2].map(|()| Client::connect(&here.store, here.key, Box::new(drop)).unwrap());
-        let patience = Duration::from_secs(60);
+        let patience = std::time::Duration::from_secs(60);
         std::thread::scope(|scope| {
             scope.spawn(|| here.leave(&ours, 0, 2));
             theirs.wait("left/0", patience).unwrap();

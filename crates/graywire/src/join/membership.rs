@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::{absence, decode, encode};
 use crate::error::During;
 use crate::net::{self, interface::same_subnet};
+use crate::tuning::PATIENCE;
 use crate::{Error, Settings};
 
 /// Since the real leaves are unknown, this many servers in a row are treated as sharing one, which
@@ -105,7 +106,7 @@ impl JobMembership {
                     absence::describe(store, "member/0/", rank_info.size, timeout)
             {
                 // The store may end with this process, and the others could then name nobody.
-                let _ = store.claim(ABSENCE, absence.as_bytes(), absence::PATIENCE);
+                let _ = store.claim(ABSENCE, absence.as_bytes(), PATIENCE);
                 return Err(Error::Start(absence));
             }
             let mut rank_infos = BTreeMap::new();

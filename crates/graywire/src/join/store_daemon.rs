@@ -9,7 +9,7 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::net::SocketAddr;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Weak;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use graywire_store::Server;
 use graywire_wire::Key;
@@ -18,12 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::runtime_dir::{RuntimeDir, patiently};
 use super::{build, spawn};
 use crate::fork::Unshared;
-
-const RETRY: Duration = Duration::from_millis(20);
-/// How long a port may stay taken by a store daemon that is on its way out.
-const PORT_PATIENCE: Duration = Duration::from_secs(2);
-/// How long ranks on other machines may all be between connections.
-const RECONNECT_PATIENCE: Duration = Duration::from_secs(2);
+use crate::tuning::{PATIENCE, POLL_INTERVAL};
 
 /// What a store daemon is to do. The key is not in it, but in the job's runtime directory.
 #[derive(Clone, Serialize, Deserialize)]
@@ -72,9 +67,9 @@ impl DaemonArgs {
             {
                 if let Err(error) = self.start() {
                     tracing::warn!(%error, "the job's store could not be started again");
-                    std::thread::sleep(PORT_PATIENCE);
+                    std::thread::sleep(PATIENCE);
                 }
-                std::thread::sleep(RETRY);
+                std::thread::sleep(POLL_INTERVAL);
             }
         };
         std::thread::Builder::new().name("graywire-heir".into()).spawn(watch).map(drop)
@@ -129,10 +124,11 @@ impl StoreDaemon {
         loop {
             match start(*address, Key(key), log.try_clone()?) {
                 Ok(server) => return Ok(Some(Self { server, presence, lease })),
-                Err(error) if began.elapsed() > PORT_PATIENCE => {
+                // The port may still be taken by a store daemon that is on its way out.
+                Err(error) if began.elapsed() > PATIENCE => {
                     return Err(io::Error::other(error));
                 }
-                Err(_) => std::thread::sleep(RETRY),
+                Err(_) => std::thread::sleep(POLL_INTERVAL),
             }
         }
     }
@@ -144,20 +140,21 @@ impl StoreDaemon {
         loop {
             patiently(|| self.lease.lock())?;
             self.lease.unlock()?;
+            // Ranks on other machines may all be between connections for a while.
             if self.server.clients() > 0 {
                 needed_at = Instant::now();
             }
             // Asked again inside the gate, since a later job may have taken the directory's name.
             if is_removed()? {
                 return Ok(());
-            } else if !is_spread || needed_at.elapsed() > RECONNECT_PATIENCE {
+            } else if !is_spread || needed_at.elapsed() > PATIENCE {
                 let gate = runtime_dir.gate()?;
                 if !is_removed()? && self.presence.try_lock().is_ok() {
                     runtime_dir.remove(&gate);
                     return Ok(());
                 }
             }
-            std::thread::sleep(RETRY);
+            std::thread::sleep(POLL_INTERVAL);
         }
     }
 }

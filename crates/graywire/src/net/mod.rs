@@ -19,12 +19,11 @@ use graywire_wire::{Key, Rank, Time};
 
 use crate::now;
 use crate::shm::heap::SharedHeap;
+use crate::tuning::MAX_READS;
 use batch::{Batch, DatagramPath};
 use socket::{DatagramSocket, RecvBatch};
 pub use sockets::SocketSet;
 
-/// A flood must not keep the engine from its timers for ever.
-const MAX_READS: usize = 256;
 /// What a datagram of one frame holds beside its payload, at most. A probe of the path's MTU has just this much.
 const LONGEST_HEADERS_BYTES: usize =
     datagram::ENVELOPE_BYTES + datagram::PREFIX_BYTES + graywire_engine::MAX_SEGMENT_OVERHEAD_BYTES;

@@ -16,9 +16,8 @@ use nix::unistd::geteuid;
 use crate::control::drain_version;
 use crate::driver::{DriverInbox, DriverInput};
 use crate::fork::Unshared;
+use crate::tuning::PATIENCE;
 
-/// The agent repeats a verdict every 250 ms.
-const LEASE: Duration = Duration::from_secs(2);
 /// How often to look for an agent while there is none.
 const RETRY: Duration = Duration::from_secs(1);
 /// Enough for 128 faulty interfaces.
@@ -58,7 +57,8 @@ impl Agent {
         let now = Instant::now();
         let faults = match self.read() {
             Ok(Some(faults)) => {
-                self.due = (!faults.is_empty()).then_some(now + LEASE);
+                // The agent repeats a verdict every 250 ms.
+                self.due = (!faults.is_empty()).then_some(now + PATIENCE);
                 faults
             }
             Ok(None) if self.due.is_none_or(|due| now < due) => return,

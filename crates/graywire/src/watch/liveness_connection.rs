@@ -29,6 +29,7 @@ use super::signing::{can_sign, sign};
 use crate::driver::{DriverInbox, DriverInput};
 use crate::fork::Unshared;
 use crate::join::Process;
+use crate::tuning::{PATIENCE, POLL_INTERVAL};
 use crate::{fresh_key, now, ports};
 
 const NONCE_BYTES: usize = 16;
@@ -36,11 +37,6 @@ const PROOF_BYTES: usize = 8;
 const HELLO_BYTES: usize = NONCE_BYTES + 8 + PROOF_BYTES;
 /// How many callers may be waiting to prove themselves; beyond that the oldest is turned away.
 const MAX_STRANGERS: usize = 64;
-const FIRST_RETRY: Duration = Duration::from_millis(50);
-const LAST_RETRY: Duration = Duration::from_secs(5);
-/// A dialler's proof that was lost would be repeated signed, which the listener cannot read yet. After
-/// this long the kernel gives the connection up without telling the other end, and another is dialled.
-const PROOF_PATIENCE_MS: u32 = 2000;
 
 type Nonce = [u8; NONCE_BYTES];
 
@@ -132,7 +128,7 @@ impl LivenessConnections {
         if Some(process.rank) == self.monitor_peer
             && self.monitored.is_none_or(|known| known < process)
         {
-            let target = |&address| Target { address, dial_at: Time::ZERO, retry: FIRST_RETRY };
+            let target = |&address| Target { address, dial_at: Time::ZERO, retry: POLL_INTERVAL };
             (self.monitored, self.targets) =
                 (Some(process), addresses.iter().map(target).collect());
             self.dial();
@@ -231,7 +227,7 @@ impl LivenessConnections {
 impl Target {
     fn dial_later(&mut self) {
         self.dial_at = now() + self.retry;
-        self.retry = (2 * self.retry).min(LAST_RETRY);
+        self.retry = (2 * self.retry).min(PATIENCE);
     }
 }
 
@@ -291,7 +287,13 @@ impl Connection {
         match self.stage {
             ConnectionStage::Dialling(peer) => {
                 let nonce = nonce(&self.socket)?;
-                socket::setsockopt(&self.socket, sockopt::TcpUserTimeout, &PROOF_PATIENCE_MS)?;
+                // A proof that was lost would be repeated signed, which the listener cannot read yet. So the
+                // kernel is to give the connection up without telling the other end, and another is dialled.
+                socket::setsockopt(
+                    &self.socket,
+                    sockopt::TcpUserTimeout,
+                    &(PATIENCE.as_millis() as u32),
+                )?;
                 let [proof, expected] = proofs([heard, &nonce], own, peer);
                 self.say(&[&nonce[..], &own.to_bytes(), &proof].concat())?;
                 protect([heard, &nonce])?;

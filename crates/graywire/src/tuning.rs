@@ -1,0 +1,23 @@
+//! The waits and limits of everything that is off a step's path: starting, closing, watching and answering.
+//!
+//! None bears on a result. The engine's are in its `group/timing.rs`, and follow from the call's deadline.
+
+use std::time::Duration;
+
+/// How soon to try again for something that is about to be there, such as a port or a listener.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a datagram goes unanswered before it is sent again.
+pub const RETRY: Duration = Duration::from_millis(200);
+/// How long to wait for a sign of life, where the worst result of a mistake is an incomplete report.
+pub const SHORT_PATIENCE: Duration = Duration::from_millis(400);
+/// How long a closing rank waits for the others to get what they still need of it.
+pub const LINGER: Duration = Duration::from_secs(1);
+/// The longest that a healthy process on a busy machine takes to answer, to connect again, or to end.
+pub const PATIENCE: Duration = Duration::from_secs(2);
+
+/// The receive buffer of a socket to which every rank may send at once.
+pub const QUEUE_BYTES: usize = 4 << 20;
+/// How many times a socket is read in one turn, so that a flood cannot keep a thread from its other work.
+pub const MAX_READS: usize = 256;
+/// What every IPv4 host must accept (RFC 791).
+pub const LEAST_MTU: usize = 576;
