@@ -21,6 +21,7 @@ chosen. A figure is as it was measured then, on the code of that time.
 - [exact-sums.md](exact-sums.md): packed layers of `f64` keep partial sums exact, at 1.1 to 1.4 times the bytes for up to 32 `f32` terms.
 - [engine.md](engine.md): ranks as actors that write only their own memory survive each other's deaths, where a shared arena wedges.
 - [rails.md](rails.md): two servers with no clean rail in common hung, so a link that is out of service is now the last resort.
+- [path-checks.md](path-checks.md): when the trusted paths are silent, empty checks find one that works, and verdicts only rank those.
 - [multipath.md](multipath.md): a table of endpoints lets a rank drive many NICs, under a failover layer that knows nothing of collectives.
 - [scheduler.md](scheduler.md): comparing delivery times between rails cut the cost of a link that is 20 ms late from 4.3 times to 1.15.
 - [shared-memory.md](shared-memory.md): with a file for each rank that only it writes, a death leaves nothing to repair.

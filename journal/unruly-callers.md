@@ -61,7 +61,7 @@ The trial does not test P3, P4 or P5, nor faults of the store. All four runs exi
 - **In two seeds the job did not go on once the faults had ended.** Rank 0's `close()` removed the store of a live job, if every other rank had at some time closed and been replaced. See [store.md](store.md).
 
 The same four seeds were run once more at `2a8ab7b`, with that mended. The job always went on, and none of 416,316 results was wrong or mixed. Step numbers differed in 1,448 of 32,405 failed calls and causes in 6,868,
-and 81 of 143,991 calls failed while a path was left. Those came in three bursts: two with no rail in common, and **one with a single link that was dead one way,** which has not been traced.
+and 81 of 143,991 calls failed while a path was left. Those came in three bursts: two with no rail in common, and **one with a single link that was dead one way,** which was not traced. [Path checks](path-checks.md) have since replaced the rules that failed there.
 
 Step numbers, causes and the needless fence have [since been mended](counting-calls.md#one-step-number-and-one-cause).
 

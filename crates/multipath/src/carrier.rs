@@ -35,6 +35,11 @@ pub trait Carrier: HealthSource {
     /// Queues `packet`, to be delivered at least once. An `urgent` one goes ahead of all that are not.
     fn send(&mut self, now: Time, to: EndpointId, token: u64, packet: Packet, urgent: bool);
 
+    /// The same for an urgent packet that only tests the path, which a network may want to tell from payload.
+    fn send_check(&mut self, now: Time, to: EndpointId, token: u64, packet: Packet) {
+        self.send(now, to, token, packet, true);
+    }
+
     /// Stops sending the packets whose tokens `pick` selects. They may still arrive.
     fn cancel(&mut self, pick: &mut dyn FnMut(u64) -> bool);
 

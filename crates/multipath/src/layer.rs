@@ -168,7 +168,9 @@ impl<C: Carrier> Multipath<C> {
                     }
                     self.unread[usize::from(!self.router.is_local(id.from))].extend(updates);
                 }
-                Some(Control::Receipt { to, sequence }) => self.router.handle_receipt(to, sequence),
+                Some(Control::Receipt { to, sequence }) => {
+                    self.router.handle_receipt(now, to, sequence)
+                }
                 None => {}
             }
         }

@@ -12,6 +12,7 @@
 //! | `carrier` | The interfaces to a transport, and to a monitor of its link |
 //! | `message` | The header, and requests to relay |
 //! | `router` | Keeping a message until it has arrived, and sending it again |
+//! | `router::search` | Finding a path that works when the trusted ones do not |
 //! | `duplicates` | Accepting it once |
 //! | `paths` | Which ways there are to a peer |
 //! | `scheduler`, `baseline`, `share`, `board` | Which of them to use |

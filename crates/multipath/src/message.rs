@@ -34,6 +34,15 @@ pub(crate) struct Routed {
     pub body: Bytes,
 }
 
+/// The header of a control message that only tests a path, or answers such a test.
+pub(crate) const CHECK_HEADER: [u8; HEADER_BYTES] = [1; HEADER_BYTES];
+
+impl Routed {
+    pub fn is_check(&self) -> bool {
+        self.is_control && self.header == CHECK_HEADER
+    }
+}
+
 /// What a packet means. Between servers it is always `Deliver`.
 #[derive(Clone, Debug)]
 pub(crate) enum RelayOp {

@@ -4,6 +4,7 @@
 //! A *rail* is the NICs at the same place in each server. Rails are the shortest paths, and in many networks
 //! the only ones: where each is a subnet of its own, no frame crosses from one to another.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use graywire_topology::{NicId, NicMap};
@@ -19,14 +20,20 @@ pub(crate) enum Tier {
     CrossRail,
     /// To a third server, which shares a rail with each of the two.
     Forwarded,
-    /// By a link that is out of service, which may only be serving its hold-down: directly, or at a third server.
+    /// By a link that is out of service, which may only be serving its hold-down.
     Excluded,
 }
 
-/// How many third servers are considered.
-const FORWARDERS: usize = 4;
-/// How many paths between rails are, where nothing says that the rails are joined.
-const CROSSINGS: usize = 2;
+/// How many paths of each kind, besides the rails, one round of checks takes.
+const EACH_ROUND: usize = 4;
+
+/// As many of `paths` as one `round` of checks takes of the rails, which is all of them in a server of eight NICs.
+pub(crate) fn in_turn(mut paths: Vec<Path>, round: usize) -> Vec<Path> {
+    let count = paths.len().max(1);
+    paths.rotate_left(round * 2 * EACH_ROUND % count);
+    paths.truncate(2 * EACH_ROUND);
+    paths
+}
 
 pub(crate) struct Paths {
     pub rank: Rank,
@@ -50,60 +57,69 @@ impl Paths {
         self.between(near, far, to)
     }
 
-    /// The paths of one tier toward `to`, starting after this rank's own rail.
-    pub fn tier(&self, tier: Tier, to: Rank, health: &Health) -> Vec<Path> {
+    /// The paths to `to` that are trusted without a check: the rails that are in service, starting after this rank's
+    /// own, or if there is none, the pairs of NICs that are expected to reach each other.
+    pub fn trusted(&self, to: Rank, health: &Health) -> Vec<Path> {
         let server = self.server_of(to);
-        let any_pair = || {
-            let rails = || self.rails(server);
-            rails().flat_map(move |(near, _)| rails().map(move |(_, far)| (near, far)))
-        };
-        let is_clean =
-            |&(near, far): &(NicId, NicId)| health.is_in_service(near) && health.is_in_service(far);
-        let is_across = |&(near, far): &(NicId, NicId)| {
-            self.map.nics().place_of(near) != self.map.nics().place_of(far)
-        };
-        let thirds = || {
-            let servers = self.map.nics().servers();
-            let others = (1..servers).map(move |step| (self.server_of(self.rank) + step) % servers);
-            others.filter(move |&third| third != server)
-        };
-        let pairs: Vec<_> = match tier {
-            Tier::Rail => self.rails(server).filter(is_clean).collect(),
-            Tier::CrossRail if self.cross_rail => any_pair().filter(is_clean).collect(),
-            // Subnets may be routed to each other all the same, and a few paths that stall show that they are not.
-            Tier::CrossRail => {
-                any_pair().filter(is_clean).filter(is_across).take(CROSSINGS).collect()
-            }
-            Tier::Forwarded => {
-                let first_hops = thirds().filter_map(|third| {
-                    let onward = self.rails_between(third, server, 0).any(|it| is_clean(&it));
-                    self.rails(third).find(is_clean).filter(|_| onward)
-                });
-                first_hops.take(FORWARDERS).collect()
-            }
-            Tier::Excluded => {
-                let mut rails: Vec<_> = self.rails(server).collect();
-                rails.sort_by_key(|&(near, far)| health.loss_ppm(near).max(health.loss_ppm(far)));
-                rails.extend(any_pair().filter(is_across).take(CROSSINGS));
-                let first_hop = |third| self.rails(third).find(|it| health.is_in_service(it.0));
-                rails.extend(thirds().filter_map(first_hop).take(FORWARDERS));
-                rails
-            }
-        };
-        let paths = pairs.into_iter().map(|(near, far)| self.between(near, far, to));
-        paths.filter(|&path| health.is_attended(path)).collect()
+        let usable =
+            |(near, far)| Some(self.between(near, far, to)).filter(|&it| health.is_usable(it));
+        let mut paths = Vec::from_iter(self.rails(server).filter_map(usable));
+        if paths.is_empty() && self.cross_rail {
+            paths.extend(self.pairs(server).filter_map(usable));
+        }
+        paths
     }
 
-    /// How far to look while so many `rails` are in service, and all silent. That most likely means a paused or
-    /// partitioned peer, which no detour reaches, unless they are so few that each may have lost a link. And two servers
-    /// on separate rails cannot tell which end of one is at fault, so their verdicts may have taken out a link that works.
-    pub fn last_tier_beside(&self, rails: usize) -> Tier {
-        match (self.cross_rail, self.map.nics().servers()) {
-            _ if rails == 0 => Tier::Excluded,
-            _ if rails > 2 => Tier::Rail,
-            (true, _) => Tier::CrossRail,
-            (false, 3..) => Tier::Forwarded,
-            (false, _) => Tier::Excluded,
+    /// The paths to check in one `round` of a search: the rails, a few others that the verdicts favour, and a few that
+    /// change with the round, so that every path has its turn whatever the verdicts say.
+    pub fn candidates(&self, to: Rank, round: usize, health: &Health) -> Vec<Path> {
+        let (own, server) = (self.server_of(self.rank), self.server_of(to));
+        let path = |(near, far)| self.between(near, far, to);
+        let is_favoured = |&it: &Path| self.tier_of(it, to, health) < Tier::Excluded;
+        let mut paths = in_turn(self.rails(server).map(path).collect(), round);
+        let (servers, ours) = (self.map.nics().servers(), self.map.nics().members_of(own));
+        let thirds = (1..servers).map(|step| (own + step) % servers).filter(|&it| it != server);
+
+        let is_crossing = |&it: &Path| self.tier_of(it, to, health) == Tier::CrossRail;
+        paths.extend(self.pairs(server).map(path).filter(is_crossing).take(EACH_ROUND / 2));
+        let first_hop = |third| self.rails(third).map(path).find(is_favoured);
+        paths.extend(thirds.clone().filter_map(first_hop).take(EACH_ROUND / 2));
+
+        // These count through every pair of NICs, one rail's distance at a time.
+        let nth_pair = |server, turn: usize| {
+            let (theirs, rail) = (self.map.nics().members_of(server), turn % ours.len());
+            path((ours[rail], theirs[(rail + turn / ours.len()) % theirs.len()]))
+        };
+        let count = servers.saturating_sub(2) as usize;
+        for turn in round * EACH_ROUND..(round + 1) * EACH_ROUND {
+            paths.push(nth_pair(server, ours.len() + turn));
+            if let Some(third) = thirds.clone().nth(turn / ours.len() % count.max(1)) {
+                let distance = if self.cross_rail { turn / ours.len() / count } else { 0 };
+                paths.push(nth_pair(third, distance * ours.len() + turn % ours.len()));
+            }
+        }
+
+        let mut seen = BTreeSet::new();
+        paths.retain(|&it| health.is_attended(it) && seen.insert(it));
+        paths
+    }
+
+    /// What kind of way to `to` a path is, by the verdicts.
+    pub fn tier_of(&self, path: Path, to: Rank, health: &Health) -> Tier {
+        let (nics, [near, far]) =
+            (self.map.nics(), [path.near, path.far].map(|it| self.map.nic_of(it)));
+        let is_clean = |(near, far)| health.is_in_service(near) && health.is_in_service(far);
+        let mut onward = self.rails_between(nics.server_of(far), self.server_of(to), 0);
+        let is_rail = || {
+            nics.place_of(near) == nics.place_of(far)
+                || self.rails(self.server_of(to)).any(|it| it == (near, far))
+        };
+        match self.reaches(path, to) {
+            _ if !is_clean((near, far)) => Tier::Excluded,
+            true if is_rail() => Tier::Rail,
+            true => Tier::CrossRail,
+            false if onward.any(is_clean) => Tier::Forwarded,
+            false => Tier::Excluded,
         }
     }
 
@@ -144,6 +160,12 @@ impl Paths {
 
     pub fn server_of(&self, rank: Rank) -> u32 {
         self.map.ranks().server_of(rank)
+    }
+
+    /// Every NIC of this server with every NIC of `server`.
+    fn pairs(&self, server: u32) -> impl Iterator<Item = (NicId, NicId)> {
+        let rails = move || self.rails(server);
+        rails().flat_map(move |(near, _)| rails().map(move |(_, far)| (near, far)))
     }
 
     /// All the rails, with rail `last` at the end.

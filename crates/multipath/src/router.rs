@@ -6,9 +6,11 @@
 //!
 //! A *relay* is a rank that sends or receives for another of its server. It judges nothing, and says only
 //! that a copy has arrived. A *forwarder* is a rank of a third server, which routes the message onward as if
-//! it were its own, and then sends its origin a receipt.
+//! it were its own, and then sends its origin a receipt. Forwarders and all other last resorts are found by a [`search`].
 
-use std::collections::VecDeque;
+mod search;
+
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,11 +24,14 @@ use crate::board::Board;
 use crate::duplicates::{DuplicateFilter, first_sequence};
 use crate::health::Health;
 use crate::health::Path;
-use crate::message::{HEADER_BYTES, MessageId, RelayOp, Routed};
+use crate::message::{CHECK_HEADER, HEADER_BYTES, MessageId, RelayOp, Routed};
 use crate::scheduler::Scheduler;
-use crate::{Carrier, CarrierEvent, Class, Control, MultipathConfig, Packet, RouterCounters};
+use crate::{
+    Carrier, CarrierEvent, Class, Control, MultipathConfig, Packet, RouterCounters, Striping,
+};
+use search::Search;
 
-/// The stream that a forwarder counts other ranks' messages under.
+/// The stream that a forwarder counts other ranks' messages under, and its receipts for them.
 const FORWARDED: u64 = u64::MAX - 1;
 /// A forwarder that has sent no receipt in this time may have stopped.
 const RECEIPT_TIMEOUT: Duration = Duration::from_millis(250);
@@ -37,9 +42,35 @@ struct Outstanding {
     class: Class,
     /// The paths that it is on, and since when.
     copies: SmallVec<[(Path, Time); 1]>,
-    /// When a forwarder last received it.
-    forwarded_at: Option<Time>,
+    /// When this rank took charge of it.
+    since: Time,
+    /// The path by which a forwarder last received it, and when.
+    forwarded: Option<(Path, Time)>,
     is_delivered: bool,
+}
+
+impl Outstanding {
+    fn new(now: Time, message: Routed, class: Class) -> Self {
+        let copies = SmallVec::new();
+        Self { message, class, copies, since: now, forwarded: None, is_delivered: false }
+    }
+
+    /// Whether it is waited for, and no forwarder is still expected to send a receipt for it.
+    fn may_be_sent_again(&self, now: Time) -> bool {
+        !self.is_delivered
+            && self.class != Class::Probe
+            && self.forwarded.is_none_or(|(_, at)| now - at > RECEIPT_TIMEOUT)
+    }
+
+    /// Whether it is a forwarder's work, which goes through no other forwarder, or it could go round for ever.
+    fn is_for_another(&self) -> bool {
+        self.class.stream() == Some(FORWARDED)
+    }
+
+    /// Whether it is a search's check of one path.
+    fn is_check(&self) -> bool {
+        self.class == Class::Probe && self.message.is_check()
+    }
 }
 
 /// A packet in one of this rank's carriers.
@@ -59,6 +90,8 @@ pub(crate) struct Router<C> {
     pub carriers: Vec<C>,
     pub scheduler: Scheduler,
     granularity: Duration,
+    striping: Striping,
+    searches: BTreeMap<Rank, Search>,
     /// When to look for overdue messages, if any are on their way.
     review_at: Time,
     first_sequence: u64,
@@ -83,6 +116,8 @@ impl<C: Carrier> Router<C> {
             carriers,
             scheduler: Scheduler::new(config, board),
             granularity: config.granularity,
+            striping: config.striping,
+            searches: BTreeMap::new(),
             review_at: Time::NEVER,
             first_sequence: first_sequence(config.incarnation),
             next_sequences: FxHashMap::default(),
@@ -112,15 +147,14 @@ impl<C: Carrier> Router<C> {
         let mut message = Routed {
             id: MessageId { from: self.rank, to, sequence: 0 },
             is_urgent: !matches!(class, Class::Bulk(_) | Class::Balanced(_)),
-            is_control: class == Class::Control,
+            is_control: matches!(class, Class::Control | Class::Urgent(FORWARDED)),
             header,
             body,
         };
         if self.is_local(to) {
             return self.deliver(message);
         }
-        let next = self.next_sequences.entry(to).or_insert(self.first_sequence);
-        message.id.sequence = std::mem::replace(next, *next + 1);
+        message.id = self.next_id(to);
         self.take_charge(now, message, class, health);
     }
 
@@ -179,18 +213,24 @@ impl<C: Carrier> Router<C> {
     }
 
     /// Takes a forwarder's receipt, which says that the message has reached its server.
-    pub fn handle_receipt(&mut self, to: Rank, sequence: u64) {
-        self.settle(MessageId { from: self.rank, to, sequence });
+    pub fn handle_receipt(&mut self, now: Time, to: Rank, sequence: u64) {
+        let id = MessageId { from: self.rank, to, sequence };
+        self.note_answer(now, id);
+        self.settle(id);
     }
 
     /// Takes every message off the paths that are no longer usable, and finds another for each that needs one.
     pub fn reroute(&mut self, now: Time, health: &Health) {
         self.scheduler.reset_diversions();
         for id in self.sorted(|_| true) {
+            if self.outstanding[&id].is_check() {
+                self.withdraw(id, |path| !health.is_attended(path));
+                continue;
+            }
             self.withdraw(id, |path| !health.is_usable(path));
             let Some(entry) = self.outstanding.get_mut(&id) else { continue };
             // The forwarder may have no way onward any more.
-            entry.forwarded_at = None;
+            entry.forwarded = None;
             if entry.copies.is_empty() {
                 self.dispatch(now, id, health);
             }
@@ -204,8 +244,7 @@ impl<C: Carrier> Router<C> {
         for id in self.sorted(|entry| pick(entry.class, &entry.message)) {
             let entry = &self.outstanding[&id];
             undelivered.extend((!entry.is_delivered).then(|| entry.message.clone()));
-            self.settle(id);
-            self.withdraw(id, |_| true);
+            self.give_up(id);
         }
         self.flush_cancellations();
         undelivered
@@ -215,6 +254,7 @@ impl<C: Carrier> Router<C> {
     pub fn forget(&mut self, rank: Rank) {
         self.drop_transfers(|transfer| transfer.client == rank);
         self.cancel(|_, message| message.id.to == rank);
+        self.searches.remove(&rank);
     }
 
     pub fn undelivered_bytes(&self, stream: u64) -> usize {
@@ -223,9 +263,9 @@ impl<C: Carrier> Router<C> {
 
     pub fn oldest_unacknowledged(&self) -> Option<(Rank, Time)> {
         let own =
-            self.outstanding.iter().filter(|(id, it)| id.from == self.rank && !it.is_delivered);
+            self.outstanding.iter().filter(|(_, it)| !it.is_for_another() && !it.is_delivered);
         let sent = own.filter(|(_, it)| it.class.stream().is_some());
-        sent.filter_map(|(id, it)| Some((it.copies.first()?.1, id.to)))
+        sent.map(|(id, it)| (it.copies.first().map_or(it.since, |it| it.1), id.to))
             .min()
             .map(|(at, to)| (to, at))
     }
@@ -249,13 +289,17 @@ impl<C: Carrier> Router<C> {
         self.carriers.iter().map(C::next_wake).fold(self.review_at, Time::min)
     }
 
+    fn next_id(&mut self, to: Rank) -> MessageId {
+        let next = self.next_sequences.entry(to).or_insert(self.first_sequence);
+        MessageId { from: self.rank, to, sequence: std::mem::replace(next, *next + 1) }
+    }
+
     fn take_charge(&mut self, now: Time, message: Routed, class: Class, health: &Health) {
         if let Some(stream) = class.stream() {
             *self.undelivered_bytes.entry(stream).or_default() += message.body.len();
         }
-        let (id, copies) = (message.id, SmallVec::new());
-        let entry = Outstanding { message, class, copies, forwarded_at: None, is_delivered: false };
-        self.outstanding.insert(id, entry);
+        let id = message.id;
+        self.outstanding.insert(id, Outstanding::new(now, message, class));
         self.dispatch(now, id, health);
     }
 
@@ -274,7 +318,7 @@ impl<C: Carrier> Router<C> {
         {
             return self.add_copy(now, id, path);
         }
-        if let Class::Balanced(_) = class {
+        if matches!(class, Class::Balanced(_)) && !self.searches.contains_key(&id.to) {
             let mut paths = self.scheduler.paths.keeping_an_end(id.to, health);
             paths.retain(|&path| !self.scheduler.is_stalled(path));
             if let Some(path) = self.scheduler.divert(paths, id.to, message.body.len()) {
@@ -283,7 +327,10 @@ impl<C: Carrier> Router<C> {
         }
         let backlog_bytes = (!message.is_urgent).then(|| self.backlog_bytes());
         let choice = self.scheduler.choose(now, message, backlog_bytes, health);
-        self.add_copy(now, id, choice.path);
+        match self.steer(now, id, choice.path, health) {
+            Some(path) => self.add_copy(now, id, path),
+            None => self.review_at = self.review_at.min(now + self.granularity),
+        }
         if let Some(path) = choice.duplicate {
             self.add_copy(now, id, path);
         }
@@ -312,8 +359,12 @@ impl<C: Carrier> Router<C> {
         self.note_sent(now, path, bytes);
         self.next_token += 1;
         self.transfers.insert(self.next_token, Transfer { client, id, path, bytes, queued_at });
+        let (is_check, carrier) = (message.is_check(), &mut self.carriers[index]);
         let packet = RelayOp::Deliver(message).encode(&self.map);
-        self.carriers[index].send(now, path.far, self.next_token, packet, is_urgent);
+        match is_check {
+            true => carrier.send_check(now, path.far, self.next_token, packet),
+            false => carrier.send(now, path.far, self.next_token, packet, is_urgent),
+        }
     }
 
     fn note_sent(&mut self, now: Time, path: Path, bytes: usize) {
@@ -335,7 +386,11 @@ impl<C: Carrier> Router<C> {
         }
         if self.is_local(to) {
             self.deliver(message);
-        } else if !health.exited().contains(&to) && !self.outstanding.contains_key(&message.id) {
+        } else if let Some(entry) = self.outstanding.get(&message.id) {
+            if entry.is_delivered {
+                self.send_receipt(now, message.id, health);
+            }
+        } else if !health.exited().contains(&to) {
             self.counters.bytes_relayed += message.body.len() as u64;
             let class =
                 if message.is_urgent { Class::Urgent(FORWARDED) } else { Class::Bulk(FORWARDED) };
@@ -378,11 +433,18 @@ impl<C: Carrier> Router<C> {
             self.scheduler.handle_gone(path, 0);
         }
         if !entry.is_delivered && !self.scheduler.paths.reaches(path, id.to) {
-            entry.forwarded_at = Some(now);
-        } else if self.settle(id) && id.from != self.rank {
-            let receipt = Control::Receipt { to: id.to, sequence: id.sequence };
-            self.send_control(now, id.from, receipt.encode(), health);
+            entry.forwarded = Some((path, now));
+            return;
         }
+        self.note_answer(now, id);
+        if self.settle(id) && id.from != self.rank {
+            self.send_receipt(now, id, health);
+        }
+    }
+
+    fn send_receipt(&mut self, now: Time, id: MessageId, health: &Health) {
+        let receipt = Control::Receipt { to: id.to, sequence: id.sequence }.encode();
+        self.send(now, id.from, Class::Urgent(FORWARDED), (CHECK_HEADER, receipt), health);
     }
 
     /// Stops waiting for a message, and says whether it had been waited for until now.
@@ -401,6 +463,11 @@ impl<C: Carrier> Router<C> {
             self.outstanding.remove(&id);
         }
         is_first
+    }
+
+    fn give_up(&mut self, id: MessageId) {
+        self.settle(id);
+        self.withdraw(id, |_| true);
     }
 
     /// Takes a message off the paths that `pick` selects.
@@ -448,18 +515,15 @@ impl<C: Carrier> Router<C> {
         let has_trouble = self.scheduler.review(now, silent_since, health);
         // A carrier wakes its rank for each probe of a stalled path, and that is often enough.
         self.review_at = now + self.granularity * if self.scheduler.is_active() { 1 } else { 16 };
-        if !has_trouble && !self.scheduler.is_idle() {
+        if !has_trouble && !self.scheduler.is_idle() && self.searches.is_empty() {
             return;
         }
         let is_overdue = |entry: &Outstanding| {
             let to = entry.message.id.to;
             // The wait doubles with each copy, in case it is the peer that has stopped.
             let backoff = self.granularity * ((1 << entry.copies.len().clamp(1, 12)) - 2);
-            !entry.is_delivered
-                && entry.class != Class::Probe
-                && entry
-                    .forwarded_at
-                    .map_or(!entry.copies.is_empty(), |at| now - at > RECEIPT_TIMEOUT)
+            entry.may_be_sent_again(now)
+                && !entry.copies.is_empty()
                 && entry.copies.last().is_none_or(|&(_, sent_at)| now - sent_at >= backoff)
                 && entry
                     .copies
@@ -469,10 +533,12 @@ impl<C: Carrier> Router<C> {
         for id in self.sorted(is_overdue) {
             let entry = &self.outstanding[&id];
             let tried: SmallVec<[_; 4]> = entry.copies.iter().map(|it| it.0).collect();
-            if let Some(path) = self.scheduler.another(&entry.message, &tried, health) {
+            let path = self.scheduler.another(&entry.message, &tried, health);
+            if let Some(path) = path.and_then(|_| self.steer(now, id, path, health)) {
                 self.add_copy(now, id, path);
             }
         }
+        self.search(now, health);
     }
 
     /// The messages that `pick` selects, with each peer's in the order in which they were sent.

@@ -29,7 +29,7 @@ use crate::health::Health;
 use crate::health::Path;
 use crate::load::{ByteCounts, NicLoad};
 use crate::message::Routed;
-use crate::paths::{Paths, Tier};
+use crate::paths::Paths;
 use crate::share::{Portion, Share};
 use crate::{Detour, MultipathConfig, Striping};
 
@@ -48,7 +48,8 @@ const PATIENCE_HALF_LIFE: Duration = Duration::from_secs(10);
 
 /// Where a message goes.
 pub(crate) struct Choice {
-    pub path: Path,
+    /// `None` if no path is trusted.
+    pub path: Option<Path>,
     /// A path that is to be measured with a duplicate.
     pub duplicate: Option<Path>,
 }
@@ -121,8 +122,7 @@ impl Scheduler {
         let (to, bytes) = (message.id.to, message.body.len());
         let Some(home) = self.home(to, health) else {
             let path = (self.another(message, &[], health))
-                .or_else(|| self.least_bad(message, health))
-                .unwrap_or_else(|| self.paths.home(self.homes()[0], to));
+                .or_else(|| self.divert(self.paths.trusted(to, health), to, bytes));
             return Choice { path, duplicate: None };
         };
         let portion = match self.states.get_mut(&home) {
@@ -141,26 +141,22 @@ impl Scheduler {
             Portion::Duplicate | Portion::Nothing => self.another(message, &[home], health),
         };
         let duplicate = (diverted.is_some() && portion == Portion::Duplicate).then_some(home);
-        Choice { path: diverted.unwrap_or(home), duplicate }
+        Choice { path: diverted.or(Some(home)), duplicate }
     }
 
     /// A path that is doing well and is none of those `tried`.
     pub fn another(&mut self, message: &Routed, tried: &[Path], health: &Health) -> Option<Path> {
-        let (to, bytes) = (message.id.to, message.body.len());
-        let mut last = Tier::Excluded;
-        for tier in [Tier::Rail, Tier::CrossRail, Tier::Forwarded, Tier::Excluded] {
-            let mut paths = self.tier(tier, message, health);
-            if tier == Tier::Rail {
-                last = self.paths.last_tier_beside(paths.len());
-            }
-            paths.retain(|path| !tried.contains(path) && !self.report(*path).is_stalled);
-            self.drop_slow(&mut paths);
-            paths.truncate(if tier == Tier::Excluded { 1 } else { usize::MAX });
-            if !paths.is_empty() || tier == last {
-                return self.divert(paths, to, bytes);
-            }
-        }
-        None
+        let mut paths = self.paths.trusted(message.id.to, health);
+        paths.retain(|path| !tried.contains(path) && !self.report(*path).is_stalled);
+        self.divert(paths, message.id.to, message.body.len())
+    }
+
+    /// Whether `path` owes an answer, and has delivered nothing for `limit`.
+    pub fn is_stuck(&self, now: Time, path: Path, limit: Duration) -> bool {
+        self.states.get(&path).is_some_and(|state| {
+            let is_silent = state.report.is_silent || self.owners_report(path).is_silent;
+            now - state.progress_at > limit && (is_silent || state.report.is_stalled)
+        })
     }
 
     /// Whether a copy that was sent to `to` by `path` at `sent_at` should no longer be waited for.
@@ -340,22 +336,6 @@ impl Scheduler {
         best.map(|(_, path)| path)
     }
 
-    /// The best of the paths, when every one has stalled.
-    fn least_bad(&mut self, message: &Routed, health: &Health) -> Option<Path> {
-        let tiers = [Tier::Rail, Tier::CrossRail, Tier::Forwarded, Tier::Excluded].into_iter();
-        let paths = tiers.map(|it| self.tier(it, message, health)).find(|it| !it.is_empty())?;
-        self.divert(paths, message.id.to, message.body.len())
-    }
-
-    /// Only its origin may choose a forwarder for a message, or it could go round for ever.
-    fn tier(&self, tier: Tier, message: &Routed, health: &Health) -> Vec<Path> {
-        let mut paths = self.paths.tier(tier, message.id.to, health);
-        if message.id.from != self.paths.rank {
-            paths.retain(|&path| self.paths.reaches(path, message.id.to));
-        }
-        paths
-    }
-
     /// A rail whose NIC has had little to send while this rank's has had much, as when only this rank sends.
     fn shed(
         &mut self,
@@ -368,7 +348,7 @@ impl Scheduler {
             self.behind_since = None;
             return None;
         }
-        let mut paths = self.paths.tier(Tier::Rail, to, health);
+        let mut paths = self.paths.trusted(to, health);
         paths.retain(|&path| {
             let (owner, report) =
                 (self.paths.map.rank_of(self.paths.map.nic_of(path.near)), self.report(path));

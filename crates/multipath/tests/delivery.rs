@@ -1,137 +1,18 @@
 //! The layer by itself, over a carrier that is only a queue: every message arrives once, whatever the links do.
 
-use std::collections::{BTreeMap, VecDeque};
+mod support;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use fastrand::Rng;
 use graywire_multipath::*;
-use graywire_topology::{EndpointId, Interfaces, Layout, NicMap};
-use graywire_wire::{Direction, LinkFault, Rank, Symptom, Time, Verdict, VerdictSource};
+use graywire_topology::{Interfaces, Layout, NicMap};
+use graywire_wire::{Direction, LinkFault, Symptom, Verdict, VerdictSource};
+use support::Network;
 
-const TICK: Duration = Duration::from_millis(1);
 const SERVERS: u32 = 3;
 const RANKS: u32 = 2;
-
-#[derive(Default)]
-struct QueueCarrier {
-    waiting: Vec<(Time, EndpointId, u64, Packet)>,
-    events: VecDeque<CarrierEvent>,
-}
-
-impl HealthSource for QueueCarrier {}
-
-impl Carrier for QueueCarrier {
-    fn send(&mut self, now: Time, to: EndpointId, token: u64, packet: Packet, _: bool) {
-        self.waiting.push((now, to, token, packet));
-    }
-
-    fn cancel(&mut self, pick: &mut dyn FnMut(u64) -> bool) {
-        self.waiting.retain(|it| !pick(it.2));
-    }
-
-    fn poll_event(&mut self) -> Option<CarrierEvent> {
-        self.events.pop_front()
-    }
-
-    fn backlog_bytes(&self) -> usize {
-        0
-    }
-
-    fn silent_since(&self, to: EndpointId) -> Option<Time> {
-        self.waiting.iter().find(|it| it.1 == to).map(|it| it.0)
-    }
-
-    fn next_wake(&self) -> Time {
-        Time::NEVER
-    }
-}
-
-struct NoBoard;
-
-impl Board for NoBoard {
-    fn publish(&self, _: usize, _: u64) {}
-
-    fn word_of(&self, _: Rank, _: usize) -> u64 {
-        0
-    }
-}
-
-struct Network {
-    map: Arc<NicMap>,
-    ranks: Vec<Multipath<QueueCarrier>>,
-    now: Time,
-    /// Whether a packet can cross from one rail to another.
-    cross_rail: bool,
-    /// How many times each rank has received each number.
-    received: BTreeMap<(Rank, u64), u32>,
-}
-
-impl Network {
-    fn new(map: NicMap) -> Self {
-        Self::with_rails(map, true)
-    }
-
-    fn with_rails(map: NicMap, cross_rail: bool) -> Self {
-        let map = Arc::new(map);
-        let start = |rank| {
-            let config = MultipathConfig {
-                rank,
-                incarnation: 0,
-                map: Arc::clone(&map),
-                cross_rail,
-                striping: Striping::Dynamic,
-                detour: Detour::Spread,
-                goes_back: false,
-                granularity: TICK,
-                window_bytes: 1 << 20,
-                shed_bytes: None,
-            };
-            let carriers = map.endpoints_of(rank).iter().map(|_| QueueCarrier::default());
-            Multipath::new(&config, carriers.collect(), Arc::new(NoBoard))
-        };
-        let ranks = (0..map.ranks().size()).map(start).collect();
-        Self { map, ranks, now: Time(1), cross_rail, received: BTreeMap::new() }
-    }
-
-    /// A link that is `stuck` delivers nothing, and a lost acknowledgement makes a carrier repeat itself.
-    fn tick(&mut self, stuck: &[u32], rng: &mut Rng) {
-        self.now = self.now + TICK;
-        for rank in 0..self.map.ranks().size() {
-            let own = &mut self.ranks[rank as usize];
-            own.service(self.now);
-            while let Some(message) = own.poll_received(self.now) {
-                let number = u64::from_le_bytes(message.body[..].try_into().unwrap());
-                *self.received.entry((rank, number)).or_default() += 1;
-            }
-            let local = Vec::from_iter(std::iter::from_fn(|| own.poll_local()));
-            let mut sent = Vec::new();
-            for (carrier, &near) in own.carriers_mut().iter_mut().zip(self.map.endpoints_of(rank)) {
-                carrier.waiting.retain(|(_, far, token, packet)| {
-                    let nics = [near, *far].map(|it| self.map.nic_of(it));
-                    let [from, to] = nics.map(|nic| self.map.nics().place_of(nic));
-                    let works = nics.iter().all(|nic| !stuck.contains(nic))
-                        && (self.cross_rail || from == to);
-                    sent.extend(works.then(|| (*far, packet.clone())));
-                    let is_acknowledged = works && rng.u8(..4) > 0;
-                    carrier
-                        .events
-                        .extend(is_acknowledged.then_some(CarrierEvent::Delivered(*token)));
-                    !is_acknowledged
-                });
-            }
-            for (to, packet) in local {
-                self.ranks[to as usize].handle_local(self.now, rank, packet);
-            }
-            for (far, packet) in sent {
-                let to = self.map.rank_of(far);
-                let index = self.map.endpoints_of(to).iter().position(|&it| it == far).unwrap();
-                let carrier = &mut self.ranks[to as usize].carriers_mut()[index];
-                carrier.events.push_back(CarrierEvent::Received(packet));
-            }
-        }
-    }
-}
 
 #[test]
 fn every_message_arrives_once_while_links_stick_and_come_back() {

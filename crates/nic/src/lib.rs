@@ -112,8 +112,10 @@ impl FrameCarrier {
             monitor.handle_frame(now, &frame, bytes.len(), is_ours);
         }
         match frame.kind {
-            FrameKind::Data | FrameKind::Ack if is_ours => self.transport.handle_frame(now, &frame),
-            FrameKind::Data | FrameKind::Ack | FrameKind::HostProbe => {
+            FrameKind::Data | FrameKind::PathCheck | FrameKind::Ack if is_ours => {
+                self.transport.handle_frame(now, &frame)
+            }
+            FrameKind::Data | FrameKind::PathCheck | FrameKind::Ack | FrameKind::HostProbe => {
                 self.frames_invalid += u64::from(!is_ours)
             }
             _ => {}
@@ -201,6 +203,10 @@ impl Carrier for FrameCarrier {
             TransportMessage { head: packet.head, body: packet.body },
             urgent,
         );
+    }
+
+    fn send_check(&mut self, now: Time, to: EndpointId, token: u64, Packet { head, body }: Packet) {
+        self.transport.send_check(now, to, token, TransportMessage { head, body });
     }
 
     fn cancel(&mut self, pick: &mut dyn FnMut(u64) -> bool) {

@@ -30,7 +30,11 @@ impl Switch {
                 return None;
             }
             FrameKind::Broadcast => return self.audience(port).map(NextHop::Each),
-            FrameKind::Data | FrameKind::Ack | FrameKind::HostProbe | FrameKind::Background => {}
+            FrameKind::Data
+            | FrameKind::PathCheck
+            | FrameKind::Ack
+            | FrameKind::HostProbe
+            | FrameKind::Background => {}
         }
         let to = self.route(&frame)?;
         if is_conserved(Some(frame.kind)) {

@@ -121,8 +121,23 @@ impl Endpoint {
         message: TransportMessage,
         urgent: bool,
     ) {
+        self.queue(now, FlowId { peer: to, urgent }, token, message, FrameKind::Data);
+    }
+
+    /// The same for an urgent message that only tests the path, and whose frames say so.
+    pub fn send_check(&mut self, now: Time, to: Rank, token: u64, message: TransportMessage) {
+        self.queue(now, FlowId { peer: to, urgent: true }, token, message, FrameKind::PathCheck);
+    }
+
+    fn queue(
+        &mut self,
+        now: Time,
+        id: FlowId,
+        token: u64,
+        message: TransportMessage,
+        kind: FrameKind,
+    ) {
         debug_assert!(message.body.len() <= MAX_BODY_BYTES);
-        let id = FlowId { peer: to, urgent };
         let flow = self.senders.entry(id).or_insert_with(|| {
             let sender = Sender::new(&mut self.context, id);
             Box::new(FlowEntry {
@@ -134,8 +149,8 @@ impl Endpoint {
             })
         });
         self.queued += 1;
-        let order = if urgent { self.queued } else { self.queued | BULK };
-        flow.sender.push(now, &self.context.config, QueuedMessage { token, order, message });
+        let order = if id.urgent { self.queued } else { self.queued | BULK };
+        flow.sender.push(now, &self.context.config, QueuedMessage { token, order, kind, message });
         self.scheduler.refile(&mut self.context, id, flow);
     }
 
@@ -163,7 +178,7 @@ impl Endpoint {
     pub fn handle_frame(&mut self, now: Time, frame: &Frame<'_>) {
         let taken = match frame.kind {
             _ if frame.destination != self.context.config.rank => None,
-            FrameKind::Data => self.handle_segment(now, frame),
+            FrameKind::Data | FrameKind::PathCheck => self.handle_segment(now, frame),
             FrameKind::Ack => self.handle_ack(now, frame),
             _ => None,
         };

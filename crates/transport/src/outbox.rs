@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use graywire_wire::FrameKind;
 
 use crate::segment::MessageHeader;
 use crate::{Queue, TransportMessage};
@@ -15,6 +16,7 @@ pub(crate) struct QueuedMessage {
     pub token: u64,
     /// Its place among all that the endpoint has queued.
     pub order: u64,
+    pub kind: FrameKind,
     pub message: TransportMessage,
 }
 
@@ -86,6 +88,11 @@ impl Outbox {
         let opening = (cut.offset == 0)
             .then(|| MessageHeader { body_bytes: message.body.len() as u32, head: message.head });
         (opening, &message.body[cut.offset as usize..][..cut.bytes as usize])
+    }
+
+    /// The kind of frame that a cut goes in.
+    pub fn kind(&self, cut: SegmentRef) -> FrameKind {
+        self.messages[(cut.message - self.delivered) as usize].kind
     }
 
     /// The same payload, to keep.

@@ -88,7 +88,7 @@ impl<'a> Segment<'a> {
         config: &TransportConfig,
         signer: &Signer,
         stream: StreamId,
-        path: u8,
+        (kind, path): (FrameKind, u8),
         out: &mut [u8],
     ) -> usize {
         let body = &mut out[HEADER_BYTES..];
@@ -102,7 +102,7 @@ impl<'a> Segment<'a> {
             self.payload.split_at(if self.leaves_hole() { 0 } else { self.payload.len() });
         body[length..][..copied.len()].copy_from_slice(copied);
         length += copied.len();
-        seal_around(out, FrameKind::Data, path, stream.source, stream.destination, length, rest)
+        seal_around(out, kind, path, stream.source, stream.destination, length, rest)
     }
 
     fn write_header(&self, mut out: &mut [u8]) -> usize {

@@ -3,7 +3,7 @@
 //! The sender decides when it needs an acknowledgement, and asks: at the end of each message and a
 //! few times a window. No answer that it may be waiting for is held back by a NIC that is idle.
 
-use graywire_wire::{Direction, Rank, Time};
+use graywire_wire::{Direction, FrameKind, Rank, Time};
 
 use crate::ack::{Ack, span_segments};
 use crate::context::FlowContext;
@@ -247,7 +247,13 @@ impl Sender {
         let path = if config.repath { self.path.choose(now, probes) } else { 0 };
         Some(Outbound {
             to: self.id.peer,
-            length: segment.write(config, &context.signer, *stream, path, out),
+            length: segment.write(
+                config,
+                &context.signer,
+                *stream,
+                (self.outbox.kind(cut), path),
+                out,
+            ),
             payload: segment.leaves_hole().then(|| self.outbox.share(cut)),
         })
     }
@@ -274,8 +280,13 @@ impl Sender {
             opening: Some(MessageHeader { body_bytes: 0, head: [0; HEAD_BYTES] }),
             payload: &padding,
         };
-        let length =
-            segment.write(&context.config, &context.signer, *stream, self.path.current(), out);
+        let length = segment.write(
+            &context.config,
+            &context.signer,
+            *stream,
+            (FrameKind::PathCheck, self.path.current()),
+            out,
+        );
         Some(Outbound {
             to: self.id.peer,
             length,

@@ -45,6 +45,8 @@ pub enum FrameKind {
     MiniProbe = 8,
     /// A leaf's verdicts, which switches copy to the hosts of all other leaves.
     Broadcast = 9,
+    /// As `Data`, for a message that only tests a path. It has no payload, so it may enter a faulty link.
+    PathCheck = 10,
 }
 
 impl FrameKind {
@@ -61,6 +63,7 @@ impl FrameKind {
             7 => Self::Background,
             8 => Self::MiniProbe,
             9 => Self::Broadcast,
+            10 => Self::PathCheck,
             _ => return None,
         })
     }

@@ -56,7 +56,7 @@ impl Forger {
         let end = frame.len() - TRAILER_BYTES;
         let body = &mut frame[HEADER_BYTES..end];
         match kind {
-            FrameKind::Data => {
+            FrameKind::Data | FrameKind::PathCheck => {
                 sign_segment(self.stream(source, destination, *body.first()?)?, body)?
             }
             FrameKind::Ack => {

@@ -92,7 +92,13 @@ impl Hazard {
             Effect::Split { first, last } => {
                 // Frames of the other kinds cross one link, or come from a switch.
                 let is_between_hosts = |it: &Frame<'_>| {
-                    matches!(it.kind, FrameKind::Data | FrameKind::Ack | FrameKind::HostProbe)
+                    matches!(
+                        it.kind,
+                        FrameKind::Data
+                            | FrameKind::PathCheck
+                            | FrameKind::Ack
+                            | FrameKind::HostProbe
+                    )
                 };
                 let ends = (Frame::parse(passage.frame).filter(is_between_hosts))
                     .map(|it| [it.source, it.destination].map(|it| (first..=last).contains(&it)));

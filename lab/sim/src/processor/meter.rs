@@ -110,7 +110,10 @@ impl SwitchMeter {
 
     /// Counts `frame` if it is the job's.
     pub fn count_frame(&mut self, at: Time, port: u32, frame: &[u8]) {
-        if !matches!(FrameKind::of(frame), Some(FrameKind::Data | FrameKind::Ack)) {
+        if !matches!(
+            FrameKind::of(frame),
+            Some(FrameKind::Data | FrameKind::PathCheck | FrameKind::Ack)
+        ) {
             return;
         }
         self.work.count_frame(frame, self.scale, self.frame_bytes);

@@ -1,0 +1,200 @@
+//! Finds a path that works when the trusted ones are silent, or when there is none.
+//!
+//! These are the connectivity checks of ICE (RFC 8445). A *check* is an empty message that goes by one path only, and is
+//! *answered* by its acknowledgement, or through a third server by the receipt. Checks go by many paths at once, in
+//! rounds that back off, until every path has had one. Verdicts only rank the paths that have answered.
+//!
+//! So payload takes a last resort only once that is known to work, and a paused or partitioned peer, which answers
+//! by no path, is sent no duplicates. The answers are kept until the trusted paths answer too.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use graywire_wire::{Rank, Time};
+use smallvec::SmallVec;
+
+use super::{Outstanding, RECEIPT_TIMEOUT, Router};
+use crate::health::{Health, Path};
+use crate::message::{CHECK_HEADER, MessageId, Routed};
+use crate::paths::{Tier, in_turn};
+use crate::{Carrier, Class, Striping};
+
+/// A message is stuck once all its paths have been silent for this long, which is also the first round's length.
+const STUCK_AFTER: Duration = Duration::from_millis(50);
+/// The longest round, in multiples of the first.
+const LONGEST_ROUND: u32 = 4;
+/// A search ends when its peer has been sent nothing for this long.
+const UNUSED_FOR: Duration = Duration::from_secs(10);
+/// How many peers' rounds may begin together.
+const ROUNDS_AT_ONCE: usize = 4;
+
+/// What is known of the paths to one peer.
+#[derive(Default)]
+pub(super) struct Search {
+    began_at: Time,
+    used_at: Time,
+    round: usize,
+    next_round_at: Time,
+    /// Whether a message has been left without a path since the last round.
+    is_wanting: bool,
+    /// Whether any such message was this rank's own, and so could go through a third server.
+    may_forward: bool,
+    checks: BTreeMap<Path, MessageId>,
+    answered_at: BTreeMap<Path, Time>,
+}
+
+impl<C: Carrier> Router<C> {
+    /// The scheduler's `choice` for a message, unless it has not answered its check and some other path has.
+    pub(super) fn steer(
+        &mut self,
+        now: Time,
+        id: MessageId,
+        choice: Option<Path>,
+        health: &Health,
+    ) -> Option<Path> {
+        let Some(search) = self.searches.get_mut(&id.to) else { return choice };
+        search.used_at = now;
+        if choice.is_some_and(|it| search.answered_at.contains_key(&it)) {
+            return choice;
+        }
+        self.nominate(now, id, health).or(choice)
+    }
+
+    /// Notes that a message has reached its peer's server, in case it is a check.
+    pub(super) fn note_answer(&mut self, now: Time, id: MessageId) {
+        let Some(search) = self.searches.get_mut(&id.to) else { return };
+        if let Some((path, _)) = search.checks.extract_if(.., |_, check| *check == id).next() {
+            search.answered_at.insert(path, now);
+            self.review_at = self.review_at.min(now + self.granularity);
+        }
+    }
+
+    /// Sends stuck messages by the paths that have answered, and begins the rounds that are due.
+    pub(super) fn search(&mut self, now: Time, health: &Health) {
+        if health.is_catching_up() {
+            return;
+        }
+        let is_stuck = |entry: &Outstanding| {
+            let is_silent = |&(path, at): &(Path, Time)| {
+                self.scheduler.is_stuck(now, path, self.stuck_after())
+                    && (self.striping == Striping::Dynamic
+                        || self.scheduler.is_overdue(now, path, entry.message.id.to, at, health))
+            };
+            entry.may_be_sent_again(now) && entry.copies.iter().all(is_silent)
+        };
+        for id in self.sorted(is_stuck) {
+            self.rescue(now, id, health);
+        }
+        let due = self.searches.iter().map(|(&to, it)| (it.next_round_at, to));
+        let mut due = Vec::from_iter(due.filter(|&(at, _)| at <= now));
+        due.sort_unstable();
+        for (_, to) in due.into_iter().take(ROUNDS_AT_ONCE) {
+            self.begin_round(now, to, health);
+        }
+        self.flush_cancellations();
+    }
+
+    fn stuck_after(&self) -> Duration {
+        STUCK_AFTER.max(16 * self.granularity)
+    }
+
+    fn rescue(&mut self, now: Time, id: MessageId, health: &Health) {
+        let entry = &self.outstanding[&id];
+        // Its origin still has it, and a forwarder cannot tell whether anybody still wants it.
+        if entry.is_for_another() && now - entry.since > 4 * RECEIPT_TIMEOUT {
+            return self.give_up(id);
+        }
+        if entry.copies.is_empty() && entry.forwarded.is_none() {
+            self.dispatch(now, id, health);
+            if !self.outstanding[&id].copies.is_empty() {
+                return;
+            }
+        }
+        let entry = &self.outstanding[&id];
+        let search = self.searches.entry(id.to);
+        let search = search.or_insert_with(|| Search { began_at: now, ..Search::default() });
+        search.used_at = now;
+        // When a path that had answered fails, the other answers are as old, and trying each would take long.
+        let had_answered =
+            |(path, at): &(Path, Time)| search.answered_at.get(path).is_some_and(|it| it <= at);
+        if entry.copies.iter().chain(&entry.forwarded).any(had_answered) {
+            search.answered_at.clear();
+            (search.began_at, search.next_round_at) = (now, now);
+        }
+        search.is_wanting = true;
+        search.may_forward |= !entry.is_for_another();
+        if let Some(path) = self.nominate(now, id, health) {
+            self.add_copy(now, id, path);
+        }
+    }
+
+    /// One of the best kind of path that has answered, and that the message is not on.
+    fn nominate(&mut self, now: Time, id: MessageId, health: &Health) -> Option<Path> {
+        let (search, entry) = (self.searches.get(&id.to)?, self.outstanding.get(&id)?);
+        let (paths, stuck_after) = (&self.scheduler.paths, self.stuck_after());
+        // A trusted path that is really dead has a verdict within the longest round. Until then its peer may be paused.
+        let last_resort_after = match paths.trusted(id.to, health).is_empty() {
+            true => stuck_after / 2,
+            false => LONGEST_ROUND * stuck_after,
+        };
+        let mut ready = SmallVec::<[_; 16]>::new();
+        for (&path, &at) in &search.answered_at {
+            let tier = paths.tier_of(path, id.to, health);
+            // Better paths get as long again to answer, so the first one back after an outage is not given everything.
+            let wait = (at - search.began_at).min(LONGEST_ROUND * stuck_after);
+            let wait = if tier == Tier::Excluded { wait.max(last_resort_after) } else { wait };
+            if now >= at + wait
+                && health.is_attended(path)
+                && (!entry.is_for_another() || paths.reaches(path, id.to))
+                && entry.copies.iter().all(|it| it.0 != path)
+            {
+                let has_failed = entry.forwarded.is_some_and(|it| it.0 == path);
+                let loss = [path.near, path.far].map(|it| health.loss_ppm(self.map.nic_of(it)));
+                let loss = loss.into_iter().max().filter(|_| tier == Tier::Excluded);
+                ready.push(((has_failed, tier, !paths.reaches(path, id.to), loss), path));
+            }
+        }
+        let best = ready.iter().map(|it| it.0).min()?;
+        let best = ready.iter().filter(|it| it.0 == best).map(|it| it.1).collect();
+        self.scheduler.divert(best, id.to, entry.message.body.len())
+    }
+
+    fn begin_round(&mut self, now: Time, to: Rank, health: &Health) {
+        let Some(mut search) = self.searches.remove(&to) else { return };
+        let (paths, is_wanting) = (&self.scheduler.paths, std::mem::take(&mut search.is_wanting));
+        let has_answered = |path: &Path| search.answered_at.contains_key(path);
+        let is_clean = |&path: &Path| paths.tier_of(path, to, health) < Tier::Excluded;
+        let mut wanted = paths.trusted(to, health);
+        let is_over = now - search.used_at > UNUSED_FOR
+            || !is_wanting && !wanted.is_empty() && wanted.iter().all(has_answered);
+        wanted = in_turn(wanted, search.round);
+        if is_wanting || !search.answered_at.keys().any(is_clean) {
+            wanted.extend(paths.candidates(to, search.round, health));
+        }
+        let is_allowed = |&path: &Path| search.may_forward || paths.reaches(path, to);
+        wanted.retain(|path| !is_over && !has_answered(path) && is_allowed(path));
+        for (_, check) in search.checks.extract_if(.., |path, _| !wanted.contains(path)) {
+            self.give_up(check);
+        }
+        for path in wanted {
+            let id = *search.checks.entry(path).or_insert_with(|| self.next_id(to));
+            let check = self.outstanding.entry(id).or_insert_with(|| {
+                let (header, body) = (CHECK_HEADER, Bytes::new());
+                let message = Routed { id, is_urgent: true, is_control: true, header, body };
+                Outstanding::new(now, message, Class::Probe)
+            });
+            // A carrier repeats a check by itself, but a forwarder that has taken it may give it up.
+            if check.copies.is_empty() {
+                self.add_copy(now, id, path);
+            }
+        }
+        if !is_over {
+            let first = self.stuck_after();
+            search.round += 1;
+            search.next_round_at =
+                now + (now - search.began_at).clamp(first, LONGEST_ROUND * first);
+            self.searches.insert(to, search);
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! A network whose carriers are only queues.
+#![allow(dead_code)]
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use fastrand::Rng;
+use graywire_multipath::*;
+use graywire_topology::{EndpointId, NicMap};
+use graywire_wire::{Rank, Time};
+use rustc_hash::FxHashMap;
+
+const TICK: Duration = Duration::from_millis(1);
+
+#[derive(Default)]
+pub struct QueueCarrier {
+    waiting: Vec<(Time, EndpointId, u64, Packet)>,
+    events: VecDeque<CarrierEvent>,
+}
+
+impl HealthSource for QueueCarrier {}
+
+impl Carrier for QueueCarrier {
+    fn send(&mut self, now: Time, to: EndpointId, token: u64, packet: Packet, _: bool) {
+        self.waiting.push((now, to, token, packet));
+    }
+
+    fn cancel(&mut self, pick: &mut dyn FnMut(u64) -> bool) {
+        self.waiting.retain(|it| !pick(it.2));
+    }
+
+    fn poll_event(&mut self) -> Option<CarrierEvent> {
+        self.events.pop_front()
+    }
+
+    fn backlog_bytes(&self) -> usize {
+        0
+    }
+
+    fn silent_since(&self, to: EndpointId) -> Option<Time> {
+        self.waiting.iter().find(|it| it.1 == to).map(|it| it.0)
+    }
+
+    fn next_wake(&self) -> Time {
+        Time::NEVER
+    }
+}
+
+struct NoBoard;
+
+impl Board for NoBoard {
+    fn publish(&self, _: usize, _: u64) {}
+
+    fn word_of(&self, _: Rank, _: usize) -> u64 {
+        0
+    }
+}
+
+struct SharedBoard(Rank, Arc<Mutex<FxHashMap<(Rank, usize), u64>>>);
+
+impl Board for SharedBoard {
+    fn publish(&self, index: usize, word: u64) {
+        self.1.lock().unwrap().insert((self.0, index), word);
+    }
+
+    fn word_of(&self, peer: Rank, index: usize) -> u64 {
+        self.1.lock().unwrap().get(&(peer, index)).copied().unwrap_or(0)
+    }
+}
+
+pub struct Network {
+    pub map: Arc<NicMap>,
+    pub ranks: Vec<Multipath<QueueCarrier>>,
+    pub now: Time,
+    /// Whether a packet can cross from one rail to another.
+    pub cross_rail: bool,
+    /// How many times each rank has received each number.
+    pub received: BTreeMap<(Rank, u64), u32>,
+}
+
+impl Network {
+    pub fn new(map: NicMap) -> Self {
+        Self::with_rails(map, true)
+    }
+
+    pub fn with_rails(map: NicMap, cross_rail: bool) -> Self {
+        Self::with_boards(map, cross_rail, |_| Arc::new(NoBoard))
+    }
+
+    /// The same with boards that work, so that a rank knows when its relays' paths are silent.
+    pub fn sharing(map: NicMap, cross_rail: bool) -> Self {
+        let words = Arc::new(Mutex::default());
+        Self::with_boards(map, cross_rail, |rank| Arc::new(SharedBoard(rank, Arc::clone(&words))))
+    }
+
+    fn with_boards(map: NicMap, cross_rail: bool, board: impl Fn(Rank) -> Arc<dyn Board>) -> Self {
+        let map = Arc::new(map);
+        let start = |rank| {
+            let config = MultipathConfig {
+                rank,
+                incarnation: 0,
+                map: Arc::clone(&map),
+                cross_rail,
+                striping: Striping::Dynamic,
+                detour: Detour::Spread,
+                goes_back: false,
+                granularity: TICK,
+                window_bytes: 1 << 20,
+                shed_bytes: None,
+            };
+            let carriers = map.endpoints_of(rank).iter().map(|_| QueueCarrier::default());
+            Multipath::new(&config, carriers.collect(), board(rank))
+        };
+        let ranks = (0..map.ranks().size()).map(start).collect();
+        Self { map, ranks, now: Time(1), cross_rail, received: BTreeMap::new() }
+    }
+
+    /// A link that is `stuck` delivers nothing, and a lost acknowledgement makes a carrier repeat itself.
+    pub fn tick(&mut self, stuck: &[u32], rng: &mut Rng) {
+        self.tick_with(|from, to| !stuck.contains(&from) && !stuck.contains(&to), rng);
+    }
+
+    /// The same, where `passes` says whether frames get from one NIC to another.
+    pub fn tick_with(&mut self, passes: impl Fn(u32, u32) -> bool, rng: &mut Rng) {
+        self.now = self.now + TICK;
+        for rank in 0..self.map.ranks().size() {
+            let own = &mut self.ranks[rank as usize];
+            own.service(self.now);
+            while let Some(message) = own.poll_received(self.now) {
+                let number = u64::from_le_bytes(message.body[..].try_into().unwrap());
+                *self.received.entry((rank, number)).or_default() += 1;
+            }
+            let local = Vec::from_iter(std::iter::from_fn(|| own.poll_local()));
+            let mut sent = Vec::new();
+            for (carrier, &near) in own.carriers_mut().iter_mut().zip(self.map.endpoints_of(rank)) {
+                carrier.waiting.retain(|(_, far, token, packet)| {
+                    let nics = [near, *far].map(|it| self.map.nic_of(it));
+                    let [from, to] = nics.map(|nic| self.map.nics().place_of(nic));
+                    let works = passes(nics[0], nics[1]) && (self.cross_rail || from == to);
+                    sent.extend(works.then(|| (*far, packet.clone())));
+                    let is_acknowledged = works && passes(nics[1], nics[0]) && rng.u8(..4) > 0;
+                    carrier
+                        .events
+                        .extend(is_acknowledged.then_some(CarrierEvent::Delivered(*token)));
+                    !is_acknowledged
+                });
+            }
+            for (to, packet) in local {
+                self.ranks[to as usize].handle_local(self.now, rank, packet);
+            }
+            for (far, packet) in sent {
+                let to = self.map.rank_of(far);
+                let index = self.map.endpoints_of(to).iter().position(|&it| it == far).unwrap();
+                let carrier = &mut self.ranks[to as usize].carriers_mut()[index];
+                carrier.events.push_back(CarrierEvent::Received(packet));
+            }
+        }
+    }
+}
