@@ -307,12 +307,16 @@ impl Engine {
             0 => 2,
             links => links,
         };
+        let packing = links.packing();
         let window_bytes = windows * self.config.network.window_bytes();
         for (&id, group) in &mut groups.active {
             let network_bytes =
                 window_bytes.saturating_sub(links.multipath.undelivered_bytes(id.0));
-            let mut budget =
-                Budget { work_bytes: self.config.network.sizes().turn_bytes, network_bytes };
+            let mut budget = Budget {
+                work_bytes: self.config.network.sizes().turn_bytes,
+                network_bytes,
+                packing,
+            };
             group.advance(&mut budget, self_test, effects);
             self.has_work |= budget.work_bytes == 0;
         }

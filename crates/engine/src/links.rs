@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use graywire_multipath::{Board, LinkEvent, Multipath, MultipathConfig};
 use graywire_nic::{FrameCarrier, Monitoring, Reachability};
+use graywire_sum::Packing;
 use graywire_transport::Heap;
 use graywire_wire::{Rank, Time};
 
@@ -75,6 +76,14 @@ impl Links {
         now: Time,
     ) -> Self {
         Self { rank: config.rank, multipath: config.multipath(heap, neighbours, now) }
+    }
+
+    /// Tight packing is worth its processor time only while the links are the limit.
+    pub fn packing(&self) -> Packing {
+        match self.multipath.carriers().iter().any(FrameCarrier::is_link_bound) {
+            true => Packing::Tight,
+            false => Packing::Quick,
+        }
     }
 
     /// Acts on all that has arrived, up to the next message.

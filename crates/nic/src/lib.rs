@@ -173,6 +173,11 @@ impl FrameCarrier {
         self.pacer.batch_interval().unwrap_or_else(|| self.transport.batch_interval())
     }
 
+    /// Whether its link is what holds it back: it has been given a rate to keep to, or its frames meet a standing queue.
+    pub fn is_link_bound(&self) -> bool {
+        !self.batch_interval().is_zero()
+    }
+
     /// The most payload that a frame to `peer` carries, if the path's MTU makes that less than a full frame's.
     pub fn path_frame_bytes(&self, peer: EndpointId) -> Option<usize> {
         self.transport.path_frame_bytes(peer)

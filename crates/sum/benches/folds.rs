@@ -6,21 +6,22 @@ use std::time::Duration;
 
 use criterion::{Criterion, Throughput};
 use data::{Data, FLOATS, sum};
-use graywire_sum::{Dtype, Isa, Op, Operand, Reduction, SumMode};
+use graywire_sum::{Dtype, Isa, Op, Operand, Packing, Reduction, SumMode};
 
 const PIECE_BYTES: usize = 64 << 10;
 
-fn reduces(criterion: &mut Criterion, isa: Isa, dtype: Dtype, data: Data) {
+fn reduces(criterion: &mut Criterion, isa: Isa, packing: Packing, dtype: Dtype, data: Data) {
     let elements = PIECE_BYTES / dtype.bytes();
     let inputs: Vec<_> = (0..16).map(|rank| data.input(dtype, rank, elements)).collect();
     let partials: Vec<_> =
-        (0..8).map(|server| data.partial(dtype, 8 * server, 8, elements)).collect();
+        (0..8).map(|server| data.partial(packing, dtype, 8 * server, 8, elements)).collect();
     let raw: Vec<_> = inputs.iter().map(|input| Operand::Raw(input)).collect();
     let partials: Vec<_> = partials.iter().map(|partial| Operand::Partial(partial)).collect();
     let (exact, ordered) = (sum(dtype, SumMode::Exact), sum(dtype, SumMode::Ordered));
     let average = Reduction { op: Op::Avg, ranks: 24, ..exact };
 
-    let mut group = criterion.benchmark_group(format!("{}/{dtype:?}/{data:?}", isa.name()));
+    let mut group =
+        criterion.benchmark_group(format!("{}/{dtype:?}/{data:?}/{packing:?}", isa.name()));
     let mut out = vec![0; 8 * PIECE_BYTES];
     for (name, how, operands) in [
         ("ordered-combine-8-raw", ordered, &raw[..8]),
@@ -32,7 +33,9 @@ fn reduces(criterion: &mut Criterion, isa: Isa, dtype: Dtype, data: Data) {
     ] {
         group.throughput(Throughput::BytesDecimal((operands.len() * PIECE_BYTES) as u64));
         group.bench_function(name, |bencher| match name.contains("combine") {
-            true => bencher.iter(|| how.combine_on(isa, operands, elements, &mut out).unwrap()),
+            true => {
+                bencher.iter(|| how.combine_on(isa, packing, operands, elements, &mut out).unwrap())
+            }
             false => {
                 bencher.iter(|| how.finish_on(isa, operands, &mut out[..PIECE_BYTES]).unwrap())
             }
@@ -58,7 +61,7 @@ fn cold(criterion: &mut Criterion, dtype: Dtype) {
             let start = starts.next().unwrap();
             let operands: Vec<_> =
                 inputs.iter().map(|input| Operand::Raw(&input[start..][..PIECE_BYTES])).collect();
-            sum(dtype, mode).combine(&operands, elements, &mut out).unwrap()
+            sum(dtype, mode).combine(Packing::Quick, &operands, elements, &mut out).unwrap()
         };
         group.bench_function(name, |bencher| bencher.iter(&mut reduce));
     }
@@ -76,7 +79,9 @@ fn main() {
     for isa in Isa::available() {
         for dtype in FLOATS {
             for data in [Data::Cauchy, Data::Wide] {
-                reduces(&mut criterion, isa, dtype, data);
+                for packing in [Packing::Quick, Packing::Tight] {
+                    reduces(&mut criterion, isa, packing, dtype, data);
+                }
             }
         }
     }

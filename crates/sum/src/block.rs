@@ -29,6 +29,9 @@ pub struct ExponentRange {
 }
 
 impl ExponentRange {
+    /// The range that narrows nothing.
+    pub const WHOLE: Self = Self { base: 0, bits: 11 };
+
     #[inline(always)]
     pub fn around(words: &Layer) -> Self {
         let (mut below_least, mut most) = (u64::MAX, 0);

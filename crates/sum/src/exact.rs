@@ -15,7 +15,7 @@ use crate::element::Float;
 use crate::expansion::Expansion;
 use crate::round::GIANT_SCALE;
 use crate::round::round;
-use crate::{Isa, Malformed, Operand, kernel, layer};
+use crate::{Isa, Malformed, Operand, Packing, kernel, layer};
 
 /// A finite `f64` of 2^960 or more is a *giant*. Giants are scaled down and summed apart, so that no
 /// sum overflows on the way to a result that does not.
@@ -25,12 +25,13 @@ const GIANT_FACTOR: f64 = 1.0 / (1u128 << GIANT_SCALE) as f64;
 /// Writes the partial if it fits in `out`, and returns its length either way.
 pub fn combine<T: Float>(
     isa: Isa,
+    packing: Packing,
     operands: &[Operand<'_>],
     elements: usize,
     out: &mut [u8],
 ) -> Result<usize, Malformed> {
     let mut reduce = Accumulator::<T>::new(isa, operands, elements);
-    let mut writer = CountingWriter { out, length: 0 };
+    let mut writer = CountingWriter { out, length: 0, packing };
     for start in (0..elements).step_by(BLOCK) {
         let count = BLOCK.min(elements - start);
         reduce.next_block(count)?;
@@ -170,6 +171,7 @@ fn load<T: Float>(input: &[u8], words: &mut Layer) {
 struct CountingWriter<'a> {
     out: &'a mut [u8],
     length: usize,
+    packing: Packing,
 }
 
 impl CountingWriter<'_> {
@@ -182,11 +184,12 @@ impl CountingWriter<'_> {
 
     fn expansion(&mut self, isa: Isa, sums: &Expansion, count: usize) -> Result<(), Malformed> {
         self.put(&[u8::try_from(sums.layers().len()).map_err(|_| Malformed)?]);
+        let packing = self.packing;
         for words in sums.layers() {
             let encode = |room: &mut _| {
                 isa.run(
                     #[inline(always)]
-                    || layer::encode(isa, words, count, room),
+                    || layer::encode(isa, packing, words, count, room),
                 )
             };
             match self.out.get_mut(self.length..).and_then(<[u8]>::first_chunk_mut) {

@@ -3,12 +3,13 @@
 //!
 //! A sum of a few floats needs more bits than one of them, but far fewer than an `f64` has, and how
 //! many differs from element to element. So each word's exponent is narrowed to the range that its
-//! block uses, and the zero bytes at the end of its mantissa are left out. The block names the four
-//! lengths that suit it best, and each word takes the shortest that holds it.
+//! block uses, and the zero nibbles at the end of its mantissa are left out. The block names the four
+//! lengths that suit it best, and each word takes the shortest that holds it. Lengths are odd
+//! only if the writer chose [`Packing::Tight`].
 //!
 //! ```text
-//! packed:  exponent bits (1..=11): u8 | least exponent - 1: u16 | four lengths: 4 x u4
-//!          | codes, two bits a word, that say which length | the words' leading bytes
+//! packed:  exponent bits (1..=11): u8 | least exponent - 1: u16 | four lengths: 4 x u4, where 15 means 16
+//!          | codes, two bits a word, that say which length | the odd words' first nibbles | the words' bytes
 //! sparse:  0: u8 | count: u8 | count x (index: u8, word: f64)
 //! ```
 //!
@@ -17,32 +18,38 @@
 use crate::block::ExponentRange;
 use crate::block::{BLOCK, Layer};
 use crate::kernel::{self, Body, Bytes, Codes};
-use crate::{Isa, Malformed};
+use crate::nibble::{self, Pairs};
+use crate::{Isa, Malformed, Packing};
 
 /// The room that [`encode`] needs.
-pub const MAX_BYTES: usize = HEADER_BYTES + size_of::<Codes>() + size_of::<Body>();
+pub const MAX_BYTES: usize =
+    HEADER_BYTES + size_of::<Codes>() + size_of::<Pairs>() + size_of::<Body>();
 
 const HEADER_BYTES: usize = 5;
 const SPARSE: u8 = 0;
 const ENTRY_BYTES: usize = 9;
 
-/// A bit for each byte of a word that is not among its leading `length`.
-#[inline(always)]
-fn dropped_bytes(length: u8) -> u8 {
-    0xffu8.unbounded_shr(length.into())
-}
+/// Any longer word is kept whole, so that four bits can name every length.
+const LONGEST_SHORT_NIBBLES: u8 = 14;
+const WORD_NIBBLES: u8 = 16;
 
-/// Four lengths, ascending, and the bytes that the first `elements` words take with them.
+/// Four lengths, ascending, and the nibbles that the first `elements` words take with them.
 #[inline(always)]
-fn choose_lengths(isa: Isa, occupancy: &Bytes, elements: usize) -> ([u8; 4], usize) {
+fn choose_lengths(isa: Isa, packing: Packing, needed: &Bytes, elements: usize) -> ([u8; 4], usize) {
     // Each length that some word needs, and how many do.
-    let (mut classes, mut count) = ([(0, 0); 9], 0);
+    let (mut classes, mut count) = ([(0, 0); WORD_NIBBLES as usize + 1], 0);
     let mut shorter = BLOCK - elements;
-    for length in 0..9 {
-        let within = kernel::count_clear(isa, occupancy, dropped_bytes(length));
+    let step = if packing == Packing::Tight { 1 } else { 2 };
+    let least = needed.iter().fold(WORD_NIBBLES, |least, &it| least.min(it));
+    for length in (least..WORD_NIBBLES + 1).step_by(step) {
+        let length = if length > LONGEST_SHORT_NIBBLES { WORD_NIBBLES } else { length };
+        let within = kernel::count_within(isa, needed, length);
         classes[count] = (length, within - shorter);
         count += usize::from(within > shorter);
         shorter = within;
+        if within == BLOCK {
+            break;
+        }
     }
     while count > 4 {
         let waste = |&at: &usize| classes[at].1 * usize::from(classes[at + 1].0 - classes[at].0);
@@ -51,8 +58,8 @@ fn choose_lengths(isa: Isa, occupancy: &Bytes, elements: usize) -> ([u8; 4], usi
         classes.copy_within(cheapest + 1.., cheapest);
         count -= 1;
     }
-    let bytes = classes[..count].iter().map(|&(length, words)| usize::from(length) * words).sum();
-    (std::array::from_fn(|code| classes[code.min(count - 1)].0), bytes)
+    let nibbles = classes[..count].iter().map(|&(length, words)| usize::from(length) * words).sum();
+    (std::array::from_fn(|code| classes[code.min(count - 1)].0), nibbles)
 }
 
 /// The length of each of the first `elements` words, and zero for the others.
@@ -67,38 +74,61 @@ fn lengths_of(isa: Isa, codes: &Codes, table: [u8; 4], elements: usize) -> Bytes
 
 /// Writes the first `elements` of `words`, whose others are +0, and returns the length.
 #[inline(always)]
-pub fn encode(isa: Isa, words: &Layer, elements: usize, out: &mut [u8; MAX_BYTES]) -> usize {
+pub fn encode(
+    isa: Isa,
+    packing: Packing,
+    words: &Layer,
+    elements: usize,
+    out: &mut [u8; MAX_BYTES],
+) -> usize {
     let window = ExponentRange::around(words);
     let mut narrow = Layer::ZERO;
     for (narrow, word) in narrow.bits_mut().iter_mut().zip(&words.0) {
         *narrow = window.narrow(word.to_bits());
     }
-    let occupancy = kernel::occupancy(isa, narrow.bits_mut());
-    let (table, body_bytes) = choose_lengths(isa, &occupancy, elements);
+    let needed = nibble::needed(isa, packing, narrow.bits_mut());
+    let (table, body_nibbles) = choose_lengths(isa, packing, &needed, elements);
     let stride = elements.div_ceil(4);
-    let packed_bytes = HEADER_BYTES + stride + body_bytes;
-    let present = BLOCK - kernel::count_clear(isa, &occupancy, !0);
+    let packed_bytes = HEADER_BYTES + stride + body_nibbles.div_ceil(2);
+    let present = BLOCK - kernel::count_within(isa, &needed, 0);
     if 2 + present * ENTRY_BYTES < packed_bytes {
         return encode_sparse(words, out);
     }
 
-    let dropped = table.map(dropped_bytes);
     let mut codes = [0; BLOCK / 4];
     for quarter in 0..4 {
-        for (code, &word) in codes.iter_mut().zip(&occupancy[quarter * stride..][..BLOCK / 4]) {
-            let beyond = |at: usize| u8::from(word & dropped[at] != 0);
+        for (code, &length) in codes.iter_mut().zip(&needed[quarter * stride..][..BLOCK / 4]) {
+            let beyond = |at: usize| u8::from(length > table[at]);
             *code |= (beyond(0) + beyond(1) + beyond(2)) << (2 * quarter);
         }
     }
     let [base_low, base_high] = window.base.to_le_bytes();
+    let names = table.map(|length| length.min(15));
     let header =
-        [window.bits, base_low, base_high, table[0] | table[1] << 4, table[2] | table[3] << 4];
+        [window.bits, base_low, base_high, names[0] | names[1] << 4, names[2] | names[3] << 4];
     out[..HEADER_BYTES].copy_from_slice(&header);
     out[HEADER_BYTES..][..BLOCK / 4].copy_from_slice(&codes);
-    if let Some(body) = out[HEADER_BYTES + stride..].first_chunk_mut() {
-        kernel::squeeze(isa, narrow.bits_mut(), &lengths_of(isa, &codes, table, elements), body);
+    let lengths = lengths_of(isa, &codes, table, elements);
+    let mut end = HEADER_BYTES + stride;
+    if let Some(pairs) = out[end..].first_chunk_mut().filter(|_| has_odd(table)) {
+        end += nibble::take(isa, narrow.bits_mut(), &lengths, pairs);
+    }
+    if let Some(body) = out[end..].first_chunk_mut() {
+        kernel::squeeze(isa, narrow.bits_mut(), &whole_bytes(&lengths), body);
     }
     packed_bytes
+}
+
+#[inline(always)]
+fn has_odd(table: [u8; 4]) -> bool {
+    u32::from_ne_bytes(table) & 0x0101_0101 != 0
+}
+
+#[inline(always)]
+fn whole_bytes(lengths: &Bytes) -> Bytes {
+    let mut bytes = *lengths;
+    bytes.iter_mut().for_each(|it| *it /= 2);
+    bytes
 }
 
 fn encode_sparse(words: &Layer, out: &mut [u8; MAX_BYTES]) -> usize {
@@ -135,15 +165,27 @@ pub fn decode(
     };
     let &[bits, base_low, base_high, short, long, ref rest @ ..] = bytes;
     let window = ExponentRange { base: u16::from_le_bytes([base_low, base_high]), bits };
-    let table = [short & 15, short >> 4, long & 15, long >> 4];
-    if bits > 11 || table.iter().any(|&length| length > 8) {
+    let table = [short & 15, short >> 4, long & 15, long >> 4]
+        .map(|name| if name > LONGEST_SHORT_NIBBLES { WORD_NIBBLES } else { name });
+    if bits > 11 {
         return Err(Malformed);
     }
     let stride = elements.div_ceil(4);
     let lengths = lengths_of(isa, rest.first_chunk().ok_or(Malformed)?, table, elements);
-    let body = rest[stride..].first_chunk().ok_or(Malformed)?;
-    let body_bytes = kernel::spread(isa, body, &lengths, window, words);
-    input.split_off(..HEADER_BYTES + stride + body_bytes).map(drop).ok_or(Malformed)
+    let pairs = rest[stride..].first_chunk().filter(|_| has_odd(table));
+    let (bytes, mut taken) = (whole_bytes(&lengths), stride);
+    if let Some(pairs) = pairs {
+        let (firsts, pairs_bytes) = nibble::read(isa, pairs, &lengths);
+        let body = rest[taken + pairs_bytes..].first_chunk().ok_or(Malformed)?;
+        taken += pairs_bytes + kernel::spread(isa, body, &bytes, ExponentRange::WHOLE, words);
+        for ((word, &first), &length) in words.bits_mut().iter_mut().zip(&firsts).zip(&lengths) {
+            *word = window.widen(nibble::restore(*word, first, length));
+        }
+    } else {
+        let body = rest[taken..].first_chunk().ok_or(Malformed)?;
+        taken += kernel::spread(isa, body, &bytes, window, words);
+    }
+    input.split_off(..HEADER_BYTES + taken).map(drop).ok_or(Malformed)
 }
 
 fn decode_sparse(input: &mut &[u8], elements: usize, words: &mut Layer) -> Result<(), Malformed> {
@@ -155,4 +197,71 @@ fn decode_sparse(input: &mut &[u8], elements: usize, words: &mut Layer) -> Resul
         *slot.ok_or(Malformed)? = f64::from_le_bytes(*word);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A word whose exponent takes `exponent_bits` and whose mantissa ends after `mantissa_bits`, or else zero.
+    fn word(random: &mut fastrand::Rng, exponent_bits: u32, mantissa_bits: u32) -> f64 {
+        let Some(unused) = 52u32.checked_sub(mantissa_bits) else { return 0.0 };
+        let mantissa = ((random.u64(..) | 1) << unused) & ((1 << 52) - 1);
+        let exponent = random.u64(1..1 << exponent_bits);
+        f64::from_bits(u64::from(random.bool()) << 63 | exponent << 52 | mantissa)
+    }
+
+    /// Every instruction set must write the same bytes, and read back the same words whatever follows them.
+    fn assert_survives(words: &Layer, elements: usize) {
+        for packing in [Packing::Quick, Packing::Tight] {
+            assert_survives_as(packing, words, elements);
+        }
+    }
+
+    fn assert_survives_as(packing: Packing, words: &Layer, elements: usize) {
+        let mut written = Isa::available().map(|isa| {
+            let mut out = [0xa5; MAX_BYTES];
+            let length = encode(isa, packing, words, elements, &mut out);
+            out[..length].to_vec()
+        });
+        let bytes = written.next().unwrap();
+        assert!(written.all(|other| other == bytes));
+        for isa in Isa::available() {
+            for following in [0, MAX_BYTES] {
+                let input = [bytes.clone(), vec![0xff; following]].concat();
+                let (mut rest, mut read) = (&input[..], Layer([f64::NAN; BLOCK]));
+                decode(isa, &mut rest, elements, &mut read).unwrap();
+                assert_eq!(rest.len(), following);
+                assert_eq!(read.0.map(f64::to_bits), words.0.map(f64::to_bits));
+            }
+        }
+    }
+
+    #[test]
+    fn every_pair_of_lengths_survives_with_every_width_of_exponent() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for exponent_bits in 1..=11 {
+            for pair in (0..=53).flat_map(|a| (a..=53).map(move |b| [a, b])) {
+                let words = [(); BLOCK].map(|()| {
+                    let mantissa_bits = pair[random.usize(..2)];
+                    word(&mut random, exponent_bits, mantissa_bits)
+                });
+                assert_survives(&Layer(words), BLOCK);
+            }
+        }
+    }
+
+    #[test]
+    fn every_count_of_words_survives_with_every_range_of_lengths() {
+        let mut random = fastrand::Rng::with_seed(2);
+        for (elements, least) in (1..=BLOCK).flat_map(|it| (0..=53).map(move |least| (it, least))) {
+            let (most, exponent_bits) = (random.u32(least..=53), random.u32(1..=11));
+            let mut words = Layer::ZERO;
+            for slot in &mut words.0[..elements] {
+                let mantissa_bits = random.u32(least..=most);
+                *slot = word(&mut random, exponent_bits, mantissa_bits);
+            }
+            assert_survives(&words, elements);
+        }
+    }
 }

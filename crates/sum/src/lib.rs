@@ -8,12 +8,12 @@
 //! Every other reduction's partials are plain elements. Every NaN produced is the canonical one.
 //!
 //! ```
-//! use graywire_sum::{Dtype, Op, Operand, Reduction, SumMode};
+//! use graywire_sum::{Dtype, Op, Operand, Packing, Reduction, SumMode};
 //!
 //! let sum = Reduction { dtype: Dtype::F32, op: Op::Sum, mode: SumMode::Exact, ranks: 3 };
 //! let [a, b, c] = [1e30f32, 1.0, -1e30].map(f32::to_le_bytes);
 //! let (mut partial, mut result) = ([0; 64], [0; 4]);
-//! let length = sum.combine(&[Operand::Raw(&a), Operand::Raw(&b)], 1, &mut partial)?;
+//! let length = sum.combine(Packing::Quick, &[Operand::Raw(&a), Operand::Raw(&b)], 1, &mut partial)?;
 //! sum.finish(&[Operand::Partial(&partial[..length]), Operand::Raw(&c)], &mut result)?;
 //! assert_eq!(f32::from_le_bytes(result), 1.0);
 //! # Ok::<(), graywire_sum::Malformed>(())
@@ -26,7 +26,7 @@
 //! | `native` | Every reduction but the exact sum |
 //! | `exact` | The exact sum, a block at a time. Start here, and go on in this order |
 //! | `expansion` | Adding a block with no error |
-//! | `block`, `layer` | A block's partial sums, as words and as bytes |
+//! | `block`, `layer`, `nibble` | A block's partial sums, as words and as bytes |
 //! | `round`, `wide` | Rounding once: the quick ways, and the sure one |
 //! | `cpu`, `kernel` | Choosing an instruction set, and the loops that are written for each |
 //! | `stream` | Copying elements into the cache, or past it |
@@ -39,6 +39,7 @@ mod expansion;
 mod kernel;
 mod layer;
 mod native;
+mod nibble;
 mod reduction;
 mod round;
 mod stream;
@@ -48,4 +49,4 @@ mod wide;
 pub use cpu::Isa;
 pub use reduction::Reduction;
 pub use stream::{copy_into_cache, copy_past_cache};
-pub use types::{Dtype, Malformed, Op, Operand, SumMode};
+pub use types::{Dtype, Malformed, Op, Operand, Packing, SumMode};

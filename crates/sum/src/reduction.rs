@@ -1,7 +1,7 @@
 //! One collective's arithmetic, which chooses between the exact sum and the native operations.
 
 use crate::element::{Bf16, F16};
-use crate::types::{Dtype, Malformed, Op, Operand, SumMode};
+use crate::types::{Dtype, Malformed, Op, Operand, Packing, SumMode};
 use crate::{Isa, cpu, exact, native};
 
 /// One collective's arithmetic.
@@ -33,7 +33,7 @@ impl Reduction {
         rounds && !self.is_exact_sum()
     }
 
-    /// The usual size of a partial over `contributions` ranks, in percent of the native size.
+    /// The usual size of a tightly packed partial over `contributions` ranks, in percent of the native size.
     /// It assumes heavy tails; normally distributed elements take less.
     pub fn partial_percent(&self, contributions: u32) -> u32 {
         if !self.is_exact_sum() || contributions <= 1 {
@@ -43,9 +43,9 @@ impl Reduction {
         // the smallest half as large. An f16 has no spare exponent bits to pay for the length codes,
         // and an f64 pays for a second word.
         let (fixed, per_doubling) = match self.dtype {
-            Dtype::F16 => (55, 17),
-            Dtype::F64 => (50, 26),
-            _ => (15, 21),
+            Dtype::F16 => (36, 17),
+            Dtype::F64 => (32, 26),
+            _ => (0, 20),
         };
         let extra = fixed + per_doubling * ((contributions - 1).ilog2() + 1);
         100 + 10 * extra / (8 * self.dtype.bytes() as u32)
@@ -55,11 +55,12 @@ impl Reduction {
     /// If that exceeds `out.len()`, `out` holds nothing of use: call again with that much room.
     pub fn combine(
         &self,
+        packing: Packing,
         operands: &[Operand<'_>],
         elements: usize,
         out: &mut [u8],
     ) -> Result<usize, Malformed> {
-        self.combine_on(Isa::best(), operands, elements, out)
+        self.combine_on(Isa::best(), packing, operands, elements, out)
     }
 
     /// Reduces `operands`, in order, into the final elements that fill `out`.
@@ -71,6 +72,7 @@ impl Reduction {
     pub fn combine_on(
         &self,
         isa: Isa,
+        packing: Packing,
         operands: &[Operand<'_>],
         elements: usize,
         out: &mut [u8],
@@ -81,10 +83,10 @@ impl Reduction {
         let alone = matches!(operands, [only] if only.bytes().len() == native_bytes);
         if self.is_exact_sum() && !alone {
             return cpu::with_default_floats(|| match self.dtype {
-                Dtype::F64 => exact::combine::<f64>(isa, operands, elements, out),
-                Dtype::F32 => exact::combine::<f32>(isa, operands, elements, out),
-                Dtype::Bf16 => exact::combine::<Bf16>(isa, operands, elements, out),
-                _ => exact::combine::<F16>(isa, operands, elements, out),
+                Dtype::F64 => exact::combine::<f64>(isa, packing, operands, elements, out),
+                Dtype::F32 => exact::combine::<f32>(isa, packing, operands, elements, out),
+                Dtype::Bf16 => exact::combine::<Bf16>(isa, packing, operands, elements, out),
+                _ => exact::combine::<F16>(isa, packing, operands, elements, out),
             });
         }
         match out.get_mut(..native_bytes) {

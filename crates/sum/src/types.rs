@@ -82,3 +82,12 @@ impl<'a> Operand<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed operand")]
 pub struct Malformed;
+
+/// How a writer packs an exact partial. Every reader takes both, and the sum is the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Packing {
+    /// Each element is whole bytes.
+    Quick,
+    /// Each element is whole nibbles, which saves two bits of it and takes longer to write and to read.
+    Tight,
+}

@@ -3,7 +3,7 @@
 mod common;
 
 use common::{FORMATS, Format, combine, reduce};
-use graywire_sum::{Isa, Op, Operand, Reduction, SumMode};
+use graywire_sum::{Isa, Op, Operand, Packing, Reduction, SumMode};
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -81,6 +81,8 @@ fn terms(format: Format, shape: Shape, count: usize, rng: &mut SmallRng) -> Vec<
     terms
 }
 
+const PACKINGS: &[Packing; 2] = &[Packing::Quick, Packing::Tight];
+
 fn reduction(format: Format, divisor: Option<u32>) -> Reduction {
     let op = if divisor.is_some() { Op::Avg } else { Op::Sum };
     Reduction { dtype: format.dtype, op, mode: SumMode::Exact, ranks: divisor.unwrap_or(7) }
@@ -96,11 +98,13 @@ fn check(format: Format, divisor: Option<u32>, columns: &[Vec<u64>], ranks: usiz
     let truth = columns.iter().map(|terms| format.true_quotient(terms, divisor.unwrap_or(1)));
     let truth = format.to_bytes(&truth.collect::<Vec<_>>());
     let all: Vec<_> = Isa::available().collect();
-    for isas in all.chunks(1).chain([&all[..]]) {
-        let result = reduce(&reduction(format, divisor), isas, &inputs, tree);
+    let packings = || PACKINGS.chunks(1).chain([&PACKINGS[..]]);
+    let isas = all.chunks(1).chain([&all[..]]);
+    for (isas, packings) in isas.flat_map(|isas| packings().map(move |it| (isas, it))) {
+        let result = reduce(&reduction(format, divisor), isas, packings, &inputs, tree);
         let size = format.dtype.bytes();
         for ((got, wanted), terms) in result.chunks(size).zip(truth.chunks(size)).zip(columns) {
-            assert_eq!(got, wanted, "{isas:?} on {terms:x?}");
+            assert_eq!(got, wanted, "{isas:?} {packings:?} on {terms:x?}");
         }
     }
 }
@@ -143,7 +147,7 @@ proptest! {
         let columns: Vec<_> = (0..elements).map(|_| terms(format, shape, 3, rng)).collect();
         let (how, inputs) = (reduction(format, Some(3)), inputs(format, &columns, 3));
         let operands: Vec<_> = inputs.iter().map(|input| Operand::Raw(input)).collect();
-        let sound = combine(&how, Isa::best(), &operands, elements);
+        let sound = combine(&how, Isa::best(), PACKINGS[elements % 2], &operands, elements);
         let mut damaged = sound.clone();
         for (place, byte) in damage {
             damaged[place % sound.len()] = byte;
@@ -153,7 +157,7 @@ proptest! {
         for isa in Isa::available() {
             prop_assert!(how.finish_on(isa, &[Operand::Partial(&sound)], &mut out).is_ok());
             let twice = [Operand::Partial(&damaged), operands[0], Operand::Partial(&damaged)];
-            let _ = how.combine_on(isa, &twice, elements, &mut out);
+            let _ = how.combine_on(isa, PACKINGS[elements % 2], &twice, elements, &mut out);
             let _ = how.finish_on(isa, &twice, &mut out);
             let refused = how.finish_on(isa, &[Operand::Partial(cut)], &mut out).is_err();
             prop_assert_eq!(refused, cut.len() != out.len());

@@ -1,6 +1,6 @@
 //! Reductions at native width, against one-element-at-a-time arithmetic.
 
-use graywire_sum::{Dtype, Isa, Malformed, Op, Operand, Reduction, SumMode};
+use graywire_sum::{Dtype, Isa, Malformed, Op, Operand, Packing, Reduction, SumMode};
 use half::{bf16, f16};
 use proptest::prelude::*;
 use proptest::sample::select;
@@ -97,7 +97,7 @@ proptest! {
         for isa in Isa::available() {
             how.finish_on(isa, &operands, &mut out).unwrap();
             prop_assert_eq!(&out, &expected(&how, &inputs));
-            prop_assert_eq!(how.combine_on(isa, &operands, elements, &mut partial), Ok(size));
+            prop_assert_eq!(how.combine_on(isa, Packing::Quick, &operands, elements, &mut partial), Ok(size));
             if op != Op::Avg || dtype.bytes() != 2 {
                 let mut again = vec![0; size];
                 how.finish_on(isa, &[Operand::Partial(&partial)], &mut again).unwrap();
@@ -115,7 +115,10 @@ fn operands_of_the_wrong_size_are_refused() {
         assert_eq!(how.finish(&[Operand::Raw(&[0; 8])], &mut [0; 4]), Err(Malformed));
         assert_eq!(how.finish(&[Operand::Partial(&[0; 3])], &mut [0; 4]), Err(Malformed));
         assert_eq!(how.finish(&[Operand::Raw(&[0; 3])], &mut [0; 3]), Err(Malformed));
-        assert_eq!(how.combine(&[Operand::Raw(&[])], usize::MAX, &mut []), Err(Malformed));
-        assert_eq!(how.combine(&[Operand::Raw(&[]); 2], 0, &mut []), Ok(0));
+        assert_eq!(
+            how.combine(Packing::Quick, &[Operand::Raw(&[])], usize::MAX, &mut []),
+            Err(Malformed)
+        );
+        assert_eq!(how.combine(Packing::Quick, &[Operand::Raw(&[]); 2], 0, &mut []), Ok(0));
     }
 }

@@ -4,7 +4,7 @@
 mod data;
 
 use data::{Data, FLOATS, sum};
-use graywire_sum::SumMode;
+use graywire_sum::{Packing, SumMode};
 
 #[test]
 fn the_estimate_fits_heavy_tails_and_bounds_light_ones() {
@@ -14,7 +14,8 @@ fn the_estimate_fits_heavy_tails_and_bounds_light_ones() {
         for ranks in [1, 2, 4, 8, 32, 256] {
             let estimate = sum(dtype, SumMode::Exact).partial_percent(ranks as u32) as usize;
             let percent = |data: Data| {
-                100 * data.partial(dtype, 0, ranks, ELEMENTS).len() / (ELEMENTS * dtype.bytes())
+                100 * data.partial(Packing::Tight, dtype, 0, ranks, ELEMENTS).len()
+                    / (ELEMENTS * dtype.bytes())
             };
             assert!(percent(Data::Cauchy).abs_diff(estimate) <= 8, "{dtype:?} over {ranks}");
             for data in [Data::Normal, Data::Scaled, Data::Sparse] {

@@ -6,7 +6,7 @@ use graywire::Settings;
 use graywire::control::{Overview, Question, Vitals};
 use graywire_judge::History;
 use graywire_scenario::{Limits, Options, Scenario};
-use graywire_sum::{Dtype, Op, Operand, Reduction, SumMode};
+use graywire_sum::{Dtype, Op, Operand, Packing, Reduction, SumMode};
 use graywire_wire::datagram::{Envelope, Gaps};
 use graywire_wire::{Frame, frame};
 
@@ -38,6 +38,7 @@ pub fn partial(input: &[u8]) {
         ranks: 3,
     };
     let elements = tape.word() % 1100;
+    let packing = [Packing::Quick, Packing::Tight][elements % 2];
     let bytes = elements * reduction.dtype.bytes();
     let [a, b] = [(); 2].map(|()| {
         let count = tape.byte().into();
@@ -45,9 +46,9 @@ pub fn partial(input: &[u8]) {
         pattern.copied().cycle().take(bytes).collect::<Vec<_>>()
     });
     let combine = |operands: &[Operand<'_>]| {
-        let mut out = vec![0; reduction.combine(operands, elements, &mut []).ok()?];
+        let mut out = vec![0; reduction.combine(packing, operands, elements, &mut []).ok()?];
         loop {
-            let length = reduction.combine(operands, elements, &mut out).ok()?;
+            let length = reduction.combine(packing, operands, elements, &mut out).ok()?;
             let fits = length <= out.len();
             out.resize(length, 0);
             if fits {

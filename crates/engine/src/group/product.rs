@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use graywire_plan::{Action, Task};
-use graywire_sum::{Malformed, Operand, Reduction, copy_into_cache};
+use graywire_sum::{Malformed, Operand, Packing, Reduction, copy_into_cache};
 use graywire_transport::Heap;
 
 /// The task's new bytes, and whether they are a partial.
@@ -10,6 +10,7 @@ pub(super) fn make(
     task: &Task,
     operands: &[Operand<'_>],
     reduction: &Reduction,
+    packing: Packing,
     heap: &dyn Heap,
 ) -> Result<(Bytes, bool), Malformed> {
     let native_bytes = task.elements * reduction.dtype.bytes();
@@ -28,7 +29,8 @@ pub(super) fn make(
             let mut room = usual_bytes + (usual_bytes - native_bytes.min(usual_bytes)) + 256;
             loop {
                 let mut block = heap.allocate(room);
-                let length = reduction.combine(operands, task.elements, (*block).as_mut())?;
+                let length =
+                    reduction.combine(packing, operands, task.elements, (*block).as_mut())?;
                 if length <= room {
                     return Ok((block.freeze(length), true));
                 }

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use graywire_plan::{Action, FlowClass, Input, Member, Task};
-use graywire_sum::{Malformed, Operand, Reduction};
+use graywire_sum::{Malformed, Operand, Packing, Reduction};
 use graywire_wire::{Rank, prefetch};
 use smallvec::SmallVec;
 
@@ -278,6 +278,7 @@ impl Run {
     pub fn execute(
         &mut self,
         pace: FlowClass,
+        packing: Packing,
         input: &dyn Buffers,
         resources: &Resources,
         scratch: &mut Vec<u8>,
@@ -320,7 +321,7 @@ impl Run {
             && slots.iter().all(|it| matches!(it, PieceSlot::Filled(_)));
         let mut product = match task.action {
             Action::Copy if is_passed_on => None,
-            _ => Some(make(task, &operands, &self.reduction, &*resources.heap)?),
+            _ => Some(make(task, &operands, &self.reduction, packing, &*resources.heap)?),
         };
         drop(operands);
 

@@ -1,6 +1,6 @@
 //! Gradients of several kinds.
 
-use graywire_sum::{Dtype, Op, Operand, Reduction, SumMode};
+use graywire_sum::{Dtype, Op, Operand, Packing, Reduction, SumMode};
 use half::{bf16, f16};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -48,12 +48,20 @@ impl Data {
     }
 
     /// The exact partial over `ranks` contributions, from `first` on.
-    pub fn partial(self, dtype: Dtype, first: usize, ranks: usize, elements: usize) -> Vec<u8> {
+    pub fn partial(
+        self,
+        packing: Packing,
+        dtype: Dtype,
+        first: usize,
+        ranks: usize,
+        elements: usize,
+    ) -> Vec<u8> {
         let inputs: Vec<_> =
             (first..first + ranks).map(|rank| self.input(dtype, rank, elements)).collect();
         let operands: Vec<_> = inputs.iter().map(|input| Operand::Raw(input)).collect();
         let mut out = vec![0; 64 * elements];
-        let length = sum(dtype, SumMode::Exact).combine(&operands, elements, &mut out).unwrap();
+        let length =
+            sum(dtype, SumMode::Exact).combine(packing, &operands, elements, &mut out).unwrap();
         out[..length].to_vec()
     }
 }

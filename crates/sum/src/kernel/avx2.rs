@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-pub use super::portable::{add_while_exact, spread, squeeze, sum};
+pub use super::portable::{add_while_exact, gather_odd, scatter_odd, spread, squeeze, sum};
 use super::{Bytes, Codes};
 use crate::block::BLOCK;
 
@@ -17,22 +17,23 @@ fn zero_bytes(vector: __m256i) -> i32 {
 
 #[inline]
 #[target_feature(enable = "avx2")]
-pub fn occupancy(words: &[u64; BLOCK]) -> Bytes {
+pub fn occupancy(words: &[u64; BLOCK], mask: u8) -> Bytes {
     let mut masks = [0; BLOCK / 4];
-    for (mask, &four) in masks.iter_mut().zip(words.as_chunks::<4>().0) {
-        *mask = !zero_bytes(cast(four));
+    for (bits, &four) in masks.iter_mut().zip(words.as_chunks::<4>().0) {
+        *bits = !zero_bytes(_mm256_and_si256(cast(four), cast([mask; 32])));
     }
     cast(masks)
 }
 
 #[inline]
 #[target_feature(enable = "avx2,popcnt")]
-pub fn count_clear(bytes: &Bytes, mask: u8) -> usize {
-    let mut count = 0;
-    for &vector in bytes.as_chunks::<32>().0 {
-        count += zero_bytes(_mm256_and_si256(cast(vector), cast([mask; 32]))).count_ones();
+pub fn count_within(lengths: &Bytes, limit: u8) -> usize {
+    let mut longer = 0;
+    for &vector in lengths.as_chunks::<32>().0 {
+        longer +=
+            _mm256_movemask_epi8(_mm256_cmpgt_epi8(cast(vector), cast([limit; 32]))).count_ones();
     }
-    count as usize
+    BLOCK - longer as usize
 }
 
 #[inline]

@@ -146,20 +146,20 @@ pub fn add_while_exact(sums: &mut Layer, words: &Layer) -> usize {
 
 #[inline]
 #[target_feature(enable = "avx512bw")]
-pub fn occupancy(words: &[u64; BLOCK]) -> Bytes {
+pub fn occupancy(words: &[u64; BLOCK], mask: u8) -> Bytes {
     let mut masks = [0; BLOCK / 8];
-    for (mask, &eight) in masks.iter_mut().zip(words.as_chunks::<8>().0) {
-        *mask = _mm512_test_epi8_mask(cast(eight), cast(eight));
+    for (bits, &eight) in masks.iter_mut().zip(words.as_chunks::<8>().0) {
+        *bits = _mm512_test_epi8_mask(cast(eight), cast([mask; 64]));
     }
     cast(masks)
 }
 
 #[inline]
 #[target_feature(enable = "avx512bw,popcnt")]
-pub fn count_clear(bytes: &Bytes, mask: u8) -> usize {
+pub fn count_within(lengths: &Bytes, limit: u8) -> usize {
     let mut count = 0;
-    for &vector in bytes.as_chunks::<64>().0 {
-        count += _mm512_testn_epi8_mask(cast(vector), cast([mask; 64])).count_ones();
+    for &vector in lengths.as_chunks::<64>().0 {
+        count += _mm512_cmple_epu8_mask(cast(vector), cast([limit; 64])).count_ones();
     }
     count as usize
 }
@@ -202,6 +202,18 @@ pub fn squeeze(words: &[u64; BLOCK], lengths: &Bytes, body: &mut Body) {
     }
 }
 
+/// `_mm512_maskz_expand_epi8`, in place. On AMD's processors that instruction waits for its destination's old value,
+/// which would chain each eight words to the last.
+#[inline]
+#[target_feature(enable = "avx512bw,avx512vbmi2")]
+fn expand(kept: u64, mut bytes: __m512i) -> __m512i {
+    // SAFETY: it touches only these registers, and the caller has the features.
+    unsafe {
+        std::arch::asm!("vpexpandb {0} {{{1}}} {{z}}, {0}", inout(zmm_reg) bytes, in(kreg) kept, options(pure, nomem, nostack));
+    }
+    bytes
+}
+
 #[inline]
 #[target_feature(enable = "avx512bw,avx512vbmi2,popcnt")]
 pub fn spread(body: &Body, lengths: &Bytes, window: ExponentRange, words: &mut Layer) -> usize {
@@ -210,11 +222,36 @@ pub fn spread(body: &Body, lengths: &Bytes, window: ExponentRange, words: &mut L
     let magnitude = !SIGN >> window.shift();
     let mut end = 0;
     for (eight, &kept) in tiles(words).as_flattened_mut().iter_mut().zip(&kept_bytes(lengths)) {
-        let shifted = _mm512_srav_epi64(_mm512_maskz_expand_epi8(kept, read(body, end)), shift);
+        let shifted = _mm512_srav_epi64(expand(kept, read(body, end)), shift);
         let nonzero = _mm512_test_epi64_mask(shifted, cast([magnitude; 8]));
         let word = _mm512_and_si512(shifted, cast([SIGN | magnitude; 8]));
         *eight = cast(_mm512_mask_add_epi64(word, nonzero, word, base));
         end += kept.count_ones() as usize;
     }
     end
+}
+
+#[inline]
+#[target_feature(enable = "avx512bw,avx512vbmi2,popcnt")]
+pub fn gather_odd(values: &Bytes, lengths: &Bytes) -> Bytes {
+    let (mut gathered, mut count) = ([0; BLOCK], 0);
+    for start in (0..BLOCK).step_by(64) {
+        let odd = _mm512_test_epi8_mask(read(lengths, start), cast([1u8; 64]));
+        let some: [u8; 64] = cast(_mm512_maskz_compress_epi8(odd, read(values, start)));
+        gathered[count..count + 64].copy_from_slice(&some);
+        count += odd.count_ones() as usize;
+    }
+    gathered
+}
+
+#[inline]
+#[target_feature(enable = "avx512bw,avx512vbmi2,popcnt")]
+pub fn scatter_odd(gathered: &Bytes, lengths: &Bytes) -> Bytes {
+    let (mut values, mut count) = ([_mm512_setzero_si512(); BLOCK / 64], 0);
+    for (at, some) in values.iter_mut().enumerate() {
+        let odd = _mm512_test_epi8_mask(read(lengths, 64 * at), cast([1u8; 64]));
+        *some = _mm512_maskz_expand_epi8(odd, read(gathered, count));
+        count += odd.count_ones() as usize;
+    }
+    cast(values)
 }

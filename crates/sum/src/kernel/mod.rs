@@ -51,14 +51,18 @@ kernels! {
     fn sum<T>(inputs: &[&[u8]], sums: &mut Layer) -> bool;
     /// Adds some of the first `words` to `sums`, all exactly, and returns how many.
     fn add_while_exact(sums: &mut Layer, words: &Layer) -> usize;
-    /// For each word, a bit for each of its bytes that is not zero.
-    fn occupancy(words: &[u64; BLOCK]) -> Bytes;
-    /// How many of `bytes` have none of the bits of `mask`.
-    fn count_clear(bytes: &Bytes, mask: u8) -> usize;
+    /// For each word, a bit for each of its bytes that has any of the bits of `mask`.
+    fn occupancy(words: &[u64; BLOCK], mask: u8) -> Bytes;
+    /// How many of `lengths` (each at most 16) are at most `limit`.
+    fn count_within(lengths: &Bytes, limit: u8) -> usize;
     /// Each word's entry in `table`, when the codes take `stride` bytes.
     fn look_up(codes: &Codes, table: [u8; 4], stride: usize) -> Bytes;
     /// Writes the leading `lengths` bytes (at most 8) of each word.
     fn squeeze(words: &[u64; BLOCK], lengths: &Bytes, body: &mut Body) -> ();
     /// Undoes [`squeeze`], widens the words, and returns how many bytes they took.
     fn spread(body: &Body, lengths: &Bytes, window: ExponentRange, words: &mut Layer) -> usize;
+    /// Those of `values` whose `lengths` are odd, in order, and then zeros.
+    fn gather_odd(values: &Bytes, lengths: &Bytes) -> Bytes;
+    /// Undoes [`gather_odd`], with zeros for the others.
+    fn scatter_odd(gathered: &Bytes, lengths: &Bytes) -> Bytes;
 }

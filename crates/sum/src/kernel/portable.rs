@@ -40,9 +40,10 @@ pub fn add_while_exact(_: &mut Layer, _: &Layer) -> usize {
 }
 
 #[inline(always)]
-pub fn occupancy(words: &[u64; BLOCK]) -> Bytes {
+pub fn occupancy(words: &[u64; BLOCK], mask: u8) -> Bytes {
     const LOW: u64 = 0x7f7f_7f7f_7f7f_7f7f;
     words.map(|word| {
+        let word = word & u64::from_ne_bytes([mask; 8]);
         let top_bits = (((word & LOW) + LOW) | word) & !LOW;
         // The product gathers the eight top bits in its top byte.
         (top_bits.wrapping_mul(0x0002_0408_1020_4081) >> 56) as u8
@@ -50,11 +51,11 @@ pub fn occupancy(words: &[u64; BLOCK]) -> Bytes {
 }
 
 #[inline(always)]
-pub fn count_clear(bytes: &Bytes, mask: u8) -> usize {
+pub fn count_within(lengths: &Bytes, limit: u8) -> usize {
     // Counting in a byte is fast, and half a block cannot overflow one.
     let count =
-        |half: &[u8]| half.iter().map(|byte| u8::from(byte & mask == 0)).fold(0, u8::wrapping_add);
-    bytes.chunks_exact(BLOCK / 2).map(count).map(usize::from).sum()
+        |half: &[u8]| half.iter().map(|&it| u8::from(it <= limit)).fold(0, u8::wrapping_add);
+    lengths.chunks_exact(BLOCK / 2).map(count).map(usize::from).sum()
 }
 
 #[inline(always)]
@@ -90,4 +91,24 @@ pub fn spread(body: &Body, lengths: &Bytes, window: ExponentRange, words: &mut L
         *word = window.widen(u64::from_le(*word).unbounded_shl(64 - 8 * u32::from(length)));
     }
     end
+}
+
+#[inline(always)]
+pub fn gather_odd(values: &Bytes, lengths: &Bytes) -> Bytes {
+    let (mut gathered, mut count) = ([0; BLOCK], 0u8);
+    for (value, length) in values.iter().zip(lengths) {
+        gathered[usize::from(count)] = value * (length & 1);
+        count = count.wrapping_add(length & 1);
+    }
+    gathered
+}
+
+#[inline(always)]
+pub fn scatter_odd(gathered: &Bytes, lengths: &Bytes) -> Bytes {
+    let (mut values, mut count) = ([0; BLOCK], 0u8);
+    for (value, length) in values.iter_mut().zip(lengths) {
+        *value = gathered[usize::from(count)] * (length & 1);
+        count = count.wrapping_add(length & 1);
+    }
+    values
 }

@@ -1,6 +1,6 @@
 //! A big-integer oracle that shares nothing with the library, and reduces over arbitrary trees.
 
-use graywire_sum::{Dtype, Isa, Operand, Reduction};
+use graywire_sum::{Dtype, Isa, Operand, Packing, Reduction};
 use num_bigint::{BigInt, BigUint, Sign};
 
 /// A floating-point type's layout.
@@ -75,12 +75,18 @@ impl Format {
 }
 
 /// One local reduction into a partial. It starts with too little room, as a caller may.
-pub fn combine(how: &Reduction, isa: Isa, operands: &[Operand<'_>], elements: usize) -> Vec<u8> {
+pub fn combine(
+    how: &Reduction,
+    isa: Isa,
+    packing: Packing,
+    operands: &[Operand<'_>],
+    elements: usize,
+) -> Vec<u8> {
     let mut out = vec![0; elements * how.dtype.bytes()];
-    let length = how.combine_on(isa, operands, elements, &mut out).unwrap();
+    let length = how.combine_on(isa, packing, operands, elements, &mut out).unwrap();
     if length > out.len() {
         out = vec![0xaa; length];
-        assert_eq!(how.combine_on(isa, operands, elements, &mut out), Ok(length));
+        assert_eq!(how.combine_on(isa, packing, operands, elements, &mut out), Ok(length));
     }
     out.truncate(length);
     out
@@ -88,7 +94,13 @@ pub fn combine(how: &Reduction, isa: Isa, operands: &[Operand<'_>], elements: us
 
 /// Reduces `inputs` through a tree whose inner nodes take `fan_ins` operands each. Successive nodes use
 /// successive instruction sets of `isas`, as the machines of a mixed cluster would.
-pub fn reduce(how: &Reduction, isas: &[Isa], inputs: &[Vec<u8>], fan_ins: &[usize]) -> Vec<u8> {
+pub fn reduce(
+    how: &Reduction,
+    isas: &[Isa],
+    packings: &[Packing],
+    inputs: &[Vec<u8>],
+    fan_ins: &[usize],
+) -> Vec<u8> {
     fn operands(nodes: &[(bool, Vec<u8>)]) -> Vec<Operand<'_>> {
         let nodes = nodes.iter();
         nodes.map(|(raw, x)| if *raw { Operand::Raw(x) } else { Operand::Partial(x) }).collect()
@@ -99,7 +111,10 @@ pub fn reduce(how: &Reduction, isas: &[Isa], inputs: &[Vec<u8>], fan_ins: &[usiz
     let mut isas = isas.iter().copied().cycle();
     for (&fan_in, isa) in fan_ins.iter().zip(&mut isas) {
         let taken: Vec<_> = nodes.drain(..fan_in.min(nodes.len())).collect();
-        nodes.push((false, combine(how, isa, &operands(&taken), elements)));
+        nodes.push((
+            false,
+            combine(how, isa, packings[nodes.len() % packings.len()], &operands(&taken), elements),
+        ));
     }
     let mut out = vec![0xaa; inputs[0].len()];
     how.finish_on(isas.next().unwrap(), &operands(&nodes), &mut out).unwrap();

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use graywire_plan::{Action, Cursor, FlowClass, Input, Member};
+use graywire_sum::Packing;
 use graywire_wire::Time;
 use rustc_hash::FxHashMap;
 
@@ -52,6 +53,8 @@ pub(crate) struct Budget {
     pub work_bytes: usize,
     /// Bytes that may be fed to the network.
     pub network_bytes: usize,
+    /// Whether partial sums should spare the processor or the links.
+    pub packing: Packing,
 }
 
 pub(super) struct Executor {
@@ -297,24 +300,26 @@ impl Executor {
         let nought = call.is_rendezvous().then(|| vec![0]);
         let input = nought.as_ref().map_or(&**buffers, |it| it);
         let is_compacted = run.results.is_compacted();
-        let (task, piece) =
-            match run.execute(pace, input, &self.resources, &mut self.scratch, repay) {
-                Ok(done) => done,
-                Err(Halt::Malformed) => {
-                    return self.progress.push_back(CallProgress::SizeMismatch(number, me));
+        let (task, piece) = match run.execute(
+            pace,
+            budget.packing,
+            input,
+            &self.resources,
+            &mut self.scratch,
+            repay,
+        ) {
+            Ok(done) => done,
+            Err(Halt::Malformed) => {
+                return self.progress.push_back(CallProgress::SizeMismatch(number, me));
+            }
+            // An owner that has died or given up will not answer, and either will end the epoch.
+            Err(Halt::Unreadable(slices)) => {
+                for (owner, slice) in slices {
+                    context.send(owner, MessageKind::Unreadable { number }, encode(&slice).into());
                 }
-                // An owner that has died or given up will not answer, and either will end the epoch.
-                Err(Halt::Unreadable(slices)) => {
-                    for (owner, slice) in slices {
-                        context.send(
-                            owner,
-                            MessageKind::Unreadable { number },
-                            encode(&slice).into(),
-                        );
-                    }
-                    return;
-                }
-            };
+                return;
+            }
+        };
 
         let length = piece.bytes.len();
         let is_new = task.action != Action::Copy || matches!(task.inputs[0], Input::Own(_));

@@ -1,0 +1,65 @@
+//! Lets a word's length be odd in nibbles. Such a word puts its first nibble apart, so that the rest of it is whole
+//! bytes, which one instruction can move. Of `n` bytes of nibbles, byte `i` holds nibbles `i` and `i + n`.
+
+use crate::block::BLOCK;
+use crate::kernel::{self, Bytes};
+use crate::{Isa, Packing};
+
+/// Two nibbles in each byte, for as many words as a block has.
+pub type Pairs = [u8; BLOCK / 2];
+
+/// For each word, how many nibbles come before the zeros at its end; rounded up to bytes, if that is the `packing`.
+#[inline(always)]
+pub fn needed(isa: Isa, packing: Packing, words: &[u64; BLOCK]) -> Bytes {
+    let bytes = kernel::occupancy(isa, words, !0);
+    let mut needed = [0; BLOCK];
+    for (needed, bytes) in needed.iter_mut().zip(&bytes) {
+        *needed = 2 * (bytes | bytes.wrapping_neg()).count_ones() as u8;
+    }
+    if packing == Packing::Tight {
+        let lows = kernel::occupancy(isa, words, 0x0f);
+        for ((needed, bytes), lows) in needed.iter_mut().zip(&bytes).zip(&lows) {
+            *needed -= u8::from(bytes & bytes.wrapping_neg() & !lows != 0);
+        }
+    }
+    needed
+}
+
+/// How many bytes the first nibbles of the words of odd length take.
+#[inline(always)]
+fn pairs_bytes(isa: Isa, lengths: &Bytes) -> usize {
+    (BLOCK - kernel::count_within(isa, &lengths.map(|length| length & 1), 0)).div_ceil(2)
+}
+
+/// Moves the first nibble of each word of odd length to `out`, and returns how many bytes they take.
+#[inline(always)]
+pub fn take(isa: Isa, words: &mut [u64; BLOCK], lengths: &Bytes, out: &mut Pairs) -> usize {
+    let mut firsts = [0; BLOCK];
+    for ((word, first), length) in words.iter_mut().zip(&mut firsts).zip(lengths) {
+        *first = (*word >> 60) as u8;
+        *word <<= 4 * (length & 1);
+    }
+    let (nibbles, bytes) = (kernel::gather_odd(isa, &firsts, lengths), pairs_bytes(isa, lengths));
+    for ((pair, low), high) in out.iter_mut().zip(&nibbles).zip(&nibbles[bytes..][..BLOCK / 2]) {
+        *pair = low | high << 4;
+    }
+    bytes
+}
+
+/// Each word's first nibble if its length is odd, and how many bytes of `pairs` they took.
+#[inline(always)]
+pub fn read(isa: Isa, pairs: &Pairs, lengths: &Bytes) -> (Bytes, usize) {
+    let (mut nibbles, bytes) = ([0; BLOCK], pairs_bytes(isa, lengths));
+    for (start, shift) in [(0, 0), (bytes, 4)] {
+        for (nibble, pair) in nibbles[start..][..BLOCK / 2].iter_mut().zip(pairs) {
+            *nibble = pair >> shift & 15;
+        }
+    }
+    (kernel::scatter_odd(isa, &nibbles, lengths), bytes)
+}
+
+/// Undoes [`take`] for one word.
+#[inline(always)]
+pub fn restore(word: u64, first: u8, length: u8) -> u64 {
+    word >> (4 * (length & 1)) | u64::from(first) << 60
+}
