@@ -668,3 +668,12 @@ Written by the author of the changes. They have yet to have a second reader.
 | `has_no_culprit` | **New, and it accepts more.** The check refused every cause in leisurely seeds 705, 770 and 2506. It now accepts one that names nobody, if nothing but the store was disturbed during the call, and every member that had not called had been released during a fault, was not itself struck by it, and had since computed no longer than usual. Its first form refused any straggler in place of that last test, and seed 1595 failed it for one of 14 ms |
 | `doctored.rs` | Stricter. Seed 100 must also refuse a healthy rank as late, the late one as silent, and no name |
 | `known_failures.rs` | The 15 leisurely seeds and 51407 pass, and are replayed in `campaign.rs` |
+
+## Tight packing of partial sums
+
+Written by the author of the changes. They have yet to have a second reader.
+
+| Test or check | Change |
+|---|---|
+| `sum/tests/size.rs` | It measures tightly packed partials, to which the planner's estimate is now fitted. Its limits are the same |
+| `sum/tests/exact.rs` | Stricter. Each case runs with either packing and with both. Damaged partials, here and in the fuzzer, take a packing by their count of elements |

@@ -34,7 +34,7 @@ few bits more than native, and differs from element to element, so any width fix
 its worst element. We send each word's exponent relative to its block of 256, drop its trailing zero
 bytes, and spend two bits on which of four lengths it has (`layer.rs`). Whole bytes waste 3.5 bits a word
 on average, but one AVX-512 instruction packs eight words. Lengths in nibbles would win back two bits
-and spend one on longer codes, and were not built.
+and spend one on longer codes, we thought. They [came later](tight-sums.md), and the table below is for whole bytes.
 
 Size in percent of native, where double width is 200
 (`cargo run --release -p graywire-sum --example partial_sizes`):
@@ -50,8 +50,8 @@ Size in percent of native, where double width is 200
 | f32, nine in ten zero | 25 | 61 | 105 | 124 | 140 | 155 |
 | bf16, exponents uniform over 60 binades | 272 | 441 | 517 | 553 | 604 | 646 |
 
-A single contribution travels as it is. `partial_percent` is fitted to the Cauchy rows, and a test holds
-it to them.
+A single contribution travels as it is. `partial_percent` is fitted to Cauchy data, tightly packed, and a test holds
+it to that.
 
 The first version took the four longest lengths. We expected choosing them from a histogram to shrink
 everything. On dense data it changed next to nothing; it pays on sparse data, where one of the four
