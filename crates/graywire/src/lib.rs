@@ -24,6 +24,7 @@ mod buffers;
 mod clock;
 mod collectives;
 mod communicator;
+pub mod connections;
 pub mod control;
 pub mod doctor;
 mod driver;

@@ -15,6 +15,9 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// Drains or undrains `names`, which have commas between them, and describes what came of it.
 pub fn order(job: &Job, names: &str, drained: bool) -> Result<String> {
     let survey = Survey::take(job)?;
+    if survey.overview.is_under_nccl {
+        return Err(Error::new(ErrorKind::InvalidInput, "links cannot be drained under NCCL"));
+    }
     let links =
         names.split(',').map(|name| resolve(&survey, name.trim())).collect::<Result<Vec<_>>>()?;
     if drained {

@@ -147,4 +147,6 @@ pub struct Overview {
     pub exited: Vec<Rank>,
     /// Whether a faulty link's traffic goes to all its server's other NICs, and not just the next.
     pub spreads: bool,
+    /// Whether this is one machine of an NCCL job, which has no steps that Graywire can see.
+    pub is_under_nccl: bool,
 }

@@ -82,6 +82,7 @@ impl Driver {
             excluded,
             exited,
             spreads: settings.policy.detour == Detour::Spread,
+            is_under_nccl: false,
         })
     }
 }

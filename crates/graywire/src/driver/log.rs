@@ -40,7 +40,7 @@ impl Log {
                 if is_first_of(self.map.nics().server_of(verdict.link)) =>
             {
                 let level = verdict.fault.map_or(Level::INFO, |_| Level::WARN);
-                self.say(level, "verdict", self.describe(verdict));
+                self.say(level, "verdict", describe(&self.map.name_of(verdict.link), verdict));
             }
             Event::NoCleanPath { server } if is_first_of(server) => {
                 self.say(Level::WARN, "no-clean-link", vec![("server", json!(server))]);
@@ -96,42 +96,51 @@ impl Log {
         self.say(Level::ERROR, "breakdown", vec![("cause", json!(reason))]);
     }
 
-    fn describe(&self, Verdict { link, judge, fault, .. }: Verdict) -> Fields {
-        let name = self.map.name_of(link);
-        let mut fields = vec![("link", json!(name)), ("judge", json!(judge))];
-        match fault {
-            None => fields.push(("state", json!("fit"))),
-            Some(fault) => fields.extend([
-                ("state", json!(fault.symptom)),
-                ("direction", json!(fault.direction)),
-                ("loss", json!(f64::from(fault.loss_ppm) / 1e6)),
-                ("hold_ms", json!(fault.hold_ms)),
-            ]),
-        }
-        fields
-    }
-
     fn say(&self, level: Level, event: &str, mut fields: Fields) {
-        fields.insert(0, ("event", json!(event)));
         fields.push(("rank", json!(self.rank)));
-        if self.style.is_empty() && tracing::dispatcher::has_been_set() {
-            return match level {
-                Level::ERROR => tracing::error!("{}", logfmt(&fields)),
-                Level::WARN => tracing::warn!("{}", logfmt(&fields)),
-                _ => tracing::info!("{}", logfmt(&fields)),
-            };
-        }
-        let (time, level) =
-            (format!("{:.3}", jiff::Timestamp::now()), level.as_str().to_lowercase());
-        fields.splice(..0, [("time", json!(time)), ("level", json!(level))]);
-        let line = match self.style.as_str() {
-            "off" => return,
-            "json" => format!("{}\n", Value::from_iter(fields)),
-            _ => format!("graywire {}\n", logfmt(&fields)),
-        };
-        // One write, so that ranks which share a terminal do not mix their lines.
-        let _ = std::io::stderr().write_all(line.as_bytes());
+        say(&self.style, level, event, fields);
     }
+}
+
+/// Tells of a verdict on an interface's way to one peer, outside any job.
+pub fn write_verdict(interface: &str, peer: &str, verdict: Verdict) {
+    let fields = [describe(interface, verdict), vec![("peer", json!(peer))]].concat();
+    let level = verdict.fault.map_or(Level::INFO, |_| Level::WARN);
+    say(&std::env::var("GRAYWIRE_LOG").unwrap_or_default(), level, "verdict", fields);
+}
+
+fn describe(name: &str, Verdict { judge, fault, .. }: Verdict) -> Fields {
+    let mut fields = vec![("link", json!(name)), ("judge", json!(judge))];
+    match fault {
+        None => fields.push(("state", json!("fit"))),
+        Some(fault) => fields.extend([
+            ("state", json!(fault.symptom)),
+            ("direction", json!(fault.direction)),
+            ("loss", json!(f64::from(fault.loss_ppm) / 1e6)),
+            ("hold_ms", json!(fault.hold_ms)),
+        ]),
+    }
+    fields
+}
+
+fn say(style: &str, level: Level, event: &str, mut fields: Fields) {
+    fields.insert(0, ("event", json!(event)));
+    if style.is_empty() && tracing::dispatcher::has_been_set() {
+        return match level {
+            Level::ERROR => tracing::error!("{}", logfmt(&fields)),
+            Level::WARN => tracing::warn!("{}", logfmt(&fields)),
+            _ => tracing::info!("{}", logfmt(&fields)),
+        };
+    }
+    let (time, level) = (format!("{:.3}", jiff::Timestamp::now()), level.as_str().to_lowercase());
+    fields.splice(..0, [("time", json!(time)), ("level", json!(level))]);
+    let line = match style {
+        "off" => return,
+        "json" => format!("{}\n", Value::from_iter(fields)),
+        _ => format!("graywire {}\n", logfmt(&fields)),
+    };
+    // One write, so that ranks which share a terminal do not mix their lines.
+    let _ = std::io::stderr().write_all(line.as_bytes());
 }
 
 fn logfmt(fields: &Fields) -> String {

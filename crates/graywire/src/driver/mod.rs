@@ -11,7 +11,7 @@ mod answers;
 mod core;
 mod first_join;
 mod inbox;
-mod log;
+pub mod log;
 mod sleep;
 mod slot;
 mod start;

@@ -25,9 +25,9 @@ use crate::{Error, Settings};
 /// bounds how many peers a rank has.
 const SERVERS_PER_GROUP: u32 = 32;
 /// A first guess, until the transport has measured.
-const LINK_DELAY: Duration = Duration::from_micros(25);
+pub const LINK_DELAY: Duration = Duration::from_micros(25);
 /// A socket must hold this many full frames, so that several senders can have some in flight.
-const MIN_QUEUE_FRAMES: usize = 16;
+pub const MIN_QUEUE_FRAMES: usize = 16;
 
 /// Rank 0's word on who did not arrive. It begins as the membership's name does, so that one wait covers both.
 const ABSENCE: &str = "roster-absence";

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::error::During;
-pub use build::{decode, encode};
+pub use build::{OWN as BUILD, decode, encode};
 pub use membership::Contact;
 use membership::RankInfo;
 

@@ -87,7 +87,11 @@ impl Status {
             ranks: survey.size,
             servers: survey.servers().len(),
             answering: survey.ranks.len(),
-            fabric: survey.overview.topology.map_or("direct", |_| "emulated"),
+            fabric: match survey.overview.topology {
+                Some(_) => "emulated",
+                None if survey.overview.is_under_nccl => "NCCL",
+                None => "direct",
+            },
             exited: roll.exited,
             silent: roll.silent,
             unreachable: roll.unreachable,

@@ -56,8 +56,11 @@ impl Status {
             ranks.chain(self.faulty_switches.iter().map(of_switch)).chain(links.map(of_link));
         let problems = problems.chain(self.links.iter().filter_map(of_load));
 
-        let step =
-            self.step.map_or("before its first step".into(), |step| format!("at step {step}"));
+        let step = match self.step {
+            Some(step) => format!("at step {step}"),
+            None if self.fabric == "NCCL" => "on this machine".into(),
+            None => "before its first step".into(),
+        };
         let wait = self.waiting_ms.filter(|&ms| ms >= LONG_WAIT_MS);
         let wait = wait.map_or(String::new(), |ms| format!(", waiting for {}", span(ms as f64)));
         let mut footer = vec![format!(

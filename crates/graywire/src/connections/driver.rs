@@ -1,0 +1,447 @@
+//! The thread that gives the sessions their sockets and a clock, and greets and answers other processes.
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use graywire_wire::{Key, LinkFault, Time};
+use nix::poll::{PollFd, PollFlags, ppoll};
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
+use rustc_hash::FxHashMap;
+
+use super::handshake::{Greeting, Handle, RECEIVER, SENDER, Terms};
+use super::session::{Connections, Message, Session};
+use super::{Command, Commands, DriverState, status};
+use crate::driver::{DriverInbox, DriverInput};
+use crate::error::During;
+use crate::fork::Unshared;
+use crate::net::interface::Interface;
+use crate::net::socket::DatagramSocket;
+use crate::net::{self, Carriers, Destination, NicConfig, SocketSet};
+use crate::shm::heap::SharedHeap;
+use crate::watch::{Agent, CarrierMonitor};
+use crate::{Error, Settings, fresh_key, now, ports};
+
+/// How long the thread polls after its last input, which spares the next small message a wake-up.
+const SPIN: Duration = Duration::from_micros(200);
+const GREETING_INTERVAL: Duration = Duration::from_millis(50);
+/// How soon to try again when the kernel has no room for frames.
+const SEND_RETRY: Duration = Duration::from_micros(50);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(15);
+/// What the poller calls the descriptors that are no session's. A session's token is random.
+const GREETINGS: u64 = 0;
+const CARRIER: u64 = 1;
+const COMMANDS: u64 = 2;
+
+/// A session that has been proposed and not yet answered.
+struct Proposal {
+    handle: Handle,
+    greeting: Greeting,
+    sockets: Vec<DatagramSocket>,
+    connections: Connections,
+    greet_at: Time,
+    /// Greetings are counted, not timed, so that a pause of this process is no failure.
+    greetings: u32,
+}
+
+struct Peer {
+    session: Session,
+    sockets: SocketSet,
+    /// This side's, which is sent again if the other's comes again.
+    greeting: Greeting,
+    /// The other process's, if this one is the sender.
+    secret: Option<[u8; 16]>,
+    wake: Time,
+}
+
+struct Driver {
+    settings: Settings,
+    interfaces: Vec<Interface>,
+    key: Key,
+    heap: SharedHeap,
+    state: Arc<DriverState>,
+    poller: Epoll,
+    greeters: Vec<Unshared<UdpSocket>>,
+    listeners: Connections,
+    proposals: FxHashMap<u64, Proposal>,
+    peers: FxHashMap<u64, Peer>,
+    agent: Option<Agent>,
+    carrier: Option<CarrierMonitor>,
+    /// Where those two leave their news.
+    news: DriverInbox,
+    /// The agent's latest verdict on each interface, for sessions that start later.
+    verdicts: FxHashMap<usize, (Option<LinkFault>, u64)>,
+    flushes: Vec<mpsc::Sender<()>>,
+}
+
+/// Starts the thread, and returns the handle by which it is found.
+pub(super) fn start(
+    settings: &Settings,
+    interfaces: Vec<Interface>,
+    heap: SharedHeap,
+    commands: &Commands,
+    inbox: mpsc::Receiver<Command>,
+) -> Result<Handle, Error> {
+    let addresses = Vec::from_iter(interfaces.iter().map(|it| it.address));
+    let (greeters, port) = ports::bind_all(&addresses, settings.ports.as_ref(), |address| {
+        let socket = DatagramSocket::bind(address)?;
+        let own = interfaces.iter().find(|it| it.address == address.ip() && interfaces.len() > 1);
+        own.into_iter().for_each(|interface| pin(&socket, interface));
+        let plain = Unshared::new(socket.for_probing()?);
+        plain.set_nonblocking(true)?;
+        Ok((plain, socket.address()?.port()))
+    })
+    .during("listening for peers")?;
+    let handle = Handle::new(fresh_key()?, port, addresses.clone());
+    let driver = Driver {
+        settings: settings.clone(),
+        key: handle.key(settings.key),
+        heap,
+        state: commands.shared.clone(),
+        poller: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC).during("setting up epoll")?,
+        greeters,
+        listeners: Connections::default(),
+        proposals: FxHashMap::default(),
+        peers: FxHashMap::default(),
+        agent: Agent::of(interfaces.iter().map(|it| it.name.as_str())),
+        carrier: CarrierMonitor::of(addresses.into_iter()),
+        news: DriverInbox::new().during("making an eventfd")?,
+        verdicts: FxHashMap::default(),
+        flushes: Vec::new(),
+        interfaces,
+    };
+    let sources = (driver.greeters.iter().map(|it| (it.as_fd(), GREETINGS)))
+        .chain(driver.carrier.iter().map(|it| (it.as_fd(), CARRIER)))
+        .chain([(driver.state.eventfd.as_fd(), COMMANDS)]);
+    for (source, token) in sources {
+        driver.watch(source, token).during("setting up epoll")?;
+    }
+    // The job must not fail for want of a temporary folder.
+    let control = status::serve(settings, &driver.interfaces, commands.clone()).ok();
+    let state = commands.shared.clone();
+    let run = move || {
+        let _ = catch_unwind(AssertUnwindSafe(|| driver.run(&inbox)));
+        state.has_stopped.store(true, Relaxed);
+        drop(control);
+    };
+    std::thread::Builder::new().name("graywire".into()).spawn(run).during("starting a thread")?;
+    Ok(handle)
+}
+
+/// Keeps a rail's traffic on its own interface, whatever the routing table prefers.
+fn pin(socket: &DatagramSocket, interface: &Interface) {
+    if let Ok(index) = nix::net::if_::if_nametoindex(interface.name.as_str()) {
+        socket.leave_by(index);
+    }
+}
+
+impl Driver {
+    fn run(mut self, inbox: &mpsc::Receiver<Command>) {
+        let (mut busy_at, mut sweep_at, mut agent_at) = (now(), now(), Time::ZERO);
+        let mut events = [EpollEvent::empty(); 64];
+        loop {
+            let ready = self.poller.wait(&mut events, EpollTimeout::ZERO).unwrap_or(0);
+            for event in &events[..ready] {
+                match event.data() {
+                    GREETINGS => self.read_greetings(),
+                    CARRIER => self.carrier.iter_mut().for_each(|it| it.serve(&self.news)),
+                    COMMANDS => drop(io::Read::read(&mut &self.state.eventfd, &mut [0; 8])),
+                    token => self.peers.get_mut(&token).into_iter().for_each(Peer::hasten),
+                }
+            }
+            if let Some(agent) = self.agent.as_mut().filter(|_| now() >= agent_at) {
+                agent.serve(&self.news);
+                // A thread that never sleeps hears the agent this often.
+                agent_at = now() + Duration::from_millis(5);
+            }
+            self.read_news();
+            if inbox.try_iter().map(|command| self.obey(command)).count() > 0 {
+                busy_at = now();
+            }
+            let wake = self.advance().min(self.greet()).min(sweep_at);
+            if now() >= sweep_at && self.heap.sweep() {
+                sweep_at = now() + SWEEP_INTERVAL;
+            }
+            if wake <= now() {
+                continue;
+            }
+            if now() - busy_at < SPIN {
+                std::thread::yield_now();
+                continue;
+            }
+            self.state.is_asleep.swap(true, SeqCst);
+            match inbox.try_recv() {
+                Ok(command) => self.obey(command),
+                Err(_) if self.sleep(wake) => agent_at = Time::ZERO,
+                Err(_) => {}
+            }
+            self.state.is_asleep.store(false, Relaxed);
+        }
+    }
+
+    /// Says whether the agent has spoken.
+    fn sleep(&self, until: Time) -> bool {
+        let (agent, span) = (self.agent.as_ref(), until - now());
+        let span = agent.and_then(Agent::patience).map_or(span, |it| it.min(span));
+        let sources = [self.poller.0.as_fd()].into_iter().chain(agent.and_then(Agent::socket));
+        let mut sources = Vec::from_iter(sources.map(|it| PollFd::new(it, PollFlags::POLLIN)));
+        let _ = ppoll(&mut sources, Some(span.into()), None);
+        sources.get(1).is_some_and(|it| it.any() != Some(false))
+    }
+
+    fn watch(&self, source: BorrowedFd<'_>, token: u64) -> io::Result<()> {
+        Ok(self.poller.add(source, EpollEvent::new(EpollFlags::EPOLLIN, token))?)
+    }
+
+    /// Gives a turn to each session that is due one, and returns when the next is.
+    fn advance(&mut self) -> Time {
+        let (start, mut wake) = (now(), Time::NEVER);
+        self.peers.retain(|_, peer| {
+            let Peer { session, sockets, .. } = peer;
+            if peer.wake <= start {
+                let (at, _) = sockets.receive(session);
+                session.advance(at, &mut self.listeners);
+                peer.wake = match sockets.transmit(session, at) {
+                    _ if sockets.is_blocked() => at + SEND_RETRY,
+                    true => at,
+                    false => session.next_wake(),
+                };
+                if session.has_ended(at) {
+                    // A forked child may hold the sockets open, and they would then stay in the poller.
+                    let _ = [sockets.as_fd(), sockets.others()].map(|it| self.poller.delete(it));
+                    session.close_all();
+                    return false;
+                }
+            }
+            wake = wake.min(peer.wake);
+            true
+        });
+        if !self.flushes.is_empty() && self.peers.values().all(|it| it.session.is_flushed()) {
+            self.flushes.clear();
+        }
+        wake
+    }
+
+    fn read_news(&mut self) {
+        while let Some(news) = self.news.pop() {
+            for peer in self.peers.values_mut() {
+                match news {
+                    DriverInput::Carrier(index, is_up) => {
+                        peer.session.carrier(index).handle_carrier(now(), is_up);
+                    }
+                    DriverInput::Agent(index, fault, version) => {
+                        peer.session.handle_agent(now(), index, fault, version);
+                    }
+                    _ => {}
+                }
+                peer.hasten();
+            }
+            if let DriverInput::Agent(index, fault, version) = news {
+                self.verdicts.insert(index, (fault, version));
+            }
+        }
+    }
+
+    fn obey(&mut self, command: Command) {
+        match command {
+            Command::Listen(connection) => drop(self.listeners.insert(connection.id, connection)),
+            Command::Connect(handle, connection) => {
+                let secret = Some(handle.secret);
+                let mut peers = self.peers.values_mut();
+                if let Some(peer) = peers.find(|it| it.secret == secret && it.session.is_open()) {
+                    peer.session.open(now(), connection);
+                    return peer.hasten();
+                }
+                match self.propose(handle) {
+                    Ok(proposal) => drop(proposal.connections.insert(connection.id, connection)),
+                    Err(error) => drop(connection.refusal.set(error.to_string())),
+                }
+            }
+            Command::Send(connection, message, body) => match connection.route.get() {
+                Some(route) => {
+                    if let Some(peer) = self.peers.get_mut(&route.session) {
+                        peer.session.send(now(), connection.id, message, body);
+                        peer.hasten();
+                    }
+                }
+                None if matches!(message, Message::Close(_)) => {
+                    let proposed = self.proposals.values_mut().map(|it| &mut it.connections);
+                    for waiting in proposed.chain([&mut self.listeners]) {
+                        waiting.retain(|_, it| !Arc::ptr_eq(it, &connection));
+                    }
+                }
+                None => {}
+            },
+            Command::Flush(is_leaving, done) => {
+                for peer in self.peers.values_mut() {
+                    peer.session.is_leaving |= is_leaving;
+                    peer.hasten();
+                }
+                self.flushes.push(done);
+            }
+            Command::Inspect(answer) => {
+                let sessions = self.peers.values().map(|it| &it.session);
+                let _ = answer.send(status::Links::of(sessions, self.interfaces.len()));
+            }
+        }
+    }
+
+    /// The proposal to the process with this handle, which is made if there is none.
+    fn propose(&mut self, handle: Handle) -> Result<&mut Proposal, Error> {
+        let known = self.proposals.iter().find(|(_, it)| it.handle.secret == handle.secret);
+        let token = match known {
+            Some((&token, _)) => token,
+            None => {
+                let token = fresh_key()?.tag("token", &[]) << 1 | u64::from(SENDER);
+                let (sockets, greeting) = self.open_sockets(token).during("opening sockets")?;
+                let (connections, greet_at) = (Connections::default(), now());
+                let proposal =
+                    Proposal { handle, greeting, sockets, connections, greet_at, greetings: 0 };
+                self.proposals.insert(token, proposal);
+                token
+            }
+        };
+        self.proposals.get_mut(&token).ok_or("it has gone").during("proposing a session")
+    }
+
+    /// Repeats the proposals, by every NIC, and returns when that is next due.
+    fn greet(&mut self) -> Time {
+        self.proposals.retain(|_, proposal| {
+            let Proposal { handle, greeting, connections, .. } = proposal;
+            if GREETING_INTERVAL * proposal.greetings > self.settings.deadline {
+                let refusal = format!(
+                    "none of {:?} has answered on UDP port {} within the deadline; is GRAYWIRE_KEY the same there?",
+                    handle.addresses, handle.port
+                );
+                connections.drain().for_each(|(_, it)| drop(it.refusal.set(refusal.clone())));
+            } else if now() >= proposal.greet_at {
+                let datagram = greeting.seal(handle.key(self.settings.key));
+                for (rail, greeter) in self.greeters.iter().enumerate() {
+                    // Every other round keeps to the rails, and the rest try each way across them in turn.
+                    let round = proposal.greetings as usize;
+                    let to = handle.addresses[(rail + round % 2 * (round / 2)) % handle.addresses.len()];
+                    let _ = greeter.send_to(&datagram, (to, handle.port));
+                }
+                (proposal.greet_at, proposal.greetings) = (now() + GREETING_INTERVAL, proposal.greetings + 1);
+            }
+            !connections.is_empty()
+        });
+        self.proposals.values().map(|it| it.greet_at).min().unwrap_or(Time::NEVER)
+    }
+
+    fn read_greetings(&mut self) {
+        let mut datagram = [0; 2048];
+        for index in 0..self.greeters.len() {
+            if let Ok((length, from)) = self.greeters[index].recv_from(&mut datagram) {
+                self.handle_greeting(index, from, &datagram[..length]);
+            }
+        }
+    }
+
+    fn handle_greeting(&mut self, index: usize, from: SocketAddr, datagram: &[u8]) -> Option<()> {
+        let key_of = |token: u64| match token & 1 == u64::from(RECEIVER) {
+            true => Some(self.proposals.get(&(token ^ 1))?.handle.key(self.settings.key)),
+            false => Some(self.key),
+        };
+        let other = Greeting::open(datagram, key_of)?;
+        let (token, key) = (other.token ^ 1, key_of(other.token)?);
+        if let Some(Proposal { handle, greeting, sockets, connections, .. }) =
+            self.proposals.remove(&token)
+        {
+            match self.add_peer(sockets, greeting, &other, key) {
+                Ok(peer) => {
+                    peer.secret = Some(handle.secret);
+                    connections.into_values().for_each(|it| peer.session.open(now(), it));
+                }
+                Err(error) => {
+                    connections.values().for_each(|it| drop(it.refusal.set(error.to_string())))
+                }
+            }
+            return Some(());
+        }
+        if !self.peers.contains_key(&token) {
+            let added = (self.open_sockets(token))
+                .and_then(|(sockets, own)| self.add_peer(sockets, own, &other, key).map(drop));
+            if let Err(error) = added {
+                // Nobody knows which listener the peer wants, and none of them can be served.
+                let refusal = format!("opening sockets: {error}");
+                self.listeners.drain().for_each(|(_, it)| drop(it.refusal.set(refusal.clone())));
+            }
+        }
+        self.greeters[index]
+            .send_to(&self.peers.get(&token)?.greeting.seal(key), from)
+            .ok()
+            .map(drop)
+    }
+
+    fn open_sockets(&self, token: u64) -> io::Result<(Vec<DatagramSocket>, Greeting)> {
+        let (mut sockets, mut nics) = (Vec::new(), Vec::new());
+        let (mut datagram_bytes, mut queue_bytes) = (usize::MAX, u32::MAX as usize);
+        for Interface { name, address, .. } in &self.interfaces {
+            let socket =
+                ports::bind_one(*address, self.settings.ports.as_ref(), DatagramSocket::bind)?;
+            let mtu = socket.mtu_of(name)?.min(self.settings.mtu.unwrap_or(usize::MAX));
+            datagram_bytes = datagram_bytes.min(net::datagram_bytes(mtu, socket.address()?));
+            queue_bytes = queue_bytes.min(socket.queue_bytes()?);
+            nics.push(socket.address()?);
+            sockets.push(socket);
+        }
+        let greeting = Greeting {
+            token,
+            nics,
+            prefix_bits: self.interfaces.iter().map(|it| it.prefix_bits).max().unwrap_or(0),
+            datagram_bytes: datagram_bytes as u16,
+            queue_bytes: queue_bytes as u32,
+            policy: self.settings.policy,
+        };
+        Ok((sockets, greeting))
+    }
+
+    fn add_peer(
+        &mut self,
+        sockets: Vec<DatagramSocket>,
+        greeting: Greeting,
+        other: &Greeting,
+        key: Key,
+    ) -> io::Result<&mut Peer> {
+        let (token, terms) = (greeting.token, Terms::agree(&greeting, other, key));
+        // Traffic to this machine must be free to loop back.
+        if sockets.len() > 1 && self.interfaces.iter().all(|it| it.address != other.nics[0].ip()) {
+            sockets
+                .iter()
+                .zip(&self.interfaces)
+                .for_each(|(socket, interface)| pin(socket, interface));
+        }
+        let (names, heap) =
+            (self.interfaces.iter().map(|it| it.name.clone()), Arc::new(self.heap.clone()));
+        let mut session = Session::new((token, &terms), names, self.settings.deadline, heap, now());
+        for (&index, &(fault, version)) in &self.verdicts {
+            session.handle_agent(now(), index, fault, version);
+        }
+        let Terms { config, datagram_bytes, addresses } = terms;
+        let (key, endpoint, frame_bytes) =
+            (config.key, session.nics[0].0, config.network.frame_bytes);
+        let wiring = NicConfig { key, endpoint, incarnation: 0, datagram_bytes, frame_bytes };
+        let sockets = SocketSet::new(
+            sockets,
+            config.map,
+            Destination::Direct(addresses),
+            wiring,
+            &self.heap,
+        )?;
+        self.watch(sockets.as_fd(), token)?;
+        self.watch(sockets.others(), token)?;
+        let peer = Peer { session, sockets, greeting, secret: None, wake: Time::ZERO };
+        Ok(self.peers.entry(token).or_insert(peer))
+    }
+}
+
+impl Peer {
+    fn hasten(&mut self) {
+        self.wake = Time::ZERO;
+    }
+}

@@ -1,0 +1,141 @@
+//! How a session starts. The listener's *handle* reaches the other process by some means of its caller's. That process
+//! sends a greeting to every address in it until one is answered, and each side then knows the other's sockets.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use graywire_engine::{Config, Interfaces, Network, NicMap, Policy};
+use graywire_plan::Layout;
+use graywire_wire::{Key, Rank};
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+use crate::join::{self, membership};
+use crate::net::{self, interface::same_subnet};
+
+/// The size of a handle, which is NCCL's limit.
+pub const HANDLE_BYTES: usize = 128;
+/// The two ranks of a session.
+pub(super) const SENDER: Rank = 0;
+pub(super) const RECEIVER: Rank = 1;
+const MOST_NICS: usize = 64;
+/// What a link of IPv4's least MTU carries, in round numbers.
+const LEAST_DATAGRAM_BYTES: usize = 512;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Handle {
+    /// It is first, and of a fixed size, so that every build can read it.
+    pub build: [u8; 8],
+    /// The listening process's own, from which the keys of its sessions are derived.
+    pub secret: [u8; 16],
+    pub connection: u64,
+    pub port: u16,
+    /// As many of its addresses as fit: 16 of IPv4, or 5 of IPv6. A session uses all its NICs nonetheless.
+    pub addresses: Vec<IpAddr>,
+}
+
+fn own_build() -> [u8; 8] {
+    membership::digest(join::BUILD.as_bytes()).to_le_bytes()
+}
+
+impl Handle {
+    pub fn new(secret: Key, port: u16, addresses: Vec<IpAddr>) -> Self {
+        Self { build: own_build(), secret: secret.0, connection: 0, port, addresses }
+    }
+
+    pub fn encode(mut self) -> [u8; HANDLE_BYTES] {
+        let mut bytes = [0; HANDLE_BYTES];
+        while postcard::to_slice(&self, &mut bytes).is_err() && self.addresses.pop().is_some() {}
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
+        let handle = postcard::from_bytes::<Self>(bytes).ok();
+        handle.filter(|it| it.build == own_build() && !it.addresses.is_empty()).ok_or_else(|| {
+            Error::Start(format!("the peer does not run this build, which is {}", join::BUILD))
+        })
+    }
+
+    /// The key of greetings to this listener. A handle travels in the clear, so a job's key is mixed in if it has one.
+    pub fn key(&self, job_key: Option<Key>) -> Key {
+        derive(Key(self.secret), &job_key.map_or([0; 16], |key| key.0))
+    }
+}
+
+fn derive(key: Key, label: &[u8]) -> Key {
+    let [low, high] = [0, 1].map(|half| u128::from(key.tag("session", &[&[half], label])));
+    Key((high << 64 | low).to_le_bytes())
+}
+
+/// What one side says of itself.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Greeting {
+    /// Names the session. Its lowest bit is the rank that speaks.
+    pub token: u64,
+    pub nics: Vec<SocketAddr>,
+    /// The length of its subnets' prefix.
+    pub prefix_bits: u32,
+    pub datagram_bytes: u16,
+    pub queue_bytes: u32,
+    /// The sender's is the one that counts.
+    pub policy: Policy,
+}
+
+impl Greeting {
+    pub fn rank(&self) -> Rank {
+        (self.token & 1) as Rank
+    }
+
+    pub fn seal(&self, key: Key) -> Vec<u8> {
+        let body = postcard::to_allocvec(self).unwrap_or_default();
+        [&key.tag("greeting", &[&body]).to_le_bytes()[..], &body].concat()
+    }
+
+    /// Reads a datagram, if it is genuine under the key that `key_of` gives for its token.
+    pub fn open(datagram: &[u8], key_of: impl FnOnce(u64) -> Option<Key>) -> Option<Self> {
+        let (tag, body) = datagram.split_first_chunk()?;
+        let greeting: Self = postcard::from_bytes(body).ok()?;
+        let is_sound = (1..=MOST_NICS).contains(&greeting.nics.len())
+            && usize::from(greeting.datagram_bytes) >= LEAST_DATAGRAM_BYTES;
+        let expected = key_of(greeting.token)?.tag("greeting", &[body]);
+        (is_sound && expected == u64::from_le_bytes(*tag)).then_some(greeting)
+    }
+}
+
+/// What both sides work out alike from the two greetings.
+pub(super) struct Terms {
+    pub config: Config,
+    pub datagram_bytes: usize,
+    /// Each endpoint's.
+    pub addresses: Vec<SocketAddr>,
+}
+
+impl Terms {
+    pub fn agree(own: &Greeting, other: &Greeting, key: Key) -> Self {
+        let both @ [sender, receiver] =
+            if own.rank() == SENDER { [own, other] } else { [other, own] };
+        let interfaces =
+            both.map(|it| Interfaces { names: Vec::from_iter(0..it.nics.len()), preferred: 0 });
+        let map = Arc::new(NicMap::new(Arc::new(Layout::uniform(2, 1, 2)), &interfaces));
+        let addresses = [&sender.nics[..], &receiver.nics].concat();
+        let queue_bytes = sender.queue_bytes.min(receiver.queue_bytes) as usize;
+        let queue_bytes = queue_bytes.max(membership::MIN_QUEUE_FRAMES * LEAST_DATAGRAM_BYTES);
+        let datagram_bytes = usize::from(sender.datagram_bytes.min(receiver.datagram_bytes))
+            .min(queue_bytes / membership::MIN_QUEUE_FRAMES);
+        let is_near = |it: &SocketAddr| same_subnet(it.ip(), addresses[0].ip(), sender.prefix_bits);
+        let network = Network {
+            fabric: None,
+            rate: None,
+            link_delay: membership::LINK_DELAY,
+            frame_bytes: net::frame_bytes(datagram_bytes),
+            queue_bytes,
+            // A lone NIC has no rail to keep to.
+            cross_rail: addresses.iter().all(is_near) || both.iter().any(|it| it.nics.len() == 1),
+            non_blocking: false,
+            scale: Default::default(),
+        };
+        let (key, policy) = (derive(key, &sender.token.to_le_bytes()), sender.policy);
+        let config = Config { rank: own.rank(), incarnation: 0, map, key, policy, network };
+        Self { config, datagram_bytes, addresses }
+    }
+}

@@ -1,0 +1,152 @@
+//! Ordered, one-way connections between processes that share no job, store or layout. NCCL's network plugin is made
+//! of them.
+//!
+//! All the connections from one process to another share a *session*, which is a job of two ranks as far as the
+//! multipath layer knows: it has a key, a socket on each NIC, and its own verdicts. So there is failover between NICs,
+//! but no relaying by a third process.
+//!
+//! A thread runs the sessions. It never sees a caller's buffer: [`Sender::write`] and [`Receiver::read`] do the copying.
+//!
+//! | Module | Mechanism |
+//! |---|---|
+//! | `stream` | Cutting messages into pieces, ordering them again, and flow control |
+//! | `handshake` | The handle, and the two datagrams that start a session |
+//! | `session` | Sharing the multipath layer among connections, and giving up on a peer |
+//! | `driver` | Sockets, and the event loop |
+//! | `status` | What `graywire status` is told |
+
+mod driver;
+mod handshake;
+mod session;
+mod status;
+mod stream;
+
+use std::fs::File;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::driver::new_eventfd;
+use crate::error::During;
+use crate::net::interface;
+use crate::shm::heap::SharedHeap;
+use crate::shm::peers::ring;
+use crate::{Error, Settings, fork, fresh_key};
+pub use handshake::HANDLE_BYTES;
+use handshake::Handle;
+use session::Message;
+#[doc(hidden)]
+pub use session::exercise;
+use stream::Connection;
+pub use stream::{Receiver, Sender};
+
+/// How long a process that is leaving waits for its last messages to be acknowledged, and goes on acknowledging.
+const LINGER: Duration = Duration::from_secs(1);
+
+/// One process's end of all its connections. Its thread runs until the process ends.
+pub struct Node {
+    commands: Commands,
+    heap: SharedHeap,
+    /// Every handle is this one, with another connection's number.
+    handle: Handle,
+    fork_depth: u32,
+}
+
+enum Command {
+    Listen(Arc<Connection>),
+    Connect(Handle, Arc<Connection>),
+    Send(Arc<Connection>, Message, Bytes),
+    /// Drops the sender once all has been delivered, after ending every session if so asked.
+    Flush(bool, mpsc::Sender<()>),
+    Inspect(mpsc::Sender<status::Links>),
+}
+
+/// The way to the thread.
+#[derive(Clone)]
+struct Commands {
+    queue: mpsc::Sender<Command>,
+    shared: Arc<DriverState>,
+}
+
+struct DriverState {
+    eventfd: File,
+    is_asleep: AtomicBool,
+    has_stopped: AtomicBool,
+}
+
+impl Commands {
+    fn post(&self, command: Command) {
+        // If the thread has stopped, `has_stopped` fails every connection.
+        let _ = self.queue.send(command);
+        if self.shared.is_asleep.swap(false, SeqCst) {
+            ring(&self.shared.eventfd);
+        }
+    }
+
+    fn has_stopped(&self) -> bool {
+        self.shared.has_stopped.load(Relaxed)
+    }
+}
+
+impl Node {
+    /// Of the `settings`, it uses the interfaces, MTU, ports, key, deadline and policy.
+    pub fn start(settings: &Settings) -> Result<Self, Error> {
+        let (interfaces, _) = interface::choose(settings)?;
+        let (heap, _) = SharedHeap::create(1).during("reserving memory")?;
+        let (queue, inbox) = mpsc::channel();
+        let (eventfd, is_asleep, has_stopped) =
+            (new_eventfd().during("making an eventfd")?, false.into(), false.into());
+        let commands =
+            Commands { queue, shared: Arc::new(DriverState { eventfd, is_asleep, has_stopped }) };
+        let handle = driver::start(settings, interfaces, heap.clone(), &commands, inbox)?;
+        Ok(Self { commands, heap, handle, fork_depth: fork::depth() })
+    }
+
+    /// The names of the interfaces that have an address and a carrier signal.
+    pub fn usable_interfaces() -> Vec<String> {
+        let mut names = Vec::new();
+        for interface in interface::all() {
+            if interface.has_carrier && !names.contains(&interface.name) {
+                names.push(interface.name);
+            }
+        }
+        names
+    }
+
+    /// A connection's receiving end, and a handle by which one process can make the other.
+    pub fn listen(&self) -> Result<(Receiver, [u8; HANDLE_BYTES]), Error> {
+        let connection = Connection::new(fresh_key()?.tag("connection", &[]));
+        let handle = Handle { connection: connection.id, ..self.handle.clone() };
+        self.commands.post(Command::Listen(connection.clone()));
+        Ok((Receiver::new(connection, self.commands.clone()), handle.encode()))
+    }
+
+    /// Starts to connect, and does not wait.
+    pub fn connect(&self, handle: &[u8; HANDLE_BYTES]) -> Result<Sender, Error> {
+        let handle = Handle::decode(handle)?;
+        let connection = Connection::new(handle.connection);
+        self.commands.post(Command::Connect(handle, connection.clone()));
+        Ok(Sender::new(connection, self.commands.clone(), self.heap.clone()))
+    }
+
+    /// Waits, for a second at most, until peers have all that they were told. No kernel sends it after an exit.
+    pub fn flush(&self) {
+        self.wait_for_delivery(false);
+    }
+
+    /// As [`flush`](Self::flush), and then tells every peer that this process is leaving.
+    pub fn leave(&self) {
+        self.wait_for_delivery(true);
+    }
+
+    fn wait_for_delivery(&self, is_leaving: bool) {
+        if self.fork_depth == fork::depth() {
+            let (done, wait) = mpsc::channel();
+            self.commands.post(Command::Flush(is_leaving, done));
+            let _ = wait.recv_timeout(LINGER);
+        }
+    }
+}

@@ -1,0 +1,312 @@
+//! All the connections from one process to another, over one multipath layer. It opens no socket and reads no clock.
+//!
+//! A peer that is only slow to call is no failure, so what the deadline times is its thread's acknowledgement of a
+//! keep-alive, as with TCP's user timeout (RFC 5482).
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Relaxed, Release};
+use std::time::Duration;
+
+use bytes::Bytes;
+use graywire_engine::{BOARD_WORDS, Board, FrameCarrier, Heap, NicId, Outbound, PrivateHeap};
+use graywire_multipath::{Class, HEADER_BYTES, LinkEvent, Multipath, PeerMessage};
+use graywire_wire::{Key, LinkFault, Rank, Time, Verdict, VerdictSource};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::LINGER;
+use super::handshake::{Greeting, Handle, SENDER, Terms};
+use super::stream::{Connection, Route};
+use crate::driver::log;
+use crate::net::Carriers;
+
+/// The multipath layer's streams.
+const PIECES: u64 = 0;
+const CONTROL: u64 = 1;
+const KEEP_ALIVE: u64 = 2;
+
+/// A message's header, which follows its connection's number.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Message {
+    KeepAlive,
+    Open,
+    Piece {
+        number: u64,
+        is_last: bool,
+    },
+    /// So many pieces have been read.
+    Read(u64),
+    /// The same, since it may overtake that, and no more will be.
+    Close(u64),
+    /// The session ends.
+    Goodbye,
+}
+
+/// Connections by their numbers.
+pub(super) type Connections = FxHashMap<u64, Arc<Connection>>;
+
+pub(super) struct Session {
+    pub multipath: Multipath<FrameCarrier>,
+    pub connections: Connections,
+    /// This side's NICs, and their interfaces' names.
+    pub nics: Vec<(NicId, String)>,
+    route: Route,
+    peer: Rank,
+    window_bytes: usize,
+    /// Pieces that wait for the window, so that their paths are chosen as late as can be.
+    queue: VecDeque<PeerMessage>,
+    deadline: Duration,
+    review_at: Time,
+    /// When the last keep-alive was sent.
+    asked_at: Time,
+    pub is_leaving: bool,
+    /// Set by a goodbye, from either side.
+    ends_at: Time,
+}
+
+impl Session {
+    pub fn new(
+        (token, terms): (u64, &Terms),
+        names: impl Iterator<Item = String>,
+        deadline: Duration,
+        heap: Arc<dyn Heap>,
+        now: Time,
+    ) -> Self {
+        let (config, peer) = (&terms.config, 1 - terms.config.rank);
+        let board = PrivateBoard((0..BOARD_WORDS).map(|_| AtomicU64::new(0)).collect());
+        let route = Route {
+            session: token,
+            // A GPU may be polling the buffer for flags, so none of its lines is written in two parts.
+            piece_bytes: config.network.piece_bytes() / 128 * 128,
+            peer: terms.addresses[config.map.homes_of(peer)[0] as usize].ip().to_string().into(),
+            is_unreachable: Arc::default(),
+        };
+        Self {
+            multipath: config.multipath(heap, Arc::new(board), now),
+            connections: Connections::default(),
+            nics: config.map.endpoints_of(config.rank).iter().copied().zip(names).collect(),
+            route,
+            peer,
+            window_bytes: config.network.window_bytes(),
+            queue: VecDeque::new(),
+            deadline,
+            review_at: now,
+            asked_at: now,
+            is_leaving: false,
+            ends_at: Time::NEVER,
+        }
+    }
+
+    /// Takes a connection from this process.
+    pub fn open(&mut self, now: Time, connection: Arc<Connection>) {
+        self.send(now, connection.id, Message::Open, Bytes::new());
+        self.attach(connection);
+    }
+
+    fn attach(&mut self, connection: Arc<Connection>) {
+        connection.route.get_or_init(|| self.route.clone());
+        self.connections.insert(connection.id, connection);
+    }
+
+    pub fn send(&mut self, now: Time, id: u64, message: Message, body: Bytes) {
+        let mut header = [0; HEADER_BYTES];
+        // The longest is 22 bytes.
+        let _ = postcard::to_slice(&(id, message), &mut header);
+        let packed = PeerMessage { peer: self.peer, header, body };
+        match message {
+            Message::Piece { .. } => return self.queue.push_back(packed),
+            Message::KeepAlive => {
+                return self.multipath.send(now, Class::Urgent(KEEP_ALIVE), packed);
+            }
+            Message::Close(_) => drop(self.connections.remove(&id)),
+            Message::Goodbye => self.ends_at = now + LINGER,
+            Message::Open | Message::Read(_) => {}
+        }
+        self.multipath.send(now, Class::Urgent(CONTROL), packed);
+    }
+
+    /// Takes this machine's agent's verdict on the interface of this index.
+    pub fn handle_agent(
+        &mut self,
+        now: Time,
+        index: usize,
+        fault: Option<LinkFault>,
+        version: u64,
+    ) {
+        let verdict =
+            Verdict { link: self.nics[index].0, judge: VerdictSource::Agent, version, fault };
+        self.multipath.handle_verdict(now, verdict);
+    }
+
+    /// Acts on all that has arrived, which may take connections from `listeners`, and sends what the window allows.
+    pub fn advance(&mut self, now: Time, listeners: &mut Connections) {
+        self.multipath.service(now);
+        while let Some(message) = self.multipath.poll_received(now) {
+            self.handle(now, message, listeners);
+        }
+        self.multipath.take_change();
+        while let Some(event) = self.multipath.poll_event() {
+            self.log(event);
+        }
+        if now >= self.review_at {
+            self.keep_alive(now);
+        }
+        if !self.queue.is_empty() {
+            self.multipath.carriers_mut().iter_mut().for_each(|it| it.handle_call(now));
+            let health = self.multipath.health();
+            let links = self.nics.iter().filter(|(nic, _)| health.is_in_service(*nic)).count();
+            while self.multipath.undelivered_bytes(PIECES) < links.max(1) * self.window_bytes
+                && let Some(piece) = self.queue.pop_front()
+            {
+                self.multipath.send(now, Class::Bulk(PIECES), piece);
+            }
+        }
+        // Only the sender knows that no other connection is on its way.
+        let is_unused =
+            self.connections.is_empty() && (self.peer != SENDER || self.is_unreachable());
+        if (is_unused || self.is_leaving) && self.ends_at == Time::NEVER && self.is_flushed() {
+            self.send(now, 0, Message::Goodbye, Bytes::new());
+        }
+    }
+
+    fn handle(&mut self, now: Time, packed: PeerMessage, listeners: &mut Connections) {
+        let Ok((id, message)) = postcard::from_bytes::<(u64, Message)>(&packed.header) else {
+            return;
+        };
+        // Any message may overtake the one that opens its connection.
+        if let Some(listener) = (self.peer == SENDER).then(|| listeners.remove(&id)).flatten() {
+            self.attach(listener);
+        }
+        match (message, self.connections.get(&id)) {
+            (Message::Goodbye, _) => {
+                self.close_all();
+                self.ends_at = self.ends_at.min(now + LINGER);
+                self.queue.clear();
+                for stream in [PIECES, CONTROL, KEEP_ALIVE] {
+                    self.multipath.cancel(stream, |_| true);
+                }
+            }
+            (Message::Open, None) => self.send(now, id, Message::Close(0), Bytes::new()),
+            (Message::Piece { number, is_last }, Some(it)) if self.peer == SENDER => {
+                it.handle_piece(number, packed.body, is_last);
+            }
+            (Message::Read(count) | Message::Close(count), Some(it)) => {
+                if self.peer != SENDER {
+                    it.read.fetch_max(count, Release);
+                }
+                it.is_closed.fetch_or(matches!(message, Message::Close(_)), Release);
+            }
+            _ => {}
+        }
+    }
+
+    fn keep_alive(&mut self, now: Time) {
+        let interval = (self.deadline / 20).clamp(Duration::from_millis(1), LINGER);
+        self.review_at = now + interval;
+        if self.multipath.undelivered_bytes(KEEP_ALIVE) == 0 && self.ends_at == Time::NEVER {
+            self.asked_at = now;
+            self.send(now, 0, Message::KeepAlive, Bytes::from_static(&[0]));
+        }
+        // A path may carry small frames and lose every large one.
+        let oldest = self.multipath.oldest_unacknowledged().map_or(now, |(_, sent_at)| sent_at);
+        let silence = now - oldest.min(self.asked_at);
+        // One interval may pass before a keep-alive is sent, and another before this is looked at.
+        let is_unreachable = silence > self.deadline.saturating_sub(2 * interval);
+        self.route.is_unreachable.store(is_unreachable, Release);
+    }
+
+    /// Each side tells of its own links, for as long as anybody depends on them.
+    fn log(&self, event: LinkEvent) {
+        let LinkEvent::Verdict(verdict, _) = event else { return };
+        let own = self.nics.iter().find(|(nic, _)| *nic == verdict.link);
+        if let Some((_, name)) = own.filter(|_| self.is_in_use()) {
+            log::write_verdict(name, &self.route.peer, verdict);
+        }
+    }
+
+    pub fn close_all(&self) {
+        self.connections.values().for_each(|it| it.is_closed.store(true, Release));
+    }
+
+    fn is_unreachable(&self) -> bool {
+        self.route.is_unreachable.load(Relaxed)
+    }
+
+    /// Whether it takes new connections.
+    pub fn is_open(&self) -> bool {
+        self.ends_at == Time::NEVER && !self.is_unreachable()
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        self.ends_at == Time::NEVER && !self.connections.is_empty()
+    }
+
+    /// Whether the peer has all that it was told, or never will.
+    pub fn is_flushed(&self) -> bool {
+        self.queue.is_empty() && self.multipath.is_drained() || self.is_unreachable()
+    }
+
+    pub fn has_ended(&self, now: Time) -> bool {
+        now >= self.ends_at
+    }
+
+    pub fn next_wake(&self) -> Time {
+        match self.multipath.has_output() {
+            true => Time::ZERO,
+            false => self.multipath.next_wake().min(self.review_at).min(self.ends_at),
+        }
+    }
+}
+
+impl Carriers for Session {
+    fn carrier(&mut self, index: usize) -> &mut FrameCarrier {
+        &mut self.multipath.carriers_mut()[index]
+    }
+
+    fn poll_outbound(&mut self, now: Time, index: usize, out: &mut [u8]) -> Option<Outbound> {
+        self.carrier(index).poll_frame(now, out).or_else(|| {
+            self.multipath.poll_monitors(now);
+            None
+        })
+    }
+}
+
+/// The scheduler's board, in a server of one rank.
+struct PrivateBoard(Box<[AtomicU64]>);
+
+impl Board for PrivateBoard {
+    fn publish(&self, index: usize, word: u64) {
+        self.0[index].store(word, Relaxed);
+    }
+
+    fn word_of(&self, _: Rank, index: usize) -> u64 {
+        self.0[index].load(Relaxed)
+    }
+}
+
+/// For the fuzzer: takes `input` for a handle, and for a greeting and messages from a peer that has the key.
+pub fn exercise(input: &[u8]) {
+    let _ = Handle::decode(input).map(Handle::encode);
+    let key = Key([7; 16]);
+    assert!(Greeting::open(input, |_| Some(key)).is_none());
+    let Ok((other, headers)) = postcard::take_from_bytes::<Greeting>(input) else { return };
+    let Some(other) = Greeting::open(&other.seal(key), |_| Some(key)) else { return };
+    let nics = vec![([127, 0, 0, 1], 1).into(); 2];
+    let terms =
+        Terms::agree(&Greeting { token: other.token ^ 1, nics, ..other.clone() }, &other, key);
+    let (mut now, mut out) = (Time::ZERO, vec![0; 1 << 17]);
+    let mut session = Session::new((0, &terms), [].into_iter(), LINGER, Arc::new(PrivateHeap), now);
+    let mut listeners = Connections::from_iter([(1, Connection::new(1))]);
+    session.open(now, Connection::new(2));
+    assert!(session.route.piece_bytes > 0);
+    for bytes in headers.chunks(12) {
+        let header = std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0));
+        let message = PeerMessage { peer: other.rank(), header, body: bytes.to_vec().into() };
+        session.handle(now, message, &mut listeners);
+        now = now + LINGER / 16;
+        session.advance(now, &mut listeners);
+        (0..2).for_each(|index| drop(session.poll_outbound(now, index, &mut out)));
+    }
+}

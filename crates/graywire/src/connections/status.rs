@@ -1,0 +1,150 @@
+//! Shows one machine's processes to `graywire status`, as a job of one server that is called `nccl`.
+//!
+//! They have no ranks and no key in common, so each takes the first free number in their runtime directory, and the key
+//! that the first of them left there. A session cannot tell which end of a rail is at fault, so an interface is shown
+//! as faulty only if it is so toward every peer.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::net::Ipv4Addr;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use graywire_engine::{GroupId, GroupSnapshot, NicLoad, Snapshot};
+use graywire_wire::{Key, MAX_RANKS, Rank, Verdict};
+
+use super::session::Session;
+use super::{Command, Commands};
+use crate::control::{ControlEndpoint, ControlSocket, NicPlace, Overview, Question, Vitals};
+use crate::fork::Unshared;
+use crate::join::membership;
+use crate::join::runtime_dir::{Gate, private_root};
+use crate::net::interface::Interface;
+use crate::{Settings, fresh_key, now};
+
+const PATIENCE: Duration = Duration::from_millis(200);
+
+/// The state of this process's interfaces, which are numbered from 0.
+pub(super) struct Links(Snapshot);
+
+impl Links {
+    pub fn of<'a>(sessions: impl Iterator<Item = &'a Session>, interfaces: usize) -> Self {
+        let sessions = Vec::from_iter(sessions.filter(|it| it.is_in_use()));
+        let loads = Vec::from_iter(sessions.iter().map(|it| it.multipath.loads(now())));
+        let mut snapshot = Snapshot::default();
+        for (index, link) in (0..interfaces).zip(0..) {
+            let mut each = sessions.iter().map(|session| {
+                let (health, own) = (session.multipath.health(), session.nics[index].0);
+                let mut faulty =
+                    health.verdicts().filter(|(it, _)| it.link == own && it.fault.is_some());
+                faulty.next().map(|verdict| (verdict, health.is_in_service(own)))
+            });
+            if let Some(((verdict, since), is_in_service)) = each.next().flatten()
+                && each.all(|it| it.is_some())
+            {
+                snapshot.faulty.push((Verdict { link, ..verdict }, since));
+                snapshot.excluded.extend((!is_in_service).then_some(link));
+            }
+            let own = || loads.iter().map(|it| &it[index]);
+            let troubles: Option<Vec<_>> = own().map(|it| it.troubled_paths.first()).collect();
+            snapshot.nics.push(NicLoad {
+                nic: link,
+                recent_bytes: own().map(|it| it.recent_bytes).sum(),
+                delivery_time: own().map(|it| it.delivery_time).max().unwrap_or_default(),
+                troubled_paths: troubles.iter().flatten().take(1).map(|it| (link, it.1)).collect(),
+            });
+        }
+        let carriers = sessions.iter().flat_map(|it| it.multipath.carriers());
+        snapshot.transport = carriers.map(|it| it.counters()).sum();
+        Self(snapshot)
+    }
+}
+
+/// Answers on loopback for as long as the result is kept.
+pub(super) fn serve(
+    settings: &Settings,
+    interfaces: &[Interface],
+    commands: Commands,
+) -> io::Result<(ControlEndpoint, [Unshared<File>; 2])> {
+    let (key, rank, locks) = enrol(settings)?;
+    let own = Vitals {
+        rank,
+        size: rank + 1,
+        host: nix::unistd::gethostname()?.to_string_lossy().into(),
+        pid: std::process::id(),
+        interfaces: interfaces.iter().map(|it| it.name.clone()).collect(),
+        monitor: None,
+        now: now(),
+        snapshot: None,
+        tally: Default::default(),
+    };
+    let answer = move |question| {
+        let (reply, replies) = mpsc::channel();
+        commands.post(Command::Inspect(reply));
+        let Links(mut snapshot) = replies.recv_timeout(PATIENCE).ok()?;
+        match question {
+            Question::Vitals => {
+                snapshot.groups.push(GroupSnapshot {
+                    group: GroupId::WORLD,
+                    epoch: 0,
+                    joined: true,
+                    called: 0,
+                    committed: 0,
+                    step: None,
+                    waiting_since: None,
+                });
+                postcard::to_allocvec(&Vitals {
+                    now: now(),
+                    snapshot: Some(snapshot),
+                    ..own.clone()
+                })
+                .ok()
+            }
+            Question::Overview => {
+                let place = |rail| NicPlace { server: 0, rail, owner: rank, interface: rail };
+                let overview = Overview {
+                    homes: vec![0; own.size as usize],
+                    nics: (0..own.interfaces.len() as u32).map(place).collect(),
+                    faulty: snapshot
+                        .faulty
+                        .iter()
+                        .map(|&(it, since)| (it, now() - since))
+                        .collect(),
+                    excluded: snapshot.excluded,
+                    spreads: true,
+                    is_under_nccl: true,
+                    ..Overview::default()
+                };
+                postcard::to_allocvec(&overview).ok()
+            }
+            _ => None,
+        }
+    };
+    let socket = ControlSocket::bind(Ipv4Addr::LOCALHOST.into(), "")?;
+    Ok((socket.open(Some("nccl"), Some(rank), key, String::new(), answer)?, locks))
+}
+
+/// The machine's key and a number for this process, which are its own while it holds the two files.
+fn enrol(settings: &Settings) -> io::Result<(Key, Rank, [Unshared<File>; 2])> {
+    let job = format!(
+        "nccl {:?} {} {}",
+        settings.job,
+        settings.master_port,
+        membership::network_namespace()
+    );
+    let gate = Gate::enter(&private_root()?)?;
+    let directory = gate.runtime_dir(membership::digest(job.as_bytes()), false)?;
+    let (file, mut key) =
+        (Unshared::new(directory.open("key")?), fresh_key().map_err(io::Error::other)?);
+    if (&*file).read_exact(&mut key.0).is_err() {
+        (&*file).write_all(&key.0)?;
+    }
+    file.lock_shared()?;
+    for rank in 0..MAX_RANKS {
+        let place = Unshared::new(directory.open(&rank.to_string())?);
+        if place.try_lock().is_ok() {
+            return Ok((key, rank, [file, place]));
+        }
+    }
+    Err(io::ErrorKind::AddrInUse.into())
+}

@@ -1,0 +1,190 @@
+//! The two ends of a connection, which run on their callers' threads.
+//!
+//! A message is cut into numbered pieces, which take any NIC and arrive in any order. The receiver says how many it has
+//! read. That one count is both flow control, like QUIC's `MAX_STREAM_DATA`, and the sign that a message has arrived.
+
+use std::collections::BTreeMap;
+use std::io::{Error, ErrorKind, Result};
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use graywire_engine::Heap;
+use parking_lot::Mutex;
+
+use super::session::Message;
+use super::{Command, Commands};
+use crate::shm::heap::SharedHeap;
+
+/// How many pieces may be unread: about 7 MiB, where NCCL has 4 MiB in flight by default.
+const WINDOW_PIECES: u64 = 128;
+
+/// What one end shares with the driver.
+#[derive(Default)]
+pub(super) struct Connection {
+    pub id: u64,
+    /// Set once the other end has been found.
+    pub route: OnceLock<Route>,
+    /// Why it never will be.
+    pub refusal: OnceLock<String>,
+    /// How many pieces the receiver is known to have read.
+    pub read: AtomicU64,
+    /// Whether the other end has gone.
+    pub is_closed: AtomicBool,
+    /// Each unread piece, and whether it ends a message.
+    arrived: Mutex<BTreeMap<u64, (Bytes, bool)>>,
+}
+
+/// What a connection knows of its session.
+#[derive(Clone)]
+pub(super) struct Route {
+    pub session: u64,
+    pub piece_bytes: usize,
+    pub peer: Arc<str>,
+    /// Whether the peer has been silent for the whole deadline. That ends if it answers.
+    pub is_unreachable: Arc<AtomicBool>,
+}
+
+impl Connection {
+    pub fn new(id: u64) -> Arc<Self> {
+        Arc::new(Self { id, ..Self::default() })
+    }
+
+    pub fn handle_piece(&self, number: u64, body: Bytes, is_last: bool) {
+        if number.wrapping_sub(self.read.load(Relaxed)) < WINDOW_PIECES {
+            self.arrived.lock().insert(number, (body, is_last));
+        }
+    }
+
+    /// Why it is no use to wait. Callers ask this before they look for progress, which may have come just before.
+    fn trouble(&self, commands: &Commands) -> Result<()> {
+        let (kind, text) = match (self.route.get(), self.refusal.get()) {
+            _ if commands.has_stopped() => {
+                (ErrorKind::Other, "the network thread has stopped".into())
+            }
+            (_, Some(refusal)) => (ErrorKind::NotConnected, refusal.clone()),
+            (Some(Route { peer, .. }), _) if self.is_closed.load(Acquire) => {
+                (ErrorKind::ConnectionReset, format!("{peer} has closed the connection"))
+            }
+            (Some(Route { peer, is_unreachable, .. }), _) if is_unreachable.load(Acquire) => (
+                ErrorKind::TimedOut,
+                format!("{peer} has not answered by any NIC within the deadline"),
+            ),
+            _ => return Ok(()),
+        };
+        Err(Error::new(kind, text))
+    }
+
+    fn is_open(&self, commands: &Commands) -> Result<bool> {
+        let trouble = self.trouble(commands);
+        if self.route.get().is_some() { Ok(true) } else { trouble.map(|()| false) }
+    }
+}
+
+/// The sending end. No method blocks.
+pub struct Sender {
+    connection: Arc<Connection>,
+    commands: Commands,
+    heap: SharedHeap,
+    written: u64,
+}
+
+impl Sender {
+    pub(super) fn new(connection: Arc<Connection>, commands: Commands, heap: SharedHeap) -> Self {
+        Self { connection, commands, heap, written: 0 }
+    }
+
+    /// Whether the other process has answered yet.
+    pub fn is_open(&self) -> Result<bool> {
+        self.connection.is_open(&self.commands)
+    }
+
+    /// Copies as much of `message` as there is room for, from `offset` on, and advances that. It must be called again
+    /// until it returns the message's mark, for [`has_arrived`](Self::has_arrived).
+    pub fn write(&mut self, message: &[u8], offset: &mut usize) -> Result<Option<u64>> {
+        self.connection.trouble(&self.commands)?;
+        let Some(route) = self.connection.route.get() else { return Ok(None) };
+        while self.written.saturating_sub(self.connection.read.load(Acquire)) < WINDOW_PIECES {
+            let rest = message.get(*offset..).unwrap_or_default();
+            let (piece, rest) = rest.split_at(rest.len().min(route.piece_bytes));
+            let mut block = self.heap.allocate(piece.len());
+            (*block).as_mut().copy_from_slice(piece);
+            let header = Message::Piece { number: self.written, is_last: rest.is_empty() };
+            let body = block.freeze(piece.len());
+            self.commands.post(Command::Send(self.connection.clone(), header, body));
+            (self.written, *offset) = (self.written + 1, *offset + piece.len());
+            if rest.is_empty() {
+                return Ok(Some(self.written));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether the message with this mark is in the receiver's buffer.
+    pub fn has_arrived(&self, mark: u64) -> Result<bool> {
+        let trouble = self.connection.trouble(&self.commands);
+        if self.connection.read.load(Acquire) >= mark { Ok(true) } else { trouble.map(|()| false) }
+    }
+}
+
+/// The receiving end. No method blocks.
+pub struct Receiver {
+    connection: Arc<Connection>,
+    commands: Commands,
+    /// How many pieces the sender has been told were read.
+    reported: u64,
+}
+
+impl Receiver {
+    pub(super) fn new(connection: Arc<Connection>, commands: Commands) -> Self {
+        Self { connection, commands, reported: 0 }
+    }
+
+    /// Whether another process has connected yet.
+    pub fn is_open(&self) -> Result<bool> {
+        self.connection.is_open(&self.commands)
+    }
+
+    /// Copies what has come of the next message into `buffer`, from `filled` on, and advances that. It must be called
+    /// again until it says that the message is whole.
+    pub fn read(&mut self, buffer: &mut [u8], filled: &mut usize) -> Result<bool> {
+        let (connection, room) = (&self.connection, buffer.len());
+        let trouble = connection.trouble(&self.commands);
+        loop {
+            let number = connection.read.load(Relaxed);
+            let piece = connection.arrived.lock().remove(&number);
+            let Some((body, is_last)) = piece else { return trouble.map(|()| false) };
+            let Some(place) = buffer.get_mut(*filled..*filled + body.len()) else {
+                connection.handle_piece(number, body, is_last);
+                let problem = format!("a message is longer than the {room} bytes posted for it");
+                return Err(Error::new(ErrorKind::InvalidData, problem));
+            };
+            place.copy_from_slice(&body);
+            *filled += body.len();
+            let read = number + 1;
+            connection.read.store(read, Relaxed);
+            if is_last || read - self.reported >= WINDOW_PIECES / 4 {
+                self.reported = read;
+                let message = Message::Read(read);
+                self.commands.post(Command::Send(connection.clone(), message, Bytes::new()));
+            }
+            if is_last {
+                return Ok(true);
+            }
+        }
+    }
+}
+
+impl Drop for Sender {
+    fn drop(&mut self) {
+        self.commands.post(Command::Send(self.connection.clone(), Message::Close(0), Bytes::new()));
+    }
+}
+
+impl Drop for Receiver {
+    fn drop(&mut self) {
+        let close = Message::Close(self.reported);
+        self.commands.post(Command::Send(self.connection.clone(), close, Bytes::new()));
+    }
+}

@@ -1,0 +1,377 @@
+//! The C interface, after `net_v10.h`, `net_v11.h` and `net_v12.h` in NCCL's source. No panic crosses it.
+//!
+//! Every function here trusts its pointers as far as those headers say: each is valid, and an object is one that this
+//! plugin made and that has not been closed. NCCL's pointers to results are taken as references.
+
+#![allow(unsafe_code)]
+
+use std::ffi::{CStr, CString, c_char, c_int, c_ulong, c_void};
+use std::io::{Error, ErrorKind, Result, Write};
+use std::mem::MaybeUninit;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::ptr;
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::comm::{Comm, End, Ticket};
+use crate::plugin::{Handle, Listener, Plugin};
+
+// The values of `ncclResult_t`.
+const SUCCESS: c_int = 0;
+const SYSTEM_ERROR: c_int = 2;
+const INTERNAL_ERROR: c_int = 3;
+const INVALID_USAGE: c_int = 5;
+const REMOTE_ERROR: c_int = 6;
+
+const LOG_WARN: c_int = 2;
+const LOG_INFO: c_int = 3;
+const SUBSYSTEMS_INIT_AND_NET: c_ulong = 1 | 16;
+const POINTER_HOST: c_int = 1;
+const NAME: &CStr = c"graywire";
+/// `test` gives a size as an `int`.
+const MOST_BYTES: usize = 1 << 30;
+
+type Logger = unsafe extern "C" fn(c_int, c_ulong, *const c_char, c_int, *const c_char, ...);
+type Out<'a, T> = &'a mut MaybeUninit<T>;
+type Unused = *mut c_void;
+
+static PLUGIN: OnceLock<Result<Plugin>> = OnceLock::new();
+static LOGGER: OnceLock<Logger> = OnceLock::new();
+static OPEN_COMMS: AtomicUsize = AtomicUsize::new(0);
+
+/// A version's table: its name, and then its functions, of which some may be null.
+#[repr(transparent)]
+pub struct Table<const N: usize>([*const (); N]);
+
+// SAFETY: it points only at code and at a constant.
+unsafe impl<const N: usize> Sync for Table<N> {}
+
+macro_rules! table {
+    ([$($first:expr),*], $($last:expr),*) => {
+        Table([
+            NAME.as_ptr().cast(),
+            $($first as _,)*
+            accept as _,
+            register as _,
+            ptr::null(), // regMrDmaBuf
+            deregister as _,
+            isend as _,
+            irecv as _,
+            iflush as _,
+            test as _,
+            close as _,
+            close as _,
+            close_listener as _,
+            ptr::null(), // getDeviceMr
+            ptr::null(), // irecvConsumed
+            ptr::null(), // makeVDevice
+            $($last as _,)*
+        ])
+    };
+}
+
+#[unsafe(export_name = "ncclNetPlugin_v10")]
+static V10: Table<20> = table!([init_v10, devices, properties::<4, ()>, listen_v10, connect_v10],);
+#[unsafe(export_name = "ncclNetPlugin_v11")]
+static V11: Table<22> =
+    table!([init, devices, properties::<4, TailV11>, listen, connect], finalize, ptr::null());
+#[unsafe(export_name = "ncclNetPlugin_v12")]
+static V12: Table<22> =
+    table!([init, devices, properties::<8, TailV12>, listen, connect], finalize, ptr::null());
+
+/// The versions differ in how many devices can be merged, and in what follows the last common field.
+#[repr(C)]
+struct Properties<const MERGED: usize, T> {
+    name: *const c_char,
+    pci_path: *const c_char,
+    guid: u64,
+    pointer_support: c_int,
+    registration_is_global: c_int,
+    force_flush: c_int,
+    mbits: c_int,
+    port: c_int,
+    latency: f32,
+    max_comms: c_int,
+    max_receives: c_int,
+    device_type: c_int,
+    device_version: c_int,
+    merged_count: c_int,
+    merged: [c_int; MERGED],
+    max_p2p_bytes: usize,
+    max_collective_bytes: usize,
+    tail: T,
+}
+
+trait Tail {
+    const VALUE: Self;
+}
+
+/// `maxMultiRequestSize`.
+#[repr(C)]
+struct TailV11(c_int);
+/// The same, and then `railId` and `planeId`, which are undefined.
+#[repr(C)]
+struct TailV12(c_int, i16, i16);
+
+impl Tail for () {
+    const VALUE: Self = ();
+}
+
+impl Tail for TailV11 {
+    const VALUE: Self = Self(1);
+}
+
+impl Tail for TailV12 {
+    const VALUE: Self = Self(1, -1, -1);
+}
+
+fn log(level: c_int, text: &str) {
+    let text = CString::new(format!("NET/Graywire : {text}")).unwrap_or_default();
+    if let Some(logger) = LOGGER.get() {
+        // SAFETY: the format takes one string, and all three are terminated.
+        unsafe {
+            logger(level, SUBSYSTEMS_INIT_AND_NET, NAME.as_ptr(), 0, c"%s".as_ptr(), text.as_ptr())
+        };
+    }
+}
+
+/// Runs one of NCCL's calls, and turns an error or a panic into a result code.
+fn guard(call: impl FnOnce() -> Result<()>) -> c_int {
+    let report = |error: Error| {
+        log(LOG_WARN, &error.to_string());
+        match error.kind() {
+            ErrorKind::TimedOut | ErrorKind::ConnectionReset | ErrorKind::NotConnected => {
+                REMOTE_ERROR
+            }
+            ErrorKind::InvalidInput | ErrorKind::InvalidData => INVALID_USAGE,
+            _ => SYSTEM_ERROR,
+        }
+    };
+    catch_unwind(AssertUnwindSafe(|| call().map_or_else(report, |()| SUCCESS)))
+        .unwrap_or(INTERNAL_ERROR)
+}
+
+fn plugin() -> Result<&'static Plugin> {
+    let started = PLUGIN.get().ok_or(ErrorKind::InvalidInput)?;
+    started.as_ref().map_err(|error| Error::other(error.to_string()))
+}
+
+fn start() -> Result<Plugin> {
+    // NCCL goes on with another transport in silence, and the job would seem to be protected.
+    let plugin = Plugin::start().inspect_err(|error| {
+        let _ = writeln!(std::io::stderr(), "graywire: the NCCL plugin cannot start: {error}");
+    })?;
+    log(LOG_INFO, &format!("Using {}", plugin.interfaces.join(", ")));
+    // SAFETY: the library is never unloaded.
+    unsafe { libc::atexit(leave) };
+    Ok(plugin)
+}
+
+extern "C" fn leave() {
+    let _ = catch_unwind(|| plugin().map(|plugin| plugin.node.leave()));
+}
+
+extern "C" fn init_v10(logger: Option<Logger>, _profiler: Unused) -> c_int {
+    guard(|| {
+        logger.map(|logger| LOGGER.set(logger));
+        PLUGIN.get_or_init(start);
+        plugin().map(drop)
+    })
+}
+
+extern "C" fn init(
+    context: Out<Unused>,
+    _: u64,
+    _: Unused,
+    logger: Option<Logger>,
+    profiler: Unused,
+) -> c_int {
+    context.write(ptr::dangling_mut());
+    init_v10(logger, profiler)
+}
+
+extern "C" fn finalize(_context: Unused) -> c_int {
+    SUCCESS
+}
+
+extern "C" fn devices(count: Out<c_int>) -> c_int {
+    count.write(1);
+    SUCCESS
+}
+
+extern "C" fn properties<const MERGED: usize, T: Tail>(
+    _device: c_int,
+    out: Out<Properties<MERGED, T>>,
+) -> c_int {
+    guard(|| {
+        out.write(Properties {
+            name: NAME.as_ptr(),
+            pci_path: ptr::null(),
+            guid: 0,
+            pointer_support: POINTER_HOST,
+            registration_is_global: 0,
+            force_flush: 0,
+            mbits: plugin()?.mbits(),
+            port: 0,
+            latency: 0.0,
+            max_comms: 65_536,
+            max_receives: 1,
+            device_type: 0,
+            device_version: 0,
+            merged_count: 1,
+            merged: [0; MERGED],
+            max_p2p_bytes: MOST_BYTES,
+            max_collective_bytes: MOST_BYTES,
+            tail: T::VALUE,
+        });
+        Ok(())
+    })
+}
+
+extern "C" fn listen_v10(
+    _device: c_int,
+    handle: Out<Handle>,
+    out: Out<Option<Box<Listener>>>,
+) -> c_int {
+    guard(|| {
+        let (listener, bytes) = plugin()?.listen()?;
+        handle.write(bytes);
+        out.write(Some(Box::new(listener)));
+        Ok(())
+    })
+}
+
+extern "C" fn listen(
+    _: Unused,
+    device: c_int,
+    handle: Out<Handle>,
+    out: Out<Option<Box<Listener>>>,
+) -> c_int {
+    listen_v10(device, handle, out)
+}
+
+/// Gives NCCL the connection that `make` has made, or null if it must ask again.
+fn open(out: Out<Option<Box<Comm>>>, make: impl FnOnce(&Plugin) -> Result<Option<End>>) -> c_int {
+    let out = out.write(None);
+    guard(|| {
+        *out = make(plugin()?)?.map(Comm::new).map(Box::new);
+        match out {
+            Some(_) => _ = OPEN_COMMS.fetch_add(1, Relaxed),
+            // NCCL asks in a tight loop, and may be keeping the plugin's thread from a core.
+            None => std::thread::yield_now(),
+        }
+        Ok(())
+    })
+}
+
+extern "C" fn connect_v10(
+    _: c_int,
+    _: Unused,
+    handle: &Handle,
+    out: Out<Option<Box<Comm>>>,
+    _: Unused,
+) -> c_int {
+    open(out, |plugin| Ok(plugin.connect(handle)?.map(End::Sender)))
+}
+
+extern "C" fn connect(
+    _: Unused,
+    _: c_int,
+    handle: &Handle,
+    out: Out<Option<Box<Comm>>>,
+    _: Unused,
+) -> c_int {
+    open(out, |plugin| Ok(plugin.connect(handle)?.map(End::Sender)))
+}
+
+extern "C" fn accept(listener: &mut Listener, out: Out<Option<Box<Comm>>>, _: Unused) -> c_int {
+    open(out, |plugin| Ok(plugin.accept(listener)?.map(End::Receiver)))
+}
+
+extern "C" fn register(
+    _comm: Unused,
+    _data: Unused,
+    _bytes: usize,
+    kind: c_int,
+    out: Out<Unused>,
+) -> c_int {
+    out.write(ptr::null_mut());
+    if kind == POINTER_HOST { SUCCESS } else { INTERNAL_ERROR }
+}
+
+extern "C" fn deregister(_comm: Unused, _registration: Unused) -> c_int {
+    SUCCESS
+}
+
+unsafe extern "C" fn isend(
+    comm: &Comm,
+    data: *mut u8,
+    bytes: usize,
+    _tag: c_int,
+    _registration: Unused,
+    _profiler: Unused,
+    out: Out<*const Ticket>,
+) -> c_int {
+    guard(|| {
+        // SAFETY: NCCL lends the buffer until the request is done.
+        out.write(unsafe { comm.post(data, bytes) });
+        Ok(())
+    })
+}
+
+unsafe extern "C" fn irecv(
+    comm: &Comm,
+    count: c_int,
+    data: &*mut u8,
+    bytes: &usize,
+    _tags: Unused,
+    _registrations: Unused,
+    _profilers: Unused,
+    out: Out<*const Ticket>,
+) -> c_int {
+    if count != 1 {
+        return INTERNAL_ERROR;
+    }
+    // SAFETY: the same promise is made for this buffer, and the connection knows which way to copy.
+    unsafe { isend(comm, *data, *bytes, 0, ptr::null_mut(), ptr::null_mut(), out) }
+}
+
+/// Only a receive into a GPU's memory needs one.
+extern "C" fn iflush(_: Unused, _: c_int, _: Unused, _: Unused, _: Unused, _: Unused) -> c_int {
+    INTERNAL_ERROR
+}
+
+unsafe extern "C" fn test(
+    ticket: *const Ticket,
+    done: Out<c_int>,
+    size: Option<Out<c_int>>,
+) -> c_int {
+    let done = done.write(0);
+    guard(|| {
+        // SAFETY: NCCL tests a request only until it is done, and no reference to it is kept over the test.
+        let comm = unsafe { ticket.as_ref() }.ok_or(ErrorKind::InvalidInput)?.comm()?;
+        if let Some(bytes) = comm.test(ticket)? {
+            size.map(|size| size.write(bytes as c_int));
+            *done = 1;
+        }
+        Ok(())
+    })
+}
+
+/// A process may end at once after its last close, and without running its exit handlers.
+extern "C" fn close(comm: Option<Box<Comm>>) -> c_int {
+    guard(|| {
+        if comm.map(drop).is_some() && OPEN_COMMS.fetch_sub(1, Relaxed) == 1 {
+            plugin()?.node.flush();
+        }
+        Ok(())
+    })
+}
+
+extern "C" fn close_listener(listener: Option<Box<Listener>>) -> c_int {
+    guard(|| {
+        drop(listener);
+        Ok(())
+    })
+}

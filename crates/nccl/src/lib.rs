@@ -1,0 +1,14 @@
+//! `libnccl-net-graywire.so`: NCCL's network API, versions 10 to 12, over [`graywire::connections`].
+//!
+//! NCCL is shown one device, which is all the interfaces together, and which takes host memory only.
+//! `docs/accelerators.md` says how to use it.
+//!
+//! | Module | What it is |
+//! |---|---|
+//! | `abi` | The structures that NCCL looks for, and their functions |
+//! | `plugin` | What a process has one of, and the choice of interfaces |
+//! | `comm` | A connection's queue of requests |
+
+mod abi;
+mod comm;
+mod plugin;

@@ -1,0 +1,125 @@
+//! What a process has one of, however many communicators it makes.
+
+use std::collections::BTreeMap;
+use std::io::{Error, ErrorKind, Result};
+use std::time::{Duration, Instant};
+
+use graywire::Settings;
+use graywire::connections::{HANDLE_BYTES, Node, Receiver, Sender};
+use parking_lot::Mutex;
+
+/// What NCCL's own socket transport takes an interface for if the kernel does not say.
+const DEFAULT_MBITS: i32 = 10_000;
+
+pub type Handle = [u8; HANDLE_BYTES];
+
+pub struct Plugin {
+    pub node: Node,
+    pub interfaces: Vec<String>,
+    deadline: Duration,
+    /// NCCL calls again with the same handle until it is given a connection.
+    connecting: Mutex<BTreeMap<Handle, Sender>>,
+}
+
+pub struct Listener {
+    receiver: Option<Receiver>,
+    asked_at: Option<Instant>,
+}
+
+impl Plugin {
+    pub fn start() -> Result<Self> {
+        let variable = |name: &str| std::env::var(name).ok().filter(|text| !text.is_empty());
+        let mut settings = Settings::from_lookup(|name| match name {
+            "RANK" => Some("0".into()),
+            "WORLD_SIZE" => Some("1".into()),
+            "MASTER_PORT" | "SLURM_JOB_ID" => variable(name),
+            _ => variable(name).filter(|_| name.starts_with("GRAYWIRE_")),
+        })
+        .map_err(Error::other)?;
+        if settings.interfaces.is_empty() {
+            settings.interfaces = choose(variable("NCCL_SOCKET_IFNAME"), Node::usable_interfaces());
+        }
+        if settings.interfaces.is_empty() {
+            return Err(Error::other("NCCL_SOCKET_IFNAME names no interface that is up"));
+        }
+        let node = Node::start(&settings).map_err(Error::other)?;
+        let Settings { interfaces, deadline, .. } = settings;
+        Ok(Self { node, interfaces, deadline, connecting: Mutex::default() })
+    }
+
+    /// The speed of all the interfaces together, from which NCCL decides how many channels to use.
+    pub fn mbits(&self) -> i32 {
+        let speed = |name| {
+            let text = std::fs::read_to_string(format!("/sys/class/net/{name}/speed")).ok()?;
+            text.trim().parse().ok().filter(|&mbits| mbits > 0)
+        };
+        self.interfaces
+            .iter()
+            .map(|name| speed(name).unwrap_or(DEFAULT_MBITS))
+            .fold(0, i32::saturating_add)
+    }
+
+    pub fn listen(&self) -> Result<(Listener, Handle)> {
+        let (receiver, handle) = self.node.listen().map_err(Error::other)?;
+        Ok((Listener { receiver: Some(receiver), asked_at: None }, handle))
+    }
+
+    pub fn connect(&self, handle: &Handle) -> Result<Option<Sender>> {
+        let begun = self.connecting.lock().remove(handle);
+        let sender = begun.map_or_else(|| self.node.connect(handle).map_err(Error::other), Ok)?;
+        if sender.is_open()? {
+            return Ok(Some(sender));
+        }
+        self.connecting.lock().insert(*handle, sender);
+        Ok(None)
+    }
+
+    /// NCCL first asks once the peer has the handle, so the deadline runs from then.
+    pub fn accept(&self, listener: &mut Listener) -> Result<Option<Receiver>> {
+        let receiver = listener.receiver.as_ref().ok_or(ErrorKind::InvalidInput)?;
+        let waited = listener.asked_at.get_or_insert_with(Instant::now).elapsed();
+        match receiver.is_open()? {
+            true => Ok(listener.receiver.take()),
+            false if waited < self.deadline => Ok(None),
+            false => {
+                Err(Error::new(ErrorKind::TimedOut, "no peer has connected within the deadline"))
+            }
+        }
+    }
+}
+
+/// Chooses as NCCL's socket transport does, and in the order of the names, which must be that of the rails.
+fn choose(filter: Option<String>, mut names: Vec<String>) -> Vec<String> {
+    names.sort();
+    let matching = |filter: &str| {
+        let (is_excluded, filter) =
+            filter.strip_prefix('^').map_or((false, filter), |it| (true, it));
+        let (is_exact, list) = filter.strip_prefix('=').map_or((false, filter), |it| (true, it));
+        let is_listed = |name: &str| {
+            list.split_terminator(',')
+                .any(|it| if is_exact { name == it } else { name.starts_with(it) })
+        };
+        Vec::from_iter(names.iter().filter(|name| is_listed(name) != is_excluded).cloned())
+    };
+    let filters =
+        filter.as_deref().map_or(vec!["ib", "^docker,lo,virbr", "docker", "lo"], |it| vec![it]);
+    filters.into_iter().map(matching).find(|it| !it.is_empty()).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn chooses_interfaces_as_nccl_does() {
+        let choose = |filter: Option<&str>, names: &str| {
+            super::choose(filter.map(Into::into), names.split(' ').map(Into::into).collect())
+                .join(" ")
+        };
+        assert_eq!(choose(None, "lo eth1 docker0 eth0"), "eth0 eth1");
+        assert_eq!(choose(None, "lo eth0 ib0"), "ib0");
+        assert_eq!(choose(None, "lo"), "lo");
+        assert_eq!(choose(Some("eth1,ib"), "eth0 eth1 eth10 ib0"), "eth1 eth10 ib0");
+        assert_eq!(choose(Some("=eth1"), "eth0 eth1 eth10"), "eth1");
+        assert_eq!(choose(Some("^=eth1,lo"), "lo eth1 eth10"), "eth10");
+        assert_eq!(choose(Some("x"), "lo"), "");
+    }
+}
