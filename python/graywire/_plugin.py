@@ -14,7 +14,14 @@ def register() -> None:
     import torch.distributed as dist
 
     if dist.is_available() and NAME not in dist.Backend.backend_list:
-        dist.Backend.register_backend(NAME, _create, extended_api=True, devices=["cpu"])
+        dist.Backend.register_backend(NAME, _create, extended_api=True, devices=devices())
+
+
+def devices() -> list[str]:
+    """Whether there is a GPU is not asked, since a process that has asked can no longer fork."""
+    import torch
+
+    return ["cpu", "cuda"] if torch.backends.cuda.is_built() else ["cpu"]
 
 
 def torch_version() -> tuple[int, ...]:

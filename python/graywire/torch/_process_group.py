@@ -14,7 +14,7 @@ import torch.distributed as dist
 from torch import Tensor
 from torch._C import _distributed_c10d as c10d
 
-from graywire._plugin import NAME
+from graywire._plugin import NAME, devices
 from graywire.torch._group import Group
 from graywire.torch._work import Work
 
@@ -120,10 +120,11 @@ class GraywireProcessGroup(dist.ProcessGroup):
     @property
     def _device_types(self) -> list[torch.device]:
         # While it makes a group, PyTorch 2.15 takes any device to mean a backend that C++ can reach.
-        return [torch.device("cpu")] if self in dist.distributed_c10d._world.pg_map else []
+        is_made = self in dist.distributed_c10d._world.pg_map
+        return [torch.device(kind) for kind in devices() if is_made]
 
     def _get_backend(self, device: torch.device) -> Any:
-        if device.type != "cpu":
+        if device.type not in devices():
             raise RuntimeError(f"No backend type associated with device type {device.type}")
         return self.group
 

@@ -4,8 +4,13 @@ The engine overlaps calls, and knows only flat buffers. So two things are left t
 a call that shares memory with an earlier one, and to copy a result into tensors that are not flat. A
 thread does both if the caller does not wait. Any thread may do any step, and do it again, so it does no
 harm to be interrupted by a signal handler half-way.
+
+A call that reads a CUDA tensor can start only once the GPU has computed it. A second thread waits for that and copies it,
+while the caller runs ahead and earlier calls are being exchanged.
 """
 
+import contextlib
+import itertools
 import threading
 import time
 from collections import deque
@@ -27,6 +32,7 @@ class Operation:
         """The ``handle`` is lazy. The call reads ``source`` and writes ``target``."""
         self.handle, self.source, self.target = handle, source, target
         self.has_started = self.has_finished = False
+        self.waits_for_gpu = source is not None and source.staging is not None
         self.on_finish: Callable[[], None] | None = None
         self._copy_error: Exception | None = None
         self._lock = threading.Lock()
@@ -50,6 +56,8 @@ class Operation:
     def finish(self, timeout: float | None) -> bool:
         """Whether the call ends in time. If it has succeeded, its result is then in its tensors."""
         if not self.has_started:
+            if self.waits_for_gpu and timeout == 0:
+                return False
             self.start(is_awaited=timeout is None)
         if not self.handle._native.wait(None if timeout is None else timedelta(seconds=timeout)):
             return False
@@ -118,7 +126,7 @@ class Stream:
         self._communicator = communicator
         self._unfinished: deque[Operation] = deque()
         self._lock = threading.RLock()
-        self._completer = Completer()
+        self._completer, self._stager = Completer(), Completer()
 
     def run(self, operations: Sequence[Operation], *, blocking: bool) -> None:
         """A blocking call waits here, as no guard covers PyTorch's code between the call and its wait."""
@@ -133,7 +141,9 @@ class Stream:
                 for operation in operations:
                     is_held = any(map(operation.must_follow, self._unfinished))
                     self._unfinished.append(operation)
-                    if not is_held and not is_alone:
+                    if operation.waits_for_gpu and not blocking:
+                        self._stage(operation)
+                    elif not is_held and not is_alone:
                         operation.start()
             if blocking:
                 self._finish(operations, None)
@@ -169,7 +179,20 @@ class Stream:
         self.wait(operations, None)
 
     def stop(self) -> None:
+        self._stager.stop()
         self._completer.stop()
+
+    def _stage(self, operation: Operation) -> None:
+        self._stager.add(lambda: self._start_unless_held(operation))
+
+    def _start_unless_held(self, operation: Operation) -> None:
+        with self._lock:
+            earlier = itertools.takewhile(lambda it: it is not operation, self._unfinished)
+            if any(map(operation.must_follow, earlier)):
+                return
+        # Whoever finishes the call meets any error again.
+        with contextlib.suppress(Exception):
+            operation.start()
 
     def _attend(self, operations: Sequence[Operation]) -> None:
         self._completer.add(lambda: self.see_through(operations))
@@ -209,6 +232,10 @@ def _needs_attention(operation: Operation) -> bool:
 
 class MessageStream(Stream):
     """Holds one send or receive. These end in any order, so they are in no stream with other calls."""
+
+    def _stage(self, operation: Operation) -> None:
+        """Messages to one peer must start in order, and they share no thread."""
+        operation.start()
 
     def _attend(self, operations: Sequence[Operation]) -> None:
         run_apart(lambda: self.see_through(operations))

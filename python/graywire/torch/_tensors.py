@@ -1,4 +1,4 @@
-"""Tensors as buffers. A contiguous tensor is used where it lies; any other goes through a copy."""
+"""Tensors as buffers. A contiguous CPU tensor is used where it lies; any other goes through a copy."""
 
 from collections.abc import Sequence
 from typing import Any
@@ -8,6 +8,7 @@ from torch import Tensor
 
 from graywire import Buffer, Op
 from graywire._native import Memory
+from graywire.torch._cuda import Staging
 
 _DTYPES = {
     torch.float64: "f64",
@@ -64,8 +65,13 @@ class Flat:
             raise ValueError("the list of tensors is empty")
         first = tensors[0]
         for tensor in tensors:
-            if tensor.layout != torch.strided or tensor.device.type != "cpu" or tensor.is_quantized:
-                raise TypeError(f"Graywire carries only dense CPU tensors, not {tensor.type()}")
+            is_dense = tensor.layout == torch.strided and not tensor.is_quantized
+            if not is_dense or not (tensor.is_cpu or tensor.is_cuda):
+                raise TypeError(
+                    f"Graywire carries only dense CPU tensors and CUDA ones, not {tensor.type()}"
+                )
+            if tensor.get_device() != first.get_device():
+                raise ValueError(f"the tensors are on both {first.device} and {tensor.device}")
             if tensor.dtype != first.dtype:
                 raise TypeError(
                     f"the tensors must be of one type, not {first.dtype} and {tensor.dtype}"
@@ -74,11 +80,12 @@ class Flat:
         self._tensors: list[Tensor] = []
         self._spans = sorted([_span(tensor) for tensor in tensors if tensor.numel()])
         self._copy = None
-        if len(tensors) > 1 or not first.is_contiguous() or first.is_conj() or first.is_neg():
+        self.staging = Staging(first.device) if first.is_cuda else None
+        is_flat = first.is_contiguous() and not first.is_conj() and not first.is_neg()
+        if len(tensors) > 1 or not is_flat or self.staging:
             self._tensors = [tensor.detach() for tensor in tensors]
-            self._copy = torch.empty(
-                sum(t.numel() for t in tensors), dtype=first.dtype, device="cpu"
-            )
+            count = sum(tensor.numel() for tensor in tensors)
+            self._copy = torch.empty(count, dtype=first.dtype, device="cpu", pin_memory=first.is_cuda)
         flat = first if self._copy is None else self._copy
         dtype, parts = carried(flat)
         # The storage is what is held, since the tensor may be pointed at another meanwhile.
@@ -104,16 +111,21 @@ class Flat:
     def read(self) -> None:
         """Puts the tensors' values in the buffer, if they are not there already."""
         if self._copy is not None:
-            with _any_thread():
-                for tensor, run in self._runs():
-                    run.copy_(tensor)
+            self._move(to_buffer=True)
 
     def write_back(self) -> None:
         """Puts the buffer's values in the tensors, if they are not there already."""
         if self._copy is not None:
-            with _any_thread():
-                for tensor, run in self._runs():
-                    tensor.copy_(run)
+            self._move(to_buffer=False)
+
+    def _move(self, *, to_buffer: bool) -> None:
+        with _any_thread():
+            pairs = [(run, it) if to_buffer else (it, run) for it, run in self._runs()]
+            if self.staging:
+                self.staging.copy(pairs, to_host=to_buffer)
+            else:
+                for target, source in pairs:
+                    target.copy_(source)
 
     def _runs(self) -> list[tuple[Tensor, Tensor]]:
         assert self._copy is not None

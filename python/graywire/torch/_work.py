@@ -75,7 +75,9 @@ class Work(dist.Work):
     def _when_ended(self, value: Callable[[], Any]) -> Future[Any]:
         # An exception given to `set_exception` is only a value to C++, where DDP would take it for a
         # result. One that is raised inside `then` marks the future as failed for both languages.
-        ended: Future[None] = torch.futures.Future()
+        # One that knows its devices has its waiters' streams follow what its callbacks launch.
+        devices = list({tensor.device for tensor in self._tensors if tensor.is_cuda})
+        ended: Future[None] = torch.futures.Future(devices=devices)
         future: Future[Any] = ended.then(lambda _: value())
 
         def complete() -> None:
