@@ -1,6 +1,7 @@
 """Network namespaces with several rate-limited NICs each, and a bridge for each rail. It needs root, ip, tc and nft."""
 
 import os
+import re
 import subprocess
 
 
@@ -11,9 +12,10 @@ def shell(script: str) -> None:
 class Hosts:
     """Host h's nicR is 10.(R+1).0.(h+1). Its interface `manage`, 10.0.0.(h+1), is never harmed."""
 
-    def __init__(self, count: int, rails: int, mbits: int, mtu: int) -> None:
+    def __init__(self, count: int, rails: int, mbits: int, mtu: int, site: int = 0) -> None:
+        """Another process can reach the same namespaces if it gives this one's id as the ``site``."""
         self.nics = [f"nic{rail}" for rail in range(rails)]
-        self.switch, *self.names = (f"gw-nccl-{os.getpid()}-{it}" for it in ["s", *range(count)])
+        self.switch, *self.names = (f"gw-nccl-{site or os.getpid()}-{it}" for it in ["s", *range(count)])
         self._mbits, self._mtu = mbits, mtu
 
     def __enter__(self) -> "Hosts":
@@ -49,6 +51,11 @@ class Hosts:
     def lose(self, percent: float, nics: str = "nic1") -> None:
         """The switch silently drops this much of what goes to and from these NICs of host 1."""
         chance = f"numgen random mod 100000 < {round(percent * 1000)}" if percent < 100 else ""
-        rules = "".join(f'{way} "h1-{nics}" {chance} drop; ' for way in ("iifname", "oifname") if percent)
+        rules = "".join(f'{way} "h1-{nics}" {chance} counter drop; ' for way in ("iifname", "oifname") if percent)
         table = f"table bridge faults {{ chain wire {{ type filter hook forward priority 0; {rules}}}; }}"
         shell(f"echo 'flush ruleset; {table}' | ip netns exec {self.switch} nft -f -")
+
+    def dropped(self) -> int:
+        """How many frames the present fault has taken."""
+        command = ["ip", "netns", "exec", self.switch, "nft", "list", "ruleset"]
+        return sum(map(int, re.findall(r"packets (\d+)", subprocess.check_output(command, text=True))))

@@ -16,6 +16,8 @@ from pathlib import Path
 
 from hosts import Hosts
 
+SOURCE = Path(__file__).resolve().parents[2] / "crates/nccl/tests/ring.c"
+
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("plugin", type=Path)
 parser.add_argument("--nccl", type=Path, help="a libnccl.so.2 of version 2.30 or later, with its symbols")
@@ -79,7 +81,7 @@ def measure(hosts: Hosts, ring: Path, name: str, table: list[str], loss: float) 
 
 with tempfile.TemporaryDirectory() as scratch, Hosts(args.hosts, args.rails, args.mbits, args.mtu) as site:
     program = Path(scratch, "ring")
-    subprocess.run(["cc", "-O2", "-o", program, Path(__file__).with_suffix(".c"), "-ldl"], check=True)
+    subprocess.run(["cc", "-O2", "-o", program, SOURCE, "-ldl"], check=True)
     tables = {"graywire": [str(args.plugin.resolve()), "ncclNetPlugin_v12"]}
     if args.nccl:
         listed = subprocess.check_output(["nm", args.nccl], text=True).splitlines()

@@ -375,3 +375,16 @@ extern "C" fn close_listener(listener: Option<Box<Listener>>) -> c_int {
         Ok(())
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_panic_is_an_error_and_the_properties_have_the_sizes_in_the_headers() {
+        assert_eq!(guard(|| panic!("planted")), INTERNAL_ERROR);
+        assert_eq!(size_of::<Properties<4, ()>>(), 104);
+        assert_eq!(size_of::<Properties<4, TailV11>>(), 112);
+        assert_eq!(size_of::<Properties<8, TailV12>>(), 128);
+    }
+}

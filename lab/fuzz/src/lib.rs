@@ -18,6 +18,7 @@ mod tape;
 
 pub use agent::agent;
 use forge::KEY;
+pub use graywire::connections::exercise as session;
 pub use job::{insider, stranger};
 pub use parsers::{control, datagram, history, partial, scenario, settings};
 pub use store::store;

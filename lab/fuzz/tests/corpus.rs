@@ -21,4 +21,4 @@ macro_rules! corpora {
     )*};
 }
 
-corpora!(stranger insider datagram partial scenario history control settings store agent);
+corpora!(stranger insider datagram partial scenario history control settings store agent session);

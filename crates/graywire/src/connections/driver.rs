@@ -66,7 +66,6 @@ struct Driver {
     state: Arc<DriverState>,
     poller: Epoll,
     greeters: Vec<Unshared<UdpSocket>>,
-    listeners: Connections,
     proposals: FxHashMap<u64, Proposal>,
     peers: FxHashMap<u64, Peer>,
     agent: Option<Agent>,
@@ -104,7 +103,6 @@ pub(super) fn start(
         state: commands.shared.clone(),
         poller: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC).during("setting up epoll")?,
         greeters,
-        listeners: Connections::default(),
         proposals: FxHashMap::default(),
         peers: FxHashMap::default(),
         agent: Agent::of(interfaces.iter().map(|it| it.name.as_str())),
@@ -204,7 +202,7 @@ impl Driver {
             let Peer { session, sockets, .. } = peer;
             if peer.wake <= start {
                 let (at, _) = sockets.receive(session);
-                session.advance(at, &mut self.listeners);
+                session.advance(at, &self.state.listeners);
                 peer.wake = match sockets.transmit(session, at) {
                     _ if sockets.is_blocked() => at + SEND_RETRY,
                     true => at,
@@ -248,7 +246,6 @@ impl Driver {
 
     fn obey(&mut self, command: Command) {
         match command {
-            Command::Listen(connection) => drop(self.listeners.insert(connection.id, connection)),
             Command::Connect(handle, connection) => {
                 let secret = Some(handle.secret);
                 let mut peers = self.peers.values_mut();
@@ -270,7 +267,7 @@ impl Driver {
                 }
                 None if matches!(message, Message::Close(_)) => {
                     let proposed = self.proposals.values_mut().map(|it| &mut it.connections);
-                    for waiting in proposed.chain([&mut self.listeners]) {
+                    for waiting in proposed.chain([&mut *self.state.listeners.lock()]) {
                         waiting.retain(|_, it| !Arc::ptr_eq(it, &connection));
                     }
                 }
@@ -369,7 +366,11 @@ impl Driver {
             if let Err(error) = added {
                 // Nobody knows which listener the peer wants, and none of them can be served.
                 let refusal = format!("opening sockets: {error}");
-                self.listeners.drain().for_each(|(_, it)| drop(it.refusal.set(refusal.clone())));
+                self.state
+                    .listeners
+                    .lock()
+                    .drain()
+                    .for_each(|(_, it)| drop(it.refusal.set(refusal.clone())));
             }
         }
         self.greeters[index]

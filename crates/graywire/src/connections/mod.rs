@@ -28,6 +28,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use crate::driver::new_eventfd;
 use crate::error::During;
@@ -37,9 +38,9 @@ use crate::shm::peers::ring;
 use crate::{Error, Settings, fork, fresh_key};
 pub use handshake::HANDLE_BYTES;
 use handshake::Handle;
-use session::Message;
 #[doc(hidden)]
 pub use session::exercise;
+use session::{Connections, Message};
 use stream::Connection;
 pub use stream::{Receiver, Sender};
 
@@ -56,7 +57,6 @@ pub struct Node {
 }
 
 enum Command {
-    Listen(Arc<Connection>),
     Connect(Handle, Arc<Connection>),
     Send(Arc<Connection>, Message, Bytes),
     /// Drops the sender once all has been delivered, after ending every session if so asked.
@@ -72,6 +72,8 @@ struct Commands {
 }
 
 struct DriverState {
+    /// Not sent as commands, since a peer may have the handle before the thread has read those.
+    listeners: Mutex<Connections>,
     eventfd: File,
     is_asleep: AtomicBool,
     has_stopped: AtomicBool,
@@ -99,8 +101,15 @@ impl Node {
         let (queue, inbox) = mpsc::channel();
         let (eventfd, is_asleep, has_stopped) =
             (new_eventfd().during("making an eventfd")?, false.into(), false.into());
-        let commands =
-            Commands { queue, shared: Arc::new(DriverState { eventfd, is_asleep, has_stopped }) };
+        let commands = Commands {
+            queue,
+            shared: Arc::new(DriverState {
+                listeners: Mutex::default(),
+                eventfd,
+                is_asleep,
+                has_stopped,
+            }),
+        };
         let handle = driver::start(settings, interfaces, heap.clone(), &commands, inbox)?;
         Ok(Self { commands, heap, handle, fork_depth: fork::depth() })
     }
@@ -120,7 +129,7 @@ impl Node {
     pub fn listen(&self) -> Result<(Receiver, [u8; HANDLE_BYTES]), Error> {
         let connection = Connection::new(fresh_key()?.tag("connection", &[]));
         let handle = Handle { connection: connection.id, ..self.handle.clone() };
-        self.commands.post(Command::Listen(connection.clone()));
+        self.commands.shared.listeners.lock().insert(connection.id, connection.clone());
         Ok((Receiver::new(connection, self.commands.clone()), handle.encode()))
     }
 

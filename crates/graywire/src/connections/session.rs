@@ -10,9 +10,12 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
 use bytes::Bytes;
-use graywire_engine::{BOARD_WORDS, Board, FrameCarrier, Heap, NicId, Outbound, PrivateHeap};
+use graywire_engine::{
+    BOARD_WORDS, Board, FrameCarrier, Heap, NicId, NicMap, Outbound, PrivateHeap,
+};
 use graywire_multipath::{Class, HEADER_BYTES, LinkEvent, Multipath, PeerMessage};
 use graywire_wire::{Key, LinkFault, Rank, Time, Verdict, VerdictSource};
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +55,7 @@ pub(super) struct Session {
     pub connections: Connections,
     /// This side's NICs, and their interfaces' names.
     pub nics: Vec<(NicId, String)>,
+    map: Arc<NicMap>,
     route: Route,
     peer: Rank,
     window_bytes: usize,
@@ -61,6 +65,9 @@ pub(super) struct Session {
     review_at: Time,
     /// When the last keep-alive was sent.
     asked_at: Time,
+    sent_bytes: u64,
+    /// How many of those had been delivered when that last grew, or none were waiting.
+    progress: (u64, Time),
     pub is_leaving: bool,
     /// Set by a goodbye, from either side.
     ends_at: Time,
@@ -87,6 +94,7 @@ impl Session {
             multipath: config.multipath(heap, Arc::new(board), now),
             connections: Connections::default(),
             nics: config.map.endpoints_of(config.rank).iter().copied().zip(names).collect(),
+            map: config.map.clone(),
             route,
             peer,
             window_bytes: config.network.window_bytes(),
@@ -94,6 +102,8 @@ impl Session {
             deadline,
             review_at: now,
             asked_at: now,
+            sent_bytes: 0,
+            progress: (0, now),
             is_leaving: false,
             ends_at: Time::NEVER,
         }
@@ -141,7 +151,7 @@ impl Session {
     }
 
     /// Acts on all that has arrived, which may take connections from `listeners`, and sends what the window allows.
-    pub fn advance(&mut self, now: Time, listeners: &mut Connections) {
+    pub fn advance(&mut self, now: Time, listeners: &Mutex<Connections>) {
         self.multipath.service(now);
         while let Some(message) = self.multipath.poll_received(now) {
             self.handle(now, message, listeners);
@@ -160,6 +170,10 @@ impl Session {
             while self.multipath.undelivered_bytes(PIECES) < links.max(1) * self.window_bytes
                 && let Some(piece) = self.queue.pop_front()
             {
+                if self.multipath.undelivered_bytes(PIECES) == 0 {
+                    self.progress = (self.sent_bytes, now);
+                }
+                self.sent_bytes += piece.body.len() as u64;
                 self.multipath.send(now, Class::Bulk(PIECES), piece);
             }
         }
@@ -171,12 +185,14 @@ impl Session {
         }
     }
 
-    fn handle(&mut self, now: Time, packed: PeerMessage, listeners: &mut Connections) {
+    fn handle(&mut self, now: Time, packed: PeerMessage, listeners: &Mutex<Connections>) {
         let Ok((id, message)) = postcard::from_bytes::<(u64, Message)>(&packed.header) else {
             return;
         };
         // Any message may overtake the one that opens its connection.
-        if let Some(listener) = (self.peer == SENDER).then(|| listeners.remove(&id)).flatten() {
+        if let Some(listener) =
+            (self.peer == SENDER).then(|| listeners.lock().remove(&id)).flatten()
+        {
             self.attach(listener);
         }
         match (message, self.connections.get(&id)) {
@@ -210,8 +226,11 @@ impl Session {
             self.send(now, 0, Message::KeepAlive, Bytes::from_static(&[0]));
         }
         // A path may carry small frames and lose every large one.
-        let oldest = self.multipath.oldest_unacknowledged().map_or(now, |(_, sent_at)| sent_at);
-        let silence = now - oldest.min(self.asked_at);
+        let waiting_bytes = self.multipath.undelivered_bytes(PIECES) as u64;
+        if waiting_bytes == 0 || self.sent_bytes - waiting_bytes > self.progress.0 {
+            self.progress = (self.sent_bytes - waiting_bytes, now);
+        }
+        let silence = now - self.progress.1.min(self.asked_at);
         // One interval may pass before a keep-alive is sent, and another before this is looked at.
         let is_unreachable = silence > self.deadline.saturating_sub(2 * interval);
         self.route.is_unreachable.store(is_unreachable, Release);
@@ -224,6 +243,18 @@ impl Session {
         if let Some((_, name)) = own.filter(|_| self.is_in_use()) {
             log::write_verdict(name, &self.route.peer, verdict);
         }
+    }
+
+    /// A verdict on the interface of this index, when it was first known, and whether the link is in service all the same. Probes
+    /// between two hosts blame either end of a rail, so theirs count for both.
+    pub fn fault_of(&self, index: usize) -> Option<((Verdict, Time), bool)> {
+        let (health, own) = (self.multipath.health(), self.nics[index].0);
+        let is_on_rail = |it: &Verdict| {
+            it.judge == VerdictSource::Host && self.map.nics().place_of(it.link) == index
+        };
+        let mut faulty = health.verdicts().filter(|(it, _)| it.fault.is_some());
+        let found = faulty.find(|(it, _)| it.link == own || is_on_rail(it))?;
+        Some((found, health.is_in_service(found.0.link)))
     }
 
     pub fn close_all(&self) {
@@ -298,15 +329,15 @@ pub fn exercise(input: &[u8]) {
         Terms::agree(&Greeting { token: other.token ^ 1, nics, ..other.clone() }, &other, key);
     let (mut now, mut out) = (Time::ZERO, vec![0; 1 << 17]);
     let mut session = Session::new((0, &terms), [].into_iter(), LINGER, Arc::new(PrivateHeap), now);
-    let mut listeners = Connections::from_iter([(1, Connection::new(1))]);
+    let listeners = Mutex::new(Connections::from_iter([(1, Connection::new(1))]));
     session.open(now, Connection::new(2));
     assert!(session.route.piece_bytes > 0);
     for bytes in headers.chunks(12) {
         let header = std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0));
         let message = PeerMessage { peer: other.rank(), header, body: bytes.to_vec().into() };
-        session.handle(now, message, &mut listeners);
+        session.handle(now, message, &listeners);
         now = now + LINGER / 16;
-        session.advance(now, &mut listeners);
+        session.advance(now, &listeners);
         (0..2).for_each(|index| drop(session.poll_outbound(now, index, &mut out)));
     }
 }

@@ -33,12 +33,7 @@ impl Links {
         let loads = Vec::from_iter(sessions.iter().map(|it| it.multipath.loads(now())));
         let mut snapshot = Snapshot::default();
         for (index, link) in (0..interfaces).zip(0..) {
-            let mut each = sessions.iter().map(|session| {
-                let (health, own) = (session.multipath.health(), session.nics[index].0);
-                let mut faulty =
-                    health.verdicts().filter(|(it, _)| it.link == own && it.fault.is_some());
-                faulty.next().map(|verdict| (verdict, health.is_in_service(own)))
-            });
+            let mut each = sessions.iter().map(|session| session.fault_of(index));
             if let Some(((verdict, since), is_in_service)) = each.next().flatten()
                 && each.all(|it| it.is_some())
             {

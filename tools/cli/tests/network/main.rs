@@ -5,6 +5,7 @@ mod doctor;
 #[allow(dead_code)]
 #[path = "../agent/machine.rs"]
 mod machine;
+mod nccl;
 mod site;
 
 use machine::can_run;

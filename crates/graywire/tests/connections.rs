@@ -1,0 +1,97 @@
+//! Connections between two nodes of one process, on loopback.
+
+use std::io::{ErrorKind, Result};
+use std::time::{Duration, Instant};
+
+use graywire::connections::{HANDLE_BYTES, Node, Receiver, Sender};
+use graywire::{Key, Settings};
+
+fn node(deadline_ms: u64, key: Option<Key>) -> Node {
+    let interfaces = vec!["127.0.0.1".into(), "127.0.0.2".into()];
+    let deadline = Duration::from_millis(deadline_ms);
+    Node::start(&Settings { interfaces, deadline, key, ..Settings::new(0, 1) }).unwrap()
+}
+
+fn until(mut is_so: impl FnMut() -> Result<bool>) -> Result<()> {
+    let start = Instant::now();
+    while !is_so()? {
+        assert!(start.elapsed().as_secs() < 60, "it hangs");
+        std::thread::sleep(Duration::from_micros(200));
+    }
+    Ok(())
+}
+
+fn connect(from: &Node, to: &Node) -> (Sender, Receiver) {
+    let (receiver, handle) = to.listen().unwrap();
+    let sender = from.connect(&handle).unwrap();
+    until(|| Ok(sender.is_open()? && receiver.is_open()?)).unwrap();
+    (sender, receiver)
+}
+
+fn pass((sender, receiver): &mut (Sender, Receiver), bytes: usize) {
+    let (message, mut buffer) =
+        (Vec::from_iter((0..bytes).map(|at| (at % 251) as u8)), vec![0; bytes]);
+    let (mut mark, mut offset, mut filled) = (None, 0, 0);
+    until(|| {
+        if mark.is_none() {
+            mark = sender.write(&message, &mut offset)?;
+        }
+        receiver.read(&mut buffer, &mut filled)
+    })
+    .unwrap();
+    until(|| sender.has_arrived(mark.unwrap())).unwrap();
+    assert!(filled == bytes && buffer == message);
+}
+
+#[test]
+fn connections_come_and_go_in_both_directions_and_to_a_node_itself() {
+    let [a, b] = [(); 2].map(|()| node(60_000, None));
+    for _ in 0..3 {
+        let mut all = [connect(&a, &b), connect(&a, &b), connect(&b, &a), connect(&a, &a)];
+        all.iter_mut().zip([0, 20 << 20, 1, 100_000]).for_each(|(ends, bytes)| pass(ends, bytes));
+    }
+}
+
+#[test]
+fn a_late_caller_is_no_failure_and_holds_up_no_other_connection() {
+    let [a, b] = [(); 2].map(|()| node(1500, None));
+    let (mut sender, mut receiver) = connect(&a, &b);
+    let (mark, mut offset) = (sender.write(b"early", &mut 0).unwrap().unwrap(), 0);
+    assert_eq!(sender.write(&vec![0; 64 << 20], &mut offset).unwrap(), None);
+    assert!(offset < 8 << 20, "what is unread has no bound");
+    pass(&mut connect(&a, &b), 1 << 20);
+    std::thread::sleep(Duration::from_secs(2));
+    assert!(!sender.has_arrived(mark).unwrap());
+    until(|| receiver.read(&mut [0; 5], &mut 0)).unwrap();
+    until(|| sender.has_arrived(mark)).unwrap();
+}
+
+#[test]
+fn a_short_buffer_a_close_and_a_departure_are_errors() {
+    let [a, b] = [(); 2].map(|()| node(60_000, None));
+    let kind = |result: Result<()>| result.unwrap_err().kind();
+    let (mut sender, mut receiver) = connect(&a, &b);
+    let mark = sender.write(b"too long", &mut 0).unwrap().unwrap();
+    assert_eq!(kind(until(|| receiver.read(&mut [0; 7], &mut 0))), ErrorKind::InvalidData);
+    drop(receiver);
+    assert_eq!(kind(until(|| sender.has_arrived(mark))), ErrorKind::ConnectionReset);
+
+    let (mut sender, mut receiver) = connect(&a, &b);
+    sender.write(b"last", &mut 0).unwrap();
+    a.leave();
+    until(|| receiver.read(&mut [0; 4], &mut 0)).unwrap();
+    assert_eq!(kind(until(|| receiver.read(&mut [0; 4], &mut 0))), ErrorKind::ConnectionReset);
+}
+
+#[test]
+fn another_key_and_another_build_are_refused() {
+    let (a, b) = (node(300, Some(Key([1; 16]))), node(300, Some(Key([2; 16]))));
+    let (receiver, mut handle) = b.listen().unwrap();
+    let sender = a.connect(&handle).unwrap();
+    assert!(until(|| sender.is_open()).unwrap_err().to_string().contains("GRAYWIRE_KEY"));
+    assert!(!receiver.is_open().unwrap());
+    handle[0] ^= 1;
+    for handle in [handle, [0; HANDLE_BYTES]] {
+        assert!(a.connect(&handle).is_err_and(|it| it.to_string().contains("this build")));
+    }
+}

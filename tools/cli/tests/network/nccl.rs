@@ -1,0 +1,194 @@
+//! The NCCL plugin through its C interface, in a ring that checks every byte: see `crates/nccl/tests/ring.c`.
+
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use graywire_wire::{AGENT_SOCKET, Direction, LinkFault, Symptom};
+use nix::sys::signal::Signal;
+use nix::sys::socket::{self, AddressFamily, Backlog, MsgFlags, SockFlag, SockType, UnixAddr};
+
+use crate::machine::{Process, can_run, eventually};
+use crate::site::{Site, ends};
+use crate::{assert_says, kill_link};
+
+const HOSTS: usize = 3;
+const RAILS: usize = 4;
+
+struct Ring {
+    site: Site,
+    folder: PathBuf,
+}
+
+impl Ring {
+    fn new() -> Option<Self> {
+        let site = can_run(&["nft", "tc", "cc"]).then(|| Site::new(HOSTS, RAILS))?;
+        for (host, rail) in
+            site.hosts.iter().flat_map(|host| (0..RAILS).map(move |rail| (host, rail)))
+        {
+            host.shell(&format!(
+                "tc qdisc add dev nic{rail} root tbf rate 100mbit burst 64k latency 20ms"
+            ));
+        }
+        let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../crates/nccl/tests/ring.c");
+        site.switch.shell(&format!("cc -O2 -o ring {} -ldl", source.display()));
+        Some(Self { folder: site.switch.folder.path().into(), site })
+    }
+
+    /// Each rank uses another version of the API. Steps are of `bytes`, or of random sizes if that is 0.
+    fn start(&self, variables: &str, bytes: usize) -> Vec<Process> {
+        let plugin = std::env::current_exe().unwrap().with_file_name("libnccl_net_graywire.so");
+        let (plugin, folder) = (plugin.display(), self.folder.display());
+        let start = |rank: usize| {
+            self.site.hosts[rank].start(&format!(
+                "env NCCL_SOCKET_IFNAME=nic {variables} {folder}/ring {plugin} ncclNetPlugin_v{} {folder} {rank} {HOSTS} 2 {bytes} >&2",
+                10 + rank
+            ))
+        };
+        let ranks = Vec::from_iter((0..HOSTS).map(start));
+        step(&ranks, 1);
+        ranks
+    }
+
+    fn filter(&self, rules: &str) {
+        self.site.switch.shell("nft flush ruleset");
+        self.site.filter(rules);
+    }
+
+    /// Each NIC's part of what host 1 sends in the next few steps.
+    fn shares(&self, ranks: &[Process]) -> Vec<f64> {
+        let sent = || -> Vec<f64> {
+            let table = self.site.hosts[1].shell("grep nic /proc/net/dev | sort");
+            table
+                .lines()
+                .map(|line| line.split_whitespace().nth(9).unwrap().parse().unwrap())
+                .collect()
+        };
+        let before = sent();
+        step(ranks, 5);
+        let each = Vec::from_iter(sent().iter().zip(before).map(|(after, before)| after - before));
+        each.iter().map(|bytes| bytes / each.iter().sum::<f64>()).collect()
+    }
+
+    fn finish(&self, ranks: Vec<Process>) {
+        std::fs::write(self.folder.join("stop"), "").unwrap();
+        for (status, log) in ends(ranks) {
+            assert!(status == 0 && log.contains("every byte was right"), "{status}: {log}");
+        }
+    }
+}
+
+/// Waits until the ring has made so many more steps.
+#[track_caller]
+fn step(ranks: &[Process], count: usize) {
+    let steps = || ranks[0].log().matches("step ").count();
+    let before = steps();
+    eventually("the ring steps", || {
+        let has_failed =
+            |rank: &Process| rank.log().contains("WRONG") || rank.log().contains("error");
+        assert!(!ranks.iter().any(has_failed));
+        steps() >= before + count
+    });
+}
+
+#[test]
+fn every_byte_arrives_once_and_in_order_under_random_faults() {
+    let Some(ring) = Ring::new() else { return };
+    ring.filter(&kill_link("h1-nic0"));
+    let ranks = ring.start("", 0);
+    let rounds = std::env::var("GRAYWIRE_TEST_SEEDS").map_or(12, |it| it.parse().unwrap());
+    for seed in 0..rounds {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (spared, mut rules, mut down) =
+            (rng.usize(..RAILS), vec!["counter".to_owned()], Vec::new());
+        for _ in 0..rng.usize(1..=4) {
+            let port =
+                format!("h{}-nic{}", rng.usize(..HOSTS), (spared + rng.usize(1..RAILS)) % RAILS);
+            let way = ["iifname", "oifname"][rng.usize(..2)];
+            let per_mille = [5, 50, 300][rng.usize(..3)];
+            match rng.usize(..6) {
+                0 => rules.push(kill_link(&port)),
+                1 => rules.push(format!("{way} \"{port}\" drop")),
+                2 => rules.push(format!("{way} \"{port}\" meta length gt 1000 drop")),
+                3 => down.push(port),
+                _ => rules
+                    .push(format!("{way} \"{port}\" numgen random mod 1000 lt {per_mille} drop")),
+            }
+        }
+        println!("seed {seed}: {rules:?}, and {down:?} down");
+        let set = |state| {
+            down.iter()
+                .for_each(|it| drop(ring.site.switch.shell(&format!("ip link set {it} {state}"))))
+        };
+        ring.filter(&rules.join("; "));
+        set("down");
+        if rng.usize(..3) == 0 {
+            let paused = &ranks[rng.usize(..HOSTS)];
+            paused.signal(Signal::SIGSTOP);
+            std::thread::sleep(Duration::from_millis(rng.u64(..400)));
+            paused.signal(Signal::SIGCONT);
+        }
+        // One whole step, at least, is made while the faults last.
+        step(&ranks, 2);
+        set("up");
+    }
+    ring.finish(ranks);
+}
+
+#[test]
+fn a_dead_nic_is_shown_in_status_and_is_taken_back_when_repaired() {
+    let Some(ring) = Ring::new() else { return };
+    let ranks = ring.start("", 2 << 20);
+    ring.site.status_with(1, "job nccl is HEALTHY on this machine");
+    ring.filter(&kill_link("h1-nic2"));
+    assert_says(&ring.site.status_with(1, "link s0.n2 carries nothing"), "nic2");
+    assert_says(
+        &ring.site.hosts[1].attempt("$GRAYWIRE drain s0.n1").1,
+        "cannot be drained under NCCL",
+    );
+    eventually("the rest share its load", || {
+        ring.shares(&ranks).iter().enumerate().all(|(rail, &share)| (share > 0.2) == (rail != 2))
+    });
+    ring.filter("counter");
+    eventually("it is used again", || ring.shares(&ranks)[2] > 0.15);
+    ring.finish(ranks);
+}
+
+#[test]
+fn an_agents_verdict_is_obeyed_while_it_is_repeated() {
+    let Some(ring) = Ring::new() else { return };
+    let agent = ring.site.hosts[1].within(|| {
+        let agent =
+            socket::socket(AddressFamily::Unix, SockType::SeqPacket, SockFlag::SOCK_CLOEXEC, None)
+                .unwrap();
+        socket::bind(agent.as_raw_fd(), &UnixAddr::new_abstract(AGENT_SOCKET.as_bytes()).unwrap())
+            .unwrap();
+        socket::listen(&agent, Backlog::MAXCONN).map(|()| agent).unwrap()
+    });
+    let ranks = ring.start("GRAYWIRE_DETECTION=off", 2 << 20);
+    let plugin = socket::accept(agent.as_raw_fd()).unwrap();
+    let (symptom, direction) = (Symptom::Lossy, Direction::Both);
+    let fault = LinkFault { symptom, direction, loss_ppm: 50_000, delay_us: 0, hold_ms: 1000 };
+    let verdicts = serde_json::json!({ "nic3": fault }).to_string();
+    eventually("the NIC is left", || {
+        socket::send(plugin, verdicts.as_bytes(), MsgFlags::empty()).unwrap();
+        ring.shares(&ranks)[3] < 0.001
+    });
+    ranks[1].says("link=nic3 judge=agent state=lossy");
+    eventually("it is used again", || ring.shares(&ranks)[3] > 0.15);
+    ring.finish(ranks);
+}
+
+#[test]
+fn with_no_path_left_every_rank_has_an_error() {
+    let Some(ring) = Ring::new() else { return };
+    let ranks = ring.start("GRAYWIRE_DEADLINE=3", 2 << 20);
+    let cut_at = Instant::now();
+    ring.filter(&kill_link("h1-nic*"));
+    ranks[1].says("has not answered by any NIC within the deadline");
+    let waited = cut_at.elapsed();
+    assert!((2..20).contains(&waited.as_secs()), "{waited:?}");
+    for (status, log) in ends(ranks) {
+        assert!(status == 3 && log.contains("error 6 from"), "{status}: {log}");
+    }
+}
