@@ -1,4 +1,4 @@
-"""Network namespaces with several rate-limited NICs each, and a bridge for each rail. It needs root, ip, tc and nft."""
+"""Namespaces with rate-limited NICs, and a bridge for each rail. It needs root, ip, tc and nft."""
 
 import os
 import re
@@ -15,11 +15,15 @@ class Hosts:
     def __init__(self, count: int, rails: int, mbits: int, mtu: int, site: int = 0) -> None:
         """Another process can reach the same namespaces if it gives this one's id as the ``site``."""
         self.nics = [f"nic{rail}" for rail in range(rails)]
-        self.switch, *self.names = (f"gw-nccl-{site or os.getpid()}-{it}" for it in ["s", *range(count)])
+        self.switch, *self.names = (
+            f"gw-nccl-{site or os.getpid()}-{it}" for it in ["s", *range(count)]
+        )
         self._mbits, self._mtu = mbits, mtu
 
     def __enter__(self) -> "Hosts":
-        lines = [f"ip netns add {it}; ip -n {it} link set lo up" for it in [self.switch, *self.names]]
+        lines = [
+            f"ip netns add {it}; ip -n {it} link set lo up" for it in [self.switch, *self.names]
+        ]
         limit = f"root tbf rate {self._mbits}mbit burst 128k latency 10ms"
         for subnet, nic in enumerate(["manage", *self.nics]):
             lines.append(f"ip -n {self.switch} link add name {nic}-rail up type bridge")
@@ -51,11 +55,17 @@ class Hosts:
     def lose(self, percent: float, nics: str = "nic1") -> None:
         """The switch silently drops this much of what goes to and from these NICs of host 1."""
         chance = f"numgen random mod 100000 < {round(percent * 1000)}" if percent < 100 else ""
-        rules = "".join(f'{way} "h1-{nics}" {chance} counter drop; ' for way in ("iifname", "oifname") if percent)
+        rules = "".join(
+            f'{way} "h1-{nics}" {chance} counter drop; '
+            for way in ("iifname", "oifname")
+            if percent
+        )
         table = f"table bridge faults {{ chain wire {{ type filter hook forward priority 0; {rules}}}; }}"
         shell(f"echo 'flush ruleset; {table}' | ip netns exec {self.switch} nft -f -")
 
     def dropped(self) -> int:
         """How many frames the present fault has taken."""
         command = ["ip", "netns", "exec", self.switch, "nft", "list", "ruleset"]
-        return sum(map(int, re.findall(r"packets (\d+)", subprocess.check_output(command, text=True))))
+        return sum(
+            map(int, re.findall(r"packets (\d+)", subprocess.check_output(command, text=True)))
+        )

@@ -2,8 +2,9 @@
 
     ring.py target/release/libnccl_net_graywire.so --nccl .../nvidia/nccl/lib/libnccl.so.2
 
-For each fault it prints the mean step before and after, their ratio, that ratio over the one that the remaining
-NICs allow, and the time lost in the first second beyond what they allow. Every byte is checked.
+For each fault it prints the mean step before and after, their ratio, that ratio over the one that the
+remaining NICs allow, and the time lost in the first second beyond what they allow. Every byte is
+checked.
 """
 
 import argparse
@@ -20,7 +21,9 @@ SOURCE = Path(__file__).resolve().parents[2] / "crates/nccl/tests/ring.c"
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("plugin", type=Path)
-parser.add_argument("--nccl", type=Path, help="a libnccl.so.2 of version 2.30 or later, with its symbols")
+parser.add_argument(
+    "--nccl", type=Path, help="a libnccl.so.2 of version 2.30 or later, with its symbols"
+)
 parser.add_argument("--hosts", type=int, default=4)
 parser.add_argument("--rails", type=int, default=4)
 parser.add_argument("--mbits", type=int, default=1000, help="each NIC's rate, or 0 for no limit")
@@ -28,7 +31,9 @@ parser.add_argument("--mtu", type=int, default=9000)
 parser.add_argument("--channels", type=int, default=4)
 parser.add_argument("--bytes", type=int, default=25 << 20)
 parser.add_argument("--loss", type=float, nargs="+", default=[0.5, 5, 100], help="percents")
-parser.add_argument("--seconds", type=float, default=3, help="before the fault, during it, and after it")
+parser.add_argument(
+    "--seconds", type=float, default=3, help="before the fault, during it, and after it"
+)
 args = parser.parse_args()
 
 
@@ -79,7 +84,10 @@ def measure(hosts: Hosts, ring: Path, name: str, table: list[str], loss: float) 
     )
 
 
-with tempfile.TemporaryDirectory() as scratch, Hosts(args.hosts, args.rails, args.mbits, args.mtu) as site:
+with (
+    tempfile.TemporaryDirectory() as scratch,
+    Hosts(args.hosts, args.rails, args.mbits, args.mtu) as site,
+):
     program = Path(scratch, "ring")
     subprocess.run(["cc", "-O2", "-o", program, SOURCE, "-ldl"], check=True)
     tables = {"graywire": [str(args.plugin.resolve()), "ncclNetPlugin_v12"]}

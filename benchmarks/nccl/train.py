@@ -1,9 +1,10 @@
-"""Trains a small transformer on a GPU through a gray NIC and a dead one, and compares the weights with a run that had no fault.
+"""Trains on a GPU through a gray NIC and a dead one, and compares the weights with a fault-free run's.
 
     train.py plugin --plugin target/release/libnccl_net_graywire.so
 
-`plugin` is NCCL through the plugin, `socket` is NCCL on its own transport, and `graywire` and `gloo` take CUDA tensors
-themselves. Each rank is a namespace with an NCCL_HOSTID of its own, so one GPU serves them all, by turns.
+`plugin` is NCCL through the plugin, `socket` is NCCL on its own transport, and `graywire` and `gloo`
+take CUDA tensors themselves. Each rank is a namespace with an NCCL_HOSTID of its own, so one GPU serves
+them all, by turns.
 """
 
 import argparse
@@ -30,8 +31,12 @@ parser.add_argument("--mbits", type=int, default=2000, help="each NIC's rate, or
 parser.add_argument("--loss", type=float, nargs="*", default=[0.5, 5, 100], help="percents")
 parser.add_argument("--wrap", nargs="*", default=["ddp", "fsdp2"])
 parser.add_argument("--steps", type=int, default=16)
-parser.add_argument("--sizes", type=int, nargs="*", default=[4096, 25 << 20], help="all-reduces to time")
-parser.add_argument("--cut", action="store_true", help="at the end, cut every NIC and expect an error")
+parser.add_argument(
+    "--sizes", type=int, nargs="*", default=[4096, 25 << 20], help="all-reduces to time"
+)
+parser.add_argument(
+    "--cut", action="store_true", help="at the end, cut every NIC and expect an error"
+)
 parser.add_argument("--device", default="cuda")
 parser.add_argument("--give-up", type=float, default=300)
 args = parser.parse_args()
@@ -56,7 +61,11 @@ def launch(folder: str) -> int:
     if args.kind == "plugin":
         Path(folder, "libnccl-net-graywire.so").symlink_to(args.plugin.resolve())
         path = f"{folder}:{os.environ.get('LD_LIBRARY_PATH', '')}"
-        variables |= {"NCCL_NET_PLUGIN": "graywire", "NCCL_NET": "graywire", "LD_LIBRARY_PATH": path}
+        variables |= {
+            "NCCL_NET_PLUGIN": "graywire",
+            "NCCL_NET": "graywire",
+            "LD_LIBRARY_PATH": path,
+        }
     ranks = [
         subprocess.Popen(
             [*hosts.within(rank), sys.executable, "-u", *sys.argv],
@@ -103,7 +112,9 @@ def check_collectives(group: dist.ProcessGroup | None) -> None:
         everyone = torch.cat([base + peer for peer in range(size)])
         dist.all_reduce(total := base + rank, group=group)
         assert total.equal(everyone.view(size, -1).sum(0))
-        dist.all_gather_into_tensor(gathered := torch.empty_like(everyone), base + rank, group=group)
+        dist.all_gather_into_tensor(
+            gathered := torch.empty_like(everyone), base + rank, group=group
+        )
         assert gathered.equal(everyone)
         dist.reduce_scatter_tensor(own := torch.empty_like(base), everyone, group=group)
         assert own.equal((base + rank) * size)

@@ -64,7 +64,9 @@ def test_a_call_follows_its_stream_and_does_not_hold_up_its_caller(job):
         init()
         ours, other = torch.cuda.Stream(), torch.cuda.Stream()
         first, second, output = (torch.zeros(1 << 20, device="cuda") for _ in range(3))
-        for _ in range(2):  # The first round pins memory and loads kernels, which waits for the GPU.
+        for _ in range(
+            2
+        ):  # The first round pins memory and loads kernels, which waits for the GPU.
             torch.cuda.synchronize()
             with torch.cuda.stream(ours):
                 keep_busy()
@@ -132,7 +134,9 @@ def test_ddp_on_a_side_stream_keeps_the_ranks_alike(job, hook):
             before = layers[0].weight.clone()
             for step in range(5):
                 optimizer.zero_grad()
-                model(torch.full((8, 512), float(rank + step), device="cuda")).square().mean().backward()
+                model(
+                    torch.full((8, 512), float(rank + step), device="cuda")
+                ).square().mean().backward()
                 optimizer.step()
             assert not before.equal(layers[0].weight)
             return [it.double().sum().item() for it in model.parameters()]

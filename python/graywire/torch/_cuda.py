@@ -1,7 +1,7 @@
 """Moves CUDA tensors through pinned host memory, on streams of Graywire's own.
 
-A copy follows all that the caller's stream held when the call was made, and has ended on the host before anything
-depends on it. So once a call has finished, its result is there for every stream.
+A copy follows all that the caller's stream held when the call was made, and has ended on the host
+before anything depends on it. So once a call has finished, its result is there for every stream.
 """
 
 import functools

@@ -5,8 +5,8 @@ a call that shares memory with an earlier one, and to copy a result into tensors
 thread does both if the caller does not wait. Any thread may do any step, and do it again, so it does no
 harm to be interrupted by a signal handler half-way.
 
-A call that reads a CUDA tensor can start only once the GPU has computed it. A second thread waits for that and copies it,
-while the caller runs ahead and earlier calls are being exchanged.
+A call that reads a CUDA tensor can start only once the GPU has computed it. A second thread waits for
+that and copies it, while the caller runs ahead and earlier calls are being exchanged.
 """
 
 import contextlib

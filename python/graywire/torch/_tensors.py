@@ -85,7 +85,9 @@ class Flat:
         if len(tensors) > 1 or not is_flat or self.staging:
             self._tensors = [tensor.detach() for tensor in tensors]
             count = sum(tensor.numel() for tensor in tensors)
-            self._copy = torch.empty(count, dtype=first.dtype, device="cpu", pin_memory=first.is_cuda)
+            self._copy = torch.empty(
+                count, dtype=first.dtype, device="cpu", pin_memory=first.is_cuda
+            )
         flat = first if self._copy is None else self._copy
         dtype, parts = carried(flat)
         # The storage is what is held, since the tensor may be pointed at another meanwhile.

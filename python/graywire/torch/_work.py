@@ -76,7 +76,7 @@ class Work(dist.Work):
         # An exception given to `set_exception` is only a value to C++, where DDP would take it for a
         # result. One that is raised inside `then` marks the future as failed for both languages.
         # One that knows its devices has its waiters' streams follow what its callbacks launch.
-        devices = list({tensor.device for tensor in self._tensors if tensor.is_cuda})
+        devices: list[Any] = list({tensor.device for tensor in self._tensors if tensor.is_cuda})
         ended: Future[None] = torch.futures.Future(devices=devices)
         future: Future[Any] = ended.then(lambda _: value())
 

@@ -10,42 +10,36 @@
 //! | Module | Mechanism |
 //! |---|---|
 //! | `stream` | Cutting messages into pieces, ordering them again, and flow control |
+//! | `connection`, `commands` | What callers share with the thread |
 //! | `handshake` | The handle, and the two datagrams that start a session |
 //! | `session` | Sharing the multipath layer among connections, and giving up on a peer |
 //! | `driver` | Sockets, and the event loop |
 //! | `status` | What `graywire status` is told |
 
+mod commands;
+mod connection;
 mod driver;
 mod handshake;
 mod session;
 mod status;
 mod stream;
 
-use std::fs::File;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::driver::new_eventfd;
 use crate::error::During;
 use crate::net::interface;
 use crate::shm::heap::SharedHeap;
-use crate::shm::peers::ring;
 use crate::{Error, Settings, fork, fresh_key};
+use commands::{Command, Commands, DriverState};
+use connection::{Connection, LINGER};
 pub use handshake::HANDLE_BYTES;
 use handshake::Handle;
 #[doc(hidden)]
 pub use session::exercise;
-use session::{Connections, Message};
-use stream::Connection;
 pub use stream::{Receiver, Sender};
-
-/// How long a process that is leaving waits for its last messages to be acknowledged, and goes on acknowledging.
-const LINGER: Duration = Duration::from_secs(1);
 
 /// One process's end of all its connections. Its thread runs until the process ends.
 pub struct Node {
@@ -54,43 +48,6 @@ pub struct Node {
     /// Every handle is this one, with another connection's number.
     handle: Handle,
     fork_depth: u32,
-}
-
-enum Command {
-    Connect(Handle, Arc<Connection>),
-    Send(Arc<Connection>, Message, Bytes),
-    /// Drops the sender once all has been delivered, after ending every session if so asked.
-    Flush(bool, mpsc::Sender<()>),
-    Inspect(mpsc::Sender<status::Links>),
-}
-
-/// The way to the thread.
-#[derive(Clone)]
-struct Commands {
-    queue: mpsc::Sender<Command>,
-    shared: Arc<DriverState>,
-}
-
-struct DriverState {
-    /// Not sent as commands, since a peer may have the handle before the thread has read those.
-    listeners: Mutex<Connections>,
-    eventfd: File,
-    is_asleep: AtomicBool,
-    has_stopped: AtomicBool,
-}
-
-impl Commands {
-    fn post(&self, command: Command) {
-        // If the thread has stopped, `has_stopped` fails every connection.
-        let _ = self.queue.send(command);
-        if self.shared.is_asleep.swap(false, SeqCst) {
-            ring(&self.shared.eventfd);
-        }
-    }
-
-    fn has_stopped(&self) -> bool {
-        self.shared.has_stopped.load(Relaxed)
-    }
 }
 
 impl Node {

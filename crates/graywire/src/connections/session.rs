@@ -16,12 +16,9 @@ use graywire_engine::{
 use graywire_multipath::{Class, HEADER_BYTES, LinkEvent, Multipath, PeerMessage};
 use graywire_wire::{Key, LinkFault, Rank, Time, Verdict, VerdictSource};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 
-use super::LINGER;
+use super::connection::{Connection, Connections, LINGER, Message, Route};
 use super::handshake::{Greeting, Handle, SENDER, Terms};
-use super::stream::{Connection, Route};
 use crate::driver::log;
 use crate::net::Carriers;
 
@@ -29,26 +26,6 @@ use crate::net::Carriers;
 const PIECES: u64 = 0;
 const CONTROL: u64 = 1;
 const KEEP_ALIVE: u64 = 2;
-
-/// A message's header, which follows its connection's number.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) enum Message {
-    KeepAlive,
-    Open,
-    Piece {
-        number: u64,
-        is_last: bool,
-    },
-    /// So many pieces have been read.
-    Read(u64),
-    /// The same, since it may overtake that, and no more will be.
-    Close(u64),
-    /// The session ends.
-    Goodbye,
-}
-
-/// Connections by their numbers.
-pub(super) type Connections = FxHashMap<u64, Arc<Connection>>;
 
 pub(super) struct Session {
     pub multipath: Multipath<FrameCarrier>,

@@ -13,8 +13,8 @@ use std::time::Duration;
 use graywire_engine::{GroupId, GroupSnapshot, NicLoad, Snapshot};
 use graywire_wire::{Key, MAX_RANKS, Rank, Verdict};
 
+use super::commands::{Command, Commands};
 use super::session::Session;
-use super::{Command, Commands};
 use crate::control::{ControlEndpoint, ControlSocket, NicPlace, Overview, Question, Vitals};
 use crate::fork::Unshared;
 use crate::join::membership;
@@ -25,34 +25,33 @@ use crate::{Settings, fresh_key, now};
 const PATIENCE: Duration = Duration::from_millis(200);
 
 /// The state of this process's interfaces, which are numbered from 0.
-pub(super) struct Links(Snapshot);
-
-impl Links {
-    pub fn of<'a>(sessions: impl Iterator<Item = &'a Session>, interfaces: usize) -> Self {
-        let sessions = Vec::from_iter(sessions.filter(|it| it.is_in_use()));
-        let loads = Vec::from_iter(sessions.iter().map(|it| it.multipath.loads(now())));
-        let mut snapshot = Snapshot::default();
-        for (index, link) in (0..interfaces).zip(0..) {
-            let mut each = sessions.iter().map(|session| session.fault_of(index));
-            if let Some(((verdict, since), is_in_service)) = each.next().flatten()
-                && each.all(|it| it.is_some())
-            {
-                snapshot.faulty.push((Verdict { link, ..verdict }, since));
-                snapshot.excluded.extend((!is_in_service).then_some(link));
-            }
-            let own = || loads.iter().map(|it| &it[index]);
-            let troubles: Option<Vec<_>> = own().map(|it| it.troubled_paths.first()).collect();
-            snapshot.nics.push(NicLoad {
-                nic: link,
-                recent_bytes: own().map(|it| it.recent_bytes).sum(),
-                delivery_time: own().map(|it| it.delivery_time).max().unwrap_or_default(),
-                troubled_paths: troubles.iter().flatten().take(1).map(|it| (link, it.1)).collect(),
-            });
+pub(super) fn snapshot<'a>(
+    sessions: impl Iterator<Item = &'a Session>,
+    interfaces: usize,
+) -> Snapshot {
+    let sessions = Vec::from_iter(sessions.filter(|it| it.is_in_use()));
+    let loads = Vec::from_iter(sessions.iter().map(|it| it.multipath.loads(now())));
+    let mut snapshot = Snapshot::default();
+    for (index, link) in (0..interfaces).zip(0..) {
+        let mut each = sessions.iter().map(|session| session.fault_of(index));
+        if let Some(((verdict, since), is_in_service)) = each.next().flatten()
+            && each.all(|it| it.is_some())
+        {
+            snapshot.faulty.push((Verdict { link, ..verdict }, since));
+            snapshot.excluded.extend((!is_in_service).then_some(link));
         }
-        let carriers = sessions.iter().flat_map(|it| it.multipath.carriers());
-        snapshot.transport = carriers.map(|it| it.counters()).sum();
-        Self(snapshot)
+        let own = || loads.iter().map(|it| &it[index]);
+        let troubles: Option<Vec<_>> = own().map(|it| it.troubled_paths.first()).collect();
+        snapshot.nics.push(NicLoad {
+            nic: link,
+            recent_bytes: own().map(|it| it.recent_bytes).sum(),
+            delivery_time: own().map(|it| it.delivery_time).max().unwrap_or_default(),
+            troubled_paths: troubles.iter().flatten().take(1).map(|it| (link, it.1)).collect(),
+        });
     }
+    let carriers = sessions.iter().flat_map(|it| it.multipath.carriers());
+    snapshot.transport = carriers.map(|it| it.counters()).sum();
+    snapshot
 }
 
 /// Answers on loopback for as long as the result is kept.
@@ -76,7 +75,7 @@ pub(super) fn serve(
     let answer = move |question| {
         let (reply, replies) = mpsc::channel();
         commands.post(Command::Inspect(reply));
-        let Links(mut snapshot) = replies.recv_timeout(PATIENCE).ok()?;
+        let mut snapshot = replies.recv_timeout(PATIENCE).ok()?;
         match question {
             Question::Vitals => {
                 snapshot.groups.push(GroupSnapshot {

@@ -3,60 +3,18 @@
 //! A message is cut into numbered pieces, which take any NIC and arrive in any order. The receiver says how many it has
 //! read. That one count is both flow control, like QUIC's `MAX_STREAM_DATA`, and the sign that a message has arrived.
 
-use std::collections::BTreeMap;
 use std::io::{Error, ErrorKind, Result};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
-use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use graywire_engine::Heap;
-use parking_lot::Mutex;
 
-use super::session::Message;
-use super::{Command, Commands};
+use super::commands::{Command, Commands};
+use super::connection::{Connection, Message, Route, WINDOW_PIECES};
 use crate::shm::heap::SharedHeap;
 
-/// How many pieces may be unread: about 7 MiB, where NCCL has 4 MiB in flight by default.
-const WINDOW_PIECES: u64 = 128;
-
-/// What one end shares with the driver.
-#[derive(Default)]
-pub(super) struct Connection {
-    pub id: u64,
-    /// Set once the other end has been found.
-    pub route: OnceLock<Route>,
-    /// Why it never will be.
-    pub refusal: OnceLock<String>,
-    /// How many pieces the receiver is known to have read.
-    pub read: AtomicU64,
-    /// Whether the other end has gone.
-    pub is_closed: AtomicBool,
-    /// Each unread piece, and whether it ends a message.
-    arrived: Mutex<BTreeMap<u64, (Bytes, bool)>>,
-}
-
-/// What a connection knows of its session.
-#[derive(Clone)]
-pub(super) struct Route {
-    pub session: u64,
-    pub piece_bytes: usize,
-    pub peer: Arc<str>,
-    /// Whether the peer has been silent for the whole deadline. That ends if it answers.
-    pub is_unreachable: Arc<AtomicBool>,
-}
-
 impl Connection {
-    pub fn new(id: u64) -> Arc<Self> {
-        Arc::new(Self { id, ..Self::default() })
-    }
-
-    pub fn handle_piece(&self, number: u64, body: Bytes, is_last: bool) {
-        if number.wrapping_sub(self.read.load(Relaxed)) < WINDOW_PIECES {
-            self.arrived.lock().insert(number, (body, is_last));
-        }
-    }
-
     /// Why it is no use to wait. Callers ask this before they look for progress, which may have come just before.
     fn trouble(&self, commands: &Commands) -> Result<()> {
         let (kind, text) = match (self.route.get(), self.refusal.get()) {

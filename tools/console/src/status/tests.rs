@@ -24,6 +24,7 @@ fn overview(faulty: impl Iterator<Item = Rank> + Clone) -> Overview {
     let verdict =
         |link| Verdict { link, judge: VerdictSource::Switch, version: 1, fault: Some(fault) };
     Overview {
+        is_under_nccl: false,
         homes: (0..4096).collect(),
         nics: graywire::control::NicPlace::one_each(512, 8),
         topology: Some(TOPOLOGY),

@@ -1,0 +1,50 @@
+//! How callers reach the thread.
+
+use std::fs::File;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::{Arc, mpsc};
+
+use bytes::Bytes;
+use graywire_engine::Snapshot;
+use parking_lot::Mutex;
+
+use super::connection::{Connection, Connections, Message};
+use super::handshake::Handle;
+use crate::shm::peers::ring;
+
+pub enum Command {
+    Connect(Handle, Arc<Connection>),
+    Send(Arc<Connection>, Message, Bytes),
+    /// Drops the sender once all has been delivered, after ending every session if so asked.
+    Flush(bool, mpsc::Sender<()>),
+    Inspect(mpsc::Sender<Snapshot>),
+}
+
+#[derive(Clone)]
+pub struct Commands {
+    pub queue: mpsc::Sender<Command>,
+    pub shared: Arc<DriverState>,
+}
+
+pub struct DriverState {
+    /// Not sent as commands, since a peer may have the handle before the thread has read those.
+    pub listeners: Mutex<Connections>,
+    pub eventfd: File,
+    pub is_asleep: AtomicBool,
+    pub has_stopped: AtomicBool,
+}
+
+impl Commands {
+    pub fn post(&self, command: Command) {
+        // If the thread has stopped, `has_stopped` fails every connection.
+        let _ = self.queue.send(command);
+        if self.shared.is_asleep.swap(false, SeqCst) {
+            ring(&self.shared.eventfd);
+        }
+    }
+
+    pub fn has_stopped(&self) -> bool {
+        self.shared.has_stopped.load(Relaxed)
+    }
+}

@@ -1,0 +1,74 @@
+//! What a connection's end shares with the thread, and what the two ends say to each other.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+/// How long a process that is leaving waits for its last messages to be acknowledged, and goes on acknowledging.
+pub const LINGER: Duration = Duration::from_secs(1);
+/// How many pieces may be unread: about 7 MiB, where NCCL has 4 MiB in flight by default.
+pub const WINDOW_PIECES: u64 = 128;
+
+/// A message's header, which follows its connection's number.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Message {
+    KeepAlive,
+    Open,
+    Piece {
+        number: u64,
+        is_last: bool,
+    },
+    /// So many pieces have been read.
+    Read(u64),
+    /// The same, since it may overtake that, and no more will be.
+    Close(u64),
+    /// The session ends.
+    Goodbye,
+}
+
+/// Connections by their numbers.
+pub(super) type Connections = FxHashMap<u64, Arc<Connection>>;
+
+#[derive(Default)]
+pub(super) struct Connection {
+    pub id: u64,
+    /// Set once the other end has been found.
+    pub route: OnceLock<Route>,
+    /// Why it never will be.
+    pub refusal: OnceLock<String>,
+    /// How many pieces the receiver is known to have read.
+    pub read: AtomicU64,
+    /// Whether the other end has gone.
+    pub is_closed: AtomicBool,
+    /// Each unread piece, and whether it ends a message.
+    pub arrived: Mutex<BTreeMap<u64, (Bytes, bool)>>,
+}
+
+/// What a connection knows of its session.
+#[derive(Clone)]
+pub(super) struct Route {
+    pub session: u64,
+    pub piece_bytes: usize,
+    pub peer: Arc<str>,
+    /// Whether the peer has been silent for the whole deadline. That ends if it answers.
+    pub is_unreachable: Arc<AtomicBool>,
+}
+
+impl Connection {
+    pub fn new(id: u64) -> Arc<Self> {
+        Arc::new(Self { id, ..Self::default() })
+    }
+
+    pub fn handle_piece(&self, number: u64, body: Bytes, is_last: bool) {
+        if number.wrapping_sub(self.read.load(Relaxed)) < WINDOW_PIECES {
+            self.arrived.lock().insert(number, (body, is_last));
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! Starts sessions: proposes them to other processes, and answers theirs.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use graywire_wire::{Key, Time};
+
+use super::{Driver, Peer};
+use crate::connections::connection::Connections;
+use crate::connections::handshake::{Greeting, Handle, RECEIVER, SENDER, Terms};
+use crate::connections::session::Session;
+use crate::error::During;
+use crate::net::interface::Interface;
+use crate::net::socket::DatagramSocket;
+use crate::net::{self, Destination, NicConfig, SocketSet};
+use crate::{Error, fresh_key, now, ports};
+
+const GREETING_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A session that has been proposed and not yet answered.
+pub(super) struct Proposal {
+    handle: Handle,
+    greeting: Greeting,
+    sockets: Vec<DatagramSocket>,
+    pub connections: Connections,
+    greet_at: Time,
+    /// Greetings are counted, not timed, so that a pause of this process is no failure.
+    greetings: u32,
+}
+
+/// Keeps a rail's traffic on its own interface, whatever the routing table prefers.
+pub(super) fn pin(socket: &DatagramSocket, interface: &Interface) {
+    if let Ok(index) = nix::net::if_::if_nametoindex(interface.name.as_str()) {
+        socket.leave_by(index);
+    }
+}
+
+impl Driver {
+    /// The proposal to the process with this handle, which is made if there is none.
+    pub(super) fn propose(&mut self, handle: Handle) -> Result<&mut Proposal, Error> {
+        let known = self.proposals.iter().find(|(_, it)| it.handle.secret == handle.secret);
+        let token = match known {
+            Some((&token, _)) => token,
+            None => {
+                let token = fresh_key()?.tag("token", &[]) << 1 | u64::from(SENDER);
+                let (sockets, greeting) = self.open_sockets(token).during("opening sockets")?;
+                let (connections, greet_at) = (Connections::default(), now());
+                let proposal =
+                    Proposal { handle, greeting, sockets, connections, greet_at, greetings: 0 };
+                self.proposals.insert(token, proposal);
+                token
+            }
+        };
+        self.proposals.get_mut(&token).ok_or("it has gone").during("proposing a session")
+    }
+
+    /// Repeats the proposals, by every NIC, and returns when that is next due.
+    pub(super) fn greet(&mut self) -> Time {
+        self.proposals.retain(|_, proposal| {
+            let Proposal { handle, greeting, connections, .. } = proposal;
+            if GREETING_INTERVAL * proposal.greetings > self.settings.deadline {
+                let refusal = format!(
+                    "none of {:?} has answered on UDP port {} within the deadline; is GRAYWIRE_KEY the same there?",
+                    handle.addresses, handle.port
+                );
+                connections.drain().for_each(|(_, it)| drop(it.refusal.set(refusal.clone())));
+            } else if now() >= proposal.greet_at {
+                let datagram = greeting.seal(handle.key(self.settings.key));
+                for (rail, greeter) in self.greeters.iter().enumerate() {
+                    // Every other round keeps to the rails, and the rest try each way across them in turn.
+                    let round = proposal.greetings as usize;
+                    let to = handle.addresses[(rail + round % 2 * (round / 2)) % handle.addresses.len()];
+                    let _ = greeter.send_to(&datagram, (to, handle.port));
+                }
+                (proposal.greet_at, proposal.greetings) = (now() + GREETING_INTERVAL, proposal.greetings + 1);
+            }
+            !connections.is_empty()
+        });
+        self.proposals.values().map(|it| it.greet_at).min().unwrap_or(Time::NEVER)
+    }
+
+    pub(super) fn read_greetings(&mut self) {
+        let mut datagram = [0; 2048];
+        for index in 0..self.greeters.len() {
+            if let Ok((length, from)) = self.greeters[index].recv_from(&mut datagram) {
+                self.handle_greeting(index, from, &datagram[..length]);
+            }
+        }
+    }
+
+    fn handle_greeting(&mut self, index: usize, from: SocketAddr, datagram: &[u8]) -> Option<()> {
+        let key_of = |token: u64| match token & 1 == u64::from(RECEIVER) {
+            true => Some(self.proposals.get(&(token ^ 1))?.handle.key(self.settings.key)),
+            false => Some(self.key),
+        };
+        let other = Greeting::open(datagram, key_of)?;
+        let (token, key) = (other.token ^ 1, key_of(other.token)?);
+        if let Some(Proposal { handle, greeting, sockets, connections, .. }) =
+            self.proposals.remove(&token)
+        {
+            match self.add_peer(sockets, greeting, &other, key) {
+                Ok(peer) => {
+                    peer.secret = Some(handle.secret);
+                    connections.into_values().for_each(|it| peer.session.open(now(), it));
+                }
+                Err(error) => {
+                    connections.values().for_each(|it| drop(it.refusal.set(error.to_string())))
+                }
+            }
+            return Some(());
+        }
+        if !self.peers.contains_key(&token) {
+            let added = (self.open_sockets(token))
+                .and_then(|(sockets, own)| self.add_peer(sockets, own, &other, key).map(drop));
+            if let Err(error) = added {
+                // Nobody knows which listener the peer wants, and none of them can be served.
+                let refusal = format!("opening sockets: {error}");
+                self.state
+                    .listeners
+                    .lock()
+                    .drain()
+                    .for_each(|(_, it)| drop(it.refusal.set(refusal.clone())));
+            }
+        }
+        self.greeters[index]
+            .send_to(&self.peers.get(&token)?.greeting.seal(key), from)
+            .ok()
+            .map(drop)
+    }
+
+    fn open_sockets(&self, token: u64) -> io::Result<(Vec<DatagramSocket>, Greeting)> {
+        let (mut sockets, mut nics) = (Vec::new(), Vec::new());
+        let (mut datagram_bytes, mut queue_bytes) = (usize::MAX, u32::MAX as usize);
+        for Interface { name, address, .. } in &self.interfaces {
+            let socket =
+                ports::bind_one(*address, self.settings.ports.as_ref(), DatagramSocket::bind)?;
+            let mtu = socket.mtu_of(name)?.min(self.settings.mtu.unwrap_or(usize::MAX));
+            datagram_bytes = datagram_bytes.min(net::datagram_bytes(mtu, socket.address()?));
+            queue_bytes = queue_bytes.min(socket.queue_bytes()?);
+            nics.push(socket.address()?);
+            sockets.push(socket);
+        }
+        let greeting = Greeting {
+            token,
+            nics,
+            prefix_bits: self.interfaces.iter().map(|it| it.prefix_bits).max().unwrap_or(0),
+            datagram_bytes: datagram_bytes as u16,
+            queue_bytes: queue_bytes as u32,
+            policy: self.settings.policy,
+        };
+        Ok((sockets, greeting))
+    }
+
+    fn add_peer(
+        &mut self,
+        sockets: Vec<DatagramSocket>,
+        greeting: Greeting,
+        other: &Greeting,
+        key: Key,
+    ) -> io::Result<&mut Peer> {
+        let (token, terms) = (greeting.token, Terms::agree(&greeting, other, key));
+        // Traffic to this machine must be free to loop back.
+        if sockets.len() > 1 && self.interfaces.iter().all(|it| it.address != other.nics[0].ip()) {
+            sockets
+                .iter()
+                .zip(&self.interfaces)
+                .for_each(|(socket, interface)| pin(socket, interface));
+        }
+        let (names, heap) =
+            (self.interfaces.iter().map(|it| it.name.clone()), Arc::new(self.heap.clone()));
+        let mut session = Session::new((token, &terms), names, self.settings.deadline, heap, now());
+        for (&index, &(fault, version)) in &self.verdicts {
+            session.handle_agent(now(), index, fault, version);
+        }
+        let Terms { config, datagram_bytes, addresses } = terms;
+        let (key, endpoint, frame_bytes) =
+            (config.key, session.nics[0].0, config.network.frame_bytes);
+        let wiring = NicConfig { key, endpoint, incarnation: 0, datagram_bytes, frame_bytes };
+        let sockets = SocketSet::new(
+            sockets,
+            config.map,
+            Destination::Direct(addresses),
+            wiring,
+            &self.heap,
+        )?;
+        self.watch(sockets.as_fd(), token)?;
+        self.watch(sockets.others(), token)?;
+        let peer = Peer { session, sockets, greeting, secret: None, wake: Time::ZERO };
+        Ok(self.peers.entry(token).or_insert(peer))
+    }
+}
