@@ -30,7 +30,8 @@ class Hosts:
             for index, host in enumerate(self.names):
                 port, mtu = f"h{index}-{nic}", f"mtu {self._mtu}"
                 lines += [
-                    f"ip -n {self.switch} link add name {port} {mtu} type veth peer name {nic} {mtu} netns {host}",
+                    f"ip -n {self.switch} link add name {port} {mtu} type veth"
+                    f" peer name {nic} {mtu} netns {host}",
                     f"ip -n {self.switch} link set dev {port} master {nic}-rail up",
                     f"ip -n {host} address add 10.{subnet}.0.{index + 1}/24 dev {nic}",
                     # Unless the sender cuts its bursts into frames, they would be dropped only whole.
@@ -62,6 +63,12 @@ class Hosts:
         )
         table = f"table bridge faults {{ chain wire {{ type filter hook forward priority 0; {rules}}}; }}"
         shell(f"echo 'flush ruleset; {table}' | ip netns exec {self.switch} nft -f -")
+
+    def sent(self, host: int) -> list[int]:
+        """How many bytes each of a host's NICs has sent."""
+        table = subprocess.check_output([*self.within(host), "cat", "/proc/net/dev"], text=True)
+        rows = {row[0]: row for row in map(str.split, table.splitlines())}
+        return [int(rows[f"{nic}:"][9]) for nic in self.nics]
 
     def dropped(self) -> int:
         """How many frames the present fault has taken."""

@@ -58,8 +58,13 @@ def measure(hosts: Hosts, ring: Path, name: str, table: list[str], loss: float) 
             while not logs[0].read_text() and ranks[0].poll() is None:
                 time.sleep(0.1)
             times = [time.monotonic() + 0.5]
+            rates = []
             for percent in (loss, 0):
-                time.sleep(args.seconds)
+                time.sleep(args.seconds - 1)
+                before, start = hosts.sent(1), time.monotonic()
+                time.sleep(1)
+                pairs, span = zip(before, hosts.sent(1), strict=True), time.monotonic() - start
+                rates.append("/".join(f"{(b - a) * 8e-6 / span:.0f}" for a, b in pairs))
                 times.append(time.monotonic())
                 hosts.lose(percent)
             time.sleep(args.seconds)
@@ -79,7 +84,8 @@ def measure(hosts: Hosts, ring: Path, name: str, table: list[str], loss: float) 
         f"{name:8} {loss:5}%  healthy {healthy * 1e3:8.3f} ms  faulty {faulty * 1e3:8.3f} ms"
         f"  x{faulty / healthy:5.2f}  of allowed x{faulty / allowed:5.2f}"
         f"  lost {max(sum(early) - allowed * len(early), max(early) - allowed) * 1e3:6.0f} ms"
-        f"  repaired {mean_step(ends, repair + args.seconds - 1, ends[-1]) * 1e3:8.3f} ms",
+        f"  repaired {mean_step(ends, repair + args.seconds - 1, ends[-1]) * 1e3:8.3f} ms"
+        f"  Mbit/s {rates[0]}, then {rates[1]}",
         flush=True,
     )
 

@@ -37,6 +37,9 @@ parser.add_argument(
 parser.add_argument(
     "--cut", action="store_true", help="at the end, cut every NIC and expect an error"
 )
+parser.add_argument(
+    "--loopback", choices=["apart", "together"], help="on one server or not, with no NICs"
+)
 parser.add_argument("--device", default="cuda")
 parser.add_argument("--give-up", type=float, default=300)
 args = parser.parse_args()
@@ -66,10 +69,19 @@ def launch(folder: str) -> int:
             "NCCL_NET": "graywire",
             "LD_LIBRARY_PATH": path,
         }
+    if args.loopback:
+        variables |= {
+            "MASTER_ADDR": "127.0.0.1",
+            "GLOO_SOCKET_IFNAME": "lo",
+            "GRAYWIRE_INTERFACES": "lo",
+        }
     ranks = [
         subprocess.Popen(
-            [*hosts.within(rank), sys.executable, "-u", *sys.argv],
-            env=os.environ | variables | {"RANK": str(rank), "NCCL_HOSTID": f"host{rank}"},
+            [*hosts.within(0 if args.loopback else rank), sys.executable, "-u", *sys.argv],
+            env=os.environ
+            | variables
+            | {"RANK": str(rank), "NCCL_HOSTID": f"host{rank}"}
+            | {"GRAYWIRE_SERVER": "all" if args.loopback == "together" else f"host{rank}"},
         )
         for rank in range(args.hosts)
     ]
@@ -122,16 +134,18 @@ def check_collectives(group: dist.ProcessGroup | None) -> None:
         assert gathered.equal(torch.cat([base + rank + 10 * peer for peer in range(size)]))
 
 
-def time_all_reduce(size_bytes: int) -> None:
+def time_all_reduce(size_bytes: int, device: str) -> None:
     times = []
     for step in range(12):
-        values = torch.full((size_bytes // 4,), float(rank + step))
+        values = torch.full((size_bytes // 4,), float(rank + step), device=device)
         dist.barrier()
         start = settle()
         dist.all_reduce(values)
         times.append(settle() - start)
         assert (values == size * step + sum(range(size))).all()
-    say(f"all-reduce of {size_bytes} bytes: {statistics.median(times[2:]) * 1e3:.2f} ms")
+    say(
+        f"all-reduce of {size_bytes} bytes on {device}: {statistics.median(times[2:]) * 1e3:.2f} ms"
+    )
 
 
 def train(wrap: str, loss: float) -> str:
@@ -184,7 +198,8 @@ if args.kind != "gloo":
     dist.destroy_process_group(another)
     say("the collectives are right")
 for size_bytes in args.sizes:
-    time_all_reduce(size_bytes)
+    for device in [args.device] if backend == "nccl" else sorted({args.device, "cpu"}):
+        time_all_reduce(size_bytes, device)
 for wrap in args.wrap:
     twin = train(wrap, 0)
     for percent in args.loss:
