@@ -29,7 +29,7 @@ mod watched;
 pub use daemon::{Config, DEFAULT_PORT, run};
 pub use linux::colours::MAX_PORTS;
 pub use message::{Address, Card, Counts, Message, Query, Response, Submission, read_key};
-pub use port::{Colouring, Device, Evidence, Port, PortConfig, Sent, TICK};
+pub use port::{Colouring, Device, Evidence, Liveness, Port, PortConfig, Sent, TICK};
 pub use submission::submit;
 pub use watched::STATE_BYTES;
 

@@ -23,7 +23,7 @@ use crate::metrics::{self, Scrapes};
 use crate::subscribers::Subscribers;
 use crate::watched::STATE_BYTES;
 use crate::watched::{Machine, Watched};
-use crate::{Card, Colouring, Device, Message, PortConfig, Submission, TICK, fresh, log};
+use crate::{Card, Colouring, Liveness, Device, Message, PortConfig, Submission, TICK, fresh, log};
 
 const _: () = assert!(STATE_BYTES <= 32 << 10);
 /// The UDP port that agents listen on unless they are told otherwise.
@@ -185,12 +185,12 @@ impl Daemon {
                 watched.totals.count(3, it.frames, it.corrupt);
             }
         }
-        let heard: Vec<_> = self.ports.iter().filter_map(|it| it.port.just_heard()).collect();
-        for watched in &mut self.ports {
+        let ports = self.ports.iter().map(|it| &it.port);
+        let each: Vec<_> = ports.clone().map(|it| Liveness::of(it, ports.clone())).collect();
+        for (watched, liveness) in self.ports.iter_mut().zip(each) {
             let submitted = watched.submitted();
             let (port, mut device) = watched.split(&mut self.machine);
-            let is_heard = port.neighbour().is_some_and(|it| heard.contains(&it.agent));
-            port.tick(&mut device, is_heard, submitted, &self.port_config);
+            port.tick(&mut device, liveness, submitted, &self.port_config);
         }
         if self.ticks.is_multiple_of(SUBSCRIBER_TICKS) {
             self.subscribers.serve();

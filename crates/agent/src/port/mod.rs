@@ -6,6 +6,7 @@
 
 mod config;
 mod device;
+mod liveness;
 mod meters;
 mod neighbour;
 mod probing;
@@ -17,6 +18,7 @@ use crate::meter::sample;
 use crate::{Address, Query, Response};
 pub use config::PortConfig;
 pub use device::{Colouring, Device, Sent};
+pub use liveness::Liveness;
 use meters::Meters;
 pub use meters::{Evidence, Round};
 use neighbour::Neighbour;
@@ -87,11 +89,6 @@ impl Port {
         Some(self.neighbour?.address)
     }
 
-    /// The neighbour's agent, if it has been heard from since the last tick.
-    pub fn just_heard(&self) -> Option<u32> {
-        Some(self.neighbour.filter(|it| it.unheard_ticks == 0)?.address.agent)
-    }
-
     /// Whether it colours the frames that it sends.
     pub fn is_colouring(&self) -> bool {
         self.colour.is_some()
@@ -122,18 +119,17 @@ impl Port {
         Some((worse, evidence))
     }
 
-    /// Runs one tick. `is_heard` is whether any port has [just heard](Self::just_heard) the neighbour's
-    /// agent, and `submitted` is another system's verdict, which the neighbour is told.
+    /// Runs one tick. `submitted` is another system's verdict, which the neighbour is told.
     pub fn tick(
         &mut self,
         device: &mut impl Device,
-        is_heard: bool,
+        liveness: Liveness,
         submitted: Option<LinkFault>,
         config: &PortConfig,
     ) {
         self.round_ticks = self.round_ticks.saturating_add(1);
         self.quiet_ticks = self.quiet_ticks.saturating_add(1);
-        self.examine(device, is_heard, config);
+        self.examine(device, liveness, config);
         if self.quiet_ticks > SILENT_TICKS && self.colour.take().is_some() {
             // Nobody may be there to take the colours off.
             self.apply_colouring(device, None);
@@ -146,6 +142,7 @@ impl Port {
             return;
         };
         neighbour.unmark_ticks = neighbour.unmark_ticks.saturating_sub(1);
+        let is_heard = liveness != Liveness::Unheard;
         neighbour.unheard_ticks = if is_heard { 1 } else { neighbour.unheard_ticks + 1 };
         if neighbour.unheard_ticks > LOST_TICKS {
             (self.neighbour, self.round, self.meters) = (None, None, Meters::default());
@@ -263,14 +260,15 @@ impl Port {
     }
 
     /// Condemns for what is wrong in this tick, or else credits it.
-    fn examine(&mut self, device: &impl Device, is_heard: bool, config: &PortConfig) {
+    fn examine(&mut self, device: &impl Device, liveness: Liveness, config: &PortConfig) {
         let overran = std::mem::replace(&mut self.overruns, device.overruns()) != self.overruns;
         let mut silent = None;
         if let Some(neighbour) = &mut self.neighbour {
-            let ticks = neighbour.silent_ticks.saturating_add(is_heard.into());
+            let ticks = neighbour.silent_ticks.saturating_add(liveness.weight());
             neighbour.silent_ticks = if overran { 0 } else { ticks };
             let direction = if neighbour.is_audible { Direction::Up } else { Direction::Both };
-            silent = (is_heard && neighbour.silent_ticks > SILENT_TICKS).then_some(direction);
+            let is_silent = neighbour.silent_ticks > SILENT_TICKS * Liveness::Running.weight();
+            silent = (liveness != Liveness::Unheard && is_silent).then_some(direction);
         }
         let corrupt = self.nic_errors.tick(self.sequence, config.tuning.threshold);
         if !device.has_carrier() {

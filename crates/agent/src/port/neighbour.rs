@@ -18,6 +18,7 @@ pub struct Neighbour {
     pub overruns: u8,
     pub mtu: u16,
     pub unheard_ticks: u8,
+    /// Ticks with no response, each times its [weight](super::Liveness::weight).
     pub silent_ticks: u8,
     pub unmark_ticks: u8,
     /// Whether one of its queries has come over the link since it last answered.

@@ -238,6 +238,30 @@ fn a_dead_link_is_found_if_the_neighbour_can_be_heard_at_all() {
     }
 }
 
+/// As when the hypervisor's thread that carries all of a machine's frames one way waits for a core.
+#[test]
+fn a_machine_that_stalls_one_way_has_no_dead_link() {
+    for (seed, stall_ms) in (0..8).zip([100, 180, 400, 800].into_iter().cycle()) {
+        let mut links = Link::pair(seed);
+        Link::run_pair(&mut links, 400 + seed);
+        links.iter_mut().for_each(|it| it.stall(0, stall_ms));
+        assert_eq!(Link::run_pair(&mut links, stall_ms + 500), [false; 2], "{stall_ms} ms");
+        // One dead link is found as soon as ever, and then the other.
+        links[0].ends[0].nic.loss = 1.0;
+        assert_eq!(Link::run_pair(&mut links, 150), [true, false]);
+        links[1].ends[0].nic.loss = 1.0;
+        assert_eq!(Link::run_pair(&mut links, 150), [true; 2]);
+    }
+}
+
+#[test]
+fn links_that_all_die_one_way_at_once_are_reported_in_the_end() {
+    let mut links = Link::pair(1);
+    Link::run_pair(&mut links, 400);
+    links.iter_mut().for_each(|it| it.ends[0].nic.loss = 1.0);
+    assert_eq!(Link::run_pair(&mut links, 1100), [true; 2]);
+}
+
 #[test]
 fn a_lost_carrier_needs_no_neighbour_and_nor_do_the_nic_s_errors() {
     let mut link = Link::new(9, true, 0);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use graywire_agent::{
-    Address, Colouring, Counts, Device, Evidence, Port, PortConfig, Query, Response, Sent, TICK,
+    Address, Colouring, Counts, Device, Evidence, Liveness, Port, PortConfig, Query, Response, Sent, TICK,
 };
 use graywire_wire::LinkFault;
 
@@ -44,6 +44,8 @@ pub struct Nic {
     pub probes_sent: u64,
     pub colouring: Colouring,
     pub sent: Sent,
+    /// The step until which all that it sends is held up.
+    stalled_until: u64,
     received: Counts,
     outbox: Vec<Frame>,
 }
@@ -61,6 +63,8 @@ pub struct Link {
     pub delay_us: u64,
     /// Every message that has crossed to end 0, if wanted.
     pub recording: Option<Vec<Frame>>,
+    /// The ports of another link between the same two agents.
+    siblings: Option<[Port; 2]>,
     step: u64,
     /// By step: the sending end, the frame, and whether it has left the queue.
     pending: BTreeMap<u64, Vec<(usize, Frame, bool)>>,
@@ -78,7 +82,33 @@ impl Link {
             End { port, nic, is_running: true, phase: random.u64(..1000) }
         });
         let (config, pending) = (PortConfig::new(12_500), BTreeMap::new());
-        Self { ends, config, delay_us: 250, recording: None, step: 0, pending, random }
+        Self { ends, config, delay_us: 250, recording: None, siblings: None, step: 0, pending, random }
+    }
+
+    /// Two links between the same two agents.
+    pub fn pair(seed: u64) -> [Self; 2] {
+        [0, 1].map(|port| {
+            let mut link = Self::new(2 * seed + u64::from(port), true, 0);
+            for (end, agent) in link.ends.iter_mut().zip(1..) {
+                end.port = Port::new(Address { agent, port });
+            }
+            link
+        })
+    }
+
+    /// Runs a pair for `ms`, and says which of its links had a verdict at either end.
+    pub fn run_pair(links: &mut [Self; 2], ms: u64) -> [bool; 2] {
+        let mut has_failed = [false; 2];
+        for at in (0..ms * STEPS_A_MS).flat_map(|_| 0..2) {
+            links[at].siblings = Some(links[1 - at].ends.each_ref().map(|it| it.port));
+            links[at].advance();
+            has_failed[at] |= links[at].verdict(0).or(links[at].verdict(1)).is_some();
+        }
+        has_failed
+    }
+
+    pub fn stall(&mut self, end: usize, ms: u64) {
+        self.ends[end].nic.stalled_until = self.step + ms * STEPS_A_MS;
     }
 
     pub fn restart(&mut self, end: usize) {
@@ -119,7 +149,8 @@ impl Link {
             let End { port, nic, is_running, phase } = &mut self.ends[from];
             if *is_running && (self.step + *phase).is_multiple_of(TICK.as_micros() as u64 / STEP_US)
             {
-                port.tick(nic, port.just_heard().is_some(), None, &self.config);
+                let ports = std::iter::once(&*port).chain(self.siblings.as_ref().map(|it| &it[from]));
+                port.tick(nic, Liveness::of(port, ports), None, &self.config);
             }
             if nic.frames_per_ms > 0 {
                 let frame =
@@ -148,7 +179,8 @@ impl Link {
 
     fn transmit(&mut self, from: usize, frame: Frame) {
         let nic = &mut self.ends[from].nic;
-        let (loss, mut steps) = (nic.loss, self.delay_us / STEP_US);
+        let stall = nic.stalled_until.saturating_sub(self.step);
+        let (loss, mut steps) = (nic.loss, stall + self.delay_us / STEP_US);
         let frame = match frame {
             Frame::Probes(count) => Frame::Probes(self.spared(count, loss)),
             Frame::Traffic(count, colour) => {
