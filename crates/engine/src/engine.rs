@@ -362,7 +362,13 @@ impl Engine {
 
     /// The next request that has ended.
     pub fn poll_completion(&mut self) -> Option<Completion> {
-        self.effects.completions.pop_front()
+        let completion = self.effects.completions.pop_front()?;
+        self.links
+            .multipath
+            .carriers_mut()
+            .iter_mut()
+            .for_each(|it| it.handle_completion(self.effects.now));
+        Some(completion)
     }
 
     /// The next thing that observers may care about.

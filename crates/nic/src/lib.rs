@@ -139,6 +139,11 @@ impl FrameCarrier {
         self.monitor.iter_mut().for_each(|it| it.handle_call(now));
     }
 
+    /// Learns that a call has ended.
+    pub fn handle_completion(&mut self, now: Time) {
+        self.monitor.iter_mut().for_each(|it| it.handle_completion(now));
+    }
+
     /// Learns of frames that reached the host and found no room.
     pub fn handle_missed(&mut self, frames: u32) {
         self.frames_missed += u64::from(frames);

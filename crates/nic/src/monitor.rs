@@ -30,6 +30,7 @@ pub(crate) trait LinkMonitor: Send {
     fn handle_arrival(&mut self, _at: Time) {}
     fn handle_cable_arrival(&mut self, _at: Time) {}
     fn handle_call(&mut self, _now: Time) {}
+    fn handle_completion(&mut self, _now: Time) {}
     fn handle_stall(&mut self) {}
     fn handle_signal(&mut self, _now: Time, _signal: [u8; SIGNAL_BYTES]) {}
     fn set_suspect(&mut self, _nic: NicId, _is_suspect: bool) {}
@@ -130,6 +131,10 @@ impl LinkMonitor for Prober {
 
     fn handle_call(&mut self, now: Time) {
         Prober::handle_call(self, now);
+    }
+
+    fn handle_completion(&mut self, now: Time) {
+        Prober::handle_completion(self, now);
     }
 
     fn handle_signal(&mut self, now: Time, signal: [u8; SIGNAL_BYTES]) {

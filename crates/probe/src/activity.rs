@@ -9,6 +9,8 @@ use graywire_wire::Time;
 
 /// A job that has been quiet for this long has paused. It counts as at work for twice its usual pause.
 const LEAST_PAUSE: Duration = Duration::from_millis(50);
+/// How long others' calls may outlast this rank's.
+const LULL: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 /// Reports may open one test in each such interval, and `REPORT_BURST` at once.
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
@@ -23,7 +25,11 @@ pub(crate) struct Activity {
     /// The job's last pauses, oldest first.
     pauses: [Duration; 8],
     usual_pause: Duration,
-    pub payload_at: Time,
+    payload_at: Time,
+    open_calls: u32,
+    /// When a call last ended, and how long there was none before the latest.
+    completed_at: Time,
+    last_gap: Duration,
     frames_sent: u64,
     /// Frames of payload sent, and messages of payload received, that have not yet stood in for a probe.
     unspent: [u64; 2],
@@ -36,6 +42,33 @@ impl Activity {
     pub fn is_resting(&self, now: Time) -> bool {
         let at_work = |at| now - at <= 2 * self.usual_pause.max(LEAST_PAUSE);
         !self.never_rests && !self.active_at.is_some_and(at_work)
+    }
+
+    pub fn note_call(&mut self, now: Time) {
+        if self.open_calls == 0 {
+            self.last_gap = now - self.completed_at;
+        }
+        (self.open_calls, self.payload_at) = (self.open_calls + 1, now);
+    }
+
+    /// Notes that a call has ended. If the next is not expected soon, says when the link is likely to be free.
+    pub fn note_completion(&mut self, now: Time, round_trip: Duration) -> Option<Time> {
+        (self.open_calls, self.completed_at) = (self.open_calls.saturating_sub(1), now);
+        let free_at = now + LULL + round_trip;
+        (!self.is_busy(free_at, round_trip)).then_some(free_at)
+    }
+
+    /// Whether probes would hold up payload: this rank's, what it waits for, or that of a call which is about to
+    /// begin, to judge by the last gap. A call that has moved nothing for a pause's length waits for a peer to compute.
+    pub fn is_busy(&self, now: Time, round_trip: Duration) -> bool {
+        let (due, margin) = (self.completed_at + self.last_gap, 2 * (LULL + round_trip));
+        match self.open_calls {
+            0 => {
+                now < self.payload_at + LULL + round_trip
+                    || (due - margin..due + margin).contains(&now)
+            }
+            _ => now < self.payload_at + LEAST_PAUSE + 2 * round_trip,
+        }
     }
 
     /// Notes a call, or payload. Says whether that ends a rest.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use graywire_detect::{Damping, DetectorTuning, Finding};
 use graywire_transport::TransportConfig;
-use graywire_wire::{Direction, Symptom, Time, Verdict, VerdictSource};
+use graywire_wire::{Direction, Rank, Symptom, Time, Verdict, VerdictSource};
 
 use crate::sequential_test::{Hypotheses, SequentialTest, TO_PASS, TO_RETURN};
 use crate::session::{Location, Outcome, Session};
@@ -17,6 +17,8 @@ use crate::targets;
 const CONTROL_WAIT: Duration = Duration::from_millis(12);
 /// How many probes they send to show it.
 const CONTROL_PROBES: f32 = 1400.0;
+/// After a test has passed, the next ones give way to payload for so long.
+const FALSE_ALARM_MEMORY: Duration = Duration::from_secs(1);
 /// The most ticks that one echo may credit to a hold-down, so that a pause does not serve it.
 const MOST_CREDITED_TICKS: u32 = 4;
 
@@ -30,6 +32,8 @@ pub(crate) struct Judge {
     owed: [bool; KINDS],
     damping: Damping,
     credited_until: Time,
+    /// For each size, until when a suspicion is likely to be another false alarm.
+    doubts_until: [Time; 2],
     latest: Verdict,
     pub verdicts: VecDeque<Verdict>,
 }
@@ -52,6 +56,7 @@ impl Judge {
             owed: Default::default(),
             damping: Damping::default(),
             credited_until: Time::ZERO,
+            doubts_until: [Time::ZERO; 2],
             latest,
             // An earlier process may have left the link declared faulty, and only this one can lift that.
             verdicts: (config.incarnation > 0).then_some(latest).into_iter().collect(),
@@ -80,7 +85,7 @@ impl Judge {
     }
 
     fn hypotheses(&self, kind: usize) -> Hypotheses {
-        Hypotheses::new(self.siblings.usual_loss(kind))
+        Hypotheses::new(self.siblings.usual_loss(kind), self.siblings.is_network_lossy())
     }
 
     /// The directions in which `size` is under test.
@@ -96,9 +101,19 @@ impl Judge {
     /// Whether a verdict is likely to hang on the tests of `size`, or the link's return does.
     pub fn is_urgent(&self, size: Size) -> bool {
         self.open_tests(size).any(|(_, test, rates)| match self.is_in_service() {
-            true => test.owed_probes > 0.0 || !rates.expects_loss() || test.is_promising(rates),
+            true => test.owed_probes > 0.0 || !rates.expects_loss || test.is_promising(rates),
             false => self.damping.returns_within(self.tuning.proof_ticks),
         })
+    }
+
+    /// Whether the tests of `size` are likely to pass, as the last one did, and nobody waits for them.
+    pub fn is_routine(&self, now: Time, size: Size) -> bool {
+        let matters = |(_, test, rates): (_, &SequentialTest, _)| {
+            test.owed_probes > 0.0 || test.is_promising(rates)
+        };
+        now < self.doubts_until[size as usize]
+            && self.is_in_service()
+            && !self.open_tests(size).any(matters)
     }
 
     /// Who is to get the next train of `size`, for the test that has come furthest.
@@ -117,7 +132,8 @@ impl Judge {
 
     fn open_kind(&mut self, now: Time, kind: usize) -> bool {
         let targets = targets::for_a_test(now, &self.sessions, self.is_in_service());
-        self.tests[kind] = (!targets.is_empty()).then(|| SequentialTest::new(&targets));
+        self.tests[kind] = (!targets.is_empty())
+            .then(|| SequentialTest::new(&targets, now >= self.doubts_until[kind / 2]));
         self.tests[kind].is_some()
     }
 
@@ -141,7 +157,9 @@ impl Judge {
             if counts.lost > 0.0 && self.tests[kind].is_none() && self.open_kind(now, kind) {
                 opened = Some(WAYS[kind % 2]);
             }
-            self.tests[kind].iter_mut().for_each(|test| test.add(target, counts));
+            self.tests[kind]
+                .iter_mut()
+                .for_each(|test| test.add(target, counts, outcome.is_prompt));
             self.decide(now, kind);
         }
         opened
@@ -164,6 +182,8 @@ impl Judge {
             self.owed[kind] = true;
         } else if test.has_passed(rates, if self.owed[kind] { TO_RETURN } else { TO_PASS }) {
             (self.tests[kind], self.owed[kind]) = (None, false);
+            self.doubts_until[kind / 2] = now + FALSE_ALARM_MEMORY;
+            self.siblings.note_pass(now, kind);
         }
     }
 
@@ -181,8 +201,18 @@ impl Judge {
 
     /// Drops what `target` has shown, since a queue or reordering may have caused it.
     pub fn forget(&mut self, target: usize) {
-        let counts = self.tests.iter_mut().flatten().filter_map(|test| test.counts_mut(target));
-        counts.filter(|it| it.lost > 0.0).for_each(|it| *it = Default::default());
+        self.tests.iter_mut().flatten().for_each(|test| test.forget(target));
+    }
+
+    /// Learns that a NIC is, or is no longer, known to be faulty or gone.
+    pub fn set_excluded(&mut self, nic: Rank, is_excluded: bool) {
+        self.siblings.set_excluded(nic, is_excluded);
+        for (target, session) in self.sessions.iter_mut().enumerate() {
+            if session.nic == nic && session.location != Location::Loopback {
+                session.is_excluded = is_excluded;
+                self.siblings.forget(target);
+            }
+        }
     }
 
     /// Starts again the tests that have lost a reflector, and opens those that are owed.

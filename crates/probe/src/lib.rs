@@ -13,6 +13,7 @@
 //! |---|---|
 //! | `signal` | The frames |
 //! | `targets` | Whom to probe |
+//! | `reflector` | How to answer the probes of others |
 //! | `session` | What became of each train, and whether a queue could explain it |
 //! | `sequential_test`, `siblings` | Lossy links, and how they differ from a lossy network |
 //! | `silence`, `liveness_check`, `stalls` | Dead links |
@@ -26,6 +27,7 @@ mod budget;
 mod judge;
 mod liveness_check;
 mod prober;
+mod reflector;
 mod sequential_test;
 mod session;
 mod siblings;

@@ -3,6 +3,9 @@
 //! Every probe also crosses a reflector's link, so there is one test for each of several reflectors. The link is
 //! lossy if all of them say so, and passes if any does. The next train goes to the one that is nearest to passing, so
 //! a faulty reflector gets few.
+//!
+//! A train that was late may have met a managed queue, or only a busy processor. It counts once the same reflector's
+//! prompt trains have lost a probe too, which a queue's never do.
 
 use graywire_wire::Time;
 
@@ -14,6 +17,11 @@ const EXCESS: f32 = 0.004;
 /// The log-likelihood ratio that the reflectors must reach, in equal parts. With the overshoot, one test in some
 /// 30,000 fails a link that loses exactly the tolerated share. At 0.5% it takes about 2,800 probes.
 const TO_FAIL: f32 = 9.0;
+/// A link that loses a little is tested again and again, and each test is a chance of error. The first after a clean
+/// spell is only one chance, so it may take more of the risk (alpha spending: Lan and DeMets, 1983): one in 2,000.
+const TO_FAIL_FIRST: f32 = 6.0;
+/// The ratio at which a test is worth hurrying for, if a loss is a surprise and if it is not.
+const PROMISING: [f32; 2] = [3.0, 6.0];
 /// The ratio that passes a link in service, after 1,400 clean probes, and one that is to return, after 3,000.
 pub(crate) const TO_PASS: f32 = 5.6;
 pub(crate) const TO_RETURN: f32 = 12.0;
@@ -25,18 +33,19 @@ const LONGEST_RUN: f32 = 3.0;
 pub(crate) struct Hypotheses {
     sound: f32,
     lossy: f32,
+    /// Whether the other links lose enough to matter, so that a loss is no surprise.
+    pub expects_loss: bool,
 }
 
 impl Hypotheses {
     /// For a link whose server's other links lose `usual`. It must stand out from those, even if that is a low guess.
-    pub fn new(usual: f32) -> Self {
+    pub fn new(usual: f32, is_network_lossy: bool) -> Self {
         let sound = (TOLERATED + 2.0 * usual).min(0.5);
-        Self { sound, lossy: sound + sound.max(EXCESS) }
-    }
-
-    /// Whether the other links lose enough to matter, so that a loss is no surprise.
-    pub fn expects_loss(self) -> bool {
-        self.sound > 2.0 * TOLERATED
+        Self {
+            sound,
+            lossy: sound + sound.max(EXCESS),
+            expects_loss: is_network_lossy || sound > 2.0 * TOLERATED,
+        }
     }
 
     /// A run of losses is one event, so the evidence is divided by the runs' mean length.
@@ -48,8 +57,9 @@ impl Hypotheses {
 
 /// One test, of one size of frame in one direction.
 pub(crate) struct SequentialTest {
-    /// The index of each reflector's session, and what it has shown.
-    targets: Vec<(usize, Counts)>,
+    /// The index of each reflector's session, and what all its trains and its prompt ones have shown.
+    targets: Vec<(usize, [Counts; 2])>,
+    to_fail: f32,
     /// When the server's other NICs were asked to measure too.
     pub asked_at: Option<Time>,
     /// The probes that it still owes to another NIC, as that one's control.
@@ -57,9 +67,10 @@ pub(crate) struct SequentialTest {
 }
 
 impl SequentialTest {
-    pub fn new(targets: &[usize]) -> Self {
+    pub fn new(targets: &[usize], is_first: bool) -> Self {
         Self {
-            targets: targets.iter().map(|&target| (target, Counts::default())).collect(),
+            to_fail: if is_first && targets.len() > 1 { TO_FAIL_FIRST } else { TO_FAIL },
+            targets: targets.iter().map(|&target| (target, Default::default())).collect(),
             asked_at: None,
             owed_probes: 0.0,
         }
@@ -69,28 +80,35 @@ impl SequentialTest {
         self.targets.iter().map(|&(target, _)| target)
     }
 
-    pub fn add(&mut self, target: usize, counts: Counts) {
+    pub fn add(&mut self, target: usize, counts: Counts, is_prompt: bool) {
         self.owed_probes -= counts.probes;
-        self.counts_mut(target).into_iter().for_each(|sum| *sum += counts);
+        for (_, sums) in self.targets.iter_mut().filter(|it| it.0 == target) {
+            sums.iter_mut().take(1 + usize::from(is_prompt)).for_each(|sum| *sum += counts);
+        }
     }
 
-    pub fn counts_mut(&mut self, target: usize) -> Option<&mut Counts> {
-        self.targets.iter_mut().find(|it| it.0 == target).map(|it| &mut it.1)
+    pub fn forget(&mut self, target: usize) {
+        let lossy = self.targets.iter_mut().filter(|it| it.0 == target && it.1[0].lost > 0.0);
+        lossy.for_each(|it| it.1 = Default::default());
     }
 
-    /// Of the reflectors that are `ready` and undecided, the one that is nearest to passing.
+    /// Of the reflectors that are `ready` and undecided, the one that is nearest to passing. One that is far behind
+    /// the nearest would only repeat its work.
     pub fn next_target(
         &self,
         rates: Hypotheses,
         is_ready: impl Fn(usize) -> bool,
     ) -> Option<usize> {
-        let wanted = self.ratios(rates).filter(|&(it, ratio)| ratio < self.part() && is_ready(it));
+        let least = self.ratios(rates).map(|it| it.1).fold(f32::MAX, f32::min);
+        let most = if least < -1.5 { least + 1.0 } else { self.part() };
+        let wanted = self.ratios(rates).filter(|&(it, ratio)| ratio < most && is_ready(it));
         wanted.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(target, _)| target)
     }
 
-    /// Whether the evidence is a third of the way to a verdict.
+    /// Whether the evidence is well on the way to a verdict.
     pub fn is_promising(&self, rates: Hypotheses) -> bool {
-        self.ratios(rates).map(|(_, ratio)| ratio.min(self.part())).sum::<f32>() >= TO_FAIL / 3.0
+        let sum: f32 = self.ratios(rates).map(|(_, ratio)| ratio.min(self.part())).sum();
+        sum >= PROMISING[usize::from(rates.expects_loss)] * self.to_fail / TO_FAIL
     }
 
     pub fn has_passed(&self, rates: Hypotheses, bound: f32) -> bool {
@@ -98,22 +116,29 @@ impl SequentialTest {
         let singly =
             |it: Counts| Counts { lost: it.lost.min(LONGEST_RUN * it.runs), runs: 0.0, ..it };
         self.owed_probes <= 0.0
-            && self.targets.iter().any(|&(_, counts)| rates.log_ratio(singly(counts)) <= -bound)
+            && self
+                .targets
+                .iter()
+                .flat_map(|it| it.1)
+                .any(|it| rates.log_ratio(singly(it)) <= -bound)
     }
 
     /// If the link has failed, the share that it lost in millionths.
     pub fn failure(&self, rates: Hypotheses) -> Option<u32> {
         let mut all = Counts::default();
-        self.targets.iter().for_each(|&(_, counts)| all += counts);
+        self.targets.iter().for_each(|&(_, [counts, _])| all += counts);
         let has_failed = self.ratios(rates).all(|(_, ratio)| ratio >= self.part());
         has_failed.then(|| (all.lost / all.probes * 1e6) as u32)
     }
 
     fn part(&self) -> f32 {
-        TO_FAIL / self.targets.len() as f32
+        self.to_fail / self.targets.len() as f32
     }
 
     fn ratios(&self, rates: Hypotheses) -> impl Iterator<Item = (usize, f32)> {
-        self.targets.iter().map(move |&(target, counts)| (target, rates.log_ratio(counts)))
+        self.targets.iter().map(move |&(target, [all, prompt])| {
+            let ratio = rates.log_ratio(all);
+            (target, if prompt.lost > 0.0 { ratio } else { ratio.min(0.0) })
+        })
     }
 }

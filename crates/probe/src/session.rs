@@ -51,6 +51,8 @@ pub(crate) enum Location {
 struct Reply {
     heard: u16,
     round_trip: Duration,
+    /// Whether it was the first echo in its message.
+    is_first: bool,
 }
 
 struct Train {
@@ -88,10 +90,14 @@ pub(crate) struct Outcome {
     pub length: usize,
     /// For each of [`WAYS`]. A loopback's losses all count as the first's.
     pub counts: [Counts; 2],
+    /// Whether it met no queue so long that it might drop single frames.
+    pub is_prompt: bool,
     /// Whether it lost probes that could not be counted, and that no mark explains.
     pub is_unexplained: bool,
     /// Whether it is the first to show that the path is congested.
     pub shows_congestion: bool,
+    /// Whether echoes that left as datagrams of their own came in one message. The path may then have carried them as one.
+    pub came_whole: bool,
     /// The time between its echoes, which is what a probe costs the slowest wire or processor on its way.
     pub spacing: Option<Duration>,
 }
@@ -185,7 +191,12 @@ impl Session {
     }
 
     /// Takes an echo that reached this host at `arrived`, and returns its round trip if it was awaited.
-    pub fn handle_echo(&mut self, now: Time, arrived: Time, echo: &Echo) -> Option<Duration> {
+    pub fn handle_echo(
+        &mut self,
+        [now, arrived]: [Time; 2],
+        echo: &Echo,
+        is_first: bool,
+    ) -> Option<Duration> {
         let place = |train: &Train| echo.probe.number.wrapping_sub(train.first) as usize;
         let index = self.trains.iter().rposition(|train| place(train) < train.replies.len())?;
         let train = &mut self.trains[index];
@@ -194,7 +205,7 @@ impl Session {
         if train.replies[place].is_some() {
             return None;
         }
-        train.replies[place] = Some(Reply { heard: echo.heard, round_trip });
+        train.replies[place] = Some(Reply { heard: echo.heard, round_trip, is_first });
         train.is_marked |= echo.marked;
         let passed = index + usize::from(place + 1 == train.replies.len());
         for train in
@@ -237,7 +248,7 @@ impl Session {
         let (base, lost) = (self.base_round_trip(), length - echoed.len());
         let delay = |reply: &Reply| reply.round_trip.saturating_sub(base);
 
-        let is_prompt = echoed.iter().any(|(_, it)| delay(it) <= MANAGED_QUEUE);
+        let is_prompt = self.queues_mark || echoed.iter().any(|it| delay(&it.1) <= MANAGED_QUEUE);
         let pairs = || echoed.iter().zip(echoed.iter().skip(1));
         let is_overflow = |(from, to): (&(usize, Reply), &(usize, Reply))| {
             to.0 - from.0 > RUN && delay(&to.1) > 2 * EMPTY_QUEUE
@@ -263,7 +274,7 @@ impl Session {
             _ if was_congested => {
                 delay(reply) <= EMPTY_QUEUE + jitter + costs[*size as usize] * place as u32
             }
-            _ => is_prompt,
+            _ => true,
         };
 
         let mut counts = [Counts::default(); 2];
@@ -297,8 +308,12 @@ impl Session {
             focus: *focus,
             length,
             counts,
+            is_prompt,
             is_unexplained,
             shows_congestion: is_crowded && !was_congested,
+            came_whole: *focus == Direction::Both
+                && echoed.len() >= 2 * SHORT_TRAIN
+                && echoed.iter().filter(|it| it.1.is_first).count() == 1,
             spacing: spread.map(|spread| spread / (length as u32 - 1)),
         })
     }

@@ -29,6 +29,8 @@ const REPORT: u8 = 0xff;
 pub(crate) struct Siblings {
     /// For each kind of test and each window, by session.
     own: [[BTreeMap<usize, Counts>; 2]; KINDS],
+    /// Until when the network is taken to be lossy, whatever the averages say by luck.
+    lossy_until: Time,
     aged_at: Time,
     told: [f32; KINDS],
     /// The kinds for which the others are to be asked, one bit each.
@@ -60,6 +62,22 @@ impl Siblings {
             self.others.values().filter(|it| !it.1).map(|it| rate(it.0)).collect();
         rates.sort_by(f32::total_cmp);
         rates.get(rates.len().saturating_sub(1) / 4).copied().unwrap_or(0.0)
+    }
+
+    /// Learns that a test has passed, so that what the others lose is the network's doing.
+    pub fn note_pass(&mut self, now: Time, kind: usize) {
+        if self.usual_loss(kind) > RESOLUTION {
+            self.lossy_until = now + 2 * MEMORY;
+        }
+    }
+
+    pub fn is_network_lossy(&self) -> bool {
+        self.aged_at < self.lossy_until
+    }
+
+    /// Drops what a reflector has shown.
+    pub fn forget(&mut self, target: usize) {
+        self.own.iter_mut().flatten().for_each(|it| _ = it.remove(&target));
     }
 
     pub fn add(&mut self, kind: usize, target: usize, counts: Counts) {

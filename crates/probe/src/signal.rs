@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use graywire_wire::frame::{HEADER_BYTES, seal_on_path};
-use graywire_wire::{Direction, Frame, FrameKind, Key, Rank};
+use graywire_wire::{Direction, Frame, FrameKind, Key, Rank, Time};
 
 /// The size of what the probers of one server pass each other.
 pub const LIVENESS_CHECK_BYTES: usize = 24;
@@ -42,16 +42,16 @@ impl Size {
 /// Why a probe is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Purpose {
-    /// To look for a first loss, as cheaply as can be.
-    Rest,
     /// To find losses and count them.
     Evidence,
+    /// The same, on a path that may carry a whole message as one packet, and lose it as one.
+    EvidenceApart,
     /// To tell the reflector that a background probe was lost, perhaps on its link.
     Warning,
 }
 
 impl Purpose {
-    const ALL: [Self; 3] = [Self::Rest, Self::Evidence, Self::Warning];
+    const ALL: [Self; 3] = [Self::Evidence, Self::EvidenceApart, Self::Warning];
 }
 
 /// How a frame must ride on UDP. A wire loses datagrams, so probes that shared one would be one probe.
@@ -91,16 +91,18 @@ pub(crate) struct Probe {
     pub purpose: Purpose,
     /// The direction of the asker's link that it tries. A warning's is that of the loss.
     pub focus: Direction,
-    /// Whether it left for a loopback right behind the one before.
+    /// Whether its train has a probe before it, and one after it.
     pub follows: bool,
+    pub precedes: bool,
 }
 
 impl Probe {
     /// Datagrams are what probes cost, so the way that is not being tried gets as few as can be.
     fn batching(&self, way: Direction) -> Batching {
         match self.purpose {
-            Purpose::Rest => Batching::OwnDatagram,
-            _ if covers(self.focus, way) => Batching::OwnMessage,
+            _ if !covers(self.focus, way) => Batching::Shared,
+            Purpose::Evidence if self.precedes || self.follows => Batching::OwnDatagram,
+            Purpose::EvidenceApart => Batching::OwnMessage,
             _ => Batching::Shared,
         }
     }
@@ -137,6 +139,9 @@ pub(crate) enum Signal {
     LivenessCheck([u8; LIVENESS_CHECK_BYTES]),
 }
 
+/// A frame to be sent: its destination and path, and when what it answers reached this host.
+pub(crate) type Queued = (Rank, u8, Signal, Time);
+
 impl Signal {
     /// Whether it is to be as long as a frame of payload.
     pub fn is_padded(&self) -> bool {
@@ -171,7 +176,9 @@ impl Signal {
             out.put_u8(kind);
             out.put_u32_le(probe.incarnation);
             out.put_u32_le(probe.number);
-            out.put_u8(probe.size as u8 | u8::from(probe.follows) << 1);
+            out.put_u8(
+                probe.size as u8 | u8::from(probe.follows) << 1 | u8::from(probe.precedes) << 2,
+            );
             out.put_u8(probe.purpose as u8);
             out.put_u8(probe.focus as u8);
         };
@@ -223,6 +230,7 @@ fn read_probe(rest: &mut &[u8]) -> Option<Probe> {
         number,
         size: Size::BOTH[usize::from(flags & 1)],
         follows: flags & 2 != 0,
+        precedes: flags & 4 != 0,
         purpose: *Purpose::ALL.get(usize::from(rest.try_get_u8().ok()?))?,
         focus: *DIRECTIONS.get(usize::from(rest.try_get_u8().ok()?))?,
     })

@@ -23,7 +23,7 @@ use crate::metrics::{self, Scrapes};
 use crate::subscribers::Subscribers;
 use crate::watched::STATE_BYTES;
 use crate::watched::{Machine, Watched};
-use crate::{Card, Colouring, Liveness, Device, Message, PortConfig, Submission, TICK, fresh, log};
+use crate::{Card, Colouring, Device, Liveness, Message, PortConfig, Submission, TICK, fresh, log};
 
 const _: () = assert!(STATE_BYTES <= 32 << 10);
 /// The UDP port that agents listen on unless they are told otherwise.

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use graywire_agent::{
-    Address, Colouring, Counts, Device, Evidence, Liveness, Port, PortConfig, Query, Response, Sent, TICK,
+    Address, Colouring, Counts, Device, Evidence, Liveness, Port, PortConfig, Query, Response,
+    Sent, TICK,
 };
 use graywire_wire::LinkFault;
 
@@ -82,7 +83,16 @@ impl Link {
             End { port, nic, is_running: true, phase: random.u64(..1000) }
         });
         let (config, pending) = (PortConfig::new(12_500), BTreeMap::new());
-        Self { ends, config, delay_us: 250, recording: None, siblings: None, step: 0, pending, random }
+        Self {
+            ends,
+            config,
+            delay_us: 250,
+            recording: None,
+            siblings: None,
+            step: 0,
+            pending,
+            random,
+        }
     }
 
     /// Two links between the same two agents.
@@ -149,7 +159,8 @@ impl Link {
             let End { port, nic, is_running, phase } = &mut self.ends[from];
             if *is_running && (self.step + *phase).is_multiple_of(TICK.as_micros() as u64 / STEP_US)
             {
-                let ports = std::iter::once(&*port).chain(self.siblings.as_ref().map(|it| &it[from]));
+                let ports =
+                    std::iter::once(&*port).chain(self.siblings.as_ref().map(|it| &it[from]));
                 port.tick(nic, Liveness::of(port, ports), None, &self.config);
             }
             if nic.frames_per_ms > 0 {

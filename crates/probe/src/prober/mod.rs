@@ -1,14 +1,14 @@
-//! What a prober is told and what it says. It is both the session-sender and the reflector of TWAMP (RFC 5357).
+//! What a prober is told and what it says.
 
 mod schedule;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use graywire_detect::{DetectorTuning, Finding};
 use graywire_topology::Layout;
-use graywire_transport::{Endpoint, TransportConfig, reverse_path};
+use graywire_transport::{Endpoint, TransportConfig};
 use graywire_wire::frame::MAX_OVERHEAD_BYTES;
 use graywire_wire::{
     Direction, Frame, Rank, Rate, Scale, Symptom, Time, Topology, Verdict, Wiring,
@@ -19,9 +19,10 @@ use crate::activity::Activity;
 use crate::budget::Budget;
 use crate::judge::Judge;
 use crate::liveness_check::LivenessCheck;
+use crate::reflector::Reflector;
 use crate::session::{Location, Session};
 use crate::siblings::Siblings;
-use crate::signal::{Echo, LIVENESS_CHECK_BYTES, Probe, Purpose, Signal, Size};
+use crate::signal::{Echo, LIVENESS_CHECK_BYTES, Probe, Purpose, Queued, Signal, Size};
 use crate::silence::EchoTimeout;
 use crate::speed::RateEstimator;
 use crate::targets::{self, Reachability, Scope, TARGETS};
@@ -54,13 +55,12 @@ pub struct Prober {
     saved: [f32; 2],
     /// Rises with each train that is discarded, and falls with each that counts.
     doubt: u32,
-    /// When the frames now being handled reached this host, if the driver says, and whether any was payload.
-    arrival: Option<(Time, bool)>,
-    overflowed_until: Time,
-    /// How many probes each asker has had echoed.
-    heard: BTreeMap<Rank, u16>,
-    /// Each frame's destination and path, and when what it answers reached this host.
-    outbox: VecDeque<(Rank, u8, Signal, Time)>,
+    /// When the frames now being handled reached this host, if the driver says, and whether any was payload, or an echo.
+    arrival: Option<(Time, bool, bool)>,
+    reflector: Reflector,
+    outbox: VecDeque<Queued>,
+    /// Of trains, unless the job rests.
+    purpose: Purpose,
     local: VecDeque<(Rank, [u8; LIVENESS_CHECK_BYTES])>,
 }
 
@@ -102,9 +102,9 @@ impl Prober {
             saved: [0.0; 2],
             doubt: 0,
             arrival: None,
-            overflowed_until: Time::ZERO,
-            heard: BTreeMap::new(),
+            reflector: Reflector::default(),
             outbox: VecDeque::new(),
+            purpose: Purpose::Evidence,
             local: VecDeque::new(),
         }
     }
@@ -116,6 +116,18 @@ impl Prober {
 
     /// Learns that this rank has made a call. After a rest, the link may have gone bad unnoticed, and is tested.
     pub fn handle_call(&mut self, now: Time) {
+        self.activity.note_call(now);
+        self.note_work(now);
+    }
+
+    /// Learns that one of those calls has ended. That is the moment at which probes delay nobody.
+    pub fn handle_completion(&mut self, now: Time) {
+        let Some(session) = self.judge.sessions.first() else { return };
+        let free_at = self.activity.note_completion(now, session.base_round_trip());
+        self.round_at = free_at.filter(|_| self.config.rate.is_none()).unwrap_or(self.round_at);
+    }
+
+    fn note_work(&mut self, now: Time) {
         if !self.judge.sessions.is_empty() && self.activity.note_work(now) {
             self.round_at = self.round_at.min(now + ROUND);
             self.suspect(now, Size::Small, Direction::Both);
@@ -125,7 +137,7 @@ impl Prober {
     /// Takes what the transport has seen since the last call. `nic_of` says which NIC a peer's endpoint is on.
     pub fn observe(&mut self, now: Time, transport: &mut Endpoint, nic_of: impl Fn(Rank) -> Rank) {
         if self.activity.note_sent(now, transport.counters().frames_sent) {
-            self.handle_call(now);
+            self.note_work(now);
         }
         while let Some((peer, direction, frames)) = transport.poll_loss() {
             if self.judge.sessions.iter().any(|it| it.is_excluded && it.nic == nic_of(peer)) {
@@ -151,7 +163,7 @@ impl Prober {
     /// driver must say so of all messages or of none.
     #[inline]
     pub fn handle_arrival(&mut self, at: Time) {
-        self.arrival = Some((at, false));
+        self.arrival = Some((at, false, false));
     }
 
     /// Learns of any frame that the link delivers, even another tenant's, before it is handled.
@@ -169,9 +181,7 @@ impl Prober {
 
     /// Learns that a NIC is, or is no longer, known to be faulty or gone.
     pub fn set_excluded(&mut self, nic: Rank, is_excluded: bool) {
-        self.judge.siblings.set_excluded(nic, is_excluded);
-        let others = self.judge.sessions.iter_mut().filter(|it| it.location != Location::Loopback);
-        others.filter(|it| it.nic == nic).for_each(|it| it.is_excluded = is_excluded);
+        self.judge.set_excluded(nic, is_excluded);
     }
 
     /// Takes the PHY's word that the carrier is down. Only probes can bring a link back, so a NIC that sends
@@ -184,17 +194,19 @@ impl Prober {
 
     /// Learns that frames reached this host and found no room, which is no fault of any link's.
     pub fn handle_overflow(&mut self) {
-        self.overflowed_until = Time::NEVER;
+        self.reflector.handle_overflow();
         self.judge.sessions.iter_mut().for_each(Session::excuse);
         self.rate_estimator.iter_mut().for_each(RateEstimator::excuse);
     }
 
     /// Takes a `HostProbe` frame.
     pub fn handle_frame(&mut self, now: Time, frame: &Frame<'_>) {
-        if frame.destination != self.config.rank || self.outbox.len() >= MOST_QUEUED {
+        if frame.destination != self.config.rank
+            || self.outbox.len() + self.reflector.held.len() >= MOST_QUEUED
+        {
             return self.handle_overflow();
         }
-        let arrived = self.arrival.map_or(now, |(at, _)| at);
+        let arrived = self.arrival.map_or(now, |it| it.0);
         match Signal::parse(&self.config.key, frame) {
             Some(Signal::Probe(probe)) if frame.source == self.config.rank => {
                 self.handle_echo([now, arrived], frame, Echo::of(probe, 0, false));
@@ -207,16 +219,11 @@ impl Prober {
     }
 
     fn handle_probe(&mut self, [now, arrived]: [Time; 2], frame: &Frame<'_>, probe: Probe) {
-        let heard = self.heard.entry(frame.source).or_default();
-        *heard = heard.wrapping_add(1);
-        self.overflowed_until = self.overflowed_until.min(now + ROUND);
-        let echo = Echo::of(probe, *heard, frame.congested || now < self.overflowed_until);
-        self.outbox.push_back((
-            frame.source,
-            reverse_path(frame.path),
-            Signal::Echo(echo),
-            arrived,
-        ));
+        self.reflector.handle_probe([now, arrived], frame, probe);
+        // Only a kernel charges for each call.
+        if !probe.precedes || self.config.rate.is_some() {
+            self.outbox.extend(self.reflector.held.extract_if(.., |it| it.0 == frame.source));
+        }
         if probe.purpose == Purpose::Warning {
             self.suspect(now, Size::Small, probe.focus.reversed());
         }
@@ -229,8 +236,9 @@ impl Prober {
         else {
             return;
         };
+        let is_first = self.arrival.as_mut().is_none_or(|it| !std::mem::replace(&mut it.2, true));
         let session = &mut self.judge.sessions[target];
-        let Some(round_trip) = session.handle_echo(now, arrived, &echo) else {
+        let Some(round_trip) = session.handle_echo([now, arrived], &echo, is_first) else {
             if session.handle_late_echo(now, &echo) {
                 self.judge.forget(target);
             }
@@ -280,8 +288,8 @@ impl Prober {
         }
     }
 
-    /// Writes the next frame and returns its destination and length. A train of full-size probes begins only
-    /// if the link is `spare`.
+    /// Writes the next frame and returns its destination and length. On a link of known rate, a train of full-size
+    /// probes begins only if it is `spare`.
     pub fn poll_frame(&mut self, now: Time, spare: bool, out: &mut [u8]) -> Option<(Rank, usize)> {
         while self.outbox.is_empty() && now >= self.next_timer(spare) {
             self.run_timers(now, spare);
@@ -307,12 +315,6 @@ impl Prober {
     /// When `poll_frame` next has something to do, if the link stays `spare` or not.
     pub fn next_wake(&self, spare: bool) -> Time {
         if self.outbox.is_empty() { self.next_timer(spare) } else { Time::ZERO }
-    }
-
-    fn next_timer(&self, spare: bool) -> Time {
-        let trains = self.train_at.into_iter().take(1 + usize::from(spare));
-        let alarms = self.silences.iter().map(EchoTimeout::next_wake);
-        trains.chain(alarms).fold(self.round_at.min(self.outcome_at), Time::min)
     }
 
     /// Asks several reflectors and checks that they are running, when nobody has echoed for a while.

@@ -1,8 +1,7 @@
-//! Decides what to probe next. Probes are a scavenger flow (RFC 6297): they have a window and a budget, and
-//! full-size ones go only where no payload would.
+//! Decides what to probe next. Probes are a scavenger flow (RFC 6297): they have a window and a budget.
 //!
 //! *Background* rounds look for a first loss, and also serve the tests that are in no hurry. An urgent test gets
-//! trains as fast as its window allows, in up to half of the bottleneck's time.
+//! trains as fast as its window allows, in up to half of a wire's time.
 
 use std::time::Duration;
 
@@ -10,8 +9,9 @@ use graywire_wire::{Direction, Time};
 
 use super::Prober;
 use crate::budget::Share;
-use crate::session::{LONG_TRAIN, Location, Session};
+use crate::session::{LONG_TRAIN, Session};
 use crate::signal::{Probe, Purpose, Signal, Size};
+use crate::silence::EchoTimeout;
 use crate::targets::Scope;
 
 /// A resting NIC sends one train so often, which fits in 1% of a core.
@@ -25,30 +25,55 @@ const TRAIN_BYTES: usize = 16 << 10;
 /// The trains that an urgent test may have on their way to one reflector, and the least time between two.
 const WINDOW: usize = 4;
 const LEAST_GAP: Duration = Duration::from_micros(400);
+/// Beside payload, a test that is likely to pass takes one part in so many of the time, unless its probes would
+/// then be further apart than this.
+const ROUTINE_SHARE: u32 = 24;
+const ROUTINE_SPACING: Duration = Duration::from_micros(50);
 /// A test is blind once so many more of its trains were discarded than counted. To hurry would then only add
 /// to the congestion.
-const BLIND_TRAINS: u32 = 8;
+const BLIND_TRAINS: u32 = 16;
 
 impl Prober {
+    /// How many sizes of probe may go. Where the rate is unknown only a test sends full-size ones, and a link that
+    /// is always busy must not escape it.
+    fn sizes(&self, spare: bool) -> usize {
+        1 + usize::from(spare || self.config.rate.is_none())
+    }
+
+    pub(super) fn next_timer(&self, spare: bool) -> Time {
+        let trains = self.train_at.into_iter().take(self.sizes(spare));
+        let alarms = self.silences.iter().map(EchoTimeout::next_wake);
+        trains
+            .chain(alarms)
+            .fold(self.round_at.min(self.outcome_at).min(self.reflector.release_at()), Time::min)
+    }
+
     /// Runs the timers, which queue the probes that are due.
     pub(super) fn run_timers(&mut self, now: Time, spare: bool) {
         let lateness = now - self.next_timer(false);
         let round_trip =
             self.judge.sessions.first().map(Session::base_round_trip).unwrap_or_default();
-        let share = match now < self.activity.payload_at + ROUND / 2 + 2 * round_trip {
+        let share = match self.activity.is_busy(now, round_trip) {
             true => Share::BesidePayload,
             false if self.judge.has_loopback() && !self.judge.is_in_service() => Share::Unused,
+            // Retransmissions put the ranks out of step, so some peer is always in a call.
+            false if self.judge.siblings.is_network_lossy() && self.config.rate.is_none() => {
+                Share::BesidePayload
+            }
             false => Share::BetweenCalls,
         };
         self.budget.refill(now, share);
         self.weigh(now);
+        if now >= self.reflector.release_at() {
+            self.outbox.extend(self.reflector.held.drain(..));
+        }
         if now >= self.round_at {
-            let interval = self.run_round(now);
+            let interval = self.run_round(now, share);
             self.round_at = (self.round_at + interval).max(now + interval / 2);
         }
-        for size in Size::BOTH.into_iter().take(1 + usize::from(spare)) {
+        for size in Size::BOTH.into_iter().take(self.sizes(spare)) {
             if now >= self.train_at[size as usize] {
-                self.train_at[size as usize] = self.run_test(now, size);
+                self.train_at[size as usize] = self.run_test(now, size, share);
             }
         }
         self.run_alarms(now, lateness);
@@ -61,7 +86,11 @@ impl Prober {
                 self.judge.sessions[target].poll_outcome(now, self.budget.costs)
             {
                 outcome.spacing.into_iter().for_each(|it| self.budget.measure(outcome.size, it));
-                let is_counted = outcome.counts.iter().any(|it| it.probes > 0.0);
+                if outcome.came_whole {
+                    self.purpose = Purpose::EvidenceApart;
+                }
+                let is_counted =
+                    outcome.is_prompt && outcome.counts.iter().any(|it| it.probes > 0.0);
                 if outcome.length >= LEAST_TRAIN {
                     self.doubt = if is_counted {
                         self.doubt.saturating_sub(2)
@@ -97,7 +126,7 @@ impl Prober {
     }
 
     /// Queues a background round, and returns the time until the next.
-    fn run_round(&mut self, now: Time) -> Duration {
+    fn run_round(&mut self, now: Time, share: Share) -> Duration {
         self.judge.review(now);
         self.tell_siblings(now);
         let is_paced = self.config.rate.is_some();
@@ -111,7 +140,7 @@ impl Prober {
             self.hurry(now, Size::Small);
         }
         // A link of known rate is charged by the byte, and has room to spare for full-size probes.
-        if is_testing[1] || is_paced {
+        if is_testing[1] || is_paced && self.doubt == 0 {
             self.hurry(now, Size::Full);
         }
 
@@ -129,12 +158,15 @@ impl Prober {
                 (self.turn..count).chain(0..count).find(|&it| is_fit(&self.judge.sessions[it]))
             }),
         };
-        let (interval, wanted, purpose) = match is_resting {
-            true => (REST.0, REST.1, Purpose::Rest),
+        // A wake-up costs as much as a short train.
+        let rounds = if share == Share::BesidePayload { 2 } else { 1 };
+        let purpose = if is_resting { Purpose::Evidence } else { self.purpose };
+        let (interval, wanted) = match is_resting {
+            true => REST,
             // A loopback has no reflector to warn it, and needs no echoes.
-            false if is_paced => (ROUND, 2 * LONG_TRAIN, Purpose::Evidence),
-            false if is_testing[0] => (ROUND, LONG_TRAIN, Purpose::Evidence),
-            false => (ROUND, self.activity.shortfall(now, LONG_TRAIN), Purpose::Evidence),
+            false if is_paced => (ROUND, 2 * LONG_TRAIN),
+            false if is_testing[0] => (rounds * ROUND, LONG_TRAIN),
+            false => (rounds * ROUND, self.activity.shortfall(now, rounds as usize * LONG_TRAIN)),
         };
         let most = target
             .filter(|_| !is_paced)
@@ -160,18 +192,25 @@ impl Prober {
     }
 
     /// Queues a train of `size` for the open tests, and returns when the next is due.
-    fn run_test(&mut self, now: Time, size: Size) -> Time {
+    fn run_test(&mut self, now: Time, size: Size, share: Share) -> Time {
+        // Prompt probes have been lost in a promising test, so whatever delays the others is not the whole story.
+        let doubt = if self.judge.is_promising(size) { 0 } else { self.doubt };
         let is_urgent = self.judge.is_urgent(size)
-            && self.doubt < BLIND_TRAINS
+            && doubt < BLIND_TRAINS
             && self.budget.allows_test(size == Size::Small || self.judge.is_promising(size))
-            && (size == Size::Small || !self.judge.is_urgent(Size::Small));
+            && (size == Size::Small
+                || !self.judge.is_urgent(Size::Small)
+                || self.judge.is_routine(now, Size::Small));
         if !is_urgent && size == Size::Small
             || self.silences[Scope::Everybody as usize].is_alarmed(now)
         {
             return Time::NEVER;
         }
         // Where the rate is known, the pace alone keeps the queues short.
-        let window = if self.config.rate.is_some() { LONG_TRAIN } else { WINDOW };
+        let window = match self.config.rate {
+            Some(_) => LONG_TRAIN,
+            None => WINDOW - (WINDOW - 1).min(doubt as usize / 2),
+        };
         let is_ready = |it: &Session| it.in_flight(now) < window && !it.is_mute(now);
         let target = match self.judge.focus(size) {
             Some(_) => self.judge.next_target(size, is_ready),
@@ -189,9 +228,16 @@ impl Prober {
             length = self.afford(size, ROUND / 2, length, LEAST_TRAIN + 2);
         }
         let focus = self.judge.focus(size).unwrap_or(Direction::Both);
-        let time = self.send(now, target, (size, Purpose::Evidence, focus), length, 0);
+        let time = self.send(now, target, (size, self.purpose, focus), length, 0);
+        let gap = match (share, self.config.rate, size) {
+            (Share::BesidePayload, ..) if self.judge.is_routine(now, size) => {
+                (ROUTINE_SHARE * time).min(ROUTINE_SPACING * length as u32).max(2 * time)
+            }
+            (_, None, Size::Small) => time,
+            _ => 2 * time,
+        };
+        let gap = gap.max(if length < LONG_TRAIN { LEAST_GAP / 3 } else { LEAST_GAP });
         // A process that woke late makes up for a little of that.
-        let gap = (2 * time).max(if most < LONG_TRAIN { LEAST_GAP / 3 } else { LEAST_GAP });
         let due = self.train_at[size as usize].max(now - (WINDOW as u32 - 1) * gap.min(LEAST_GAP));
         if is_urgent { due + gap } else { Time::NEVER }
     }
@@ -220,14 +266,14 @@ impl Prober {
         let first = session.send(now, size, focus, length);
         for place in 0..length {
             let size = if place == 0 || place + 1 == length { Size::Small } else { size };
-            let follows = place > 0 && session.location == Location::Loopback;
             let probe = Probe {
                 incarnation,
                 number: first.wrapping_add(place as u32),
                 size,
                 purpose,
                 focus,
-                follows,
+                follows: place > 0,
+                precedes: place + 1 < length,
             };
             self.outbox.push_back((session.nic, path, Signal::Probe(probe), now));
         }

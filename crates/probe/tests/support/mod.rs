@@ -31,6 +31,8 @@ pub struct Nic {
     is_direct: bool,
     /// If its process shares a core: it runs in one millisecond of so many, and in which.
     pub slice: (u64, u64),
+    /// Whether frames wait for that core before the kernel can date them, as in a tunnel.
+    pub is_tunnelled: bool,
     resumes_at: Time,
     /// What has arrived since it last ran, and when.
     socket: Vec<(Time, Vec<u8>)>,
@@ -60,7 +62,7 @@ impl Nic {
 
     fn take(&mut self, now: Time, arrived: Time, frame: &Frame<'_>) {
         if self.is_direct {
-            self.prober.handle_arrival(arrived);
+            self.prober.handle_arrival(if self.is_tunnelled { now } else { arrived });
         }
         match frame.kind {
             FrameKind::HostProbe => self.prober.handle_frame(now, frame),
@@ -137,6 +139,7 @@ impl Job {
                 ),
                 is_direct: !links.managed,
                 slice: (1, 0),
+                is_tunnelled: false,
                 resumes_at: Time::ZERO,
                 socket: Vec::new(),
                 probed_at: Vec::new(),

@@ -1,0 +1,133 @@
+//! What probes cost where a kernel carries them, and that being cheap blinds nobody.
+
+#[allow(dead_code, reason = "the other tests use the rest")]
+mod support;
+
+use graywire_probe::{Batching, Prober};
+use graywire_wire::{Frame, Time};
+use support::{DIRECT, Fault, Job, Links, MS, down, up};
+
+fn frames(prober: &mut Prober, now: Time) -> Vec<Vec<u8>> {
+    let mut out = [0; 2000];
+    std::iter::from_fn(|| prober.poll_frame(now, true, &mut out).map(|it| out[..it.1].to_vec()))
+        .collect()
+}
+
+/// Rank 0's next train to rank 2, whose echoes come back in one message or in one each.
+fn exchange(job: &mut Job, now: Time, is_whole: bool) -> [Vec<Batching>; 2] {
+    let [asker, _, reflector, ..] = &mut job.star.hosts[..] else { unreachable!() };
+    let mut probes = frames(&mut asker.prober, now);
+    probes.retain(|it| Frame::parse(it).unwrap().destination == 2);
+    probes.drain(..probes.len() - 64);
+    frames(&mut reflector.prober, now);
+    reflector.prober.handle_arrival(now);
+    for probe in &probes {
+        assert!(
+            frames(&mut reflector.prober, now).is_empty(),
+            "an echo left before its train was in"
+        );
+        reflector.prober.handle_frame(now, &Frame::parse(probe).unwrap());
+    }
+    let echoes = frames(&mut reflector.prober, now);
+    for (place, echo) in echoes.iter().enumerate() {
+        if place == 0 || !is_whole {
+            asker.prober.handle_arrival(now);
+        }
+        asker.prober.handle_frame(now, &Frame::parse(echo).unwrap());
+    }
+    [probes, echoes].map(|frames| frames.iter().map(|it| Batching::of(it)).collect())
+}
+
+#[test]
+fn a_train_is_one_system_call_each_way_unless_the_path_may_lose_it_whole() {
+    for (is_whole, then) in [(false, Batching::OwnDatagram), (true, Batching::OwnMessage)] {
+        let mut job = Job::new(DIRECT, 2, 1);
+        job.run(500 * MS);
+        let now = job.star.now;
+        job.star.hosts[0].prober.handle_call(now);
+        assert_eq!(exchange(&mut job, now, is_whole), [[Batching::OwnDatagram; 64]; 2]);
+        assert_eq!(exchange(&mut job, now + 4 * MS, is_whole), [[then; 64]; 2]);
+    }
+}
+
+#[test]
+fn probes_keep_clear_of_calls_that_come_regularly() {
+    let mut job = Job::new(DIRECT, 4, 1);
+    let mut sent = [0; 2];
+    for step in 0..60 {
+        // The step's last 3 ms of computing count with its call, which probes sent then would still delay.
+        for (part, ms) in [(0, 15), (1, 17), (0, 3)] {
+            let now = job.star.now;
+            for nic in &mut job.star.hosts {
+                match ms {
+                    15 => nic.prober.handle_call(now),
+                    17 => nic.prober.handle_completion(now),
+                    _ => {}
+                }
+                nic.probed_at.clear();
+            }
+            job.run(ms * MS);
+            sent[part] += usize::from(step >= 10) * job.star.hosts[0].probed_at.len();
+        }
+    }
+    assert!(sent[1] > 10_000 && sent[0] < sent[1] / 3, "{sent:?}");
+}
+
+#[test]
+fn a_network_that_loses_a_little_everywhere_is_probed_no_harder_than_a_clean_one() {
+    let [clean, lossy] = [0.0, 0.001].map(|loss| {
+        let mut job = Job::new(DIRECT, 4, 1);
+        job.star.hosts.iter_mut().for_each(|nic| nic.prober.never_rest());
+        job.star.faults.fill(down(loss));
+        job.run(10_000 * MS);
+        assert_eq!(job.verdicts, []);
+        job.star.hosts.iter().map(|nic| nic.probed_at.len()).sum::<usize>()
+    });
+    assert!(lossy < clean, "{lossy} against {clean}");
+}
+
+#[test]
+fn trains_that_wait_for_a_tunnel_still_count() {
+    let onset = |(seed, fault)| {
+        let mut job = Job::new(DIRECT, 4, seed);
+        for (nic, turn) in job.star.hosts.iter_mut().zip(seed..) {
+            (nic.slice, nic.is_tunnelled) = ((4 + turn % 3, turn % 4), true);
+            nic.prober.never_rest();
+        }
+        job.detect(fault)
+    };
+    let mut times: Vec<_> =
+        (0..20).zip([down(0.005), up(0.005)].into_iter().cycle()).map(onset).collect();
+    times.sort_unstable();
+    assert!(times[10] < 200 && times[19] < 1000, "{times:?}");
+}
+
+/// As CoDel does: 2% are dropped while 6 ms are queued, and none while the queue is short.
+#[test]
+fn a_managed_queues_drops_take_no_link_out() {
+    let mut job = Job::new(Links { queue_frames: 560, ..DIRECT }, 4, 1);
+    job.star.hosts.iter_mut().for_each(|nic| nic.prober.never_rest());
+    job.run(100 * MS);
+    for _ in 0..50 {
+        job.star.flood(0, 530);
+        for _ in 0..100 {
+            job.star.faults[0] = down(0.02);
+            job.run(MS);
+            job.star.flood(0, 88);
+        }
+        job.star.faults[0] = Fault::default();
+        job.run(20 * MS);
+    }
+    assert_eq!(job.verdicts, []);
+}
+
+#[test]
+fn loss_of_large_frames_is_found_while_the_job_fills_the_link() {
+    let onset = |(seed, fault)| {
+        Job { busy: true, ..Job::new(DIRECT, 4, seed) }.detect(Fault { min_bytes: 1000, ..fault })
+    };
+    let mut times: Vec<_> =
+        (0..20).zip([down(0.005), up(0.005)].into_iter().cycle()).map(onset).collect();
+    times.sort_unstable();
+    assert!(times[18] < 200 && times[19] < 1000, "{times:?}");
+}
