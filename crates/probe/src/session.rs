@@ -109,6 +109,8 @@ pub(crate) struct Session {
     pub location: Location,
     /// Whether its link is known to be faulty, or its process gone.
     pub is_excluded: bool,
+    /// Whether there may be no route to it, so that it is asked only in a silence.
+    pub is_last_resort: bool,
     queues_mark: bool,
     next_number: u32,
     trains: VecDeque<Train>,
@@ -130,6 +132,7 @@ impl Session {
             server,
             location,
             is_excluded: false,
+            is_last_resort: false,
             queues_mark,
             next_number: 0,
             trains: VecDeque::new(),

@@ -13,7 +13,7 @@ use graywire_transport::TransportConfig;
 use graywire_wire::{Rank, Time};
 
 use crate::liveness_check::LivenessCheck;
-use crate::stalls::Stalls;
+use crate::stalls::{self, Stalls};
 use crate::targets::Scope;
 
 /// The time between rounds of probes and liveness checks when nobody answers, and before the first.
@@ -69,7 +69,7 @@ impl EchoTimeout {
     /// Ends the silence, with an echo that took `round_trip` on a path that takes at least `base`.
     pub fn handle_echo(&mut self, now: Time, round_trip: Duration, base: Duration) {
         if let Some(alarm_at) = self.alarm_at.take() {
-            self.stalls.note(now, round_trip.min(now - alarm_at));
+            self.note_stall(now, round_trip.min(now - alarm_at));
         }
         if self.drain_times.is_none() {
             self.round_trip = base.min(GRACE / 4);
@@ -83,6 +83,13 @@ impl EchoTimeout {
         self.queueing.note(now, queueing);
     }
 
+    /// A process that was stopped for long is no sign of a crowded machine, unless the switches are processes too.
+    fn note_stall(&mut self, now: Time, stall: Duration) {
+        if stall < stalls::LONGEST || self.drain_times.is_some() {
+            self.stalls.note(now, stall);
+        }
+    }
+
     pub fn is_alarmed(&self, now: Time) -> bool {
         self.alarm_at.is_some_and(|at| now >= at)
     }
@@ -94,7 +101,7 @@ impl EchoTimeout {
 
     /// If probes are due, returns the round's number, and the reflector if only a single probe is.
     pub fn poll(&mut self, now: Time, lateness: Duration) -> Option<(usize, Option<Rank>)> {
-        self.stalls.note(now, lateness);
+        self.note_stall(now, lateness);
         if now < self.next_wake() {
             return None;
         }
@@ -117,7 +124,7 @@ impl EchoTimeout {
         if !self.is_alarmed(check.sent) {
             return false;
         }
-        self.stalls.note(now, now - check.sent);
+        self.note_stall(now, now - check.sent);
         let Some(&(_, seen_at, round)) = self.sightings.iter().find(|it| it.0 == check.reflector)
         else {
             self.queue_probe_at =

@@ -9,7 +9,7 @@ use std::time::Duration;
 use graywire_wire::Time;
 
 /// One long pause says little about the next, and must not blind the prober for long.
-const LONGEST: Duration = Duration::from_millis(400);
+pub(crate) const LONGEST: Duration = Duration::from_millis(400);
 const HALF_LIFE: Duration = Duration::from_secs(2);
 
 /// The longest recent stall, fading.

@@ -62,7 +62,7 @@ pub(crate) fn sessions(
     let off_rail = |server, step: usize| {
         let members = layout.members_of(server);
         let other = (place + step) % members.len();
-        (reach.cross_rail && step <= members.len() && other != place).then(|| members[other])
+        (step <= members.len() && other != place).then(|| members[other])
     };
     // With a loopback to judge the link, what is left to find out lies beyond the leaf.
     let stand_ins = || others(!reach.steered).chain(others(reach.steered));
@@ -79,13 +79,21 @@ pub(crate) fn sessions(
         };
         Session::new(nic, server, location, queues_mark)
     };
-    loopback
-        .into_iter()
-        .chain(near)
-        .chain(far)
-        .chain(across.take(EACH_KIND))
-        .map(reflector)
-        .collect()
+    let mut sessions: Vec<_> = loopback.into_iter().chain(near).chain(far).map(reflector).collect();
+    // On a short rail, one dead link and one paused rank leave two ends that hear nobody. Other rails may be
+    // reachable though their addresses do not show it, and any echo tells the two apart.
+    if reach.cross_rail || !reach.steered && (1..TARGETS).contains(&sessions.len()) {
+        sessions.extend(across.take(EACH_KIND).map(reflector).map(|mut session| {
+            session.is_last_resort = !reach.cross_rail;
+            session
+        }));
+    }
+    sessions
+}
+
+/// How many of the sessions, from the first, are known to have a route.
+pub(crate) fn usual(sessions: &[Session]) -> usize {
+    sessions.iter().take_while(|it| !it.is_last_resort).count()
 }
 
 /// The indices of the reflectors to hear now; none, if those who answer could not say who is at fault.
@@ -97,6 +105,7 @@ pub(crate) fn sessions(
 /// A faulty reflector could get a healthy link declared faulty, so one serves only a link that is already
 /// out of service.
 pub(crate) fn for_a_test(now: Time, reflectors: &[Session], is_in_service: bool) -> Vec<usize> {
+    let reflectors = &reflectors[..usual(reflectors)];
     let answering = |excluded: bool| {
         (0..reflectors.len()).filter(move |&index| {
             reflectors[index].is_excluded == excluded && !reflectors[index].is_mute(now)

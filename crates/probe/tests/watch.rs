@@ -134,3 +134,25 @@ fn a_reflectors_pause_does_not_delay_the_next_dead_links_verdict() {
     let took = job.detect(down(1.0));
     assert!(took < 200, "{took} ms");
 }
+
+#[test]
+fn nor_does_a_nics_own_pause() {
+    let mut job = watched(DIRECT, 4, 1);
+    job.run(100 * MS);
+    job.star.faults[0].paused_until = job.star.now + 900 * MS;
+    job.run(1000 * MS);
+    let took = job.detect(down(1.0));
+    assert!(took < 200, "{took} ms");
+}
+
+#[test]
+fn among_three_servers_a_paused_rank_does_not_shift_the_blame_for_a_dead_link() {
+    for seed in 0..8 {
+        let mut job = watched(DIRECT, 3, seed);
+        job.run((100 + seed as u32) * MS);
+        job.star.faults[2 + 2 * (seed as usize % 2)].paused_until = job.star.now + 900 * MS;
+        let took = job.detect(Fault { loss_up: 1.0, ..down(1.0) });
+        assert!(took < 200, "seed {seed}: {took} ms");
+        assert_eq!(job.blamed(), [0].into());
+    }
+}

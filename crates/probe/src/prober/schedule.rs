@@ -12,7 +12,7 @@ use crate::budget::Share;
 use crate::session::{LONG_TRAIN, Session};
 use crate::signal::{Probe, Purpose, Signal, Size};
 use crate::silence::EchoTimeout;
-use crate::targets::Scope;
+use crate::targets::{self, Scope};
 
 /// A resting NIC sends one train so often, which fits in 1% of a core.
 const REST: (Duration, usize) = (Duration::from_millis(60), 32);
@@ -145,13 +145,13 @@ impl Prober {
         }
 
         // Each reflector has its turn, so that one that was mute is heard when it is back.
-        self.turn = (self.turn + 1) % self.judge.sessions.len();
+        let count = targets::usual(&self.judge.sessions);
+        self.turn = (self.turn + 1) % count;
         let is_fit = |it: &Session| {
             it.in_flight(now) < WINDOW
                 && !it.is_mute(now)
                 && !(it.is_excluded && self.judge.is_in_service())
         };
-        let count = self.judge.sessions.len();
         let target = match self.judge.has_loopback() {
             true => Some(0),
             false => (self.judge.next_target(Size::Small, is_fit)).or_else(|| {
