@@ -4,16 +4,19 @@
 Run it as root on every machine, with the same arguments but for --index. Each gets two VXLAN devices
 as its NICs, which are removed at the end. Datagrams are dropped by nftables, one wire frame at a time.
 
-    machines.py --machines a,b,c,d --index 0 --program watch_links cost:small-steps:0.001:8 onsets:tiny:0.005:4
+    machines.py --machines a,b,c,d --index 0 cost:small-steps:0.001:8 onsets:tiny:0.005:4
 
 `cost:LOAD:LOSS:RUNS` loses that share on every link, and alternates runs with detection off and on.
 `onsets:LOAD:LOSS:JOBS` strikes each machine once in each job, and times the last rank to leave the link.
+`tcp:LOAD:MBIT:QUEUE_KB` caps every link, and runs a CUBIC flow beside the job. Give it `--nics 1`.
 """
 
 import argparse
 import contextlib
+import json
 import os
 import random
+import re
 import socket
 import statistics
 import subprocess
@@ -204,6 +207,30 @@ def onsets(machines: Machines, args: argparse.Namespace, load: str, loss: float,
     return "\n".join([*lines, f"  {needless} healthy links were left"])
 
 
+def tcp(machines: Machines, args: argparse.Namespace, load: str, mbit: float, queue_kb: int) -> str:
+    """The queue is on the receiving side of the first NIC, where a switch's port would be."""
+    shell(f"""ip link add grayq up type ifb; tc qdisc add dev gray0 ingress
+        tc qdisc add dev grayq root tbf rate {mbit}mbit burst 16k limit {queue_kb}k
+        tc filter add dev gray0 ingress u32 match u32 0 0 action mirred egress redirect dev grayq""")
+    job, flow_mbit = Job(machines, args, load, args.settings[-1]), 0.0
+    server = subprocess.Popen(["iperf3", "--server"], stdout=subprocess.DEVNULL)
+    machines.gather(time.sleep(1))
+    if args.index == 0:
+        client = f"iperf3 -c 192.168.200.2 --congestion cubic --json --time {args.seconds:.0f}"
+        flow_mbit = json.loads(shell(client))["end"]["sum_received"]["bits_per_second"] / 1e6
+    metrics = shell(f"{args.graywire} metrics") if args.index == 0 else ""
+    sent, resent = (
+        sum(map(int, re.findall(rf"_{it}_frames_total{{.*}} (\d+)", metrics)))
+        for it in ("sent", "resent")
+    )
+    job.end()
+    server.kill()
+    shell("tc qdisc delete dev gray0 ingress; ip link delete grayq")
+    return (
+        f"  CUBIC got {flow_mbit:.0f} Mbit/s; {resent / max(sent, 1):.2%} of {sent} frames resent"
+    )
+
+
 def main() -> None:
     def listed(text: str) -> list[str]:
         return text.split(",")
@@ -215,6 +242,7 @@ def main() -> None:
     parser.add_argument("--key", required=True, help="a secret that the machines share")
     parser.add_argument("--port", type=int, default=9900)
     parser.add_argument("--program", default="target/release/examples/watch_links")
+    parser.add_argument("--graywire", default="target/release/graywire")
     parser.add_argument("--settings", type=listed, default=["off", "host"])
     parser.add_argument("--ways", type=listed, default=["in", "out"], help="or firewall")
     parser.add_argument("--mtu", type=int, default=1500)
@@ -229,7 +257,7 @@ def main() -> None:
         wire_up(machines, args)
         for phase in args.phases:
             kind, load, loss, count = phase.split(":")
-            measure = {"cost": cost, "onsets": onsets}[kind]
+            measure = {"cost": cost, "onsets": onsets, "tcp": tcp}[kind]
             report = measure(machines, args, load, float(loss), int(count))
             if args.index == 0:
                 print(f"{phase} at MTU {args.mtu}\n{report}", flush=True)

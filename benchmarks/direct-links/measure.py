@@ -28,6 +28,7 @@ from pathlib import Path
 # until its link has gone bad, and then calls once.
 LOADS = {
     "busy": (1 << 20, 0),
+    "medium": (1 << 18, 0),
     "steps": (200_003, 50),
     "small-steps": (1 << 16, 20),
     "tiny": (1 << 10, 0),
