@@ -179,6 +179,14 @@ impl HostPort {
         Some(entry.verdict(&self.config.topology, self.attachment.0, boot))
     }
 
+    /// Writes and counts a broadcast of another host's `verdict` on its own link, and returns its length.
+    pub fn write_broadcast(&mut self, verdict: Verdict, out: &mut [u8]) -> usize {
+        let HostPortConfig { key, topology, .. } = &self.config;
+        let length = notice::write_host_broadcast(verdict, key, topology, out);
+        self.end.count_sent(length, &self.tuning);
+        length
+    }
+
     /// The verdicts in another leaf's broadcast. There are none in a forged one.
     pub fn read_broadcast<'f>(&self, frame: &Frame<'f>) -> impl Iterator<Item = Verdict> + use<'f> {
         notice::read_broadcast(frame, &self.config.key, self.config.topology).into_iter().flatten()

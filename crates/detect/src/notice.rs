@@ -5,7 +5,8 @@
 //! host says how far it has read, and the leaf repeats what lies beyond. So the leaf keeps two numbers
 //! for each host, and no queue.
 //!
-//! A *broadcast* says the same to the hosts of other leaves, once and unacknowledged.
+//! A *broadcast* says the same to the hosts of other leaves, once and unacknowledged. A dead leaf sends
+//! none, so a host's verdict on its own link is broadcast too, by the other NICs of its server.
 
 use graywire_wire::frame::{self, HEADER_BYTES};
 use graywire_wire::{
@@ -32,6 +33,8 @@ const SYMPTOMS: [Symptom; 8] = [
 ];
 const DIRECTIONS: [Direction; 3] = [Direction::Up, Direction::Down, Direction::Both];
 const FIT: u8 = u8::MAX;
+/// A broadcast has no destination. That field is this if the verdict is a host's, and 0 if it is a leaf's.
+const FROM_HOST: u32 = 1;
 
 /// A place in one leaf's changes of mind. Later places compare greater, across restarts too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -151,9 +154,26 @@ pub fn write_broadcast(
     out: &mut [u8],
 ) -> (usize, u32) {
     let (body_bytes, last) = write_body(after, entries, out);
-    let (body, rest) = out[HEADER_BYTES..].split_at_mut(body_bytes);
-    rest[..TAG_BYTES].copy_from_slice(&broadcast_tag(key, leaf, body));
-    (frame::seal(out, FrameKind::Broadcast, leaf, 0, body_bytes + TAG_BYTES), last)
+    (seal_broadcast(key, [leaf, 0], out, body_bytes), last)
+}
+
+/// Writes a broadcast of a host's `verdict`, and returns its length.
+pub fn write_host_broadcast(
+    verdict: Verdict,
+    key: &Key,
+    topology: &Topology,
+    out: &mut [u8],
+) -> usize {
+    let (leaf, port) = topology.attachment(verdict.link);
+    let (boot, change) = ((verdict.version >> 32) as u32, verdict.version as u32);
+    let entry = NoticeEntry { port: port as u8, change, fault: verdict.fault };
+    let (body_bytes, _) = write_body(NoticePosition { boot, change: 0 }, [entry].into_iter(), out);
+    seal_broadcast(key, [leaf, FROM_HOST], out, body_bytes)
+}
+
+/// Whether `frame` is an authentic broadcast of a host's verdict.
+pub fn is_host_broadcast(frame: &Frame<'_>, key: &Key) -> bool {
+    frame.destination == FROM_HOST && open_broadcast(frame, key).is_some()
 }
 
 /// The verdicts in a broadcast, if it is authentic.
@@ -162,17 +182,29 @@ pub(crate) fn read_broadcast<'f>(
     key: &Key,
     topology: Topology,
 ) -> Option<impl Iterator<Item = Verdict> + use<'f>> {
-    let (leaf, (body, tag)) = (frame.source, frame.body.split_last_chunk()?);
-    if leaf >= topology.leaves() || *tag != broadcast_tag(key, leaf, body) {
-        return None;
-    }
-    let (after, entries) = read_body(body)?;
+    let leaf = Some(frame.source).filter(|&leaf| leaf < topology.leaves())?;
+    let judge = match frame.destination {
+        FROM_HOST => VerdictSource::Host,
+        _ => VerdictSource::Switch,
+    };
+    let (after, entries) = read_body(open_broadcast(frame, key)?)?;
     let entries = entries.filter(move |it| u32::from(it.port) < topology.host_ports(leaf));
-    Some(entries.map(move |it| it.verdict(&topology, leaf, after.boot)))
+    Some(entries.map(move |it| Verdict { judge, ..it.verdict(&topology, leaf, after.boot) }))
 }
 
-fn broadcast_tag(key: &Key, leaf: u32, body: &[u8]) -> [u8; TAG_BYTES] {
-    key.tag("bulletin", &[&leaf.to_le_bytes(), body]).to_le_bytes()
+fn seal_broadcast(key: &Key, addresses: [u32; 2], out: &mut [u8], body_bytes: usize) -> usize {
+    let (body, rest) = out[HEADER_BYTES..].split_at_mut(body_bytes);
+    rest[..TAG_BYTES].copy_from_slice(&broadcast_tag(key, addresses, body));
+    frame::seal(out, FrameKind::Broadcast, addresses[0], addresses[1], body_bytes + TAG_BYTES)
+}
+
+fn open_broadcast<'f>(frame: &Frame<'f>, key: &Key) -> Option<&'f [u8]> {
+    let (body, tag) = frame.body.split_last_chunk()?;
+    (*tag == broadcast_tag(key, [frame.source, frame.destination], body)).then_some(body)
+}
+
+fn broadcast_tag(key: &Key, addresses: [u32; 2], body: &[u8]) -> [u8; TAG_BYTES] {
+    key.tag("bulletin", &[addresses.map(U32::new).as_bytes(), body]).to_le_bytes()
 }
 
 fn write_body(

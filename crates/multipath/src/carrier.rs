@@ -85,6 +85,9 @@ pub trait HealthSource {
     /// Takes another monitor's [`HealthEvent::Signal`].
     fn handle_signal(&mut self, _now: Time, _signal: [u8; SIGNAL_BYTES]) {}
 
+    /// Has the switches copy a host's verdict to every other host, if they can. It may be lost.
+    fn broadcast(&mut self, _verdict: Verdict) {}
+
     /// Learns that a NIC is, or is no longer, known to be faulty or unattended, and so no use to probe.
     fn set_suspect(&mut self, _nic: NicId, _is_suspect: bool) {}
 }

@@ -17,15 +17,31 @@
 //! it, each on its own rail, since it often has to get past links that are still dead.
 //!
 //! A leaf's verdict usually comes sooner still, in a broadcast that the switches copy to every host. But
-//! that may be lost, so it is passed on like any other news.
+//! that may be lost, so it is passed on like any other news. A dead leaf cannot speak, so a host's verdict is
+//! broadcast by the next two NICs of its server.
 
-use graywire_topology::Layout;
-use graywire_wire::Rank;
+use graywire_topology::{Layout, NicMap};
+use graywire_wire::{Rank, VerdictSource};
 
-use crate::health::Health;
+use crate::health::{Health, HealthUpdate};
 
 /// With no more servers than this, shortcuts would save too few hops to be worth their messages.
 const FEW_SERVERS: u32 = 16;
+
+/// How many NICs broadcast a host's verdict. A spine does not copy one back to the leaf that it came from.
+const BROADCASTERS: usize = 2;
+
+/// Whether it falls to `rank` to have the switches broadcast this news.
+pub(crate) fn broadcasts(map: &NicMap, health: &Health, rank: Rank, news: &HealthUpdate) -> bool {
+    let HealthUpdate { verdict, is_fresh } = *news;
+    let nics = map.nics().members_of(map.nics().server_of(verdict.link));
+    let next = nics.iter().cycle().skip(map.nics().place_of(verdict.link) + 1).take(nics.len() - 1);
+    let ranks = next.filter(|&&nic| health.is_in_service(nic)).map(|&nic| map.rank_of(nic));
+    is_fresh
+        && verdict.judge == VerdictSource::Host
+        && verdict.is_failure()
+        && ranks.take(BROADCASTERS).any(|it| it == rank)
+}
 
 /// The ranks that `rank` passes news to, if it is the first in its server to hear it.
 pub(crate) fn audience(layout: &Layout, health: &Health, rank: Rank) -> Vec<Rank> {
@@ -72,8 +88,6 @@ fn contact(layout: &Layout, health: &Health, rank: Rank, far: u32) -> Option<Ran
 mod tests {
     use std::collections::{BTreeSet, VecDeque};
     use std::sync::Arc;
-
-    use graywire_topology::NicMap;
 
     use super::*;
 

@@ -287,6 +287,11 @@ impl<C: Carrier> Multipath<C> {
             return;
         }
         self.review(now, news.iter().map(|update| update.verdict.link));
+        let health = &self.health;
+        for update in news.iter().filter(|it| gossip::broadcasts(&self.map, health, self.rank, it))
+        {
+            self.router.carriers.iter_mut().for_each(|it| it.broadcast(update.verdict));
+        }
         // A local peer that passes news on has already told all but this rank's shortcuts.
         let has_withdrawal = news.iter().any(|update| !update.verdict.is_failure());
         let audience = match from {

@@ -75,7 +75,8 @@ impl FrameCarrier {
                     frame_bytes,
                 };
                 let port = HostPort::new(config, now);
-                Some(Box::new(CountMonitor { nic: own, port, overheard: Default::default() }))
+                let (overheard, unsent) = Default::default();
+                Some(Box::new(CountMonitor { nic: own, port, overheard, unsent }))
             }
             (Monitoring::Probes(reach, while_idle), _) => {
                 let mut prober = Prober::new(config, Arc::clone(map.nics()), reach, now);
@@ -263,6 +264,10 @@ impl HealthSource for FrameCarrier {
 
     fn handle_signal(&mut self, now: Time, signal: [u8; SIGNAL_BYTES]) {
         self.monitor.iter_mut().for_each(|it| it.handle_signal(now, signal));
+    }
+
+    fn broadcast(&mut self, verdict: graywire_wire::Verdict) {
+        self.monitor.iter_mut().for_each(|it| it.broadcast(verdict));
     }
 
     fn set_suspect(&mut self, nic: NicId, is_suspect: bool) {

@@ -1,12 +1,14 @@
 //! The two ways to monitor a link, behind one interface: counts that are compared with a Graywire switch's,
 //! and a host's own probes.
 
+use std::collections::VecDeque;
+
 use graywire_detect::HostPort;
 use graywire_multipath::{HealthEvent, SIGNAL_BYTES};
 use graywire_probe::Prober;
 use graywire_topology::{NicId, NicMap};
 use graywire_transport::{Endpoint, Outbound};
-use graywire_wire::{Frame, FrameKind, Time};
+use graywire_wire::{Frame, FrameKind, Time, Verdict};
 
 /// What a NIC tells the monitor of its link, and asks of it.
 pub(crate) trait LinkMonitor: Send {
@@ -33,6 +35,7 @@ pub(crate) trait LinkMonitor: Send {
     fn handle_completion(&mut self, _now: Time) {}
     fn handle_stall(&mut self) {}
     fn handle_signal(&mut self, _now: Time, _signal: [u8; SIGNAL_BYTES]) {}
+    fn broadcast(&mut self, _verdict: Verdict) {}
     fn set_suspect(&mut self, _nic: NicId, _is_suspect: bool) {}
 }
 
@@ -41,7 +44,9 @@ pub(crate) struct CountMonitor {
     pub nic: NicId,
     pub port: HostPort,
     /// What other leaves' broadcasts have said.
-    pub overheard: std::collections::VecDeque<graywire_wire::Verdict>,
+    pub overheard: VecDeque<Verdict>,
+    /// The verdicts of this server's other hosts that are yet to be broadcast.
+    pub unsent: VecDeque<Verdict>,
 }
 
 impl LinkMonitor for CountMonitor {
@@ -65,7 +70,11 @@ impl LinkMonitor for CountMonitor {
     }
 
     fn poll_frame(&mut self, now: Time, spare: bool, out: &mut [u8]) -> Option<Outbound> {
-        Some((self.nic, self.port.poll_frame(now, spare, out)?).into())
+        let length = match self.unsent.pop_front() {
+            Some(verdict) => self.port.write_broadcast(verdict, out),
+            None => self.port.poll_frame(now, spare, out)?,
+        };
+        Some((self.nic, length).into())
     }
 
     fn poll_health(&mut self, _: Time, _: &mut Endpoint, _: &NicMap) -> Option<HealthEvent> {
@@ -74,7 +83,11 @@ impl LinkMonitor for CountMonitor {
     }
 
     fn next_wake(&self, spare: bool) -> Time {
-        self.port.next_wake(spare)
+        if self.unsent.is_empty() { self.port.next_wake(spare) } else { Time::ZERO }
+    }
+
+    fn broadcast(&mut self, verdict: Verdict) {
+        self.unsent.push_back(verdict);
     }
 
     fn handle_cable_arrival(&mut self, at: Time) {

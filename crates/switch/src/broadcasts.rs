@@ -7,23 +7,31 @@
 //! Passed from host to host, news crosses the fabric three times in a large job, and waits in a NIC
 //! each time. A *broadcast* crosses it once. It is sent once and copied by switches that remember nothing
 //! of it, so it may be lost: the hosts still tell each other, and that is what makes the news certain.
-
-use core::ops::Range;
+//!
+//! A dead leaf sends none. Its hosts find it silent, and their servers' other NICs each send a broadcast,
+//! which their own leaves check and pass to one spine.
 
 use graywire_detect::notice::{self, NoticePosition};
+use graywire_wire::Frame;
 
-use crate::Switch;
+use crate::{NextHop, Switch};
 
 /// How many spines are sent each broadcast.
 pub(crate) const COPIES: usize = 2;
 
 impl Switch {
-    /// The ports that a broadcast from `port` is copied to. It only ever moves away from its leaf, and
-    /// a host cannot start one.
-    pub(crate) fn audience(&self, port: u32) -> Option<Range<u32>> {
+    /// Where a broadcast from `port` goes. It only ever moves away from where it began, and a host cannot
+    /// start one in a leaf's name.
+    #[cold]
+    #[inline(never)]
+    pub(crate) fn audience(&self, port: u32, frame: &Frame<'_>) -> Option<NextHop> {
         match self.host_ports {
-            0 => Some(0..self.port_count),
-            hosts => (port >= hosts).then_some(0..hosts),
+            0 => Some(NextHop::Each(0..self.port_count)),
+            hosts if port >= hosts => Some(NextHop::Each(0..hosts)),
+            _ if !notice::is_host_broadcast(frame, &self.config.key) => None,
+            hosts => (hosts..self.port_count)
+                .find(|&it| self.ports[it as usize].is_usable())
+                .map(NextHop::One),
         }
     }
 

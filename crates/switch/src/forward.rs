@@ -29,7 +29,7 @@ impl Switch {
             FrameKind::Report | FrameKind::Probe | FrameKind::MiniProbe | FrameKind::Notice => {
                 return None;
             }
-            FrameKind::Broadcast => return self.audience(port).map(NextHop::Each),
+            FrameKind::Broadcast => return self.audience(port, &frame),
             FrameKind::Data
             | FrameKind::PathCheck
             | FrameKind::Ack
