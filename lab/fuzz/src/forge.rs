@@ -78,7 +78,8 @@ impl Forger {
             }
             FrameKind::Broadcast => {
                 let (fields, tag) = body.split_last_chunk_mut()?;
-                *tag = KEY.tag("bulletin", &[&source.to_le_bytes(), fields]).to_le_bytes();
+                let addresses = [source, destination].map(u32::to_le_bytes);
+                *tag = KEY.tag("bulletin", &[addresses.as_flattened(), fields]).to_le_bytes();
             }
             FrameKind::Probe | FrameKind::MiniProbe | FrameKind::Background => {}
         }

@@ -38,3 +38,16 @@ fn a_split_fails_its_step_on_both_sides_and_the_job_then_goes_on() {
         assert_eq!((report.steps[2].ok, report.rulings.agreed), (0, Ruling::Held), "{report}");
     }
 }
+
+/// From host to host, the 32 verdicts took 193 ms to reach everyone.
+#[test]
+fn a_dead_leaf_is_left_in_time_by_many_servers_on_slow_links() {
+    let text = r#"
+        event = [{ at = "step 0 + 50ms", target = "leaf2", kind = "kill" }]
+        fabric = { servers = 96, nics = 3, servers_per_leaf = 32, nic_rate = "4Mbit", frame_bytes = 512, queue_frames = 64 }
+        job = { steps = 1, compute = "50ms", buckets = ["f32[50000]"] }"#;
+    let report = graywire_sim::report(&Scenario::parse(text, &Options::default()).unwrap());
+    let report = report.unwrap();
+    assert!(report.finished && report.held(), "{report}");
+    assert!(report.faults[0].rerouted_ms.is_some_and(|ms| ms <= 200.0), "{report}");
+}

@@ -1,10 +1,10 @@
-//! A leaf's verdict reaches the hosts of other leaves by way of the switches, and nobody else's does.
+//! Verdicts reach the hosts of other leaves by way of the switches, and forgeries do not.
 
 use graywire_detect::notice::{self, NoticeEntry, NoticePosition};
 use graywire_link::SwitchId::{Leaf, Spine};
 use graywire_link::{Effect, Site};
 use graywire_wire::Direction::{Both, Down};
-use graywire_wire::Key;
+use graywire_wire::{Key, Verdict, VerdictSource};
 
 use crate::rig::*;
 
@@ -54,4 +54,20 @@ fn a_forged_one_is_not_believed_and_a_hosts_is_not_copied() {
         rig.run(ms(10));
         assert_eq!(copies(&rig).into_iter().sum::<usize>(), 4 * believed);
     }
+}
+
+#[test]
+fn a_hosts_verdict_is_copied_to_the_other_leaves_unless_it_is_forged() {
+    let mut rig = Rig::new(fabric(0));
+    rig.run(ms(50));
+    let verdict =
+        Verdict { link: 5, judge: VerdictSource::Host, version: 7 << 32 | 3, fault: None };
+    for (key, believed) in [(Key([0; 16]), 0), (rig.config.key, 1)] {
+        let (mut out, now) = ([0; 256], rig.now);
+        let length = notice::write_host_broadcast(verdict, &key, &rig.config.topology, &mut out);
+        rig.switch(Leaf(0)).handle_frame(now, 0, &out[..length]);
+        rig.run(ms(10));
+        assert_eq!(copies(&rig), [[0; 4], [believed; 4], [believed; 4]].concat());
+    }
+    assert_eq!(rig.hosts[9].broadcasts[0].1, verdict);
 }
