@@ -22,6 +22,8 @@ const SWITCH_GRACE: Duration = Duration::from_millis(100);
 #[derive(Debug)]
 pub(crate) struct Port {
     pub(crate) to_host: bool,
+    /// Whether the neighbour runs on another machine.
+    pub(crate) is_remote: bool,
     pub(crate) carrier: bool,
     pub(crate) last_heard_at: Time,
     /// Until then, silence on this port may be the driver's doing.
@@ -48,6 +50,7 @@ impl Port {
         let least = Duration::from_nanos(1);
         Self {
             to_host,
+            is_remote: false,
             carrier: true,
             last_heard_at: now,
             stalled_until: Time::ZERO,

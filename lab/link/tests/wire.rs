@@ -127,6 +127,17 @@ fn a_host_too_far_ahead_is_missed_unless_its_link_is_slow() {
 }
 
 #[test]
+fn a_burst_from_another_machine_waits_and_crosses_at_the_links_rate() {
+    let mut rig = Rig::new(config());
+    rig.chassis.set_remote(0, true);
+    (0..2000).for_each(|number| rig.chassis.handle_frame(Time::ZERO, 0, &data(1, number, LENGTH)));
+    rig.run(1000 * MS);
+    assert_eq!(rig.chassis.stats(0).inbound.missed, 0);
+    assert_eq!(rig.numbers(), Vec::from_iter(0..2000));
+    assert_eq!(rig.arrivals[1999].at - rig.arrivals[0].at, 1999 * FRAME_TIME);
+}
+
+#[test]
 fn a_full_packet_buffer_misses_frames_and_recovers() {
     let mut rig = Rig::new(config());
     let frame = data(1, 0, LENGTH);

@@ -6,6 +6,8 @@ mod clockwork;
 
 use core::fmt;
 
+use core::time::Duration;
+
 use graywire_switch::{Change, PortTelemetry};
 use graywire_wire::{FrameKind, Time};
 
@@ -17,6 +19,10 @@ use crate::rng::Rng;
 use crate::{
     Config, ConfigError, DetectionMode, Fault, FaultId, Memory, PortStats, SwitchId, WireCost,
 };
+
+/// How much of a link's time may arrive at once from another machine. A host sends little more than a window
+/// into a stall, so this outlasts one of several seconds.
+const LONGEST_BURST: Duration = Duration::from_secs(1);
 
 /// A frame that has reached the far end of a port.
 #[derive(Clone, Copy, Debug)]
@@ -123,7 +129,10 @@ impl<M: Memory> Chassis<M> {
         // As in a switch, a report may join a queue that other tenants have filled.
         let is_exempt =
             || FrameKind::of(frame) == Some(FrameKind::Report) && wire.hazards.takes_capacity();
-        if it.to_host && wire.backlog(now) > self.config.max_lead && !is_exempt() {
+        // What the machines' own network has held up comes all at once. It waits, as behind a PAUSE frame.
+        let may_wait = it.is_remote && !wire.hazards.takes_capacity();
+        let most = self.config.max_lead + if may_wait { LONGEST_BURST } else { Duration::ZERO };
+        if it.to_host && wire.backlog(now) > most && !is_exempt() {
             // In direct mode nothing paces a host, so this is its own kernel's queue overflowing.
             if !wire.hazards.takes_capacity() && self.config.plain.is_none() {
                 return self.handle_missed(port, 1);
@@ -218,13 +227,17 @@ impl<M: Memory> Chassis<M> {
     /// Learns whether the neighbour on `port` runs on another machine.
     pub fn set_remote(&mut self, port: u32, is_remote: bool) {
         self.switch.set_remote(port, is_remote);
+        if let Some(it) = self.ports.get_mut(port as usize) {
+            it.is_remote = is_remote;
+        }
     }
 
     /// Learns that the driver has been unable to deliver what left by `port`. The neighbour's reports
     /// say so for as long as they may take to cross its wire.
     pub fn handle_stall_on(&mut self, now: Time, port: u32) {
         if let Some(it) = self.ports.get_mut(port as usize) {
-            it.stalled_until = now + self.config.max_lead + self.config.link_delay;
+            let crossing = it.inbound.backlog(now) + self.config.link_delay;
+            it.stalled_until = now + self.config.max_lead + crossing;
         }
     }
 
