@@ -44,8 +44,9 @@ impl HostLease {
         }
     }
 
+    /// A stall is known only once it has lasted a while, and its beginning was no more the leaf's doing.
     pub fn excuse(&mut self) {
-        self.excused = true;
+        (self.excused, self.quiet_ticks) = (true, self.quiet_ticks.min(1));
     }
 
     pub fn handle_carrier(&mut self, up: bool, tuning: &DetectorTuning) {

@@ -2,6 +2,7 @@
 
 use core::time::Duration;
 
+use graywire_wire::datagram::batch_time;
 use graywire_wire::frame::{HEADER_BYTES, MINI_PROBE, TRAILER_BYTES};
 use graywire_wire::{Rate, Topology};
 
@@ -25,6 +26,8 @@ const UNREPORTED_MINI_PROBES: usize = REPORT_EVERY_FRAMES as usize * 3 / 4;
 const SILENCE: Duration = Duration::from_millis(40);
 /// Nothing speaks for a stalled switch, so this is as long as a reroute within 200 ms allows.
 const LEASE: Duration = Duration::from_millis(140);
+/// The verdict then waits for a batch this often on its way to the other hosts, which tells on a slow link.
+const BATCHES_TO_TELL: u32 = 8;
 
 /// The numbers that govern one kind of link.
 #[derive(Clone, Copy, Debug)]
@@ -86,6 +89,7 @@ impl DetectorTuning {
         let ticks = |span| ticks_in(span, tick);
         let in_flight = 2 * delay + rate.time_for(2 * full_bytes);
         let silence = SILENCE.max(3 * tick) + in_flight;
+        let lease = LEASE.saturating_sub(BATCHES_TO_TELL * batch_time(rate));
         let full_queue = rate.time_for(queue_frames as usize * full_bytes);
         // Where a ten-thousandth of a link buys more probes than that, it gets them, for losses that come in runs.
         let evidence =
@@ -111,7 +115,7 @@ impl DetectorTuning {
             busy_frames: narrow(tick_bytes / 8 * 7 / full_bytes),
             silence_ticks: ticks(silence),
             unreported_ticks: ticks(silence + full_queue),
-            lease_ticks: ticks(LEASE.max(silence + tick)),
+            lease_ticks: ticks(lease.max(silence + tick)),
             proof_ticks: ticks(rate.time_for(1024 * full_bytes)).clamp(24, 256),
             gap_ticks: ticks(in_flight + tick / 4).saturating_sub(1),
             delay_limits: DelayLimits::new(rate, delay, full_bytes),

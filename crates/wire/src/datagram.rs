@@ -19,8 +19,8 @@
 //! an envelope holds a *receipt*, from which the other end's [`LinkStalls`] tell the two apart.
 //!
 //! A stall on the way in would look like a dead switch. So a switch's machine is never quiet toward a
-//! neighbour: it sends empty envelopes over a dead link, and [`BEACON`]s for a switch that is not
-//! running. If not even those come, the neighbour's [`CarrierStalls`] knows that it is the carrier.
+//! neighbour: it sends empty envelopes over a dead link, and [`BEACON`]s for a switch that is dead or
+//! paused. If not even those come, the neighbour's [`CarrierStalls`] knows that it is the carrier.
 
 use core::time::Duration;
 
@@ -46,10 +46,10 @@ const LONGEST_STALL: Duration = Duration::from_secs(3);
 
 const NO_CARRIER: u32 = 1;
 
-/// How long a link's frames may be gathered before they are sent. A datagram costs about as much as
-/// 4 KiB of payload does, so without this a slower link would be no cheaper to emulate.
+/// How long a link's frames may be gathered before they are sent. The cost is in datagrams and hardly in
+/// bytes, so without this a slower link would be no cheaper to emulate.
 pub fn batch_time(rate: Rate) -> Duration {
-    rate.time_for(4096).min(Duration::from_millis(8))
+    rate.time_for(8192).min(Duration::from_millis(8))
 }
 
 /// Who an envelope is for.

@@ -153,9 +153,10 @@ impl SwitchProcess {
         self.mailbox.vitals.read().is_some()
     }
 
-    /// How often it has gone round its loop, which it does every few milliseconds while it runs.
-    pub fn rounds(&self) -> u64 {
-        self.mailbox.vitals.read().map_or(0, |vitals| vitals.rounds)
+    /// Whether a signal has stopped it, whoever sent that. One that only waits for a processor is not stopped.
+    pub fn is_stopped(&self) -> bool {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid())).unwrap_or_default();
+        stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with(['T', 't']))
     }
 
     /// The process's id.

@@ -148,11 +148,13 @@ fn it_forwards_again_after_a_pause_and_after_a_restart() {
     let mut bench = Bench::start(&config);
     bench.switch.pause().unwrap();
     eventually("it stops", || proc_file(bench.switch.pid(), "status").contains("T (stopped)"));
+    assert!(bench.switch.is_stopped());
     bench.hosts[0].send(1, 4);
     thread::sleep(Duration::from_millis(30));
     bench.hosts[1].receive(|_, frames| assert_eq!(frames, 0));
     bench.switch.resume().unwrap();
     assert_forwards(&mut bench);
+    assert!(!bench.switch.is_stopped());
 
     bench.switch.kill();
     bench.hosts[1].receive(|_, _| ());

@@ -173,8 +173,8 @@ impl Switches {
         for switch in &mut self.switches {
             switch.report_steering(context);
             if switch.config.detection != DetectionMode::Off {
-                let rounds = switch.process.as_ref().map(SwitchProcess::rounds);
-                switch.beacon.tick(now(), rounds, &switch.socket);
+                let is_stopped = switch.process.as_ref().is_none_or(SwitchProcess::is_stopped);
+                switch.beacon.tick(now(), is_stopped, &switch.socket);
             }
             if let Some(status) = switch.process.as_mut().and_then(SwitchProcess::exit_status) {
                 switch.process = None;
