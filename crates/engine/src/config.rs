@@ -107,6 +107,8 @@ pub(crate) struct Sizes {
     pub rooted_bytes: usize,
     /// The least difference in time that the scheduler heeds.
     pub granularity: Duration,
+    /// For how long an emulated link gathers frames.
+    pub batch_time: Duration,
     /// Whether plans should spare the processor and its cache before the wire.
     pub processor_bound: bool,
 }
@@ -144,6 +146,7 @@ impl Network {
             // One piece, whose acknowledgements then travel with the votes and the commit.
             rooted_bytes: 8 << 10,
             granularity: Duration::from_millis(1),
+            batch_time: Duration::ZERO,
             processor_bound: true,
         }
     }
@@ -169,6 +172,7 @@ impl Network {
             staging_bytes: (4 * piece_bytes).max(window_bytes / 4).min(scale.shrink(1 << 20)),
             rooted_bytes: 0,
             granularity: rate.time_for(piece_bytes).max(link_delay),
+            batch_time: batch,
             processor_bound: false,
         }
     }

@@ -61,6 +61,7 @@ impl Config {
             detour: policy.detour,
             goes_back: policy.transport == graywire_transport::Recovery::GoBackN,
             granularity: network.sizes().granularity,
+            batch_time: network.sizes().batch_time,
             window_bytes: network.window_bytes(),
             shed_bytes: Some(network.window_bytes() / 4),
         };

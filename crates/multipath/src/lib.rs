@@ -71,6 +71,8 @@ pub struct MultipathConfig {
     pub goes_back: bool,
     /// Differences in time that are smaller than this mean nothing: about what one large message takes to send.
     pub granularity: Duration,
+    /// For how long an emulated link gathers frames. A round trip under load takes ten or more of these.
+    pub batch_time: Duration,
     /// About how much a rank keeps in flight on one NIC.
     pub window_bytes: usize,
     /// The backlog beyond which a NIC sheds work to idle ones, if it ever should.

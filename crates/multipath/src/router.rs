@@ -90,6 +90,7 @@ pub(crate) struct Router<C> {
     pub carriers: Vec<C>,
     pub scheduler: Scheduler,
     granularity: Duration,
+    stuck_after: Duration,
     striping: Striping,
     searches: BTreeMap<Rank, Search>,
     /// When to look for overdue messages, if any are on their way.
@@ -116,6 +117,7 @@ impl<C: Carrier> Router<C> {
             carriers,
             scheduler: Scheduler::new(config, board),
             granularity: config.granularity,
+            stuck_after: search::stuck_after(config),
             striping: config.striping,
             searches: BTreeMap::new(),
             review_at: Time::NEVER,

@@ -51,3 +51,13 @@ fn a_dead_leaf_is_left_in_time_by_many_servers_on_slow_links() {
     assert!(report.finished && report.held(), "{report}");
     assert!(report.faults[0].rerouted_ms.is_some_and(|ms| ms <= 200.0), "{report}");
 }
+
+/// Round trips here take over 50 ms, which once passed for silence: checks of every path then overflowed the uplinks.
+#[test]
+fn a_healthy_job_on_slow_links_searches_for_no_paths() {
+    let text = r#"
+        fabric = { servers = 32, nics = 4, servers_per_leaf = 32, spines = 1, nic_rate = "12Mbit", uplink_rate = "24Mbit", frame_bytes = 512 }
+        job = { steps = 1, compute = "50ms", buckets = ["f32[200000]"] }"#;
+    let report = graywire_sim::report(&Scenario::parse(text, &Options::default()).unwrap());
+    assert_eq!(report.unwrap().congestion_drops, 0);
+}

@@ -18,7 +18,7 @@ use super::{Outstanding, RECEIPT_TIMEOUT, Router};
 use crate::health::{Health, Path};
 use crate::message::{CHECK_HEADER, MessageId, Routed};
 use crate::paths::{Tier, in_turn};
-use crate::{Carrier, Class, Striping};
+use crate::{Carrier, Class, MultipathConfig, Striping};
 
 /// A message is stuck once all its paths have been silent for this long, which is also the first round's length.
 const STUCK_AFTER: Duration = Duration::from_millis(50);
@@ -28,6 +28,11 @@ const LONGEST_ROUND: u32 = 4;
 const UNUSED_FOR: Duration = Duration::from_secs(10);
 /// How many peers' rounds may begin together.
 const ROUNDS_AT_ONCE: usize = 4;
+
+/// On slow links a healthy path is silent for longer than [`STUCK_AFTER`], and checks would add to its queues.
+pub(super) fn stuck_after(config: &MultipathConfig) -> Duration {
+    STUCK_AFTER.max(16 * config.granularity).max(32 * config.batch_time)
+}
 
 /// What is known of the paths to one peer.
 #[derive(Default)]
@@ -77,7 +82,7 @@ impl<C: Carrier> Router<C> {
         }
         let is_stuck = |entry: &Outstanding| {
             let is_silent = |&(path, at): &(Path, Time)| {
-                self.scheduler.is_stuck(now, path, self.stuck_after())
+                self.scheduler.is_stuck(now, path, self.stuck_after)
                     && (self.striping == Striping::Dynamic
                         || self.scheduler.is_overdue(now, path, entry.message.id.to, at, health))
             };
@@ -93,10 +98,6 @@ impl<C: Carrier> Router<C> {
             self.begin_round(now, to, health);
         }
         self.flush_cancellations();
-    }
-
-    fn stuck_after(&self) -> Duration {
-        STUCK_AFTER.max(16 * self.granularity)
     }
 
     fn rescue(&mut self, now: Time, id: MessageId, health: &Health) {
@@ -132,7 +133,7 @@ impl<C: Carrier> Router<C> {
     /// One of the best kind of path that has answered, and that the message is not on.
     fn nominate(&mut self, now: Time, id: MessageId, health: &Health) -> Option<Path> {
         let (search, entry) = (self.searches.get(&id.to)?, self.outstanding.get(&id)?);
-        let (paths, stuck_after) = (&self.scheduler.paths, self.stuck_after());
+        let (paths, stuck_after) = (&self.scheduler.paths, self.stuck_after);
         // A trusted path that is really dead has a verdict within the longest round. Until then its peer may be paused.
         let last_resort_after = match paths.trusted(id.to, health).is_empty() {
             true => stuck_after / 2,
@@ -190,7 +191,7 @@ impl<C: Carrier> Router<C> {
             }
         }
         if !is_over {
-            let first = self.stuck_after();
+            let first = self.stuck_after;
             search.round += 1;
             search.next_round_at =
                 now + (now - search.began_at).clamp(first, LONGEST_ROUND * first);

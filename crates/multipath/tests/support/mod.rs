@@ -106,6 +106,7 @@ impl Network {
                 detour: Detour::Spread,
                 goes_back: false,
                 granularity: TICK,
+                batch_time: Duration::ZERO,
                 window_bytes: 1 << 20,
                 shed_bytes: None,
             };
