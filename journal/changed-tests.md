@@ -677,3 +677,14 @@ Written by the author of the changes. They have yet to have a second reader.
 |---|---|
 | `sum/tests/size.rs` | It measures tightly packed partials, to which the planner's estimate is now fitted. Its limits are the same |
 | `sum/tests/exact.rs` | Stricter. Each case runs with either packing and with both. Damaged partials, here and in the fuzzer, take a packing by their count of elements |
+
+## Beacons and broadcasts
+
+Written by the author of the changes. They have yet to have a second reader.
+
+| Test or check | Change |
+|---|---|
+| `beacon.rs`: `it_speaks_only_for_a_switch_that_stands_still` | Replaced by `..._that_is_stopped`. Beacons now follow the process's state and not its count of rounds, so a switch that only waits for a processor has none. They begin at once, where they began after 16 ms |
+| `it_forwards_again_after_a_pause_and_after_a_restart` | Stricter. It also checks that state |
+| The fuzzer's `Forger` | Signs a broadcast's `destination` too, as the senders now do |
+| What counts as a *late* frame | The rule is the same: 5 ms after its batch should have gone. But batches are twice as long between 4 and 65 Mbit/s, so **there a frame may be later than before:** 9.5 ms after it was due at 12 Mbit/s, where it was 6.7. The most is still 12 |
