@@ -10,10 +10,13 @@ const PERIOD: usize = 65_521;
 const RANK_STRIDE: usize = 7_919;
 const CALL_STRIDE: usize = 104_729;
 
+/// An element that can be checked by way of `f64`.
 pub trait Number: Element {
     /// The most that one rounding can change a value by, as a fraction; zero for integers.
     const ROUNDOFF: f64;
+    /// The nearest value of this type.
     fn narrow(value: f64) -> Self;
+    /// The same value.
     fn widen(self) -> f64;
 }
 
@@ -40,10 +43,13 @@ numbers! {
 /// Where a run of a result comes from.
 #[derive(Clone, Copy)]
 pub enum Source {
+    /// This rank's input.
     Rank(u32),
+    /// The reduction of all inputs.
     Everyone,
 }
 
+/// One period of the inputs, and of their reduction.
 pub struct Tables<T> {
     inputs: Vec<T>,
     /// The true reduction at each place, and how far from it a result may be.
@@ -51,6 +57,7 @@ pub struct Tables<T> {
 }
 
 impl<T: Number> Tables<T> {
+    /// The tables for a job of so many `ranks`.
     pub fn new(ranks: u32, op: Op, sum: SumMode) -> Self {
         let inputs: Vec<T> = (0..PERIOD as u64).map(|index| draw(index, op)).collect();
         let reduce = |place: usize| {
@@ -77,6 +84,7 @@ impl<T: Number> Tables<T> {
         Self { reduced: (0..PERIOD).map(reduce).collect(), inputs }
     }
 
+    /// Writes `rank`'s input for `call`.
     pub fn fill(&self, rank: u32, call: usize, input: &mut [T]) {
         let (tail, head) = self.inputs.split_at(start(Source::Rank(rank), call, 0));
         for period in input.chunks_mut(PERIOD) {

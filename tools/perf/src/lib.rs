@@ -14,6 +14,7 @@ mod table;
 mod trial;
 
 pub use args::Args;
+pub use data::{Number, Source, Tables};
 pub use error::Error;
 
 /// Runs the sweep, and says whether every result was right.

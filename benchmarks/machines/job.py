@@ -1,0 +1,100 @@
+"""This machine's part in the benchmark, and its rank of a job."""
+
+import argparse
+import json
+import os
+import secrets
+import subprocess
+import tempfile
+from pathlib import Path
+
+from exchange import Exchange
+from network import NICS, Network
+
+DEADLINE_S = 5
+
+
+class Machine:
+    def __init__(self, args: argparse.Namespace):
+        self.args, self.index, self.size = args, args.index, len(args.hosts)
+        self.network = Network(args.hosts, args.index, args.mtu, args.agents)
+        self.exchange = Exchange(args.hosts, args.index, args.port)
+        self.port, self.variables = args.port, {}
+
+    def program(self, name: str) -> str:
+        return str(self.args.programs / name)
+
+    def begin_job(self, **variables: str) -> float:
+        """Chooses the next job's key and port, and returns at the moment for all to start it."""
+        self.port += 2
+        self.exchange.set_clock()
+        self.variables = os.environ | {
+            "RANK": str(self.index),
+            "WORLD_SIZE": str(self.size),
+            "MASTER_ADDR": self.args.hosts[0],
+            "MASTER_PORT": str(self.port),
+            "GRAYWIRE_KEY": self.exchange.broadcast(secrets.token_hex(16)),
+            "GRAYWIRE_INTERFACES": ",".join(NICS),
+            "GRAYWIRE_DETECTION": "off" if self.args.agents else "host",
+            "GRAYWIRE_DEADLINE": "30",
+            "GRAYWIRE_JOIN_TIMEOUT": "30",
+            "GRAYWIRE_FLIGHTS": "off",
+            **variables,
+        }
+        return self.exchange.barrier()
+
+
+class Process:
+    """A program whose output is kept in files, so that nobody need read it while it runs."""
+
+    def __init__(self, command: list[str], variables: dict[str, str], **options):
+        self.output, self.errors = (tempfile.TemporaryFile("a+") for _ in range(2))  # noqa: SIM115
+        streams = {"stdin": subprocess.PIPE, "stdout": self.output, "stderr": self.errors}
+        self.popen = subprocess.Popen(command, env=variables, **streams, **options)
+
+    def lines(self) -> list[dict]:
+        text = Path(f"/proc/self/fd/{self.output.fileno()}").read_text()
+        return [json.loads(it) for it in text.splitlines() if it[:1] == "{" and it[-1:] == "}"]
+
+    def log(self) -> str:
+        return Path(f"/proc/self/fd/{self.errors.fileno()}").read_text()
+
+    def processor_s(self) -> float:
+        files = Path(f"/proc/{self.popen.pid}/task").glob("*/schedstat")
+        return sum(int(file.read_text().split()[0]) for file in files) / 1e9
+
+    def peak_bytes(self) -> int:
+        lines = Path(f"/proc/{self.popen.pid}/status").read_text().splitlines()
+        return sum(int(line.split()[1]) << 10 for line in lines if line.startswith("VmHWM"))
+
+    def end(self, patience_s: float) -> str | None:
+        """Closes its input and waits for it. Says what went wrong, if anything did."""
+        self.popen.stdin.close()
+        try:
+            status = self.popen.wait(patience_s)
+        except subprocess.TimeoutExpired:
+            self.popen.kill()
+            status = self.popen.wait()
+        return f"status {status}: {self.log()[-300:]}" if status else None
+
+
+class Rank(Process):
+    """`checked_steps`, whose times are given by machine 0's clock."""
+
+    def __init__(self, machine: Machine, *arguments):
+        self.exchange = machine.exchange
+        command = [machine.program("checked_steps"), *map(str, arguments)]
+        super().__init__(command, machine.variables)
+
+    def records(self, key: str) -> list[dict]:
+        records = [line for line in self.lines() if key in line]
+        for record in records:
+            record["at"] = round(record.get("at", record.get("ready")) + self.exchange.offset, 6)
+        return records
+
+    def wait_for_steps(self, count: int) -> None:
+        deadline = self.exchange.now() + 40
+        while len(self.records("step")) < count and self.popen.poll() is None:
+            if self.exchange.now() > deadline:
+                return
+            self.exchange.sleep_until(self.exchange.now() + 0.25)

@@ -1,0 +1,92 @@
+#!/usr/bin/env python3
+"""Direct mode on many machines, with two NICs and one rank each. It needs root, `ip` and `nft`.
+
+Run it on every machine at about the same time, with the same arguments but for `--index`. Machine 0
+prints a line of JSON for each phase. `build` makes the programs, and `rehearse` tries it all on one machine.
+
+    measure.py --hosts a,b,c,d --index 0 --programs DIR idle calls:1048576 faults:none,8*gray,dead
+
+The phases:
+
+    idle                          start-up, and what an idle rank takes in a second
+    calls:BYTES                   start-up, memory, and what a call takes
+    race:BYTES:ROUNDS:A,B,...     entrants in turn, such as graywire/exact and mpi/ring/btl_tcp_links=2
+    faults:KIND,N*KIND,...        none, gray, dead, partition (one way) or power, under load
+    outage:SECONDS                the last machine's power is cut from outside; it must come last
+"""
+
+import argparse
+import json
+import os
+import secrets
+import socket
+import tempfile
+from pathlib import Path
+
+import costs
+import faults
+import race
+from job import Machine, Process
+from network import keep_paths_open
+
+
+def run_phase(machine: Machine, phase: str) -> dict | None:
+    match phase.split(":"):
+        case ["idle"]:
+            return costs.measure(machine, 4096, "-")
+        case ["calls", size]:
+            return costs.measure(machine, int(size), "0")
+        case ["race", size, rounds, entrants]:
+            return race.race(machine, int(size), entrants.split(","), int(rounds))
+        case ["faults", kinds]:
+            words = (word.rpartition("*") for word in kinds.split(","))
+            return faults.run(machine, [kind for n, _, kind in words for _ in range(int(n or 1))])
+        case ["outage", seconds]:
+            return faults.outage(machine, float(seconds))
+    raise SystemExit(f"there is no phase {phase}")
+
+
+def start_agents(machine: Machine, key_file) -> list[Process]:
+    """One for the host and one for its leaf, at the priority that the systemd unit gives them."""
+    print(machine.exchange.broadcast(secrets.token_hex(16)), file=key_file, flush=True)
+    agent = ["nice", "-n", "-20", machine.program("graywire"), "agent", "--key-file", key_file.name]
+    commands = [[*agent, "n0", "n1"], [*machine.network.leaf, *agent, "p0", "p1"]]
+    return [Process(command, dict(os.environ)) for command in commands]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--hosts", required=True, help="names or addresses, with commas between")
+    parser.add_argument("--index", required=True, type=int, help="this machine's place among them")
+    parser.add_argument("--programs", required=True, type=Path, help="what `build` made")
+    parser.add_argument("--port", type=int, default=7000, help="the first of a few hundred")
+    parser.add_argument("--mtu", type=int, default=9000, help="the network must carry 50 more")
+    parser.add_argument("--agents", action="store_true", help="agents judge the links, and not hosts")
+    parser.add_argument("--keep-open", type=float, metavar="S", help="send to every host this often")
+    parser.add_argument("phases", nargs="+")
+    args = parser.parse_args()
+    args.programs = args.programs.resolve()
+    args.hosts = [socket.gethostbyname(host) for host in args.hosts.split(",")]
+    os.environ["PATH"] = f"{args.programs}:{os.environ['PATH']}"
+    os.environ["LD_LIBRARY_PATH"] = str(args.programs / "lib")
+    machine = Machine(args)
+    if args.keep_open:
+        keep_paths_open(args.hosts, args.index, args.keep_open)
+    with tempfile.NamedTemporaryFile("w") as key_file:
+        agents = start_agents(machine, key_file) if args.agents else []
+        try:
+            machine.exchange.sleep_until(machine.exchange.barrier() + (args.keep_open or 0))
+            for phase in args.phases:
+                began = machine.exchange.now()
+                if result := run_phase(machine, phase):
+                    head = {"machines": machine.size, "agents": args.agents, "phase": phase}
+                    head["seconds"] = round(machine.exchange.now() - began)
+                    print(json.dumps(head | result), flush=True)
+        finally:
+            for agent in agents:
+                agent.end(0)
+            machine.network.remove()
+
+
+if __name__ == "__main__":
+    main()

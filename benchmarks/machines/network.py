@@ -1,0 +1,131 @@
+"""Two NICs on each machine, `n0` and `n1`, and their faults.
+
+Each rail is a VXLAN segment with a subnet of its own. Its tables are static, so nothing is flooded. For agents, a NIC
+is instead cabled to a port of a bridge on the segment: a leaf of its own, in another namespace of the same machine.
+"""
+
+import socket
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+NICS = ("n0", "n1")
+VXLAN_PORT = 4790
+IP, NFT = ["ip", "-batch", "-"], ["nft", "-f", "-"]
+
+
+def run(command: list[str], lines: list[str], check: bool = True) -> None:
+    errors = None if check else subprocess.DEVNULL
+    subprocess.run(command, input="\n".join(lines) + "\n", text=True, check=check, stderr=errors)
+
+
+def address(machine: int, rail: int) -> str:
+    return f"172.{20 + rail}.{(machine + 1) >> 8}.{(machine + 1) & 255}"
+
+
+def mac(machine: int, rail: int) -> str:
+    return f"02:00:00:{rail:02x}:{machine >> 8:02x}:{machine & 255:02x}"
+
+
+class Network:
+    def __init__(self, hosts: list[str], index: int, mtu: int, with_leaf: bool):
+        self.namespace = f"graywire-leaf-{hosts[index]}"
+        self.leaf = ["ip", "netns", "exec", self.namespace] if with_leaf else []
+        self.remove()
+        others = [other for other in range(len(hosts)) if other != index]
+        if with_leaf:
+            run(["ip", "netns", "add", self.namespace], [])
+        for rail, nic in enumerate(NICS):
+            tunnel = f"v{rail}" if with_leaf else nic
+            ends = f"local {hosts[index]} dstport {VXLAN_PORT + rail}"
+            run(IP, [f"link add {tunnel} mtu {mtu} type vxlan id {rail + 1} {ends} nolearning"])
+            if with_leaf:
+                self.add_cable(rail, mtu)
+            lines = [f"link set {nic} address {mac(index, rail)} addrgenmode none"]
+            lines += [f"link set {nic} up", f"address add {address(index, rail)}/16 dev {nic}"]
+            for other in others:
+                lines += [f"neigh add {address(other, rail)} lladdr {mac(other, rail)} dev {nic}"]
+            run(IP, lines)
+            lines = [f"fdb add {mac(it, rail)} dev {tunnel} dst {hosts[it]} self" for it in others]
+            run([*self.leaf, "bridge", "-batch", "-"], lines)
+        self.add_chains()
+
+    def add_cable(self, rail: int, mtu: int) -> None:
+        """The NIC's frames arrive on `upN`, and the port's on `downN`. The rules pass them across."""
+        there, veth = f"netns {self.namespace}", f"mtu {mtu} gso_max_segs 1"
+        lines = [f"link set v{rail} {there}"]
+        lines += [f"link add n{rail} {veth} type veth peer up{rail} {veth} {there}"]
+        run(IP, lines)
+        lines = [f"link add p{rail} {veth} type veth peer down{rail} {veth}"]
+        lines += [f"link add b{rail} type bridge"]
+        lines += [f"link set {it}{rail} addrgenmode none" for it in ("b", "p", "v", "up", "down")]
+        lines += [f"link set {it}{rail} master b{rail} up" for it in "pv"]
+        lines += [f"link set {it}{rail} up" for it in ("b", "up", "down")]
+        run([*self.leaf, *IP], lines)
+
+    def add_chains(self) -> None:
+        """Each direction of each link has a chain. It lies beyond the NIC, so a sender sees no error."""
+        self.table = "netdev wire" if self.leaf else "ip wire"
+        lines = [f"add table {self.table}"]
+        for rail in range(len(NICS)):
+            for way, back, hook in (("up", "down", "postrouting"), ("down", "up", "prerouting")):
+                hook = f"ingress device {way}{rail}" if self.leaf else hook
+                chain = f"{self.table} at_{way}{rail}"
+                lines += [f"add chain {chain} {{ type filter hook {hook} priority 0; }}"]
+                lines += [f"add chain {self.table} {way}{rail}"]
+                match = "" if self.leaf else f"udp dport {VXLAN_PORT + rail}"
+                lines += [f"add rule {chain} {match} jump {way}{rail}"]
+                lines += [f"add rule {chain} fwd to {back}{rail}"] if self.leaf else []
+        run([*self.leaf, *NFT], lines)
+        lines = ["add table ip store"]
+        lines += [f"add chain ip store {name} {{ type filter hook {hook} priority 0; }}"
+                  for name, hook in (("up", "output"), ("down", "input"))]
+        run(NFT, lines)
+
+    def remove(self) -> None:
+        lines = [f"link delete {it}{rail}" for it in "nv" for rail in range(len(NICS))]
+        for prefix in ([], ["ip", "netns", "exec", self.namespace]):
+            run([*prefix, "ip", "-force", "-batch", "-"], lines, check=False)
+        run(["ip", "netns", "delete", self.namespace], [], check=False)
+        for table in ("wire", "store"):
+            run(NFT, [f"delete table ip {table}"], check=False)
+
+    def segment_early(self, is_early: bool) -> None:
+        """Makes every frame cross a link by itself, so that it is lost by itself."""
+        most = 1 if is_early or self.leaf else 65535
+        run(IP, [f"link set {nic} gso_max_segs {most}" for nic in NICS])
+
+    def prepare_loss(self, chains: list[str], share: float) -> Callable[[], None]:
+        """Starts `nft` ahead of time, and returns what sets the loss. It acts within about a millisecond."""
+        nft = subprocess.Popen([*self.leaf, *NFT], stdin=subprocess.PIPE, text=True)
+        chance = f"numgen random mod 1000000 lt {round(share * 1e6)}" if share < 1 else ""
+        lines = [f"flush chain {self.table} {chain}" for chain in chains]
+        lines += [f"add rule {self.table} {chain} {chance} drop" for chain in chains if share]
+        return lambda: nft.communicate("\n".join(lines) + "\n")
+
+    def cut_store(self, port: int, ways: list[str]) -> None:
+        ends = {"up": "dport", "down": "sport"}
+        lines = [f"add rule ip store {way} tcp {ends[way]} {port} drop" for way in ways]
+        run(NFT, ["flush table ip store", *lines])
+
+    def counts(self) -> dict[str, int]:
+        """What both NICs have sent."""
+        rows = (line.split() for line in Path("/proc/net/dev").read_text().splitlines())
+        rows = [row for row in rows if row[0].rstrip(":") in NICS]
+        return {name: sum(int(row[at]) for row in rows) for name, at in (("bytes", 9), ("packets", 10))}
+
+
+def keep_paths_open(hosts: list[str], index: int, period_s: float) -> None:
+    """Some virtual networks set up a path only when it is used, and forget an idle one."""
+
+    def send() -> None:
+        with socket.socket(type=socket.SOCK_DGRAM) as sender:
+            sender.bind((hosts[index], VXLAN_PORT - 1))
+            while True:
+                for host in hosts[index + 1 :] + hosts[:index]:
+                    sender.sendto(b"", (host, VXLAN_PORT - 1))
+                    time.sleep(period_s / len(hosts))
+
+    threading.Thread(target=send, daemon=True).start()

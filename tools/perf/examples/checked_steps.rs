@@ -1,0 +1,86 @@
+//! A rank that all-reduces fresh inputs, checks every element, and goes on after errors, until the standard input
+//! of any rank ends. It prints a line of JSON for each call and link, with the monotonic clock in seconds.
+//!
+//!     checked_steps BYTES GAP_MS [shrink]
+//!
+//! With `-` for the gap it is idle after its first call. With `shrink`, it goes on without a server that is named.
+//! `benchmarks/machines/` starts it, with the variables that torchrun would set.
+
+use std::io;
+use std::thread::{sleep, spawn};
+use std::time::Duration;
+
+use graywire::{Communicator, Error, Event, Op};
+use graywire_perf::{Source, Tables};
+use serde_json::json;
+
+fn seconds() -> f64 {
+    graywire::now().0 as f64 / 1e9
+}
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let words: Vec<String> = std::env::args().skip(1).collect();
+    let [bytes, gap_ms, shrink @ ..] = &words[..] else {
+        return Err("usage: checked_steps BYTES GAP_MS [shrink]".into());
+    };
+    let gap = (gap_ms != "-").then(|| gap_ms.parse().map(Duration::from_millis)).transpose()?;
+    let reader = spawn(|| io::copy(&mut io::stdin(), &mut io::sink()));
+    let mut world = Communicator::from_env()?;
+    world.observe(|_, event| match event {
+        Event::Excluded { link } => println!("{}", json!({"left": link, "at": seconds()})),
+        Event::Verdict { firsthand: true, verdict } if verdict.fault.is_some() => {
+            println!("{}", json!({"verdict": verdict, "at": seconds()}));
+        }
+        _ => {}
+    });
+    let mut step = agree_on_step(&world, 0)?;
+    println!("{}", json!({"ready": seconds()}));
+
+    let mut tables = Tables::<f32>::new(world.size(), Op::Sum, world.sum());
+    // The last element counts the ranks that want to stop.
+    let mut data = vec![0.0; bytes.parse::<usize>()? / 4];
+    let last = data.len() - 1;
+    loop {
+        tables.fill(world.rank(), step, &mut data[..last]);
+        data[last] = f32::from(reader.is_finished());
+        let called = seconds();
+        let result = world.at_step(step as u64).all_reduce(&mut data, Op::Sum);
+        let took = seconds() - called;
+        let source = if result.is_ok() { Source::Everyone } else { Source::Rank(world.rank()) };
+        let wrong = tables.count_wrong(source, step, 0, &data[..last]);
+        let error = result.as_ref().err();
+        println!(
+            "{}",
+            json!({"step": step, "at": called, "took": took, "wrong": wrong, "error": error})
+        );
+        step += 1;
+        match (result, gap) {
+            (Ok(()), _) if data[last] > 0.0 => return Ok(()),
+            (Ok(()), Some(gap)) => sleep(gap),
+            (Ok(()), None) => {
+                while !reader.is_finished() {
+                    sleep(Duration::from_secs(1));
+                }
+            }
+            (Err(Error::Failed { cause, .. }), _) if !shrink.is_empty() => {
+                world = world.shrink(&[cause.culprit().ok_or("nobody was named")?.server])?;
+                tables = Tables::new(world.size(), Op::Sum, world.sum());
+            }
+            (Err(_), _) => {
+                world.resync()?;
+                step = agree_on_step(&world, step)?;
+            }
+        }
+    }
+}
+
+/// The furthest step that any rank has reached.
+fn agree_on_step(world: &Communicator, step: usize) -> Result<usize, Error> {
+    loop {
+        let mut steps = [step as i64];
+        match world.all_reduce(&mut steps, Op::Max) {
+            Ok(()) => return Ok(steps[0] as usize),
+            Err(_) => world.resync()?,
+        };
+    }
+}
