@@ -1,10 +1,12 @@
 """What a healthy job costs each rank: its start, its rest, and its calls."""
 
 import statistics
+from pathlib import Path
 
 from job import Machine, Rank
 
 WINDOW_S = 4
+REPEATS = ("timeouts", "frames_resent", "bytes_duplicated")
 
 
 def spread(values) -> dict[str, float]:
@@ -21,7 +23,9 @@ def measure(machine: Machine, size_bytes: int, gap: str) -> dict | None:
     exchange.sleep_until(exchange.barrier() + is_idle)
 
     def totals() -> dict[str, float]:
-        return machine.network.counts() | {"processor_ms": 1e3 * rank.processor_s()}
+        idle_ms = 10 * int(Path("/proc/stat").read_text().split()[4])
+        times = {"processor_ms": 1e3 * rank.processor_s(), "machine_idle_ms": idle_ms}
+        return machine.network.counts() | times
 
     first, before = exchange.now(), totals()
     exchange.sleep_until(first + WINDOW_S)
@@ -36,7 +40,11 @@ def measure(machine: Machine, size_bytes: int, gap: str) -> dict | None:
     figures |= {"start_s": it["at"] - began for it in rank.records("ready")}
     figures |= {"peak_mib": peak_bytes / 2**20}
     if not is_idle and steps[2:]:
-        figures |= {"call_ms": 1e3 * statistics.median(it["took"] for it in steps[2:])}
+        for name, key in (("call_ms", "took"), ("result_ms", "held")):
+            figures[name] = 1e3 * statistics.median(it[key] for it in steps[2:])
+        for line in (it for it in rank.lines() if "transport" in it):
+            repeats = line["transport"] | line
+            figures |= {name: repeats[name] / len(steps) for name in REPEATS}
     counts = {
         "results_checked": len(steps),
         "wrong_elements": sum(it["wrong"] for it in steps),

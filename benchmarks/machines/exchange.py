@@ -36,6 +36,7 @@ class Exchange:
             for _ in range(index * FAN_OUT + 1, min((index + 1) * FAN_OUT + 1, self.size)):
                 link = Link(listener.accept()[0])
                 self.children[link.receive()] = link
+        self.set_clock()
 
     def gather(self, value) -> list:
         """Every machine's value, in order, on machine 0. Elsewhere it is empty."""

@@ -28,7 +28,7 @@ class Machine:
         """Chooses the next job's key and port, and returns at the moment for all to start it."""
         self.port += 2
         self.exchange.set_clock()
-        self.variables = os.environ | {
+        defaults = {
             "RANK": str(self.index),
             "WORLD_SIZE": str(self.size),
             "MASTER_ADDR": self.args.hosts[0],
@@ -39,8 +39,8 @@ class Machine:
             "GRAYWIRE_DEADLINE": "30",
             "GRAYWIRE_JOIN_TIMEOUT": "30",
             "GRAYWIRE_FLIGHTS": "off",
-            **variables,
         }
+        self.variables = defaults | dict(os.environ) | variables
         return self.exchange.barrier()
 
 

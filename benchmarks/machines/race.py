@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import statistics
+from pathlib import Path
 
 from job import Machine, Process
 from network import NICS
@@ -13,7 +14,7 @@ ALGORITHMS = ("default", "linear", "tree", "doubling", "ring", "segmented", "rab
 
 def calls(size_bytes: int) -> tuple[str, str]:
     """Untimed and timed."""
-    return ("40", "40") if size_bytes < 1 << 16 else ("2", "6") if size_bytes < 1 << 23 else ("1", "2")
+    return ("40", "40") if size_bytes < 1 << 16 else ("2", "6") if size_bytes < 1 << 23 else ("1", "3")
 
 
 def graywire(machine: Machine, size_bytes: int, words: list[str]) -> Process:
@@ -26,7 +27,10 @@ def graywire(machine: Machine, size_bytes: int, words: list[str]) -> Process:
 
 
 def mpi(machine: Machine, size_bytes: int, words: list[str]) -> Process:
-    """`words` are an algorithm, and then any MCA parameters, such as `btl_tcp_if_include=n0`."""
+    """`words` are an algorithm, and then any MCA parameters, such as `btl_tcp_if_include=n0`.
+
+    With `eager=BYTES`, a message of up to that size waits for no rendezvous.
+    """
     ours, theirs = socket.socketpair()
     parameters = {
         "pml": "ob1",
@@ -37,6 +41,10 @@ def mpi(machine: Machine, size_bytes: int, words: list[str]) -> Process:
         "coll_tuned_allreduce_algorithm": str(ALGORITHMS.index(words[0])),
         "mca_base_component_path": machine.program("openmpi"),
     } | dict(word.split("=") for word in words[1:])
+    if eager := parameters.pop("eager", None):
+        limits = ("eager_limit", "rndv_eager_limit", "max_send_size")
+        parameters |= {f"btl_tcp_{limit}": str(int(eager) + 1024) for limit in limits}
+        parameters |= {"btl_tcp_free_list_num": "2", "btl_tcp_free_list_inc": "2"}
     machine.begin_job(
         FLUX_JOB_ID="1",
         FLUX_PMI_LIBRARY_PATH=machine.program("pmi.so"),
@@ -63,6 +71,8 @@ def mpi(machine: Machine, size_bytes: int, words: list[str]) -> Process:
 def race(machine: Machine, size_bytes: int, entrants: list[str], rounds: int) -> dict | None:
     """Each entrant's median time in each round, in ms, and the packets that a rank sent in a run."""
     results = {name: {"ms": [], "packets": [], "wrong_elements": 0} for name in entrants}
+    # Or TCP would forget its windows between calls.
+    Path("/proc/sys/net/ipv4/tcp_slow_start_after_idle").write_text("0")
     for name in entrants * rounds:
         library, *words = name.split("/")
         before = machine.network.counts()["packets"]

@@ -7,12 +7,16 @@
 //! `benchmarks/machines/` starts it, with the variables that torchrun would set.
 
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::{sleep, spawn};
 use std::time::Duration;
 
-use graywire::{Communicator, Error, Event, Op};
+use graywire::{Communicator, Error, Event, Op, Snapshot};
 use graywire_perf::{Source, Tables};
 use serde_json::json;
+
+/// When this rank last had a whole result, and only the commit was still to come.
+static HELD_NS: AtomicU64 = AtomicU64::new(0);
 
 fn seconds() -> f64 {
     graywire::now().0 as f64 / 1e9
@@ -28,6 +32,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut world = Communicator::from_env()?;
     world.observe(|_, event| match event {
         Event::Excluded { link } => println!("{}", json!({"left": link, "at": seconds()})),
+        Event::Held { .. } => HELD_NS.store(graywire::now().0, Relaxed),
         Event::Verdict { firsthand: true, verdict } if verdict.fault.is_some() => {
             println!("{}", json!({"verdict": verdict, "at": seconds()}));
         }
@@ -49,13 +54,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let source = if result.is_ok() { Source::Everyone } else { Source::Rank(world.rank()) };
         let wrong = tables.count_wrong(source, step, 0, &data[..last]);
         let error = result.as_ref().err();
-        println!(
-            "{}",
-            json!({"step": step, "at": called, "took": took, "wrong": wrong, "error": error})
-        );
+        let held = HELD_NS.load(Relaxed) as f64 / 1e9 - called;
+        let line = json!({
+            "step": step, "at": called, "held": held, "took": took, "wrong": wrong, "error": error
+        });
+        println!("{line}");
         step += 1;
         match (result, gap) {
-            (Ok(()), _) if data[last] > 0.0 => return Ok(()),
+            (Ok(()), _) if data[last] > 0.0 => break,
             (Ok(()), Some(gap)) => sleep(gap),
             (Ok(()), None) => {
                 while !reader.is_finished() {
@@ -72,6 +78,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             }
         }
     }
+    let Snapshot { transport, bytes_duplicated, .. } = world.snapshot()?;
+    println!("{}", json!({"transport": transport, "bytes_duplicated": bytes_duplicated}));
+    Ok(())
 }
 
 /// The furthest step that any rank has reached.
