@@ -2,6 +2,7 @@
 
 mod common;
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::sync::Arc;
 
@@ -299,4 +300,20 @@ fn detours_cross_rails_only_for_many_faults_in_large_groups() {
     assert!(crosses(16, 0..8, NICS, true));
     assert!(!crosses(16, 0..8, NICS, false) && !crosses(8, 0..8, NICS, true));
     assert!(!crosses(16, 0..3, NICS, true) && !crosses(16, 0..16, 1, true));
+}
+
+/// With 31 peers at a level, 64 small machines took half as long again over a bucket as they do with seven.
+#[test]
+fn peers_grow_with_the_logarithm_where_the_leaves_are_unknown() {
+    for servers in [8_u32, 32, 64, 128, 512] {
+        let layout = Arc::new(Layout::with_unknown_leaves(0..servers));
+        let options = Job::new(1, 1, 1, Schedule::Auto).options;
+        let options = Options { piece_bytes: 56 << 10, processor_bound: true, ..options };
+        let mut planner = Planner::new(layout, options, &[]);
+        for member in (0..servers).step_by(7) {
+            let tasks = planner.plan(member, &common::shape(Collective::AllReduce, BUCKET));
+            let peers = BTreeSet::from_iter(tasks.iter().flat_map(|task| task.to.clone())).len();
+            assert!(peers as u32 <= 4 * servers.ilog2(), "{peers} peers among {servers} servers");
+        }
+    }
 }

@@ -5,6 +5,10 @@ use std::collections::BTreeMap;
 /// A member of a communicator, numbered from 0.
 pub type Member = u32;
 
+/// Where the leaves are not known, a group's size; and the most servers for which two hops fewer are worth more.
+const SERVERS_PER_GROUP: u32 = 8;
+const MOST_UNGROUPED_SERVERS: u32 = 16;
+
 /// Where a communicator's members sit: which share a server, and which servers share leaves.
 ///
 /// Servers are numbered from 0 in the order of their first members.
@@ -36,6 +40,15 @@ impl Layout {
     /// Like servers with consecutive members, `servers_per_leaf` to a leaf group.
     pub fn uniform(servers: u32, nics: u32, servers_per_leaf: u32) -> Self {
         Self::new((0..servers * nics).map(|rank| (rank / nics, rank / nics / servers_per_leaf)))
+    }
+
+    /// Takes each member's server, numbered from 0, where the leaves are not known. Servers in a row are then
+    /// grouped only to bound how many peers each has: the more flows share a NIC, the smaller and less steady
+    /// their windows are. So a rank sums with seven others at each level of the trees, unless one level will do.
+    pub fn with_unknown_leaves(servers: impl Iterator<Item = u32> + Clone) -> Self {
+        let is_flat = servers.clone().all(|server| server < MOST_UNGROUPED_SERVERS);
+        let group_of = |server| if is_flat { 0 } else { server / SERVERS_PER_GROUP };
+        Self::new(servers.map(|server| (server, group_of(server))))
     }
 
     /// The layout of some of the members, renumbered in the order given.

@@ -17,8 +17,6 @@ const FRAME_BYTES: std::ops::RangeInclusive<usize> = 64..=32_768;
 const SOCKET_BYTES: usize = 8 << 20;
 /// The library makes its frames smaller if a socket would hold fewer.
 const LEAST_SOCKET_FRAMES: usize = 16;
-/// In direct mode the library knows nothing of leaves, and takes so many servers in a row to share one.
-const DIRECT_SERVERS_PER_GROUP: u32 = 32;
 
 /// The emulated network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,9 +113,11 @@ impl Fabric {
 
     /// Where the ranks sit.
     pub fn layout(&self) -> Layout {
-        let topology = self.topology;
-        let group = self.direct.map_or(topology.servers_per_leaf, |_| DIRECT_SERVERS_PER_GROUP);
-        Layout::uniform(topology.servers, topology.nics, group)
+        let Topology { servers, nics, servers_per_leaf, .. } = self.topology;
+        match self.direct {
+            Some(_) => Layout::with_unknown_leaves((0..servers * nics).map(|rank| rank / nics)),
+            None => Layout::uniform(servers, nics, servers_per_leaf),
+        }
     }
 }
 

@@ -21,9 +21,6 @@ use crate::net::{self, interface::same_subnet};
 use crate::tuning::PATIENCE;
 use crate::{Error, Settings};
 
-/// Since the real leaves are unknown, this many servers in a row are treated as sharing one, which
-/// bounds how many peers a rank has.
-const SERVERS_PER_GROUP: u32 = 32;
 /// A first guess, until the transport has measured.
 pub const LINK_DELAY: Duration = Duration::from_micros(25);
 /// A socket must hold this many full frames, so that several senders can have some in flight.
@@ -213,7 +210,7 @@ impl JobMembership {
     }
 
     pub fn layout(&self) -> Layout {
-        Layout::new(self.slots.iter().map(|slot| (slot.server, slot.server / SERVERS_PER_GROUP)))
+        Layout::with_unknown_leaves(self.slots.iter().map(|slot| slot.server))
     }
 
     /// Ranks of a server that have the same address share a NIC.
