@@ -19,8 +19,8 @@ use graywire_wire::Key;
 use rustix::net::sockopt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Notify, watch};
-use tokio::task::{spawn_blocking, spawn_local};
+use tokio::sync::{Mutex, Notify, watch};
+use tokio::task::{spawn_blocking, spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
 
 use super::channel::{self, ChannelWriter, FULL_BYTES};
@@ -152,6 +152,8 @@ struct ServerState {
     grown: Notify,
     /// How many entries are on disk. No client hears of the others.
     durable: watch::Sender<usize>,
+    /// Clients that only follow are told of new entries one at a time, in turn.
+    turn: Mutex<()>,
 }
 
 impl ServerState {
@@ -168,7 +170,15 @@ impl ServerState {
             connections,
             grown: Notify::new(),
             durable,
+            turn: Mutex::new(()),
         }
+    }
+
+    /// Waits for a follower's turn. Requests and the disk are served between turns, so a writer never waits
+    /// for everybody to be told, and what it writes next still reaches most of them in the same message.
+    async fn take_turn(&self) {
+        let _turn = self.turn.lock().await;
+        yield_now().await;
     }
 
     /// Syncs entries as they come. It stops only between writes, since another server may be given the
@@ -209,9 +219,15 @@ async fn serve(store: Rc<ServerState>, stream: TcpStream) -> io::Result<Infallib
     let mut committed = store.durable.subscribe();
     let (mut puts, mut watches) = (VecDeque::new(), BTreeMap::new());
     loop {
+        let news = async {
+            let _ = committed.changed().await;
+            if puts.is_empty() {
+                store.take_turn().await;
+            }
+        };
         tokio::select! {
             filled = reader.fill() => filled?,
-            _ = committed.changed() => {}
+            () = news => {}
         }
         while let Some((number, request)) = reader.take::<(u64, WireRequest)>()? {
             match request {
@@ -266,4 +282,48 @@ async fn advance(
         }
     }
     writer.push(&(number, WireReply::Entries { entries, reached: Some(watch.after as u64) })).await
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tokio::task::LocalSet;
+
+    use super::*;
+
+    /// The clients share the server's thread, so what each has been sent by some moment is no matter of timing.
+    #[tokio::test]
+    async fn a_writer_is_answered_before_most_followers_are_told() {
+        let (key, listener) = (Key([1; 16]), listen(([127, 0, 0, 1], 0).into()).unwrap());
+        let address = listener.local_addr().unwrap();
+        let store = Rc::new(ServerState::new(key, [0; 16], Vec::new(), Arc::new(())));
+        let clients = async {
+            let mut clients = Vec::new();
+            for _ in 0..200 {
+                let stream = TcpStream::connect(address).await.unwrap();
+                stream.set_nodelay(true).unwrap();
+                let (mut reader, mut writer, _) = channel::greet(stream, key).await.unwrap();
+                let watch = WireRequest::Watch { prefix: String::new(), after: 0 };
+                writer.push(&(0_u64, watch)).await.unwrap();
+                writer.flush().await.unwrap();
+                reader.fill().await.unwrap();
+                clients.push((reader, writer));
+            }
+            let (mut reader, mut writer) = clients.pop().unwrap();
+            let entry = StoreEntry { key: "close".into(), value: Default::default() };
+            writer.push(&(1_u64, WireRequest::Put(entry))).await.unwrap();
+            writer.flush().await.unwrap();
+            store.grown.notified().await;
+            store.durable.send_replace(1);
+            reader.fill().await.unwrap();
+            clients.iter_mut().filter_map(|(reader, _)| reader.fill().now_or_never()).count()
+        };
+        let test = async {
+            tokio::select! {
+                Err(error) = accept(&store, listener) => panic!("{error}"),
+                told = clients => assert!(told < 20, "{told} were told first"),
+            }
+        };
+        LocalSet::new().run_until(test).await;
+    }
 }
