@@ -79,7 +79,10 @@ def history(ranks: list[Rank], problem: str | None) -> dict:
         return [record for rank in ranks for record in rank.records(key)]
 
     return {
-        "steps": [(it["step"], it["at"], round(it["took"], 4), outcome(it["error"])) for it in every("step")],
+        "steps": [
+            (it["step"], it["at"], round(it["took"], 4), outcome(it["error"]))
+            for it in every("step")
+        ],
         "wrong": sum(it["wrong"] for it in every("step")),
         "left": [(it["left"], it["at"]) for it in every("left")],
         "verdicts": [(it["verdict"], it["at"]) for it in every("verdict")],
@@ -127,7 +130,7 @@ def judge(faults: list[Fault], everyone: list[dict]) -> dict:
     ends = [fault.at for fault in faults[1:]] + [float("inf")]
 
     def is_due(link: int, at: float) -> bool:
-        """A verdict may be renewed while its link serves a hold-down."""
+        """Whether the link has had a fault lately. A verdict may be renewed during a hold-down."""
         return any(link in it.links() and it.at <= at <= it.at + 20 for it in faults)
 
     verdicts = [verdict for it in everyone for verdict in it["verdicts"]]
@@ -136,6 +139,11 @@ def judge(faults: list[Fault], everyone: list[dict]) -> dict:
         "results_checked": sum(map(len, steps.values())),
         "wrong_elements": sum(it["wrong"] for it in everyone),
         "split_outcomes": sum({"OK", "Failed"} <= it for it in kinds),
+        "fenced_bystanders": sum(
+            outcome == "Fenced" and not is_due(2 * index, at + took)
+            for index, it in enumerate(everyone)
+            for _, at, took, outcome in it["steps"]
+        ),
         "longest_call_s": max((row[1] for rows in steps.values() for row in rows), default=None),
         "false_reroutes": len(false),
         "first_false_verdicts": sorted(false, key=lambda it: it[0])[:6],
@@ -165,7 +173,11 @@ def effects(fault: Fault, end: float, everyone: list[dict], steps: dict[int, lis
     during = [span for span in spans if fault.at <= span[1] < end]
     times_ms = [round(1e3 * (last - first)) for first, last, _ in during] or [0]
     errors = Counter(row[2] for *_, rows in during for row in rows if row[2] != "OK")
-    result |= {"steps": len(during), "median_ms": statistics.median(times_ms), "most_ms": max(times_ms)}
+    result |= {
+        "steps": len(during),
+        "median_ms": statistics.median(times_ms),
+        "most_ms": max(times_ms),
+    }
     if errors:
         is_ok = [all(row[2] == "OK" for row in rows) for *_, rows in during]
         result |= {"errors": dict(errors.most_common(6)), "steps_after": is_ok[::-1].index(False)}

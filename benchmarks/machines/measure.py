@@ -55,14 +55,20 @@ def start_agents(machine: Machine, key_file) -> list[Process]:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
     parser.add_argument("--hosts", required=True, help="names or addresses, with commas between")
     parser.add_argument("--index", required=True, type=int, help="this machine's place among them")
     parser.add_argument("--programs", required=True, type=Path, help="what `build` made")
     parser.add_argument("--port", type=int, default=7000, help="the first of a few hundred")
     parser.add_argument("--mtu", type=int, default=9000, help="the network must carry 50 more")
-    parser.add_argument("--agents", action="store_true", help="agents judge the links, and not hosts")
-    parser.add_argument("--keep-open", type=float, metavar="S", help="send to every host this often")
+    parser.add_argument(
+        "--agents", action="store_true", help="agents judge the links, and not hosts"
+    )
+    parser.add_argument(
+        "--keep-open", type=float, metavar="S", help="send to every host this often"
+    )
     parser.add_argument("phases", nargs="+")
     args = parser.parse_args()
     args.programs = args.programs.resolve()

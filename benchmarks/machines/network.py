@@ -80,8 +80,10 @@ class Network:
                 lines += [f"add rule {chain} fwd to {back}{rail}"] if self.leaf else []
         run([*self.leaf, *NFT], lines)
         lines = ["add table ip store"]
-        lines += [f"add chain ip store {name} {{ type filter hook {hook} priority 0; }}"
-                  for name, hook in (("up", "output"), ("down", "input"))]
+        lines += [
+            f"add chain ip store {name} {{ type filter hook {hook} priority 0; }}"
+            for name, hook in (("up", "output"), ("down", "input"))
+        ]
         run(NFT, lines)
 
     def remove(self) -> None:
@@ -114,7 +116,9 @@ class Network:
         """What both NICs have sent."""
         rows = (line.split() for line in Path("/proc/net/dev").read_text().splitlines())
         rows = [row for row in rows if row[0].rstrip(":") in NICS]
-        return {name: sum(int(row[at]) for row in rows) for name, at in (("bytes", 9), ("packets", 10))}
+        return {
+            name: sum(int(row[at]) for row in rows) for name, at in (("bytes", 9), ("packets", 10))
+        }
 
 
 def keep_paths_open(hosts: list[str], index: int, period_s: float) -> None:

@@ -37,7 +37,9 @@ def main(source: str, target: str) -> None:
         elif kind in ("idle", "calls"):
             label = SIZES.get(size, "idle")
             panels[3][label][count] = result["start_s"]["most"]
-            panels[4][f"a call of {label}" if size else "idle, a second"][count] = result["packets"]["mean"]
+            panels[4][f"a call of {label}" if size else "idle, a second"][count] = result[
+                "packets"
+            ]["mean"]
             panels[5][label][count] = result["peak_mib"]["most"]
     rcParams["svg.fonttype"] = "none"
     figure, grid = pyplot.subplots(2, 3, figsize=(11, 6), layout="constrained")

@@ -14,7 +14,9 @@ ALGORITHMS = ("default", "linear", "tree", "doubling", "ring", "segmented", "rab
 
 def calls(size_bytes: int) -> tuple[str, str]:
     """Untimed and timed."""
-    return ("40", "40") if size_bytes < 1 << 16 else ("2", "6") if size_bytes < 1 << 23 else ("1", "3")
+    return (
+        ("40", "40") if size_bytes < 1 << 16 else ("2", "6") if size_bytes < 1 << 23 else ("1", "3")
+    )
 
 
 def graywire(machine: Machine, size_bytes: int, words: list[str]) -> Process:
@@ -23,7 +25,9 @@ def graywire(machine: Machine, size_bytes: int, words: list[str]) -> Process:
     machine.begin_job(**{f"GRAYWIRE_{name.upper()}": value for name, value in settings})
     size, (warmup, timed) = str(size_bytes), calls(size_bytes)
     command = [machine.program("graywire"), "perf", "all-reduce", "-b", size, "-e", size]
-    return Process([*command, "-w", warmup, "-n", timed, "--sum", words[0], "--json"], machine.variables)
+    return Process(
+        [*command, "-w", warmup, "-n", timed, "--sum", words[0], "--json"], machine.variables
+    )
 
 
 def mpi(machine: Machine, size_bytes: int, words: list[str]) -> Process:
