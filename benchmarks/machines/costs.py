@@ -1,6 +1,7 @@
 """What a healthy job costs each rank: its start, its rest, and its calls."""
 
 import statistics
+from itertools import pairwise
 from pathlib import Path
 
 from job import Machine, Rank
@@ -33,11 +34,12 @@ def measure(machine: Machine, size_bytes: int, gap: str) -> dict | None:
     exchange.barrier()
     problem, steps = rank.end(40), rank.records("step")
     # A call that lies partly in the window counts in part.
-    periods = [(one["at"], two["at"]) for one, two in zip(steps, steps[1:], strict=False)]
+    periods = [(one["at"], two["at"]) for one, two in pairwise(steps)]
     calls = sum(max(0, min(end, last) - max(at, first)) / (end - at) for at, end in periods)
     per = last - first if is_idle else max(calls, 1e-9)
     figures = {name: (after[name] - before[name]) / per for name in after}
-    figures |= {"start_s": it["at"] - began for it in rank.records("ready")}
+    for ready in rank.records("ready"):
+        figures["start_s"] = ready["at"] - began
     figures |= {"peak_mib": peak_bytes / 2**20}
     if not is_idle and steps[2:]:
         for name, key in (("call_ms", "took"), ("result_ms", "held")):

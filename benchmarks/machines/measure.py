@@ -2,7 +2,7 @@
 """Direct mode on many machines, with two NICs and one rank each. It needs root, `ip` and `nft`.
 
 Run it on every machine at about the same time, with the same arguments but for `--index`. Machine 0
-prints a line of JSON for each phase. `build` makes the programs, and `rehearse` tries it all on one machine.
+prints a line of JSON for each phase. `build` makes the programs, and `rehearse` tries it on one machine.
 
     measure.py --hosts a,b,c,d --index 0 --programs DIR idle calls:1048576 faults:none,8*gray,dead
 

@@ -1,7 +1,8 @@
 """Two NICs on each machine, `n0` and `n1`, and their faults.
 
-Each rail is a VXLAN segment with a subnet of its own. Its tables are static, so nothing is flooded. For agents, a NIC
-is instead cabled to a port of a bridge on the segment: a leaf of its own, in another namespace of the same machine.
+Each rail is a VXLAN segment with a subnet of its own. Its tables are static, so nothing is flooded.
+For agents, a NIC is instead cabled to a port of a bridge on the segment: a leaf of its own, in
+another namespace of the same machine.
 """
 
 import socket
@@ -100,7 +101,7 @@ class Network:
         run(IP, [f"link set {nic} gso_max_segs {most}" for nic in NICS])
 
     def prepare_loss(self, chains: list[str], share: float) -> Callable[[], None]:
-        """Starts `nft` ahead of time, and returns what sets the loss. It acts within about a millisecond."""
+        """Starts `nft` ahead of time, and returns what sets the loss."""
         nft = subprocess.Popen([*self.leaf, *NFT], stdin=subprocess.PIPE, text=True)
         chance = f"numgen random mod 1000000 lt {round(share * 1e6)}" if share < 1 else ""
         lines = [f"flush chain {self.table} {chain}" for chain in chains]
