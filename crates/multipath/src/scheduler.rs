@@ -79,6 +79,8 @@ pub(crate) struct Scheduler {
     states: FxHashMap<Path, PathState>,
     busy: BTreeSet<Path>,
     own_bytes: FxHashMap<NicId, ByteCounts>,
+    /// How long the last few messages took by each NIC that this rank drives, on paths that keep up.
+    latest: FxHashMap<NicId, Duration>,
     /// What has lately been diverted to each NIC, so that the next message can go to the one with least.
     diverted_bytes: FxHashMap<NicId, usize>,
     /// Since when this rank's NIC has been far behind some other.
@@ -105,6 +107,7 @@ impl Scheduler {
             states: FxHashMap::default(),
             busy: BTreeSet::new(),
             own_bytes: FxHashMap::default(),
+            latest: FxHashMap::default(),
             diverted_bytes: FxHashMap::default(),
             behind_since: None,
             patience: (Duration::ZERO, Time::ZERO),
@@ -232,6 +235,8 @@ impl Scheduler {
         let report = state.report;
         if !report.is_slow {
             self.board.publish_latest((self.board.latest_of(self.paths.rank) + took) / 2);
+            let latest = self.latest.entry(self.paths.map.nic_of(path.near)).or_default();
+            *latest = (*latest + took) / 2;
         }
         let is_quick = report.delivery_time < NOISE * self.granularity && repeats < 0.01;
         if self.striping == Striping::Static || is_quick && !report.is_slow {
@@ -408,8 +413,11 @@ impl Scheduler {
         let report = |(near, far)| {
             let (mut report, owner) = (self.owners_report(Path { near, far }), map.rank_of(near));
             // One path's time may date from before its NIC's queue had grown.
-            if owner != self.paths.rank && !report.delivery_time.is_zero() {
-                report.delivery_time = report.delivery_time.max(self.board.latest_of(owner));
+            if !report.delivery_time.is_zero() {
+                report.delivery_time = report.delivery_time.max(match owner == self.paths.rank {
+                    true => self.latest.get(&near).copied().unwrap_or_default(),
+                    false => self.board.latest_of(owner),
+                });
             }
             report
         };

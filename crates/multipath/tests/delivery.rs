@@ -167,3 +167,21 @@ fn a_link_that_sticks_again_is_noticed_as_soon_as_the_first_time() {
         (0..50).for_each(|_| network.tick(&[], &mut rng));
     }
 }
+
+/// With many peers, a path's last time is often from before its NIC's queue grew, and must not set the standard.
+#[test]
+fn nothing_is_duplicated_when_both_of_a_ranks_nics_slow_down_alike() {
+    let both = |_| Interfaces { names: vec![0, 1], preferred: 0 };
+    let map = NicMap::new(Arc::new(Layout::uniform(3, 1, 8)), &[0, 1, 2].map(both));
+    let Network { mut ranks, mut now, .. } = Network::sharing(map, false);
+    for (peers, delivery_ms) in [([2, 1], 1)].into_iter().chain([([1, 2], 50); 20]) {
+        for peer in peers {
+            let message = PeerMessage { peer, header: [0; HEADER_BYTES], body: vec![0; 8].into() };
+            ranks[0].send(now, Class::Bulk(1), message);
+        }
+        now = now + std::time::Duration::from_millis(delivery_ms);
+        ranks[0].carriers_mut().iter_mut().for_each(|carrier| carrier.acknowledge());
+        ranks[0].service(now);
+    }
+    assert_eq!(ranks[0].counters().bytes_duplicated, 0);
+}

@@ -19,6 +19,13 @@ pub struct QueueCarrier {
     events: VecDeque<CarrierEvent>,
 }
 
+impl QueueCarrier {
+    /// Acknowledges all that is waiting.
+    pub fn acknowledge(&mut self) {
+        self.events.extend(self.waiting.drain(..).map(|it| CarrierEvent::Delivered(it.2)));
+    }
+}
+
 impl HealthSource for QueueCarrier {}
 
 impl Carrier for QueueCarrier {
