@@ -47,7 +47,9 @@ class Network:
             lines = [f"link set {nic} address {mac(index, rail)} addrgenmode none"]
             lines += [f"link set {nic} up", f"address add {address(index, rail)}/16 dev {nic}"]
             for other in others:
-                lines += [f"neigh add {address(other, rail)} lladdr {mac(other, rail)} dev {nic}"]
+                lines += [
+                    f"neigh replace {address(other, rail)} lladdr {mac(other, rail)} dev {nic}"
+                ]
             run(IP, lines)
             lines = [f"fdb add {mac(it, rail)} dev {tunnel} dst {hosts[it]} self" for it in others]
             run([*self.leaf, "bridge", "-batch", "-"], lines)
