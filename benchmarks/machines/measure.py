@@ -66,9 +66,7 @@ def main() -> None:
     parser.add_argument(
         "--agents", action="store_true", help="agents judge the links, and not hosts"
     )
-    parser.add_argument(
-        "--keep-open", type=float, metavar="S", help="send to every host this often"
-    )
+    parser.add_argument("--keep-open", type=float, metavar="S", help="use idle paths this often")
     parser.add_argument("phases", nargs="+")
     args = parser.parse_args()
     args.programs = args.programs.resolve()

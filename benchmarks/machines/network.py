@@ -5,6 +5,7 @@ For agents, a NIC is instead cabled to a port of a bridge on the segment: a leaf
 another namespace of the same machine.
 """
 
+import itertools
 import socket
 import subprocess
 import threading
@@ -125,14 +126,17 @@ class Network:
 
 
 def keep_paths_open(hosts: list[str], index: int, period_s: float) -> None:
-    """Some virtual networks set up a path only when it is used, and forget an idle one."""
+    """Keeps in use the paths that only verdicts take: those to machines 1, 2, 4... places away.
+
+    Some virtual networks set up a path only when it is used, and forget an idle one.
+    """
+    distances = [way << bit for bit in range((len(hosts) - 1).bit_length()) for way in (1, -1)]
 
     def send() -> None:
         with socket.socket(type=socket.SOCK_DGRAM) as sender:
             sender.bind((hosts[index], VXLAN_PORT - 1))
-            while True:
-                for host in hosts[index + 1 :] + hosts[:index]:
-                    sender.sendto(b"", (host, VXLAN_PORT - 1))
-                    time.sleep(period_s / len(hosts))
+            for distance in itertools.cycle(distances):
+                sender.sendto(b"", (hosts[(index + distance) % len(hosts)], VXLAN_PORT - 1))
+                time.sleep(period_s / len(distances))
 
     threading.Thread(target=send, daemon=True).start()
