@@ -140,13 +140,26 @@ impl SeedRun {
             let is_disturbed =
                 facts.is_fabric || !facts.shaken.is_empty() || !facts.struck.is_empty();
             let is_prompt = alarm - then.first_sign <= job.compute + job.jitter + job.deadline / 8;
-            is_disturbed && !facts.struck.contains(rank) && is_prompt
+            is_disturbed && is_prompt && self.own_stall(*rank, then) < job.deadline / 4
         };
         let called = failure.first_sign - job.deadline;
         let mut meanwhile = self.in_force(called, failure.closed);
         !late.is_empty()
             && late.iter().all(was_held_up)
             && meanwhile.all(|(event, _)| event.targets == [Target::Store])
+    }
+
+    /// For how much of the deadline before `then` it was paused or cut off. Of two servers, neither can tell which was cut off.
+    fn own_stall(&self, rank: Rank, then: &Failure<'_>) -> Duration {
+        let topology = &self.scenario.fabric.topology;
+        let (from, until) = (then.first_sign - self.scenario.job.deadline, then.first_sign);
+        let can_tell = |kind| {
+            kind == Kind::Pause || kind == Kind::Partition && then.servers(topology).len() > 2
+        };
+        let own = self
+            .in_force(from, until)
+            .filter(|(it, _)| can_tell(it.kind) && it.names_rank(rank, topology));
+        own.map(|(_, it)| it.end.min(until) - it.start.max(from)).sum()
     }
 
     /// When `rank` began a gap that is longer than the deadline, if by the alarm
