@@ -142,4 +142,7 @@ is a stall of its own kind, which names nobody. So a name rests only on what was
 
 We first left that rest out. Then nothing outweighed a verdict that had outlasted its fault, and four seeds named its link. We also tried adding a rank's stall to its idle time, which fails for a pause that is longer than the deadline over which stalls are measured.
 
+Leisurely seeds 3,000 to 12,999 were then run for the first time. In five the error rightly named nobody, and [the check was changed](changed-tests.md#step-numbers-causes-and-lateness) to accept that.
+Seed 9388 charged a late rank with a verdict on its link that came after its last call had ended, and is mended. Short seed 112206 names the only rank that ran, while the store was down and all others were paused. It did before, and is a known failure.
+
 Seed 51407 was apart from these. A rank that had been fenced went on with its batch, and reported itself for calling before it had recovered. A rank that has already quit the epoch now reports nothing more.

@@ -1,4 +1,4 @@
-//! The waits and limits of everything that is off a step's path: starting, closing, watching and answering.
+//! The waits and limits that the drivers share, and those of starting, closing, watching and answering.
 //!
 //! None bears on a result. The engine's are in its `group/timing.rs`, and follow from the call's deadline.
 
@@ -14,6 +14,11 @@ pub const SHORT_PATIENCE: Duration = Duration::from_millis(400);
 pub const LINGER: Duration = Duration::from_secs(1);
 /// The longest that a healthy process on a busy machine takes to answer, to connect again, or to end.
 pub const PATIENCE: Duration = Duration::from_secs(2);
+/// How soon to try again when the kernel has no room for frames.
+pub const SEND_RETRY: Duration = Duration::from_micros(50);
+/// Memory that goes unused for one to two of these is given back. It is longer than a training
+/// step, so that a steady job never faults its pages in twice.
+pub const SWEEP_INTERVAL: Duration = Duration::from_secs(15);
 
 /// The receive buffer of a socket to which every rank may send at once.
 pub const QUEUE_BYTES: usize = 4 << 20;

@@ -150,7 +150,10 @@ fn seeds_whose_fault_comes_before_a_long_gap() {
 #[test]
 fn seeds_that_once_repeated_an_old_cause() {
     replay(Family::Leisurely, [333, 513, 587, 705, 770, 846, 971, 1199, 1595, 1623, 1700]);
-    replay(Family::Leisurely, [2306, 2345, 2461, 2506, 2628, 2874, 3155, 3411, 3482, 7746, 7845]);
+    replay(
+        Family::Leisurely,
+        [2306, 2345, 2461, 2506, 2628, 2874, 3155, 3411, 3482, 7746, 7845, 9388],
+    );
 }
 
 /// A rank that was paused and fenced went on with its batch, and was said to have called without recovering.

@@ -1,4 +1,4 @@
-//! The runs that are known to miss P3, or to leave a healthy link idle. The judge makes no allowance for them.
+//! The runs that are known to miss P3, to leave a healthy link idle, or to name the wrong rank. The judge makes no allowance for them.
 //!
 //! Each still runs, is named in the test's output, and fails the test if it gets worse or breaks any
 //! other promise. Take one off the list when the output says that it passes.
@@ -41,4 +41,10 @@ fn the_rare_failures_of_the_campaign_are_no_worse() {
     for seed in [31062, 44637, 50693, 61560] {
         replay(Family::Short, "graywire campaign", seed, "was given no payload");
     }
+}
+
+/// The store is down and all other ranks are paused, and the one that runs finds that it reaches nobody.
+#[test]
+fn a_rank_that_names_itself_breaks_nothing_else() {
+    replay(Family::Short, "graywire campaign", 112_206, "was wrongly put down to");
 }

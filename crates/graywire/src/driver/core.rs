@@ -4,7 +4,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::fence;
-use std::time::Duration;
 
 use graywire_engine::{Engine, Error, Event, Ticket};
 use graywire_store::Client;
@@ -24,13 +23,8 @@ use crate::net::SocketSet;
 use crate::now;
 use crate::shm::heap::SharedHeap;
 use crate::shm::peers::{Header, Peers};
+use crate::tuning::{SEND_RETRY, SWEEP_INTERVAL};
 use crate::watch::Monitor;
-
-/// Memory that goes unused for one to two of these is given back. It is longer than a training
-/// step, so that a steady job never faults its pages in twice.
-const SWEEP_INTERVAL: Duration = Duration::from_secs(15);
-/// How soon to try again when the kernel has no room for frames.
-const SEND_RETRY: Duration = Duration::from_micros(50);
 
 pub type Observer = Box<dyn FnMut(Time, &Event) + Send>;
 

@@ -41,8 +41,8 @@ pub(crate) struct SelfTest {
     targets: BTreeMap<u32, Pinged>,
     /// By rank.
     local_peers: BTreeMap<Rank, Pinged>,
-    /// This server's lossy links that are still in use, as of the last tick.
-    lossy: Vec<Rank>,
+    /// This server's lossy links that are still in use, as of the last tick, each with since when.
+    lossy: BTreeMap<Rank, Time>,
 }
 
 #[derive(Default)]
@@ -107,8 +107,8 @@ impl SelfTest {
         self.next_tick =
             now + tick(if idle < self.deadline { self.deadline } else { idle * OVERDUE_FRACTION });
         let (servers, own) = (self.layout.servers(), self.layout.server_of(self.rank));
-        self.lossy =
-            self.layout.members_of(own).iter().copied().filter(|&it| is_lossy(it)).collect();
+        let lossy = self.layout.members_of(own).iter().filter(|&&it| is_lossy(it));
+        self.lossy = lossy.map(|it| (*it, *self.lossy.get(it).unwrap_or(&now))).collect();
         if now >= self.pings_until || !has_link(self.rank) {
             return;
         }
@@ -180,8 +180,9 @@ impl SelfTest {
             [(StallKind::Stopped, stopped), (StallKind::Unreachable, unreachable)]
                 .map(|(kind, lasted)| Stall { rank, kind, lasted })
         });
-        let lossy = |&rank| Stall { rank, kind: StallKind::Lossy, lasted: length(window) };
-        measured.chain(self.lossy.iter().map(lossy))
+        // A verdict comes some time after its fault, so it counts for the whole window.
+        let lossy = |(&rank, _)| Stall { rank, kind: StallKind::Lossy, lasted: length(window) };
+        measured.chain(self.lossy.iter().filter(|it| *it.1 <= window.end).map(lossy))
     }
 
     /// How much of `window` a `silence` covers, leaving out the time that this rank was stopped.

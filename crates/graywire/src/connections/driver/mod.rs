@@ -27,15 +27,13 @@ use crate::net::interface::Interface;
 use crate::net::socket::DatagramSocket;
 use crate::net::{Carriers, SocketSet};
 use crate::shm::heap::SharedHeap;
+use crate::tuning::{SEND_RETRY, SWEEP_INTERVAL};
 use crate::watch::{Agent, CarrierMonitor};
 use crate::{Error, Settings, fresh_key, now, ports};
 use greetings::{Proposal, pin};
 
 /// How long the thread polls after its last input, which spares the next small message a wake-up.
 const SPIN: Duration = Duration::from_micros(200);
-/// How soon to try again when the kernel has no room for frames.
-const SEND_RETRY: Duration = Duration::from_micros(50);
-const SWEEP_INTERVAL: Duration = Duration::from_secs(15);
 /// What the poller calls the descriptors that are no session's. A session's token is random.
 const GREETINGS: u64 = 0;
 const CARRIER: u64 = 1;
