@@ -39,6 +39,7 @@ chosen. A figure is as it was measured then, on the code of that time.
 - [saying-what-is-wrong.md](saying-what-is-wrong.md): `status` called a stepping job blocked and a missing rank blamed the store; a rank now listens on every rail, and `doctor` tests them with no engine.
 - [store.md](store.md): a map whose keys are written once makes every request safe to repeat, on etcd or embedded.
 - [no-hooks.md](no-hooks.md): the allocator switch and most prefetching served only the simulator, which is slower without them.
+- [size.md](size.md): the product grew by a third, where it was to shrink; what each increase buys, and what switching off each mechanism costs.
 - [hostile-input.md](hostile-input.md): a stranger could take a link out of service or forge an exit; reading found more such flaws than fuzzing did.
 - [pytorch.md](pytorch.md): a Python `Backend` subclass runs FSDP2 unchanged, and recovering groups one after another deadlocks.
 - [python-calls.md](python-calls.md): a result could miss its tensor when nobody waited, so calls are now ordered as on a stream; and two smaller defects.
