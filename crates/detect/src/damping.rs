@@ -47,9 +47,10 @@ impl Finding {
     fn is_far_from(&self, earlier: &Self) -> bool {
         let (now, then) = (self.loss_ppm, earlier.loss_ppm);
         match self.symptom {
-            Symptom::Slow | Symptom::Stalling => false,
-            // A link is silent for a while as it becomes late.
-            Symptom::Late => earlier.symptom == Symptom::Silent,
+            Symptom::Slow => false,
+            // A link is silent for a while as it becomes late, and in each stall.
+            Symptom::Late => matches!(earlier.symptom, Symptom::Silent | Symptom::Stalling),
+            Symptom::Stalling => earlier.symptom == Symptom::Silent,
             _ => now.max(then) > 16 * now.min(then),
         }
     }

@@ -18,9 +18,9 @@ struct Stall {
 }
 
 impl Stall {
-    fn is_dead(&self, tuning: &DetectorTuning) -> bool {
-        u16::from(self.empty) > tuning.silence_ticks.min(254)
-            || self.unreported > tuning.unreported_ticks
+    fn is_dead(&self, empty_ticks: u16, tuning: &DetectorTuning) -> bool {
+        u16::from(self.empty) > empty_ticks.min(254)
+            || self.unreported > tuning.unreported_ticks.max(empty_ticks)
     }
 }
 
@@ -32,6 +32,8 @@ const COUNTED_IN: u8 = 2;
 const REPORT_IN: u8 = 4;
 const FRAME_OUT: u8 = 8;
 const REPORT_OUT: u8 = 16;
+/// Unlike the others, this lasts until reports have crossed both ways.
+const LOSS: u8 = 32;
 
 #[derive(Clone, Copy, Debug, Default)]
 #[repr(C, packed)]
@@ -62,10 +64,20 @@ impl SilenceDetector {
             | if answered { FRAME_OUT | REPORT_OUT } else { 0 };
     }
 
-    /// The whole ticks of a silence on the way in that has ended in this tick, short of being a dead link.
-    pub fn ended_stall(&self, tuning: &DetectorTuning) -> Option<u8> {
+    /// A report showed that frames are missing, or cannot show that none are.
+    pub fn handle_loss(&mut self) {
+        self.seen |= LOSS;
+    }
+
+    /// Whether reports have crossed both ways in this tick, and no frame has been lost since they last did.
+    pub fn is_intact(&self) -> bool {
+        self.seen & (REPORT_OUT | LOSS) == REPORT_OUT
+    }
+
+    /// The whole ticks of a silence on the way in that has ended in this tick, if there were no more than `most`.
+    pub fn ended_stall(&self, most: u16, tuning: &DetectorTuning) -> Option<u8> {
         let Stall { empty, .. } = self.inbound;
-        let is_stall = u16::from(empty) > tuning.gap_ticks && !self.inbound.is_dead(tuning);
+        let is_stall = u16::from(empty) > tuning.gap_ticks && !self.inbound.is_dead(most, tuning);
         (is_stall && self.seen & FRAME_IN != 0).then_some(empty)
     }
 
@@ -84,6 +96,7 @@ impl SilenceDetector {
         } else if saw(COUNTED_IN) {
             self.inbound.unreported = self.inbound.unreported.saturating_add(1);
         }
+        self.seen = if saw(REPORT_OUT) { 0 } else { seen & LOSS };
         saw(REPORT_OUT)
     }
 
@@ -97,12 +110,17 @@ impl SilenceDetector {
         (self.inbound, self.outbound) = Default::default();
     }
 
-    /// Which way is dead, if either, given which way `outward` is.
-    pub fn dead(&self, outward: Direction, tuning: &DetectorTuning) -> Option<Direction> {
-        if self.inbound.is_dead(tuning) {
+    /// Which way is dead, if either, given which way `outward` is and the `most` ticks that one may be empty.
+    pub fn dead(
+        &self,
+        outward: Direction,
+        most: u16,
+        tuning: &DetectorTuning,
+    ) -> Option<Direction> {
+        if self.inbound.is_dead(most, tuning) {
             Some(outward.reversed())
         } else {
-            self.outbound.is_dead(tuning).then_some(outward)
+            self.outbound.is_dead(most, tuning).then_some(outward)
         }
     }
 }

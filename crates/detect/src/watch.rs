@@ -123,6 +123,7 @@ impl LinkMonitor {
 
     /// Weighs a report.
     pub fn handle_report(&mut self, heard: &ReportSummary, tuning: &DetectorTuning) {
+        let lost_before = self.lost();
         if let Some((sample, large)) = heard.inbound {
             self.inbound.add_with_large(sample, large);
             self.lost_in = self.lost_in.saturating_add_signed(sample.lost);
@@ -144,6 +145,9 @@ impl LinkMonitor {
             }
             self.echo = echo;
         }
+        if self.lost() != lost_before || !comparable {
+            self.silence.handle_loss();
+        }
         self.has_echo = heard.echo.is_some();
         self.silence.handle_report(heard.received, answered);
     }
@@ -157,20 +161,27 @@ impl LinkMonitor {
         is_prompt: bool,
         tuning: &DetectorTuning,
     ) -> (Option<Finding>, bool) {
-        let stall = self.silence.ended_stall(tuning).filter(|_| is_prompt);
+        // A link that is known to stall is given as long as a reroute within 200 ms allows.
+        let is_impaired = self.symptom().is_some_and(Symptom::is_impairment);
+        let patience = if is_impaired { tuning.lease_ticks } else { tuning.silence_ticks };
+        let stall = self.silence.ended_stall(patience, tuning).filter(|_| is_prompt);
         let stalling = stall.is_some_and(|ticks| self.delay.handle_stall(ticks, tuning.tick));
+        // A longer silence was a stall too, if no frame is missing after it.
+        let was_stall = self.symptom() == Some(Symptom::Silent)
+            && self.damping.clean_ticks(tuning) == 0
+            && self.silence.is_intact();
         let working = self.silence.tick();
         self.unused_ticks = self.unused_ticks.saturating_add(1);
         self.foreign_frames /= 2;
         let finding = |symptom, direction| Finding { symptom, direction, loss_ppm: 0 };
         let slow = self.pace.tick(working, outward).map(|way| finding(Symptom::Slow, way));
         let late = self.delay.tick().then(|| finding(Symptom::Late, Direction::Both));
-        let stalling = stalling.then(|| finding(Symptom::Stalling, outward.reversed()));
+        let stalling = (stalling || was_stall).then(|| finding(Symptom::Stalling, outward.reversed()));
         let lossy = self.examine_losses(tick, outward, tuning.threshold);
         let dead = if self.no_carrier {
             Some(Finding::dead(Symptom::NoCarrier, Direction::Both))
         } else {
-            let direction = self.silence.dead(outward, tuning);
+            let direction = self.silence.dead(outward, patience, tuning);
             direction.map(|direction| Finding::dead(Symptom::Silent, direction))
         };
         (dead.or(lossy).or(slow).or(late).or(stalling), working)
@@ -197,6 +208,10 @@ impl LinkMonitor {
         has_returned
     }
 
+    fn symptom(&self) -> Option<Symptom> {
+        self.damping.fault().map(|it| it.symptom)
+    }
+
     fn examine_losses(&mut self, tick: u32, outward: Direction, threshold: u8) -> Option<Finding> {
         let both = self.inbound.height().min(self.outbound.height()) >= u32::from(threshold / 2);
         let lost_out = self.outbound.tick(tick, threshold);
@@ -218,7 +233,9 @@ impl LinkMonitor {
 
     /// What this end's reports say of the way in.
     pub fn report_fields(&self, tuning: &DetectorTuning) -> ReportFields {
-        let is_crowded = self.foreign_frames > tuning.busy_frames / 4;
+        // Probes are budgeted by the link's nominal rate, and could fill a slow one.
+        let is_crowded =
+            self.foreign_frames > tuning.busy_frames / 4 || self.symptom() == Some(Symptom::Slow);
         ReportFields {
             order: self.order(&self.inbound, tuning),
             is_crowded,
@@ -230,11 +247,9 @@ impl LinkMonitor {
     /// nearly over. Then it must carry a load, unless the job is using it for want of a better.
     fn order(&self, score: &Score, tuning: &DetectorTuning) -> ProbeRequest {
         let order = score.order(self.unused_ticks < 2, tuning);
-        if self.damping.is_healthy() {
-            return order;
-        }
+        let Some(symptom) = self.symptom() else { return order };
         if !self.damping.returns_within(tuning.proof_ticks) {
-            return ProbeRequest::default();
+            return if symptom.is_impairment() { order } else { ProbeRequest::default() };
         }
         // Payload may have been on its way for as long as a reroute takes.
         let rerouted_ticks =

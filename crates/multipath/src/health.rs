@@ -260,6 +260,17 @@ impl Health {
         self.faults(link).map(|(fault, _)| fault.loss_ppm).max()
     }
 
+    /// What a monitor has found in a link that is slow, late or stalling.
+    pub(crate) fn impairment(&self, link: NicId) -> Option<LinkFault> {
+        let monitors = self.heard(link).filter(|it| it.verdict.judge != VerdictSource::Scheduler);
+        monitors.filter_map(|it| it.verdict.fault).find(|it| it.symptom.is_impairment())
+    }
+
+    /// One source's latest verdict on a link.
+    pub(crate) fn verdict_of(&self, link: NicId, judge: VerdictSource) -> Option<Verdict> {
+        self.verdicts.get(&(link, judge)).map(|it| it.verdict)
+    }
+
     /// The thousandths of its bandwidth that each server with an excluded link has left.
     pub fn degraded_servers(&self) -> BTreeMap<u32, u16> {
         let mut lost = BTreeMap::<u32, usize>::new();
@@ -360,7 +371,9 @@ mod tests {
                 delay_us,
                 hold_ms: 0,
             });
-            let verdict = Verdict { link, judge: VerdictSource::Switch, version: 1, fault };
+            let is_impaired = fault.is_some_and(|it| it.symptom.is_impairment());
+            let judge = if is_impaired { VerdictSource::Scheduler } else { VerdictSource::Switch };
+            let verdict = Verdict { link, judge, version: 1, fault };
             health.learn(LATER, HealthUpdate { verdict, is_fresh: true });
         }
         let mut has_none = false;

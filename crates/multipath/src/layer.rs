@@ -8,13 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use graywire_topology::{NicId, NicMap};
-use graywire_wire::{Rank, Time, Verdict};
+use graywire_wire::{Rank, Time, Verdict, VerdictSource};
 
 use crate::gossip::{self};
 use crate::health::HealthUpdate;
 use crate::health::{Health, TOLD_FRESH_FOR};
 use crate::message::{HEADER_BYTES, RelayOp, Routed};
 use crate::router::Router;
+use crate::usage::Usage;
 use crate::{
     Board, Carrier, Class, Control, HealthEvent, LinkEvent, MultipathConfig, NicLoad, Packet,
     PeerMessage, RouterCounters, SIGNAL_BYTES,
@@ -130,6 +131,9 @@ impl<C: Carrier> Multipath<C> {
     pub fn service(&mut self, now: Time) {
         self.router.service(now, &self.health);
         self.poll_monitors(now);
+        if !self.router.usage.is_empty() {
+            self.weigh_own_links(now);
+        }
     }
 
     /// The part of [`service`](Self::service) that acts on what the carriers have judged.
@@ -299,6 +303,34 @@ impl<C: Carrier> Multipath<C> {
             _ => gossip::audience,
         };
         self.tell(now, audience(self.map.ranks(), &self.health, self.rank), news, false);
+        self.weigh_own_links(now);
+    }
+
+    /// Gives a verdict on each own link that is impaired and hardly used, and withdraws it when the link has mended
+    /// or its server has no sound one.
+    fn weigh_own_links(&mut self, now: Time) {
+        let (homes, judge) = (self.map.homes_of(self.rank), VerdictSource::Scheduler);
+        let nics = self.map.nics().members_of(self.map.ranks().server_of(self.rank));
+        let is_sound = |&nic: &NicId| self.health.impairment(nic).is_none() && self.health.loss_ppm(nic).is_none();
+        let (rails, has_better) = (nics.len(), nics.iter().any(is_sound));
+        let mut updates = Vec::new();
+        for &link in homes.iter().filter(|&&it| self.map.rank_of(it) == self.rank) {
+            let (fault, last) = (self.health.impairment(link).filter(|_| has_better), self.health.verdict_of(link, judge));
+            let (usage, stands) = (&mut self.router.usage, last.is_some_and(|it| it.is_failure()));
+            let has_changed = if stands || fault.is_none() {
+                usage.retain(|it| it.nic != link);
+                stands && fault.is_none()
+            } else if let Some(usage) = usage.iter_mut().find(|it| it.nic == link) {
+                usage.is_avoided(now, homes.len(), rails) && self.health.is_in_service(link)
+            } else {
+                usage.push(Usage::new(now, link));
+                false
+            };
+            let version = last.map_or(0, |it| it.version).saturating_add(1);
+            let verdict = Verdict { link, judge, version, fault };
+            updates.extend(has_changed.then_some(HealthUpdate { verdict, is_fresh: true }));
+        }
+        self.hear(now, updates, HeardFrom::Firsthand);
     }
 
     /// Rewrites the updates that have been held up for too long to pass for fresh.

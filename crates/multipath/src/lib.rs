@@ -17,6 +17,7 @@
 //! | `paths` | Which ways there are to a peer |
 //! | `scheduler`, `baseline`, `share`, `board` | Which of them to use |
 //! | `load` | What came of that, for an operator |
+//! | `usage` | Whether a link that is only slow or late is worth keeping |
 //! | `health`, `gossip` | Which links are in service, and who tells whom |
 
 mod baseline;
@@ -33,6 +34,7 @@ mod paths;
 mod router;
 mod scheduler;
 mod share;
+mod usage;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use graywire_topology::{EndpointId, NicMap};
+use graywire_topology::{EndpointId, NicId, NicMap};
 use graywire_wire::{Rank, Time};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -26,6 +26,7 @@ use crate::health::Health;
 use crate::health::Path;
 use crate::message::{CHECK_HEADER, HEADER_BYTES, MessageId, RelayOp, Routed};
 use crate::scheduler::Scheduler;
+use crate::usage::{Usage, Way};
 use crate::{
     Carrier, CarrierEvent, Class, Control, MultipathConfig, Packet, RouterCounters, Striping,
 };
@@ -107,6 +108,8 @@ pub(crate) struct Router<C> {
     pub local: VecDeque<(Rank, Packet)>,
     pub received: VecDeque<Routed>,
     pub counters: RouterCounters,
+    /// One for each of this rank's own links that is impaired and still in service.
+    pub usage: Vec<Usage>,
 }
 
 impl<C: Carrier> Router<C> {
@@ -132,6 +135,7 @@ impl<C: Carrier> Router<C> {
             local: VecDeque::new(),
             received: VecDeque::new(),
             counters: RouterCounters::default(),
+            usage: Vec::new(),
         }
     }
 
@@ -154,7 +158,7 @@ impl<C: Carrier> Router<C> {
             body,
         };
         if self.is_local(to) {
-            return self.deliver(message);
+            return self.deliver(message, None, health);
         }
         message.id = self.next_id(to);
         self.take_charge(now, message, class, health);
@@ -180,7 +184,9 @@ impl<C: Carrier> Router<C> {
     /// Takes what another rank of this server has asked.
     pub fn handle_op(&mut self, now: Time, peer: Rank, op: RelayOp, health: &Health) {
         match op {
-            RelayOp::Deliver(message) if message.id.to == self.rank => self.deliver(message),
+            RelayOp::Deliver(message) if message.id.to == self.rank => {
+                self.deliver(message, None, health)
+            }
             RelayOp::Relay(message, path) => {
                 self.counters.bytes_relayed += message.body.len() as u64;
                 self.transmit(now, peer, message, path);
@@ -201,7 +207,9 @@ impl<C: Carrier> Router<C> {
                     CarrierEvent::Delivered(token) => {
                         self.handle_delivered(now, index, token, health)
                     }
-                    CarrierEvent::Received(packet) => self.handle_packet(now, packet, health),
+                    CarrierEvent::Received(packet) => {
+                        self.handle_packet(now, index, packet, health)
+                    }
                 }
             }
         }
@@ -377,7 +385,7 @@ impl<C: Carrier> Router<C> {
         }
     }
 
-    fn handle_packet(&mut self, now: Time, packet: Packet, health: &Health) {
+    fn handle_packet(&mut self, now: Time, index: usize, packet: Packet, health: &Health) {
         let Some(RelayOp::Deliver(message)) = RelayOp::decode(packet, &self.map, [self.rank; 2])
         else {
             return;
@@ -387,7 +395,8 @@ impl<C: Carrier> Router<C> {
             return;
         }
         if self.is_local(to) {
-            self.deliver(message);
+            let by = self.map.nic_of(self.map.endpoints_of(self.rank)[index]);
+            self.deliver(message, Some(by), health);
         } else if let Some(entry) = self.outstanding.get(&message.id) {
             if entry.is_delivered {
                 self.send_receipt(now, message.id, health);
@@ -400,11 +409,15 @@ impl<C: Carrier> Router<C> {
         }
     }
 
-    fn deliver(&mut self, message: Routed) {
+    /// Takes a message for this server, which came `by` one of this rank's NICs or from a local peer.
+    fn deliver(&mut self, message: Routed, by: Option<NicId>, health: &Health) {
         let MessageId { from, to, sequence } = message.id;
         if to != self.rank {
             self.ask(to, RelayOp::Deliver(message));
         } else if self.is_local(from) || self.duplicates.admit(from, sequence) {
+            if !message.is_urgent && !self.is_local(from) {
+                self.usage.iter_mut().for_each(|it| it.count(Way::Received, by, from, health));
+            }
             self.received.push_back(message);
         } else {
             self.counters.messages_duplicate += 1;
@@ -430,6 +443,11 @@ impl<C: Carrier> Router<C> {
         let Some(entry) = self.outstanding.get_mut(&id) else { return };
         let Some(index) = entry.copies.iter().position(|&(it, _)| it == path) else { return };
         entry.copies.remove(index);
+        if !entry.is_delivered && !entry.message.is_urgent {
+            self.usage.iter_mut().for_each(|it| {
+                it.count(Way::Sent, Some(self.map.nic_of(path.near)), id.to, health)
+            });
+        }
         if self.map.rank_of(path.near) != self.rank {
             self.scheduler.handle_delivered(now, path, None, health);
             self.scheduler.handle_gone(path, 0);

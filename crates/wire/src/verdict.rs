@@ -12,7 +12,7 @@ pub const AGENT_SOCKET: &str = "graywire-agent";
 ///
 /// Verdicts are state, not events: of two for the same link and source, the greater `version` stands,
 /// so repeating, reordering or replaying them changes nothing. A link is out of service while any
-/// source holds it faulty.
+/// source holds that it has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verdict {
     /// The access link, by the number of the NIC at its host end.
@@ -29,7 +29,8 @@ pub struct Verdict {
 impl Verdict {
     /// Whether it is a reason to take the link out of service.
     pub fn is_failure(&self) -> bool {
-        self.fault.is_some_and(|it| it.symptom != Symptom::Degraded)
+        let is_costly = self.judge == VerdictSource::Scheduler;
+        self.fault.is_some_and(|it| is_costly || it.symptom.is_failure())
     }
 }
 
@@ -43,6 +44,8 @@ pub enum VerdictSource {
     Host,
     /// The `graywire agent` on that host, for itself, its neighbour or other telemetry.
     Agent,
+    /// The link's own rank, which has found that an impaired link is of little use.
+    Scheduler,
     /// A person, who drained it.
     Operator,
 }
@@ -86,6 +89,18 @@ pub enum Symptom {
     Stalling,
     /// It loses frames, but is known to lose under 0.5%. This alone takes no link out of service.
     Degraded,
+}
+
+impl Symptom {
+    /// Whether the link loses nothing, but is slow, late or stalling. What that costs depends on the job.
+    pub fn is_impairment(self) -> bool {
+        matches!(self, Self::Slow | Self::Late | Self::Stalling)
+    }
+
+    /// Whether this alone takes a link out of service.
+    pub fn is_failure(self) -> bool {
+        self != Self::Degraded && !self.is_impairment()
+    }
 }
 
 /// A direction on a link.

@@ -101,7 +101,10 @@ fn of_access_link(
 fn date_verdicts(outages: &mut [Outage], recording: &Recording) {
     let mut first_heard = BTreeMap::new();
     for seen in &recording.observations {
-        if let Seen::Verdict { verdict, .. } = seen.event {
+        // The scheduler only acts on a monitor's verdict, which is the one that must have been deserved.
+        if let Seen::Verdict { verdict, .. } = seen.event
+            && verdict.judge != VerdictSource::Scheduler
+        {
             let key = (Link::Access(verdict.link), verdict.judge, verdict.version);
             let (at, _) = first_heard.entry(key).or_insert((seen.at, verdict.fault.is_some()));
             *at = seen.at.min(*at);

@@ -152,7 +152,7 @@ fn of_link(link: &FaultyLink) -> Problem {
         link.switch.as_ref().zip(link.port).map(|(switch, port)| format!("{switch} port {port}")),
     ];
     let traffic = match link.in_use {
-        true if link_problem.symptom == Symptom::Degraded => {
+        true if !link_problem.symptom.is_failure() => {
             "still on it, since leaving would cost more".into()
         }
         true => "STILL ON IT, since there is no cleaner link".into(),
