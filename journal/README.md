@@ -6,6 +6,7 @@ chosen. A figure is as it was measured then, on the code of that time.
 - [detector.md](detector.md): counts at a link's two ends tell a gray wire from a full queue, where a threshold on drops cannot.
 - [loss-rates.md](loss-rates.md): why the switch measures a loss before it acts on it, and what its probes may cost.
 - [link-delay.md](link-delay.md): how a switch tells a late link from a queue.
+- [impaired-links.md](impaired-links.md): leaving a slow, late or stalling link on a monitor's word alone made some jobs four times slower; now the scheduler must agree.
 - [host-detector.md](host-detector.md): hosts see only whole paths, so each NIC judges its own link, by probing other hosts until one clears it.
 - [stale-verdicts.md](stale-verdicts.md): 10 of 4,000 long seeds left a healthy link on a withdrawn verdict, so one that may be old is now debounced.
 - [memory-cap.md](memory-cap.md): `size_of` misses the stack, so a switch is a `no_std` program that `RLIMIT_DATA` holds to 32 KB.

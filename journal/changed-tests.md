@@ -670,6 +670,7 @@ Written by the author of the changes. They have yet to have a second reader.
 | `known_failures.rs` | The 15 leisurely seeds and 51407 pass, and are replayed in `campaign.rs` |
 
 ## Tight packing of partial sums
+## Impaired links
 
 Written by the author of the changes. They have yet to have a second reader.
 
@@ -688,3 +689,5 @@ Written by the author of the changes. They have yet to have a second reader.
 | `it_forwards_again_after_a_pause_and_after_a_restart` | Stricter. It also checks that state |
 | The fuzzer's `Forger` | Signs a broadcast's `destination` too, as the senders now do |
 | What counts as a *late* frame | The rule is the same: 5 ms after its batch should have gone. But batches are twice as long between 4 and 65 Mbit/s, so **there a frame may be later than before:** 9.5 ms after it was due at 12 Mbit/s, where it was 6.7. The most is still 12 |
+| The judge's `date_verdicts` | It passes over the scheduler's verdicts, so an outage is still dated by the monitor's verdict behind it, as it was before there were any |
+| `health.rs`: `left` | A late link's verdict is now given in the scheduler's name, since a monitor's alone takes nothing out. The expected links are the same |

@@ -176,7 +176,8 @@ impl LinkMonitor {
         let finding = |symptom, direction| Finding { symptom, direction, loss_ppm: 0 };
         let slow = self.pace.tick(working, outward).map(|way| finding(Symptom::Slow, way));
         let late = self.delay.tick().then(|| finding(Symptom::Late, Direction::Both));
-        let stalling = (stalling || was_stall).then(|| finding(Symptom::Stalling, outward.reversed()));
+        let stalling =
+            (stalling || was_stall).then(|| finding(Symptom::Stalling, outward.reversed()));
         let lossy = self.examine_losses(tick, outward, tuning.threshold);
         let dead = if self.no_carrier {
             Some(Finding::dead(Symptom::NoCarrier, Direction::Both))

@@ -311,11 +311,16 @@ impl<C: Carrier> Multipath<C> {
     fn weigh_own_links(&mut self, now: Time) {
         let (homes, judge) = (self.map.homes_of(self.rank), VerdictSource::Scheduler);
         let nics = self.map.nics().members_of(self.map.ranks().server_of(self.rank));
-        let is_sound = |&nic: &NicId| self.health.impairment(nic).is_none() && self.health.loss_ppm(nic).is_none();
+        let is_sound = |&nic: &NicId| {
+            self.health.impairment(nic).is_none() && self.health.loss_ppm(nic).is_none()
+        };
         let (rails, has_better) = (nics.len(), nics.iter().any(is_sound));
         let mut updates = Vec::new();
         for &link in homes.iter().filter(|&&it| self.map.rank_of(it) == self.rank) {
-            let (fault, last) = (self.health.impairment(link).filter(|_| has_better), self.health.verdict_of(link, judge));
+            let (fault, last) = (
+                self.health.impairment(link).filter(|_| has_better),
+                self.health.verdict_of(link, judge),
+            );
             let (usage, stands) = (&mut self.router.usage, last.is_some_and(|it| it.is_failure()));
             let has_changed = if stands || fault.is_none() {
                 usage.retain(|it| it.nic != link);

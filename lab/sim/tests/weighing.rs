@@ -66,3 +66,31 @@ fn steps_are_as_quick_as_before_once_a_partition_has_healed() {
     let report = run(&["job.detection=off", "job.steps=9", fault]);
     assert!(late_ms(&report) < 1.02 * report.twin.comm_ms_p50, "{report}");
 }
+
+/// The run's cost over that of the same with no detection, and how often a link was left.
+fn against_no_detection(set: &[&str]) -> (f64, usize) {
+    let (report, off) = (run(set), run(&[set, &["job.detection=off"]].concat()));
+    (late_ms(&report) / late_ms(&off), report.reroutes.len())
+}
+
+#[test]
+fn a_link_that_stalls_now_and_then_is_kept_if_it_is_one_of_two() {
+    let fault = r#"event=[{target="s2.n1",kind="stall",by="20ms",every="190ms"}]"#;
+    let (cost, removals) = against_no_detection(&["fabric.nics=2", "job.steps=36", fault]);
+    assert!(cost < 1.1 && removals == 0, "{cost}, {removals}");
+}
+
+#[test]
+fn no_link_is_left_when_all_are_slow() {
+    let fault = r#"event=[{at="gap 2",target="access",kind="slow",fraction=0.2}]"#;
+    let (cost, removals) = against_no_detection(&["fabric.nics=4", "job.steps=12", fault]);
+    assert!(cost < 1.1 && removals == 0, "{cost}, {removals}");
+}
+
+#[test]
+fn a_late_link_that_the_scheduler_avoids_is_left_until_it_mends() {
+    let fault = r#"event=[{at="gap 1",for="1200ms",target="s2.n1",kind="delay",by="20ms"}]"#;
+    let report = run(&["fabric.nics=4", "job.steps=60", fault]);
+    assert!(matches!(&report.reroutes[..], [it] if it.returned_at_ms.is_some()), "{report}");
+    assert!(late_ms(&report) < 1.02 * report.twin.comm_ms_p50, "{report}");
+}
