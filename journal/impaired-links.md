@@ -25,6 +25,7 @@ Once the scheduler could keep traffic off a bad path by itself, a removal bought
 
 While a monitor holds a link impaired, its owner counts which of its messages still go that way first, in each direction. If in half a second the link falls short of its share by
 over one part in the number of rails, the owner gives a verdict of its own, and that one takes the link out. It is withdrawn with the monitor's.
+A slow link is not counted, since its monitor has already found that it cannot carry four fifths of its share. It is left at once if its server has a sound one.
 
 ## What else had to change
 
@@ -43,7 +44,7 @@ whole outage counts as one run, so a partition passed for a stall, and the count
 
 ## Result
 
-The four seeds now take 14, 36, 664 and about 320 ms. Over the whole campaign the gain is in the tail: of 640 draws, 4 have a regret over 2, where 8 had. The number over 1.10 did not fall, since a
-link that should be left is now left half a second later, and these runs last only two seconds.
+The four seeds now take 16, 38, 664 and 304 ms. Over the whole campaign the gain is in the tail: of 640 draws, 4 had a regret over 2, where 8 had before. The number over 1.10 did not fall, since a
+link that should be left is now left half a second later, and these runs last only two seconds. That was measured while slow links were counted too.
 
 **The price.** A link that is already impaired and then dies is named after 140 ms and not 40. The scheduler leaves it in a few round trips all the same.

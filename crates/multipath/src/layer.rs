@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use graywire_topology::{NicId, NicMap};
-use graywire_wire::{Rank, Time, Verdict, VerdictSource};
+use graywire_wire::{Rank, Symptom, Time, Verdict, VerdictSource};
 
 use crate::gossip::{self};
 use crate::health::HealthUpdate;
@@ -325,6 +325,9 @@ impl<C: Carrier> Multipath<C> {
             let has_changed = if stands || fault.is_none() {
                 usage.retain(|it| it.nic != link);
                 stands && fault.is_none()
+            } else if fault.is_some_and(|it| it.symptom == Symptom::Slow) {
+                // Its monitor has already found that it cannot carry its share.
+                true
             } else if let Some(usage) = usage.iter_mut().find(|it| it.nic == link) {
                 usage.is_avoided(now, homes.len(), rails) && self.health.is_in_service(link)
             } else {
