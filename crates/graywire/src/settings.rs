@@ -56,6 +56,8 @@ pub struct Settings {
     pub mtu: Option<usize>,
     /// The ports on which a rank may listen in direct mode. By default the kernel chooses.
     pub ports: Option<RangeInclusive<u16>>,
+    /// The libfabric provider that carries direct mode's frames, such as `tcp`. By default UDP does.
+    pub libfabric: Option<String>,
     /// How long a call may take.
     pub deadline: Duration,
     /// How long to wait for the other ranks, at the start and in recovery.
@@ -107,6 +109,7 @@ impl Settings {
             server: None,
             mtu: None,
             ports: None,
+            libfabric: None,
             deadline: Duration::from_secs(300),
             join_timeout: Duration::from_secs(600),
             sum: SumMode::default(),
@@ -168,6 +171,7 @@ impl Settings {
             server: env.text("GRAYWIRE_SERVER"),
             mtu: env.get("GRAYWIRE_MTU")?,
             ports: env.ports("GRAYWIRE_PORTS")?,
+            libfabric: env.text("GRAYWIRE_LIBFABRIC"),
             deadline: env.seconds("GRAYWIRE_DEADLINE")?.unwrap_or(base.deadline),
             join_timeout: env.seconds("GRAYWIRE_JOIN_TIMEOUT")?.unwrap_or(base.join_timeout),
             sum: env.get("GRAYWIRE_SUM")?.unwrap_or(base.sum),
@@ -198,6 +202,7 @@ impl Settings {
                 "GRAYWIRE_PORTS",
                 self.ports.as_ref().map(|it| format!("{}-{}", it.start(), it.end())),
             ),
+            ("GRAYWIRE_LIBFABRIC", show(&self.libfabric)),
             ("GRAYWIRE_DEADLINE", show(self.deadline.as_secs_f64())),
             ("GRAYWIRE_JOIN_TIMEOUT", show(self.join_timeout.as_secs_f64())),
             ("GRAYWIRE_SUM", show(self.sum)),

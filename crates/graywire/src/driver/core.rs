@@ -145,7 +145,9 @@ impl Core {
         Header::Sleep.of(self.parts.heap.mapping()).store(self.sleeps, Relaxed);
         // The other half of the fence in `Peers::flush`.
         fence(SeqCst);
-        self.parts.interest.open(&self.parts.sockets) && !self.parts.peers.has_work()
+        self.parts.interest.open(&self.parts.sockets)
+            && self.parts.sockets.may_sleep()
+            && !self.parts.peers.has_work()
     }
 
     /// Says whether there was anything.

@@ -39,6 +39,7 @@ const SPIN: Duration = Duration::from_millis(2);
 /// A rank's sockets, and what it tells the job about them.
 struct Ports {
     sockets: Vec<DatagramSocket>,
+    ofi: Vec<graywire_ofi::Endpoint>,
     liveness_connections: Vec<Unshared<TcpListener>>,
     /// Each socket's; none on the emulated fabric.
     interfaces: Vec<Interface>,
@@ -147,6 +148,20 @@ impl Ports {
             datagram_bytes = datagram_bytes.min(net::datagram_bytes(mtu, nics[index]));
             queue_bytes = queue_bytes.min(socket.queue_bytes().during("sizing the NIC's socket")?);
         }
+        let mut ofi = Vec::new();
+        if let Some(provider) = settings.libfabric.as_deref().filter(|_| settings.fabric.is_none())
+        {
+            for nic in &mut nics {
+                let open = |at| graywire_ofi::Endpoint::open(provider, at);
+                let endpoint =
+                    ports::bind_one(nic.ip(), range, open).during("opening libfabric")?;
+                *nic = endpoint.address().during("opening libfabric")?;
+                ofi.push(endpoint);
+            }
+            // The provider cuts datagrams to the MTU.
+            datagram_bytes = net::datagram_bytes(settings.mtu.unwrap_or(usize::MAX), nics[0]);
+            queue_bytes = graywire_ofi::QUEUE_BYTES;
+        }
         // A socket that listens on every interface is found by the one that reaches the master.
         let address = ControlSocket::specify(nics[preferred].ip(), &settings.master);
         let address = address.during("finding a route to the master")?;
@@ -170,9 +185,10 @@ impl Ports {
             datagram_bytes,
             queue_bytes,
             size: settings.size,
+            libfabric: settings.libfabric.clone(),
             policy: settings.policy,
         };
-        Ok((Self { sockets, liveness_connections, interfaces, rank_info }, control_socket))
+        Ok((Self { sockets, ofi, liveness_connections, interfaces, rank_info }, control_socket))
     }
 
     /// Keeps a rail's traffic on its own interface, unless this host poses as several servers, whose
@@ -285,6 +301,7 @@ impl Registration {
         let endpoint = nics.endpoint_on(rank, nics.homes_of(rank)[0]).unwrap_or(rank);
         let wiring = NicConfig { key, endpoint, incarnation, datagram_bytes, frame_bytes };
         let sockets = SocketSet::new(ports.sockets, nics.clone(), route, wiring, &heap)
+            .and_then(|sockets| sockets.with_ofi(ports.ofi, wiring, &heap))
             .during("setting up epoll")?;
         let (poller, interest, outer_poller) =
             sleep::create_pollers(&sockets, sockets.others(), &*inbox.eventfd)

@@ -44,6 +44,7 @@ pub struct RankInfo {
     pub datagram_bytes: usize,
     pub queue_bytes: usize,
     pub size: u32,
+    pub libfabric: Option<String>,
     pub policy: Policy,
 }
 
@@ -55,6 +56,7 @@ pub struct JobMembership {
     pub datagram_bytes: usize,
     queue_bytes: usize,
     cross_rail: bool,
+    libfabric: Option<String>,
     policy: Policy,
 }
 
@@ -156,6 +158,9 @@ impl JobMembership {
         {
             return Err(format!("ranks 0 and {odd} differ in the job's size or policy"));
         }
+        if let Some(odd) = rank_infos.iter().position(|it| it.libfabric != first.libfabric) {
+            return Err(format!("ranks 0 and {odd} differ in GRAYWIRE_LIBFABRIC"));
+        }
         let (mut machines, mut servers) = (BTreeMap::new(), BTreeMap::new());
         let slots = rank_infos.iter().map(|rank_info| RankSlot {
             contact: rank_info.contact.clone(),
@@ -181,6 +186,7 @@ impl JobMembership {
                 .min(queue_bytes / MIN_QUEUE_FRAMES),
             queue_bytes,
             cross_rail: rank_infos.iter().all(is_near),
+            libfabric: first.libfabric.clone(),
             policy: first.policy,
         })
     }
@@ -190,6 +196,8 @@ impl JobMembership {
             Err("this key's job has another size or policy; every job needs a fresh key".into())
         } else if self.slots[rank as usize].contact.nics.len() != rank_info.contact.nics.len() {
             Err(format!("rank {rank} had another number of interfaces when the job began"))
+        } else if self.libfabric != rank_info.libfabric {
+            Err("the job began with another GRAYWIRE_LIBFABRIC".into())
         } else if self.contacts().any(|it| it.nics.is_empty()) {
             Err("a rank has no interface".into())
         } else if self.datagram_bytes > rank_info.datagram_bytes {
@@ -290,6 +298,7 @@ mod tests {
         let address = SocketAddr::from(([127, 0, 0, 1], 9));
         RankInfo {
             nonce: [nonce; 16],
+            libfabric: None,
             contact: Contact { nics: vec![address], liveness_connection: address },
             control: address,
             machine: 0,

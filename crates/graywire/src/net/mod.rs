@@ -6,6 +6,7 @@
 
 mod batch;
 pub mod interface;
+mod ofi;
 pub mod socket;
 mod sockets;
 mod splice;

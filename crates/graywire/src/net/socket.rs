@@ -28,7 +28,7 @@ const SLOT_BYTES: usize = 1 << 16;
 /// start of a cache line, and just leaves room for the largest datagram.
 const SKEW_BYTES: usize = 25;
 /// An arrival this large fills enough of its slot to be worth keeping there.
-const LEAST_KEPT_BYTES: usize = SLOT_BYTES / 4 * 3;
+pub(super) const LEAST_KEPT_BYTES: usize = SLOT_BYTES / 4 * 3;
 
 /// Room for two control messages of one integer each and one of a time, suitably aligned.
 type Control = [u64; 10];

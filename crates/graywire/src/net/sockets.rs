@@ -11,6 +11,7 @@ use graywire_engine::NicMap;
 use graywire_wire::{Rank, Time};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 
+use super::ofi::OfiNic;
 use super::socket::DatagramSocket;
 use super::{Carriers, Destination, NicConfig, UdpNic};
 use crate::shm::heap::SharedHeap;
@@ -20,6 +21,8 @@ pub struct SocketSet {
     route: Destination,
     /// In the order of the rank's endpoints.
     nics: Vec<UdpNic>,
+    /// If there are any, they take the sockets' places.
+    ofi_nics: Vec<OfiNic>,
     preferred: usize,
     others: Epoll,
     ready: Vec<EpollEvent>,
@@ -45,7 +48,26 @@ impl SocketSet {
             nics.push(UdpNic::new(socket, &route, NicConfig { endpoint, ..wiring }, heap.clone()));
         }
         let ready = vec![EpollEvent::empty(); nics.len() - 1];
-        Ok(Self { map, route, nics, preferred, others, ready })
+        Ok(Self { map, route, nics, ofi_nics: Vec::new(), preferred, others, ready })
+    }
+
+    /// Sends by these `endpoints`, one for each socket, unless there are none.
+    pub fn with_ofi(
+        mut self,
+        endpoints: Vec<graywire_ofi::Endpoint>,
+        wiring: NicConfig,
+        heap: &SharedHeap,
+    ) -> std::io::Result<Self> {
+        for (index, endpoint) in (0..).zip(endpoints) {
+            self.others.add(&endpoint, EpollEvent::new(EpollFlags::EPOLLIN, index))?;
+            self.ofi_nics.push(OfiNic::new(endpoint, wiring, heap.clone()));
+        }
+        Ok(self)
+    }
+
+    /// Whether all further input will make a descriptor readable.
+    pub fn may_sleep(&mut self) -> bool {
+        self.ofi_nics.iter_mut().all(|nic| nic.endpoint.may_sleep())
     }
 
     /// What becomes readable when any socket but the preferred one does.
@@ -83,11 +105,20 @@ impl SocketSet {
                 any |= read(event.data() as usize).1;
             }
         }
+        for (index, nic) in self.ofi_nics.iter_mut().enumerate() {
+            any |= nic.receive(engine.carrier(index));
+        }
         (time, any)
     }
 
     /// Sends one batch of frames by each socket, and says whether the engine has more.
     pub fn transmit(&mut self, engine: &mut impl Carriers, now: Time) -> bool {
+        if !self.ofi_nics.is_empty() {
+            let each = self.ofi_nics.iter_mut().enumerate();
+            return each.fold(false, |more, (index, nic)| {
+                nic.transmit(&self.route, engine, index, now) | more
+            });
+        }
         let each = self.nics.iter_mut().enumerate();
         each.fold(false, |more, (index, nic)| nic.transmit(&self.route, engine, index, now) | more)
     }

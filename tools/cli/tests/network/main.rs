@@ -153,3 +153,24 @@ fn a_cut_between_two_machines_names_both() {
             .for_each(|it| assert_says(&text, it));
     }
 }
+
+#[test]
+fn libfabric_needs_no_udp_and_goes_round_a_dead_nic_until_it_is_back() {
+    if !can_run(&["nft", "fi_info"]) {
+        return;
+    }
+    let site = Site::new(3, 2);
+    let perf = "perf all-reduce -b 4M -e 4M -n 3";
+    let variables = "GRAYWIRE_LIBFABRIC=tcp";
+    site.filter("meta l4proto udp drop");
+    for (status, text) in ends(site.launch(2, 0..6, variables, perf)) {
+        assert_eq!(status, 0, "{text}");
+    }
+    site.switch.shell("nft flush ruleset");
+    let _job = site.step(2, variables);
+    site.filter(&kill_link("h1-nic1"));
+    site.status_with(0, "link s1.n1 carries nothing");
+    assert_says(&site.status_with(0, "6 of 6 ranks answer"), "is DEGRADED");
+    site.switch.shell("nft flush ruleset");
+    site.status_with(0, "HEALTHY at step");
+}

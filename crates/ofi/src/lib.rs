@@ -1,0 +1,163 @@
+//! Datagrams over libfabric (OpenFabrics Interfaces), which is loaded at run time.
+//!
+//! This uses a reliable unconnected endpoint (`FI_EP_RDM`) of a provider that has IP addresses, such as `tcp` or `verbs`.
+//! It promises only what UDP does, since a provider may take minutes to give up on a dead path, and cannot be made to let
+//! go of a buffer sooner. So every datagram is in memory of the endpoint's own, each peer has a bounded queue, and what
+//! does not fit or cannot be sent is dropped. Acknowledgements and failover are left to the layers above.
+
+// It calls a C library.
+#![allow(unsafe_code)]
+
+mod abi;
+mod raw;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, BorrowedFd};
+
+use graywire_transport::{Block, Heap};
+use raw::RawEndpoint;
+use rustc_hash::FxHashMap;
+
+/// The largest datagram.
+pub const MAX_BYTES: usize = 64 << 10;
+/// How much may be on its way to one peer.
+pub const QUEUE_BYTES: usize = 4 << 20;
+/// How many datagrams of one peer the provider is given at once, so that dead ones cannot fill its queue.
+const POSTED_SENDS: usize = 16;
+const POSTED_RECEIVES: usize = 16;
+
+/// One NIC's endpoint.
+pub struct Endpoint {
+    /// It is dropped first, and only then the buffers that it may be using.
+    raw: RawEndpoint,
+    peers: FxHashMap<SocketAddr, Peer>,
+    /// The peers that have datagrams waiting.
+    backlogged: BTreeSet<SocketAddr>,
+    /// What the provider has, by context.
+    posted: FxHashMap<usize, Posted>,
+    receives: usize,
+    next_context: usize,
+}
+
+enum Posted {
+    Send(SocketAddr, Vec<u8>),
+    Receive(Box<dyn Block>),
+}
+
+struct Peer {
+    number: Option<u64>,
+    waiting: VecDeque<Vec<u8>>,
+    posted: usize,
+    /// The size of all those that are waiting or posted.
+    bytes: usize,
+}
+
+impl Endpoint {
+    /// Listens on `address`, whose port may be zero.
+    pub fn open(provider: &str, address: SocketAddr) -> io::Result<Self> {
+        Ok(Self {
+            raw: RawEndpoint::open(provider, address)?,
+            peers: FxHashMap::default(),
+            backlogged: BTreeSet::new(),
+            posted: FxHashMap::default(),
+            receives: 0,
+            next_context: 0,
+        })
+    }
+
+    /// Where it listens.
+    pub fn address(&self) -> io::Result<SocketAddr> {
+        self.raw.address()
+    }
+
+    /// Queues a datagram, or drops it. [`flush`](Self::flush) must follow.
+    pub fn send(&mut self, to: SocketAddr, datagram: Vec<u8>) {
+        let peer = self.peers.entry(to).or_insert_with(|| Peer {
+            number: self.raw.insert(to),
+            waiting: VecDeque::new(),
+            posted: 0,
+            bytes: 0,
+        });
+        if datagram.len() <= MAX_BYTES && peer.bytes + datagram.capacity() <= QUEUE_BYTES {
+            peer.bytes += datagram.capacity();
+            peer.waiting.push_back(datagram);
+            self.backlogged.insert(to);
+        }
+    }
+
+    /// Gives the provider what it will take. It takes nothing for a peer to which it is still connecting.
+    pub fn flush(&mut self) {
+        let Self { raw, peers, backlogged, posted, next_context, .. } = self;
+        backlogged.retain(|to| {
+            let Some(peer) = peers.get_mut(to) else { return false };
+            while peer.posted < POSTED_SENDS
+                && let Some(datagram) = peer.waiting.pop_front()
+            {
+                // SAFETY: if the provider takes it, it is kept in `posted`, untouched, until it completes.
+                match peer.number.map(|to| unsafe { raw.send(&datagram, to, *next_context) }) {
+                    Some(0) => {
+                        posted.insert(*next_context, Posted::Send(*to, datagram));
+                        (*next_context, peer.posted) = (*next_context + 1, peer.posted + 1);
+                    }
+                    Some(abi::AGAIN) => {
+                        peer.waiting.push_front(datagram);
+                        break;
+                    }
+                    _ => peer.bytes -= datagram.capacity(),
+                }
+            }
+            !peer.waiting.is_empty()
+        });
+    }
+
+    /// Gives `take` a few of the datagrams that have arrived, each at the start of its own block of `heap`, and says
+    /// whether there may be more.
+    pub fn receive(
+        &mut self,
+        heap: &dyn Heap,
+        mut take: impl FnMut(Box<dyn Block>, usize),
+    ) -> bool {
+        while self.receives < POSTED_RECEIVES {
+            let mut block = heap.allocate(MAX_BYTES);
+            // SAFETY: if the provider takes it, it is kept in `posted`, untouched, until it completes.
+            if unsafe { self.raw.post_receive((*block).as_mut(), self.next_context) } != 0 {
+                break;
+            }
+            self.posted.insert(self.next_context, Posted::Receive(block));
+            (self.next_context, self.receives) = (self.next_context + 1, self.receives + 1);
+        }
+        let mut ended = Default::default();
+        let count = self.raw.poll(&mut ended);
+        for &abi::Completion { context, bytes, .. } in &ended[..count] {
+            match self.posted.remove(&context) {
+                Some(Posted::Receive(block)) => {
+                    self.receives -= 1;
+                    if (1..=MAX_BYTES).contains(&bytes) {
+                        take(block, bytes);
+                    }
+                }
+                Some(Posted::Send(to, datagram)) => {
+                    if let Some(peer) = self.peers.get_mut(&to) {
+                        (peer.posted, peer.bytes) =
+                            (peer.posted - 1, peer.bytes - datagram.capacity());
+                    }
+                }
+                None => {}
+            }
+        }
+        count > 0
+    }
+
+    /// Whether it is safe to sleep until the descriptor is readable.
+    pub fn may_sleep(&mut self) -> bool {
+        self.receives == POSTED_RECEIVES && self.raw.try_wait()
+    }
+}
+
+impl AsFd for Endpoint {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.raw.as_fd()
+    }
+}

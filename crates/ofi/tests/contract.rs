@@ -1,0 +1,100 @@
+//! What the layers above count on, tried on the `tcp` provider. These skip themselves without libfabric.
+
+use std::io::ErrorKind;
+use std::net::{SocketAddr, TcpListener};
+use std::os::fd::{AsFd, AsRawFd};
+use std::time::{Duration, Instant};
+
+use graywire_ofi::{Endpoint, MAX_BYTES, QUEUE_BYTES};
+use graywire_transport::PrivateHeap;
+
+const ANY_PORT: SocketAddr =
+    SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 0);
+
+fn open<const N: usize>() -> Option<[Endpoint; N]> {
+    match Endpoint::open("tcp", ANY_PORT) {
+        Err(error) if error.kind() == ErrorKind::NotFound => None,
+        _ => Some([(); N].map(|()| Endpoint::open("tcp", ANY_PORT).unwrap())),
+    }
+}
+
+fn turn(endpoint: &mut Endpoint) -> Vec<Vec<u8>> {
+    let mut arrived = Vec::new();
+    while endpoint.receive(&PrivateHeap, |block, bytes| arrived.push(block.freeze(bytes).to_vec()))
+    {
+    }
+    endpoint.flush();
+    arrived
+}
+
+/// What `to` receives, up to and including `last`.
+fn until(from: &mut Endpoint, to: &mut Endpoint, last: &[u8]) -> Vec<Vec<u8>> {
+    let (began, mut arrived) = (Instant::now(), Vec::new());
+    while !arrived.iter().any(|it| it == last) {
+        assert!(began.elapsed() < Duration::from_secs(30), "only {} arrived", arrived.len());
+        turn(from);
+        arrived.extend(turn(to));
+    }
+    arrived
+}
+
+#[test]
+fn datagrams_of_every_size_arrive_whole_and_once() {
+    let Some([mut from, mut to]) = open() else { return };
+    for bytes in (0..=16).flat_map(|bits| [(1 << bits) - 1, 1 << bits]).skip(1) {
+        let datagram = Vec::from_iter((0..bytes).map(|at| (at * 7 + bytes) as u8));
+        from.send(to.address().unwrap(), datagram.clone());
+        assert!(until(&mut from, &mut to, &datagram) == [datagram], "{bytes} bytes");
+    }
+}
+
+#[test]
+fn peers_that_never_answer_hold_up_no_other() {
+    let Some([mut from, mut to, mut stopped]) = open() else { return };
+    from.send(stopped.address().unwrap(), vec![1]);
+    until(&mut from, &mut stopped, &[1]);
+    let mute = TcpListener::bind(ANY_PORT).unwrap();
+    let gone = TcpListener::bind(ANY_PORT).unwrap().local_addr().unwrap();
+    for peer in [stopped.address().unwrap(), mute.local_addr().unwrap(), gone].repeat(500) {
+        from.send(peer, vec![2; MAX_BYTES]);
+        turn(&mut from);
+    }
+    from.send(to.address().unwrap(), vec![3]);
+    assert_eq!(until(&mut from, &mut to, &[3]), [[3]]);
+}
+
+#[test]
+fn what_does_not_fit_a_peers_queue_is_dropped() {
+    let Some([mut from, mut to]) = open() else { return };
+    let fitting = QUEUE_BYTES / MAX_BYTES;
+    (0..2 * fitting).for_each(|at| from.send(to.address().unwrap(), vec![at as u8; MAX_BYTES]));
+    let mut arrived = until(&mut from, &mut to, &[fitting as u8 - 1; MAX_BYTES]);
+    turn(&mut from);
+    from.send(to.address().unwrap(), vec![u8::MAX; MAX_BYTES]);
+    arrived.extend(until(&mut from, &mut to, &[u8::MAX; MAX_BYTES]));
+    assert_eq!(arrived.len(), fitting + 1);
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn an_arrival_ends_a_sleep() {
+    let Some([mut from, mut to]) = open() else { return };
+    from.send(to.address().unwrap(), vec![1]);
+    until(&mut from, &mut to, &[1]);
+    while !(turn(&mut to).is_empty() && to.may_sleep()) {}
+    let mut wait = libc::pollfd { fd: to.as_fd().as_raw_fd(), events: libc::POLLIN, revents: 0 };
+    // SAFETY: there is one descriptor, and it is open.
+    let mut is_readable = |ms| unsafe { libc::poll(&raw mut wait, 1, ms) } == 1;
+    assert!(!is_readable(0));
+    from.send(to.address().unwrap(), vec![2]);
+    turn(&mut from);
+    assert!(is_readable(30_000));
+}
+
+#[test]
+fn a_provider_that_is_missing_is_named() {
+    if open::<0>().is_some() {
+        let error = Endpoint::open("none-such", ANY_PORT).err().unwrap();
+        assert!(error.to_string().contains("none-such"), "{error}");
+    }
+}

@@ -1,0 +1,30 @@
+# A second carrier
+
+## The problem
+
+Clusters of accelerators send by RDMA, and some networks block UDP. libfabric reaches both kinds through one interface. No RDMA hardware was to be had, so all that follows is its `tcp` provider.
+
+## Where to put it
+
+| Option | |
+|---|---|
+| In place of the transport: one libfabric message for each of the multipath layer's, delivered when it completes | Not built. A provider cannot be made to give a buffer back, says nothing of a dead path for minutes, and authenticates nothing. Timeouts, path checks, signing and restarts would all have been written twice |
+| **In place of the socket: frames in libfabric messages, under the same transport** | Chosen. Everything above is unchanged, and the provider holds only copies |
+
+The price is a second layer of acknowledgements, a checksum, and one copy on the way out. On RDMA that would leave the processor as the limit, as it is with UDP.
+
+The bindings are written by hand, since libfabric's calls are inline functions in its headers and building must not need them.
+
+## Speed
+
+SPEED
+
+## A dead NIC
+
+In namespaces, four servers of two NICs left a dead one in 154 to 179 ms in 8 fresh jobs. With one fault after another the median was 208 ms, and 8 of 16 were over 200. UDP took 88 ms.
+The machine had three times as much to run as it had cores. Why it is later than UDP has not been traced. The scheduler moves payload before the verdict with either.
+
+## What went wrong
+
+- Loading Debian's libfabric took over SIGINT, SIGTERM and five more signals, by way of a library for one vendor's NICs. The handlers are now put back.
+- A provider takes no message for a peer to which it is still connecting. Dropping those would pass for loss, so each peer has a queue.
