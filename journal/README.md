@@ -110,3 +110,4 @@ The older entries use names that the code has since exchanged for the field's ow
 | `Rumour`, `Seat`, the engine's `patience`, land | `Overheard`, `DriverCell`, `coalesce_interval`, copy to callers |
 | `Era`, `Spell`, carriage, strike, quarrel | `FaultWindow`, `ActiveInterval`, host load, inject, injected mismatch |
 | `Mouth`, cue, mishap, tariff, bay, luck, dice | `Reporter`, command, process fault, wire cost, exchange, rng, rng |
+- [libfabric.md](libfabric.md): libfabric takes the socket's place and not the transport's, since a provider cannot let go of a dead path.

@@ -17,7 +17,14 @@ The bindings are written by hand, since libfabric's calls are inline functions i
 
 ## Speed
 
-SPEED
+An exact all-reduce of 25 MiB among four lone ranks, on loopback, on three virtual machines of 8 cores, twice on each, alternately. The target is 1.2 times UDP's time.
+
+| Design | Median, ms | Over UDP |
+|---|--:|--:|
+| UDP | 53 | |
+| Each datagram copied on the way in and out | 93 | 1.75 |
+| That, with datagrams of 16,000 bytes, which `ofi_rxm` sends whole | 94 | 1.77 |
+| That, with `ofi_rxm` given buffers of 64 KiB | 74 | 1.40 |
 
 ## A dead NIC
 
