@@ -118,6 +118,11 @@ impl Activity {
         self.losses > 4 * FRAMES_PER_LOSS
     }
 
+    /// Whether the transport loses far more than a sound link may.
+    pub fn is_losing_heavily(&self) -> bool {
+        self.losses > 6 * FRAMES_PER_LOSS
+    }
+
     /// Whether a report of loss may open a test.
     pub fn is_heeded(&self, now: Time) -> bool {
         self.rationed_until - now < REPORT_BURST * REPORT_INTERVAL

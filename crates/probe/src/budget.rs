@@ -15,13 +15,15 @@ const BURST: Duration = Duration::from_millis(200);
 /// No kernel takes less to send a datagram and to receive its echo.
 const LEAST_COST: Duration = Duration::from_micros(5);
 
-/// The percentage of the time that probes may take.
+/// What decides how much of the time probes may take.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Share {
-    BesidePayload = 2,
-    BetweenCalls = 8,
-    /// Of a link that is out of service, when they cross no other.
-    Unused = 50,
+    BesidePayload,
+    BetweenCalls,
+    /// A first loss is no news, and retransmissions put the ranks out of step, so some peer is always in a call.
+    LossyNetwork,
+    /// The link is out of service, and they cross no other.
+    Unused,
 }
 
 pub(crate) struct Budget {
@@ -54,9 +56,15 @@ impl Budget {
     }
 
     pub fn refill(&mut self, now: Time, share: Share) {
-        // A processor that payload needs must also echo as many probes as it sends.
-        let roles = if self.is_measured && share == Share::BesidePayload { 2.0 } else { 1.0 };
-        self.share = f32::from(share as u8) / 100.0 / roles;
+        // A processor also sends the echoes of others' probes and wakes for them, which takes as much again and more.
+        self.share = match (share, self.is_measured) {
+            (Share::LossyNetwork, _) => 0.004,
+            (Share::BesidePayload, true) => 0.007,
+            (Share::BesidePayload, false) => 0.02,
+            (Share::BetweenCalls, true) => 0.12,
+            (Share::BetweenCalls, false) => 0.08,
+            (Share::Unused, _) => 0.5,
+        };
         let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
         self.spent = self.spent.saturating_sub(elapsed.mul_f32(self.share));
     }

@@ -183,7 +183,7 @@ impl Judge {
         } else if test.has_passed(rates, if self.owed[kind] { TO_RETURN } else { TO_PASS }) {
             (self.tests[kind], self.owed[kind]) = (None, false);
             self.doubts_until[kind / 2] = now + FALSE_ALARM_MEMORY;
-            self.siblings.note_pass(now, kind);
+            self.siblings.blame_network(now, kind);
         }
     }
 

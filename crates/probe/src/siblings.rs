@@ -64,8 +64,8 @@ impl Siblings {
         rates.get(rates.len().saturating_sub(1) / 4).copied().unwrap_or(0.0)
     }
 
-    /// Learns that a test has passed, so that what the others lose is the network's doing.
-    pub fn note_pass(&mut self, now: Time, kind: usize) {
+    /// Takes what the others lose, if anything, for the network's doing. That is known once a test has passed.
+    pub fn blame_network(&mut self, now: Time, kind: usize) {
         if self.usual_loss(kind) > RESOLUTION {
             self.lossy_until = now + 2 * MEMORY;
         }
@@ -116,7 +116,11 @@ impl Siblings {
         let mut rest = Some(&bytes[..]).filter(|it| it.last() == Some(&REPORT))?;
         let (rates, _) = self.others.get_mut(&rest.get_u32_le())?;
         rates.fill_with(|| rest.get_u32_le() as f32 / 1e6);
-        Some(rest.get_u8())
+        let asks = rest.get_u8();
+        if self.is_network_lossy() {
+            self.blame_network(self.aged_at, 0);
+        }
+        Some(asks)
     }
 }
 

@@ -51,6 +51,7 @@ pub struct Prober {
     outcome_at: Time,
     /// The reflector whose turn it is.
     turn: usize,
+    has_held_back: bool,
     /// The background probes of each size that the budget has allowed, and that have not been sent.
     saved: [f32; 2],
     /// Rises with each train that is discarded, and falls with each that counts.
@@ -99,6 +100,7 @@ impl Prober {
             train_at: [Time::NEVER; 2],
             outcome_at: Time::NEVER,
             turn: 0,
+            has_held_back: false,
             saved: [0.0; 2],
             doubt: 0,
             arrival: None,
@@ -155,6 +157,7 @@ impl Prober {
     fn suspect(&mut self, now: Time, size: Size, direction: Direction) {
         if self.activity.is_heeded(now) && self.judge.open(now, size, direction) {
             self.activity.note_test(now);
+            self.round_at = self.round_at.min(now + ROUND);
             self.hurry(now, size);
         }
     }

@@ -54,12 +54,15 @@ impl Prober {
         let round_trip =
             self.judge.sessions.first().map(Session::base_round_trip).unwrap_or_default();
         let share = match self.activity.is_busy(now, round_trip) {
+            _ if self.judge.siblings.is_network_lossy()
+                && self.config.rate.is_none()
+                && self.judge.is_in_service()
+                && !self.activity.is_losing_heavily() =>
+            {
+                Share::LossyNetwork
+            }
             true => Share::BesidePayload,
             false if self.judge.has_loopback() && !self.judge.is_in_service() => Share::Unused,
-            // Retransmissions put the ranks out of step, so some peer is always in a call.
-            false if self.judge.siblings.is_network_lossy() && self.config.rate.is_none() => {
-                Share::BesidePayload
-            }
             false => Share::BetweenCalls,
         };
         self.budget.refill(now, share);
@@ -159,7 +162,8 @@ impl Prober {
             }),
         };
         // A wake-up costs as much as a short train.
-        let rounds = if share == Share::BesidePayload { 2 } else { 1 };
+        let is_urgent = Size::BOTH.iter().any(|&it| self.judge.is_urgent(it));
+        let rounds = if share == Share::BetweenCalls || is_urgent { 1 } else { 4 };
         let purpose = if is_resting { Purpose::Evidence } else { self.purpose };
         let (interval, wanted) = match is_resting {
             true => REST,
@@ -174,8 +178,13 @@ impl Prober {
         let length = self.afford(Size::Small, interval, wanted.min(most), LEAST_TRAIN);
         let target = target.filter(|_| length > 0);
         if let Some(target) = target {
-            self.send(now, target, (Size::Small, purpose, Direction::Both), length, 0);
+            // The first round after a call makes up for those that kept clear of it.
+            let makes_up = std::mem::take(&mut self.has_held_back) && share == Share::BetweenCalls;
+            for _ in 0..=usize::from(makes_up) {
+                self.send(now, target, (Size::Small, purpose, Direction::Both), length, 0);
+            }
         }
+        self.has_held_back |= share == Share::BesidePayload && !is_paced;
         if target != Some(self.turn) {
             self.send(now, self.turn, (Size::Small, purpose, Direction::Both), 1, 0);
         }
@@ -230,7 +239,9 @@ impl Prober {
         let focus = self.judge.focus(size).unwrap_or(Direction::Both);
         let time = self.send(now, target, (size, self.purpose, focus), length, 0);
         let gap = match (share, self.config.rate, size) {
-            (Share::BesidePayload, ..) if self.judge.is_routine(now, size) => {
+            (Share::BesidePayload | Share::LossyNetwork, ..)
+                if self.judge.is_routine(now, size) =>
+            {
                 (ROUTINE_SHARE * time).min(ROUTINE_SPACING * length as u32).max(2 * time)
             }
             (_, None, Size::Small) => time,
