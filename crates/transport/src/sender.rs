@@ -59,7 +59,7 @@ pub(crate) struct Sender {
     outbox: Outbox,
     progress: StreamState,
     window: CongestionWindow,
-    rtt: RttEstimator,
+    pub rtt: RttEstimator,
     path: PathSelector,
     /// When a frame was last sent or usefully answered.
     active_at: Time,
