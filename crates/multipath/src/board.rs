@@ -10,13 +10,12 @@ use graywire_topology::NicId;
 use graywire_wire::{Rank, Time};
 
 /// How many words each rank publishes.
-pub const BOARD_WORDS: usize = 4 + PATH_WORDS;
+pub const BOARD_WORDS: usize = 3 + PATH_WORDS;
 /// In a larger job, far NICs share words.
 const PATH_WORDS: usize = 4096;
 const BACKLOG: usize = 0;
 const HEARTBEAT: usize = 1;
 const LATEST: usize = 2;
-const IN_FLIGHT: usize = 3;
 
 /// Memory that all the ranks of a server can read: [`BOARD_WORDS`] words for each, which start as zero.
 pub trait Board: Send + Sync {
@@ -32,10 +31,6 @@ pub trait Board: Send + Sync {
 pub(crate) struct PathReport {
     /// How long a message usually takes from being queued to being acknowledged; zero if that is not known.
     pub delivery_time: Duration,
-    /// How many bytes its near NIC usually sends in that time, on all its paths.
-    pub progress_bytes: f32,
-    /// Its smoothed round trip, in seconds.
-    pub round_trip: f32,
     /// The part of what is sent on it that has been sent before.
     pub repeats: f32,
     /// Whether it has lost some of its share.
@@ -57,14 +52,6 @@ impl dyn Board {
         self.word_of(peer, BACKLOG) as usize
     }
 
-    pub(crate) fn publish_in_flight(&self, bytes: usize) {
-        self.publish(IN_FLIGHT, bytes as u64);
-    }
-
-    pub(crate) fn in_flight_of(&self, peer: Rank) -> usize {
-        self.word_of(peer, IN_FLIGHT) as usize
-    }
-
     pub(crate) fn publish_heartbeat(&self, now: Time) {
         self.publish(HEARTBEAT, now.0);
     }
@@ -84,34 +71,21 @@ impl dyn Board {
     }
 
     pub(crate) fn publish_report(&self, far: NicId, report: PathReport) {
-        let PathReport {
-            delivery_time,
-            progress_bytes,
-            round_trip,
-            repeats,
-            is_slow,
-            is_backup,
-            is_silent,
-            is_stalled,
-        } = report;
+        let PathReport { delivery_time, repeats, is_slow, is_backup, is_silent, is_stalled } =
+            report;
         let flags = u64::from(is_slow)
             | u64::from(is_silent) << 1
             | u64::from(is_stalled) << 2
             | u64::from(is_backup) << 3;
-        let word = pack(delivery_time.as_secs_f32()) << 48
-            | pack(progress_bytes) << 32
-            | pack(round_trip) << 16
-            | ((repeats * 255.0) as u64) << 8
-            | flags;
+        let word =
+            (delivery_time.as_nanos() as u64) << 16 | ((repeats * 255.0) as u64) << 8 | flags;
         self.publish(path_index(far), word);
     }
 
     pub(crate) fn report_of(&self, peer: Rank, far: NicId) -> PathReport {
         let word = self.word_of(peer, path_index(far));
         PathReport {
-            delivery_time: Duration::try_from_secs_f32(unpack(word >> 48)).unwrap_or_default(),
-            progress_bytes: unpack(word >> 32),
-            round_trip: unpack(word >> 16),
+            delivery_time: Duration::from_nanos(word >> 16),
             repeats: f32::from((word >> 8) as u8) / 255.0,
             is_slow: word & 1 != 0,
             is_backup: word & 8 != 0,
@@ -121,15 +95,6 @@ impl dyn Board {
     }
 }
 
-/// A number that is not negative, in 16 bits.
-fn pack(number: f32) -> u64 {
-    (number.to_bits() >> 15).into()
-}
-
-fn unpack(bits: u64) -> f32 {
-    f32::from_bits(u32::from(bits as u16) << 15)
-}
-
 fn path_index(far: NicId) -> usize {
-    4 + far as usize % PATH_WORDS
+    3 + far as usize % PATH_WORDS
 }

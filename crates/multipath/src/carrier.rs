@@ -54,11 +54,6 @@ pub trait Carrier: HealthSource {
         0.0
     }
 
-    /// The smoothed round trip to `to` in seconds, if it knows.
-    fn round_trip(&self, _to: EndpointId) -> f32 {
-        0.0
-    }
-
     /// If `to` has let a retransmission timeout pass without an answer, since when it has owed one.
     fn silent_since(&self, to: EndpointId) -> Option<Time>;
 

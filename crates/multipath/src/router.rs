@@ -82,7 +82,7 @@ struct Transfer {
     path: Path,
     bytes: usize,
     /// When it was queued, if it is payload.
-    queued_at: Option<(Time, u64)>,
+    queued_at: Option<Time>,
 }
 
 pub(crate) struct Router<C> {
@@ -102,7 +102,6 @@ pub(crate) struct Router<C> {
     outstanding: FxHashMap<MessageId, Outstanding>,
     undelivered_bytes: FxHashMap<u64, usize>,
     next_token: u64,
-    given_bytes: Vec<u64>,
     transfers: FxHashMap<u64, Transfer>,
     /// Whether the carriers hold packets that are no longer among the transfers.
     has_cancelled: bool,
@@ -118,7 +117,6 @@ impl<C: Carrier> Router<C> {
         Self {
             rank: config.rank,
             map: Arc::clone(&config.map),
-            given_bytes: vec![0; carriers.len()],
             carriers,
             scheduler: Scheduler::new(config, board),
             granularity: config.granularity,
@@ -367,9 +365,7 @@ impl<C: Carrier> Router<C> {
     fn transmit(&mut self, now: Time, client: Rank, message: Routed, path: Path) {
         let Some(index) = self.carrier_of(path.near) else { return };
         let Routed { id, is_urgent, .. } = message;
-        let (bytes, queued_at) =
-            (message.body.len(), (!is_urgent).then(|| (now, self.progress_bytes(index))));
-        self.given_bytes[index] += bytes as u64;
+        let (bytes, queued_at) = (message.body.len(), (!is_urgent).then_some(now));
         self.note_sent(now, path, bytes);
         self.next_token += 1;
         self.transfers.insert(self.next_token, Transfer { client, id, path, bytes, queued_at });
@@ -433,14 +429,7 @@ impl<C: Carrier> Router<C> {
         else {
             return;
         };
-        let sample = queued_at.map(|(at, progress)| {
-            (
-                now - at,
-                self.carriers[index].repeats(path.far),
-                self.carriers[index].round_trip(path.far),
-                self.progress_bytes(index).saturating_sub(progress) as f32,
-            )
-        });
+        let sample = queued_at.map(|at| (now - at, self.carriers[index].repeats(path.far)));
         self.scheduler.handle_delivered(now, path, sample, health);
         self.scheduler.handle_gone(path, bytes);
         match client == self.rank {
@@ -579,11 +568,6 @@ impl<C: Carrier> Router<C> {
             picked.map(|it| (it.copies.first().map(|it| it.1), it.message.id)).collect();
         ids.sort_unstable();
         ids.into_iter().map(|(_, id)| id).collect()
-    }
-
-    /// How much a carrier has sent at least once.
-    fn progress_bytes(&self, index: usize) -> u64 {
-        self.given_bytes[index].saturating_sub(self.carriers[index].backlog_bytes() as u64)
     }
 
     fn backlog_bytes(&self) -> usize {

@@ -128,28 +128,6 @@ impl Scheduler {
                 .or_else(|| self.divert(self.paths.trusted(to, health), to, bytes));
             return Choice { path, duplicate: None };
         };
-        if let Some(backlog_bytes) = backlog_bytes
-            && self.striping == Striping::Dynamic
-            && !self.is_stalled(home)
-        {
-            let others = self
-                .paths
-                .trusted(to, health)
-                .into_iter()
-                .filter(|&it| it != home && !self.report(it).is_stalled);
-            let best = others
-                .filter_map(|it| Some((self.completion(it, bytes)?, it)))
-                .min_by(|a, b| a.0.total_cmp(&b.0));
-            let own = self.completion(home, bytes).unwrap_or(0.0);
-            if let Some((_, path)) =
-                best.filter(|it| own > 1.25 * it.0 + 2.0 * self.granularity.as_secs_f32())
-            {
-                let is_empty = self.states.get(&home).is_some_and(|it| it.in_flight == 0);
-                return Choice { path: Some(path), duplicate: is_empty.then_some(home) };
-            }
-            let path = self.shed(now, (to, bytes), backlog_bytes, health).or(Some(home));
-            return Choice { path, duplicate: None };
-        }
         let portion = match self.states.get_mut(&home) {
             Some(state) if self.striping == Striping::Dynamic => match backlog_bytes {
                 _ if state.report.is_stalled => Portion::Nothing,
@@ -210,23 +188,6 @@ impl Scheduler {
             || age > 2 * report.delivery_time + self.patience(now) && is_late(OVERDUE)
     }
 
-    /// In how many seconds `path` would deliver `bytes` more (ECF: Lim et al., CoNEXT 2017). Another rank's NIC is
-    /// expected to have its usual load, which that rank may not have queued yet.
-    fn completion(&self, path: Path, bytes: usize) -> Option<f32> {
-        let (report, nic) = (self.report(path), self.paths.map.nic_of(path.near));
-        let owner = self.paths.map.rank_of(nic);
-        let mut ahead = self.own_bytes.get(&nic).map_or(0, |it| it.in_flight) as f32;
-        if owner != self.paths.rank {
-            let relayed = self.busy.iter().filter(|it| it.near == path.near);
-            let relayed_bytes = bytes * relayed.map(|it| self.states[it].in_flight).sum::<usize>();
-            ahead = (ahead + report.progress_bytes + relayed_bytes as f32)
-                .max(self.board.in_flight_of(owner) as f32);
-        }
-        let rate =
-            report.progress_bytes.max(bytes as f32).max(1.0) / report.delivery_time.as_secs_f32();
-        rate.is_finite().then(|| report.round_trip + (ahead + bytes as f32) / rate)
-    }
-
     /// Notes that a message has been given to `path`.
     pub fn handle_sent(&mut self, now: Time, path: Path, bytes: usize) {
         let state = self.states.entry(path).or_default();
@@ -255,7 +216,7 @@ impl Scheduler {
         &mut self,
         now: Time,
         path: Path,
-        sample: Option<(Duration, f32, f32, f32)>,
+        sample: Option<(Duration, f32)>,
         health: &Health,
     ) {
         let patience = self.patience(now);
@@ -265,13 +226,8 @@ impl Scheduler {
             self.patience = (patience.max(2 * silence).min(MOST_PATIENCE), now);
         }
         // As in Karn's algorithm, the backlog of an outage is no measure: the first rail back is given the others' too.
-        let Some((took, repeats, round_trip, progress)) = sample.filter(|_| !state.had_outage)
-        else {
-            return;
-        };
-        (state.report.repeats, state.report.round_trip) = (repeats, round_trip);
-        let bytes = &mut state.report.progress_bytes;
-        *bytes = if *bytes == 0.0 { progress } else { (3.0 * *bytes + progress) / 4.0 };
+        let Some((took, repeats)) = sample.filter(|_| !state.had_outage) else { return };
+        state.report.repeats = repeats;
         let time = &mut state.report.delivery_time;
         // One stall must not leave the mean high for long after it has ended.
         *time = if time.is_zero() { took } else { (3 * *time + took) / 4 };
@@ -350,7 +306,6 @@ impl Scheduler {
 
     pub fn publish_backlog(&self, bytes: usize) {
         self.board.publish_backlog(bytes);
-        self.board.publish_in_flight(self.own_bytes.values().map(|it| it.in_flight).sum());
     }
 
     /// How one of this rank's endpoints is doing.

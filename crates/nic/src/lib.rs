@@ -237,10 +237,6 @@ impl Carrier for FrameCarrier {
         self.transport.backlog_bytes()
     }
 
-    fn round_trip(&self, to: EndpointId) -> f32 {
-        self.transport.round_trip(to)
-    }
-
     fn repeats(&self, to: EndpointId) -> f32 {
         self.transport.repeats(to)
     }

@@ -363,13 +363,6 @@ impl Endpoint {
         self.senders.get(&FlowId { peer, urgent: false }).map_or(0.0, |flow| flow.sender.repeats)
     }
 
-    /// The smoothed round trip of payload to `peer`, in seconds.
-    pub fn round_trip(&self, peer: Rank) -> f32 {
-        self.senders
-            .get(&FlowId { peer, urgent: false })
-            .map_or(0.0, |flow| flow.sender.rtt.smoothed().as_secs_f32())
-    }
-
     /// Whether every message has been delivered or withdrawn.
     pub fn is_drained(&self) -> bool {
         self.scheduler.ready.is_empty() && self.scheduler.waiting.is_empty()

@@ -59,7 +59,7 @@ pub(crate) struct Sender {
     outbox: Outbox,
     progress: StreamState,
     window: CongestionWindow,
-    pub rtt: RttEstimator,
+    rtt: RttEstimator,
     path: PathSelector,
     /// When a frame was last sent or usefully answered.
     active_at: Time,
