@@ -54,6 +54,33 @@ One of 80 shapes is still slower than before by more than 4%: a ring of three se
   behind 100 ms queues sent 13% more bytes.
 - That one retransmission timeout is a stall. In a first step, before any round trip is known, healthy paths had dozens.
 
+## A second design, and three smaller ones
+
+With 17% of [random conditions](regret.md) still missing their target, two weaknesses were traced. When two rails of four are late, each is the other's standard, and both keep their shares. And a
+link that a tenant fills to 80% goes back and forth between carrying duplicates and carrying a step's last message.
+
+Earliest completion first, as in ECF, has neither. It needs a rate for each path, which had been rejected on paper. But what the *whole NIC* sent while a message waited does not depend on the
+number of peers, or on the message's place in its burst. `bc9d9ed` gives each message to the rail with the least round trip plus backlog over that rate.
+
+Seeds 2,000 to 2,639, in the simulator. Times are geometric means over those of the shares.
+
+| Design | Regret over 1.10 | Over 1.25 | Time | With detection off | Fault-free |
+|---|--:|--:|--:|--:|--:|
+| **Shares** | 100 | 45 | 1 | 1 | 1 |
+| Earliest completion, by backlog alone | 99 | 44 | 1.013 | 1.024 | 1.007 |
+| Earliest completion, with the round trip | 95 | 38 | 1.007 | 1.016 | 1.004 |
+| The same, moving only for a gain of half | 103 | 52 | 1.003 | 1.010 | 1.000 |
+| Shares, where a rail that leaves its NIC idle is no standard | 99 | 46 | 0.999 | 1.002 | 1.000 |
+| Shares, with small messages sent again at their first timeout | 101 | 44 | 1.001 | 0.999 | 1.000 |
+| Shares, with no standard from late rails, and diversions weighted by delivery time | 106 | 37 | 1.031 | 1.018 | 1.000 |
+
+Earliest completion mended both cases: two late links went from 34 to 24 ms, and the tenant from 37 to 33. But it acts on every noisy estimate. It made 45 draws over 10% slower and 30 faster, and 8 fault-free
+runs slower too, and its regret improved partly because its rival with detection off got worse. Shares stay. Sending a late message again as soon as another NIC is idle was also tried, on 512 draws. It cut the
+tenant's case to 31 ms, and made runs with an unplugged link 1.7% slower.
+
+**The wrong guess** was that the scheduler was what held regret back. With re-planning turned off for it and for its rival, only 5 of 184 draws lost over 10% to unplugging. The gap is mostly the re-plan, which
+P4 forbids for a busy link, and which hosts alone have no grounds for on a late one.
+
 ## After a partition
 
 `steps_are_as_quick_as_before_once_a_partition_has_healed` began to fail when the transport's timers changed. It had been passing by luck: four seeds of six were slow before the change too.
