@@ -330,13 +330,15 @@ impl Scheduler {
         self.paths.map.homes_of(self.paths.rank)
     }
 
-    /// Of the home paths that are in service, the one whose NIC has least in flight.
+    /// Of the home paths that are in service, and answering if any is, the one whose NIC has least in flight.
     fn home(&self, to: Rank, health: &Health) -> Option<Path> {
         let homes = self.homes().iter().map(|&nic| (nic, self.paths.home(nic, to)));
         let mut usable = homes.filter(|&(_, path)| health.is_usable(path));
         let best = match self.homes().len() {
             1 => usable.next(),
-            _ => usable.min_by_key(|(nic, _)| self.own_bytes.get(nic).map_or(0, |it| it.in_flight)),
+            _ => usable.min_by_key(|&(nic, path)| {
+                (self.is_stalled(path), self.own_bytes.get(&nic).map_or(0, |it| it.in_flight))
+            }),
         };
         best.map(|(_, path)| path)
     }

@@ -185,3 +185,24 @@ fn nothing_is_duplicated_when_both_of_a_ranks_nics_slow_down_alike() {
     }
     assert_eq!(ranks[0].counters().bytes_duplicated, 0);
 }
+
+/// The stalled NIC has least in flight. It was once chosen for every message, and passed them all to the first NIC.
+#[test]
+fn a_lone_rank_spreads_a_stalled_nics_load_over_the_rest() {
+    let own = Interfaces { names: vec![0, 1, 2, 3], preferred: 0 };
+    let map = NicMap::new(Arc::new(Layout::uniform(2, 1, 2)), &[own.clone(), own]);
+    let (mut network, mut rng) = (Network::sharing(map, false), Rng::with_seed(0));
+    let send = |network: &mut Network, count| {
+        for _ in 0..count {
+            let message =
+                PeerMessage { peer: 1, header: [0; HEADER_BYTES], body: vec![0; 8].into() };
+            network.ranks[0].send(network.now, Class::Bulk(1), message);
+        }
+    };
+    send(&mut network, 4);
+    (0..200).for_each(|_| network.tick(&[2], &mut rng));
+    send(&mut network, 300);
+    let loads =
+        Vec::from_iter(network.ranks[0].loads(network.now).iter().map(|it| it.recent_bytes / 8));
+    assert!([0, 1, 3].iter().all(|&rail| (100..105).contains(&loads[rail])), "{loads:?}");
+}
