@@ -4,7 +4,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use graywire_engine::{Config, Interfaces, Network, NicMap, Policy};
+use graywire_engine::{Config, Detection, Interfaces, Network, NicMap, Policy};
 use graywire_plan::Layout;
 use graywire_wire::{Key, Rank};
 use serde::{Deserialize, Serialize};
@@ -134,7 +134,11 @@ impl Terms {
             non_blocking: false,
             scale: Default::default(),
         };
-        let (key, policy) = (derive(key, &sender.token.to_le_bytes()), sender.policy);
+        // Probes between two hosts cannot tell whose link is at fault, and every session would spend a NIC's whole budget.
+        let (key, policy) = (
+            derive(key, &sender.token.to_le_bytes()),
+            Policy { detection: Detection::Off, ..sender.policy },
+        );
         let config = Config { rank: own.rank(), incarnation: 0, map, key, policy, network };
         Self { config, datagram_bytes, addresses }
     }

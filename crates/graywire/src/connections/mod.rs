@@ -2,8 +2,8 @@
 //! of them.
 //!
 //! All the connections from one process to another share a *session*, which is a job of two ranks as far as the
-//! multipath layer knows: it has a key, a socket on each NIC, and its own verdicts. So there is failover between NICs,
-//! but no relaying by a third process.
+//! multipath layer knows: it has a key, a socket on each NIC, and its own scheduler. So there is failover between NICs,
+//! but no relaying by a third process. Nor does it probe: verdicts come only from the agent.
 //!
 //! A thread runs the sessions. It never sees a caller's buffer: [`Sender::write`] and [`Receiver::read`] do the copying.
 //!
@@ -14,12 +14,13 @@
 //! | `handshake` | The handle, and the two datagrams that start a session |
 //! | `session` | Sharing the multipath layer among connections, and giving up on a peer |
 //! | `driver` | Sockets, and the event loop |
-//! | `status` | What `graywire status` is told |
+//! | `rails`, `status` | What `graywire status` is told |
 
 mod commands;
 mod connection;
 mod driver;
 mod handshake;
+mod rails;
 mod session;
 mod status;
 mod stream;

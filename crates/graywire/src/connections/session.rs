@@ -10,15 +10,14 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
 use bytes::Bytes;
-use graywire_engine::{
-    BOARD_WORDS, Board, FrameCarrier, Heap, NicId, NicMap, Outbound, PrivateHeap,
-};
+use graywire_engine::{BOARD_WORDS, Board, FrameCarrier, Heap, NicMap, Outbound, PrivateHeap};
 use graywire_multipath::{Class, HEADER_BYTES, LinkEvent, Multipath, PeerMessage};
 use graywire_wire::{Key, LinkFault, Rank, Time, Verdict, VerdictSource};
 use parking_lot::Mutex;
 
 use super::connection::{Connection, Connections, LINGER, Message, Route};
 use super::handshake::{Greeting, Handle, SENDER, Terms};
+use super::rails::Rail;
 use crate::driver::log;
 use crate::net::Carriers;
 
@@ -30,8 +29,7 @@ const KEEP_ALIVE: u64 = 2;
 pub(super) struct Session {
     pub multipath: Multipath<FrameCarrier>,
     pub connections: Connections,
-    /// This side's NICs, and their interfaces' names.
-    pub nics: Vec<(NicId, String)>,
+    pub rails: Vec<Rail>,
     map: Arc<NicMap>,
     route: Route,
     peer: Rank,
@@ -70,7 +68,14 @@ impl Session {
         Self {
             multipath: config.multipath(heap, Arc::new(board), now),
             connections: Connections::default(),
-            nics: config.map.endpoints_of(config.rank).iter().copied().zip(names).collect(),
+            rails: config
+                .map
+                .endpoints_of(config.rank)
+                .iter()
+                .copied()
+                .zip(names)
+                .map(Rail::new)
+                .collect(),
             map: config.map.clone(),
             route,
             peer,
@@ -123,7 +128,7 @@ impl Session {
         version: u64,
     ) {
         let verdict =
-            Verdict { link: self.nics[index].0, judge: VerdictSource::Agent, version, fault };
+            Verdict { link: self.rails[index].nic, judge: VerdictSource::Agent, version, fault };
         self.multipath.handle_verdict(now, verdict);
     }
 
@@ -135,15 +140,16 @@ impl Session {
         }
         self.multipath.take_change();
         while let Some(event) = self.multipath.poll_event() {
-            self.log(event);
+            if let LinkEvent::Verdict(verdict, _) = event {
+                self.log(verdict);
+            }
         }
         if now >= self.review_at {
             self.keep_alive(now);
         }
         if !self.queue.is_empty() {
-            self.multipath.carriers_mut().iter_mut().for_each(|it| it.handle_call(now));
             let health = self.multipath.health();
-            let links = self.nics.iter().filter(|(nic, _)| health.is_in_service(*nic)).count();
+            let links = self.rails.iter().filter(|it| health.is_in_service(it.nic)).count();
             while self.multipath.undelivered_bytes(PIECES) < links.max(1) * self.window_bytes
                 && let Some(piece) = self.queue.pop_front()
             {
@@ -199,6 +205,13 @@ impl Session {
         let interval = (self.deadline / 20).clamp(Duration::from_millis(1), LINGER);
         self.review_at = now + interval;
         if self.multipath.undelivered_bytes(KEEP_ALIVE) == 0 && self.ends_at == Time::NEVER {
+            for index in 0..self.rails.len() {
+                let (carrier, far) =
+                    (&self.multipath.carriers()[index], self.map.endpoints_of(self.peer));
+                if self.rails[index].review(now, carrier, far) {
+                    self.log(self.rails[index].verdict());
+                }
+            }
             self.asked_at = now;
             self.send(now, 0, Message::KeepAlive, Bytes::from_static(&[0]));
         }
@@ -214,24 +227,11 @@ impl Session {
     }
 
     /// Each side tells of its own links, for as long as anybody depends on them.
-    fn log(&self, event: LinkEvent) {
-        let LinkEvent::Verdict(verdict, _) = event else { return };
-        let own = self.nics.iter().find(|(nic, _)| *nic == verdict.link);
-        if let Some((_, name)) = own.filter(|_| self.is_in_use()) {
-            log::write_verdict(name, &self.route.peer, verdict);
+    fn log(&self, verdict: Verdict) {
+        let own = self.rails.iter().find(|it| it.nic == verdict.link);
+        if let Some(rail) = own.filter(|_| self.is_in_use()) {
+            log::write_verdict(&rail.name, &self.route.peer, verdict);
         }
-    }
-
-    /// A verdict on the interface of this index, when it was first known, and whether the link is in service all the same. Probes
-    /// between two hosts blame either end of a rail, so theirs count for both.
-    pub fn fault_of(&self, index: usize) -> Option<((Verdict, Time), bool)> {
-        let (health, own) = (self.multipath.health(), self.nics[index].0);
-        let is_on_rail = |it: &Verdict| {
-            it.judge == VerdictSource::Host && self.map.nics().place_of(it.link) == index
-        };
-        let mut faulty = health.verdicts().filter(|(it, _)| it.fault.is_some());
-        let found = faulty.find(|(it, _)| it.link == own || is_on_rail(it))?;
-        Some((found, health.is_in_service(found.0.link)))
     }
 
     pub fn close_all(&self) {
@@ -274,10 +274,7 @@ impl Carriers for Session {
     }
 
     fn poll_outbound(&mut self, now: Time, index: usize, out: &mut [u8]) -> Option<Outbound> {
-        self.carrier(index).poll_frame(now, out).or_else(|| {
-            self.multipath.poll_monitors(now);
-            None
-        })
+        self.carrier(index).poll_frame(now, out)
     }
 }
 

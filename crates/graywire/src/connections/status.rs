@@ -2,7 +2,7 @@
 //!
 //! They have no ranks and no key in common, so each takes the first free number in their runtime directory, and the key
 //! that the first of them left there. A session cannot tell which end of a rail is at fault, so an interface is shown
-//! as faulty only if it is so toward every peer.
+//! as silent only if it works toward no peer, and as slow only if it is so toward all.
 
 use std::fs::File;
 use std::io::{self, Read, Write};
@@ -33,20 +33,29 @@ pub(super) fn snapshot<'a>(
     let loads = Vec::from_iter(sessions.iter().map(|it| it.multipath.loads(now())));
     let mut snapshot = Snapshot::default();
     for (index, link) in (0..interfaces).zip(0..) {
-        let mut each = sessions.iter().map(|session| session.fault_of(index));
-        if let Some(((verdict, since), is_in_service)) = each.next().flatten()
-            && each.all(|it| it.is_some())
+        let rails = || sessions.iter().map(|it| &it.rails[index]);
+        let is_working = rails().any(|it| it.is_working);
+        let from_agent = sessions.iter().find_map(|session| {
+            let (health, own) = (session.multipath.health(), session.rails[index].nic);
+            let found = health.verdicts().find(|(it, _)| it.link == own && it.fault.is_some())?;
+            Some((found, health.is_in_service(own)))
+        });
+        let silence = rails().find_map(|it| Some(((it.verdict(), it.silent_since?), false)));
+        if let Some(((verdict, since), is_in_service)) =
+            from_agent.or(silence.filter(|_| !is_working))
         {
             snapshot.faulty.push((Verdict { link, ..verdict }, since));
             snapshot.excluded.extend((!is_in_service).then_some(link));
         }
         let own = || loads.iter().map(|it| &it[index]);
-        let troubles: Option<Vec<_>> = own().map(|it| it.troubled_paths.first()).collect();
+        let measured = own().filter(|it| !it.delivery_time.is_zero());
+        let is_slow =
+            measured.map(|it| it.troubled_paths.iter().any(|path| !path.1)).min() == Some(true);
         snapshot.nics.push(NicLoad {
             nic: link,
             recent_bytes: own().map(|it| it.recent_bytes).sum(),
             delivery_time: own().map(|it| it.delivery_time).max().unwrap_or_default(),
-            troubled_paths: troubles.iter().flatten().take(1).map(|it| (link, it.1)).collect(),
+            troubled_paths: Vec::from_iter(is_slow.then_some((link, false))),
         });
     }
     let carriers = sessions.iter().flat_map(|it| it.multipath.carriers());

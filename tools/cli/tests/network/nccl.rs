@@ -149,6 +149,8 @@ fn a_dead_nic_is_shown_in_status_and_is_taken_back_when_repaired() {
     eventually("the rest share its load", || {
         ring.shares(&ranks).iter().enumerate().all(|(rail, &share)| (share > 0.2) == (rail != 2))
     });
+    ranks[0].says("link=nic2 judge=host state=silent");
+    assert_says(&ring.site.status_with(0, "job nccl is"), "HEALTHY");
     ring.filter("counter");
     eventually("it is used again", || ring.shares(&ranks)[2] > 0.15);
     ring.finish(ranks);
@@ -165,7 +167,7 @@ fn an_agents_verdict_is_obeyed_while_it_is_repeated() {
             .unwrap();
         socket::listen(&agent, Backlog::MAXCONN).map(|()| agent).unwrap()
     });
-    let ranks = ring.start("GRAYWIRE_DETECTION=off", 2 << 20);
+    let ranks = ring.start("", 2 << 20);
     let plugin = socket::accept(agent.as_raw_fd()).unwrap();
     let (symptom, direction) = (Symptom::Lossy, Direction::Both);
     let fault = LinkFault { symptom, direction, loss_ppm: 50_000, delay_us: 0, hold_ms: 1000 };

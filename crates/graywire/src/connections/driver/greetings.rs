@@ -177,7 +177,7 @@ impl Driver {
         }
         let Terms { config, datagram_bytes, addresses } = terms;
         let (key, endpoint, frame_bytes) =
-            (config.key, session.nics[0].0, config.network.frame_bytes);
+            (config.key, session.rails[0].nic, config.network.frame_bytes);
         let wiring = NicConfig { key, endpoint, incarnation: 0, datagram_bytes, frame_bytes };
         let sockets = SocketSet::new(
             sockets,

@@ -23,12 +23,12 @@ use super::status;
 use crate::driver::{DriverInbox, DriverInput};
 use crate::error::During;
 use crate::fork::Unshared;
+use crate::net::SocketSet;
 use crate::net::interface::Interface;
 use crate::net::socket::DatagramSocket;
-use crate::net::{Carriers, SocketSet};
 use crate::shm::heap::SharedHeap;
 use crate::tuning::{SEND_RETRY, SWEEP_INTERVAL};
-use crate::watch::{Agent, CarrierMonitor};
+use crate::watch::Agent;
 use crate::{Error, Settings, fresh_key, now, ports};
 use greetings::{Proposal, pin};
 
@@ -36,8 +36,7 @@ use greetings::{Proposal, pin};
 const SPIN: Duration = Duration::from_micros(200);
 /// What the poller calls the descriptors that are no session's. A session's token is random.
 const GREETINGS: u64 = 0;
-const CARRIER: u64 = 1;
-const COMMANDS: u64 = 2;
+const COMMANDS: u64 = 1;
 
 struct Peer {
     session: Session,
@@ -60,8 +59,7 @@ struct Driver {
     proposals: FxHashMap<u64, Proposal>,
     peers: FxHashMap<u64, Peer>,
     agent: Option<Agent>,
-    carrier: Option<CarrierMonitor>,
-    /// Where those two leave their news.
+    /// Where it leaves its verdicts.
     news: DriverInbox,
     /// The agent's latest verdict on each interface, for sessions that start later.
     verdicts: FxHashMap<usize, (Option<LinkFault>, u64)>,
@@ -86,7 +84,7 @@ pub(super) fn start(
         Ok((plain, socket.address()?.port()))
     })
     .during("listening for peers")?;
-    let handle = Handle::new(fresh_key()?, port, addresses.clone());
+    let handle = Handle::new(fresh_key()?, port, addresses);
     let driver = Driver {
         settings: settings.clone(),
         key: handle.key(settings.key),
@@ -97,14 +95,12 @@ pub(super) fn start(
         proposals: FxHashMap::default(),
         peers: FxHashMap::default(),
         agent: Agent::of(interfaces.iter().map(|it| it.name.as_str())),
-        carrier: CarrierMonitor::of(addresses.into_iter()),
         news: DriverInbox::new().during("making an eventfd")?,
         verdicts: FxHashMap::default(),
         flushes: Vec::new(),
         interfaces,
     };
     let sources = (driver.greeters.iter().map(|it| (it.as_fd(), GREETINGS)))
-        .chain(driver.carrier.iter().map(|it| (it.as_fd(), CARRIER)))
         .chain([(driver.state.eventfd.as_fd(), COMMANDS)]);
     for (source, token) in sources {
         driver.watch(source, token).during("setting up epoll")?;
@@ -130,17 +126,16 @@ impl Driver {
             for event in &events[..ready] {
                 match event.data() {
                     GREETINGS => self.read_greetings(),
-                    CARRIER => self.carrier.iter_mut().for_each(|it| it.serve(&self.news)),
                     COMMANDS => drop(io::Read::read(&mut &self.state.eventfd, &mut [0; 8])),
                     token => self.peers.get_mut(&token).into_iter().for_each(Peer::hasten),
                 }
             }
             if let Some(agent) = self.agent.as_mut().filter(|_| now() >= agent_at) {
                 agent.serve(&self.news);
+                self.read_news();
                 // A thread that never sleeps hears the agent this often.
                 agent_at = now() + Duration::from_millis(5);
             }
-            self.read_news();
             if inbox.try_iter().map(|command| self.obey(command)).count() > 0 {
                 busy_at = now();
             }
@@ -209,21 +204,11 @@ impl Driver {
     }
 
     fn read_news(&mut self) {
-        while let Some(news) = self.news.pop() {
+        while let Some(DriverInput::Agent(index, fault, version)) = self.news.pop() {
+            self.verdicts.insert(index, (fault, version));
             for peer in self.peers.values_mut() {
-                match news {
-                    DriverInput::Carrier(index, is_up) => {
-                        peer.session.carrier(index).handle_carrier(now(), is_up);
-                    }
-                    DriverInput::Agent(index, fault, version) => {
-                        peer.session.handle_agent(now(), index, fault, version);
-                    }
-                    _ => {}
-                }
+                peer.session.handle_agent(now(), index, fault, version);
                 peer.hasten();
-            }
-            if let DriverInput::Agent(index, fault, version) = news {
-                self.verdicts.insert(index, (fault, version));
             }
         }
     }
