@@ -35,7 +35,7 @@ def main(size_bytes: int, warmup: int, timed: int) -> None:
 
     batch = min(max(BATCH_BYTES // size_bytes, 1), timed)
     tensors = [torch.ones(size_bytes // 4) for _ in range(batch)]
-    warm_batches, samples_us, wrong = -(-warmup // batch), [], 0
+    warm_batches, samples_us, cpu_us, wrong = -(-warmup // batch), [], [], 0
     for index in range(warm_batches - (-timed // batch)):
         shifts = [-call * CALL_STRIDE for call in range(index * batch, (index + 1) * batch)]
         for tensor, shift in zip(tensors, shifts, strict=True):
@@ -43,10 +43,11 @@ def main(size_bytes: int, warmup: int, timed: int) -> None:
             for period in periods(tensor.numpy()):
                 period[:] = fresh[: len(period)]
         dist.barrier()
-        start = time.perf_counter()
+        cpu_before, start = time.process_time(), time.perf_counter()
         for tensor in tensors:
             dist.all_reduce(tensor)
         samples_us.append((time.perf_counter() - start) * 1e6 / batch)
+        cpu_us.append((time.process_time() - cpu_before) * 1e6 / batch)
         dist.barrier()
         for tensor, shift in zip(tensors, shifts, strict=True):
             expected, allowed = np.roll(truth, shift), np.roll(slack, shift)
@@ -57,8 +58,11 @@ def main(size_bytes: int, warmup: int, timed: int) -> None:
     slowest, total = torch.tensor(samples_us[warm_batches:]), torch.tensor([wrong])
     dist.all_reduce(slowest, dist.ReduceOp.MAX)
     dist.all_reduce(total)
+    cpu = torch.tensor(cpu_us[warm_batches:]).mean() / ranks
+    dist.all_reduce(cpu)
     if rank == 0:
-        print(json.dumps({"in_place": {"samples_us": slowest.tolist(), "wrong": total.item()}}))
+        timing = {"samples_us": slowest.tolist(), "cpu_us": cpu.item(), "wrong": total.item()}
+        print(json.dumps({"in_place": timing}))
     dist.destroy_process_group()
 
 

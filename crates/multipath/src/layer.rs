@@ -153,8 +153,10 @@ impl<C: Carrier> Multipath<C> {
                 }
             }
         }
-        self.hear(now, firsthand, HeardFrom::Firsthand);
-        self.hear(now, overheard, HeardFrom::RemotePeer);
+        if !firsthand.is_empty() || !overheard.is_empty() {
+            self.hear(now, firsthand, HeardFrom::Firsthand);
+            self.hear(now, overheard, HeardFrom::RemotePeer);
+        }
     }
 
     /// The next message for the layer above. It must be called until there is none.
@@ -253,9 +255,11 @@ impl<C: Carrier> Multipath<C> {
 
     /// A debounce ends only after reading, as the withdrawal may have come while this rank slept.
     fn read_verdicts(&mut self, now: Time) {
-        let [local, remote] = std::mem::take(&mut self.unread);
-        self.hear(now, local, HeardFrom::LocalPeer);
-        self.hear(now, remote, HeardFrom::RemotePeer);
+        if self.unread.iter().any(|updates| !updates.is_empty()) {
+            let [local, remote] = std::mem::take(&mut self.unread);
+            self.hear(now, local, HeardFrom::LocalPeer);
+            self.hear(now, remote, HeardFrom::RemotePeer);
+        }
         let overdue = self.health.overdue(now);
         if !overdue.is_empty() {
             self.review(now, overdue);

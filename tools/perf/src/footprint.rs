@@ -25,20 +25,20 @@ impl Footprint {
         servers[layout.server_of(world.rank()) as usize] = own_bytes as i64;
         world.all_reduce(&mut servers, Op::Sum)?;
 
-        let cpu = || {
-            clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID)
-                .map(Duration::from)
-                .map_err(io::Error::from)
-        };
-        let (start, before) = (Instant::now(), cpu()?);
+        let (start, before) = (Instant::now(), cpu_time()?);
         std::thread::sleep(IDLE);
-        let mut percent = [100.0 * (cpu()? - before).div_duration_f64(start.elapsed())];
+        let mut percent = [100.0 * (cpu_time()? - before).div_duration_f64(start.elapsed())];
         world.all_reduce(&mut percent, Op::Max)?;
         Ok(Self {
             server_bytes: servers.into_iter().max().unwrap_or(0),
             idle_core_percent: percent[0],
         })
     }
+}
+
+/// The processor time that all this process's threads have taken.
+pub fn cpu_time() -> io::Result<Duration> {
+    Ok(clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID)?.into())
 }
 
 /// All of this process's private memory, and all pages of its shared heap. The heap keeps its pages

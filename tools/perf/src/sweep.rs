@@ -68,11 +68,15 @@ impl<'a, T: Number> Sweep<'a, T> {
         let batch = (BATCH_BYTES / (trial.whole_elements * size_of::<T>()).max(1))
             .clamp(1, self.args.iters);
         let mut memories: Vec<_> = (0..batch).map(|_| trial.allocate::<T>(in_place)).collect();
-        let (mut samples_us, mut wrong) = (Vec::new(), [0]);
+        let (mut samples_us, mut cpu_us, mut wrong) = (Vec::new(), [0.0], [0]);
         for (calls, is_timed) in [(self.args.warmup_iters, false), (self.args.iters, true)] {
             for _ in 0..calls.div_ceil(batch) {
-                let took = self.run_batch(trial, &mut memories, &mut wrong[0])?;
-                samples_us.extend(is_timed.then_some(took.as_secs_f64() * 1e6 / batch as f64));
+                let times = self.run_batch(trial, &mut memories, &mut wrong[0])?;
+                let [took, cpu] = times.map(|it| it.as_secs_f64() * 1e6 / batch as f64);
+                if is_timed {
+                    samples_us.push(took);
+                    cpu_us[0] += cpu;
+                }
             }
         }
         drop(memories);
@@ -81,16 +85,19 @@ impl<'a, T: Number> Sweep<'a, T> {
         }
         self.world.all_reduce(&mut samples_us, Op::Max)?;
         self.world.all_reduce(&mut wrong, Op::Sum)?;
-        Ok(Timing { samples_us, wrong: (self.args.check > 0).then_some(wrong[0]) })
+        self.world.all_reduce(&mut cpu_us, Op::Avg)?;
+        let cpu_us = cpu_us[0] / samples_us.len() as f64;
+        Ok(Timing { samples_us, cpu_us, wrong: (self.args.check > 0).then_some(wrong[0]) })
     }
 
+    /// Returns the time that the calls took, and the processor time.
     #[allow(clippy::vec_box, reason = "a request takes its buffers in a box")]
     fn run_batch(
         &mut self,
         trial: &Trial,
         memories: &mut Vec<Box<Memory<T>>>,
         wrong: &mut i64,
-    ) -> Result<Duration, Error> {
+    ) -> Result<[Duration; 2], Error> {
         let Self { args, world, tables, .. } = &*self;
         let first = self.calls;
         (first..).zip(&mut *memories).for_each(|(call, memory)| trial.fill(tables, call, memory));
@@ -105,11 +112,11 @@ impl<'a, T: Number> Sweep<'a, T> {
         };
 
         world.barrier()?;
-        let start = Instant::now();
+        let (cpu_before, start) = (footprint::cpu_time()?, Instant::now());
         let run =
             |memory| world.run_for(Request::Collective(call.clone(), memory as _), Duration::MAX);
         let handles: Vec<_> = memories.drain(..).map(run).collect();
-        let took = start.elapsed();
+        let times = [start.elapsed(), footprint::cpu_time()? - cpu_before];
         // Those who finish first must not take memory bandwidth from the rest by checking.
         world.barrier()?;
 
@@ -125,6 +132,6 @@ impl<'a, T: Number> Sweep<'a, T> {
             memories.push(memory);
         }
         self.calls += memories.len();
-        Ok(took)
+        Ok(times)
     }
 }

@@ -19,6 +19,8 @@ const HEADINGS: &str = "\
 pub struct Timing {
     /// For each batch, the slowest rank's time for a call.
     pub samples_us: Vec<f64>,
+    /// The processor time that a rank took for a call, on average.
+    pub cpu_us: f64,
     pub wrong: Option<i64>,
 }
 
@@ -83,7 +85,7 @@ impl<'a> Table<'a> {
             let wrong = timing.wrong.map_or("N/A".into(), |wrong| wrong.to_string());
             let digits = if time_us < 1e4 { 1 } else { 0 };
             text += &format!("  {time_us:7.digits$}  {algbw:6.2}  {busbw:6.2}  {wrong:>5}");
-            object[name] = json!({"time_us": time_us, "algbw": algbw, "busbw": busbw, "wrong": timing.wrong, "samples_us": timing.samples_us});
+            object[name] = json!({"time_us": time_us, "algbw": algbw, "busbw": busbw, "wrong": timing.wrong, "samples_us": timing.samples_us, "cpu_us": timing.cpu_us});
             self.bus_rates.push(busbw);
             self.wrong += timing.wrong.unwrap_or(0);
         }

@@ -36,8 +36,13 @@ const DISPUTE_GRACES: u32 = 10;
 
 /// The end of a deadline that is kept for settling the outcome: a straggler must come before it.
 pub fn settling_margin(deadline: Duration) -> Duration {
-    let usual = (deadline / 4).min(50 * SLOT);
-    usual.max((deadline / 25).min(Duration::from_secs(2)))
+    let usual = part(deadline, 4).min(50 * SLOT);
+    usual.max(part(deadline, 25).min(Duration::from_secs(2)))
+}
+
+/// Every turn divides deadlines, and `Duration`'s own division is too slow for that.
+fn part(span: Duration, parts: u64) -> Duration {
+    Duration::from_nanos((Time::ZERO + span).0 / parts)
 }
 
 impl PendingCall {
@@ -56,7 +61,7 @@ impl PendingCall {
     }
 
     pub fn fence_at(&self) -> Time {
-        self.called_at + (self.deadline - settling_margin(self.deadline) / 10)
+        self.called_at + (self.deadline - part(settling_margin(self.deadline), 10))
     }
 
     /// When to give up if the store has not answered `since`. One that has been silent for two margins
@@ -75,7 +80,7 @@ pub(super) struct Slots(Duration);
 impl Slots {
     pub fn new(deadline: Option<Duration>, size: u32) -> Self {
         let wanted = SLOT * size.div_ceil(CROWD);
-        Self(deadline.map_or(wanted, |deadline| wanted.min(settling_margin(deadline) / 50)))
+        Self(deadline.map_or(wanted, |deadline| wanted.min(part(settling_margin(deadline), 50))))
     }
 
     /// The same, for an epoch whose end need not wait for any deadline.

@@ -55,6 +55,8 @@ pub struct Core {
     sleeps: u64,
     is_sleeping: bool,
     sweep_at: Time,
+    /// When the last turn asked for the next.
+    wake: Time,
 }
 
 /// What came of one turn.
@@ -76,6 +78,7 @@ impl Core {
             sleeps: 0,
             is_sleeping: false,
             sweep_at: now() + SWEEP_INTERVAL,
+            wake: Time::ZERO,
         }
     }
 
@@ -98,13 +101,18 @@ impl Core {
     }
 
     /// All input, then a bounded amount of work, then all output.
-    pub fn turn(&mut self, inbox: &DriverInbox) -> Turn {
+    ///
+    /// A driver that `is_polling` gets no more turns than one that sleeps would have: only for input or a timer.
+    pub fn turn(&mut self, inbox: &DriverInbox, is_polling: bool) -> Turn {
         if std::mem::take(&mut self.is_sleeping) {
             Header::Sleep.of(self.parts.heap.mapping()).store(0, Relaxed);
         }
         let had_inbox = self.read_inbox(inbox);
         let CoreParts { engine, sockets, peers, heap, store, .. } = &mut self.parts;
         let (at, had_frames) = sockets.receive(engine);
+        if is_polling && at < self.wake && !had_inbox && !had_frames && !peers.has_work() {
+            return Turn { at, had_input: false, wake: self.wake, coalesce: None };
+        }
         let had_local = peers.receive(|rank, message| engine.handle_local(at, rank, message));
 
         engine.handle_store_silence(store.silent_for().map(|silence| at - silence));
@@ -124,6 +132,7 @@ impl Core {
         self.report(at);
         // What fell due during the turn is not worth an alarm.
         let wake = Some(self.next_wake(at, has_frames)).filter(|&wake| wake > now()).unwrap_or(at);
+        self.wake = wake;
         let interval = self.parts.engine.coalesce_interval();
         Turn {
             coalesce: (wake > at && !interval.is_zero()).then(|| wake.min(at + interval)),

@@ -17,6 +17,7 @@ mod slot;
 mod start;
 
 use std::any::Any;
+use std::mem::take;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
@@ -221,7 +222,7 @@ impl Driver {
             poller.forget();
         }
         while self.outer_poller.is_threads_duty() {
-            let turn = self.with_core(|core| core.turn(&self.inbox))?;
+            let turn = self.with_core(|core| core.turn(&self.inbox, false))?;
             if let Some(until) = turn.coalesce {
                 std::thread::sleep(until - now());
             } else if turn.wake > turn.at && self.with_core(Core::announce_sleep)? {
@@ -269,8 +270,9 @@ impl Driver {
         // Polling pays only while waits are short. So it may use half as much time as work has, and more only if calls
         // are brief. A call that waits for the network thus sleeps.
         let mut credit = if poller.call_time < self.spin { self.spin } else { Duration::ZERO };
+        let mut is_polling = false;
         loop {
-            let turn = self.with_core(|core| core.turn(&self.inbox))?;
+            let turn = self.with_core(|core| core.turn(&self.inbox, take(&mut is_polling)))?;
             if slot.is_done() || turn.at >= until {
                 poller.call_time = (2 * poller.call_time).min(turn.at - began).max(self.spin / 4);
                 return Ok(turn.wake);
@@ -292,6 +294,7 @@ impl Driver {
                     true => std::hint::spin_loop(),
                     false => std::thread::yield_now(),
                 }
+                is_polling = true;
                 continue;
             } else if self.with_core(Core::announce_sleep)? {
                 poller.set_alarm_by(turn.wake.min(until));
@@ -310,7 +313,7 @@ impl Driver {
                 poller.set_alarm_by(wake);
                 return Ok(true);
             }
-            wake = self.with_core(|core| core.turn(&self.inbox))?.wake;
+            wake = self.with_core(|core| core.turn(&self.inbox, false))?.wake;
         }
         Ok(false)
     }
