@@ -85,6 +85,8 @@ pub struct Network {
     pub cross_rail: bool,
     /// Whether the uplinks are known to carry all that the NICs can.
     pub non_blocking: bool,
+    /// Whether frames cross any link. Those of a job on the loopback interface do not.
+    pub has_wires: bool,
     /// In a scale model, limits that are counted in bytes or frames shrink to suit.
     pub scale: Scale,
 }

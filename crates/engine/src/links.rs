@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use graywire_multipath::{Board, LinkEvent, Multipath, MultipathConfig};
-use graywire_nic::{FrameCarrier, Monitoring, Reachability};
+use graywire_nic::{FrameCarrier, Monitoring, Reachability, Watch};
 use graywire_sum::Packing;
 use graywire_transport::Heap;
 use graywire_wire::{Rank, Time};
@@ -32,7 +32,12 @@ impl Config {
             (_, fabric) => {
                 let reach =
                     Reachability { cross_rail: network.cross_rail, steered: fabric.is_some() };
-                Monitoring::Probes(reach, policy.watch_idle_links)
+                let watch = match (policy.watch_idle_links, network.has_wires) {
+                    (true, _) => Watch::Always,
+                    (false, true) => Watch::AtWork,
+                    (false, false) => Watch::OnLoss,
+                };
+                Monitoring::Probes(reach, watch)
             }
         };
         let carrier = |&endpoint| {

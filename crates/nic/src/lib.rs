@@ -19,7 +19,7 @@ use graywire_transport::{
 };
 use graywire_wire::{Frame, FrameKind, Time};
 
-pub use graywire_probe::{Batching, Reachability};
+pub use graywire_probe::{Batching, Reachability, Watch};
 use monitor::{CountMonitor, LinkMonitor};
 use pacer::Pacer;
 
@@ -33,8 +33,8 @@ pub enum Monitoring {
     Off,
     /// By comparing counts with the switch of this fabric at its other end, which is so far away.
     Counts(graywire_wire::Topology, Duration),
-    /// By probing other hosts; even while the job is idle, if so said.
-    Probes(Reachability, bool),
+    /// By probing other hosts.
+    Probes(Reachability, Watch),
 }
 
 /// One endpoint.
@@ -78,10 +78,12 @@ impl FrameCarrier {
                 let (overheard, unsent) = Default::default();
                 Some(Box::new(CountMonitor { nic: own, port, overheard, unsent }))
             }
-            (Monitoring::Probes(reach, while_idle), _) => {
+            (Monitoring::Probes(reach, watch), _) => {
                 let mut prober = Prober::new(config, Arc::clone(map.nics()), reach, now);
-                if while_idle {
-                    prober.never_rest();
+                match watch {
+                    Watch::Always => prober.never_rest(),
+                    Watch::AtWork => {}
+                    Watch::OnLoss => prober.forgo_trains(),
                 }
                 Some(Box::new(prober))
             }

@@ -18,9 +18,21 @@ const REPORT_BURST: u32 = 6;
 /// A loss is outweighed by this many frames, so that losses add up only above 0.25%.
 const FRAMES_PER_LOSS: u64 = 400;
 
+/// When trains of probes look for a loss that nothing has reported.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Watch {
+    /// Even while the job is idle.
+    Always,
+    /// While the job is at work, and now and then while it rests.
+    #[default]
+    AtWork,
+    /// Never, since there is no wire to go gray. Heartbeats still go, and a loss still opens a test.
+    OnLoss,
+}
+
 #[derive(Default)]
 pub(crate) struct Activity {
-    pub never_rests: bool,
+    pub watch: Watch,
     active_at: Option<Time>,
     /// The job's last pauses, oldest first.
     pauses: [Duration; 8],
@@ -41,7 +53,7 @@ pub(crate) struct Activity {
 impl Activity {
     pub fn is_resting(&self, now: Time) -> bool {
         let at_work = |at| now - at <= 2 * self.usual_pause.max(LEAST_PAUSE);
-        !self.never_rests && !self.active_at.is_some_and(at_work)
+        self.watch != Watch::Always && !self.active_at.is_some_and(at_work)
     }
 
     pub fn note_call(&mut self, now: Time) {

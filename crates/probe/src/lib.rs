@@ -37,6 +37,7 @@ mod speed;
 mod stalls;
 mod targets;
 
+pub use activity::Watch;
 pub use prober::Prober;
 pub use signal::{Batching, LIVENESS_CHECK_BYTES};
 pub use targets::Reachability;

@@ -156,3 +156,16 @@ fn among_three_servers_a_paused_rank_does_not_shift_the_blame_for_a_dead_link() 
         assert_eq!(job.blamed(), [0].into());
     }
 }
+
+#[test]
+fn with_no_wire_calls_bring_no_trains_and_a_loss_is_still_found() {
+    let mut job = Job::new(DIRECT, 3, 1);
+    job.star.hosts.iter_mut().for_each(|nic| nic.prober.forgo_trains());
+    for _ in 0..100 {
+        job.star.hosts[0].prober.handle_call(job.star.now);
+        job.run(10 * MS);
+    }
+    assert!(job.star.hosts[0].probed_at.len() < 100, "{}", job.star.hosts[0].probed_at.len());
+    job.busy = true;
+    assert!(job.detect(down(0.005)) < 200);
+}

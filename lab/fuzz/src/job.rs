@@ -216,6 +216,7 @@ fn engine(rank: Rank, policy: Policy) -> Engine {
             queue_bytes: QUEUE_FRAMES as usize * FRAME_BYTES,
             cross_rail: true,
             non_blocking: true,
+            has_wires: true,
             scale: Default::default(),
         },
     };

@@ -147,6 +147,7 @@ impl Scenario {
                 queue_bytes: direct.socket_bytes,
                 cross_rail: is_one_subnet || fabric.topology.nics == 1,
                 non_blocking: false,
+                has_wires: true,
                 scale: self.scale,
             };
         }
@@ -158,6 +159,7 @@ impl Scenario {
             queue_bytes: fabric.frame_bytes * fabric.queue_frames as usize,
             cross_rail: fabric.topology.planes() == 1,
             non_blocking: fabric.is_non_blocking(),
+            has_wires: true,
             scale: self.scale,
         }
     }

@@ -123,6 +123,7 @@ impl Job {
                 queue_bytes: 1 << 20,
                 cross_rail: true,
                 non_blocking: true,
+                has_wires: true,
                 scale: Default::default(),
             },
         };

@@ -132,6 +132,7 @@ impl Terms {
             // A lone NIC has no rail to keep to.
             cross_rail: addresses.iter().all(is_near) || both.iter().any(|it| it.nics.len() == 1),
             non_blocking: false,
+            has_wires: true,
             scale: Default::default(),
         };
         // Probes between two hosts cannot tell whose link is at fault, and every session would spend a NIC's whole budget.

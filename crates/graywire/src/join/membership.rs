@@ -249,6 +249,7 @@ impl JobMembership {
             queue_bytes: self.queue_bytes,
             cross_rail: self.cross_rail,
             non_blocking: false,
+            has_wires: self.contacts().flat_map(|it| &it.nics).any(|nic| !nic.ip().is_loopback()),
             scale: Default::default(),
         }
     }

@@ -15,7 +15,7 @@ use graywire_wire::{
 };
 
 use self::schedule::ROUND;
-use crate::activity::Activity;
+use crate::activity::{Activity, Watch};
 use crate::budget::Budget;
 use crate::judge::Judge;
 use crate::liveness_check::LivenessCheck;
@@ -86,7 +86,7 @@ impl Prober {
         let timed_rate = config.rate.filter(|_| reach.steered && config.scale == Scale::FULL);
         let mut activity = Activity::default();
         // Only a kernel charges for waking up.
-        activity.never_rests = config.rate.is_some();
+        activity.watch = config.rate.map_or(Watch::AtWork, |_| Watch::Always);
         Self {
             round_at: if sessions.is_empty() { Time::NEVER } else { now },
             judge: Judge::new(&config, damping_tuning(&config), sessions, siblings),
@@ -113,7 +113,12 @@ impl Prober {
 
     /// Makes it watch an idle job's link as closely as a working one's.
     pub fn never_rest(&mut self) {
-        self.activity.never_rests = true;
+        self.activity.watch = Watch::Always;
+    }
+
+    /// Learns that its frames cross no wire, so that trains of probes would only slow the job's calls.
+    pub fn forgo_trains(&mut self) {
+        self.activity.watch = Watch::OnLoss;
     }
 
     /// Learns that this rank has made a call. After a rest, the link may have gone bad unnoticed, and is tested.
@@ -126,11 +131,14 @@ impl Prober {
     pub fn handle_completion(&mut self, now: Time) {
         let Some(session) = self.judge.sessions.first() else { return };
         let free_at = self.activity.note_completion(now, session.base_round_trip());
-        self.round_at = free_at.filter(|_| self.config.rate.is_none()).unwrap_or(self.round_at);
+        self.round_at = free_at
+            .filter(|_| self.config.rate.is_none() && self.activity.watch != Watch::OnLoss)
+            .unwrap_or(self.round_at);
     }
 
     fn note_work(&mut self, now: Time) {
-        if !self.judge.sessions.is_empty() && self.activity.note_work(now) {
+        let is_watched = !self.judge.sessions.is_empty() && self.activity.watch != Watch::OnLoss;
+        if is_watched && self.activity.note_work(now) {
             self.round_at = self.round_at.min(now + ROUND);
             self.suspect(now, Size::Small, Direction::Both);
         }

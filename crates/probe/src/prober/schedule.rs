@@ -8,6 +8,7 @@ use std::time::Duration;
 use graywire_wire::{Direction, Time};
 
 use super::Prober;
+use crate::activity::Watch;
 use crate::budget::Share;
 use crate::session::{LONG_TRAIN, Session};
 use crate::signal::{Probe, Purpose, Signal, Size};
@@ -166,6 +167,7 @@ impl Prober {
         let rounds = if share == Share::BetweenCalls || is_urgent { 1 } else { 4 };
         let purpose = if is_resting { Purpose::Evidence } else { self.purpose };
         let (interval, wanted) = match is_resting {
+            true if self.activity.watch == Watch::OnLoss => (REST.0, 0),
             true => REST,
             // A loopback has no reflector to warn it, and needs no echoes.
             false if is_paced => (ROUND, 2 * LONG_TRAIN),
