@@ -4,6 +4,7 @@ All run an in-place f32 sum over 16 ranks, on the same fresh inputs, with every 
 sample is the slowest rank's time for one call, or for a small size its mean over a batch of calls.
 
 Graywire also runs `scenarios/floor.toml`, where its rival is the bandwidth floor and a sample is a step.
+Given an earlier version, it is set against that on all of these and on `scenarios/link-bound.toml`.
 """
 
 import argparse
@@ -48,7 +49,10 @@ Entrants = dict[str, Callable[[Work], Run]]
 LARGE, SMALL = Work("64 MiB", 64 * MIB, 2, 8), Work("4 KiB", 4096, 256, 1024)
 # The scenario gives its own sizes.
 FLOOR = Work("floor.toml", 0, 2, 6, "x floor")
-FLOOR_SCENARIO = HERE.parent.parent / "scenarios" / "floor.toml"
+# Its link goes gray in step 8, so the steps that count are the twin's and those that go round the link.
+LINK_BOUND = Work("link-bound.toml", 0, 10, 3, "x floor")
+SCENARIOS = HERE.parent.parent / "scenarios"
+MOST_OVER_BASELINE = 1.03
 MOST_OVER_FLOOR = {"ordered": 1.2, "exact": 1.7}
 
 # Graywire's entrant, the work, the rivals whose best it is set against, and the speed-up wanted.
@@ -86,7 +90,7 @@ def direct(program: str, servers: int, sum_mode: str, work: Work) -> Run:
 
 def fabric(program: str, sum_mode: str, work: Work) -> Run:
     with tempfile.NamedTemporaryFile() as file:
-        command = [program, "run", str(FLOOR_SCENARIO), "--report", file.name]
+        command = [program, "run", str(SCENARIOS / work.name), "--report", file.name]
         command += [
             "--set",
             f"job.sum={sum_mode}",
@@ -97,7 +101,6 @@ def fabric(program: str, sum_mode: str, work: Work) -> Run:
         if ended.returncode != 0:
             sys.exit(ended.stderr + ended.stdout)
         report = json.loads(Path(file.name).read_text())
-    # With no fault, a run and its twin are two samples of one thing.
     steps = [step for run in (report, report["twin"]) for step in run["steps"][work.warmup :]]
     samples = [step["comm_ms"] / report["floor_ms"] for step in steps]
     return Run(samples, report["wrong_elements"])
@@ -131,9 +134,9 @@ def mpi(program: str, transport: str, work: Work) -> Run:
 def race(entrants: Entrants, work: Work, rounds: int) -> dict[str, float]:
     """Prints every entrant's times, and returns its median of the rounds' medians."""
     runs: dict[str, list[list[float]]] = {name: [] for name in entrants}
-    for _ in range(rounds):
-        for name, enter in entrants.items():
-            run = enter(work)
+    for turn in range(rounds):
+        for name, enter in list(entrants.items())[:: -1 if turn % 2 else 1]:
+            run = enter(work=work)
             if run.wrong_elements != 0:
                 sys.exit(f"{name} gave {run.wrong_elements} wrong elements")
             runs[name].append(run.samples)
@@ -180,6 +183,24 @@ def judge_floor(versions: dict[str, str], rounds: int) -> None:
         judge(f"graywire {mode}: {ratio:.3f}x the floor, {most}x allowed", ratio <= most)
 
 
+def judge_baseline(versions: dict[str, str], rounds: int) -> None:
+    """Short runs differ by more than the limit, so they get more rounds."""
+    races = [
+        (f"{servers}x{RANKS // servers}", partial(direct, servers=servers), work, turns * rounds)
+        for work, turns in [(LARGE, 2), (SMALL, 5)]
+        for servers in (2, RANKS)
+    ]
+    races += [("fabric", fabric, FLOOR, rounds), ("fabric", fabric, LINK_BOUND, (rounds + 1) // 2)]
+    for shape, enter, work, turns in races:
+        mode = "exact" if work == LINK_BOUND else "ordered"
+        entrants: Entrants = {
+            f"{name} {shape}": partial(enter, program, sum_mode=mode)
+            for name, program in versions.items()
+        }
+        ours, theirs = race(entrants, work, turns).values()
+        judge(f"{ours / theirs:.3f}x the baseline's time", ours / theirs <= MOST_OVER_BASELINE)
+
+
 def judge_footprint(versions: dict[str, str]) -> None:
     print()
     for servers, (name, program) in product((2, RANKS), versions.items()):
@@ -197,11 +218,12 @@ def main() -> None:
         "small": lambda: judge_peers(versions, args.mpi, SMALL, args.rounds),
         "floor": lambda: judge_floor(versions, args.rounds),
         "footprint": lambda: judge_footprint(versions),
+        "baseline": lambda: args.baseline and judge_baseline(versions, args.rounds),
     }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--graywire", required=True, help="the graywire program")
     parser.add_argument("--baseline", help="an earlier graywire program, to run in turn with it")
-    parser.add_argument("--mpi", required=True, help="mpi.c, compiled")
+    parser.add_argument("--mpi", help="mpi.c, compiled")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--only", nargs="+", choices=parts, default=list(parts))
     args = parser.parse_args()
