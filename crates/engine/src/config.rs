@@ -8,6 +8,7 @@ use graywire_plan::{Layout, Schedule};
 use graywire_topology::NicMap;
 use graywire_transport::Recovery;
 use graywire_wire::datagram::batch_time;
+use graywire_wire::frame::MAX_OVERHEAD_BYTES;
 use graywire_wire::{Key, Rank, Rate, Scale, Topology};
 use serde::{Deserialize, Serialize};
 
@@ -136,7 +137,11 @@ impl Network {
     fn sizes_for_kernel(&self) -> Sizes {
         // As many pages as one datagram can refer to.
         let most_bytes = 56 << 10;
-        let piece_bytes = most_bytes - most_bytes % self.frame_bytes.clamp(1, most_bytes);
+        // A piece of several frames leaves room for the first one's longer header.
+        let piece_bytes = match most_bytes / self.frame_bytes.max(1) {
+            frames @ 2.. => frames * self.frame_bytes.max(1) - MAX_OVERHEAD_BYTES,
+            _ => most_bytes.min(self.frame_bytes),
+        };
         Sizes {
             piece_bytes,
             window_bytes: (1 << 20) + 4 * piece_bytes,

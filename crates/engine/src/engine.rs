@@ -395,7 +395,10 @@ impl Engine {
     /// interrupts.
     pub fn coalesce_interval(&self) -> Duration {
         let is_busy = self.links.multipath.exceeds(2 * self.config.network.piece_bytes());
-        if is_busy { self.links.multipath.carriers()[0].batch_interval() } else { Duration::ZERO }
+        let homes = self.config.map.homes_of(self.config.rank);
+        let carriers = self.links.multipath.carriers().iter().enumerate();
+        let in_use = carriers.filter(|&(index, _)| is_busy && homes.contains(&self.link_of(index)));
+        in_use.map(|(_, carrier)| carrier.batch_interval()).min().unwrap_or_default()
     }
 
     /// Whether this rank may stop without delaying anyone or leaving half a result in a buffer.

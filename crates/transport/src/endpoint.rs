@@ -322,7 +322,7 @@ impl Endpoint {
     pub fn batch_interval(&self) -> Duration {
         let (queueing, target) =
             (self.context.coupled.queueing(), self.context.config.queue_time());
-        if queueing < target / 4 { Duration::ZERO } else { queueing.min(target) / 8 }
+        if queueing < target / 4 { Duration::ZERO } else { queueing.min(target) / 2 }
     }
 
     /// The next thing to act on.

@@ -64,10 +64,14 @@ impl Outbox {
         Some(message.order + (company * self.offset / message.message.body.len().max(1)) as u64)
     }
 
-    /// Takes up to `limit_bytes` from the upcoming message.
-    pub fn cut(&mut self, limit_bytes: usize) -> Option<SegmentRef> {
+    /// Takes up to `limit_bytes` from the upcoming message. The first of several cuts takes `opening_bytes` less, if
+    /// the last has room for them.
+    pub fn cut(&mut self, limit_bytes: usize, opening_bytes: usize) -> Option<SegmentRef> {
         let left = self.messages.get(self.cursor)?.message.body.len() - self.offset;
-        let bytes = left.min(limit_bytes);
+        let is_shortened = self.offset == 0
+            && left > limit_bytes
+            && left.next_multiple_of(limit_bytes) - left >= opening_bytes;
+        let bytes = if is_shortened { limit_bytes - opening_bytes } else { left.min(limit_bytes) };
         let cut = SegmentRef {
             message: self.delivered + self.cursor as u64,
             offset: self.offset as u32,

@@ -14,6 +14,7 @@ use graywire_wire::{FrameKind, Scale};
 
 use crate::outbound::LEAST_HOLE_BYTES;
 use crate::signer::{Signer, StreamId, TAG_BYTES};
+use crate::tuning::OPENING_BYTES;
 use crate::{HEAD_BYTES, MAX_BODY_BYTES, TransportConfig};
 
 const URGENT: u8 = 1;
@@ -26,7 +27,7 @@ const BARE: u8 = 1 << 5;
 /// All of a frame that has none of the optional fields, but for its payload.
 const LEAST_OVERHEAD_BYTES: usize = HEADER_BYTES + 11 + TRAILER_BYTES;
 /// The same for one that has them all.
-pub const MAX_SEGMENT_OVERHEAD_BYTES: usize = LEAST_OVERHEAD_BYTES + 12 + HEAD_BYTES + TAG_BYTES;
+pub const MAX_SEGMENT_OVERHEAD_BYTES: usize = LEAST_OVERHEAD_BYTES + OPENING_BYTES;
 
 /// The bytes on the original's wire that a frame of a scale model stands for, if the model's full
 /// frames hold `frame_bytes`. Only bulk payload has shrunk, and each frame of a train has a header.

@@ -16,9 +16,6 @@ use crate::signer::StreamId;
 use crate::window::CongestionWindow;
 use crate::{FlowId, HEAD_BYTES, Outbound, Recovery, TransportConfig, TransportEvent};
 
-/// The most full frames between requests for an acknowledgement.
-const MAX_UNASKED_FRAMES: usize = 32;
-
 /// What a sender knows that dies with its stream.
 struct StreamState {
     stream: StreamId,
@@ -303,7 +300,7 @@ impl Sender {
         if let Some(place) = progress.flight.repair() {
             return Some((place, Reason::Repair));
         }
-        let cut = self.outbox.cut(limit_bytes)?;
+        let cut = self.outbox.cut(limit_bytes, config.opening_bytes(limit_bytes))?;
         Some((progress.flight.push(cut, weight_bytes(config, cut)), Reason::New))
     }
 
@@ -314,13 +311,10 @@ impl Sender {
         cut: SegmentRef,
         reason: Reason,
     ) -> bool {
-        let frames = |count| config.scale.frames_bytes(count, config.frame_bytes);
-        let interval =
-            (window / 8).max((window / 2).min(frames(4))).min(frames(MAX_UNASKED_FRAMES));
         let unasked = &mut self.progress.unasked_bytes;
         *unasked += weight_bytes(config, cut);
         let ask = cut.last
-            || *unasked >= interval
+            || *unasked >= config.ack_interval_bytes(window)
             || reason == Reason::Probe
             || reason == Reason::Repair && config.recovery == Recovery::Selective;
         if ask {

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use graywire_wire::Rate;
 
-use crate::TransportConfig;
+use crate::signer::TAG_BYTES;
+use crate::{HEAD_BYTES, TransportConfig};
 
 /// Windows are not divided more finely than this. A frame of this payload also fits IPv6's least MTU, so it is
 /// the `BASE_PLPMTU` of RFC 8899.
@@ -17,6 +18,8 @@ const GRAIN_BYTES: usize = 1024;
 const QUEUE_TIME: Duration = Duration::from_millis(2);
 /// What a window keeps after congestion has lost it a frame, as in CUBIC (RFC 9438).
 pub(crate) const BETA: f32 = 0.7;
+/// A segment's optional fields, all of which a message's first has.
+pub(crate) const OPENING_BYTES: usize = 12 + HEAD_BYTES + TAG_BYTES;
 /// How many senders to allow for before the receiver has said.
 pub(crate) const PRESUMED_SENDERS: u16 = 16;
 
@@ -89,6 +92,21 @@ impl TransportConfig {
     /// those once the NIC's window has been found to hold several.
     pub(crate) fn interleaved_messages(&self, nic_window_bytes: usize) -> usize {
         if self.rate.is_none() && nic_window_bytes >= 8 << 16 { 0 } else { 8 }
+    }
+
+    /// How much less payload a message's first frame has than the next, to make up for its longer header. Segmentation
+    /// offload carries only datagrams of one size together, so the message then crosses the kernel once and not twice.
+    pub(crate) fn opening_bytes(&self, segment_bytes: usize) -> usize {
+        let is_offloaded = self.rate.is_none() && segment_bytes == self.frame_bytes;
+        let shared_bytes = usize::from(self.authenticate_data) * TAG_BYTES;
+        if is_offloaded { OPENING_BYTES - shared_bytes } else { 0 }
+    }
+
+    /// How much of this window is sent between requests for an acknowledgement.
+    pub(crate) fn ack_interval_bytes(&self, window_bytes: usize) -> usize {
+        let frames = |count| self.scale.frames_bytes(count, self.frame_bytes);
+        let least_bytes = (window_bytes / 2).min(frames(4));
+        (window_bytes / 8).clamp(least_bytes, frames(32))
     }
 
     /// The longest that an acknowledgement waits for a frame to travel with. An emulated NIC batches frames itself.

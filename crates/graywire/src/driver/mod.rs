@@ -270,7 +270,7 @@ impl Driver {
         // Polling pays only while waits are short. So it may use half as much time as work has, and more only if calls
         // are brief. A call that waits for the network thus sleeps.
         let mut credit = if poller.call_time < self.spin { self.spin } else { Duration::ZERO };
-        let mut is_polling = false;
+        let (mut is_polling, mut most_credit) = (false, self.spin);
         loop {
             let turn = self.with_core(|core| core.turn(&self.inbox, take(&mut is_polling)))?;
             if slot.is_done() || turn.at >= until {
@@ -280,7 +280,7 @@ impl Driver {
             let ended = now();
             let took = ended - std::mem::replace(&mut turn_at, ended);
             if turn.had_input || turn.wake <= turn.at {
-                (busy_at, credit) = (turn.at, (credit + took / 2).min(self.spin));
+                (busy_at, credit) = (turn.at, (credit + took / 2).min(most_credit));
             } else {
                 credit = credit.saturating_sub(took);
             }
@@ -288,6 +288,8 @@ impl Driver {
                 continue;
             }
             if let Some(end) = turn.coalesce {
+                // The link is the limit, so no poll would end the call any sooner.
+                (credit, most_credit) = (Duration::ZERO, Duration::ZERO);
                 std::thread::sleep(end.min(until) - now());
             } else if !credit.is_zero() {
                 match turn.at - busy_at < BUSY_POLL {
