@@ -10,6 +10,8 @@ use graywire_sum::{Dtype, Op, SumMode};
 use graywire_wire::Rank;
 use serde::{Deserialize, Serialize};
 
+use crate::shared_buffer::SharedBuffer;
+
 /// Names a communicator. Its members derive it alike from its name and its list of ranks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GroupId(pub u64);
@@ -41,6 +43,26 @@ pub trait Buffers: Any + Send {
     /// These bytes of the input. A simulation that keeps none makes them in `room`, which is as long.
     fn input_at<'a>(&'a self, bytes: Range<usize>, _room: &'a mut [u8]) -> Option<&'a [u8]> {
         self.input().get(bytes)
+    }
+
+    /// The buffer that is both the input and the output, if they are all of a shared one.
+    fn as_shared(&mut self) -> Option<&mut SharedBuffer> {
+        None
+    }
+}
+
+impl Buffers for SharedBuffer {
+    fn input(&self) -> &[u8] {
+        self.bytes()
+    }
+    fn output(&mut self) -> &mut [u8] {
+        self.bytes_mut()
+    }
+    fn lengths(&mut self) -> [usize; 2] {
+        [self.bytes().len(); 2]
+    }
+    fn as_shared(&mut self) -> Option<&mut SharedBuffer> {
+        Some(self)
     }
 }
 

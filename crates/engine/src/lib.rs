@@ -23,6 +23,7 @@ mod message;
 mod neighbours;
 pub mod outcome;
 mod processes;
+mod shared_buffer;
 
 pub use call::{
     Buffers, Call, Cause, Completion, Done, Error, FailedRank, GroupId, Request, Ticket,
@@ -37,3 +38,4 @@ pub use graywire_topology::{EndpointId, Interfaces, NicId, NicMap};
 pub use graywire_transport::{Block, Heap, MAX_SEGMENT_OVERHEAD_BYTES, Outbound, PrivateHeap};
 pub use group::settling_margin;
 pub use neighbours::Neighbours;
+pub use shared_buffer::SharedBuffer;

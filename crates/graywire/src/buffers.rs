@@ -1,7 +1,10 @@
 //! The caller's memory, in the forms that the engine can hold.
 
+use std::marker::PhantomData;
+use std::ops::{Deref, DerefMut};
+
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
-use graywire_engine::Buffers;
+use graywire_engine::{Buffers, SharedBuffer};
 use graywire_sum::Dtype;
 
 /// A type that collectives can carry.
@@ -30,5 +33,29 @@ impl<T: Element> Buffers for Owned<T> {
     }
     fn output(&mut self) -> &mut [u8] {
         cast_slice_mut(&mut self.output)
+    }
+}
+
+/// Elements in memory that [`Communicator::allocate`](crate::Communicator::allocate) has given. An all-reduce of them
+/// is spared two copies, and moves them to another address.
+pub struct SharedVec<T>(pub(crate) Box<SharedBuffer>, pub(crate) PhantomData<T>);
+
+impl<T> SharedVec<T> {
+    /// The same memory, for a [`Request`](crate::Request) that works in place.
+    pub fn into_buffers(self) -> Box<dyn Buffers> {
+        self.0
+    }
+}
+
+impl<T: Element> Deref for SharedVec<T> {
+    type Target = [T];
+    fn deref(&self) -> &[T] {
+        cast_slice(self.0.bytes())
+    }
+}
+
+impl<T: Element> DerefMut for SharedVec<T> {
+    fn deref_mut(&mut self) -> &mut [T] {
+        cast_slice_mut(self.0.bytes_mut())
     }
 }

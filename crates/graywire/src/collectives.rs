@@ -1,12 +1,17 @@
 //! The typed calls. Every member must make the same collectives in the same order.
 
-use graywire_engine::{Call, Done, Request};
+use std::any::Any;
+use std::marker::PhantomData;
+use std::sync::Arc;
+use std::time::Duration;
+
+use graywire_engine::{Call, Done, Request, SharedBuffer};
 use graywire_plan::{Collective, Member};
 use graywire_sum::Op;
 
 use crate::borrowed::block_on;
 use crate::buffers::Owned;
-use crate::{Communicator, Element, Error, Pending};
+use crate::{Communicator, Element, Error, Pending, SharedVec};
 
 impl Communicator {
     /// Returns once every member has called it.
@@ -17,6 +22,29 @@ impl Communicator {
     /// Combines all members' `data`, element by element, and leaves the result in each.
     pub fn all_reduce<T: Element>(&self, data: &mut [T], op: Op) -> Result<(), Error> {
         self.blocking(Collective::AllReduce, op, None, data)
+    }
+
+    /// Zeros in this rank's shared memory, which must not be used after a `fork`.
+    pub fn allocate<T: Element>(&self, elements: usize) -> SharedVec<T> {
+        let heap = Arc::clone(&self.driver().identity().heap);
+        let bytes = elements.saturating_mul(size_of::<T>());
+        SharedVec(Box::new(SharedBuffer::new(heap, bytes)), PhantomData)
+    }
+
+    /// As [`all_reduce`](Self::all_reduce), and quicker for large `data`. Other members may use either.
+    pub fn all_reduce_shared<T: Element>(
+        &self,
+        data: &mut SharedVec<T>,
+        op: Op,
+    ) -> Result<(), Error> {
+        let call = self.call(Collective::AllReduce, op, None, data);
+        let buffers = std::mem::replace(data, self.allocate(0)).into_buffers();
+        let handle = self.run_for(Request::Collective(call, buffers), Duration::MAX);
+        let result = handle.wait().map(drop);
+        if let Some(Ok(buffer)) = handle.take_buffers().map(|it| (it as Box<dyn Any>).downcast()) {
+            data.0 = buffer;
+        }
+        result
     }
 
     /// Combines all members' `data` into `root`'s. The others' is left as it was.

@@ -310,7 +310,7 @@ impl Communicator {
         Ok(Self { group, origin: group, _group_guard, members, member, ..self.clone() })
     }
 
-    fn driver(&self) -> &Arc<Driver> {
+    pub(crate) fn driver(&self) -> &Arc<Driver> {
         &self.process.0
     }
 

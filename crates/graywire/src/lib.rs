@@ -41,7 +41,7 @@ mod shm;
 mod tuning;
 mod watch;
 
-pub use buffers::Element;
+pub use buffers::{Element, SharedVec};
 pub use clock::now;
 pub use communicator::Communicator;
 pub use error::Error;
@@ -53,7 +53,7 @@ pub use settings::{Attachment, Settings, Socket, derive_key, fresh_key, read_key
 
 pub use graywire_engine::{
     Buffers, Call, Cause, Detection, Detour, Done, Event, FailedRank, GroupId, GroupSnapshot,
-    Network, NicLoad, Policy, Request, Snapshot, Striping,
+    Network, NicLoad, Policy, Request, SharedBuffer, Snapshot, Striping,
 };
 pub use graywire_plan::{Collective, Layout, Member, Schedule};
 pub use graywire_sum::{Dtype, Op, SumMode};

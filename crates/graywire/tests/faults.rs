@@ -200,3 +200,37 @@ fn strangers_are_counted_and_change_nothing() {
         );
     });
 }
+
+/// Rank 1 keeps to ordinary memory. Rank 3 sleeps through the deadline of one step, and later reads what it was lent.
+#[test]
+fn a_shared_buffer_gets_the_sum_or_stays_as_it_was() {
+    Job::of(&[1, 3]).run(|world| {
+        let (rank, elements) = (world.rank(), 700_001);
+        let mut data = world.allocate(elements);
+        for number in 0..5 {
+            let given = input(rank, number, elements);
+            data.copy_from_slice(&given);
+            let patience = Duration::from_secs(if number == 2 { 1 } else { 60 });
+            let hurried = world.with_deadline(patience);
+            if (rank, number) == (3, 2) {
+                std::thread::sleep(3 * patience);
+            }
+            let result = match rank {
+                1 => hurried.all_reduce(&mut data, Op::Sum),
+                _ => hurried.all_reduce_shared(&mut data, Op::Sum),
+            };
+            assert_eq!(result.is_err(), number == 2, "{result:?}");
+            let expected =
+                if result.is_ok() { job::sum(world.members(), number, elements) } else { given };
+            assert!(data[..] == expected, "wrong data after {result:?} in step {number}");
+            if result.is_err() {
+                data.fill(Default::default());
+                world.recover().unwrap();
+            }
+        }
+        let (alone, before) = (world.subgroup("alone", &[rank]).unwrap(), data.to_vec());
+        alone.all_reduce_shared(&mut data, Op::Sum).unwrap();
+        assert!(data[..] == before);
+        world.all_reduce_shared(&mut world.allocate::<f64>(0), Op::Sum).unwrap();
+    });
+}

@@ -14,7 +14,7 @@ pub trait Heap: Send + Sync {
 }
 
 /// Memory that is still being written.
-pub trait Block: AsMut<[u8]> + Send {
+pub trait Block: AsRef<[u8]> + AsMut<[u8]> + Send {
     /// Makes the first `bytes` shareable. The memory is freed when the last clone is dropped.
     fn freeze(self: Box<Self>, bytes: usize) -> Bytes;
 }

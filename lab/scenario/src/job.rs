@@ -49,6 +49,8 @@ pub struct Job {
     pub detour: Detour,
     /// Whether payload is authenticated too, and not just checksummed.
     pub authenticate_data: bool,
+    /// Whether real ranks have the library allocate their buffers.
+    pub shared_buffers: bool,
 }
 
 /// One all-reduce's buffer.
@@ -111,6 +113,7 @@ impl Job {
             "detection",
             "detour",
             "authenticate_data",
+            "shared_buffers",
         ])?;
         let bucket = Tensor { dtype: Dtype::F32, elements: 262_144 };
         let detection = match (keys.choice("detection")?, fabric.direct) {
@@ -136,6 +139,7 @@ impl Job {
             detection,
             detour: keys.choice("detour")?.unwrap_or_default(),
             authenticate_data: keys.choice("authenticate_data")?.unwrap_or_default(),
+            shared_buffers: keys.choice("shared_buffers")?.unwrap_or_default(),
         };
         if job.tensors().next().is_none() {
             return Err(keys.error("buckets", "a step needs a bucket or a scalar"));

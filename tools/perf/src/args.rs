@@ -48,6 +48,9 @@ pub struct Args {
     /// With no launcher: how many ranks each has.
     #[arg(short = 'g', long, default_value_t = 2)]
     pub(crate) nics: u32,
+    /// Have the library allocate the buffers of an all-reduce in place
+    #[arg(long)]
+    pub shared_buffers: bool,
     /// Also report each server's working memory, and the CPU that an idle rank uses.
     #[arg(long)]
     pub(crate) footprint: bool,

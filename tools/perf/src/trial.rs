@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytemuck::{cast_slice, cast_slice_mut};
-use graywire::{Buffers, Collective};
+use graywire::{Buffers, Collective, Communicator, SharedBuffer};
 
 use crate::args::Test;
 use crate::data::{Number, Source, Tables};
@@ -23,16 +23,25 @@ pub struct Trial {
 /// One allocation that holds a call's input and its output.
 pub struct Memory<T> {
     data: Vec<T>,
+    /// Stands for all of `data`, in an all-reduce in place.
+    shared: Option<Box<dyn Buffers>>,
     input: Range<usize>,
     output: Range<usize>,
 }
 
 impl<T: Number> Buffers for Memory<T> {
     fn input(&self) -> &[u8] {
-        cast_slice(&self.data[self.input.clone()])
+        self.shared
+            .as_ref()
+            .map_or_else(|| cast_slice(&self.data[self.input.clone()]), |it| it.input())
     }
     fn output(&mut self) -> &mut [u8] {
-        cast_slice_mut(&mut self.data[self.output.clone()])
+        self.shared
+            .as_mut()
+            .map_or_else(|| cast_slice_mut(&mut self.data[self.output.clone()]), |it| it.output())
+    }
+    fn as_shared(&mut self) -> Option<&mut SharedBuffer> {
+        self.shared.as_mut()?.as_shared()
     }
 }
 
@@ -69,15 +78,25 @@ impl Trial {
         Self { collective, elements: n, whole_elements: whole, rank, input_elements, runs }
     }
 
-    pub fn allocate<T: Number>(&self, in_place: bool) -> Box<Memory<T>> {
+    /// An all-reduce in place uses the memory of `sharer`, if there is one.
+    pub fn allocate<T: Number>(
+        &self,
+        in_place: bool,
+        sharer: Option<&Communicator>,
+    ) -> Box<Memory<T>> {
         let first = if in_place { 0 } else { self.input_elements };
         let (input, output) =
             (0..self.input_elements, first..first + self.runs.len() * self.elements);
-        Box::new(Memory { data: vec![T::narrow(1.0); input.end.max(output.end)], input, output })
+        let sharer = sharer.filter(|_| in_place && self.collective == Collective::AllReduce);
+        let shared = sharer.map(|it| it.allocate::<T>(self.elements).into_buffers());
+        let elements = if shared.is_some() { 0 } else { input.end.max(output.end) };
+        Box::new(Memory { data: vec![T::narrow(1.0); elements], shared, input, output })
     }
 
     pub fn fill<T: Number>(&self, tables: &Tables<T>, call: usize, memory: &mut Memory<T>) {
-        tables.fill(self.rank, call, &mut memory.data[memory.input.clone()]);
+        let data =
+            memory.shared.as_mut().map_or(&mut memory.data[..], |it| cast_slice_mut(it.output()));
+        tables.fill(self.rank, call, &mut data[memory.input.clone()]);
     }
 
     pub fn count_wrong<T: Number>(
@@ -86,7 +105,8 @@ impl Trial {
         call: usize,
         memory: &Memory<T>,
     ) -> usize {
-        let found = memory.data[memory.output.clone()].chunks(self.elements.max(1));
+        let data = memory.shared.as_ref().map_or(&memory.data[..], |it| cast_slice(it.input()));
+        let found = data[memory.output.clone()].chunks(self.elements.max(1));
         let runs = self.runs.iter().zip(found);
         runs.map(|(&(source, first), found)| tables.count_wrong(source, call, first, found)).sum()
     }

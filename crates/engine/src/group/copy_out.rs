@@ -2,16 +2,13 @@
 
 use std::collections::VecDeque;
 
-use graywire_sum::copy_past_cache;
 use graywire_wire::prefetch;
 
 use super::executor::PendingCall;
-use super::results::Pieces;
+use super::results::{Pieces, put};
 use crate::effects::Effects;
 use crate::{Buffers, Done, Event, GroupId, Ticket};
 
-/// A result this large would not stay in a core's share of the cache anyway.
-const UNCACHED_BYTES: usize = 2 << 20;
 /// How far ahead of the copying to ask for pieces.
 const PREFETCHED_PIECES: usize = 4;
 
@@ -31,7 +28,11 @@ pub(super) struct CopyOut {
 
 impl CopyOut {
     pub fn push(&mut self, seq: u64, pending: PendingCall, effects: &mut Effects) {
-        let PendingCall { ticket, buffers, call, run, .. } = pending;
+        let PendingCall { ticket, mut buffers, call, mut run, .. } = pending;
+        let whole = run.as_mut().and_then(|run| run.results.whole.take());
+        if let Some((whole, buffer)) = whole.zip(buffers.as_shared()) {
+            buffer.replace(whole);
+        }
         let pieces = run.map(|run| run.end(&mut effects.garbage)).filter(|_| !call.is_rendezvous());
         let (seq, done, pieces) = (Some(seq), Done::Finished, pieces.unwrap_or_default());
         self.queue.push_back(Committed { seq, done, ticket, buffers, pieces });
@@ -60,11 +61,7 @@ impl CopyOut {
             {
                 let ahead = call.pieces.len().checked_sub(PREFETCHED_PIECES);
                 ahead.inspect(|&ahead| prefetch(&call.pieces[ahead].1[..]));
-                if output.len() >= UNCACHED_BYTES {
-                    copy_past_cache(&mut output[offset..], &piece);
-                } else {
-                    output[offset..][..piece.len()].copy_from_slice(&piece);
-                }
+                put(output, offset, &piece);
                 bytes = bytes.saturating_sub(piece.len());
             }
             if !call.pieces.is_empty() {

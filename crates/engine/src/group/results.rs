@@ -3,6 +3,7 @@
 //! Pieces are normally kept where they are. But in a large call each would then take a block out of
 //! circulation, and the next piece would arrive in one that is not in the cache. So they may be *compacted*
 //! instead: streamed to slabs, which reads nothing and evicts nothing, while a few warm blocks go round.
+//! For a shared buffer they are *gathered* in the block that will take its place.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,6 +14,8 @@ use graywire_transport::{Block, Heap};
 
 /// A smaller result may well stay in the cache until it has committed.
 pub(super) const LEAST_COMPACTED_BYTES: usize = 4 << 20;
+/// A result this large would not stay in a core's share of the cache anyway.
+const UNCACHED_BYTES: usize = 2 << 20;
 const SLAB_BYTES: usize = 2 << 20;
 const LINE_BYTES: usize = 64;
 
@@ -24,6 +27,8 @@ pub(super) struct ResultBuffer {
     /// Where slabs come from, if pieces are to be compacted.
     heap: Option<Arc<dyn Heap>>,
     slab: Option<Slab>,
+    /// The whole result, if pieces are to be gathered.
+    pub whole: Option<Box<dyn Block>>,
     pieces: Pieces,
     /// How many to make room for when the first comes.
     expected: usize,
@@ -42,13 +47,17 @@ impl ResultBuffer {
         Self { heap: Some(heap), ..Self::default() }
     }
 
+    pub fn gathered_in(whole: Box<dyn Block>) -> Self {
+        Self { whole: Some(whole), ..Self::default() }
+    }
+
     pub fn expect(&mut self, pieces: usize) {
         self.expected = pieces;
     }
 
     /// Whether pieces are copied as they come.
     pub fn is_compacted(&self) -> bool {
-        self.heap.is_some()
+        self.heap.is_some() || self.whole.is_some()
     }
 
     pub fn bytes(&self) -> usize {
@@ -57,6 +66,9 @@ impl ResultBuffer {
 
     pub fn push(&mut self, offset: usize, piece: Bytes) {
         self.bytes += piece.len();
+        if let Some(whole) = &mut self.whole {
+            return put((**whole).as_mut(), offset, &piece);
+        }
         self.pieces.reserve_exact(std::mem::take(&mut self.expected));
         if self.slab.as_ref().is_some_and(|slab| slab.used_bytes + piece.len() > SLAB_BYTES) {
             self.seal();
@@ -85,6 +97,15 @@ impl ResultBuffer {
             let slab = block.freeze(used_bytes);
             self.pieces.extend(contents.into_iter().map(|(at, place)| (at, slab.slice(place))));
         }
+    }
+}
+
+/// Copies a piece to its place in a whole result.
+pub(super) fn put(output: &mut [u8], offset: usize, piece: &[u8]) {
+    if output.len() >= UNCACHED_BYTES {
+        copy_past_cache(&mut output[offset..], piece);
+    } else {
+        output[offset..][..piece.len()].copy_from_slice(piece);
     }
 }
 

@@ -96,6 +96,8 @@ pub(super) struct Run {
     awaited_finals: usize,
     /// Held for as long as peers may read the input.
     pub lease: Option<InputLease>,
+    /// The input, if pieces of it need not be copies.
+    pub lent: Option<Bytes>,
     pub results: ResultBuffer,
 }
 
@@ -121,6 +123,7 @@ impl Run {
             unfinished: tasks.len(),
             awaited_finals: finals,
             lease,
+            lent: None,
             results,
         };
         run.results.expect(tasks.iter().filter(|task| task.keep.is_some()).count());
@@ -319,8 +322,11 @@ impl Run {
         }
         let is_passed_on = slots.len() == task.inputs.len()
             && slots.iter().all(|it| matches!(it, PieceSlot::Filled(_)));
-        let mut product = match task.action {
-            Action::Copy if is_passed_on => None,
+        let mut product = match (task.action, &task.inputs[..], &self.lent) {
+            (Action::Copy, ..) if is_passed_on => None,
+            (Action::Copy, &[Input::Own(first)], Some(lent)) => {
+                Some((lent.slice(first * element_bytes..first * element_bytes + bytes), false))
+            }
             _ => Some(make(task, &operands, &self.reduction, packing, &*resources.heap)?),
         };
         drop(operands);

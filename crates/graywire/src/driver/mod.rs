@@ -22,7 +22,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use graywire_engine::{Done, Engine, GroupId, NicMap, Request, Snapshot};
+use graywire_engine::{Done, Engine, GroupId, Heap, NicMap, Request, Snapshot};
 use graywire_plan::Layout;
 use graywire_wire::Time;
 use parking_lot::Mutex;
@@ -49,6 +49,7 @@ pub struct Identity {
     pub layout: Arc<Layout>,
     pub nics: Arc<NicMap>,
     pub incarnation: u32,
+    pub heap: Arc<dyn Heap>,
 }
 
 pub struct Driver {

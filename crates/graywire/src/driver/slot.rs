@@ -7,7 +7,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, OnceLock, mpsc};
 
-use graywire_engine::{Buffers, Done, Request};
+use graywire_engine::{Buffers, Done, Request, SharedBuffer};
 use graywire_wire::Time;
 use parking_lot::{Condvar, Mutex};
 
@@ -116,6 +116,12 @@ impl Buffers for LentBuffers {
     }
     fn output(&mut self) -> &mut [u8] {
         self.buffers.as_mut().map_or(&mut [], |buffers| buffers.output())
+    }
+    fn lengths(&mut self) -> [usize; 2] {
+        self.buffers.as_mut().map_or([0; 2], |buffers| buffers.lengths())
+    }
+    fn as_shared(&mut self) -> Option<&mut SharedBuffer> {
+        self.buffers.as_mut()?.as_shared()
     }
 }
 

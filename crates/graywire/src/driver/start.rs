@@ -274,6 +274,7 @@ impl Registration {
         let local_ranks = layout.members_of(layout.server_of(rank));
         let (heap, heap_file) =
             SharedHeap::create(local_ranks.len()).during("making shared memory")?;
+        let callers_heap = Arc::new(heap.clone());
         let watched = Monitored {
             neighbours: LocalPeers::new(
                 listener,
@@ -336,7 +337,7 @@ impl Registration {
             size,
         };
         Ok(Driver {
-            identity: Identity { settings, layout, nics, incarnation },
+            identity: Identity { settings, layout, nics, incarnation, heap: callers_heap },
             core: Mutex::new(Some(Core::new(parts))),
             driver_lock: Mutex::new(poller),
             outer_poller,

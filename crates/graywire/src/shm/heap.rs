@@ -63,6 +63,8 @@ struct FreeLists {
 struct Free {
     /// When each was freed, and its offset; the oldest first.
     warm: VecDeque<(u64, usize)>,
+    /// How much of the oldest has gone cold, since a caller's buffer is too large to go at once.
+    cooled_bytes: usize,
     cold: Vec<usize>,
 }
 
@@ -106,9 +108,10 @@ impl SharedHeap {
     /// that was all of them, which ends this sweep.
     pub fn sweep(&self) -> bool {
         let mut free_lists = self.0.free_lists.lock();
-        let (before, warm_bytes) = (free_lists.swept_at, free_lists.warm_bytes);
-        while self.0.cool_oldest(&mut free_lists, before) {
-            if warm_bytes - free_lists.warm_bytes >= SWEPT_BYTES {
+        let (before, mut swept_bytes) = (free_lists.swept_at, 0);
+        while let Some(bytes) = self.0.cool_oldest(&mut free_lists, before) {
+            swept_bytes += bytes;
+            if swept_bytes >= SWEPT_BYTES {
                 return false;
             }
         }
@@ -151,6 +154,7 @@ impl Inner {
         free_lists.peak_bytes = free_lists.peak_bytes.max(free_lists.live_bytes);
         let free = free_lists.sizes.entry(size).or_default();
         if let Some((_, offset)) = free.warm.pop_back() {
+            free.cooled_bytes *= usize::from(!free.warm.is_empty());
             free_lists.warm_bytes -= counted;
             return offset;
         }
@@ -158,7 +162,7 @@ impl Inner {
         // Without this, a job that moved from one size to another would keep the peak of each.
         while free_lists.live_bytes + free_lists.warm_bytes
             > free_lists.peak_bytes * 3 / 2 + SLACK_BYTES
-            && self.cool_oldest(free_lists, u64::MAX)
+            && self.cool_oldest(free_lists, u64::MAX).is_some()
         {}
         cold.unwrap_or_else(|| self.extend(free_lists, size, self.alignment(size)))
     }
@@ -184,21 +188,22 @@ impl Inner {
         offset
     }
 
-    /// Makes the oldest warm block cold, if it was freed `before` that count.
-    fn cool_oldest(&self, free_lists: &mut FreeLists, before: u64) -> bool {
+    /// Makes some of the oldest warm block cold, if it was freed `before` that count, and says how much.
+    fn cool_oldest(&self, free_lists: &mut FreeLists, before: u64) -> Option<usize> {
         let large = free_lists.sizes.range_mut(LARGE_BYTES..);
         let fronts = large.filter_map(|(&size, free)| Some((*free.warm.front()?, size, free)));
-        match fronts.min_by_key(|(front, ..)| *front) {
-            Some(((freed_at, offset), size, free)) if freed_at < before => {
-                free.warm.pop_front();
-                free.cold.push(offset);
-                free_lists.warm_bytes -= size;
-                // SAFETY: the block is free, and the lock keeps it so.
-                unsafe { self.mapping.discard(&(offset..offset + size)) };
-                true
-            }
-            _ => false,
+        let oldest = fronts.min_by_key(|(front, ..)| *front);
+        let ((_, offset), size, free) = oldest.filter(|((freed_at, _), ..)| *freed_at < before)?;
+        let part = offset + free.cooled_bytes..offset + size.min(free.cooled_bytes + SWEPT_BYTES);
+        // SAFETY: the block is free, and the lock keeps it so.
+        unsafe { self.mapping.discard(&part) };
+        free.cooled_bytes = (part.end - offset) % size;
+        if free.cooled_bytes == 0 {
+            free.warm.pop_front();
+            free.cold.push(offset);
+            free_lists.warm_bytes -= size;
         }
+        Some(part.len())
     }
 }
 
@@ -286,6 +291,19 @@ mod tests {
         heap.sweep();
         heap.sweep();
         assert_eq!(resident_mib(&file), 30);
+    }
+
+    #[test]
+    fn a_large_block_goes_cold_a_little_at_a_time() {
+        let (heap, file) = SharedHeap::create(2).unwrap();
+        let file = File::from(file);
+        drop(filled(&heap, 32 << 20, 1));
+        heap.sweep();
+        heap.sweep();
+        assert_eq!(resident_mib(&file), 30);
+        drop(filled(&heap, 32 << 20, 1));
+        (0..2).for_each(|_| while !heap.sweep() {});
+        assert_eq!(resident_mib(&file), 0);
     }
 
     #[test]

@@ -10,7 +10,6 @@
 mod housekeeping_tasks;
 mod line;
 
-use std::any::Any;
 use std::time::Duration;
 
 use graywire::{
@@ -33,7 +32,7 @@ const LEAST_AGREEMENT_DEADLINE: Duration = Duration::from_secs(2);
 struct Slot {
     problem: Problem,
     /// The library has it during a call.
-    buffer: Option<Box<Buffer>>,
+    buffer: Option<Box<dyn Buffers>>,
     /// How the last call ended, until its buffer has been checked.
     unchecked: Option<Outcome>,
 }
@@ -60,9 +59,9 @@ pub fn serve() -> Result<(), crate::Error> {
     let broken = |error: graywire::Error| crate::Error::Broken(error.to_string());
     let (scenario, reporter, commands) = line::open()?;
     let settings = Settings::from_env().map_err(broken)?;
-    let mut slots = make_slots(&scenario)?;
     let world = Communicator::connect(settings).map_err(broken)?;
     reporter.relay_events(&world);
+    let mut slots = make_slots(&scenario, &world)?;
     let worker = Worker { scenario, world, reporter };
     let halt = worker.train(&mut slots, &commands);
     worker.reporter.flush();
@@ -73,7 +72,7 @@ pub fn serve() -> Result<(), crate::Error> {
     }
 }
 
-fn make_slots(scenario: &Scenario) -> std::io::Result<Vec<Slot>> {
+fn make_slots(scenario: &Scenario, world: &Communicator) -> std::io::Result<Vec<Slot>> {
     let slots = (0..).zip(scenario.job.tensors()).map(|(index, tensor)| {
         Ok(Slot {
             problem: Problem {
@@ -84,7 +83,10 @@ fn make_slots(scenario: &Scenario) -> std::io::Result<Vec<Slot>> {
                 elements: tensor.elements,
                 sum: scenario.job.sum,
             },
-            buffer: Some(Box::new(Buffer::new(tensor.bytes())?)),
+            buffer: Some(match scenario.job.shared_buffers {
+                true => world.allocate::<u8>(tensor.bytes()).into_buffers(),
+                false => Box::new(Buffer::new(tensor.bytes())?),
+            }),
             unchecked: None,
         })
     });
@@ -226,8 +228,7 @@ impl Worker {
         let id = slot.problem.id;
         slot.unchecked = Some(outcome.clone());
         self.record(now(), Act::Returned { id, outcome });
-        let buffer = handle.take_buffers().map(|buffer| buffer as Box<dyn Any>);
-        slot.buffer = buffer.and_then(|buffer| buffer.downcast().ok());
+        slot.buffer = handle.take_buffers();
     }
 
     fn record(&self, at: Time, act: Act) {

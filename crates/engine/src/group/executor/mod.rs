@@ -233,7 +233,12 @@ impl Executor {
         while budget.work_bytes > 0 {
             self.deferred.send_excess(&mut budget.network_bytes, context);
             let ready = |pace| Some((self.find_ready(pace, budget)?, pace));
-            let Some((index, pace)) = PRIORITY.into_iter().find_map(ready) else {
+            // To stage a lent input costs nothing, and lets the peers go on while this rank is not running.
+            let is_lent = |&(index, _): &(usize, _)| {
+                self.pending[index].run.as_ref().is_some_and(|run| run.lent.is_some())
+            };
+            let first = ready(FlowClass::Stage).filter(is_lent);
+            let Some((index, pace)) = first.or_else(|| PRIORITY.into_iter().find_map(ready)) else {
                 self.deferred.send_any(&mut budget.network_bytes, context);
                 break;
             };
@@ -299,7 +304,7 @@ impl Executor {
         };
         let nought = call.is_rendezvous().then(|| vec![0]);
         let input = nought.as_ref().map_or(&**buffers, |it| it);
-        let is_compacted = run.results.is_compacted();
+        let (is_compacted, is_lent) = (run.results.is_compacted(), run.lent.is_some());
         let (task, piece) = match run.execute(
             pace,
             budget.packing,
@@ -322,11 +327,17 @@ impl Executor {
         };
 
         let length = piece.bytes.len();
-        let is_new = task.action != Action::Copy || matches!(task.inputs[0], Input::Own(_));
-        let touched_bytes =
-            if is_new || is_compacted { length * task.inputs.len() } else { HANDLING_BYTES };
+        let is_own = matches!(task.inputs[0], Input::Own(_));
+        let is_new = task.action != Action::Copy || is_own && !is_lent;
+        // A lent piece is still read soon, for its checksums, unless it stays in the server.
+        let is_only_lent = is_lent && is_own && pace == FlowClass::Stage;
+        let touched_bytes = if is_new || is_compacted && !is_only_lent {
+            length * task.inputs.len()
+        } else {
+            HANDLING_BYTES
+        };
         budget.work_bytes = budget.work_bytes.saturating_sub(touched_bytes);
-        let (tag, staged) = (task.tag, pace == FlowClass::Stage);
+        let (tag, staged) = (task.tag, pace == FlowClass::Stage && !is_only_lent);
         let label =
             Label { number, signature: digest.signature, tag, partial: piece.partial, staged };
         for &to in task.to.iter().filter(|&&to| to != me) {

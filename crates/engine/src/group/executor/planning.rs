@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use graywire_plan::{Member, Planner};
+use graywire_plan::{Collective, Member, Planner};
 
 use super::{Budget, CallProgress, Executor, PendingCall};
-use crate::Call;
 use crate::entry::encode;
 use crate::group::Resources;
 use crate::group::membership::{Membership, SendContext};
@@ -14,6 +13,7 @@ use crate::group::product::share;
 use crate::group::results::{LEAST_COMPACTED_BYTES, ResultBuffer};
 use crate::group::run::Run;
 use crate::message::{Label, MessageKind};
+use crate::{Call, SharedBuffer};
 
 /// Calls are planned only this many tasks ahead of the one that is being fed. A step's plans would
 /// otherwise take megabytes and be out of the cache when used, and none could follow a re-plan.
@@ -69,9 +69,14 @@ impl Executor {
         let cursor = if pending.run.is_some() { self.cursor } else { Default::default() };
         let (mut tasks, rest) = planner.plan_part(context.membership.me, &shape, cursor);
         self.deferred.suit(planner, context.membership.me);
+        let may_lend = pending.run.is_none()
+            && pending.call.collective == Collective::AllReduce
+            && !pending.call.is_rendezvous();
+        let lent = pending.buffers.as_shared().filter(|_| may_lend).map(SharedBuffer::lend);
         let (input, signature) = (pending.buffers.input(), pending.digest.signature);
         let least_bytes = self.resources.network.scale.shrink(LEAST_OFFERED_BYTES);
         let may_offer = pending.run.is_none()
+            && lent.is_none()
             && !self.readers.is_empty()
             && input.len() >= least_bytes
             && self.resources.neighbours.is_readable(input);
@@ -89,14 +94,13 @@ impl Executor {
             run.extend(tasks);
             run
         } else {
-            let results =
-                self.resources.result_buffer(pending.buffers.lengths()[1], context.membership);
-            pending.run.insert(Box::new(Run::new(
-                tasks,
-                call.reduction(context.membership),
-                lease,
-                results,
-            )))
+            let results = match (&lent, pending.buffers.lengths()[1]) {
+                (Some(_), bytes) => ResultBuffer::gathered_in(self.resources.heap.allocate(bytes)),
+                (None, bytes) => self.resources.result_buffer(bytes, context.membership),
+            };
+            let mut run = Run::new(tasks, call.reduction(context.membership), lease, results);
+            run.lent = lent;
+            pending.run.insert(Box::new(run))
         };
         if let Some(cursor) = rest {
             (self.cursor, budget.work_bytes) = (cursor, 0);
