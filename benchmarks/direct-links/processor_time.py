@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""The processor time that a rank takes for each GiB that it sums, beside Gloo's, on links with a capped rate.
+"""The processor time that a rank takes for each GiB that it sums, beside Gloo's, under a rate cap.
 
-Each server is a network namespace on one bridge, whose ports hold the links to the rate. Only the time within
-the calls counts, on all of a rank's threads, and every result is checked. It needs root, and PyTorch for Gloo.
+Each server is a network namespace on one bridge, whose ports hold the links to the rate. Only the time
+within the calls counts, on all of a rank's threads, and every result is checked. It needs root, and
+PyTorch for Gloo.
 
     cargo build --release
     benchmarks/direct-links/processor_time.py --ranks 4
