@@ -3,7 +3,7 @@
 The tag `baseline` is commit `c566c78`: the first on which `graywire run scenarios/gray-link.toml` went
 from start to finish as real processes with every promise held. Later versions are measured against it.
 
-    benchmarks/peers/run --baseline
+    benchmarks/peers/run --baseline 8945850
 
 builds it under `target/`, and gives it a turn in every row of the comparison with other libraries and on
 `scenarios/floor.toml`. The tag has no `graywire perf`, so what is built is 8945850, two commits later, which adds

@@ -691,3 +691,11 @@ Written by the author of the changes. They have yet to have a second reader.
 | What counts as a *late* frame | The rule is the same: 5 ms after its batch should have gone. But batches are twice as long between 4 and 65 Mbit/s, so **there a frame may be later than before:** 9.5 ms after it was due at 12 Mbit/s, where it was 6.7. The most is still 12 |
 | The judge's `date_verdicts` | It passes over the scheduler's verdicts, so an outage is still dated by the monitor's verdict behind it, as it was before there were any |
 | `health.rs`: `left` | A late link's verdict is now given in the scheduler's name, since a monitor's alone takes nothing out. The expected links are the same |
+## Datagrams of one size
+
+Written by the author of the change. It has yet to have a second reader. No assertion, seed or limit changed. Two snapshots moved, since a message's first frame is 68 bytes shorter in direct mode.
+
+| Snapshot | Change |
+|---|---|
+| `throughput_by_loss` | Direct, selective repeat: **96.5 to 94.3%** at 2% loss, 93.4 to 93.7 at 5%, and 76.7 to 76.6 at 20%. Go-back-N moved by 0.3 at most |
+| `time_to_a_verdict` | Direct and busy, median and worst in ms. Slower: 0.5% up, **35 and 56 to 49 and 89**; 0.5% down, 38 to 44 at the median. Quicker: 5% up, 123 to 21 at worst; large frames, 314 and 541 to 198 and 345 |
