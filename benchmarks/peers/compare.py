@@ -53,7 +53,7 @@ FLOOR = Work("floor.toml", 0, 2, 6, "x floor")
 LINK_BOUND = Work("link-bound.toml", 0, 10, 3, "x floor")
 SCENARIOS = HERE.parent.parent / "scenarios"
 MOST_OVER_BASELINE = 1.03
-MOST_OVER_FLOOR = {"ordered": 1.2, "exact": 1.7}
+MOST_OVER_FLOOR = {"ordered": 1.2, "exact": 1.7, "shared": 1.2}
 
 # Graywire's entrant, the work, the rivals whose best it is set against, and the speed-up wanted.
 TARGETS = [
@@ -62,8 +62,9 @@ TARGETS = [
     ("graywire 2x8 exact", LARGE, ["gloo"], 1.0),
     ("graywire 16x1 ordered", LARGE, ["gloo"], 1.2),
     ("graywire 16x1 ordered", LARGE, ["mpi tcp"], 1.2),
+    ("graywire 16x1 shared", LARGE, ["gloo"], 1.5),
     ("graywire 16x1 ordered", SMALL, ["gloo"], 1.0),
-    ("graywire 16x1 ordered", SMALL, ["mpi tcp"], 0.5),
+    ("graywire 16x1 ordered", SMALL, ["mpi tcp"], 1.0),
 ]
 
 
@@ -84,11 +85,11 @@ def perf(program: str, servers: int, sum_mode: str, work: Work, *extra: str) -> 
     return merged(subprocess.check_output([*command, "--json", *extra], text=True))
 
 
-def direct(program: str, servers: int, sum_mode: str, work: Work) -> Run:
-    return in_place(perf(program, servers, sum_mode, work))
+def direct(program: str, servers: int, sum_mode: str, work: Work, shared: bool = False) -> Run:
+    return in_place(perf(program, servers, sum_mode, work, *["--shared-buffers"] * shared))
 
 
-def fabric(program: str, sum_mode: str, work: Work) -> Run:
+def fabric(program: str, sum_mode: str, work: Work, shared: bool = False) -> Run:
     with tempfile.NamedTemporaryFile() as file:
         command = [program, "run", str(SCENARIOS / work.name), "--report", file.name]
         command += [
@@ -97,6 +98,7 @@ def fabric(program: str, sum_mode: str, work: Work) -> Run:
             "--set",
             f"job.steps={work.warmup + work.timed}",
         ]
+        command += ["--set", "job.shared_buffers=true"] * shared
         ended = subprocess.run(command, check=False, capture_output=True, text=True)
         if ended.returncode != 0:
             sys.exit(ended.stderr + ended.stdout)
@@ -161,6 +163,8 @@ def judge_peers(versions: dict[str, str], mpi_program: str, work: Work, rounds: 
         for mode in SUMS
         for name, program in versions.items()
     }
+    ours = partial(direct, versions["graywire"], RANKS, "ordered", shared=True)
+    entrants["graywire 16x1 shared"] = ours
     entrants["gloo"] = gloo
     entrants["mpi tcp"] = partial(mpi, mpi_program, "tcp")
     entrants["mpi shm"] = partial(mpi, mpi_program, "vader")
@@ -177,6 +181,7 @@ def judge_floor(versions: dict[str, str], rounds: int) -> None:
         for mode in SUMS
         for name, program in versions.items()
     }
+    entrants["graywire shared"] = partial(fabric, versions["graywire"], "ordered", shared=True)
     medians = race(entrants, FLOOR, rounds)
     for mode, most in MOST_OVER_FLOOR.items():
         ratio = medians[f"graywire {mode}"]
