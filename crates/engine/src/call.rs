@@ -37,7 +37,11 @@ pub trait Buffers: Any + Send {
 
     /// The lengths of those two.
     fn lengths(&mut self) -> [usize; 2] {
-        [self.input().len(), self.output().len()]
+        match self.as_shared() {
+            // To ask for its output might make it copy itself.
+            Some(buffer) => [buffer.bytes().len(); 2],
+            None => [self.input().len(), self.output().len()],
+        }
     }
 
     /// These bytes of the input. A simulation that keeps none makes them in `room`, which is as long.
@@ -57,9 +61,6 @@ impl Buffers for SharedBuffer {
     }
     fn output(&mut self) -> &mut [u8] {
         self.bytes_mut()
-    }
-    fn lengths(&mut self) -> [usize; 2] {
-        [self.bytes().len(); 2]
     }
     fn as_shared(&mut self) -> Option<&mut SharedBuffer> {
         Some(self)

@@ -54,3 +54,12 @@ impl SharedBuffer {
         (self.block, self.lent) = (Some(result), Bytes::new());
     }
 }
+
+#[test]
+fn what_was_lent_stays_as_it_was() {
+    let mut buffer = SharedBuffer::new(Arc::new(graywire_transport::PrivateHeap), 4);
+    let lent = buffer.lend();
+    assert_eq!(buffer.bytes().as_ptr(), lent.as_ptr());
+    buffer.bytes_mut()[0] = 1;
+    assert_eq!((&lent[..], buffer.bytes()), (&[0; 4][..], &[1, 0, 0, 0][..]));
+}

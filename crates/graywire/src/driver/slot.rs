@@ -117,9 +117,6 @@ impl Buffers for LentBuffers {
     fn output(&mut self) -> &mut [u8] {
         self.buffers.as_mut().map_or(&mut [], |buffers| buffers.output())
     }
-    fn lengths(&mut self) -> [usize; 2] {
-        self.buffers.as_mut().map_or([0; 2], |buffers| buffers.lengths())
-    }
     fn as_shared(&mut self) -> Option<&mut SharedBuffer> {
         self.buffers.as_mut()?.as_shared()
     }
