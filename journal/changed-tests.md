@@ -698,4 +698,6 @@ Written by the author of the change. It has yet to have a second reader. No asse
 | Snapshot | Change |
 |---|---|
 | `throughput_by_loss` | Direct, selective repeat: **96.5 to 94.3%** at 2% loss, 93.4 to 93.7 at 5%, and 76.7 to 76.6 at 20%. Go-back-N moved by 0.3 at most |
-| `time_to_a_verdict` | Direct and busy, median and worst in ms. Slower: 0.5% up, **35 and 56 to 49 and 89**; 0.5% down, 38 to 44 at the median. Quicker: 5% up, 123 to 21 at worst; large frames, 314 and 541 to 198 and 345 |
+| `time_to_a_verdict` | Direct and busy, median and worst in ms. Slower: 0.5% down, **33 to 117** at worst. Quicker: that row's median, 27 to 21; 0.5% up, 35 and 153 to 21 and 50; 5% up, 127 to 21 at worst; large frames, 107 and 141 to 84 and 105 |
+
+On the detector as it was just before `50894e1`, this change also made seed 5 of `ranks_that_wait_for_a_core_fail_in_time` take 226 ms, and fail. It passes since that commit, which was not made for its sake.
