@@ -45,6 +45,20 @@ so that a better one can overtake it.
 
 The last run shared its 32 cores with a load of 70 to 200, and so made fewer calls in the same 80 s of faults.
 
+## After an outage
+
+In the first 50 ms of a partition the scheduler copies each message to several rails, and when it healed every one of them carried its copy. A stuck message now keeps only its first
+copy until some path has answered, and the scheduler adds none meanwhile. `short-step` with one server cut off for 700 ms, where a step takes 20:
+
+| | The step that is hit, ms | The next, over a usual step | Seeds still over 1.02 three steps later |
+|---|--:|--:|--:|
+| Before path checks | | | 2 of 12 |
+| With them (12 seeds) | 779 to 795 | 1.00 to 1.40 | 0 |
+| **And one copy (6 seeds)** | 739 to 746 | 1.00 to 1.02 | 0 |
+| The same, but timing the messages that waited out the outage | 739 to 746 | 1.01 to 1.28 | 1 |
+
+So the scheduler still has to ignore those times. That is Karn's rule, and was not just covering for the copies.
+
 ## Limits
 
 A path is two NICs that hear each other, directly or on each side of one third server. Two servers that could talk only by sending on one rail and receiving on another,

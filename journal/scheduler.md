@@ -92,7 +92,7 @@ The first rail to answer after an outage is given what all the others hold, take
 | That, and give no copies to a rail that is silent like the rest | 10 |
 | **Ignore a path's times until its backlog from the outage has drained** | 2 |
 
-The wrong guesses were a collapsed window and a timer that was still backed off. Windows were whole. The two seeds that remain, at 1.04 and 1.10, have not been traced.
+The wrong guesses were a collapsed window and a timer that was still backed off. Windows were whole. The two seeds that remained, at 1.04 and 1.10, went with [path checks](path-checks.md#after-an-outage).
 
 ## Where it stands
 

@@ -544,6 +544,7 @@ impl<C: Carrier> Router<C> {
             let backoff = self.granularity * ((1 << entry.copies.len().clamp(1, 12)) - 2);
             entry.may_be_sent_again(now)
                 && !entry.copies.is_empty()
+                && !self.searches.get(&to).is_some_and(|it| it.is_outage(now))
                 && entry.copies.last().is_none_or(|&(_, sent_at)| now - sent_at >= backoff)
                 && entry
                     .copies

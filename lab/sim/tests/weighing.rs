@@ -94,3 +94,12 @@ fn a_late_link_that_the_scheduler_avoids_is_left_until_it_mends() {
     assert!(matches!(&report.reroutes[..], [it] if it.returned_at_ms.is_some()), "{report}");
     assert!(late_ms(&report) < 1.02 * report.twin.comm_ms_p50, "{report}");
 }
+
+/// Every rail once carried its own copy of each message that had waited, which took three steps' time.
+#[test]
+fn the_step_that_a_partition_holds_up_ends_soon_after_it() {
+    let fault = r#"event=[{at="step 1 + 4ms",for="700ms",target="s2",kind="partition"}]"#;
+    let report = run(&["job.detection=off", "job.steps=3", fault]);
+    // A silent path is probed every 20 ms.
+    assert!(report.steps[1].comm_ms < 700.0 + 20.0 + 2.0 * report.twin.comm_ms_p50, "{report}");
+}

@@ -49,6 +49,18 @@ pub(super) struct Search {
     answered_at: BTreeMap<Path, Time>,
 }
 
+impl Search {
+    /// Whether no path had answered until just now, so that others may be about to.
+    pub fn is_outage(&self, now: Time) -> bool {
+        self.answered_at.values().all(|&at| now < self.ready_at(at))
+    }
+
+    /// Better paths get as long again to answer, so that the first one back after an outage is not given everything.
+    fn ready_at(&self, answered_at: Time) -> Time {
+        answered_at + (answered_at - self.began_at).min(LONGEST_ROUND * STUCK_AFTER)
+    }
+}
+
 impl<C: Carrier> Router<C> {
     /// The scheduler's `choice` for a message, unless it has not answered its check and some other path has.
     pub(super) fn steer(
@@ -123,9 +135,13 @@ impl<C: Carrier> Router<C> {
             search.answered_at.clear();
             (search.began_at, search.next_round_at) = (now, now);
         }
+        let is_outage = search.answered_at.is_empty();
         search.is_wanting = true;
         search.may_forward |= !entry.is_for_another();
-        if let Some(path) = self.nominate(now, id, health) {
+        if is_outage && let [(first, _), _, ..] = entry.copies[..] {
+            // All its paths are likely to return together, and would then each carry it.
+            self.withdraw(id, |path| path != first);
+        } else if let Some(path) = self.nominate(now, id, health) {
             self.add_copy(now, id, path);
         }
     }
@@ -142,10 +158,8 @@ impl<C: Carrier> Router<C> {
         let mut ready = SmallVec::<[_; 16]>::new();
         for (&path, &at) in &search.answered_at {
             let tier = paths.tier_of(path, id.to, health);
-            // Better paths get as long again to answer, so the first one back after an outage is not given everything.
-            let wait = (at - search.began_at).min(LONGEST_ROUND * stuck_after);
-            let wait = if tier == Tier::Excluded { wait.max(last_resort_after) } else { wait };
-            if now >= at + wait
+            if now >= search.ready_at(at)
+                && (tier < Tier::Excluded || now >= at + last_resort_after)
                 && health.is_attended(path)
                 && (!entry.is_for_another() || paths.reaches(path, id.to))
                 && entry.copies.iter().all(|it| it.0 != path)
