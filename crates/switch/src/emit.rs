@@ -76,8 +76,7 @@ impl Switch {
             self.end_turn(now, port);
         }
         self.crossbar.wants_probe().then(|| {
-            let (port, length) =
-                self.crossbar.probe(self.host_ports, self.port_count, &self.access);
+            let (port, length) = self.crossbar.probe(self.ports_each_way(), &self.access);
             Emitted { port, length: write_probe(out, length, 1), crossbar: true }
         })
     }

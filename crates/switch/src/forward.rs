@@ -38,7 +38,7 @@ impl Switch {
         }
         let to = self.route(&frame)?;
         if is_conserved(Some(frame.kind)) {
-            self.crossbar.enter(frame.length(), &self.access);
+            self.crossbar.enter(to >= self.host_ports, frame.length(), &self.access);
         }
         Some(NextHop::One(to))
     }
@@ -49,7 +49,7 @@ impl Switch {
     pub fn egress(&mut self, now: Time, port: u32, frame: &mut [u8], queued_frames: u32) -> bool {
         let kind = FrameKind::of(frame);
         if is_conserved(kind) {
-            self.crossbar.leave(frame.len(), &self.access);
+            self.crossbar.leave(port >= self.host_ports, frame.len(), &self.access);
         }
         if kind == Some(FrameKind::Probe) || port >= self.port_count {
             return false;

@@ -52,7 +52,7 @@ impl Switch {
         self.cut_off_ticks =
             if cut_off.is_some() { self.cut_off_ticks.saturating_add(1) } else { 0 };
         let cut_off = cut_off.filter(|_| self.cut_off_ticks >= CUT_OFF_TICKS);
-        let changed = self.crossbar.tick(self.ticks, &self.access);
+        let changed = self.crossbar.tick(self.ticks, self.ports_each_way(), &self.access);
         let fault = self.crossbar.fault().or(cut_off);
         if changed || fault.is_some() != self.own_fault.is_some() {
             self.own_fault = fault;

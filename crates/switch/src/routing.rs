@@ -56,6 +56,11 @@ impl Switch {
         Some(self.host_ports + spine)
     }
 
+    /// How many ports lead to hosts, and how many to switches.
+    pub(crate) fn ports_each_way(&self) -> [u32; 2] {
+        [self.host_ports, self.port_count - self.host_ports]
+    }
+
     pub(crate) fn uplinks(&self) -> &[Port] {
         &self.ports[self.host_ports as usize..self.port_count as usize]
     }

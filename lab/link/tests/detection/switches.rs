@@ -151,3 +151,15 @@ fn a_restarted_spine_learns_which_uplinks_the_leaves_hold_out() {
     assert_eq!(rig.switch(Spine(0)).stats(1).outbound.data_frames, 0);
     assert!(rig.switch(Spine(0)).stats(0).outbound.data_frames > 0);
 }
+
+/// Judged together with the clean way, such a loss passed for 0.25%, and often for a mild one.
+#[test]
+fn half_a_percent_on_one_way_through_a_leaf_is_found_in_time() {
+    let is_late = |&seed: &u64| {
+        let mut rig = Rig::new(fabric(seed));
+        rig.run(ms(24));
+        rig.inject(Site::Inside(Leaf(1)), [Up, Down][seed as usize % 2], Effect::loss(0.005));
+        rig.run_until(ms(200), |rig| rig.view(5, 4).is_some()).is_none()
+    };
+    assert_eq!(Vec::from_iter((0..40).filter(is_late)), [0; 0]);
+}
