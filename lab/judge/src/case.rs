@@ -169,7 +169,9 @@ impl<'a> Case<'a> {
     }
 
     pub fn links(&self) -> Vec<LinkLoad> {
+        let mut states = crate::link_states::list(self);
         let loads = self.traffic.finals().map(|(link, [up, down])| LinkLoad {
+            lately: states.remove(&link).unwrap_or_default(),
             link: link.name(&self.scenario.fabric.topology),
             up_bytes: up.data_bytes,
             down_bytes: down.data_bytes,

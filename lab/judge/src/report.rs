@@ -3,6 +3,7 @@
 use graywire_scenario::{Scale, Scenario};
 use serde::{Deserialize, Serialize};
 
+use crate::LinkState;
 use crate::{HostLoad, Ruling};
 
 /// The findings of one run, as `--report` writes them. Times count from the start of the job.
@@ -254,7 +255,7 @@ impl<T> Promises<T> {
 }
 
 /// What one link carried in the whole run.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LinkLoad {
     /// Which.
     pub link: String,
@@ -266,6 +267,9 @@ pub struct LinkLoad {
     pub frames_dropped: u64,
     /// Frames that found a queue full.
     pub congestion_drops: u64,
+    /// How it was doing over the last third of the steps.
+    #[serde(default)]
+    pub lately: LinkState,
 }
 
 impl Report {

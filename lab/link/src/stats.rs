@@ -1,5 +1,7 @@
 //! The emulator's own record of what happened, for the report. The switch cannot read it.
 
+use core::time::Duration;
+
 use graywire_wire::{FrameKind, Time};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +24,8 @@ pub struct WireStats {
     pub frames: u64,
     /// Their bytes, headers included.
     pub bytes: u64,
+    /// The time that they spent in the queue, on the wire, or held by a fault, added up.
+    pub transit_ns: u64,
     /// Payload frames offered to the link, whatever became of them.
     pub data_frames: u64,
     /// Their bytes, headers included.
@@ -45,6 +49,10 @@ pub struct WireStats {
 }
 
 impl WireStats {
+    pub(crate) fn add_transit(&mut self, time: Duration) {
+        self.transit_ns = self.transit_ns.saturating_add(time.as_nanos() as u64);
+    }
+
     /// `at` is `None` for a frame that has lain in a paused switch.
     pub(crate) fn offer(&mut self, at: Option<Time>, frame: &[u8]) {
         if FrameKind::of(frame) == Some(FrameKind::Data) {

@@ -114,7 +114,7 @@ impl Wire {
     /// Puts a frame on the wire behind those already there.
     pub(crate) fn push<M: Memory>(&mut self, pool: &mut Pool<M>, now: Time, slot: Slot) {
         self.occupy(now, pool, slot);
-        self.append(pool, slot, self.free_at);
+        self.append(pool, slot, now);
     }
 
     /// As [`Self::push`], for a frame that another chassis has serialised already. It waits only if
@@ -122,7 +122,7 @@ impl Wire {
     pub(crate) fn relay<M: Memory>(&mut self, pool: &mut Pool<M>, now: Time, slot: Slot) {
         self.occupy(Time::ZERO, pool, slot);
         self.free_at = self.free_at.max(now);
-        self.append(pool, slot, self.free_at);
+        self.append(pool, slot, now);
     }
 
     /// When [`Self::pop`] next has work.
@@ -175,6 +175,7 @@ impl Wire {
             return None;
         }
         let arrival = due + fate.delay;
+        self.stats.add_transit(fate.delay.saturating_add(fate.late.unwrap_or_default()));
         if let Some(by) = fate.copy
             && let Some(copy) = pool.copy(slot)
         {
@@ -243,9 +244,10 @@ impl Wire {
         self.stats.bytes += bytes as u64;
     }
 
-    fn append<M: Memory>(&mut self, pool: &mut Pool<M>, slot: Slot, sent_at: Time) {
+    fn append<M: Memory>(&mut self, pool: &mut Pool<M>, slot: Slot, now: Time) {
         pool.replace_missed(slot, core::mem::take(&mut self.missed_entering));
-        self.line.push(pool, slot, sent_at + self.delay);
+        self.line.push(pool, slot, self.free_at + self.delay);
+        self.stats.add_transit(self.free_at + self.delay - now);
     }
 }
 

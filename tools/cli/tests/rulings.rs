@@ -27,3 +27,21 @@ fn passing_the_limit_beyond_the_promise_is_exit_status_1() {
     assert_eq!(output.status.code(), Some(1), "{output:?}");
     assert!(bench.read("r.html").contains(">P3 broken; "));
 }
+
+#[test]
+fn the_page_gives_each_links_loss_delay_and_share_and_says_why() {
+    let bench = Bench::new(&[
+        r#"at = "step 1", target = "s1.n0", kind = "loss", rate = 0.05"#,
+        r#"target = "s0.n1", kind = "delay", by = "1ms""#,
+    ]);
+    bench.output("sim s.toml --set job.steps=40 --report r.json --html r.html");
+    let report: serde_json::Value = serde_json::from_str(&bench.read("r.json")).unwrap();
+    let figure = |name: &str, key: &str| {
+        let link = report["links"].as_array().unwrap().iter().find(|it| it["link"] == name);
+        link.unwrap()["lately"][key].as_f64().unwrap()
+    };
+    assert!((0.04..0.06).contains(&figure("s1.n0", "loss_rate")));
+    assert_eq!([figure("s1.n0", "share"), figure("s1.n1", "loss_rate")], [0.0; 2]);
+    assert!((0.9..1.1).contains(&(figure("s0.n1", "delay_ms") - figure("s0.n0", "delay_ms"))));
+    assert!(bench.read("r.html").contains("<td>0%</td><td>out of service: it lost frames</td>"));
+}

@@ -6,14 +6,16 @@ mod map;
 
 use std::collections::BTreeMap;
 
-use graywire_judge::{Fault, Report, Reroute, Ruling};
+use graywire_judge::{Fault, LinkLoad, Report, Reroute, Ruling, ShareCause};
+use graywire_wire::Symptom;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use crate::words::{number, span};
 use facts::{has_failed, servers, setting};
 
-/// A longer table says no more, and the JSON report has every row.
+/// The rest of a longer table is folded away, up to a limit. The JSON report has every row.
 const MAX_ROWS: usize = 24;
+const MAX_FOLDED_ROWS: usize = 1000;
 const PROMISES: [&str; 5] = [
     "A completed all-reduce is the exact sum",
     "A step has one outcome on every rank, by its deadline",
@@ -44,6 +46,7 @@ pub fn html(report: &Report) -> String {
                 section { h2 { "Step time against the fault-free twin" } (PreEscaped(chart::draw(report))) }
                 section { h2 { "The five promises" } (promises(report)) }
                 section { h2 { "Load and health of every NIC" } (map::draw(report)) }
+                (links(report))
                 (faults(report))
                 (reroutes(report))
                 (failures(report))
@@ -120,6 +123,38 @@ fn promises(report: &Report) -> Markup {
     }
 }
 
+/// The most remarkable come first.
+fn links(report: &Report) -> Markup {
+    let mut all = Vec::from_iter(&report.links);
+    all.sort_by_key(|it| std::cmp::Reverse((it.lately.cause, it.lately.loss_rate.to_bits())));
+    let row = |LinkLoad { link, lately, .. }: &LinkLoad| {
+        let why = match (lately.cause, lately.symptom) {
+            (ShareCause::KeepsUp, _) => "keeps up",
+            (ShareCause::LessToCarry, _) => "no worse than the others, but had less to carry",
+            (ShareCause::Slower, _) => "in service, but slower than the others",
+            (ShareCause::Lossy, _) => "in service, but loses frames",
+            (_, None) => "out of service",
+            (_, Some(Symptom::Lossy | Symptom::Degraded)) => "out of service: it lost frames",
+            (_, Some(Symptom::Silent)) => "out of service: it carried nothing",
+            (_, Some(Symptom::NoCarrier)) => "out of service: it had no carrier",
+            (_, Some(Symptom::Slow)) => "out of service: it ran below its rate",
+            (_, Some(Symptom::Late)) => "out of service: it was late",
+            (_, Some(Symptom::Stalling)) => "out of service: it stalled",
+            (_, Some(Symptom::FaultySwitch)) => "out of service: its switch was faulty",
+            (_, Some(Symptom::Drained)) => "out of service: it was drained",
+        };
+        [
+            link.clone(),
+            format!("{:.3}%", 100.0 * lately.loss_rate),
+            format!("{:.3} ms", lately.delay_ms),
+            format!("{:.0}%", 100.0 * lately.share),
+            why.into(),
+        ]
+    };
+    let heads = ["Link", "Loss", "Delay", "Share of its server's or leaf's load", "Why"];
+    table("Links, over the last third of the steps", heads, all.into_iter().map(row).collect())
+}
+
 fn faults(report: &Report) -> Markup {
     let heads = [
         "Target",
@@ -186,16 +221,26 @@ fn failures(report: &Report) -> Markup {
 
 /// Nothing, if there are no rows.
 fn table<const N: usize>(title: &str, heads: [&str; N], rows: Vec<[String; N]>) -> Markup {
+    let (shown, rest) = rows.split_at(rows.len().min(MAX_ROWS));
+    let (folded, left_out) = rest.split_at(rest.len().min(MAX_FOLDED_ROWS));
+    let body = |rows: &[[String; N]]| {
+        html! {
+            table {
+                tr { @for head in heads { th { (head) } } }
+                @for row in rows { tr { @for cell in row { td { (cell) } } } }
+            }
+        }
+    };
     html! {
         @if !rows.is_empty() {
             section {
                 h2 { (title) }
-                table {
-                    tr { @for head in heads { th { (head) } } }
-                    @for row in rows.iter().take(MAX_ROWS) { tr { @for cell in row { td { (cell) } } } }
+                (body(shown))
+                @if !folded.is_empty() {
+                    details { summary.quiet { (folded.len()) " more" } (body(folded)) }
                 }
-                @if rows.len() > MAX_ROWS {
-                    p.quiet { "The JSON report has " (rows.len() - MAX_ROWS) " more." }
+                @if !left_out.is_empty() {
+                    p.quiet { "The JSON report has " (left_out.len()) " more." }
                 }
             }
         }
