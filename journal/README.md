@@ -23,6 +23,8 @@ chosen. A figure is as it was measured then, on the code of that time.
 - [tight-sums.md](tight-sums.md): lengths in nibbles take 6% off an exact `bf16` all-reduce's bytes, and are used only while the links are the limit.
 - [engine.md](engine.md): ranks as actors that write only their own memory survive each other's deaths, where a shared arena wedges.
 - [rails.md](rails.md): two servers with no clean rail in common hung, so a link that is out of service is now the last resort.
+- [slow-seeds.md](slow-seeds.md): nearly all the seeds that miss the 200 ms need a second fault to do so, and one class was a leaf that loses frames one way.
+- [simulator-against-processes.md](simulator-against-processes.md): the model is within 10% of real processes on ten scenarios, and plain simulation flatters a lost link.
 - [path-checks.md](path-checks.md): when the trusted paths are silent, empty checks find one that works, and verdicts only rank those.
 - [multipath.md](multipath.md): a table of endpoints lets a rank drive many NICs, under a failover layer that knows nothing of collectives.
 - [scheduler.md](scheduler.md): comparing delivery times between rails cut the cost of a link that is 20 ms late from 4.3 times to 1.15.

@@ -80,8 +80,8 @@ at this speed will miss the 95%.
 
 The bound is for independent loss. In runs of 10 the tail falls by 3.3 a step and not by 5, which at exactly 0.1% on the whole fleet would be some 15 verdicts an hour.
 
-`healthy_hours` ran all 8,192 links, congested, for 3 minutes at 1e-5 (42 billion frames, 82 million queue drops) and for 7 s at 0.02%, and none left. At 0.5% all did.
-The three hours that the first score had take 8 hours of a core, and have not been repeated.
+`healthy_hours` ran all 8,192 links, congested, for **3 hours** at 1e-5: 2.5e12 frames, 25 million lost on wires, 4.9 billion queue drops, and no link left. That takes 6 hours of a core.
+It also ran for 7 s at 0.02%, where none left, and at 0.5%, where all did.
 
 ## Wrong guesses
 
