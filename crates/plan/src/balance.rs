@@ -28,6 +28,18 @@ const EVEN_ROOTS_WORTH: Real = Real::ratio(101, 100);
 /// sends early in a step and receives late, and loses more time than the bytes save.
 const COARSE_EVEN_ROOTS_WORTH: Real = Real::ratio(105, 100);
 
+/// The same where the processor is the limit, and each of those messages costs as much as kilobytes do.
+const COSTLY_EVEN_ROOTS_WORTH: Real = Real::ratio(130, 100);
+
+/// What a call's time goes on, and so how much balance its plan gives up for fewer messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Bound {
+    Bytes,
+    /// The chunks all set out at about the same time, so hops and messages count as well.
+    Latency,
+    Processor,
+}
+
 /// The time that a server of full bandwidth takes.
 pub(crate) fn load(width: Real, root: Real, fan: Real) -> Real {
     Real::max(width * (Real::ONE - root) + fan, Real::ONE - root + width * fan)
@@ -94,7 +106,7 @@ pub(crate) fn pattern(groups: &[Vec<u16>], roots: &[Real]) -> Option<usize> {
 }
 
 /// Weighs a forest, given the bandwidth of each server of each group in thousandths.
-pub(crate) fn weigh(groups: &[Vec<u16>], width: Real, avoids_remainder_chunks: bool) -> Weights {
+pub(crate) fn weigh(groups: &[Vec<u16>], width: Real, bound: Bound) -> Weights {
     // Most groups are alike, and so are most servers of a group: each kind is solved once.
     let censuses: Vec<_> = groups.iter().map(|group| census(group.iter().copied())).collect();
     let kinds = census(censuses.iter());
@@ -105,8 +117,11 @@ pub(crate) fn weigh(groups: &[Vec<u16>], width: Real, avoids_remainder_chunks: b
         roots.sum::<Real>() >= Real::ONE
     });
     let even = Real::ONE / Real::of(groups.len());
-    let is_coarse = avoids_remainder_chunks || groups.len() == 2;
-    let worth = if is_coarse { COARSE_EVEN_ROOTS_WORTH } else { EVEN_ROOTS_WORTH };
+    let worth = match bound {
+        Bound::Bytes if groups.len() != 2 => EVEN_ROOTS_WORTH,
+        Bound::Bytes | Bound::Latency => COARSE_EVEN_ROOTS_WORTH,
+        Bound::Processor => COSTLY_EVEN_ROOTS_WORTH,
+    };
     let stay_even = kinds.iter().all(|&(kind, _)| model(kind).copes(even, time * worth));
     let most_root = |kind| if stay_even { even } else { model(kind).most_root(time) };
     let most: BTreeMap<_, _> = kinds.iter().map(|&(kind, _)| (kind, most_root(kind))).collect();

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use crate::axis::Axis;
-use crate::balance::{Weights, pattern, weigh};
+use crate::balance::{Bound, Weights, pattern, weigh};
 use crate::channels::Channels;
 use crate::ownership::Ownership;
 use crate::real::Real;
@@ -34,13 +34,12 @@ pub(crate) struct Forest {
 }
 
 impl Forest {
-    /// `permille` is indexed by server, and `width` is a partial sum's size over a result's. A call
-    /// that `is_latency_bound` gives up a little balance for fewer messages.
+    /// `permille` is indexed by server, and `width` is a partial sum's size over a result's.
     pub fn new(
         groups: Vec<Vec<u32>>,
         permille: &[u16],
         width: Real,
-        is_latency_bound: bool,
+        bound: Bound,
         channels: &Channels,
     ) -> Self {
         // The most degraded are seated first, so that all groups want their cuts in the same few cells.
@@ -56,7 +55,7 @@ impl Forest {
             |servers: &Vec<u32>| servers.iter().map(|&s| permille[s as usize]).collect();
         let bandwidths: Vec<Vec<u16>> = seatings.iter().map(bandwidths).collect();
         let are_small = groups.iter().all(|group| channels.is_small_group(group.len()));
-        let weights = weigh(&bandwidths, width, are_small && is_latency_bound);
+        let weights = weigh(&bandwidths, width, if are_small { bound } else { Bound::Bytes });
         if !are_small {
             return Self::lay_out(groups.into(), seats.into(), &seatings, &weights);
         }

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use crate::balance::Bound;
 use crate::channels::Channels;
 use crate::forest::Forest;
 use crate::real::Real;
@@ -22,7 +23,7 @@ pub(crate) struct OrderedFlat {
 impl OrderedFlat {
     /// As [`Forest::new`].
     pub fn new(groups: Vec<Vec<u32>>, permille: &[u16], width: Real, channels: &Channels) -> Self {
-        let flat = Forest::new(vec![groups.concat()], permille, width, false, channels);
+        let flat = Forest::new(vec![groups.concat()], permille, width, Bound::Bytes, channels);
         Self::over(&Arc::new(flat), &groups.into())
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use smallvec::smallvec;
 
-use crate::balance::census;
+use crate::balance::{Bound, census};
 use crate::channels::Channels;
 use crate::cut::{Chunk, Chunking, Sizes};
 use crate::forest::Forest;
@@ -378,13 +378,12 @@ impl Planner {
         if family.form == Form::OrderedFlat && groups.len() > 1 {
             return Arc::new(OrderedFlat::new(groups, &self.permille, width, &self.open_channels));
         }
-        Arc::new(Forest::new(
-            groups,
-            &self.permille,
-            width,
-            family.is_latency_bound,
-            &self.open_channels,
-        ))
+        let bound = match (self.options.processor_bound, family.is_latency_bound) {
+            (true, _) => Bound::Processor,
+            (_, true) => Bound::Latency,
+            _ => Bound::Bytes,
+        };
+        Arc::new(Forest::new(groups, &self.permille, width, bound, &self.open_channels))
     }
 }
 

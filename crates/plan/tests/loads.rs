@@ -7,7 +7,7 @@ use std::fmt::Write;
 use std::sync::Arc;
 
 use graywire_plan::{
-    Action, Collective, DegradedServer, Layout, Options, Planner, Schedule, Shape,
+    Action, Collective, DegradedServer, Layout, Options, Planner, Schedule, Shape, Task,
 };
 
 const NICS: u32 = 8;
@@ -302,18 +302,38 @@ fn detours_cross_rails_only_for_many_faults_in_large_groups() {
     assert!(!crosses(16, 0..3, NICS, true) && !crosses(16, 0..16, 1, true));
 }
 
+/// Each member's tasks for a bucket in direct mode, with one rank in each server.
+fn direct_plans(servers: u32, degraded: &[DegradedServer]) -> impl Iterator<Item = Vec<Task>> {
+    let layout = Arc::new(Layout::with_unknown_leaves(0..servers));
+    let options = Job::new(1, 1, 1, Schedule::Auto).options;
+    let options = Options { piece_bytes: 56 << 10, processor_bound: true, ..options };
+    let mut planner = Planner::new(layout, options, degraded);
+    let shape = common::shape(Collective::AllReduce, BUCKET);
+    (0..servers).map(move |member| planner.plan(member, &shape))
+}
+
 /// With 31 peers at a level, 64 small machines took half as long again over a bucket as they do with seven.
 #[test]
 fn peers_grow_with_the_logarithm_where_the_leaves_are_unknown() {
-    for servers in [8_u32, 32, 64, 128, 512] {
-        let layout = Arc::new(Layout::with_unknown_leaves(0..servers));
-        let options = Job::new(1, 1, 1, Schedule::Auto).options;
-        let options = Options { piece_bytes: 56 << 10, processor_bound: true, ..options };
-        let mut planner = Planner::new(layout, options, &[]);
-        for member in (0..servers).step_by(7) {
-            let tasks = planner.plan(member, &common::shape(Collective::AllReduce, BUCKET));
+    for servers in [8, 32, 64, 128, 512] {
+        for tasks in direct_plans(servers, &[]) {
             let peers = BTreeSet::from_iter(tasks.iter().flat_map(|task| task.to.clone())).len();
             assert!(peers as u32 <= 4 * servers.ilog2(), "{peers} peers among {servers} servers");
+        }
+    }
+}
+
+/// Uneven roots once gave a server seven times as many, and made a dead NIC cost 45% where no re-plan cost 3%.
+#[test]
+fn a_degraded_server_adds_few_messages_where_the_processor_is_the_limit() {
+    let half = |server| DegradedServer { server, permille: 500, channels_out: 0 };
+    for servers in [32, 64, 512] {
+        let most_messages = |degraded: &[_]| {
+            let messages = |tasks: Vec<Task>| tasks.iter().map(|task| task.to.len()).sum::<usize>();
+            direct_plans(servers, degraded).map(messages).max().unwrap()
+        };
+        for degraded in [&[half(5)][..], &[half(5), half(6), half(20)]] {
+            assert!(most_messages(degraded) <= most_messages(&[]) * 5 / 4, "{servers} servers");
         }
     }
 }
