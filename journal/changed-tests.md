@@ -701,3 +701,11 @@ Written by the author of the change. It has yet to have a second reader. No asse
 | `time_to_a_verdict` | Direct and busy, median and worst in ms. Slower: 0.5% down, **33 to 117** at worst. Quicker: that row's median, 27 to 21; 0.5% up, 35 and 153 to 21 and 50; 5% up, 127 to 21 at worst; large frames, 107 and 141 to 84 and 105 |
 
 On the detector as it was just before `50894e1`, this change also made seed 5 of `ranks_that_wait_for_a_core_fail_in_time` take 226 ms, and fail. It passes since that commit, which was not made for its sake.
+
+## Many machines
+
+Written by the author of the change. It has yet to have a second reader.
+
+| Test or check | Change |
+|---|---|
+| `plan/tests/rounding.rs` | A new digest, since a re-plan now keeps even roots where the processor is the limit. The draws are the same |

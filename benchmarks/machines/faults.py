@@ -6,7 +6,7 @@ import statistics
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
-from job import DEADLINE_S, Machine, Rank
+from job import DEADLINE_S, Machine, Pauses, Rank
 
 STEP_BYTES, GAP_MS = 1 << 20, 50
 # How long each kind of fault lasts, and how long it is until the next.
@@ -97,10 +97,12 @@ def run(machine: Machine, kinds: list[str]) -> dict | None:
     ranks = [Rank(machine, STEP_BYTES, GAP_MS)]
     ranks[0].wait_for_steps(2)
     faults, end = schedule(machine.size, kinds, exchange.barrier() + 0.5)
+    pauses = Pauses(exchange)
     own = [it for it in faults if it.machine == machine.index and it.kind != "none"]
     onsets = {faults.index(fault): inject(machine, fault, ranks) for fault in own}
     exchange.sleep_until(end)
-    everyone = exchange.gather(history(ranks, ranks[-1].end(20)) | {"onsets": list(onsets.items())})
+    seen = {"onsets": list(onsets.items()), "pauses": pauses.end()}
+    everyone = exchange.gather(history(ranks, ranks[-1].end(20)) | seen)
     machine.network.segment_early(False)
     for number, onset in (pair for it in everyone for pair in it["onsets"]):
         faults[number].at = onset
@@ -145,6 +147,12 @@ def judge(faults: list[Fault], everyone: list[dict]) -> dict:
             for _, at, took, outcome in it["steps"]
         ),
         "longest_call_s": max((row[1] for rows in steps.values() for row in rows), default=None),
+        # When, which machine, and for how long.
+        "pauses": sorted(
+            (round(at - faults[0].at, 1), index, round(seconds, 2))
+            for index, it in enumerate(everyone)
+            for at, seconds in it.get("pauses", [])
+        )[:20],
         "false_reroutes": len(false),
         "first_false_verdicts": sorted(false, key=lambda it: it[0])[:6],
         "problems": [it["problem"] for it in everyone if it["problem"]][:4],

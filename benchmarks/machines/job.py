@@ -6,6 +6,8 @@ import os
 import secrets
 import subprocess
 import tempfile
+import threading
+import time
 from pathlib import Path
 
 from exchange import Exchange
@@ -42,6 +44,26 @@ class Machine:
         }
         self.variables = defaults | dict(os.environ) | variables
         return self.exchange.barrier()
+
+
+class Pauses:
+    """The times at which this whole machine stood still, as a virtual one may."""
+
+    def __init__(self, exchange: Exchange):
+        self.found: list[tuple[float, float]] = []
+        self.is_wanted = True
+        threading.Thread(target=self.watch, args=[exchange], daemon=True).start()
+
+    def watch(self, exchange: Exchange) -> None:
+        while self.is_wanted:
+            before = exchange.now()
+            time.sleep(0.1)
+            if (late := exchange.now() - before - 0.1) > 0.15:
+                self.found.append((before, late))
+
+    def end(self) -> list[tuple[float, float]]:
+        self.is_wanted = False
+        return self.found
 
 
 class Process:

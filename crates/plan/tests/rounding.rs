@@ -61,7 +61,7 @@ fn digest() -> u64 {
 }
 
 /// Builds whose plans differ cannot work together, so this changes only with the planner's version.
-const DIGEST: u64 = 2_703_158_729_129_600_687;
+const DIGEST: u64 = 18_053_551_822_575_444_405;
 
 #[test]
 fn plans_are_the_same_on_every_machine() {
