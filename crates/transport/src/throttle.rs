@@ -99,6 +99,11 @@ impl Throttle {
         has_ended
     }
 
+    /// Whether it is long since anything but delay has cut the window.
+    pub fn is_lossless(&self) -> bool {
+        self.lossless_rounds >= 64
+    }
+
     /// Multiplies the window, for a reason other than delay.
     pub fn scale(&mut self, factor: f32) {
         self.part = (self.part * factor).min(1.0);

@@ -71,6 +71,12 @@ impl TransportConfig {
         (14 * self.grain_bytes()).max(2 * self.frame_bytes)
     }
 
+    /// The least window to which delay alone may cut one flow. A busy peer's scheduling looks like a queue, and a smaller
+    /// window would make more acknowledgements and shorter frames for it. The NIC's coupled window has no such floor.
+    pub(crate) fn lossless_window_bytes(&self) -> usize {
+        self.rate.map_or(8 * self.frame_bytes, |_| 0)
+    }
+
     /// A probe repeats its segment if that is no larger, which saves a round trip when it was lost. Larger repeats
     /// could overflow the socket of a peer that is only descheduled.
     pub(crate) fn max_probe_bytes(&self) -> usize {

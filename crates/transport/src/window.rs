@@ -87,7 +87,12 @@ impl CongestionWindow {
     }
 
     fn resize(&mut self, config: &TransportConfig, granted_bytes: usize, even_bytes: usize) {
-        let (least_bytes, part) = (2 * config.grain_bytes(), &mut self.throttle.part);
+        let lossless_bytes = config.lossless_window_bytes().min(granted_bytes);
+        let least_bytes = match self.throttle.is_lossless() {
+            true => lossless_bytes.max(2 * config.grain_bytes()),
+            false => 2 * config.grain_bytes(),
+        };
+        let part = &mut self.throttle.part;
         *part = part.max(least_bytes as f32 / granted_bytes as f32).min(1.0);
         self.bytes = ((granted_bytes as f32 * *part) as usize).max(least_bytes);
         self.even_bytes = (even_bytes as f32 * part.max(config.assured_part())) as usize;

@@ -64,3 +64,14 @@ fn a_busy_nic_holds_none_for_long() {
     let mut peer = having_received(LARGE_BYTES);
     assert_eq!(turn(&mut peer, at(500), &[2]), [(1, Ack), (2, Data)]);
 }
+
+/// With windows of two frames, 64 small machines sent a sixth more packets, and took that much longer.
+#[test]
+fn a_piece_in_jumbo_frames_waits_for_none() {
+    let links = Links { frame_bytes: 8900, ..JUMBO };
+    let mut config = links.config(0, Recovery::Selective);
+    config.queue_bytes = 4 << 20;
+    let mut peer = Peer::new(config);
+    peer.endpoint.send(at(0), 1, 1, message(1, LARGE_BYTES), false);
+    assert_eq!(turn(&mut peer, at(0), &[]), [(1, Data); 7]);
+}
