@@ -6,7 +6,7 @@ prints a line of JSON for each phase. `build` makes the programs, and `rehearse`
 
     measure.py --hosts a,b,c,d --index 0 --programs DIR idle calls:1048576 faults:none,8*gray,dead
 
-The phases:
+With `@FILE` it reads arguments from a file, such as `phases`, which is the whole measurement. The phases:
 
     idle                          start-up, and what an idle rank takes in a second
     calls:BYTES                   start-up, memory, and what a call takes
@@ -56,7 +56,9 @@ def start_agents(machine: Machine, key_file) -> list[Process]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+        description=__doc__,
+        formatter_class=argparse.RawTextHelpFormatter,
+        fromfile_prefix_chars="@",
     )
     parser.add_argument("--hosts", required=True, help="names or addresses, with commas between")
     parser.add_argument("--index", required=True, type=int, help="this machine's place among them")

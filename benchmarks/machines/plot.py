@@ -24,8 +24,8 @@ def best_ms(result: dict, prefix: str) -> float | None:
 
 def main(source: str, target: str) -> None:
     panels = [defaultdict(dict) for _ in TITLES]
-    for line in Path(source).read_text().splitlines():
-        result = json.loads(line)
+    for text in Path(source).read_text().splitlines():
+        result = json.loads(text)
         (kind, size, *_), count = [*result["phase"].split(":"), ""], result["machines"]
         if result["agents"]:
             continue
@@ -33,7 +33,8 @@ def main(source: str, target: str) -> None:
             rivals = {"graywire/exact": "exact", "graywire/ordered": "ordered", "mpi/": "Open MPI"}
             for prefix, label in rivals.items():
                 if ms := best_ms(result, prefix):
-                    panels[list(SIZES).index(size)][label][count] = ms
+                    line = panels[list(SIZES).index(size)][label]
+                    line[count] = min(ms, line.get(count, ms))
         elif kind in ("idle", "calls"):
             label = SIZES.get(size, "idle")
             panels[3][label][count] = result["start_s"]["most"]
