@@ -21,7 +21,7 @@ use crate::stalls::Stalls;
 const MS: Duration = Duration::from_millis(1);
 /// The length of a train of small probes, and of one on a congested path.
 pub(crate) const LONG_TRAIN: usize = 64;
-const SHORT_TRAIN: usize = 8;
+pub(crate) const SHORT_TRAIN: usize = 8;
 /// A long train has met a full queue, or a fault that short trains will soon show, if it loses over one probe in
 /// `CROWD`, or a run of `RUN` at its end or after a delay.
 const CROWD: usize = 6;
@@ -156,8 +156,8 @@ impl Session {
         self.owed_since.is_some_and(|since| now - since > MUTE_AFTER + self.base_round_trip())
     }
 
-    pub fn longest_train(&self, now: Time) -> usize {
-        if now < self.congested_until { SHORT_TRAIN } else { LONG_TRAIN }
+    pub fn is_congested(&self, now: Time) -> bool {
+        now < self.congested_until
     }
 
     /// How many trains are on their way. Those that are long overdue are taken to have left the network.
@@ -300,7 +300,10 @@ impl Session {
         self.missing.drain(..self.missing.len().saturating_sub(MOST_TRAINS));
 
         let is_unexplained = lost > 0 && !is_marked && counts.iter().all(|it| it.lost == 0.0);
-        if is_crowded || was_congested && is_unexplained && lost > 1 {
+        if is_crowded
+            || *is_marked && self.queues_mark
+            || was_congested && is_unexplained && lost > 1
+        {
             self.congested_until = now + CONGESTED_FOR;
         }
         let spread = echoed.first().zip(echoed.last()).filter(|_| lost == 0 && length >= 6);

@@ -10,7 +10,7 @@ use graywire_wire::{Direction, Time};
 use super::Prober;
 use crate::activity::Watch;
 use crate::budget::Share;
-use crate::session::{LONG_TRAIN, Session};
+use crate::session::{LONG_TRAIN, SHORT_TRAIN, Session};
 use crate::signal::{Probe, Purpose, Signal, Size};
 use crate::silence::EchoTimeout;
 use crate::targets::{self, Scope};
@@ -144,7 +144,7 @@ impl Prober {
             self.hurry(now, Size::Small);
         }
         // A link of known rate is charged by the byte, and has room to spare for full-size probes.
-        if is_testing[1] || is_paced && self.doubt == 0 {
+        if is_testing[1] || is_paced && self.short_train(now, 0, share).is_none() {
             self.hurry(now, Size::Full);
         }
 
@@ -174,9 +174,11 @@ impl Prober {
             false if is_testing[0] => (rounds * ROUND, LONG_TRAIN),
             false => (rounds * ROUND, self.activity.shortfall(now, rounds as usize * LONG_TRAIN)),
         };
-        let most = target
-            .filter(|_| !is_paced)
-            .map_or(wanted, |it| self.judge.sessions[it].longest_train(now));
+        let most = target.and_then(|it| self.short_train(now, it, share)).unwrap_or(if is_paced {
+            wanted
+        } else {
+            LONG_TRAIN
+        });
         let length = self.afford(Size::Small, interval, wanted.min(most), LEAST_TRAIN);
         let target = target.filter(|_| length > 0);
         if let Some(target) = target {
@@ -191,6 +193,14 @@ impl Prober {
             self.send(now, self.turn, (Size::Small, purpose, Direction::Both), 1, 0);
         }
         interval
+    }
+
+    /// The longest train that a congested path may have. Where queues mark, that is only for the sake of payload,
+    /// whose places in them the probes would take.
+    fn short_train(&self, now: Time, target: usize, share: Share) -> Option<usize> {
+        let matters = self.config.rate.is_none()
+            || share == Share::BesidePayload && !self.judge.is_promising(Size::Small);
+        (matters && self.judge.sessions[target].is_congested(now)).then_some(SHORT_TRAIN)
     }
 
     /// How many of `wanted` probes the budget allows now. What is too little for a train is saved up.
@@ -230,7 +240,7 @@ impl Prober {
         let Some(target) = target else {
             return if is_urgent { now + LEAST_GAP } else { Time::NEVER };
         };
-        let most = self.judge.sessions[target].longest_train(now);
+        let most = self.short_train(now, target, share).unwrap_or(LONG_TRAIN);
         let mut length = match size {
             Size::Small => most,
             Size::Full => ((TRAIN_BYTES / self.full_bytes).clamp(LEAST_TRAIN, 16) + 2).min(most),
