@@ -78,6 +78,16 @@ Of the onsets in it that had agents at both ends, two were late, at 264 and 278 
 With two hosts the links were full but no queue overflowed, so there has been no hour of congestion across machines. The three verdicts were for silence, in two episodes: a host heard the switch for 90 ms and got no answer from it. The machines' tunnels
 were seen to stall for up to 176 ms in other runs, which would explain that, but this run did not time them. The rule has not changed since. A stall in one direction is a dead link until it ends, and the 200 ms leave little room to wait longer.
 
+**A stalled machine is no dead link.** The model reproduced those verdicts by holding up all that one machine sends for 100 ms. A longer wait for every silence would have cost the 200 ms. But a stall takes all the
+links to that neighbour at once, and to leave them all gains nothing. So a silent port is now compared with the others to the same neighbour, or failing those with all others: if none is answered either, it waits
+about 0.9 s. One dead link is found as soon as before. Two sets of a switch and three hosts, of two cores each, then ran side by side for 2,160 s, with offloads on and off and the fullest queue dropping 13%:
+**no verdict in those 72 minutes,** and none of 532 million probes was lost. That was not one unbroken hour, and stalls were not timed in it.
+
+The same three hosts and six links, busy, load the switch's tunnel to its limit. It stalled 221 times in two minutes, for up to 101 ms, and **7 of 100 onsets were late** (median 114 ms, worst 269). The table above has two hosts.
+
+**Loss that spares all probes** was counted in rounds that lost, and behind a queue a colour is read only every few rounds. In the model it took 0.8 s with no queue, and 1.8 s behind one of 10 ms. A gap of up to three rounds now counts
+too, and it takes 0.72 to 0.88 s behind any queue up to 80 ms. It cannot be 200 ms, since a receiver's backlog of 300 ms looks the same until it ends.
+
 **Unexplained:** over VXLAN with offloads on, receivers counted up to 2% more coloured frames than were sent. Over veth it was about 0.1% at most. A surplus closes the case against traffic, so it can hide a loss from the colours but cannot invent one, and probes are not affected.
 
 ## Dead links
@@ -97,3 +107,12 @@ and the benchmark's schedule allows for only one relapse.
 
 Both aims are missed. Most of a port's time is its 12,500 probes a second, which the 200 ms need. The throughput is a worst case: one core carries the connection over both links, and runs the tracepoints of all three agents for every frame. The four programs take 70 to 200 ns each, as timed by the kernel.
 The runs are noisy too: with no eBPF and offloads on, the ratio was 0.92.
+
+Two ways to the 2% were tried, and neither was kept. On the switch's machine, 68% of the agent's time is in sending probes, and 43% is in the VXLAN device's own transmit path. The rest, 1.7% of a core a port, is messages, counters and waking.
+
+| Attempt | Result |
+|---|---|
+| `PACKET_TX_RING` in place of `sendmmsg`, in a bare loop of 100 frames every 8 ms | 3.8% of a core against 3.3 over veth, and 6.0 against 5.4 over VXLAN. Only waking takes 0.6 |
+| Half the probes (`--probe-rate 6000`), idle, across machines | 5 of 100 onsets were late, and by the profile a port would still take over 3% |
+
+Segmentation offload, which made the hosts' probes five times cheaper, does not apply: a frame that passes the queue by is not segmented, and a veth would count the whole train as one.

@@ -1,8 +1,6 @@
 //! The agent's parser, and the port behind it.
 
-use graywire_agent::{
-    Address, Colouring, Counts, Device, Liveness, Message, Port, PortConfig, Query, Sent,
-};
+use graywire_agent::{Address, Colouring, Counts, Device, Message, Port, PortConfig, Query, Sent};
 
 use crate::tape::Tape;
 
@@ -27,7 +25,7 @@ pub fn agent(input: &[u8]) {
             }
             _ => port.handle_nic_errors(nic.0.frames, nic.0.discards),
         }
-        port.tick(&mut nic, Liveness::of(&port, std::iter::empty()), None, &config);
+        port.tick(&mut nic, port.liveness(std::iter::empty()), None, &config);
         assert!(port.verdict().is_none_or(|(fault, _)| fault.loss_ppm <= 1_000_000));
     }
 }

@@ -23,7 +23,7 @@ use crate::metrics::{self, Scrapes};
 use crate::subscribers::Subscribers;
 use crate::watched::STATE_BYTES;
 use crate::watched::{Machine, Watched};
-use crate::{Card, Colouring, Device, Liveness, Message, PortConfig, Submission, TICK, fresh, log};
+use crate::{Card, Colouring, Device, Message, PortConfig, Submission, TICK, fresh, log};
 
 const _: () = assert!(STATE_BYTES <= 32 << 10);
 /// The UDP port that agents listen on unless they are told otherwise.
@@ -186,7 +186,7 @@ impl Daemon {
             }
         }
         let ports = self.ports.iter().map(|it| &it.port);
-        let each: Vec<_> = ports.clone().map(|it| Liveness::of(it, ports.clone())).collect();
+        let each: Vec<_> = ports.clone().map(|it| it.liveness(ports.clone())).collect();
         for (watched, liveness) in self.ports.iter_mut().zip(each) {
             let submitted = watched.submitted();
             let (port, mut device) = watched.split(&mut self.machine);

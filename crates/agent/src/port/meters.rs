@@ -22,6 +22,7 @@ const CORROBORATION: u16 = 3 * PROBES_PER_LOSS;
 /// So many rounds in which traffic is lost, with no missing frame arriving, outlast a backlog. Every eighth
 /// round takes one away.
 const PERSISTENT_ROUNDS: u8 = 80;
+const LONGEST_GAP_ROUNDS: u8 = 3;
 
 /// What a verdict rests on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -65,6 +66,8 @@ pub struct Meters {
     /// A bit for each colour that has been read at rest.
     colours_read: u8,
     lossy_rounds: u8,
+    /// Rounds since traffic was last lost. Behind a queue a colour is read only every few, so a short gap is no lull.
+    clean_rounds: u8,
     /// How this round's traffic is counted and how the last round's was, by whether that is by colour.
     by_colour: bool,
     was_by_colour: Option<bool>,
@@ -165,7 +168,9 @@ impl Meters {
             _ => 0,
         };
         let is_borne_out = self.probe_losses > CORROBORATION || config.probes_per_s == 0;
-        let rounds = self.lossy_rounds.saturating_add((traffic.lost > 0).into());
+        let spanned = self.clean_rounds + 1;
+        self.clean_rounds = if traffic.lost == 0 { spanned.min(LONGEST_GAP_ROUNDS) } else { 0 };
+        let rounds = self.lossy_rounds.saturating_add(if traffic.lost > 0 { spanned } else { 0 });
         self.lossy_rounds = match traffic.late > 0 || is_borne_out {
             true => 0,
             false => {

@@ -119,6 +119,28 @@ impl Port {
         Some((worse, evidence))
     }
 
+    /// What all of its agent's `ports` say of its neighbour. It is compared with those that have the same neighbour, or if
+    /// there are none, with all that have any.
+    pub fn liveness<'a>(&self, ports: impl Iterator<Item = &'a Port> + Clone) -> Liveness {
+        let agent = |it: &Port| Some(it.neighbour?.address.agent);
+        let has_heard = |it: &Port| it.neighbour.is_some_and(|it| it.unheard_ticks == 0);
+        if !has_heard(self) && !ports.clone().any(|it| has_heard(it) && agent(it) == agent(self)) {
+            return Liveness::Unheard;
+        }
+        let is_answered = |it: &Port| it.quiet_ticks < OVERDUE_TICKS;
+        if is_answered(self) {
+            return Liveness::Running;
+        }
+        let others = ports.filter(|it| it.address != self.address && it.damping.is_healthy());
+        let answers = |is_alike: &dyn Fn(&&Port) -> bool| {
+            others.clone().filter(is_alike).map(is_answered).max()
+        };
+        match answers(&|it| agent(it) == agent(self)).or(answers(&|it| agent(it).is_some())) {
+            Some(false) => Liveness::Stalled,
+            Some(true) | None => Liveness::Running,
+        }
+    }
+
     /// Runs one tick. `submitted` is another system's verdict, which the neighbour is told.
     pub fn tick(
         &mut self,

@@ -142,7 +142,7 @@ fn a_loss_that_grows_with_size_is_found_by_traffic() {
 fn each_count_of_traffic_fails_by_itself() {
     let mut link = settled(2, true, GIGABIT);
     link.ends[0].nic.traffic_loss = 0.005;
-    link.until(1500, both_know).unwrap();
+    link.until(900, both_know).unwrap();
     assert_eq!(link.verdict(0).unwrap().1, Evidence::Colours);
 
     let mut link = Link::new(2, false, GIGABIT);
@@ -155,11 +155,13 @@ fn each_count_of_traffic_fails_by_itself() {
 
 #[test]
 fn a_deep_queue_delays_colours_but_does_not_blind_them() {
-    let mut link = settled(3, true, GIGABIT);
-    link.ends[0].nic.queue_ms = 45;
-    link.stays_fit(5000);
-    link.ends[0].nic.traffic_loss = 0.005;
-    link.until(5000, both_know).unwrap();
+    for queue_ms in [5, 10, 30, 45, 80] {
+        let mut link = settled(3, true, GIGABIT);
+        link.ends[0].nic.queue_ms = queue_ms;
+        link.stays_fit(5000);
+        link.ends[0].nic.traffic_loss = 0.005;
+        assert!(link.until(900, both_know).is_some(), "{queue_ms} ms");
+    }
 }
 
 #[test]

@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 
 use graywire_agent::{
-    Address, Colouring, Counts, Device, Evidence, Liveness, Port, PortConfig, Query, Response,
-    Sent, TICK,
+    Address, Colouring, Counts, Device, Evidence, Port, PortConfig, Query, Response, Sent, TICK,
 };
 use graywire_wire::LinkFault;
 
@@ -161,7 +160,7 @@ impl Link {
             {
                 let ports =
                     std::iter::once(&*port).chain(self.siblings.as_ref().map(|it| &it[from]));
-                port.tick(nic, Liveness::of(port, ports), None, &self.config);
+                port.tick(nic, port.liveness(ports), None, &self.config);
             }
             if nic.frames_per_ms > 0 {
                 let frame =
