@@ -19,6 +19,7 @@ chosen. A figure is as it was measured then, on the code of that time.
 - [slivers.md](slivers.md): one fault cost more than two because it cut chunks of 3 KB, each of which waited for seven other processes.
 - [few-nics.md](few-nics.md): why the demo's lost link cost 20% when its bytes cost 9%.
 - [fleet.md](fleet.md): when some links are always bad, a detour should leave the healthy NICs alone.
+- [near-the-floor.md](near-the-floor.md): a known share of oversubscribed uplinks beats searching for it, and no window makes up for other tenants' bursts.
 - [exact-sums.md](exact-sums.md): packed layers of `f64` keep partial sums exact, at 1.1 to 1.4 times the bytes for up to 32 `f32` terms.
 - [tight-sums.md](tight-sums.md): lengths in nibbles take 6% off an exact `bf16` all-reduce's bytes, and are used only while the links are the limit.
 - [engine.md](engine.md): ranks as actors that write only their own memory survive each other's deaths, where a shared arena wedges.

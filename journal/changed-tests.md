@@ -711,6 +711,7 @@ Written by the author of the change. It has yet to have a second reader.
 | `plan/tests/rounding.rs` | A new digest, since a re-plan now keeps even roots where the processor is the limit. The draws are the same |
 
 ## Cheap probes, and the agent's stalls
+## Plans and uplinks
 
 Written by the author of the changes. They have yet to have a second reader.
 
@@ -719,3 +720,6 @@ Written by the author of the changes. They have yet to have a second reader.
 | `time_to_a_verdict` | The snapshot moved both ways. Large frames in direct mode went from 314 to about 110 ms. Some worst cases of seven seeds are **later:** 0.5% up in direct mode, and a resting link's |
 | `each_count_of_traffic_fails_by_itself`, `a_deep_queue_delays_colours_but_does_not_blind_them` | Stricter. They allow 0.9 s where they allowed 1.5 and 5, and the second tries five depths, of which 10 ms failed before |
 | The models of `probe` and `agent` | They can hold frames in a tunnel, stall a machine one way and run two links. All of that is off in the older tests |
+| `plan/tests/rounding.rs` | A new digest, since the plans of short calls changed. It is still the same in every rounding mode |
+| `plan/tests/dataflow` | Stricter. It also draws the count of spines, and so healthy plans of one level |
+| `known_failures.rs` | Seeds 50693 and 61560 pass, and are replayed in `campaign.rs` |

@@ -53,3 +53,30 @@ One shape lost much, going from 0.89 to 0.98, and no other lost more than 0.015.
 
 **Left.** All 11 have four NICs. Three are rings, and an `ordered` ring cannot be relieved at all, since the owner decides the order of its sum. Most of the rest have at most 210 KB for each NIC in a bucket,
 which is too little for four rounds of 8 KB, or near it. Pieces of 4 KB gained up to 0.13 on some of those, but would be staged and not read in place.
+
+## The degraded server's messages go first
+
+Charting the shapes that were left showed the degraded server's links half idle, inbound, for the first third of a step, and full after everyone else had finished. Its results were no longer held back,
+but each still waited in a healthy server's NIC behind a window of other messages. So a message for a server that has lost more than an eighth of its NICs may now pass 64 earlier ones in the transport.
+
+| | Before | After |
+|---|--:|--:|
+| The demo on real processes, on two idle machines of 8 cores: ten alternating runs each, median (worst) | 1.136 (1.141) | 1.110 (1.130) |
+| The demo, simulated | 1.097 | 1.105 |
+| The 40 shapes: mean; over 1.15 | 1.109; 11 | 1.095; 8 |
+
+The real runs had no limit on how many may be passed. With eight NICs it gained nothing, and cost a fleet 1 to 2%. Holding back more or fewer results, halving the window and pieces of 4 KB gained nothing either.
+
+**A second design, not kept:** detours that change only the end that is out, for rings and for groups of two, whose healthy NICs on the lost rail are half idle. It mended two of the 40, but on 19 fresh shapes
+of those kinds the mean went from 1.16 to 1.25.
+
+**Left.** Three are rings, and one is a forced tree on groups of two. The other four have 200 KB for each NIC in a whole step. There the degraded server's last partial sum leaves near the end, and two hops follow it
+where the twin has one. A fresh shape was worse than any of these: an exact ring of 12 x 4 costs 1.6, and 1.3 with half the relief. Half the relief cost rings of 8 on longer calls 0.1, so it was not changed.
+
+## Shallow queues
+
+`shallow-queues` cost 1.16 to 1.18 on real processes, and 1.03 to 1.05 in the simulator. We guessed at queue drops, and there were next to none. The re-plan had gone to one level, which sends most frames through two more
+switches, and each of those is a process that must wait for a core. At half the rate, bytes and queue on 8 cores, runs whose twin was under 440 ms cost a median of 1.17 with one level, and 1.08 with two.
+So the laboratory now counts on a spine for 150,000 frames a second and not 500,000, which keeps two levels there. In the simulator those cost 1.08.
+
+The scenario itself needs more than 8 idle cores, which we did not have, so **its 1.07 is not shown.** Spread over four machines its twin took 2.5 floors or more, and was no evidence.

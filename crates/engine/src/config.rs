@@ -69,6 +69,18 @@ pub enum Detection {
     Off,
 }
 
+/// What a leaf's uplinks can carry, beside its hosts' NICs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Uplinks {
+    /// Nobody has said.
+    #[default]
+    Unknown,
+    /// Less, at this rate each.
+    Oversubscribed(Rate),
+    /// As much.
+    NonBlocking,
+}
+
 /// What a host knows of the network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Network {
@@ -84,8 +96,8 @@ pub struct Network {
     pub queue_bytes: usize,
     /// Whether NICs at different places in their servers can be relied on to reach each other.
     pub cross_rail: bool,
-    /// Whether the uplinks are known to carry all that the NICs can.
-    pub non_blocking: bool,
+    /// What the links between leaves can carry.
+    pub uplinks: Uplinks,
     /// Whether frames cross any link. Those of a job on the loopback interface do not.
     pub has_wires: bool,
     /// In a scale model, limits that are counted in bytes or frames shrink to suit.

@@ -28,7 +28,7 @@ mod shared_buffer;
 pub use call::{
     Buffers, Call, Cause, Completion, Done, Error, FailedRank, GroupId, Request, Ticket,
 };
-pub use config::{Config, Detection, Network, Policy};
+pub use config::{Config, Detection, Network, Policy, Uplinks};
 pub use engine::Engine;
 pub use entry::Append;
 pub use event::{Event, GroupSnapshot, Snapshot};

@@ -10,7 +10,7 @@ use graywire_wire::{Rank, Time};
 
 use crate::effects::Effects;
 use crate::message::Message;
-use crate::{Config, Detection, Event, GroupId, Neighbours};
+use crate::{Config, Detection, Event, GroupId, Neighbours, Uplinks};
 
 pub(crate) struct Links {
     rank: Rank,
@@ -50,6 +50,10 @@ impl Config {
                 rate: network.rate,
                 round_trip: network.link_delay * 4,
                 queue_bytes: network.queue_bytes,
+                oversubscribed: match network.uplinks {
+                    Uplinks::Oversubscribed(rate) => network.fabric.zip(Some(rate)),
+                    Uplinks::Unknown | Uplinks::NonBlocking => None,
+                },
                 authenticate_data: policy.authenticate_data,
                 repath: policy.detection == Detection::Host,
                 scale: network.scale,

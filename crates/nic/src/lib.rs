@@ -7,6 +7,7 @@
 mod monitor;
 mod pacer;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +26,8 @@ use pacer::Pacer;
 
 /// After a silence of half the shortest hold-down, what arrives may be out of date.
 const LONG_SILENCE: Duration = Duration::from_millis(500);
+/// A server that has lost no more than one NIC in this many is given so much less to do that it keeps up unaided.
+const NICS_PER_SPARE: usize = 8;
 
 /// How a link is monitored. Only its NIC's owner does that.
 #[derive(Clone, Copy, Debug)]
@@ -46,6 +49,8 @@ pub struct FrameCarrier {
     pacer: Pacer,
     heard_at: Time,
     has_resumed: bool,
+    /// The NICs that are faulty or unattended.
+    suspects: BTreeSet<NicId>,
     /// Frames that were corrupt, truncated or for someone else.
     pub frames_invalid: u64,
     /// Frames that reached the host and found no room.
@@ -97,6 +102,7 @@ impl FrameCarrier {
             pacer: Pacer::new(&config),
             heard_at: now,
             has_resumed: false,
+            suspects: BTreeSet::new(),
             frames_invalid: 0,
             frames_missed: 0,
         }
@@ -274,5 +280,16 @@ impl HealthSource for FrameCarrier {
 
     fn set_suspect(&mut self, nic: NicId, is_suspect: bool) {
         self.monitor.iter_mut().for_each(|it| it.set_suspect(nic, is_suspect));
+        let has_changed =
+            if is_suspect { self.suspects.insert(nic) } else { self.suspects.remove(&nic) };
+        if has_changed {
+            let server = self.map.nics().server_of(nic);
+            let (nics, ranks) =
+                (self.map.nics().members_of(server), self.map.ranks().members_of(server));
+            let lost = nics.iter().filter(|it| self.suspects.contains(it)).count();
+            for &peer in ranks.iter().flat_map(|&rank| self.map.endpoints_of(rank)) {
+                self.transport.set_bottleneck(peer, lost * NICS_PER_SPARE > nics.len());
+            }
+        }
     }
 }

@@ -49,12 +49,18 @@ pub(crate) struct Chunk {
 pub(crate) struct Sizes {
     pub usual: usize,
     pub small: usize,
+    /// Whether to cut finer, so that more servers have a turn as root.
+    pub spreads_roots: bool,
 }
 
 impl Sizes {
     pub fn new(piece_bytes: usize, shape: &Shape) -> Self {
         let elements = |bytes: usize| (bytes / shape.element_bytes.max(1)).max(1);
-        Self { usual: elements(piece_bytes), small: elements(SMALL_BYTES.min(piece_bytes / 4)) }
+        Self {
+            usual: elements(piece_bytes),
+            small: elements(SMALL_BYTES.min(piece_bytes / 4)),
+            spreads_roots: false,
+        }
     }
 
     /// The same, but smaller where that lets `elements` make [`LEAST_ROUNDS`] pieces.
@@ -108,7 +114,8 @@ impl Chunking {
             if variants <= FEW_VARIANTS { sizes.small } else { sizes.small.max(sizes.usual / 4) };
         let is_parted = per_owner / variants >= least;
         let round_passes = if is_parted { variants } else { 1 };
-        let rounds = (per_owner / round_passes).div_ceil(sizes.usual).max(1);
+        let turns = if sizes.spreads_roots && !is_parted { per_owner / least } else { 1 };
+        let rounds = (per_owner / round_passes).div_ceil(sizes.usual).max(turns).max(1);
         Self {
             elements,
             sizes,
@@ -145,7 +152,7 @@ impl Chunking {
     }
 
     fn channel_layout(&self, grid: &Grid, home: Real) -> Rc<ChannelLayout> {
-        let (Sizes { usual, small }, passes) = (self.sizes, self.round_passes);
+        let (Sizes { usual, small, .. }, passes) = (self.sizes, self.round_passes);
         let cut = |axis: &Axis, across: usize| {
             let strips = across * self.channels * self.rounds;
             let width = |chunk: usize| Real::of(chunk * strips) / Real::of(self.elements);

@@ -16,6 +16,10 @@ use crate::shares::Partition;
 use crate::tree::{Grid, Node, Pick, Trees};
 use crate::{exemption, widths};
 
+/// In a short call a degraded server's partial sums must end early, as hops follow them and nothing overlaps those.
+/// So a large group, where that costs the others next to nothing, leaves one part in this many of its bandwidth unused.
+const SHORT_CALL_MARGIN: u16 = 20;
+
 #[derive(Debug)]
 pub(crate) struct Forest {
     /// Each in the order of its sum.
@@ -51,10 +55,15 @@ impl Forest {
                 seats[server as usize] = (group, place);
             }
         }
-        let bandwidths =
-            |servers: &Vec<u32>| servers.iter().map(|&s| permille[s as usize]).collect();
-        let bandwidths: Vec<Vec<u16>> = seatings.iter().map(bandwidths).collect();
         let are_small = groups.iter().all(|group| channels.is_small_group(group.len()));
+        let best = permille.iter().copied().max().unwrap_or(0);
+        let usable = |it: u16| match it < best && bound == Bound::Latency && !are_small {
+            true => it - it / SHORT_CALL_MARGIN,
+            false => it,
+        };
+        let bandwidths =
+            |servers: &Vec<u32>| servers.iter().map(|&s| usable(permille[s as usize])).collect();
+        let bandwidths: Vec<Vec<u16>> = seatings.iter().map(bandwidths).collect();
         let weights = weigh(&bandwidths, width, if are_small { bound } else { Bound::Bytes });
         if !are_small {
             return Self::lay_out(groups.into(), seats.into(), &seatings, &weights);

@@ -55,7 +55,7 @@ pub use writer::Cursor;
 #[serde(rename_all = "lowercase")]
 pub enum Schedule {
     /// As `Tree`, but few servers ignore the leaf groups and halve their hops if the collective is
-    /// small, or if some are degraded and the uplinks have room.
+    /// small, or if the uplinks have room.
     #[default]
     Auto,
     /// Every tree is a path round the servers.
@@ -120,6 +120,8 @@ pub struct Options {
     pub window_bytes: usize,
     /// Whether the uplinks could carry all that the NICs can.
     pub non_blocking: bool,
+    /// How many spines they go to, or 0 if that is not known.
+    pub spines: u32,
     /// Whether the limit is the processor, by what each message costs it and by its cache, and not the wire.
     pub processor_bound: bool,
 }

@@ -22,12 +22,14 @@ use crate::{
     Collective, DegradedServer, FlowClass, Layout, Member, Options, Schedule, Shape, Task,
 };
 
-/// The most servers for which one level is better than two once some are degraded.
+/// The most servers for which one level is better than two.
 const LARGEST_FLAT_JOB: usize = 16;
 /// The same where groups are under [`SMALLEST_STURDY_GROUP`].
 const LARGEST_FLAT_JOB_OF_PAIRS: usize = 32;
 /// A smaller group cannot make up for one degraded server.
 const SMALLEST_STURDY_GROUP: usize = 4;
+/// A lost spine's flows are spread by a hash, so the others must have some room left.
+const FULLEST_UPLINK_PERCENT: usize = 90;
 
 // One level can keep the order of sums of two, but not of three.
 const _: () = assert!(LARGEST_FLAT_JOB_OF_PAIRS <= crate::regions::LARGEST_REGION);
@@ -177,7 +179,7 @@ impl Planner {
     fn all_reduce(&mut self, writer: &mut PlanWriter, shape: &Shape, sizes: Sizes) {
         let form = self.form(shape, sizes);
         let trees = self.trees(form, shape, None);
-        // In a ring the owner decides the order of the sum, so a fixed order cannot take turns.
+        // In a ring the owner decides the order of the sum, so with a fixed order only the channels take turns.
         let plain = Channels::plain(self.channels);
         let (turn, channels) = match form {
             Form::PlainRing => (0, &plain),
@@ -189,10 +191,16 @@ impl Planner {
             true => sizes.pipelining(shape.elements / channels.count() / self.permille.len()),
             false => sizes,
         };
+        // A root has up to half as much again to move as other owners, and a short call waits for it.
+        let spreads_roots = self.is_latency_bound(shape) && !self.options.processor_bound;
+        let sizes = Sizes { spreads_roots, ..sizes };
         let cut = Chunking::new(shape.elements, channels.count(), trees.grid(), sizes)
             .with_widths(trees.channel_widths());
-        let first_channel =
-            if cut.channels() < channels.count() { turn as usize % channels.count() } else { 0 };
+        let first_channel = if cut.channels() < channels.count() {
+            shape.turn as usize % channels.count()
+        } else {
+            0
+        };
         let server = writer.server;
         let lead = self.lead(form, shape, &cut);
         let trees_of =
@@ -326,15 +334,20 @@ impl Planner {
         shape.elements * shape.element_bytes / self.channels < 2 * self.options.window_bytes
     }
 
-    /// Whether to ignore the leaf groups. Two levels leave the spines room to lose one of their own.
-    /// But a degraded server's load can then go only to its few neighbours, and its late partial sums
-    /// have four hops before them.
+    /// Whether to ignore the leaf groups, which halves the hops. Two levels are kept if one would leave no room
+    /// to lose a spine, unless a server is degraded: its load could then go only to its few neighbours.
     fn spends_spines(&self) -> bool {
         let servers = self.permille.len();
-        let groups = || census((0..servers as u32).map(|it| self.layout.leaf_group_of(it))).len();
-        let is_few = servers <= LARGEST_FLAT_JOB
-            || servers <= LARGEST_FLAT_JOB_OF_PAIRS && servers < groups() * SMALLEST_STURDY_GROUP;
-        self.options.non_blocking && self.is_uneven() && is_few
+        if !self.options.non_blocking || servers > LARGEST_FLAT_JOB_OF_PAIRS {
+            return false;
+        }
+        let groups = census((0..servers as u32).map(|it| self.layout.leaf_group_of(it)));
+        let crossing = servers - groups.iter().map(|&(_, size)| size).min().unwrap_or(servers);
+        let spines = self.options.spines as usize;
+        let spares_a_spine = 100 * crossing * spines
+            < FULLEST_UPLINK_PERCENT * (servers - 1) * spines.saturating_sub(1);
+        let is_few = servers <= LARGEST_FLAT_JOB || servers < groups.len() * SMALLEST_STURDY_GROUP;
+        is_few && (self.is_uneven() || spares_a_spine && groups.len() > 1)
     }
 
     fn trees(&mut self, form: Form, shape: &Shape, without: Option<u32>) -> Arc<dyn Trees> {

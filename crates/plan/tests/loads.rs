@@ -31,6 +31,7 @@ impl Job {
                 // Bytes decide the time only in a long pipeline.
                 window_bytes: 0,
                 non_blocking: false,
+                spines: 0,
                 processor_bound: false,
             },
             degraded: Vec::new(),

@@ -19,6 +19,7 @@ fn digest() -> u64 {
             piece_bytes: random.usize(16 << 10..256 << 10),
             window_bytes: 1 << 20,
             non_blocking: random.bool(),
+            spines: 0,
             processor_bound: random.bool(),
         };
         let mut degraded = Vec::new();
@@ -61,7 +62,7 @@ fn digest() -> u64 {
 }
 
 /// Builds whose plans differ cannot work together, so this changes only with the planner's version.
-const DIGEST: u64 = 18_053_551_822_575_444_405;
+const DIGEST: u64 = 7_890_652_834_566_851_532;
 
 #[test]
 fn plans_are_the_same_on_every_machine() {

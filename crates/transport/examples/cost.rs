@@ -37,6 +37,7 @@ fn measure(frame_bytes: usize, authenticate_data: bool) -> Duration {
             rate: None,
             round_trip: Duration::from_micros(100),
             queue_bytes: 1 << 20,
+            oversubscribed: None,
             authenticate_data,
             repath: false,
             scale: Default::default(),

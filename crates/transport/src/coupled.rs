@@ -4,6 +4,8 @@
 //! learn a shared link's limit slowly and unevenly, and together they crowd out a TCP flow. This window sees only the
 //! queue that all of them meet, and under it messages still leave oldest first. A flow's own throttle has a
 //! higher target, so it acts only on a path that stands out.
+//!
+//! On a fabric that was declared it covers only the flows that cross oversubscribed uplinks, and its size is known.
 
 use std::time::Duration;
 
@@ -28,7 +30,7 @@ pub(crate) struct CoupledWindow {
 impl CoupledWindow {
     pub fn new(config: &TransportConfig) -> Self {
         let initial_bytes = config.initial_bytes() * usize::from(PRESUMED_SENDERS);
-        let part = (initial_bytes as f32 / MOST_BYTES).max(config.assured_part());
+        let part = config.uplink_share_bytes().unwrap_or(initial_bytes) as f32 / MOST_BYTES;
         Self {
             throttle: Throttle::new(part, config.has_marks()),
             awaited_bytes: 0,
@@ -68,6 +70,9 @@ impl CoupledWindow {
         feedback: Feedback,
         period: Duration,
     ) {
+        if config.oversubscribed.is_some() {
+            return;
+        }
         let frame = config.frame_bytes as f32 / MOST_BYTES;
         let is_limited = std::mem::take(&mut self.was_limited);
         if self.throttle.update(
@@ -78,7 +83,7 @@ impl CoupledWindow {
         ) || feedback.lost > 0
         {
             let least = 4.0 * config.grain_bytes() as f32 / MOST_BYTES;
-            self.throttle.part = self.throttle.part.max(least).max(config.assured_part());
+            self.throttle.part = self.throttle.part.max(least);
             let bytes = self.bytes();
             self.pace.set(bytes, period, config.burst_bytes(bytes, period).min(bytes));
         }

@@ -2,7 +2,8 @@
 //!
 //! Acknowledgements go first, then urgent flows, then bulk ones. Among those that may send, the flow
 //! with the oldest message is served, so messages finish in about the order queued and a flow whose
-//! window is shut delays nobody. An idle flow is in no list, and costs only its memory.
+//! window is shut delays nobody. A message for a bottleneck counts as older than it is, so that the
+//! bottleneck is not left idle while others are served. An idle flow is in no list, and costs only its memory.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use crate::ack::Ack;
 use crate::context::FlowContext;
 use crate::coupled::CoupledWindow;
 use crate::held::DelayedAcks;
-use crate::outbox::{BULK, QueuedMessage};
+use crate::outbox::{BULK, QueuedMessage, UNCOUPLED};
 use crate::receiver::{AckUrgency, Receiver};
 use crate::segment::Segment;
 use crate::sender::Sender;
@@ -25,6 +26,9 @@ use crate::{
     Counters, FlowId, Heap, MAX_BODY_BYTES, Outbound, Queue, TransportConfig, TransportEvent,
     TransportMessage,
 };
+
+/// How many earlier messages one that is bound for a bottleneck may pass: about as many as a NIC ever holds.
+const HEAD_START: u64 = 64;
 
 /// A sender, and what the [`Scheduler`] has on file for it.
 struct FlowEntry {
@@ -59,6 +63,11 @@ impl Scheduler {
     }
 }
 
+/// The least key that a ready flow of this class can have.
+fn first_in(class: u64) -> (u64, FlowId) {
+    (class, FlowId { peer: 0, urgent: false })
+}
+
 fn relist<K: Ord + Copy>(
     list: &mut BTreeSet<(K, FlowId)>,
     id: FlowId,
@@ -82,6 +91,8 @@ pub struct Endpoint {
     acks_due: VecDeque<FlowId>,
     held: DelayedAcks,
     queued: u64,
+    /// The peers whose links are a bottleneck.
+    bottlenecks: BTreeSet<Rank>,
 }
 
 impl Endpoint {
@@ -108,6 +119,7 @@ impl Endpoint {
             acks_due: VecDeque::new(),
             held: DelayedAcks::default(),
             queued: 0,
+            bottlenecks: BTreeSet::new(),
         }
     }
 
@@ -149,7 +161,12 @@ impl Endpoint {
             })
         });
         self.queued += 1;
-        let order = if id.urgent { self.queued } else { self.queued | BULK };
+        let is_coupled = flow.sender.is_coupled;
+        let crosses_uplinks = is_coupled && self.context.config.oversubscribed.is_some();
+        let wait =
+            if crosses_uplinks || self.bottlenecks.contains(&id.peer) { 0 } else { HEAD_START };
+        let class = if is_coupled { BULK } else { BULK | UNCOUPLED };
+        let order = if id.urgent { self.queued } else { (self.queued + wait) | class };
         flow.sender.push(now, &self.context.config, QueuedMessage { token, order, kind, message });
         self.scheduler.refile(&mut self.context, id, flow);
     }
@@ -266,7 +283,8 @@ impl Endpoint {
         {
             self.with_sender(id, Sender::expire)?;
         }
-        self.scheduler.ready.first().filter(|_| self.next_turn_at() <= now).map(|&(_, id)| id)
+        let open = self.next_turns().into_iter().flatten().filter(|&(at, _)| at <= now);
+        open.map(|(_, (order, id))| (order & !UNCOUPLED, id)).min().map(|(_, id)| id)
     }
 
     /// The first timer to run out. While the coupled window is shut, a flow that could send awaits an answer too.
@@ -275,7 +293,7 @@ impl Endpoint {
         if self.context.coupled.opens_at() != Time::NEVER {
             return first;
         }
-        let shut_out = self.scheduler.ready.range((BULK, FlowId { peer: 0, urgent: false })..);
+        let shut_out = self.scheduler.ready.range(first_in(BULK)..first_in(BULK | UNCOUPLED));
         let deadlines = shut_out.filter_map(|&(_, id)| {
             let flow = self.senders.get(&id).filter(|flow| flow.awaited_bytes > 0)?;
             Some((flow.sender.deadline(&self.context.config)?, id))
@@ -283,12 +301,17 @@ impl Endpoint {
         deadlines.chain(first).min()
     }
 
-    /// When the first flow that has something to send may do so.
-    fn next_turn_at(&self) -> Time {
-        match self.scheduler.ready.first() {
-            Some(&(BULK.., _)) => self.context.coupled.opens_at(),
-            Some(_) => Time::ZERO,
-            None => Time::NEVER,
+    /// The first flow that has something to send, and when it may. If that is a coupled one, also the first that is not.
+    fn next_turns(&self) -> [Option<(Time, (u64, FlowId))>; 2] {
+        let (ready, at_once) = (&self.scheduler.ready, |&key| (Time::ZERO, key));
+        match ready.first() {
+            Some(&key) if key.0 & (BULK | UNCOUPLED) == BULK => {
+                let has_both = self.context.config.oversubscribed.is_some();
+                let others = has_both.then(|| ready.range(first_in(BULK | UNCOUPLED)..));
+                let other = others.and_then(|mut it| it.next());
+                [Some((self.context.coupled.opens_at(), key)), other.map(at_once)]
+            }
+            first => [first.map(at_once), None],
         }
     }
 
@@ -301,6 +324,14 @@ impl Endpoint {
         let result = act(&mut flow.sender, &mut self.context);
         self.scheduler.refile(&mut self.context, id, flow);
         Some(result)
+    }
+
+    /// Learns whether `peer`'s link has more to carry than others have, and so must not be kept waiting.
+    pub fn set_bottleneck(&mut self, peer: Rank, is_bottleneck: bool) {
+        match is_bottleneck {
+            true => self.bottlenecks.insert(peer),
+            false => self.bottlenecks.remove(&peer),
+        };
     }
 
     /// Learns when the frames written so far will have left, in a NIC that runs ahead of its wire.
@@ -343,7 +374,8 @@ impl Endpoint {
             return Time::ZERO;
         }
         let deadline = self.next_deadline().map_or(Time::NEVER, |(deadline, _)| deadline);
-        let sends_at = if data { deadline.min(self.next_turn_at()) } else { Time::NEVER };
+        let turns = self.next_turns().into_iter().flatten().map(|(at, _)| at);
+        let sends_at = if data { turns.fold(deadline, Time::min) } else { Time::NEVER };
         sends_at.min(self.held.next_wake())
     }
 

@@ -57,7 +57,7 @@ mod window;
 use std::time::Duration;
 
 use bytes::Bytes;
-use graywire_wire::{Key, Rank, Rate, Scale};
+use graywire_wire::{Key, Rank, Rate, Scale, Topology};
 use serde::{Deserialize, Serialize};
 
 pub use endpoint::Endpoint;
@@ -111,6 +111,8 @@ pub struct TransportConfig {
     pub round_trip: Duration,
     /// How much the last queue before this NIC holds: a switch port's, or the socket's.
     pub queue_bytes: usize,
+    /// The fabric, and each uplink's rate, if those are known to carry less than its NICs can.
+    pub oversubscribed: Option<(Topology, Rate)>,
     /// Whether bodies are authenticated too, and not just checksummed.
     pub authenticate_data: bool,
     /// Whether a flow in trouble tries other spines, because the switches will not move it.

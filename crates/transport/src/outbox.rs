@@ -10,6 +10,8 @@ use crate::{Queue, TransportMessage};
 
 /// Set in the order of every bulk message, which puts it after all urgent ones and all probes.
 pub(crate) const BULK: u64 = 1 << 63;
+/// Set as well if its flow is outside the coupled window, so that those can be found while it is shut.
+pub(crate) const UNCOUPLED: u64 = 1 << 62;
 
 /// A message that has not been delivered.
 pub(crate) struct QueuedMessage {

@@ -8,7 +8,7 @@ use graywire_wire::{Direction, FrameKind, Rank, Time};
 use crate::ack::{Ack, span_segments};
 use crate::context::FlowContext;
 use crate::flight::Scoreboard;
-use crate::outbox::{BULK, Outbox, QueuedMessage, SegmentRef};
+use crate::outbox::{BULK, Outbox, QueuedMessage, SegmentRef, UNCOUPLED};
 use crate::path::PathSelector;
 use crate::rtt::RttEstimator;
 use crate::segment::{MessageHeader, Segment};
@@ -53,6 +53,8 @@ enum Reason {
 /// One flow to one peer.
 pub(crate) struct Sender {
     id: FlowId,
+    /// Whether it comes under the NIC's coupled window.
+    pub is_coupled: bool,
     outbox: Outbox,
     progress: StreamState,
     window: CongestionWindow,
@@ -75,6 +77,7 @@ impl Sender {
     pub fn new(context: &mut FlowContext, id: FlowId) -> Self {
         Self {
             id,
+            is_coupled: !id.urgent && context.config.is_coupled(id.peer),
             outbox: Outbox::default(),
             progress: StreamState::new(context, id.peer),
             window: CongestionWindow::new(&context.config),
@@ -96,7 +99,7 @@ impl Sender {
     /// What counts against the NIC's coupled window.
     pub fn awaited_bytes(&self) -> usize {
         let StreamState { flight, unasked_bytes, unanswered_probes, .. } = &self.progress;
-        let counts = !self.id.urgent && *unanswered_probes == 0;
+        let counts = self.is_coupled && *unanswered_probes == 0;
         if counts { flight.flying_bytes().saturating_sub(*unasked_bytes) } else { 0 }
     }
 
@@ -131,7 +134,7 @@ impl Sender {
     /// The order of the message that this flow would work on, if it may send now.
     pub fn turn(&self, config: &TransportConfig) -> Option<u64> {
         if self.probe_due {
-            return self.outbox.oldest().map(|order| order & !BULK);
+            return self.outbox.oldest().map(|order| order & !(BULK | UNCOUPLED));
         }
         self.turn_once_rested(config).filter(|_| self.window.pace.resumes_at().is_none())
     }
@@ -203,7 +206,9 @@ impl Sender {
         if self.progress.flight.flying_bytes() == 0 {
             self.awaited_since = now;
         }
-        let window_bytes = self.window.bytes().min(context.coupled.bytes() / 2);
+        let coupled_bytes =
+            if config.is_coupled(self.id.peer) { context.coupled.bytes() } else { usize::MAX };
+        let window_bytes = self.window.bytes().min(coupled_bytes / 2);
         let (place, reason) =
             self.choose(config, segment_bytes(config, window_bytes).min(frame_bytes))?;
         let (cut, serial) =
@@ -211,7 +216,7 @@ impl Sender {
         self.active_at = now;
         self.interleaved = config.interleaved_messages(context.coupled.bytes());
         self.window.pace.charge(now, weight_bytes(config, cut));
-        if !self.id.urgent {
+        if self.is_coupled {
             context.coupled.handle_sent(now, weight_bytes(config, cut));
         }
         let ask = self.should_ask(config, window_bytes, cut, reason);
@@ -355,7 +360,7 @@ impl Sender {
         self.progress.unanswered_probes = 0;
         let feedback =
             self.window.update(now, &context.config, &self.rtt, (ack, &news), flying_bytes);
-        if let Some(feedback) = feedback.filter(|_| !self.id.urgent) {
+        if let Some(feedback) = feedback.filter(|_| self.is_coupled) {
             context.coupled.update(now, &context.config, feedback, self.window.period);
         }
         if news.lost > 0 && !self.window.is_congested(now, &self.rtt) {

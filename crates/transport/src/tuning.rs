@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use graywire_wire::Rate;
+use graywire_wire::{Rank, Rate, Topology};
 
 use crate::signer::TAG_BYTES;
 use crate::{HEAD_BYTES, TransportConfig};
@@ -37,6 +37,24 @@ impl TransportConfig {
     /// Whether queues mark frames before they drop any, as the switches that declare a rate do.
     pub(crate) fn has_marks(&self) -> bool {
         self.rate.is_some()
+    }
+
+    /// Whether the flow to `peer` may share a bottleneck with this NIC's others, and so comes under the coupled window.
+    /// In a declared fabric only oversubscribed uplinks can be one, since the NIC keeps to its own link's rate.
+    pub(crate) fn is_coupled(&self, peer: Rank) -> bool {
+        let leaves =
+            |(it, _): (Topology, Rate)| it.attachment(peer).0 != it.attachment(self.rank).0;
+        self.rate.is_none() || self.oversubscribed.is_some_and(leaves)
+    }
+
+    /// The coupled window, if it need not be searched for: this NIC's share of what the uplinks carry in a round trip
+    /// that ends in a full last queue, and of their own queues.
+    pub(crate) fn uplink_share_bytes(&self) -> Option<usize> {
+        let (fabric, rate) = self.oversubscribed?;
+        let round_trip = 2 * self.round_trip + self.rate?.time_for(self.queue_allowance_bytes());
+        let each_bytes = rate.bytes_in(round_trip) + self.queue_allowance_bytes();
+        let hosts = fabric.host_ports(fabric.attachment(self.rank).0).max(1);
+        Some((each_bytes * fabric.spines as usize / hosts as usize).max(4 * self.frame_bytes))
     }
 
     /// How much may be sent at once of a window that is spread over `period`: what a queue can take.
@@ -95,9 +113,14 @@ impl TransportConfig {
 
     /// How many messages a NIC works on at once. One at a time, each is a burst at line rate toward one port. But a
     /// kernel charges less for a long run to one peer, which it carries as one packet of up to 64 KiB, so it is given
-    /// those once the NIC's window has been found to hold several.
+    /// those once the NIC's window has been found to hold several. Oversubscribed uplinks are idle until the first
+    /// messages are whole, and overflow if many are whole at once.
     pub(crate) fn interleaved_messages(&self, nic_window_bytes: usize) -> usize {
-        if self.rate.is_none() && nic_window_bytes >= 8 << 16 { 0 } else { 8 }
+        match (self.rate, self.oversubscribed) {
+            (None, _) if nic_window_bytes >= 8 << 16 => 0,
+            (_, Some(_)) => 4,
+            _ => 8,
+        }
     }
 
     /// How much less payload a message's first frame has than the next, to make up for its longer header. Segmentation

@@ -215,7 +215,7 @@ fn engine(rank: Rank, policy: Policy) -> Engine {
             frame_bytes: FRAME_BYTES,
             queue_bytes: QUEUE_FRAMES as usize * FRAME_BYTES,
             cross_rail: true,
-            non_blocking: true,
+            uplinks: graywire_engine::Uplinks::NonBlocking,
             has_wires: true,
             scale: Default::default(),
         },

@@ -19,7 +19,7 @@ mod units;
 use std::path::Path;
 use std::time::Duration;
 
-use graywire_engine::{Network, Policy};
+use graywire_engine::{Network, Policy, Uplinks};
 use serde::{Deserialize, Serialize};
 
 use document::Document;
@@ -146,7 +146,7 @@ impl Scenario {
                 frame_bytes: fabric.frame_bytes,
                 queue_bytes: direct.socket_bytes,
                 cross_rail: is_one_subnet || fabric.topology.nics == 1,
-                non_blocking: false,
+                uplinks: Default::default(),
                 has_wires: true,
                 scale: self.scale,
             };
@@ -158,7 +158,11 @@ impl Scenario {
             frame_bytes: fabric.frame_bytes,
             queue_bytes: fabric.frame_bytes * fabric.queue_frames as usize,
             cross_rail: fabric.topology.planes() == 1,
-            non_blocking: fabric.is_non_blocking(),
+            uplinks: if fabric.is_non_blocking() {
+                Uplinks::NonBlocking
+            } else {
+                Uplinks::Oversubscribed(fabric.uplink_rate)
+            },
             has_wires: true,
             scale: self.scale,
         }
@@ -167,15 +171,19 @@ impl Scenario {
     /// The same where switches are processes. A spine is then one thread, so whatever its links' rates
     /// it blocks beyond some number of frames a second, and plans must not count on more.
     pub fn network_of_processes(&self) -> Network {
-        /// About a third of what saturates a spine that has a core and its cache to itself.
-        const SPINE_FRAMES_PER_SECOND: u64 = 500_000;
+        /// A tenth of what saturates a spine that has a core and its cache to itself. Well before that, waiting
+        /// for a core at two more switches costs a plan of one level more than it saves.
+        const SPINE_FRAMES_PER_SECOND: u64 = 150_000;
         let (mut network, topology) = (self.network(), self.fabric.topology);
         let nic_bytes = (self.fabric.nic_rate.0 / 8).saturating_mul(self.scale.frames.into());
         let nic_frames = nic_bytes / network.frame_bytes as u64;
         let servers_elsewhere = topology.servers.saturating_sub(topology.servers_per_leaf);
         let crossing_frames = nic_frames.saturating_mul((servers_elsewhere * topology.nics).into());
-        network.non_blocking &=
-            crossing_frames <= SPINE_FRAMES_PER_SECOND * u64::from(topology.spines);
+        if network.uplinks == Uplinks::NonBlocking
+            && crossing_frames > SPINE_FRAMES_PER_SECOND * u64::from(topology.spines)
+        {
+            network.uplinks = Uplinks::Unknown;
+        }
         network
     }
 

@@ -84,6 +84,12 @@ fn a_seed_whose_link_was_held_out_for_forgotten_losses() {
     replay(Family::Leisurely, [1806]);
 }
 
+/// A ring of ordered sums once gave every small call to the same few channels.
+#[test]
+fn seeds_that_left_a_healthy_link_idle() {
+    replay(Family::Short, [50693, 61560]);
+}
+
 /// Both ranks restart. The second once waited out its whole time to catch up, though the first had by then.
 #[test]
 fn a_seed_in_which_only_a_restarted_rank_can_bring_another_up_to_date() {

@@ -122,7 +122,8 @@ impl Group {
             schedule: config.policy.schedule,
             piece_bytes: config.network.scale.grow(config.network.piece_bytes()),
             window_bytes: config.network.scale.grow(config.network.window_bytes()),
-            non_blocking: config.network.non_blocking,
+            non_blocking: config.network.uplinks == crate::Uplinks::NonBlocking,
+            spines: config.network.fabric.map_or(0, |it| it.spines),
             processor_bound: config.network.sizes().processor_bound,
         };
         let resources =

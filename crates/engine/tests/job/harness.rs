@@ -122,7 +122,7 @@ impl Job {
                 frame_bytes: 4096,
                 queue_bytes: 1 << 20,
                 cross_rail: true,
-                non_blocking: true,
+                uplinks: graywire_engine::Uplinks::NonBlocking,
                 has_wires: true,
                 scale: Default::default(),
             },

@@ -131,7 +131,7 @@ impl Terms {
             queue_bytes,
             // A lone NIC has no rail to keep to.
             cross_rail: addresses.iter().all(is_near) || both.iter().any(|it| it.nics.len() == 1),
-            non_blocking: false,
+            uplinks: Default::default(),
             has_wires: true,
             scale: Default::default(),
         };

@@ -248,7 +248,7 @@ impl JobMembership {
             frame_bytes: net::frame_bytes(self.datagram_bytes),
             queue_bytes: self.queue_bytes,
             cross_rail: self.cross_rail,
-            non_blocking: false,
+            uplinks: Default::default(),
             has_wires: self.contacts().flat_map(|it| &it.nics).any(|nic| !nic.ip().is_loopback()),
             scale: Default::default(),
         }

@@ -88,6 +88,7 @@ fn jobs(most_elements: usize) -> impl Strategy<Value = Job> {
                     piece_bytes,
                     window_bytes: piece_bytes,
                     non_blocking,
+                    spines: piece_bytes as u32 % 8,
                     processor_bound,
                 },
                 degraded: degraded
@@ -172,6 +173,7 @@ const TINY_PIECES: Options = Options {
     piece_bytes: 16,
     window_bytes: 0,
     non_blocking: true,
+    spines: 0,
     processor_bound: false,
 };
 

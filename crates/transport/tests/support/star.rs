@@ -45,6 +45,7 @@ impl Links {
             rate: self.managed.then_some(self.rate),
             round_trip: 4 * (self.delay + self.rate.time_for(self.frame_bytes / 2)),
             queue_bytes: self.queue_frames * self.frame_bytes,
+            oversubscribed: None,
             authenticate_data: false,
             repath: true,
             scale: Default::default(),
