@@ -13,8 +13,8 @@ use std::{env, fs, thread};
 use common::{Bench, eventually, leaf};
 use graywire_link::{Effect, Fault, MAX_FAULTS, Site};
 use graywire_switchd::{PRIVATE_BYTES, check};
-use graywire_wire::Direction;
 use graywire_wire::datagram::Envelope;
+use graywire_wire::{Direction, FrameKind, frame};
 
 fn on_link(rank: u32, effect: Effect) -> Fault {
     Fault { site: Site::Access(rank), direction: Direction::Both, effect }
@@ -125,6 +125,24 @@ fn what_the_carrier_loses_is_missed_and_not_lost() {
     assert_eq!((stats.frames_missed, stats.ports[0].inbound.lost), (40, 0));
     assert_eq!(stats.telemetry[0].received, 45);
     assert!(!stats.kept_up());
+}
+
+#[test]
+fn a_train_from_a_spine_takes_a_number_for_each_of_its_probes() {
+    let config = leaf(2, 1);
+    let bench = Bench::start(&config);
+    let mut train = [0; frame::HEADER_BYTES + 2 + frame::TRAILER_BYTES];
+    frame::seal(&mut train, FrameKind::Probe, 0, 0, 2);
+    frame::set_train(&mut train, 100);
+    // The third is lost on its way.
+    for frames_before in [0, 100, 300] {
+        let envelope = Envelope { link: 2, frames_before, ..Envelope::default() };
+        let envelope = envelope.sealed(&config.key, config.id.into()).to_bytes();
+        let datagram = [&envelope[..], &(train.len() as u16).to_le_bytes(), &train].concat();
+        bench.hosts[2].socket.send(&datagram).unwrap();
+    }
+    eventually("three arrive", || bench.switch.stats().ports[2].inbound.frames == 3);
+    assert_eq!(bench.switch.stats().frames_missed, 100);
 }
 
 #[test]

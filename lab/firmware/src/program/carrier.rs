@@ -8,7 +8,7 @@ use graywire_wire::datagram::{
     Addressee, BEACON, CarrierStalls, Envelope, Gaps, LONGEST_IDLE_GAP, LinkStalls, MAX_BYTES,
     PREFIX_BYTES,
 };
-use graywire_wire::{Key, Time};
+use graywire_wire::{Key, Time, frame};
 
 use super::memory::Shared;
 use super::socket::{Address, Datagram, INBOX_DATAGRAMS, Inbox, Outbox};
@@ -40,6 +40,15 @@ struct Peer {
 }
 
 impl Peer {
+    /// How many numbers a frame takes. A train takes one for each of its probes, or if the carrier lost it, all
+    /// but one of them would pass for the wire's loss. Only switches send trains.
+    fn count(&self, frame: &[u8]) -> u32 {
+        match self.addressee {
+            Addressee::Host(_) => 1,
+            _ => frame::train(frame).max(1).into(),
+        }
+    }
+
     /// A machine may send from any of its addresses, so only a local peer's is known exactly.
     fn is(&self, sender: &Address) -> bool {
         let ip = self.address.ip();
@@ -152,7 +161,7 @@ impl Carrier {
         self.outbox.append(&(frame.len() as u16).to_le_bytes());
         self.outbox.append(frame);
         let peer = &mut self.peers[port as usize];
-        peer.envelope.frames_before = peer.envelope.frames_before.wrapping_add(1);
+        peer.envelope.frames_before = peer.envelope.frames_before.wrapping_add(peer.count(frame));
         peer.receipts.handle_sent(now);
     }
 
@@ -204,7 +213,8 @@ fn unpack(
         .filter(|it| it.is(datagram.from) && envelope.sealed(key, own) == envelope)?;
     peer.pulse.handle_datagram(at);
     let mut stall = Duration::ZERO;
-    if let Some(missed) = peer.gaps.admit(&envelope, frames.clone().count() as u32) {
+    let count = frames.clone().map(|frame| peer.count(frame)).sum();
+    if let Some(missed) = peer.gaps.admit(&envelope, count) {
         peer.envelope.receipt = peer.gaps.receipt();
         let sent = peer.envelope.frames_before;
         stall = peer.receipts.stalled_for(at, envelope.receipt, sent);
