@@ -51,6 +51,7 @@ chosen. A figure is as it was measured then, on the code of that time.
 - [operator.md](operator.md): every rank answers over UDP, so status works while the job is stuck, and a rank's silence is evidence too.
 - [link-carrier.md](link-carrier.md): the kernel charges by the datagram, so any batching gains five to eight times, and a wake-up costs more than its batch.
 - [lab.md](lab.md): a barrier in the laboratory keeps checking out of the timed steps, and starved ranks must void a run's times.
+- [promises-at-size.md](promises-at-size.md): one run of every promise at 4,096 real ranks missed 200 ms twice, by 1 and 6 ms, and its machines were too noisy for it to count.
 - [scaling-out.md](scaling-out.md): 4,096 real ranks gave no wrong element, but packets were the cost and the underlay's stalls looked like dead links.
 - [simulator.md](simulator.md): rounds of one link delay let it use every core, and the campaign found a barrier that passed without a member.
 - [rulings.md](rulings.md): the judge said "held" of whatever had not broken; now a run must test a promise, and the demo is a known failure.

@@ -3,7 +3,7 @@
 **The problem.** Run 4,096 ranks as real processes, on virtual machines whose network is a mesh of TCP tunnels.
 The results are in [docs/clusters.md](../docs/clusters.md). No run gave a wrong element. Each figure below is from a
 single run on machines that we did not have to ourselves. There were two attempts. The first, told first, missed its
-times and needed two settings changed; [the second](#the-second-attempt) mended the system instead.
+times and needed two settings changed; [the second](#the-second-attempt) mended the system instead. [A third](promises-at-size.md) came later.
 
 ## The cost is packets
 
