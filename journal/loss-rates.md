@@ -45,6 +45,20 @@ Each budget is a link's own, so none grows with the number of suspects. Large pr
 
 These were taken before multipath scheduling. The last two rows are ruled by timeouts, and so are noisy.
 
+Later, with the scheduler, each detector cost this much over no detection. Each figure is the mean communication time of 8 or 10 simulated seeds, and is good to about 0.7%.
+
+| Four servers | No detection, ms | Switches | Hosts |
+|---|--:|--:|--:|
+| 4 NICs, 0.02% on all access links | 21.18 | +0.8% | +1.7% |
+| 4 NICs, 0.1% on all | 26.23 | +1.2% | +1.7% |
+| 8 NICs, 0.1% on all (good to 1.6%) | 29.74 | +1.1% | |
+| 4 NICs, a tenant at 95% on one link | 24.76 | +0.2% | +0.4% |
+| 2 NICs of 100 Mbit/s, a tenant at 95% in bursts of 500 ms | 27.36 | +1.6% | +0.6% |
+| The same at 100% | 27.27 | +1.8% | **+13%** |
+
+That last miss comes from three seeds of ten, in which a few steps take 100 to 170 ms. In the one that was traced, the scheduler had gone back to the full link, and waited that long before sending again by the other.
+Two seeds had first suggested 10% for the third row, so ordered probes of one byte were tried. Over eight seeds they gained 1.8% there and lost 0.7% on the second row, which is noise, and were not kept.
+
 ## How fast
 
 Virtual time, 200 seeds, half in each direction, until another host of the leaf has the verdict.

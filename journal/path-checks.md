@@ -42,8 +42,9 @@ so that a better one can overtake it.
 | Two servers of two NICs, all 24,576 cases, in 500 ms | 1,296 | 0 |
 | Up to six servers or four NICs, six random states in a row, 2 s each | 90 of 108 jobs | 0 of 108 |
 | The outside trial's job of link faults, seeds 1, 3, 11 and 12 | 81 of 143,991 calls | 0 of 52,811 |
+| The same seeds again, beside the trial's other three jobs | | 0 of 66,737 |
 
-The last run shared its 32 cores with a load of 70 to 200, and so made fewer calls in the same 80 s of faults.
+Those runs shared their 32 cores with a load of 70 to 240, and so made fewer calls in the same 80 s of faults.
 
 ## After an outage
 
