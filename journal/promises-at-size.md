@@ -68,8 +68,8 @@ where it had taken 928. Its round trip is longer than that. Limits of 65, 87 and
 The first attempt was at 12 Mbit/s. Within 4 s uplinks began to leave service, 2,521 times in 80 s, and no step ended. [Its log is kept.](../benchmarks/reports/scale-4096-ranks-promises-12mbit-failed.txt)
 A spine's machine exchanges a datagram with 128 others in every batch, and no smaller trial had that. We had estimated its load and not measured it.
 
-One cause was known and had been left: a train of probes that the carrier lost was counted as one missed frame, and the rest as the wire's loss. With 2% of a spine's
-datagrams dropped on one machine, 72 leaves made 115 false reroutes in 7 s. A train now takes a number for each probe, and they make none. That came after the machines had gone, so **we do not know
+One cause was known and had been left: a train of probes that the carrier lost was counted as one missed frame, and the rest as the wire's loss. With 10% of a spine's
+datagrams dropped on one machine, 72 leaves made 98 to 122 false reroutes in 5 s; 2% made some in one run of two. A train now takes a number for each probe, and in three alternating runs they made none. That came after the machines had gone, so **we do not know
 that it is the whole cause.** The servers' machines were also twice as busy as usual, perhaps with checking paths.
 
 There was machine time for one more run. Not knowing which was to blame, we both lowered the rate and went back to code from before the path checks. Afterwards the newer code
