@@ -129,8 +129,7 @@ impl Terms {
             link_delay: membership::LINK_DELAY,
             frame_bytes: net::frame_bytes(datagram_bytes),
             queue_bytes,
-            // A lone NIC has no rail to keep to.
-            cross_rail: addresses.iter().all(is_near) || both.iter().any(|it| it.nics.len() == 1),
+            cross_rail: addresses.iter().all(is_near),
             uplinks: Default::default(),
             has_wires: true,
             scale: Default::default(),
