@@ -47,6 +47,7 @@ chosen. A figure is as it was measured then, on the code of that time.
 - [hostile-input.md](hostile-input.md): a stranger could take a link out of service or forge an exit; reading found more such flaws than fuzzing did.
 - [pytorch.md](pytorch.md): a Python `Backend` subclass runs FSDP2 unchanged, and recovering groups one after another deadlocks.
 - [python-calls.md](python-calls.md): a result could miss its tensor when nobody waited, so calls are now ordered as on a stream; and two smaller defects.
+- [accelerators.md](accelerators.md): NCCL gives a plugin no job, so each pair of processes is one; and a CUDA tensor is one more tensor that needs a copy.
 - [shipping.md](shipping.md): one class with two thin adapters serves every PyTorch from 2.8, and torchft, from one wheel.
 - [operator.md](operator.md): every rank answers over UDP, so status works while the job is stuck, and a rank's silence is evidence too.
 - [link-carrier.md](link-carrier.md): the kernel charges by the datagram, so any batching gains five to eight times, and a wake-up costs more than its batch.

@@ -1,4 +1,67 @@
 # Reaching GPUs: a plugin under NCCL, and CUDA tensors
 
-Training runs on GPUs, and Graywire took only CPU tensors. On one H200 with three ranks and four NICs each, NCCL's own socket transport went from 101 ms a step to 516
-(4,514 at worst) when one NIC lost 5%, and hung when it died. Through the plugin, and on CUDA tensors, the same model ended with the weights of a fault-free run.
+Training runs on GPUs, and Graywire took only CPU tensors. On one H200 shared by three ranks with four NICs each, NCCL's own socket transport took a DDP step from
+101 ms to 516 (4,514 at worst) when one NIC lost 5%, and hung when it died. Through the plugin, and on CUDA tensors, the same model went on and ended with the
+weights of a fault-free run. [docs/accelerators.md](../docs/accelerators.md) says how to use both.
+
+## The plugin has no job
+
+The multipath layer wants a map of all ranks and NICs, and NCCL gives a plugin only a handle of 128 bytes for each connection.
+
+| Option | For | Against |
+|---|---|---|
+| Start a real job, with a store | Relays, gossip and probes all work | The plugin is told neither ranks nor sizes, and a process has many communicators |
+| One multipath layer a process, whose map grows | One socket a NIC, and one congestion window | The map is immutable in six crates |
+| One for each NCCL connection | Simplest | A peer's channels would compete for the NICs, and each would find a fault anew |
+| **One for each pair of processes and direction** | The layer is used unchanged, as a job of two ranks. With a direction there is no simultaneous open | Sockets grow with peers, and there is no third host to compare with or relay by |
+
+NCCL's buffers are touched only inside NCCL's own calls, which copy to and from pieces. So no late duplicate can reach a buffer, and the copies run beside the
+network thread. A send is done when the receiver has read it, not when it is copied: no kernel would deliver it after an exit.
+
+## It sends no probes
+
+The first version ran the hosts' detector in each session, since it came free with the carriers. With four NICs of 500 Mbit/s, a healthy step of 25 MiB took 300 to 440 ms
+with it, and 181 without: the wire carried up to 75% more than the payload. That was before the probes were made cheaper, but a build with most of that work still took 347 ms,
+and each session would spend a NIC's whole budget. Two hosts also cannot tell whose link is at fault. So the scheduler alone steers, and verdicts come from the agent.
+
+## Beside NCCL's socket transport
+
+`benchmarks/nccl/ring.py`: four namespaces with four NICs, MTU 9,000, the messages of a 25 MiB ring all-reduce on four channels. Both are driven through NCCL's C interface, the socket
+transport being the real one in NCCL 2.32.3. At 500 Mbit/s the floor is 157 ms, and 210 with three NICs. These are single runs on a busy 32-core machine; a quiet one of 8 cores gave the same within 5%.
+
+| One NIC | Plugin | Over 4/3 of its healthy step | Lost at the onset beyond that | Socket transport |
+|---|--:|--:|--:|--:|
+| Healthy | 181 ms | | | **165 ms** |
+| Loses 0.5% | 180 | 0.75 | None | 166 |
+| Loses 5% | 209 | 0.86 | None | 273 |
+| Dead | 232 (1.11 of the floor) | 0.96 | None; at most 33 ms in other runs | Hangs |
+
+**The aim of being no slower when healthy is missed by 10% where the link is the limit.** Where the processor is, the plugin is the quicker: 80 ms against 160 at 2 Gbit/s, and 51 against 141
+with no limit (8 cores, while it still sent probes). A ring step of 4 KiB takes 0.44 ms against 0.25, since each hop crosses to another thread and back.
+
+The 10% is idle wire, not overhead: NICs send 440 Mbit/s where TCP's send 480, and it is the same with one NIC, and with a step of 6 MiB. What was tried:
+
+| Change | Healthy step | |
+|---|--:|---|
+| Hand a NIC a piece only when its backlog is empty | 187 ms | The guess was that NICs ended a step unevenly. They do not |
+| A window of 40%; of 200% | 169 to 187; 188 to 209 | Within the noise |
+| No pacing; no polling | 175 to 182; 180 | |
+| A standing queue of 4 ms; of 8 ms, in place of 2 | 174; 171 | Half of the gap or more. A process feeds the link, and any wait for a core longer than the queue idles it. Not taken: that target is what [shares a link with TCP](congestion-control.md) |
+
+## What the tests found
+
+- **A dead NIC's whole load went to the first NIC** (297, 4, 1 and 3 messages), so a step took up to 1.48 of what three NICs allow. A stalled path has least in flight, and so was always chosen and then
+  diverted. Verdicts had hidden that by removing the path.
+- **A peer could open a connection before its listener was known,** because the listener reached the thread as a command and the handle left at once. Listeners are now in a shared table.
+- **One ring in 48 hung.** Path reports are filed by the far NIC alone, so a stalled path across rails marked the clean rail to the same NIC as stalled. [Path checks](path-checks.md) came just afterwards,
+  and do not depend on those reports: 300 random fault states in one ring, and 40 runs of the tests, have not hung since. The filing itself is unchanged.
+- **One deadline came early,** as far as its log could show. It was timed from the oldest unacknowledged piece, which a slow link makes old. It now runs from the last delivery.
+
+## CUDA tensors
+
+A tensor that is not contiguous already went through a copy, which is read before the call and written back only after the commit. A CUDA tensor is one more such case, with the copy in pinned
+memory. So exact sums, one outcome and an untouched tensor needed no new protocol, and there is no CUDA code to compile.
+
+The copy of one call overlaps the exchange of earlier ones, but not its own. Cutting a call into several collectives would give that, and would make a rank's calls depend on where its tensors are.
+
+With three ranks on four unlimited NICs, 25 MiB took 44 ms against Gloo's 45, and 256 MiB 413 against 457. **The aim of 1.5 times is missed there.**
