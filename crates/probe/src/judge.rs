@@ -246,6 +246,7 @@ impl Judge {
             let is_cleared =
                 !self.owed.contains(&true) && !Size::BOTH.iter().any(|&it| self.is_promising(it));
             if self.damping.credit(is_cleared, &self.tuning) {
+                self.siblings.forget_all();
                 self.announce();
             }
         }

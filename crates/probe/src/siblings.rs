@@ -64,15 +64,21 @@ impl Siblings {
         rates.get(rates.len().saturating_sub(1) / 4).copied().unwrap_or(0.0)
     }
 
-    /// Takes what the others lose, if anything, for the network's doing. That is known once a test has passed.
+    /// Takes what the others lose, if this link loses too, for the network's doing. That is known once a test has passed.
     pub fn blame_network(&mut self, now: Time, kind: usize) {
-        if self.usual_loss(kind) > RESOLUTION {
+        let loses_too = self.is_network_lossy() || self.told.iter().any(|&it| it > RESOLUTION);
+        if loses_too && self.usual_loss(kind) > RESOLUTION {
             self.lossy_until = now + 2 * MEMORY;
         }
     }
 
     pub fn is_network_lossy(&self) -> bool {
         self.aged_at < self.lossy_until
+    }
+
+    /// Drops what this link lost before it mended, which the others would take for the network's doing.
+    pub fn forget_all(&mut self) {
+        self.own = Default::default();
     }
 
     /// Drops what a reflector has shown.

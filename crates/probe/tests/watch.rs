@@ -169,3 +169,19 @@ fn with_no_wire_calls_bring_no_trains_and_a_loss_is_still_found() {
     job.busy = true;
     assert!(job.detect(down(0.005)) < 200);
 }
+
+#[test]
+fn what_a_sibling_lost_before_it_mended_is_no_excuse() {
+    for (seed, fault) in gray_links().take(12) {
+        let mut job = watched(DIRECT, 3, seed);
+        job.star.faults[1] = fault;
+        job.run(800 * MS);
+        job.star.faults[1] = Fault::default();
+        while job.verdicts.last().unwrap().1.fault.is_some() {
+            job.run(10 * MS);
+        }
+        job.verdicts.clear();
+        let took = job.detect(fault);
+        assert!(took < 200, "seed {seed}: {took} ms");
+    }
+}
