@@ -48,7 +48,7 @@ So the planner now takes one level whenever the uplinks would be under 90% full 
 
 Where a cell is too small to be parted among all the groups, one group was the root of all of it, and that server had half as much again to move. Many buckets even that out, and one or two do not.
 A short call is now cut into as many rounds as its smallest piece allows, each with another root. That took 1,024 ranks of `512-ranks.toml` from 1.65 floors to 1.41, and [tight packing](tight-sums.md) to 1.38.
-Direct mode keeps its larger pieces. `4096-ranks.toml` was parted already: one rail of it takes 1.38 floors.
+Direct mode keeps its larger pieces. `4096-ranks.toml` was parted already: one rail of it took 1.38 floors, and takes 1.32 with the other changes.
 
 ## Other tenants on a fifth of every link
 

@@ -40,6 +40,17 @@ GB/s of operands on one core of an idle AMD EPYC, the median of three alternatin
 The second row was a surprise. Nibbles first decoded *faster* than bytes on that processor, which pointed to a false dependency: its zero-masking `vpexpandb` seems to wait for the old value of
 its destination. Expanding in place doubled the speed of reading either.
 
+## In floors
+
+Corvane's 2 GB at 400 Gbit/s, in the model that charges for computing, over two to five steps. The aims were 1.25, and 1.10 for `ordered`.
+
+| Servers | 8 | 32 | 64 | 128 | 512 |
+|---|--:|--:|--:|--:|--:|
+| Exact, now | 1.20 | 1.19 (1.26 in the first step) | 1.21 to 1.26 | 1.22 to 1.27 | 1.24 to 1.28 |
+| `ordered` | 1.08 | 1.02 | | 1.02 to 1.05 | |
+
+With computing free, 8 and 32 servers went from 1.24 and 1.25 to 1.18. **From 64 servers on some steps still miss 1.25,** and not by their bytes: with `striping = "static"`, 128 servers take 1.21 in every step.
+
 ## How we know that it is right
 
 - `layer.rs` writes and reads every pair of mantissa lengths with every width of exponent, and every count of words with every shortest length. All instruction sets must write the same bytes.
