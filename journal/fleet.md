@@ -42,7 +42,7 @@ On the second row, against 1.108 before the change.
 ## The slow fabric, again
 
 Two things set its time. A few servers were the roots of whole cells, [twin and all](near-the-floor.md#roots-that-take-turns). And a degraded server was given as much as its bytes allowed, so its last partial
-sums left near the end of the step, with three hops still to go. In a short call, a large group now plans for 5% less bandwidth there. With scattered faults it also keeps the roots even, unless that costs 5%.
+sums left near the end of the step, with three hops still to go. In a short call, a large group now plans for 5% less bandwidth there.
 
 | 1,024 ranks, ms | Twin | With faults | Cost |
 |---|--:|--:|--:|
@@ -50,7 +50,6 @@ sums left near the end of the step, with three hops still to go. In a short call
 | With more rounds | 575 | 640 | 1.11 |
 | **With tight packing and the 5%** | 559 | 611 | 1.09 |
 | Arriving and healing, with up to five servers that have lost two links | 561 | 720 | 1.28 |
-| **The same, with even roots** | 561 | 695 | 1.24 |
 
 On 512 ranks with eight links out, against 1.18 without the 5% and 1.11 with it:
 
@@ -62,8 +61,8 @@ On 512 ranks with eight links out, against 1.18 without the 5% and 1.11 with it:
 | 8% less bandwidth, not 5% | 1.12 |
 
 Slivers cost their messages at the same seat in every healthy group, whose bytes were up to a fifth over the median. Moving that seat from round to round upset the roots' turns, and took 1.12 to 1.20.
-Coarser slivers gained 0.02 on one draw and lost 0.04 on another.
+Keeping the roots even took the last row to 1.24, but the one before it to 1.12. Coarser slivers gained 0.02 on one draw and lost 0.04 on another.
 
-**Links that stay out now meet 1.10, unless a server has lost two (1.12 to 1.14). Links that arrive in every step do not, though such steps are shorter than they were.** On 512 ranks, step by step, the standing cost was 1.09 to 1.10,
+**Links that stay out now meet 1.10, unless a server has lost two (1.12 to 1.14). Links that arrive in every step do not, and their ratio is worse than the 1.15 that it was, since the twin has gained more (17%, against 7%).** On 512 ranks, step by step, the standing cost was 1.09 to 1.10,
 a link's return cost nothing, and the step in which a link went bad cost 1.19. That has a bound: both calls of the step have been planned by then, so for the rest of it seven NICs carry the bytes of eight, which is up to 1.14 before any frame is lost.
 Getting under it would take a new plan for a call that has begun.

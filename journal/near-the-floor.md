@@ -68,3 +68,17 @@ On a shorter step, DCTCP's full penalty with memory between bursts took 144 ms t
 The aim took a fifth of each link to cost 1.25. But the step ends with the unluckiest of 64 wires. Drawing the tenants' bursts alone, for a perfect sender that keeps to its own NIC and takes nothing from the tenant,
 gives 1.53 for this step, 1.7 for one of 73 ms and 2.3 for `short-step.toml`, which takes 2.2 to 2.6. The rest is go-back-N, since a quarter of the bursts outlast the queue before any feedback can return,
 and acknowledgements that wait behind the other direction's burst. What did gain took its gain from the tenant, by not backing off. Getting under the bound needs a server's NICs to share their work within a few milliseconds.
+
+## Every link slow
+
+With all links at a fifth of their rate, a step of 36 ms took 315 to 426 where 180 was owed, and dropped 160,000 frames. The test that detection costs little there compared two such runs, and failed at 1.17 after
+unrelated changes. A NIC that is paced faster than its link overflows its own queue, which marks nothing, so the transport took the drops for the wire's and did not slow down.
+
+| | ms | Drops |
+|---|--:|--:|
+| A lower delay target for each flow | 325 to 355 | 110,000 to 150,000 |
+| The coupled window, on the queue that all flows meet | 340 to 435 | 60,000 to 160,000 |
+| **A wait of over twice a switch's queue counts as a mark, so a loss behind it halves the window** | 279 to 296 | 49,000 to 62,000 |
+| The same, and the window never again recovers at its usual rate | 237 | 13,000 |
+
+The last would need a rule for forgetting, which we did not try.

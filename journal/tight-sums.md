@@ -50,6 +50,7 @@ Corvane's 2 GB at 400 Gbit/s, in the model that charges for computing, over two 
 | `ordered` | 1.08 | 1.02 | | 1.02 to 1.05 | |
 
 With computing free, 8 and 32 servers went from 1.24 and 1.25 to 1.18. **From 64 servers on some steps still miss 1.25,** and not by their bytes: with `striping = "static"`, 128 servers take 1.21 in every step.
+The scheduler's shares drift among healthy rails. With their gain at zero 64 servers take 1.18 to 1.19, and with shedding off nothing changes.
 
 ## How we know that it is right
 

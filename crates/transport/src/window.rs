@@ -121,7 +121,9 @@ impl CongestionWindow {
             lost: news.lost,
             is_limited: 2 * flying_bytes >= self.bytes,
         };
-        self.marked_at = (ack.marked > 0).then_some(now).or(self.marked_at);
+        // A sender's own link marks nothing, so a wait far longer than any marking queue allows counts as a mark.
+        let is_long = config.has_marks() && feedback.queueing > 2 * config.queue_time();
+        self.marked_at = (ack.marked > 0 || is_long).then_some(now).or(self.marked_at);
         self.marks.acks += 1;
         self.marks.marked += u32::from(ack.marked);
         let frame = config.frame_bytes as f32 / self.capacity_bytes.max(1) as f32;
