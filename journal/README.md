@@ -65,6 +65,7 @@ chosen. A figure is as it was measured then, on the code of that time.
 - [baseline.md](baseline.md): the first version that ran end to end left a gray link in 63 ms, and summed 18 billion elements with none wrong.
 - [results.md](results.md): over twenty seeds on real processes a fault costs a median of 0.99 to 1.11 times, against a twin that waits for cores.
 - [probe-budget.md](probe-budget.md): its redesign, after it did harm on lossy networks and small machines.
+- [cheap-probes.md](cheap-probes.md): what probes really cost on small machines, and how they were made cheap.
 - [agent-counting.md](agent-counting.md): colours, counters or probes on a real Linux link, and why none decides alone.
 - [agent-protocol.md](agent-protocol.md): how agents find and believe each other, and how jobs follow them.
 

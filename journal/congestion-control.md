@@ -45,6 +45,24 @@ A quiet machine, three alternating runs, 4 x 1 ranks, before the last change in 
 The bold figures miss the aims of a third of the link and 2%. TCP keeps about 1 ms in its own host's queue, and the job aims at 1.5 ms that never drains. On a busy
 machine the flow got 76 to 135 in all six. With no flow, 0.5% of wire loss took the job from 180 to 173 Mbit/s.
 
+On eight virtual machines of one core (`benchmarks/direct-links/machines.py`), with the cap on each receiving side, one run of 8 s each:
+
+| Queue | MTU 1,500: CUBIC, Mbit/s | Frames resent | MTU 9,000 | Frames resent |
+|---|--:|--:|--:|--:|
+| 64 KB | **21** | **3.0%** | **34** | **8.1%** |
+| 256 KB | 81 | 0.4% | 100 | 1.1% |
+| 1.5 MB | 134 | 0.15% | **57** | 0.16% |
+
+A queue of 64 KB drains in 2.6 ms, and one sender's burst may be 2 ms. Three mends were tried on it, in eight namespaces on a busy machine, three runs each. None is kept yet, as none has been tried on
+separate machines, or for what it costs a fast or a lossy link. Shorter bursts look best.
+
+| Change | CUBIC, Mbit/s | The job's frames lost |
+|---|--:|--:|
+| None | 76 to 82 | 2.2 to 2.3% |
+| Cut by the delay that the lost frame's acknowledgement shows, and not the round's least | 76 to 83 | 1.4 to 1.6% |
+| Always cut for a run of losses | 84 to 85 | 1.3% |
+| Bursts of 0.5 ms | 87 to 100 | 1.0 to 1.2% |
+
 The emulated fabric is as it was: 40 simulated shapes took 1.000 and 0.999 of their time, healthy and with a link down. A job on a slow plain network takes about five
 steps, each up to a quarter slower, to find its window. With 20 ms round trips and queues of a fifth of that, it stays 40% slower than the old code, which overflowed them.
 
