@@ -15,6 +15,9 @@ SUM = "P1: the exact sum of the inputs that it names"
 PAIRED = "P2: each n-th call runs with the others' n-th"
 ONE = "P2: never OK on one rank and Failed on another"
 INTACT = "P2: an error leaves the buffer as it was"
+STEP = "P2: a failure has one step number"
+CAUSE = "P2: a failure has one cause"
+RESUMES = "P2: a replacement takes up the count where the others were"
 ONCE = "Messages: whole, in order and once"
 
 
@@ -54,16 +57,49 @@ def tell(call: dict) -> str:
     return f"{call['comm']}: call {call['n']} of rank {call['rank']} (process {call['id']})"
 
 
-def first_calls(joins: list[dict], done: list[dict]) -> dict[int, int]:
-    """Where each process's count begins. A replacement's is fixed by the first sum that it is in."""
+def first_calls(joins: list[dict], ends: list[dict]) -> dict[int, int]:
+    """Where each process's count begins. A replacement's is fixed by the first sum that it is in, if that can."""
     first = {join["id"]: 0 for join in joins if join["first"]}
-    for call in sorted(done, key=lambda call: call["at"]):
+    for call in sorted((end for end in ends if end["how"] == "OK"), key=lambda call: call["at"]):
+        if not any(life in first for life, _ in named(call)):
+            place_by_steps(joins, ends, first)
         places = [first[life] + n for life, n in named(call) if life in first]
-        # If every process has been replaced since the last sum, the count begins anywhere.
+        # If every process has been replaced at once, the count begins anywhere.
         place = places[0] if places else max(first.values(), default=0) + (1 << 32)
         for life, n in named(call):
             first.setdefault(life, place - n)
+    place_by_steps(joins, ends, first)
     return first
+
+
+def place_by_steps(joins: list[dict], ends: list[dict], first: dict[int, int]) -> None:
+    """Places each other process by its first step number, against one that was alive when it joined."""
+    begins, last = {}, {}
+    for end in sorted(ends, key=lambda end: end["at"]):
+        last[end["id"]] = end["at"]
+        if end["how"] == "StepFailed":
+            begins.setdefault(end["id"], end["step"] - end["n"])
+    for new in sorted(joins, key=lambda join: join["at"]):
+        for other in (it["id"] for it in joins if it["at"] < new["at"] < last.get(it["id"], 0)):
+            if new["id"] in begins and other in begins and other in first:
+                first.setdefault(new["id"], first[other] - begins[other] + begins[new["id"]])
+
+
+def judge_replacements(
+    joins: list[dict], ends: list[dict], first: dict[int, int], verdict: Verdict
+) -> None:
+    """No step number may make the checker forget a call that a survivor had made before the death."""
+    lives = defaultdict(list)
+    for end in ends:
+        lives[end["id"]].append(end)
+    last = {life: max(end["at"] for end in own) for life, own in lives.items()}
+    for new in (join for join in joins if not join["first"] and join["id"] in first):
+        before = [it["id"] for it in joins if it["rank"] == new["rank"] and it["id"] < new["id"]]
+        died = max((last.get(life, 0) for life in before), default=0)
+        survivors = [life for life in last if life in first and last[life] > new["at"]]
+        made = [first[it] + end["n"] for it in survivors for end in lives[it] if end["at"] < died]
+        story = f"{new['comm']}: process {new['id']} began at call {first[new['id']]}"
+        verdict.judge(RESUMES, first[new["id"]] > max(made, default=-1), story)
 
 
 def judge_calls(record: Record, name: str, verdict: Verdict) -> None:
@@ -72,7 +108,8 @@ def judge_calls(record: Record, name: str, verdict: Verdict) -> None:
 
     made = {(call["id"], call["n"]): call for call in of("call")}
     ends = [{**end, "call": made[end["id"], end["n"]]} for end in of("end")]
-    first = first_calls(of("joined"), [end for end in ends if end["how"] == "OK"])
+    first = first_calls(of("joined"), ends)
+    judge_replacements(of("joined"), ends, first, verdict)
     # A process may have been ahead of the others when it died, and its successor begins afresh.
     superseded = {
         old["id"]: min(
@@ -99,7 +136,7 @@ def judge_calls(record: Record, name: str, verdict: Verdict) -> None:
         else:
             verdict.judge(INTACT, end["intact"], tell(end))
         if end["id"] not in first:
-            verdict.counts["calls of processes that were in no sum"] += 1
+            verdict.counts["calls of processes that could not be placed"] += 1
         elif end["how"] == "OK" or first[end["id"]] + end["n"] < superseded[end["id"]]:
             places[first[end["id"]] + end["n"]].append(end)
         judge_time(record, end, verdict)
@@ -112,9 +149,9 @@ def judge_calls(record: Record, name: str, verdict: Verdict) -> None:
         if len(failed) > 1:
             story = "; ".join(f"{tell(call)} {call['why']}" for call in failed)
             same = len({call["step"] for call in failed}) == 1
-            verdict.judge("P2: a failure has one step number", same, story)
+            verdict.judge(STEP, same, story)
             same = len({call["why"] for call in failed}) == 1
-            verdict.judge("P2: a failure has one cause", same, story)
+            verdict.judge(CAUSE, same, story)
             if any(call["how"] == "OK" for call in places.get(place - 1, ())):
                 same = len({(call["step"], call["committed"]) for call in failed}) == 1
                 verdict.judge("P2: the first failure after an OK has one step number", same, story)
@@ -184,17 +221,20 @@ def judge(record: Record) -> Verdict:
 
 
 def missed_lies(record: Record) -> list[str]:
-    """Doctors a copy of the record in five ways, and returns the checks that did not notice."""
+    """Doctors a copy of the record in seven ways, and returns the checks that did not notice."""
     record = Record(record.job, copy.deepcopy(record.lines))
     done = [end for end in record.of("end") if end["how"] == "OK"]
-    if len(done) < 20 or not record.of("receive"):
+    if len(done) < 60 or not record.of("receive"):
         return ["too few calls to doctor"]
     done[5]["crc"] ^= 1
     done[10]["head"][0] += 1
     done[15].update(how="StepFailed", intact=False, step=0, why="")
+    last = done[len(done) // 2]
+    for step, end in enumerate(end for end in done if end["head"] == last["head"]):
+        end.update(how="StepFailed", intact=True, step=step, committed=0, why=str(step))
     record.of("receive").append(record.of("receive")[-1])
     broken = judge(record).broken
-    return [check for check in (SUM, PAIRED, ONE, INTACT, ONCE) if check not in broken]
+    return [check for check in (SUM, PAIRED, ONE, INTACT, ONCE, STEP, CAUSE) if check not in broken]
 
 
 def report(folders: list[Path]) -> int:

@@ -21,7 +21,7 @@ on 32 cores at a load of 45 to 70.
 | It has one cause | 626 | **6** |
 | No call fails while a path is left | 56,280 | **over 200**, in two seeds |
 
-**The check can fail.** At `fa5cb70`, 9,958 of 10,308 results mixed one rank's n-th call with another's m-th, and 289 calls were both OK and Failed. Each run also plants five lies in its own record.
+**The check can fail.** At `fa5cb70`, 9,958 of 10,308 results mixed one rank's n-th call with another's m-th, and 289 calls were both OK and Failed. Each run also plants seven lies in its own record.
 
 ## What broke
 
