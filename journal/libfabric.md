@@ -34,4 +34,7 @@ The machine had three times as much to run as it had cores. Why it is later than
 ## What went wrong
 
 - Loading Debian's libfabric took over SIGINT, SIGTERM and five more signals, by way of a library for one vendor's NICs. The handlers are now put back.
+- A datagram whose path dies half way keeps its receive buffer until the connection times out, so 16 such peers stopped a healthy NIC. There is now a buffer more for each peer.
+- libfabric 1.17 crashes if it is closed while `ofi_rxm` awaits the rest of a message that it has cut up, as it may after any dead link. Datagrams now keep to the size that it sends whole.
+- `ofi_rxm` reports some errors with a null context, which was also the first receive's. Its buffer would have been freed while posted.
 - A provider takes no message for a peer to which it is still connecting. Dropping those would pass for loss, so each peer has a queue.

@@ -26,7 +26,11 @@ pub const MAX_BYTES: usize = 64 << 10;
 pub const QUEUE_BYTES: usize = 4 << 20;
 /// How many datagrams of one peer the provider is given at once, so that dead ones cannot fill its queue.
 const POSTED_SENDS: usize = 16;
+/// Besides one for each peer, whose path may die in mid-datagram. The provider then keeps that buffer for minutes.
 const POSTED_RECEIVES: usize = 16;
+/// `ofi_rxm`'s default, and room for the header that its older versions count in that.
+const RXM_BUFFER_BYTES: usize = 16 << 10;
+const RXM_HEADER_BYTES: usize = 128;
 
 /// One NIC's endpoint.
 pub struct Endpoint {
@@ -38,6 +42,7 @@ pub struct Endpoint {
     /// What the provider has, by context.
     posted: FxHashMap<usize, Posted>,
     receives: usize,
+    /// Never zero, which is the context of an error that belongs to no operation.
     next_context: usize,
 }
 
@@ -63,13 +68,21 @@ impl Endpoint {
             backlogged: BTreeSet::new(),
             posted: FxHashMap::default(),
             receives: 0,
-            next_context: 0,
+            next_context: 1,
         })
     }
 
     /// Where it listens.
     pub fn address(&self) -> io::Result<SocketAddr> {
         self.raw.address()
+    }
+
+    /// The largest datagram that the provider sends as one message, which callers should keep to. `ofi_rxm` cuts
+    /// up longer ones, and in libfabric 1.17 it then crashes if it is closed while a part has yet to come.
+    pub fn whole_bytes(&self) -> usize {
+        let asked = std::env::var("FI_OFI_RXM_BUFFER_SIZE").ok().and_then(|it| it.parse().ok());
+        let rxm_bytes = asked.unwrap_or(RXM_BUFFER_BYTES).saturating_sub(RXM_HEADER_BYTES);
+        if self.raw.is_rxm { rxm_bytes.clamp(1 << 10, MAX_BYTES) } else { MAX_BYTES }
     }
 
     /// Queues a datagram, or drops it. [`flush`](Self::flush) must follow.
@@ -119,7 +132,7 @@ impl Endpoint {
         heap: &dyn Heap,
         mut take: impl FnMut(Box<dyn Block>, usize),
     ) -> bool {
-        while self.receives < POSTED_RECEIVES {
+        while self.receives < POSTED_RECEIVES + self.peers.len() {
             let mut block = heap.allocate(MAX_BYTES);
             // SAFETY: if the provider takes it, it is kept in `posted`, untouched, until it completes.
             if unsafe { self.raw.post_receive((*block).as_mut(), self.next_context) } != 0 {
@@ -152,7 +165,7 @@ impl Endpoint {
 
     /// Whether it is safe to sleep until the descriptor is readable.
     pub fn may_sleep(&mut self) -> bool {
-        self.receives == POSTED_RECEIVES && self.raw.try_wait()
+        self.receives >= POSTED_RECEIVES && self.raw.try_wait()
     }
 }
 
@@ -160,4 +173,11 @@ impl AsFd for Endpoint {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.raw.as_fd()
     }
+}
+
+#[test]
+fn an_error_of_no_operation_frees_no_buffer() {
+    let Ok(mut endpoint) = Endpoint::open("tcp", ([127, 0, 0, 1], 0).into()) else { return };
+    endpoint.receive(&graywire_transport::PrivateHeap, |_, _| {});
+    assert!(!endpoint.posted.contains_key(&abi::Failure::default().completion.context));
 }

@@ -1,6 +1,6 @@
 //! One libfabric endpoint with the objects that it needs, each operation being one call.
 
-use std::ffi::{CString, c_int};
+use std::ffi::{CStr, CString, c_int};
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -16,6 +16,8 @@ pub struct RawEndpoint {
     queue: *mut abi::CompletionQueue,
     endpoint: *mut abi::FidEp,
     wait_fd: c_int,
+    /// Whether `ofi_rxm` lies over the provider.
+    pub is_rxm: bool,
     /// Every object that is open, each after those that it depends on.
     opened: Vec<*mut Fid>,
 }
@@ -69,6 +71,7 @@ impl RawEndpoint {
             queue: null_mut(),
             endpoint: null_mut(),
             wait_fd: -1,
+            is_rxm: false,
             opened: Vec::new(),
         };
         let mut av = abi::AvAttr { kind: abi::AV_TABLE, ..Default::default() };
@@ -76,6 +79,8 @@ impl RawEndpoint {
         let mut cq = abi::CqAttr { format, wait_obj, ..Default::default() };
         // SAFETY: this is the sequence of fi_setup(7). Each object is used only once it has been made.
         unsafe {
+            let name = CStr::from_ptr((*(*info).fabric_attr).prov_name);
+            it.is_rxm = name.to_bytes().ends_with(b"ofi_rxm");
             let status = (library.fabric)((*info).fabric_attr, &raw mut it.fabric, null_mut());
             library.check("fi_fabric", status)?;
             it.opened.push(it.fabric.cast());

@@ -1,8 +1,9 @@
 //! What the layers above count on, tried on the `tcp` provider. These skip themselves without libfabric.
 
-use std::io::ErrorKind;
-use std::net::{SocketAddr, TcpListener};
+use std::io::{ErrorKind, Read};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::fd::{AsFd, AsRawFd};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use graywire_ofi::{Endpoint, MAX_BYTES, QUEUE_BYTES};
@@ -97,4 +98,39 @@ fn a_provider_that_is_missing_is_named() {
         let error = Endpoint::open("none-such", ANY_PORT).err().unwrap();
         assert!(error.to_string().contains("none-such"), "{error}");
     }
+}
+
+/// A path to `to` that goes dead once it has carried so many bytes. Its thread then ends.
+fn dying_path(to: SocketAddr, bytes: u64) -> (SocketAddr, JoinHandle<TcpStream>) {
+    let listener = TcpListener::bind(ANY_PORT).unwrap();
+    let address = listener.local_addr().unwrap();
+    let carry = move || {
+        let (near, mut far) = (listener.accept().unwrap().0, TcpStream::connect(to).unwrap());
+        let [mut back, mut forth] = [&far, &near].map(|it| it.try_clone().unwrap());
+        std::thread::spawn(move || std::io::copy(&mut back, &mut forth));
+        assert_eq!(std::io::copy(&mut near.take(bytes), &mut far).unwrap(), bytes);
+        far
+    };
+    (address, std::thread::spawn(carry))
+}
+
+/// Sixteen of them once took every buffer, and one was enough to crash the close.
+#[test]
+fn datagrams_that_never_end_hold_up_no_other() {
+    let Some([mut from, mut to]) = open() else { return };
+    let (mut held, bytes) = (Vec::new(), to.whole_bytes());
+    for mut peer in open::<24>().unwrap() {
+        let (address, path) = dying_path(to.address().unwrap(), bytes as u64 / 2);
+        peer.send(address, vec![2; bytes]);
+        let began = Instant::now();
+        while !path.is_finished() {
+            assert!(began.elapsed() < Duration::from_secs(30), "{} peers stop it", held.len());
+            drop([turn(&mut peer), turn(&mut to)]);
+        }
+        to.send(peer.address().unwrap(), vec![1]);
+        held.push((peer, path.join().unwrap()));
+    }
+    turn(&mut to);
+    from.send(to.address().unwrap(), vec![3]);
+    until(&mut from, &mut to, &[3]);
 }

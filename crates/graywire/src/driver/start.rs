@@ -160,6 +160,7 @@ impl Ports {
             }
             // The provider cuts datagrams to the MTU.
             datagram_bytes = net::datagram_bytes(settings.mtu.unwrap_or(usize::MAX), nics[0]);
+            datagram_bytes = ofi.iter().map(|it| it.whole_bytes()).fold(datagram_bytes, usize::min);
             queue_bytes = graywire_ofi::QUEUE_BYTES;
         }
         // A socket that listens on every interface is found by the one that reaches the master.
