@@ -2,6 +2,7 @@
 
 use graywire_engine::{Cause, Event as Seen, FailedRank, GroupId};
 use graywire_judge::{Act, Observation, Problem};
+use graywire_scenario::Target;
 
 use super::{Family, SeedRun, Tally, UNEXPLAINED};
 use crate::workload::Workload;
@@ -100,4 +101,13 @@ fn an_early_fence_explains_no_failure_of_another_communicator() {
     };
     assert_eq!(judge(3), Ok(()));
     assert_unexplained(judge(5));
+}
+
+/// In seed 770 rank 0's link makes all the others late, and nobody is named.
+#[test]
+fn a_rank_that_its_own_link_made_late_must_be_named() {
+    let mut run = SeedRun::run(Family::Leisurely, 770).unwrap();
+    assert_eq!(run.misnaming(), None);
+    run.scenario.events[0].targets = vec![Target::Rank(3)];
+    assert!(run.misnaming().is_some());
 }

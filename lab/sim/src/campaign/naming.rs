@@ -136,17 +136,27 @@ impl SeedRun {
         let job = &self.scenario.job;
         let alarm = failure.first_sign - settling_margin(job.deadline) / 2;
         let was_held_up = |(rank, then): &(Rank, Failure<'_>)| {
-            let facts = self.facts(then);
-            let is_disturbed =
-                facts.is_fabric || !facts.shaken.is_empty() || !facts.struck.is_empty();
             let is_prompt = alarm - then.first_sign <= job.compute + job.jitter + job.deadline / 8;
-            is_disturbed && is_prompt && self.own_stall(*rank, then) < job.deadline / 4
+            is_prompt
+                && self.is_anothers_fault(*rank, then)
+                && self.own_stall(*rank, then) < job.deadline / 4
         };
         let called = failure.first_sign - job.deadline;
         let mut meanwhile = self.in_force(called, failure.closed);
         !late.is_empty()
             && late.iter().all(was_held_up)
             && meanwhile.all(|(event, _)| event.targets == [Target::Store])
+    }
+
+    /// Whether a fault was in force `then` that was not `rank`'s own. Of two servers, a broken path may be either's.
+    fn is_anothers_fault(&self, rank: Rank, then: &Failure<'_>) -> bool {
+        let (topology, facts) = (&self.scenario.fabric.topology, self.facts(then));
+        let is_pair = then.servers(topology).len() <= 2;
+        let mut events = self.in_force(then.first_sign - self.scenario.job.deadline, then.closed);
+        facts.is_fabric
+            || facts.struck.iter().any(|&it| it != rank)
+            || facts.shaken.iter().any(|&it| is_pair || it != rank / topology.nics)
+            || is_pair && events.any(|(event, _)| event.kind == Kind::Partition)
     }
 
     /// For how much of the deadline before `then` it was paused or cut off. Of two servers, neither can tell which was cut off.
