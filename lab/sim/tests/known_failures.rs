@@ -48,3 +48,19 @@ fn the_rare_failures_of_the_campaign_are_no_worse() {
 fn a_rank_that_names_itself_breaks_nothing_else() {
     replay(Family::Short, "graywire campaign", 112_206, "was wrongly put down to");
 }
+
+/// Those that are known to fail among leisurely seeds 0 to 15,999. In the last, a lone rank is killed and
+/// repeats its steps, which the simulator does not take for progress.
+#[test]
+fn the_rare_leisurely_failures_are_no_worse() {
+    for (seed, known) in [
+        (5616, "was taken out"),
+        (7915, "still avoided"),
+        (8206, "was given no payload"),
+        (12366, "was given no payload"),
+        (15330, "was taken out"),
+        (15715, "never got past"),
+    ] {
+        replay(Family::Leisurely, "graywire campaign --leisurely", seed, known);
+    }
+}
