@@ -58,7 +58,7 @@ def tell(call: dict) -> str:
 
 
 def first_calls(joins: list[dict], ends: list[dict]) -> dict[int, int]:
-    """Where each process's count begins. A replacement's is fixed by the first sum that it is in, if that can."""
+    """Where each process's count begins. A replacement's is fixed by its first sum, if that can."""
     first = {join["id"]: 0 for join in joins if join["first"]}
     for call in sorted((end for end in ends if end["how"] == "OK"), key=lambda call: call["at"]):
         if not any(life in first for life, _ in named(call)):

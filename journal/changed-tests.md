@@ -656,8 +656,6 @@ Read by someone who wrote neither `654b4be` nor `d5372be`. No assertion, seed or
 
 ## Step numbers, causes and lateness
 
-Written by the author of the changes. They have yet to have a second reader.
-
 | Test or check | Change |
 |---|---|
 | `counting.rs`: the step numbers that three tests expect | A retry's default number is now the next in the count, and no longer the failed call's. The tests still demand one number on both ranks |
@@ -669,19 +667,24 @@ Written by the author of the changes. They have yet to have a second reader.
 | `doctored.rs` | Stricter. Seed 100 must also refuse a healthy rank as late, the late one as silent, and no name |
 | `known_failures.rs` | The 15 leisurely seeds and 51407 pass, and are replayed in `campaign.rs` |
 
-## Tight packing of partial sums
-## Impaired links
+**Second reader.** `has_no_culprit` was **looser** than the guarantee that it checks, and is mended. It asked only that *some* fault had been in force, so a rank that its own dead link had made late
+could go unnamed. The fault must now be another rank's, another server's or the fabric's, unless there are only two servers. Seed 770, with its fault moved to a late rank, passed before and is now refused.
+Both widenings stand. A rank that lost under a quarter of a deadline to its own pause did not cost the step *most* of it, and the guarantees already said that either of two servers may be named.
+The nine seeds above still pass, and so do all that reach this check among seeds 13,000 to 15,999. The guarantee itself is narrower than it was, by the sentence that lets such a failure name nobody.
 
-Written by the author of the changes. They have yet to have a second reader.
+The rest are as their entries say. The step numbers follow a change of the promise, and are still asserted exactly. Seed 112206 joined the known failures, and has no entry; an earlier build fails it too.
+
+## Tight packing of partial sums
 
 | Test or check | Change |
 |---|---|
 | `sum/tests/size.rs` | It measures tightly packed partials, to which the planner's estimate is now fitted. Its limits are the same |
 | `sum/tests/exact.rs` | Stricter. Each case runs with either packing and with both. Damaged partials, here and in the fuzzer, take a packing by their count of elements |
 
-## Beacons and broadcasts
+**Second reader.** `size.rs` was **looser**: nothing bounded the quick packing any more, though it is used whenever the links are not the limit. `quick_packing_takes_no_more_than_it_did` holds it to the old upper limits.
+The judge's envelope also reads the new estimate, which has no entry. A smaller partial lowers that limit or leaves it, so it is no looser.
 
-Written by the author of the changes. They have yet to have a second reader.
+## Beacons and broadcasts
 
 | Test or check | Change |
 |---|---|
@@ -689,11 +692,23 @@ Written by the author of the changes. They have yet to have a second reader.
 | `it_forwards_again_after_a_pause_and_after_a_restart` | Stricter. It also checks that state |
 | The fuzzer's `Forger` | Signs a broadcast's `destination` too, as the senders now do |
 | What counts as a *late* frame | The rule is the same: 5 ms after its batch should have gone. But batches are twice as long between 4 and 65 Mbit/s, so **there a frame may be later than before:** 9.5 ms after it was due at 12 Mbit/s, where it was 6.7. The most is still 12 |
+
+**Second reader.** The tests are as strict, but the laboratory is **kinder** in three ways. A switch that is starved of a processor no longer draws verdicts. A frame may be later without counting.
+And, with no entry, a burst from another machine may now wait up to a second for its link, where it was counted as missed. Each is an artefact of emulation and not a fault that a scenario asks for,
+so they stand; but figures from slow links or several machines are not like for like with earlier ones.
+
+## Impaired links
+
+| Test or check | Change |
+|---|---|
 | The judge's `date_verdicts` | It passes over the scheduler's verdicts, so an outage is still dated by the monitor's verdict behind it, as it was before there were any |
 | `health.rs`: `left` | A late link's verdict is now given in the scheduler's name, since a monitor's alone takes nothing out. The expected links are the same |
+
+**Second reader.** Sound. An outage with no monitor's verdict behind it is still dated from its own start, and so is not excused.
+
 ## Datagrams of one size
 
-Written by the author of the change. It has yet to have a second reader. No assertion, seed or limit changed. Two snapshots moved, since a message's first frame is 68 bytes shorter in direct mode.
+No assertion, seed or limit changed. Two snapshots moved, since a message's first frame is 68 bytes shorter in direct mode.
 
 | Snapshot | Change |
 |---|---|
@@ -702,24 +717,55 @@ Written by the author of the change. It has yet to have a second reader. No asse
 
 On the detector as it was just before `50894e1`, this change also made seed 5 of `ranks_that_wait_for_a_core_fail_in_time` take 226 ms, and fail. It passes since that commit, which was not made for its sake.
 
-## Many machines
+**Second reader.** The snapshots are **looser** where the entry says, and 117 ms is within P3. Nothing was altered for seed 5.
 
-Written by the author of the change. It has yet to have a second reader.
+## Many machines
 
 | Test or check | Change |
 |---|---|
 | `plan/tests/rounding.rs` | A new digest, since a re-plan now keeps even roots where the processor is the limit. The draws are the same |
 
-## Cheap probes, and the agent's stalls
-## Plans and uplinks
+**Second reader.** Sound. A digest checks nothing about the change, which a new test in `loads.rs` does.
 
-Written by the author of the changes. They have yet to have a second reader.
+## Cheap probes, and the agent's stalls
 
 | Test or check | Change |
 |---|---|
 | `time_to_a_verdict` | The snapshot moved both ways. Large frames in direct mode went from 314 to about 110 ms. Some worst cases of seven seeds are **later:** 0.5% up in direct mode, and a resting link's |
 | `each_count_of_traffic_fails_by_itself`, `a_deep_queue_delays_colours_but_does_not_blind_them` | Stricter. They allow 0.9 s where they allowed 1.5 and 5, and the second tries five depths, of which 10 ms failed before |
 | The models of `probe` and `agent` | They can hold frames in a tunnel, stall a machine one way and run two links. All of that is off in the older tests |
+
+**Second reader.** The agent's tests are stricter, though 0.9 s is still not P3's 200 ms. The snapshot is **looser** in four worst cases, which the entry does not give. Since `d67183b`, 0.5% on a resting link went
+from 348 to 741 ms downward and from 525 to 724 upward, large frames on an idle link from 579 to 654, and 0.5% downward in direct mode from 53 to 117. The first two are under the 908 ms that the guarantees admit. Most medians are better.
+
+## Plans and uplinks
+
+| Test or check | Change |
+|---|---|
 | `plan/tests/rounding.rs` | A new digest, since the plans of short calls changed. It is still the same in every rounding mode |
 | `plan/tests/dataflow` | Stricter. It also draws the count of spines, and so healthy plans of one level |
 | `known_failures.rs` | Seeds 50693 and 61560 pass, and are replayed in `campaign.rs` |
+
+**Second reader.** Sound. `rounding.rs` and `loads.rs` fix the count of spines at 0, so neither tries the new plans of one level. `dataflow` does.
+
+## Changes since `d67183b` that had no entry
+
+Found by reading the whole difference. None is looser.
+
+| Test or check | Change |
+|---|---|
+| `FrameKind::PathCheck` | Such frames are not payload to the judge, so they may enter a link that is out. Only empty checks, a forwarder's receipts and the transport's padded probes are of that kind. Partitions cut them like any other |
+| The network of `multipath/tests/delivery.rs` | It moved to `support/`. An acknowledgement now needs the way back to work, which is the same for the old test's faults |
+| `time_to_a_verdict` | Large frames in direct mode went from 105 to 117 ms at worst |
+
+Six leisurely seeds fail and were not listed. They are now in `known_failures.rs`.
+
+## Causes in the unruly callers' trial
+
+`unruly_check.py` reported 14 failed calls with differing causes. Those records were not kept, but two later runs had 4 of 15,763, and all four were read. In each, a process made calls beyond the others', was told that they
+had failed, and died. The others then made their calls of those numbers with its successor, and failed for a new reason. The guarantees already said that a replacement's first call runs with the others' first after its join,
+and no survivor can know of calls that only the dead process counted. **So the checker was wrong.** It meant to leave such calls out, but could place a successor only by a sum.
+
+It now places the others by their first step number. As that trusts the library, a new check uses only the clock: a replacement may not begin before a call that a survivor had ended while the old process still lived.
+The calls of those successors, about 1,000 a run, were not compared with anyone's before and now are. Two more planted lies try the checks of step numbers and causes.
+On four earlier records and a new run of seed 1, none of 28,595 failed calls has differing causes, and all 627 replacements are in place. This change has yet to be read by someone else.

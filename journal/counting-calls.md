@@ -92,4 +92,4 @@ But it need not be fenced: it now waits, unplanned, for the record, and fails wi
 | Fenced calls, in the campaign | 16,320 | 14,234 |
 
 **In all 14, the odd cause went to a process that was ahead of the others and then ended.** Its count ended with it, the others later made those calls with its successor, and they failed for a new reason.
-Such calls may as well succeed, and the checker leaves them out for that reason, but only if it can place the successor by a sum, at or before the call. The trial is unchanged, and still reports them.
+Such calls may as well succeed, and the checker leaves them out for that reason, but only if it can place the successor by a sum, at or before the call. It [now places it by its step numbers](changed-tests.md#causes-in-the-unruly-callers-trial).
