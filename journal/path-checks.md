@@ -31,6 +31,9 @@ so that a better one can overtake it.
   which is how long a verdict on a dead one may take.
 - **A forwarder's checks would have started searches through other forwarders,** for ever. A forwarder's work, receipts included, now goes only directly, and is given up
   after a second, since its origin still has it.
+- **A search could erase its own answers for ever.** A forwarder that hears its origin, but cannot acknowledge, still answers by its receipts. A message on that path looked stuck at once,
+  which voided every answer, and so those that had to wait were never used. The test's usual seeds passed, and a run with ten times as many found it. A path now fails only after it has had its time,
+  and takes only old answers with it.
 - **Checking every rail at once** made each review quadratic in a test with 64 NICs a server. A round takes eight.
 
 ## Results
@@ -40,7 +43,7 @@ so that a better one can overtake it.
 | Cases that left a message undelivered or unacknowledged | Before | Now |
 |---|--:|--:|
 | Two servers of two NICs, all 24,576 cases, in 500 ms | 1,296 | 0 |
-| Up to six servers or four NICs, six random states in a row, 2 s each | 90 of 108 jobs | 0 of 108 |
+| Up to six servers or four NICs, six random states in a row, 2 s each | 90 of 108 jobs | 0 of 960 (40 seeds, without the larger shapes that relay) |
 | The outside trial's job of link faults, seeds 1, 3, 11 and 12 | 81 of 143,991 calls | 0 of 52,811 |
 | The same seeds again, beside the trial's other three jobs | | 0 of 66,737 |
 

@@ -139,7 +139,9 @@ fn larger_jobs_in_one_random_state_after_another() {
     let seeds = std::env::var("SEEDS").map_or(1, |it| it.parse().unwrap());
     let sizes = [(2, 4), (3, 2), (3, 3), (4, 2), (6, 2), (4, 4)].into_iter();
     let shapes = sizes.flat_map(|(servers, nics)| shapes(servers, nics));
-    let cases = Vec::from_iter(shapes.flat_map(|it| (0..seeds).map(move |seed| (it, seed))));
+    let mut cases = Vec::from_iter(shapes.flat_map(|it| (0..seeds).map(move |seed| (it, seed))));
+    // A chain of links that are out, through which a check once took longer than its round.
+    cases.push((Shape { servers: 4, nics: 4, rails: Rails::Separate, relays: false }, 6));
     let failures = cases.iter().filter_map(|&(shape, seed)| {
         let (mut trial, mut rng) = (Trial::new(shape, seed), Rng::with_seed(!seed));
         (0..6).find_map(|turn| {

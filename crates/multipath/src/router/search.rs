@@ -128,11 +128,16 @@ impl<C: Carrier> Router<C> {
         let search = self.searches.entry(id.to);
         let search = search.or_insert_with(|| Search { began_at: now, ..Search::default() });
         search.used_at = now;
-        // When a path that had answered fails, the other answers are as old, and trying each would take long.
-        let had_answered =
-            |(path, at): &(Path, Time)| search.answered_at.get(path).is_some_and(|it| it <= at);
-        if entry.copies.iter().chain(&entry.forwarded).any(had_answered) {
-            search.answered_at.clear();
+        let has_failed = |&&(path, at): &&(Path, Time)| {
+            // A forwarder whose acknowledgements are lost may still send receipts by another path.
+            let is_direct = self.scheduler.paths.reaches(path, id.to);
+            now - at > if is_direct { self.stuck_after } else { RECEIPT_TIMEOUT }
+                && search.answered_at.get(&path).is_some_and(|&it| it <= at)
+        };
+        if let Some(&(failed, _)) = entry.copies.iter().chain(&entry.forwarded).find(has_failed) {
+            // Old answers are likely to be as wrong, and trying each would take long. New ones have yet to have their turn.
+            let is_new = |at: Time| now - at < 2 * LONGEST_ROUND * self.stuck_after;
+            search.answered_at.retain(|&path, &mut at| path != failed && is_new(at));
             (search.began_at, search.next_round_at) = (now, now);
         }
         let is_outage = search.answered_at.is_empty();
@@ -158,8 +163,10 @@ impl<C: Carrier> Router<C> {
         let mut ready = SmallVec::<[_; 16]>::new();
         for (&path, &at) in &search.answered_at {
             let tier = paths.tier_of(path, id.to, health);
-            if now >= search.ready_at(at)
-                && (tier < Tier::Excluded || now >= at + last_resort_after)
+            let has_waited = now >= search.ready_at(at)
+                && (tier < Tier::Excluded || now >= at + last_resort_after);
+            // A forwarder's checks and receipts have no payload to keep off a link, and somebody is timing them.
+            if (has_waited || entry.message.is_check())
                 && health.is_attended(path)
                 && (!entry.is_for_another() || paths.reaches(path, id.to))
                 && entry.copies.iter().all(|it| it.0 != path)
@@ -189,7 +196,17 @@ impl<C: Carrier> Router<C> {
         }
         let is_allowed = |&path: &Path| search.may_forward || paths.reaches(path, to);
         wanted.retain(|path| !is_over && !has_answered(path) && is_allowed(path));
-        for (_, check) in search.checks.extract_if(.., |path, _| !wanted.contains(path)) {
+        // One that a forwarder has costs nothing here, and its receipt may take longer than a round.
+        let is_forwarded = |id: &MessageId| {
+            self.outstanding
+                .get(id)
+                .is_some_and(|it| it.copies.is_empty() && it.forwarded.is_some())
+        };
+        let is_kept =
+            |path: &Path, id: &MessageId| wanted.contains(path) || !is_over && is_forwarded(id);
+        for (_, check) in
+            Vec::from_iter(search.checks.extract_if(.., |path, id| !is_kept(path, id)))
+        {
             self.give_up(check);
         }
         for path in wanted {
