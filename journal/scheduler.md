@@ -81,6 +81,22 @@ tenant's case to 31 ms, and made runs with an unplugged link 1.7% slower.
 **The wrong guess** was that the scheduler was what held regret back. With re-planning turned off for it and for its rival, only 5 of 184 draws lost over 10% to unplugging. The gap is mostly the re-plan, which
 P4 forbids for a busy link, and which hosts alone have no grounds for on a late one.
 
+## A queue of its own making
+
+No simulated job has ranks with sockets on each other's NICs, and real ones that do were far slower than with static striping, with no fault at all. As a call began, a NIC's queue grew from nothing to 200 ms
+in the kernel. Its messages seemed late beside the other rails' last times, and the other NICs seemed idle, since all that they held was in the kernel too. What was then moved onto a NIC slowed its owner, who moved work in turn.
+
+Three servers of four ranks and four NICs at 60 Mbit/s, in namespaces; 16 MiB; five runs each, side by side, on a busy machine. With the scheduler's three rules off a call took 860 to 1,020 ms.
+
+| | Median, ms | Range |
+|---|--:|--:|
+| Before | 1,258 | 997 to 1,419 |
+| Shed only to a NIC with little *in flight*, and not merely little unsent | 1,186 | 855 to 1,261 |
+| Hold nothing against a path whose NIC delivers at three quarters of the server's peak rate | 1,358 | 863 to 1,447 |
+| **The first, and the second from half the peak** | 918 | 894 to 973 |
+
+On 116 random conditions it made no difference overall (1.006), though one with four stalling links took 1.7 times as long. No test covers it, since the simulator only relays.
+
 ## After a partition
 
 `steps_are_as_quick_as_before_once_a_partition_has_healed` began to fail when the transport's timers changed. It had been passing by luck: four seeds of six were slow before the change too.

@@ -10,12 +10,13 @@ use graywire_topology::NicId;
 use graywire_wire::{Rank, Time};
 
 /// How many words each rank publishes.
-pub const BOARD_WORDS: usize = 3 + PATH_WORDS;
+pub const BOARD_WORDS: usize = 4 + PATH_WORDS;
 /// In a larger job, far NICs share words.
 const PATH_WORDS: usize = 4096;
-const BACKLOG: usize = 0;
+const IN_FLIGHT: usize = 0;
 const HEARTBEAT: usize = 1;
 const LATEST: usize = 2;
+const PEAK_RATE: usize = 3;
 
 /// Memory that all the ranks of a server can read: [`BOARD_WORDS`] words for each, which start as zero.
 pub trait Board: Send + Sync {
@@ -44,12 +45,21 @@ pub(crate) struct PathReport {
 }
 
 impl dyn Board {
-    pub(crate) fn publish_backlog(&self, bytes: usize) {
-        self.publish(BACKLOG, bytes as u64);
+    pub(crate) fn publish_in_flight(&self, bytes: usize) {
+        self.publish(IN_FLIGHT, bytes as u64);
     }
 
-    pub(crate) fn backlog_of(&self, peer: Rank) -> usize {
-        self.word_of(peer, BACKLOG) as usize
+    pub(crate) fn in_flight_of(&self, peer: Rank) -> usize {
+        self.word_of(peer, IN_FLIGHT) as usize
+    }
+
+    pub(crate) fn publish_peak_rate(&self, bytes_per_s: f32) {
+        self.publish(PEAK_RATE, bytes_per_s as u64);
+    }
+
+    /// The most bytes a second that any of `peer`'s NICs has lately delivered.
+    pub(crate) fn peak_rate_of(&self, peer: Rank) -> f32 {
+        self.word_of(peer, PEAK_RATE) as f32
     }
 
     pub(crate) fn publish_heartbeat(&self, now: Time) {
@@ -96,5 +106,5 @@ impl dyn Board {
 }
 
 fn path_index(far: NicId) -> usize {
-    3 + far as usize % PATH_WORDS
+    4 + far as usize % PATH_WORDS
 }

@@ -6,6 +6,8 @@ use graywire_topology::NicId;
 use graywire_wire::Time;
 use serde::{Deserialize, Serialize};
 
+use crate::rate::DeliveryRate;
+
 /// Bytes are counted in periods of 2^33 ns, which is 8.6 s. Ranks of a server share a clock, and so the periods.
 const PERIOD_BITS: u32 = 33;
 
@@ -26,6 +28,7 @@ pub struct NicLoad {
 #[derive(Default)]
 pub(crate) struct ByteCounts {
     pub in_flight: usize,
+    pub rate: DeliveryRate,
     period: u64,
     /// In that period, and in the one before.
     sent: [u64; 2],
@@ -35,6 +38,9 @@ impl ByteCounts {
     pub fn add(&mut self, now: Time, bytes: usize) {
         (self.sent, self.period) = (self.sent_at(now), now.0 >> PERIOD_BITS);
         self.sent[0] += bytes as u64;
+        if self.in_flight == 0 {
+            self.rate.resume(now);
+        }
         self.in_flight += bytes;
     }
 

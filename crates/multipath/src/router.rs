@@ -219,7 +219,7 @@ impl<C: Carrier> Router<C> {
         } else if now >= self.review_at {
             self.review(now, health);
         }
-        self.scheduler.publish_backlog(self.backlog_bytes());
+        self.scheduler.publish_load();
     }
 
     /// Takes a forwarder's receipt, which says that the message has reached its server.
@@ -430,6 +430,9 @@ impl<C: Carrier> Router<C> {
             return;
         };
         let sample = queued_at.map(|at| (now - at, self.carriers[index].repeats(path.far)));
+        if let Some(at) = queued_at {
+            self.scheduler.count_delivery(now, path, bytes, now - at);
+        }
         self.scheduler.handle_delivered(now, path, sample, health);
         self.scheduler.handle_gone(path, bytes);
         match client == self.rank {

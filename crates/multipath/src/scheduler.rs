@@ -39,6 +39,10 @@ const NOISE: u32 = 4;
 const ALIKE: u32 = 8;
 /// A message is overdue once it has taken this many times as long as usual.
 const OVERDUE: f32 = 2.5;
+/// A NIC is at full speed from this part of the peak rate, which a burst overstates.
+const FULL_SPEED: f32 = 0.5;
+/// What is left of that peak after each delivery.
+const PEAK_KEPT: f32 = 0.999;
 /// How long a NIC must have been behind an idle one before it sheds work. A rank that begins a step a moment
 /// before its peers is far behind them too, and what it shed then would overload them for the rest of the step.
 const SHED_AFTER: Duration = Duration::from_millis(4);
@@ -185,7 +189,9 @@ impl Scheduler {
         };
         report.is_stalled
             || state.share.is_backup() && is_late(1.0)
-            || age > 2 * report.delivery_time + self.patience(now) && is_late(OVERDUE)
+            || age > 2 * report.delivery_time + self.patience(now)
+                && is_late(OVERDUE)
+                && !self.is_at_full_speed(now, path)
     }
 
     /// Notes that a message has been given to `path`.
@@ -208,6 +214,23 @@ impl Scheduler {
             self.busy.remove(&path);
             self.set_silence(path, false, false);
         }
+    }
+
+    /// Counts payload that has been delivered by one of this rank's endpoints.
+    pub fn count_delivery(&mut self, now: Time, path: Path, bytes: usize, took: Duration) {
+        let least = NOISE * self.granularity;
+        let rate = &mut self.own_bytes.entry(self.paths.map.nic_of(path.near)).or_default().rate;
+        rate.add(now, bytes, took.max(2 * least));
+        let peak = self.board.peak_rate_of(self.paths.rank) * PEAK_KEPT;
+        self.board.publish_peak_rate(peak.max(rate.at(now, least.max(took / 2))));
+    }
+
+    /// Whether `path`'s near NIC is delivering nearly as fast as any of this server's has been seen to.
+    fn is_at_full_speed(&self, now: Time, path: Path) -> bool {
+        let ranks = self.paths.map.ranks().members_of(self.paths.server_of(self.paths.rank));
+        let peak = ranks.iter().map(|&it| self.board.peak_rate_of(it)).fold(0.0, f32::max);
+        let own = self.own_bytes.get(&self.paths.map.nic_of(path.near));
+        own.is_some_and(|it| it.rate.at(now, Duration::ZERO) > FULL_SPEED * peak)
     }
 
     /// Notes a delivery, before [`Self::handle_gone`]. For payload that this rank sent itself, the `sample` is how long
@@ -242,9 +265,10 @@ impl Scheduler {
         if self.striping == Striping::Static || is_quick && !report.is_slow {
             return self.publish(path, report);
         }
-        let baseline = self.baseline(path, health);
+        let (baseline, is_fast) = (self.baseline(path, health), self.is_at_full_speed(now, path));
         let Some(state) = self.states.get_mut(&path) else { return };
-        state.share.adjust(now, baseline.ratio_of(&report), &baseline);
+        let most = if is_fast && state.share.is_whole() { 1.0 } else { f32::MAX };
+        state.share.adjust(now, baseline.ratio_of(&report).min(most), &baseline);
         (state.report.is_slow, state.report.is_backup) =
             (!state.share.is_whole(), state.share.is_backup());
         let report = state.report;
@@ -304,8 +328,8 @@ impl Scheduler {
         self.diverted_bytes.clear();
     }
 
-    pub fn publish_backlog(&self, bytes: usize) {
-        self.board.publish_backlog(bytes);
+    pub fn publish_load(&self) {
+        self.board.publish_in_flight(self.own_bytes.values().map(|it| it.in_flight).sum());
     }
 
     /// How one of this rank's endpoints is doing.
@@ -324,6 +348,10 @@ impl Scheduler {
                 .map_or(Duration::ZERO, |it| it.1.delivery_time),
             troubled_paths: troubled.map(|&(far, it)| (far, it.is_stalled)).take(3).collect(),
         }
+    }
+
+    fn in_flight_on(&self, nic: NicId) -> usize {
+        self.own_bytes.get(&nic).map_or(0, |it| it.in_flight)
     }
 
     fn homes(&self) -> &[NicId] {
@@ -360,7 +388,9 @@ impl Scheduler {
             let (owner, report) =
                 (self.paths.map.rank_of(self.paths.map.nic_of(path.near)), self.report(path));
             owner != self.paths.rank
-                && self.board.backlog_of(owner) < backlog_bytes / 4
+                && self.board.in_flight_of(owner)
+                    + self.in_flight_on(self.paths.map.nic_of(path.near))
+                    < backlog_bytes / 4
                 && !report.is_stalled
                 && !report.is_slow
         });
