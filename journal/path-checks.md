@@ -46,8 +46,9 @@ so that a better one can overtake it.
 | Up to six servers or four NICs, six random states in a row, 2 s each | 90 of 108 jobs | 0 of 960 (40 seeds, without the larger shapes that relay) |
 | The outside trial's job of link faults, seeds 1, 3, 11 and 12 | 81 of 143,991 calls | 0 of 52,811 |
 | The same seeds again, beside the trial's other three jobs | | 0 of 66,737 |
+| The first once more, with the search's answers kept | | 0 of 109,169 |
 
-Those runs shared their 32 cores with a load of 70 to 240, and so made fewer calls in the same 80 s of faults.
+The first two of those runs shared their 32 cores with a load of 70 to 240, and so made fewer calls in the same 80 s of faults.
 
 ## After an outage
 
