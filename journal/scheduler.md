@@ -97,6 +97,21 @@ Three servers of four ranks and four NICs at 60 Mbit/s, in namespaces; 16 MiB; f
 
 On 116 random conditions it made no difference overall (1.006), though one with four stalling links took 1.7 times as long. No test covers it, since the simulator only relays.
 
+## Uneven traffic
+
+`benchmarks/direct-links/uneven.py` runs three servers of four ranks and four NICs at 100 Mbit/s, in namespaces, and checks every result. These are single runs on a busy machine, so differences of a tenth mean little.
+
+| Step, ms | Striping | Healthy | One link at a fifth of its rate | Losing 0.5% | Dead |
+|---|---|--:|--:|--:|--:|
+| Six buckets of DDP's mix of sizes | dynamic | 156 | 307 | 231 | 218 |
+| | static | 155 | 771 | 200 | 212 |
+| The same, with another rank 50 ms late in each step | dynamic | 202 | 216 | 279 | 266 |
+| | static | 224 | 741 | 259 | 228 |
+| All-to-all there and back, with two experts of twelve eight times as busy | dynamic | 296 | 362 | 307 | 336 |
+| | static | 293 | 1,048 | 305 | 293 |
+
+Where only the scheduler can help, it is 2.5 to 3.4 times as quick. Where a verdict has removed the link, it was slower in all six pairs, by 1 to 17%.
+
 ## After a partition
 
 `steps_are_as_quick_as_before_once_a_partition_has_healed` began to fail when the transport's timers changed. It had been passing by luck: four seeds of six were slow before the change too.
