@@ -12,7 +12,7 @@ use crate::impairments::Impairments;
 use crate::outages::{self, Outage};
 use crate::recording::ActiveInterval;
 use crate::traffic::Traffic;
-use crate::{Act, Findings, LinkLoad, Recording, Reroute, Shift, Step, Twin, Violation, check};
+use crate::{Act, Findings, Recording, Reroute, Shift, Step, Twin, Violation, check};
 
 /// One recording, with all that is derived from it alone.
 pub(crate) struct Case<'a> {
@@ -166,19 +166,6 @@ impl<'a> Case<'a> {
             is_false: self.is_false(outage),
         };
         self.outages.iter().filter(|outage| is_wanted(outage.link)).map(reroute).collect()
-    }
-
-    pub fn links(&self) -> Vec<LinkLoad> {
-        let mut states = crate::link_states::list(self);
-        let loads = self.traffic.finals().map(|(link, [up, down])| LinkLoad {
-            lately: states.remove(&link).unwrap_or_default(),
-            link: link.name(&self.scenario.fabric.topology),
-            up_bytes: up.data_bytes,
-            down_bytes: down.data_bytes,
-            frames_dropped: up.dropped + down.dropped,
-            congestion_drops: up.queue_drops + down.queue_drops,
-        });
-        loads.collect()
     }
 
     pub fn server_bytes(&self) -> Vec<u64> {

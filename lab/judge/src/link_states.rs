@@ -7,6 +7,7 @@ use graywire_scenario::Link;
 use graywire_wire::{Symptom, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::LinkLoad;
 use crate::case::Case;
 use crate::recording::HEALTHY_LOSS;
 
@@ -48,7 +49,7 @@ pub enum ShareCause {
 }
 
 /// For the last third of the attempts.
-pub(crate) fn list(case: &Case<'_>) -> BTreeMap<Link, LinkState> {
+fn list(case: &Case<'_>) -> BTreeMap<Link, LinkState> {
     let topology = &case.scenario.fabric.topology;
     let from = case.attempts.get(case.attempts.len() * 2 / 3).map_or(Time::ZERO, |it| it.submitted);
     let growth = |link, count| case.traffic.growth(link, from, case.recording.ended, count) as f64;
@@ -96,4 +97,19 @@ pub(crate) fn list(case: &Case<'_>) -> BTreeMap<Link, LinkState> {
         }
     }
     states
+}
+
+impl Case<'_> {
+    pub(crate) fn links(&self) -> Vec<LinkLoad> {
+        let mut states = list(self);
+        let loads = self.traffic.finals().map(|(link, [up, down])| LinkLoad {
+            lately: states.remove(&link).unwrap_or_default(),
+            link: link.name(&self.scenario.fabric.topology),
+            up_bytes: up.data_bytes,
+            down_bytes: down.data_bytes,
+            frames_dropped: up.dropped + down.dropped,
+            congestion_drops: up.queue_drops + down.queue_drops,
+        });
+        loads.collect()
+    }
 }
