@@ -48,7 +48,7 @@ sums left near the end of the step, with three hops still to go. In a short call
 |---|--:|--:|--:|
 | 15 links out, before | 671 | 753 | 1.12 |
 | With more rounds | 575 | 640 | 1.11 |
-| **With tight packing and the 5%** | 559 | 611 | 1.09 |
+| **And the 5%, in a longer run** | 559 | 611 | 1.09 |
 | Arriving and healing, with up to five servers that have lost two links | 561 | 720 | 1.28 |
 
 On 512 ranks with eight links out, against 1.18 without the 5% and 1.11 with it:
@@ -63,6 +63,6 @@ On 512 ranks with eight links out, against 1.18 without the 5% and 1.11 with it:
 Slivers cost their messages at the same seat in every healthy group, whose bytes were up to a fifth over the median. Moving that seat from round to round upset the roots' turns, and took 1.12 to 1.20.
 Keeping the roots even took the last row to 1.24, but the one before it to 1.12. Coarser slivers gained 0.02 on one draw and lost 0.04 on another.
 
-**Links that stay out now meet 1.10, unless a server has lost two (1.12 to 1.14). Links that arrive in every step do not, and their ratio is worse than the 1.15 that it was, since the twin has gained more (17%, against 7%).** On 512 ranks, step by step, the standing cost was 1.09 to 1.10,
+**Links that stay out now meet 1.10, unless a server has lost two (1.12 to 1.14). Links that arrive in every step do not, and their ratio is worse than the 1.15 that it was, since the twin has gained more.** On 512 ranks, step by step, the standing cost was 1.09 to 1.10,
 a link's return cost nothing, and the step in which a link went bad cost 1.19. That has a bound: both calls of the step have been planned by then, so for the rest of it seven NICs carry the bytes of eight, which is up to 1.14 before any frame is lost.
 Getting under it would take a new plan for a call that has begun.

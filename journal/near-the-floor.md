@@ -47,8 +47,9 @@ So the planner now takes one level whenever the uplinks would be under 90% full 
 ## Roots that take turns
 
 Where a cell is too small to be parted among all the groups, one group was the root of all of it, and that server had half as much again to move. Many buckets even that out, and one or two do not.
-A short call is now cut into as many rounds as its smallest piece allows, each with another root. That took 1,024 ranks of `512-ranks.toml` from 1.65 floors to 1.41, and [tight packing](tight-sums.md) to 1.38.
+A short call is now cut into as many rounds as its smallest piece allows, each with another root. That took 1,024 ranks of `512-ranks.toml` from 1.65 floors to 1.41 over three steps. Longer runs on later code took 1.38.
 Direct mode keeps its larger pieces. `4096-ranks.toml` was parted already: one rail of it took 1.38 floors, and takes 1.32 with the other changes.
+A lone rail sends its first terms plain, so by arithmetic the whole job's wider sums would make that about 1.43. It was not simulated.
 
 ## Other tenants on a fifth of every link
 
