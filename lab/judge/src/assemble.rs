@@ -2,6 +2,7 @@
 
 use graywire_scenario::{Link, Scenario};
 
+use crate::LinkLoad;
 use crate::attempts::millis;
 use crate::case::Case;
 use crate::outages::Outage;
@@ -35,7 +36,7 @@ impl Report {
         let fault_windows = faults::fault_windows(case);
         let faults: Vec<_> =
             fault_windows.iter().map(|fault_window| fault_window.report(&twin)).collect();
-        let links = case.links();
+        let links = links(case);
         let congestion_drops = links.iter().map(|link| link.congestion_drops).sum();
         let ruled = Promises {
             exact: case.findings.rule_on_exactness(),
@@ -98,4 +99,17 @@ pub fn false_reroutes(scenario: &Scenario, recording: &Recording) -> Vec<FalseRe
 /// The other reroutes that healthy links caused. They need no twin either.
 pub fn false_shifts(scenario: &Scenario, recording: &Recording) -> Vec<Shift> {
     Case::new(scenario, recording).shifts
+}
+
+fn links(case: &Case<'_>) -> Vec<LinkLoad> {
+    let mut states = crate::link_states::list(case);
+    let loads = case.traffic.finals().map(|(link, [up, down])| LinkLoad {
+        lately: states.remove(&link).unwrap_or_default(),
+        link: link.name(&case.scenario.fabric.topology),
+        up_bytes: up.data_bytes,
+        down_bytes: down.data_bytes,
+        frames_dropped: up.dropped + down.dropped,
+        congestion_drops: up.queue_drops + down.queue_drops,
+    });
+    loads.collect()
 }

@@ -41,9 +41,10 @@ pub use check::{check, overtakings};
 pub use findings::{Findings, Violation};
 pub use history::{Act, Disturbance, Entry, Harm, History, Line, Outcome};
 pub use host_load::{Crowding, HostLoad};
-pub use link_states::{LinkState, ShareCause};
 pub use problem::{CallId, Inspection, Problem};
 pub use promise::Ruling;
 pub use recording::{Observation, Recording, Sample, Steering};
-pub use report::{Fault, LinkLoad, Promises, Report, Reroute, Shift, ShiftKind, Step, Twin};
+pub use report::{
+    Fault, LinkLoad, LinkState, Promises, Report, Reroute, ShareCause, Shift, ShiftKind, Step, Twin,
+};
 pub use rerouting::late_reroutes;

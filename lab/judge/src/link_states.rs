@@ -5,51 +5,18 @@ use std::collections::BTreeMap;
 use graywire_engine::Event as Seen;
 use graywire_scenario::Link;
 use graywire_wire::{Symptom, Time};
-use serde::{Deserialize, Serialize};
 
-use crate::LinkLoad;
 use crate::case::Case;
 use crate::recording::HEALTHY_LOSS;
+use crate::{LinkState, ShareCause};
 
 /// A link with less than this part of the mean of its siblings in service has been given less.
 const LESS: f64 = 0.8;
 /// A link is slower if its frames take this many times as long as its quickest sibling's.
 const SLOWER: f64 = 1.5;
 
-/// How one link was doing, by the emulator's own counts of both directions.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct LinkState {
-    /// The part of its frames that faults lost or damaged.
-    pub loss_rate: f64,
-    /// A frame's mean time in its queue and on its wire.
-    pub delay_ms: f64,
-    /// Its part of the payload of its *siblings*: its server's links, or its leaf's uplinks.
-    pub share: f64,
-    /// Why it had that share.
-    pub cause: ShareCause,
-    /// If it was out of service, what the latest verdict that the ranks heard had found.
-    pub symptom: Option<Symptom>,
-}
-
-/// Why a link had its share of the load, from the least remarkable to the most.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum ShareCause {
-    /// It carried about as much as its siblings in service, or more.
-    #[default]
-    KeepsUp,
-    /// It carried less, and was no worse: the plan, or the far ends, had less for it.
-    LessToCarry,
-    /// It carried less, and its frames took longer than a sibling's.
-    Slower,
-    /// It carried less, and lost frames.
-    Lossy,
-    /// It was out of service for some of the time.
-    OutOfService,
-}
-
 /// For the last third of the attempts.
-fn list(case: &Case<'_>) -> BTreeMap<Link, LinkState> {
+pub(crate) fn list(case: &Case<'_>) -> BTreeMap<Link, LinkState> {
     let topology = &case.scenario.fabric.topology;
     let from = case.attempts.get(case.attempts.len() * 2 / 3).map_or(Time::ZERO, |it| it.submitted);
     let growth = |link, count| case.traffic.growth(link, from, case.recording.ended, count) as f64;
@@ -97,19 +64,4 @@ fn list(case: &Case<'_>) -> BTreeMap<Link, LinkState> {
         }
     }
     states
-}
-
-impl Case<'_> {
-    pub(crate) fn links(&self) -> Vec<LinkLoad> {
-        let mut states = list(self);
-        let loads = self.traffic.finals().map(|(link, [up, down])| LinkLoad {
-            lately: states.remove(&link).unwrap_or_default(),
-            link: link.name(&self.scenario.fabric.topology),
-            up_bytes: up.data_bytes,
-            down_bytes: down.data_bytes,
-            frames_dropped: up.dropped + down.dropped,
-            congestion_drops: up.queue_drops + down.queue_drops,
-        });
-        loads.collect()
-    }
 }

@@ -1,9 +1,9 @@
 //! What a run showed, beside its fault-free twin.
 
 use graywire_scenario::{Scale, Scenario};
+use graywire_wire::Symptom;
 use serde::{Deserialize, Serialize};
 
-use crate::LinkState;
 use crate::{HostLoad, Ruling};
 
 /// The findings of one run, as `--report` writes them. Times count from the start of the job.
@@ -270,6 +270,38 @@ pub struct LinkLoad {
     /// How it was doing over the last third of the steps.
     #[serde(default)]
     pub lately: LinkState,
+}
+
+/// How one link was doing, by the emulator's own counts of both directions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LinkState {
+    /// The part of its frames that faults lost or damaged.
+    pub loss_rate: f64,
+    /// A frame's mean time in its queue and on its wire.
+    pub delay_ms: f64,
+    /// Its part of the payload of its *siblings*: its server's links, or its leaf's uplinks.
+    pub share: f64,
+    /// Why it had that share.
+    pub cause: ShareCause,
+    /// If it was out of service, what the latest verdict that the ranks heard had found.
+    pub symptom: Option<Symptom>,
+}
+
+/// Why a link had its share of the load, from the least remarkable to the most.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ShareCause {
+    /// It carried about as much as its siblings in service, or more.
+    #[default]
+    KeepsUp,
+    /// It carried less, and was no worse: the plan, or the far ends, had less for it.
+    LessToCarry,
+    /// It carried less, and its frames took longer than a sibling's.
+    Slower,
+    /// It carried less, and lost frames.
+    Lossy,
+    /// It was out of service for some of the time.
+    OutOfService,
 }
 
 impl Report {
