@@ -22,7 +22,7 @@ import namespaces  # noqa: E402
 
 HOSTS, RATE, SIZE_BYTES, WARMUP, TIMED = 4, "1gbit", 8 << 20, 6, 8
 #: A job that has not ended this long after the fault has stopped. With none it takes a few seconds.
-PATIENCE_S = 40
+PATIENCE_S = 30
 
 
 def commands(network: namespaces.Network, library: str, program: str) -> list[list]:
@@ -79,14 +79,15 @@ def call_ms(library: str, program: str, loss: float) -> float | None:
             ranks.append(subprocess.Popen(command, env=env, stdout=output))
             network.callback(ranks[-1].wait)
             network.callback(ranks[-1].send_signal, signal.SIGTERM)
-        while received_bytes(network.hosts[1]) < SIZE_BYTES // 4:
+        while received_bytes(network.hosts[1]) < SIZE_BYTES:
             assert ranks[0].poll() is None, f"{library} did not use the link"
         if loss:
             network.lose(1, 0, loss)
         until = time.monotonic() + PATIENCE_S
         try:
             if any(rank.wait(until - time.monotonic()) for rank in ranks):
-                sys.exit(f"{library} failed")
+                # Graywire's own check of the sums also ends it so.
+                return sys.exit("graywire failed") if library == "graywire" else None
         except subprocess.TimeoutExpired:
             return None
         output.seek(0)

@@ -31,9 +31,10 @@ def cell(runs: list[float | None], digits: int = 0) -> str:
 
 def row(title: str, entrants: list[Callable[[], float | None]], rounds: int = ROUNDS) -> str:
     """Runs the entrants in turn."""
-    print(title, file=sys.stderr, flush=True)
     runs = zip(*([enter() for enter in entrants] for _ in range(rounds)), strict=True)
-    return " | ".join(["", title, *(cell(list(it)) for it in runs), ""]).strip()
+    line = " | ".join(["", title, *(cell(list(it)) for it in runs), ""]).strip()
+    print(line, file=sys.stderr, flush=True)
+    return line
 
 
 def timed(enter: Callable[[compare.Work], compare.Run], work: compare.Work, scale: int) -> float:
@@ -75,13 +76,16 @@ def under_torchft() -> list[str]:
 def main(commit: str) -> None:
     processor = re.search(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())
     simulated = subprocess.check_output([ROOT / "benchmarks/one-link/run", GRAYWIRE], text=True)
+    shared = partial(compare.direct, GRAYWIRE, 16, "ordered", shared=True)
     lines = [
         f"At `{commit}`, on {os.cpu_count()} cores of an {processor and processor[1]}:",
         "",
         "| Median (worst) of three runs | Graywire | Gloo | Open MPI |",
         "|---|--:|--:|--:|",
         healthy("16 ranks, 64 MiB, all by sockets: ms", 16, "tcp", compare.LARGE),
-        healthy("The same with shared memory: ms", 2, "vader", compare.LARGE),
+        row("The same in buffers from `allocate`: ms", [partial(timed, shared, compare.LARGE, 1)])
+        + " | |",
+        healthy("As two servers; Open MPI as one: ms", 2, "vader", compare.LARGE),
         healthy("16 ranks, 4 KiB, all by sockets: us", 16, "tcp", compare.SMALL, 1000),
         linked("4 hosts of 2 NICs, 8 MiB: ms", 0),
         linked("The same, and a NIC loses 5%: ms", 0.05),
