@@ -18,7 +18,7 @@ C ships (`crates/topology`). It is B in direct mode and A on the emulated fabric
 NIC's number, so with one NIC a rank the three numberings coincide, and no frame, verdict or report changed.
 
 The two ways were **not** compared on the emulated fabric, where only relaying can run: several processes on one emulated cable would need an emulated NIC with
-a queue for each, and a shared count of frames. On the loopback, ranks that are given no interfaces each stand for a NIC, so that tests still relay.
+a queue for each, and a shared count of frames. [In namespaces they were](processor-cost.md#relaying-or-a-socket-on-every-nic), and relaying was the quicker. On the loopback, ranks that are given no interfaces each stand for a NIC, so that tests still relay.
 
 ## Delivering once
 

@@ -61,6 +61,8 @@ def call_ms(library: str, program: str, loss: float) -> float | None:
             for name in network.interfaces:
                 shaper = f"qdisc add dev {name} root tbf rate {RATE} burst 64k limit 4m"
                 host.run("tc", *shaper.split())
+                # To lose single frames the namespaces do without this offload, which slows TCP most.
+                host.ip(f"link set dev {name} gso_max_segs {1 if loss else 64}")
         shared = os.environ | {
             "MASTER_ADDR": network.master,
             "MASTER_PORT": "29500",
