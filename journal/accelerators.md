@@ -18,6 +18,9 @@ The multipath layer wants a map of all ranks and NICs, and NCCL gives a plugin o
 NCCL's buffers are touched only inside NCCL's own calls, which copy to and from pieces. So no late duplicate can reach a buffer, and the copies run beside the
 network thread. A send is done when the receiver has read it, not when it is copied: no kernel would deliver it after an exit.
 
+The one run on a GPU was of the first version, with probes. Three ranks took turns on the GPU, with NICs of 2 Gbit/s. A DDP step took 101 ms before any fault, against 99 on NCCL's socket transport,
+and 119 to 128 under each fault, with 439 at worst. A lone all-reduce of 25 MiB took 101 ms against 57.
+
 ## It sends no probes
 
 The first version ran the hosts' detector in each session, since it came free with the carriers. With four NICs of 500 Mbit/s, a healthy step of 25 MiB took 300 to 440 ms
@@ -65,3 +68,5 @@ memory. So exact sums, one outcome and an untouched tensor needed no new protoco
 The copy of one call overlaps the exchange of earlier ones, but not its own. Cutting a call into several collectives would give that, and would make a rank's calls depend on where its tensors are.
 
 With three ranks on four unlimited NICs, 25 MiB took 44 ms against Gloo's 45, and 256 MiB 413 against 457. **The aim of 1.5 times is missed there.**
+That is one run of one design. How much of it is staging is not known, and loopback and shared memory, where the library leads Gloo on CPU tensors, were not timed.
+`train.py --loopback` would say both.
