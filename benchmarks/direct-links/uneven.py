@@ -25,8 +25,9 @@ BUCKET_ELEMENTS = [16_000, 400_000, 400_000, 400_000, 130_000, 1]
 
 def work(workload: str, steps: int) -> None:
     """One rank. The first prints the mean time of a step in the run's second half."""
-    import graywire
     import numpy as np
+
+    import graywire
 
     comm = graywire.init()
     ranks, times = range(comm.size), []
