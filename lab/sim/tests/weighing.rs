@@ -103,3 +103,11 @@ fn the_step_that_a_partition_holds_up_ends_soon_after_it() {
     // A silent path is probed every 20 ms.
     assert!(report.steps[1].comm_ms < 700.0 + 20.0 + 2.0 * report.twin.comm_ms_p50, "{report}");
 }
+
+/// Its second step used to wait for twice the 200 ms that its first messages had taken.
+#[test]
+fn no_step_waits_for_a_link_that_is_100_ms_late() {
+    let fault = r#"event=[{at="gap 3",target="s2.n1",kind="delay",by="100ms"}]"#;
+    let report = run(&["job.detection=off", "job.compute=200ms", "job.steps=7", fault]);
+    assert!(report.steps.iter().all(|step| step.comm_ms < 70.0), "{report}");
+}
