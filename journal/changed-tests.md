@@ -769,3 +769,8 @@ and no survivor can know of calls that only the dead process counted. **So the c
 It now places the others by their first step number. As that trusts the library, a new check uses only the clock: a replacement may not begin before a call that a survivor had ended while the old process still lived.
 The calls of those successors, about 1,000 a run, were not compared with anyone's before and now are. Two more planted lies try the checks of step numbers and causes.
 On four earlier records and a new run of seed 1, none of 28,595 failed calls has differing causes, and all 627 replacements are in place. This change has yet to be read by someone else.
+
+## The page's figure for delay
+
+`the_page_gives_each_links_loss_delay_and_share_and_says_why` failed at 1.101 ms, for a fault of 1 ms and limits of 0.9 and 1.1. The figure includes queueing, and the test took off that of `s0.n0`, which carries half as much as
+the late link. It now takes off that of `s2.n1`, which has the same share. The limits, workload and seed are the same.

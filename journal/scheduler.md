@@ -97,6 +97,11 @@ Three servers of four ranks and four NICs at 60 Mbit/s, in namespaces; 16 MiB; f
 
 On 116 random conditions it made no difference overall (1.006), though one with four stalling links took 1.7 times as long. No test covers it, since the simulator only relays.
 
+## The second step on a very late link
+
+A message was overdue only after twice its own path's usual time. So the step after a link became 100 ms late took 183 ms: that path's first times were in, and it had yet to lose its share. A message is now
+overdue at five times the other rails' time whatever its path's habits, and that step takes 74 ms.
+
 ## Uneven traffic
 
 `benchmarks/direct-links/uneven.py` runs three servers of four ranks and four NICs at 100 Mbit/s, in namespaces, and checks every result. These are single runs on a busy machine, so differences of a tenth mean little.

@@ -42,6 +42,6 @@ fn the_page_gives_each_links_loss_delay_and_share_and_says_why() {
     };
     assert!((0.04..0.06).contains(&figure("s1.n0", "loss_rate")));
     assert_eq!([figure("s1.n0", "share"), figure("s1.n1", "loss_rate")], [0.0; 2]);
-    assert!((0.9..1.1).contains(&(figure("s0.n1", "delay_ms") - figure("s0.n0", "delay_ms"))));
+    assert!((0.9..1.1).contains(&(figure("s0.n1", "delay_ms") - figure("s2.n1", "delay_ms"))));
     assert!(bench.read("r.html").contains("<td>0%</td><td>out of service: it lost frames</td>"));
 }
