@@ -95,12 +95,12 @@ Three servers of four ranks and four NICs at 60 Mbit/s, in namespaces; 16 MiB; f
 | Hold nothing against a path whose NIC delivers at three quarters of the server's peak rate | 1,358 | 863 to 1,447 |
 | **The first, and the second from half the peak** | 918 | 894 to 973 |
 
-On 116 random conditions it made no difference overall (1.006), though one with four stalling links took 1.7 times as long. No test covers it, since the simulator only relays.
+It also ended a drift among healthy rails in the model of 64 servers, whose steps grew from 11.9 to 12.3 ms and now stay at 11.7. On 116 random conditions it made no difference overall (1.006), though one with four stalling links took 1.7 times as long. No test covers it, since the simulator only relays.
 
 ## The second step on a very late link
 
 A message was overdue only after twice its own path's usual time. So the step after a link became 100 ms late took 183 ms: that path's first times were in, and it had yet to lose its share. A message is now
-overdue at five times the other rails' time whatever its path's habits, and that step takes 74 ms.
+overdue at under four times the other rails' time whatever its path's habits, and that step takes 62 ms.
 
 ## Uneven traffic
 

@@ -37,7 +37,7 @@ use crate::{Detour, MultipathConfig, Striping};
 const NOISE: u32 = 4;
 /// While most rails are silent alike, a silence must last this many times as long to be a stall.
 const ALIKE: u32 = 8;
-/// A message is overdue once it has taken this many times as long as usual, or twice that if its path often does.
+/// A message is overdue once it has taken this many times as long as usual, or half as long again if its path often does.
 const OVERDUE: f32 = 2.5;
 /// A NIC is at full speed from this part of the peak rate, which a burst overstates.
 const FULL_SPEED: f32 = 0.5;
@@ -193,7 +193,7 @@ impl Scheduler {
                 && is_late(if age > 2 * report.delivery_time + self.patience(now) {
                     OVERDUE
                 } else {
-                    2.0 * OVERDUE
+                    1.5 * OVERDUE
                 })
                 && !self.is_at_full_speed(now, path)
     }
