@@ -774,3 +774,5 @@ On four earlier records and a new run of seed 1, none of 28,595 failed calls has
 
 `the_page_gives_each_links_loss_delay_and_share_and_says_why` failed at 1.101 ms, for a fault of 1 ms and limits of 0.9 and 1.1. The figure includes queueing, and the test took off that of `s0.n0`, which carries half as much as
 the late link. It now takes off that of `s2.n1`, which has the same share. The limits, workload and seed are the same.
+
+**Second reader.** Sound. The two links carry 67% each and `s0.n0` 33%, and the same gap in load adds 0.04 ms on `s2`, which has no fault. The difference is now 1.066 ms. Nothing else up to `f5db821` changed a test.
