@@ -57,6 +57,7 @@ chosen. A figure is as it was measured then, on the code of that time.
 - [scaling-out.md](scaling-out.md): 4,096 real ranks gave no wrong element, but packets were the cost and the underlay's stalls looked like dead links.
 - [simulator.md](simulator.md): rounds of one link delay let it use every core, and the campaign found a barrier that passed without a member.
 - [rulings.md](rulings.md): the judge said "held" of whatever had not broken; now a run must test a promise, and the demo is a known failure.
+- [many-machines.md](many-machines.md): on 64 small machines six things grew with the job, from flows on a NIC to the store's answers; 512 are still untried.
 - [direct-simulation.md](direct-simulation.md): with plain switches the simulator shows direct mode taking out most links under light loss, but misses two real problems.
 - [regret.md](regret.md): against ignoring links or unplugging them, Graywire began over 25% worse in 21 of 100 draws, and 17 times at worst.
 - [simulator-speed.md](simulator-speed.md): keeping each thread on its own servers, and awake, took a model of 4,096 ranks from 38.5 s to 21.6.
