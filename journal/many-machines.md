@@ -19,7 +19,7 @@ These were found on 64 machines. `benchmarks/reports/machines/earlier.jsonl` has
 |---|---|---|---|
 | Flows on a NIC. Groups of 32 servers gave each rank 31 peers at once | 2,020 ms, and 51,000 packets in a run. One run did not end in 40 s | Groups of eight, so 512 servers are three levels of seven peers | 1,300 to 1,350 ms, and 31,000 |
 | Duplicates. A path's time was compared with one from before the queues had grown, so healthy paths became backups | 14.5 MB a call, or 6.3 with groups of eight | A lone rank pools times by NIC, as the ranks of a server did | 1.5 to 2.1 MB |
-| Small windows. Each flow began with two frames, and took a busy peer for a queue | Packets and time | Eight frames at least, unless the flow has lost some | 1,325 to 1,125 ms |
+| Small windows. Each flow began with two frames, and took a busy peer for a queue | Packets and time | Eight frames at least, unless the flow has lost some | 1,325 to 1,125 ms, in a trial that ignored loss |
 | Votes at the root, which had 32 children while most servers had none | 22.6 ms at 4 KiB, and 80 packets a call at the busiest rank | Two even levels | 17.7 ms, and 31. Another pair of runs gave 18.8 and 17.9 |
 | Messages after a re-plan. Uneven roots cut every chunk, to save 5% of the bytes | With one NIC dead, 1 MiB took 1.3 to 1.6 times as long, and 1.0 to 1.1 with re-plans off. One server had 1,932 messages for 252 | Roots stay even where the processor is the limit | 236 messages |
 | The store's answer to a writer, which waited until all followers were told | With 505 ranks and one paused, **every rank was fenced**, and in a second pause calls returned up to 0.8 s late | Followers are told one at a time, and writers are served in between | None of 1,010 fenced, and the last returned after 4.92 s of 5 |
