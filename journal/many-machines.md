@@ -9,7 +9,39 @@ Direct mode had run on five machines at most, and a job has 512. `benchmarks/mac
 They are 1 to 5 ms apart, and their packets cross a tunnel in user space on that same core, at about 0.1 ms each. Cores differ by up to a factor of two,
 and one setting's runs by a fifth. So the limit is always the processor, and nothing here says what a real NIC would do.
 
-RESULTS
+## Results
+
+These are of 9ee9311, with exact sums and the hosts' detector, from `benchmarks/reports/machines/final.jsonl`. Times are medians of two to five alternating runs.
+Bold figures miss their targets. No element was wrong and no outcome was split, and nobody was fenced for another's fault.
+
+| Machines | 8 | 32 | 128 |
+|---|--:|--:|--:|
+| The slowest start-up, s (5 allowed) | 0.29 | 0.52 | 0.73 |
+| 4 KiB, ms: Graywire, and Open MPI at its best | **6.2**, 5.4 | **20.9**, 14.6 | 22.9, 32.6 |
+| 1 MiB | 51, 86 | 73, 125 | 129, 144 |
+| 25 MiB | 1,172, 1,371 | 1,344, 1,608 | 1,535, 2,202 |
+| An idle rank, % of a core: mean and worst | **2.1**, 2.6 | **2.1**, 2.8 | **2.2**, 3.2 |
+| False reroutes, in about three minutes each | 0 | 0 | 0 |
+| 0.5% loss: of 12, those left in 200 ms; median and worst | **4**; 232, 334 | **1**; 315, 728 | **0**; 316, 781 |
+| A dead NIC: of 4, likewise | 4; 123, 132 | 4; 154, 169 | **3**; 141, 280 |
+| 1 MiB between gaps, ms: healthy, and while a NIC is dead | 36, 36 | 57, 62 | 140, 97 |
+| A one-way partition and a loss of power: the longest call, s (5 allowed) | 4.76 | 4.77 | **5.15** |
+
+![Time, packets and memory against the number of machines](many-machines.svg)
+
+The partition and the loss of power failed one step on every rank that was left, with the right name, and the job went on. The benchmark makes that loss by cutting a machine off and killing its
+rank. When the power of one of 128 was cut from outside, the others failed in 4.76 s and went on without it. The late return in the partition is untraced: the machine that was cut off had stood still for 0.16 s
+shortly before.
+
+- **Growth.** Packets are flat, and are counted before the kernel segments them. Memory and the other times grow about as the logarithm. But 1 MiB nearly doubles from 32 machines to 128, where its 24 chunks
+  cannot be spread evenly over 16 groups: the busiest rank moves 4.9 buffers for 3.9, and waits for 15 others. That may not be all of it, since the call was *quicker* with a link out, and we do not know why. The lead over
+  Open MPI there is within the noise: `ordered` took 182 ms in two runs.
+- **4 KiB** spends half its time on the result and half on the votes. That is four hops on 8 machines and six on 32, where Open MPI's linear algorithm has two, and agrees on nothing.
+- **An idle rank** takes 0.08% with detection off. The rest is 67 packets of probes a second, at about 0.3 ms each here. The first probes took 2.4 to 6.6%.
+- **Gray links** are late in the detector and not in the gossip, which adds 5 to 45 ms as a rule. The probes' budget buys little evidence at these prices.
+- **With agents, on 64 machines,** 22 of 22 onsets were left within 149 ms, with no false reroute, and the partition and the loss of power ended in time. Each machine ran its own leaf, and so two agents. But that was before the re-plan's mend,
+  when a lost NIC cost 1.3 to 1.8 times, and two calls took 2.4 and 3.9 s for no reason that we found. **On 128 the run failed:** one machine stood still again and again, for up to 1 s, so every step failed in its name until the ranks gave up
+  joining. We suspect that its two agents, at top priority, took all of a slow core. It was not run again.
 
 ## What grew with the job, and the mends
 
