@@ -39,8 +39,8 @@ shortly before.
 - **4 KiB** spends half its time on the result and half on the votes. That is four hops on 8 machines and six on 32, where Open MPI's linear algorithm has two, and agrees on nothing.
 - **An idle rank** takes 0.08% with detection off. The rest is 67 packets of probes a second, at about 0.3 ms each here. The first probes took 2.4 to 6.6%.
 - **Gray links** are late in the detector and not in the gossip, which adds 5 to 45 ms as a rule. The probes' budget buys little evidence at these prices.
-- **With agents, on 64 machines,** 22 of 22 onsets were left within 149 ms, with no false reroute, and the partition and the loss of power ended in time. Each machine ran its own leaf, and so two agents. But that was before the re-plan's mend,
-  when a lost NIC cost 1.3 to 1.8 times, and two calls took 2.4 and 3.9 s for no reason that we found. **On 128 the run failed:** one machine stood still again and again, for up to 1 s, so every step failed in its name until the ranks gave up
+- **With agents, on 64 machines,** 26 of 26 onsets were left within 149 ms, with no false reroute, and the partition and the loss of power ended in time. Each machine ran its own leaf, and so two agents. But that was before the re-plan's mend,
+  when a lost NIC mostly cost 1.3 to 1.8 times, and two calls took 2.4 and 3.9 s for no reason that we found. **On 128 the run failed:** one machine stood still again and again, for up to 1 s, so every step failed in its name until the ranks gave up
   joining. We suspect that its two agents, at top priority, took all of a slow core. It was not run again.
 
 ## What grew with the job, and the mends
