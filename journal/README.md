@@ -59,7 +59,7 @@ chosen. A figure is as it was measured then, on the code of that time.
 - [rulings.md](rulings.md): the judge said "held" of whatever had not broken; now a run must test a promise, and the demo is a known failure.
 - [many-machines.md](many-machines.md): on 64 small machines six things grew with the job, from flows on a NIC to the store's answers; 512 are still untried.
 - [direct-simulation.md](direct-simulation.md): with plain switches the simulator shows direct mode taking out most links under light loss, but misses two real problems.
-- [regret.md](regret.md): against ignoring links or unplugging them, Graywire began over 25% worse in 21 of 100 draws, and 17 times at worst.
+- [regret.md](regret.md): against ignoring links or unplugging them, Graywire was over 25% worse in 21% of draws, and still is in 7%.
 - [simulator-speed.md](simulator-speed.md): keeping each thread on its own servers, and awake, took a model of 4,096 ranks from 38.5 s to 21.6.
 - [model-costs.md](model-costs.md): charging each wake-up for its work brings a model within about 10% of real runs, but only in the hour it was calibrated.
 - [reading.md](reading.md): a newcomer who traced an all-reduce and a verdict was lost at the joins between layers, and seldom inside a file.

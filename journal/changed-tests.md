@@ -776,3 +776,5 @@ On four earlier records and a new run of seed 1, none of 28,595 failed calls has
 the late link. It now takes off that of `s2.n1`, which has the same share. The limits, workload and seed are the same.
 
 **Second reader.** Sound. The two links carry 67% each and `s0.n0` 33%, and the same gap in load adds 0.04 ms on `s2`, which has no fault. The difference is now 1.066 ms. Nothing else up to `f5db821` changed a test.
+
+Leisurely seed 15330 has since been mended, and moved from the known failures to `campaign.rs`: a slow link's old verdict is now debounced when a sibling mends.

@@ -26,6 +26,17 @@ An exact all-reduce of 25 MiB among four lone ranks, on loopback, on three virtu
 | That, with datagrams of 16,000 bytes, which `ofi_rxm` sends whole | 94 | 1.77 |
 | That, with `ofi_rxm` given buffers of 64 KiB | 74 | 1.40 |
 
+The second design receives straight into the shared heap, as UDP does. On three other machines, where UDP took 56 to 91 ms:
+
+| | Median, ms | Over UDP |
+|---|--:|--:|
+| UDP | 79 | |
+| `tcp` as it comes in 1.17, with datagrams of 16 KiB | 121 | 1.53 |
+| `tcp` with `FI_OFI_RXM_BUFFER_SIZE=65536` | 88 | 1.11 |
+| `net`, which became `tcp` in 1.18 | 84 | 1.06 |
+
+So the target is met with that variable or that provider, and missed without. Against UDP's two best runs, both would miss it. No profile was taken.
+
 ## A dead NIC
 
 In namespaces, four servers of two NICs left a dead one in 154 to 179 ms in 8 fresh jobs. With one fault after another the median was 208 ms, and 8 of 16 were over 200. UDP took 88 ms.

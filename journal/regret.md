@@ -87,7 +87,34 @@ Seeds 0 to 99, which the work was tuned on, now have 14 draws over 1.10 and 9 ov
 
 **The target is missed by far:** it allows 10 over 1.10, and none over 1.25. No draw had a wrong answer or a false reroute. One more, seed 1000703, has no figure: all its links
 reorder 29% of their frames under go-back-N. The four worst (1000186, 1000084, 1000056 and 1000582) all use the hosts' detector. Three of them have two NICs a server, and three
-have several links that are 43 to 93 ms late. Those are the place to go on from. No draws were run on real processes.
+have several links that are 43 to 93 ms late. Those are the place to go on from.
+
+## After a second design
+
+[Four other schedulers](scheduler.md#a-second-design-and-three-smaller-ones) did no better. What helped was [keeping impaired links that pay](impaired-links.md), [cheaper probes](cheap-probes.md) and a better healthy plan.
+Seeds 2,000 to 2,999 were used for tuning. Seeds 2,000,000 to 2,000,999 had never been run, and were simulated at `f5db821`:
+
+| Median | Ninth decile | 99th centile | Worst | Over 1.10 | Over 1.25 |
+|--:|--:|--:|--:|--:|--:|
+| 1.008 | 1.19 | 1.9 | 3.8, and two jobs that did not finish | 173 | 72 |
+
+**The target is still missed by far.** No draw had a wrong answer or a false reroute. The 173 divide as follows.
+
+| Draws | What was quicker | Why |
+|--:|---|---|
+| 80 | Unplugging | A busy link may not cause a re-plan, and hosts alone cannot tell a late or stalling one from that. Several bad rails also hide each other |
+| 49 | No detection, and links had been left | Often a link at 0.5% or more, which P3 must leave, beside a condition that rules the unplugged rival out. Or all links were bad, and were left in turn |
+| 21 | Unplugging, which beat even the fault-free run | With two spines a healthy plan keeps two levels, and a re-plan takes one |
+| 21 | No detection, and no link was left | Probes, mostly the hosts', or chance |
+| 2 | | Neither |
+
+Chance alone is above the target. With other dice and the same build, 35 of 640 runs with detection off took over 1.10 times as long. But 77 of 102 misses came again with other dice, so most are real.
+In both jobs that did not finish, every link ran at 16% of its rate or less, and the rival's steps took 2.3 and 7 s against a deadline of 3. That is congestion collapse, and is not mended.
+
+On seeds 0 to 99, against the build before the scheduler, runs with detection off take 0.73 times as long, unplugged ones 0.92 and fault-free ones 0.96. Three with detection off are slower, by 12 to 27%.
+
+**With real processes,** 151 draws were run on machines of 8 cores, most of them picked for having few ranks and slow links. None had a wrong answer or a false reroute. In 111 the processors were the limit.
+[The other 40](../benchmarks/reports/regret-real.json) had a median of 1.013, 7 over 1.10, and a worst of 1.50. In 32 of them the simulator's regret was within 10%. That build predates the cheaper probes.
 
 ## What the emulator hid
 

@@ -260,10 +260,12 @@ impl Health {
         self.faults(link).map(|(fault, _)| fault.loss_ppm).max()
     }
 
-    /// What a monitor has found in a link that is slow, late or stalling.
-    pub(crate) fn impairment(&self, link: NicId) -> Option<LinkFault> {
+    /// What a monitor has found in a link that is slow, late or stalling, and whether that came fresh just `now`.
+    pub(crate) fn impairment(&self, now: Time, link: NicId) -> Option<(LinkFault, bool)> {
         let monitors = self.heard(link).filter(|it| it.verdict.judge != VerdictSource::Scheduler);
-        monitors.filter_map(|it| it.verdict.fault).find(|it| it.symptom.is_impairment())
+        let mut faults =
+            monitors.filter_map(|it| Some((it.verdict.fault?, it.fresh_at == Some(now))));
+        faults.find(|(it, _)| it.symptom.is_impairment())
     }
 
     /// One source's latest verdict on a link.

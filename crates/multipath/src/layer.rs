@@ -316,20 +316,20 @@ impl<C: Carrier> Multipath<C> {
         let (homes, judge) = (self.map.homes_of(self.rank), VerdictSource::Scheduler);
         let nics = self.map.nics().members_of(self.map.ranks().server_of(self.rank));
         let is_sound = |&nic: &NicId| {
-            self.health.impairment(nic).is_none() && self.health.loss_ppm(nic).is_none()
+            self.health.impairment(now, nic).is_none() && self.health.loss_ppm(nic).is_none()
         };
         let (rails, has_better) = (nics.len(), nics.iter().any(is_sound));
         let mut updates = Vec::new();
         for &link in homes.iter().filter(|&&it| self.map.rank_of(it) == self.rank) {
             let (fault, last) = (
-                self.health.impairment(link).filter(|_| has_better),
+                self.health.impairment(now, link).filter(|_| has_better),
                 self.health.verdict_of(link, judge),
             );
             let (usage, stands) = (&mut self.router.usage, last.is_some_and(|it| it.is_failure()));
             let has_changed = if stands || fault.is_none() {
                 usage.retain(|it| it.nic != link);
                 stands && fault.is_none()
-            } else if fault.is_some_and(|it| it.symptom == Symptom::Slow) {
+            } else if fault.is_some_and(|(it, _)| it.symptom == Symptom::Slow) {
                 // Its monitor has already found that it cannot carry its share.
                 true
             } else if let Some(usage) = usage.iter_mut().find(|it| it.nic == link) {
@@ -339,8 +339,10 @@ impl<C: Carrier> Multipath<C> {
                 false
             };
             let version = last.map_or(0, |it| it.version).saturating_add(1);
-            let verdict = Verdict { link, judge, version, fault };
-            updates.extend(has_changed.then_some(HealthUpdate { verdict, is_fresh: true }));
+            let verdict = Verdict { link, judge, version, fault: fault.map(|(it, _)| it) };
+            // An old verdict that matters again, because a sibling has mended, may be about to be withdrawn.
+            let is_fresh = fault.is_none_or(|(it, is_news)| is_news || it.symptom != Symptom::Slow);
+            updates.extend(has_changed.then_some(HealthUpdate { verdict, is_fresh }));
         }
         self.hear(now, updates, HeardFrom::Firsthand);
     }

@@ -58,7 +58,6 @@ fn the_rare_leisurely_failures_are_no_worse() {
         (7915, "still avoided"),
         (8206, "was given no payload"),
         (12366, "was given no payload"),
-        (15330, "was taken out"),
         (15715, "never got past"),
     ] {
         replay(Family::Leisurely, "graywire campaign --leisurely", seed, known);
