@@ -41,6 +41,7 @@ fn the_rare_failures_of_the_campaign_are_no_worse() {
     for seed in [31062, 44637] {
         replay(Family::Short, "graywire campaign", seed, "was given no payload");
     }
+    replay(Family::Short, "graywire campaign", 78697, "was wrongly put down to");
 }
 
 /// The store is down and all other ranks are paused, and the one that runs finds that it reaches nobody.
