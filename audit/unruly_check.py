@@ -74,7 +74,8 @@ def first_calls(joins: list[dict], ends: list[dict]) -> dict[int, int]:
 
 def place_by_steps(joins: list[dict], ends: list[dict], first: dict[int, int]) -> None:
     """Places each other process by its first step number, against one that was alive when it joined."""
-    begins, last = {}, {}
+    begins: dict[int, int] = {}
+    last = {}
     for end in sorted(ends, key=lambda end: end["at"]):
         last[end["id"]] = end["at"]
         if end["how"] == "StepFailed":
