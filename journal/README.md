@@ -1,7 +1,8 @@
 # Journal
 
 One file for each key decision: the problem, the options and their figures, what failed, and why one was
-chosen. A figure is as it was measured then, on the code of that time.
+chosen. A figure is as it was measured then, on the code of that time. Reports that a later version has outdated
+are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 
 - [detector.md](detector.md): counts at a link's two ends tell a gray wire from a full queue, where a threshold on drops cannot.
 - [loss-rates.md](loss-rates.md): why the switch measures a loss before it acts on it, and what its probes may cost.
@@ -49,6 +50,7 @@ chosen. A figure is as it was measured then, on the code of that time.
 - [pytorch.md](pytorch.md): a Python `Backend` subclass runs FSDP2 unchanged, and recovering groups one after another deadlocks.
 - [python-calls.md](python-calls.md): a result could miss its tensor when nobody waited, so calls are now ordered as on a stream; and two smaller defects.
 - [accelerators.md](accelerators.md): NCCL gives a plugin no job, so each pair of processes is one; and a CUDA tensor is one more tensor that needs a copy.
+- [libfabric.md](libfabric.md): libfabric takes the socket's place and not the transport's, since a provider cannot let go of a dead path.
 - [shipping.md](shipping.md): one class with two thin adapters serves every PyTorch from 2.8, and torchft, from one wheel.
 - [operator.md](operator.md): every rank answers over UDP, so status works while the job is stuck, and a rank's silence is evidence too.
 - [link-carrier.md](link-carrier.md): the kernel charges by the datagram, so any batching gains five to eight times, and a wake-up costs more than its batch.
@@ -64,6 +66,7 @@ chosen. A figure is as it was measured then, on the code of that time.
 - [model-costs.md](model-costs.md): charging each wake-up for its work brings a model within about 10% of real runs, but only in the hour it was calibrated.
 - [reading.md](reading.md): a newcomer who traced an all-reduce and a verdict was lost at the joins between layers, and seldom inside a file.
 - [changed-tests.md](changed-tests.md): each test that was changed, with a second reader's ruling. Some were looser, and have been mended.
+- [limits.md](limits.md): 42 caveats had 16 causes; the measurements behind each.
 - [baseline.md](baseline.md): the first version that ran end to end left a gray link in 63 ms, and summed 18 billion elements with none wrong.
 - [results.md](results.md): over twenty seeds on real processes a fault costs a median of 0.99 to 1.11 times, against a twin that waits for cores.
 - [probe-budget.md](probe-budget.md): its redesign, after it did harm on lossy networks and small machines.
@@ -118,4 +121,3 @@ The older entries use names that the code has since exchanged for the field's ow
 | `Rumour`, `Seat`, the engine's `patience`, land | `Overheard`, `DriverCell`, `coalesce_interval`, copy to callers |
 | `Era`, `Spell`, carriage, strike, quarrel | `FaultWindow`, `ActiveInterval`, host load, inject, injected mismatch |
 | `Mouth`, cue, mishap, tariff, bay, luck, dice | `Reporter`, command, process fault, wire cost, exchange, rng, rng |
-- [libfabric.md](libfabric.md): libfabric takes the socket's place and not the transport's, since a provider cannot let go of a dead path.

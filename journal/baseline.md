@@ -1,12 +1,12 @@
 # The baseline
 
-The tag `baseline` is commit `c566c78`: the first on which `graywire run scenarios/gray-link.toml` went
+The baseline is commit `c566c78`: the first on which `graywire run scenarios/gray-link.toml` went
 from start to finish as real processes with every promise held. Later versions are measured against it.
 
     benchmarks/peers/run --baseline 8945850
 
 builds it under `target/`, and gives it a turn in every row of the comparison with other libraries and on
-`scenarios/floor.toml`. The tag has no `graywire perf`, so what is built is 8945850, two commits later, which adds
+`scenarios/floor.toml`. That commit has no `graywire perf`, so what is built is 8945850, two commits later, which adds
 that command and changes nothing else. Its program, `target/peers/baseline/target/release/graywire`, runs other
 scenarios too.
 

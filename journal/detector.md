@@ -54,7 +54,7 @@ That runs the score alone. `cargo run --release -p graywire-switch --example hea
 and the far ends of their 8,192 links, with signed reports, the probes that cases order, the tests for silence and slowness, and every
 queue overflowing once in each step. Three simulated hours, shared among eight machines, carried 2.3 million million frames, of which
 the wires lost 23.4 million and full queues dropped 4.9 billion. **No link left service;** the bound for that many losses is 1.1e-6. At a loss of 0.5% it removes all 8,192 links.
-[A repeat at `a3b7ce9`](../benchmarks/reports/sim-healthy-hours.txt) left none either.
+A repeat at `a3b7ce9` (`sim-healthy-hours.txt`) left none either.
 
 ### How fast
 

@@ -44,7 +44,7 @@ taken on a shared machine, so they are in CPU time, and differences under a tent
 | Pin ranks and switches to cores, two ways | 274 to 338 ms against 267 to 292 unpinned. Rejected |
 | Link-time optimisation | No gain was measured, and the build took several times the CPU. Dropped |
 
-Together, in alternating runs on the EPYC: **325, 339 and 356 ms at `baseline`, against 267, 277 and 292**.
+Together, in alternating runs on the EPYC: **325, 339 and 356 ms at `c566c78`, against 267, 277 and 292**.
 
 Reading in place needed one more idea. The owner of an input may give up and reuse its buffer while a reader is
 paused; if the root then dies, a record could commit a sum of garbage. So the owner keeps a secret in one word

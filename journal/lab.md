@@ -6,7 +6,7 @@ mean something; wall-clock times are upper bounds. Where an option has no number
 ## Checking without disturbing what is timed
 
 **The problem.** A step of `gray-link` is 32 MB on each of 64 ranks. Making 2 GB of fresh input and checking
-2 GB of results is about a fifth of the run's CPU time (profile at `baseline`), in a burst, and an emulator
+2 GB of results is about a fifth of the run's CPU time (profile at `c566c78`), in a burst, and an emulator
 that is short of CPU is slow. A rank that finishes first and starts checking would slow the last.
 
 | Option | |

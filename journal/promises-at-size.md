@@ -79,5 +79,5 @@ ran three fault-free steps at 8 Mbit/s, in 5.2, 4.3 and 4.4 s and with no false 
 
 - **A standing 1% of bad links cost 1.06, 1.20, 1.11 and 1.11** in its four steps, where the links allow 1.01. A judge that trusted the machines would have ruled the second broken. Simulated, 41 links out cost 1.07 and 1.11.
 - **A lost machine cost 24.7 s,** where it had cost 13.2. This one held rank 0. Its step failed on the last rank after 13.3 s, and the job took 10 s more to rejoin. We have no profile of either.
-- **The exact scenario was never simulated at full size,** since that would take hours. We rehearsed [six steps](../benchmarks/reports/sim-4096-ranks-rehearsal.json) of 4 MB at 12 Mbit/s,
+- **The exact scenario was never simulated at full size,** since that would take hours. We rehearsed six steps (`sim-4096-ranks-rehearsal.json`) of 4 MB at 12 Mbit/s,
   with eight onsets, a dead leaf and 41 bad links. That took 16 minutes and 24 GB, and P3 held.

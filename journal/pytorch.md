@@ -60,3 +60,27 @@ claimed to be Gloo's. One was a real gap, the sequence number. Six remain, and a
   missing gradient, was a call of no elements that succeeded if every rank made it. It is now a `TypeError`.
 - Variables that were not printable were left out on their way to Rust, to avoid bytes that are not text. That took any
   `GRAYWIRE_KEY` that ended in a newline. Only the bytes that are not text are left out now.
+
+## Against Gloo, when a NIC goes bad
+
+`sudo python python/checks/against_gloo.py` takes about a quarter of an hour. It makes 3 hosts with 2 veth NICs each out of network namespaces,
+runs `examples/ddp.py` under torchrun (6 ranks, 1.6 M parameters), and after 5 steps has nftables drop frames
+to and from one NIC for the other 25. Three alternating runs of each:
+
+| Loss | Backend | Median step, ms | Worst step, ms | Seconds lost: median (range) |
+|---|---|---|---|---|
+| none | Gloo | 277 | 415 | 0 (-1.74 to 0.67) |
+| | Graywire | 92 | 120 | 0 (-0.70 to 0.02) |
+| 0.5% | Gloo | 320 | 821 | 1.50 (0.93 to 3.03) |
+| | Graywire | 94 | 146 | -0.07 (-0.20 to 0.00) |
+| 5% | Gloo | 4,777 | 11,428 | 113 (113 to 128) |
+| | Graywire | 112 | 427 | 1.42 (-0.06 to 1.50) |
+| dead | Gloo | died in all 3 | | its 60 s timeout, and a reload |
+| | Graywire | 99 | 139 | 0.06 (-0.26 to 0.17) |
+
+The machine was overloaded by other work (load average 155 on 32 cores), and the first two rows show the
+noise: Gloo's loss at 0.5% is barely outside it. Do not read a fault-free speed-up from this table. Segmentation
+offload is off, so that frames are dropped singly, which is hard on TCP. These are virtual NICs with no rate limit.
+
+That table is of an early version. One later run of each on a quiet machine, at `730a3c3`, agreed with it: the median step took 357 ms on Gloo and 83 on
+Graywire with no loss, and at 5% Graywire took 93 and lost 0.33 s.

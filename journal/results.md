@@ -28,8 +28,8 @@ In one round the host starved the machine, and `link-bound` **broke P4:** health
 
 ## Faults
 
-[`benchmarks/reports/faults`](../benchmarks/reports/faults/README.md) has twenty seeds of every shipped fault under both transports, at `a3b7ce9`.
-The [sweep with one plan for all lanes](../benchmarks/reports/faults-one-plan/README.md) is kept too, and the one after it is in commit `4cdde29`.
+`benchmarks/reports/faults` has twenty seeds of every shipped fault under both transports, at `a3b7ce9`.
+The sweep with one plan for all lanes (`faults-one-plan`) is beside it, and the one after it is in commit `4cdde29`.
 Median ratios, go-back-N and selective repeat:
 
 | | One plan | [A plan for each lane](lost-lanes.md) | [And no slivers](slivers.md) | Target |
@@ -44,10 +44,10 @@ Median ratios, go-back-N and selective repeat:
   a lost link's cost. A twin's median also includes its first four steps, which are slower. The evidence that slivers mattered
   is [the trial within one run](slivers.md#what-was-tried-on-real-processes), and not these columns.
 - The last two rows are *worse* than before. They ran in a faster half hour, with twins at 1.42 and 1.50 times the floor where they had been at 1.50 and 1.66.
-- So [five more seeds of `dead-link`](../benchmarks/reports/faults-faster-hour/README.md) were run then, with its twin at 1.50. Their medians were 1.03 to 1.05.
+- So five more seeds of `dead-link` (`faults-faster-hour`) were run then, with its twin at 1.50. Their medians were 1.03 to 1.05.
 - `flapping` and `congestion` ran one at a time on machines of 8 cores, where their twins took 2.1 and about 5 times the floor.
 - Detection cost 0.7% and 0.4% of a congested step at the median of twenty pairs, and 2.3% at worst. That was at `4cdde29`, and was not measured again.
-- [An earlier sweep](../benchmarks/reports/faults-first-ten/README.md) of ten seeds was worse for two NICs (1.124), and once reached 1.27 on `dead-link`.
+- An earlier sweep (`faults-first-ten`) of ten seeds was worse for two NICs (1.124), and once reached 1.27 on `dead-link`.
 
 ## Right answers
 
@@ -56,15 +56,15 @@ partitions of real processes. At `f72d403` the 100,000 and 1,500 long ones were 
 
 ## Congestion for hours, at a3b7ce9
 
-[Three simulated hours](../benchmarks/reports/sim-healthy-hours.txt) of all 8,192 links lost 23.4 million frames on wires and 4.9 billion in queues, and no link was left. The bound is 1.1e-6.
+Three simulated hours (`sim-healthy-hours.txt`) of all 8,192 links lost 23.4 million frames on wires and 4.9 billion in queues, and no link was left. The bound is 1.1e-6.
 Eight real ranks then ran the 9,600 steps of `congestion-hour` in 3,652 s, and announced no link leaving service. That was the run's twin, which has the same congestion and loss.
 The second hour was not waited for, so there is no judged report of it; the one at `40c6c15` is [below](#one-run-each-at-5d30a6e).
 
 ## Speed and size, at a3b7ce9
 
-Three alternating rounds on an idle 32-core AMD EPYC. The median round, and the worst. The host disturbed `baseline`'s first.
+Three alternating rounds on an idle 32-core AMD EPYC. The median round, and the worst. The host disturbed `c566c78`'s first.
 
-| | `baseline` | `a3b7ce9` | Gloo | Open MPI: TCP; shared memory |
+| | `c566c78` | `a3b7ce9` | Gloo | Open MPI: TCP; shared memory |
 |---|--:|--:|--:|--:|
 | 2 x 8, 64 MiB, `ordered`, ms | 118 (150) | 63 (66) | 183 (185) | 245 (245); 132 (160) |
 | The same, `exact` | 147 (185) | 97 (102) | | |
@@ -151,11 +151,11 @@ Two earlier sweeps were worse, and are kept beside these.
 | `floor`, 12 steps | 1.18 of the floor, and 1.35 with exact sums. Earlier runs on a less quiet machine gave 1.26 to 1.56 |
 | `congestion-hour` (8 ranks, at 40c6c15) | 3,709 s and 4.9 million queue drops; no reroute |
 
-## Against `baseline`, at dc1e9f2
+## Against `c566c78`, at dc1e9f2
 
 Three alternating runs of shortened scenarios on an idle 32-core AMD EPYC, a slower machine. Twin's communication, ms.
 
-| | `baseline` | dc1e9f2 |
+| | `c566c78` | dc1e9f2 |
 |---|--:|--:|
 | `gray-link` | 310, 314, 324 | 247, 254, 268 |
 | `floor` | 298, 306, 365 | 203, 215, 216 |

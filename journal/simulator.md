@@ -164,7 +164,7 @@ Fault-free steps took 12.7 ms over a floor of 10.0, all 192 billion elements wer
 
 The margin on time is 5% at the median, which is less than the runs differ by.
 
-At `0aa2529` ([report](../benchmarks/reports/sim-corvane.json), without its figures for each link) the ratios were 1.003 and 1.106, and it missed both limits:
+At `0aa2529` (report: `sim-corvane.json`, without its figures for each link) the ratios were 1.003 and 1.106, and it missed both limits:
 20.6 GiB, and 10 minutes with other work on the machine for half of them. Its 11,000 CPU seconds would have taken 5.7 minutes with perfect use of
 32 cores, and it used 18. The profile was flat and all cache misses: 9% went to finding a piece's place in its plan, and no other function had over 5%.
 [simulator-speed.md](simulator-speed.md) says what was done about that.
@@ -180,7 +180,7 @@ At `0aa2529` ([report](../benchmarks/reports/sim-corvane.json), without its figu
 | `sick-switch` | model | 190.4 | 1.134 |
 | | every byte | 193.4 | 1.123 |
 
-Against real processes (go-back-N, medians of the [sweeps](../benchmarks/reports/faults-one-plan/README.md)) the model's ratios are within 3%: 1.036 against 1.029, and 1.133
+Against real processes (go-back-N, medians of the sweeps (`faults-one-plan`)) the model's ratios are within 3%: 1.036 against 1.029, and 1.133
 against 1.11. Its twin is 8% fast on `gray-link`, where they take 196 ms, but **18% fast on `sick-switch`**, where they take about 232. That misses
 the 10% wanted. The full simulator is nearly as far off, so the likely cause is that 192 ranks share 32 cores, and the simulator charged nothing for computing.
 The model [now does](model-costs.md).
@@ -195,7 +195,7 @@ No engine holds or scans anything for each rank. The one scan, of who should log
 stops after a server's worth. A planner still has a seat for each *server*, and a root a flow to each group.
 
 `corvane-32768.toml` has 8 buckets, and had 5 steps. Its first run took 3,140 CPU seconds and 49 GiB
-([report](../benchmarks/reports/sim-corvane-32768.json), without its figures for each link). Every rank had left the gray link after
+(report: `sim-corvane-32768.json`, without its figures for each link). Every rank had left the gray link after
 17 ms, all 67 billion elements were right, and the one settled step took 1.031 times the twin's one timed step.
 
 **That ratio was weak evidence.** Fault-free steps took from 3.14 to 3.48 ms, which is three times the floor, and queues

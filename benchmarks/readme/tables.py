@@ -56,7 +56,8 @@ def linked(title: str, loss: float) -> str:
 
 
 def under_torchft() -> list[str]:
-    faults = {"killed": "a replica is killed", "gray": "a NIC loses 5%", "dead": "a NIC dies"}
+    faults = {"killed": "a replica is killed", "paused": "a replica is paused"}
+    faults |= {"gray": "a NIC loses 5%", "dead": "a NIC dies"}
     with tempfile.NamedTemporaryFile() as file:
         command = [sys.executable, ROOT / "benchmarks/torchft/measure.py", "--faults", *faults]
         command += ["--runs", str(ROUNDS), "--steps", "20", "--timeout", "5", "--json", file.name]
