@@ -19,6 +19,7 @@ STEP = "P2: a failure has one step number"
 CAUSE = "P2: a failure has one cause"
 RESUMES = "P2: a replacement takes up the count where the others were"
 ONCE = "Messages: whole, in order and once"
+NEVER = 1 << 60
 
 
 @functools.cache
@@ -103,6 +104,29 @@ def judge_replacements(
         verdict.judge(RESUMES, first[new["id"]] > max(made, default=-1), story)
 
 
+def unseen_join(old: dict, started: list[dict], ends: list[dict], first: dict[int, int]) -> int:
+    """The most calls that can have come before a join with a successor of `old` that left no trace.
+
+    A process may vote in a join and be stopped before it learns of it. Only the others show that
+    join: each calls on a whole communicator, after an error, once that process has started.
+    """
+    later = [it for it in started if it["rank"] == old["rank"] and it["id"] > old["id"]]
+    new = min(later, key=lambda it: it["id"], default=None)
+    if new is None or new["id"] in first:
+        return NEVER
+    others = [end for end in ends if end["rank"] != old["rank"] and end["id"] in first]
+    failed = {(end["id"], end["n"]) for end in others if end["how"] != "OK"}
+    recovered: dict[int, float] = {}
+    for call in sorted((end["call"] for end in others), key=lambda call: call["at"]):
+        if call["whole"] and call["at"] > new["at"] and (call["id"], call["n"] - 1) in failed:
+            recovered.setdefault(call["rank"], call["at"])
+    if len(recovered) < old["size"] - 1:
+        return NEVER
+    joined = min(recovered.values())
+    made = (first[end["id"]] + end["n"] + 1 for end in others if end["call"]["at"] < joined)
+    return max(made, default=NEVER)
+
+
 def judge_calls(record: Record, name: str, verdict: Verdict) -> None:
     def of(event: str) -> list[dict]:
         return [line for line in record.of(event) if line["comm"] == name]
@@ -119,9 +143,12 @@ def judge_calls(record: Record, name: str, verdict: Verdict) -> None:
                 for new in of("joined")
                 if new["rank"] == old["rank"] and new["id"] > old["id"] and new["id"] in first
             ),
-            default=1 << 60,
+            default=NEVER,
         )
         for old in of("joined")
+    }
+    unseen = {
+        old["id"]: unseen_join(old, record.of("started"), ends, first) for old in of("joined")
     }
     places, sums = defaultdict(list), functools.cache(lambda keys: true_sum(record.job, keys))
     for end in ends:
@@ -138,7 +165,11 @@ def judge_calls(record: Record, name: str, verdict: Verdict) -> None:
             verdict.judge(INTACT, end["intact"], tell(end))
         if end["id"] not in first:
             verdict.counts["calls of processes that could not be placed"] += 1
-        elif end["how"] == "OK" or first[end["id"]] + end["n"] < superseded[end["id"]]:
+        elif end["how"] != "OK" and first[end["id"]] + end["n"] >= superseded[end["id"]]:
+            verdict.counts["calls that a successor's join forgot"] += 1
+        elif end["how"] != "OK" and first[end["id"]] + end["n"] >= unseen[end["id"]]:
+            verdict.counts["calls that an unseen successor's join forgot"] += 1
+        else:
             places[first[end["id"]] + end["n"]].append(end)
         judge_time(record, end, verdict)
     for place, calls in places.items():

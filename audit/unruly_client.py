@@ -141,6 +141,7 @@ def side(world: graywire.Communicator) -> None:
 
 
 if __name__ == "__main__":
+    LOG.write("started", id=LIFE)
     world = graywire.init()
     if RANK in JOB["side"]:
         threading.Thread(target=side, args=[world], daemon=True).start()

@@ -778,3 +778,13 @@ the late link. It now takes off that of `s2.n1`, which has the same share. The l
 **Second reader.** Sound. The two links carry 67% each and `s0.n0` 33%, and the same gap in load adds 0.04 ms on `s2`, which has no fault. The difference is now 1.066 ms. Nothing else up to `f5db821` changed a test.
 
 Leisurely seed 15330 has since been mended, and moved from the known failures to `campaign.rs`: a slow link's old verdict is now debounced when a sibling mends.
+
+## A successor that left no trace
+
+Seed 12 of `audit/unruly.py` still found two causes for one call, in two runs of three. The record of the second was read. Process 3 had made call 576, been told that it failed, and been killed, while the
+others had made 576 calls or fewer. Its successor voted in their next join, which so began at call 576, and was paused before it heard that the join had committed. It gave up without writing a line.
+The others made call 576 with *it*, and rightly said that it had stopped answering. The checker knew of no successor until the next one, at call 583, and so compared their call with the dead process's.
+
+The library could agree with that checker only by writing every refused call to the store before it answers, and the others' call could then never succeed. **The checker was wrong again,** in the same way as [before](#causes-in-the-unruly-callers-trial).
+Each process now records its start. If one cannot be placed, its predecessor's failed calls are left out from the highest count that the others had reached when the first of them recovered, provided that all of them did recover after it started.
+The checker prints how many calls each rule leaves out. On two records of seed 12, the old rule leaves out 87 of 91,483 calls and the new one leaves out that one. The faults, callers, limits and seeds are the same.
