@@ -44,7 +44,7 @@ impl Effects {
             epoch: 0,
             kind,
             body,
-            is_balanced: false,
+            piece_class: graywire_multipath::Class::Bulk,
         });
     }
 

@@ -20,8 +20,8 @@ pub(crate) struct Message {
     pub epoch: u32,
     pub kind: MessageKind,
     pub body: Bytes,
-    /// Whether it is a piece of a plan that makes no allowance for detours. It is not sent.
-    pub is_balanced: bool,
+    /// How it is to be treated if it is a piece. This is not sent.
+    pub piece_class: fn(u64) -> Class,
 }
 
 /// What a message says. They may arrive out of order, except within a server.
@@ -112,6 +112,9 @@ struct Head {
     second: U64,
 }
 
+/// A send that is no larger never has the backlog to make it try other rails.
+const SMALL_SEND_BYTES: u64 = 256 << 10;
+
 const PIECE: u8 = 0x10;
 const PARTIAL: u8 = 1;
 const STAGED: u8 = 2;
@@ -199,8 +202,11 @@ impl MessageKind {
 impl Message {
     pub fn class(&self) -> Class {
         match self.kind {
-            MessageKind::Piece(_) if self.is_balanced => Class::Balanced(self.group.0),
-            MessageKind::Piece(_) | MessageKind::Fragment(_) => Class::Bulk(self.group.0),
+            MessageKind::Piece(_) => (self.piece_class)(self.group.0),
+            MessageKind::Fragment(it) if it.total_bytes <= SMALL_SEND_BYTES => {
+                Class::Small(self.group.0)
+            }
+            MessageKind::Fragment(_) => Class::Bulk(self.group.0),
             MessageKind::Ping(_) | MessageKind::Pong(_) => Class::Probe,
             _ => Class::Urgent(self.group.0),
         }
@@ -234,7 +240,7 @@ impl Message {
                 head.second.get(),
             )?,
             body: message.body,
-            is_balanced: false,
+            piece_class: Class::Bulk,
         })
     }
 

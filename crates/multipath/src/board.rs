@@ -36,7 +36,7 @@ pub(crate) struct PathReport {
     pub repeats: f32,
     /// Whether it has lost some of its share.
     pub is_slow: bool,
-    /// Whether it has lost so much that it carries only duplicates.
+    /// Whether it has lost so much that it carries only duplicates, or most of its near NIC's paths have.
     pub is_backup: bool,
     /// Whether it has let a retransmission timeout pass.
     pub is_silent: bool,

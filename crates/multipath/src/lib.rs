@@ -27,6 +27,7 @@ mod duplicates;
 mod event;
 mod gossip;
 mod health;
+mod latency;
 mod layer;
 mod load;
 mod message;
@@ -114,6 +115,8 @@ pub enum Class {
     /// The same, from a sender that has given every NIC in service its fill. A detour changes only the end
     /// that is out of service, and so crosses rails.
     Balanced(u64),
+    /// The same, from a call so small that it may leave rails idle. It goes by the shortest round trip.
+    Small(u64),
     /// A small message of this stream, which goes ahead of payload.
     Urgent(u64),
     /// A test of the two ranks' own NICs, which goes by no others while those are in service. Nobody waits for it.
@@ -123,9 +126,17 @@ pub enum Class {
 }
 
 impl Class {
+    /// Whether a message's time is mostly its path's round trip.
+    fn is_small(self) -> bool {
+        matches!(self, Self::Small(_) | Self::Urgent(_) | Self::Control)
+    }
+
     fn stream(self) -> Option<u64> {
         match self {
-            Self::Bulk(stream) | Self::Balanced(stream) | Self::Urgent(stream) => Some(stream),
+            Self::Bulk(stream)
+            | Self::Balanced(stream)
+            | Self::Small(stream)
+            | Self::Urgent(stream) => Some(stream),
             Self::Probe | Self::Control => None,
         }
     }

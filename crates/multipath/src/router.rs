@@ -152,7 +152,7 @@ impl<C: Carrier> Router<C> {
         }
         let mut message = Routed {
             id: MessageId { from: self.rank, to, sequence: 0 },
-            is_urgent: !matches!(class, Class::Bulk(_) | Class::Balanced(_)),
+            is_urgent: !matches!(class, Class::Bulk(_) | Class::Balanced(_) | Class::Small(_)),
             is_control: matches!(class, Class::Control | Class::Urgent(FORWARDED)),
             header,
             body,
@@ -336,7 +336,10 @@ impl<C: Carrier> Router<C> {
             }
         }
         let backlog_bytes = (!message.is_urgent).then(|| self.backlog_bytes());
-        let choice = self.scheduler.choose(now, message, backlog_bytes, health);
+        let mut choice = self.scheduler.choose(now, message, backlog_bytes, health);
+        if class.is_small() {
+            choice = self.scheduler.by_round_trip(choice, id.to, health);
+        }
         match self.steer(now, id, choice.path, health) {
             Some(path) => self.add_copy(now, id, path),
             None => self.review_at = self.review_at.min(now + self.granularity),
@@ -445,7 +448,10 @@ impl<C: Carrier> Router<C> {
     fn handle_arrival(&mut self, now: Time, id: MessageId, path: Path, health: &Health) {
         let Some(entry) = self.outstanding.get_mut(&id) else { return };
         let Some(index) = entry.copies.iter().position(|&(it, _)| it == path) else { return };
-        entry.copies.remove(index);
+        let (_, sent) = entry.copies.remove(index);
+        if entry.class.is_small() {
+            self.scheduler.handle_round_trip(path, now - sent);
+        }
         if !entry.is_delivered && !entry.message.is_urgent {
             self.usage.iter_mut().for_each(|it| {
                 it.count(Way::Sent, Some(self.map.nic_of(path.near)), id.to, health)

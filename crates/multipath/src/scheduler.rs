@@ -7,6 +7,8 @@
 //!
 //! - A rank sends by its *home* path while that keeps up. One that falls behind keeps only a [`Share`] of its
 //!   messages, and the other rails get the rest.
+//! - A NIC whose paths are mostly backups is no standard for the others, or two bad links would hide each other.
+//! - A small message goes by the shortest round trip instead, as in that protocol's default scheduler. See [`Latency`].
 //! - Under go-back-N a little loss wastes much of a path, and that shows in its repeats before it does in its times.
 //! - A message that has taken far longer than the other rails' is *overdue*, and is sent again by one of them.
 //! - A path that has stopped answering is *stalled*, like the "potentially failed" state of RFC 7829. It
@@ -27,6 +29,7 @@ use crate::baseline::Baseline;
 use crate::board::{Board, PathReport};
 use crate::health::Health;
 use crate::health::Path;
+use crate::latency::Latency;
 use crate::load::{ByteCounts, NicLoad};
 use crate::message::Routed;
 use crate::paths::Paths;
@@ -70,6 +73,7 @@ struct PathState {
     had_outage: bool,
     report: PathReport,
     share: Share,
+    latency: Latency,
 }
 
 pub(crate) struct Scheduler {
@@ -82,6 +86,8 @@ pub(crate) struct Scheduler {
     shed_bytes: Option<usize>,
     states: FxHashMap<Path, PathState>,
     busy: BTreeSet<Path>,
+    /// How many paths from each of this rank's endpoints have carried payload, and how many of those are backups.
+    path_counts: FxHashMap<EndpointId, (u32, u32)>,
     own_bytes: FxHashMap<NicId, ByteCounts>,
     /// How long the last few messages took by each NIC that this rank drives, on paths that keep up.
     latest: FxHashMap<NicId, Duration>,
@@ -110,6 +116,7 @@ impl Scheduler {
             shed_bytes: config.shed_bytes.filter(|_| config.striping == Striping::Dynamic),
             states: FxHashMap::default(),
             busy: BTreeSet::new(),
+            path_counts: FxHashMap::default(),
             own_bytes: FxHashMap::default(),
             latest: FxHashMap::default(),
             diverted_bytes: FxHashMap::default(),
@@ -149,6 +156,33 @@ impl Scheduler {
         };
         let duplicate = (diverted.is_some() && portion == Portion::Duplicate).then_some(home);
         Choice { path: diverted.or(Some(home)), duplicate }
+    }
+
+    /// Amends the `choice` for a small message to `to`, if another rail has under half of its round trip.
+    pub fn by_round_trip(&mut self, choice: Choice, to: Rank, health: &Health) -> Choice {
+        let latency = |path: Path| self.states.get(&path)?.latency.get();
+        let Some((path, own)) = choice.path.and_then(|it| Some((it, latency(it)?))) else {
+            return choice;
+        };
+        if own <= self.granularity || self.striping == Striping::Static {
+            return choice;
+        }
+        let mut others = self.paths.trusted(to, health);
+        others.retain(|&it| it != path && !self.report(it).is_stalled);
+        let is_empty = |path: &Path| self.states.get(path).is_none_or(|it| it.in_flight == 0);
+        let best = others.iter().filter_map(|&it| Some((latency(it)?, it))).min();
+        if let Some((_, best)) = best.filter(|&(it, _)| own > 2 * it + self.granularity) {
+            return Choice { path: Some(best), duplicate: Some(path).filter(is_empty) };
+        }
+        others.retain(is_empty);
+        let is_due = self.states.get_mut(&path).is_some_and(|it| it.latency.take_turn());
+        let duplicate = choice.duplicate.or_else(|| is_due.then(|| self.divert(others, to, 1))?);
+        Choice { duplicate, ..choice }
+    }
+
+    /// Notes how long a small message took by `path`, as its origin saw it.
+    pub fn handle_round_trip(&mut self, path: Path, took: Duration) {
+        self.states.entry(path).or_default().latency.add(took);
     }
 
     /// A path that is doing well and is none of those `tried`.
@@ -256,6 +290,9 @@ impl Scheduler {
         let Some((took, repeats)) = sample.filter(|_| !state.had_outage) else { return };
         state.report.repeats = repeats;
         let time = &mut state.report.delivery_time;
+        if time.is_zero() {
+            self.path_counts.entry(path.near).or_default().0 += 1;
+        }
         // One stall must not leave the mean high for long after it has ended.
         *time = if time.is_zero() { took } else { (3 * *time + took) / 4 };
         *time = (*time).min(2 * took.max(NOISE * self.granularity));
@@ -272,9 +309,12 @@ impl Scheduler {
         let (baseline, is_fast) = (self.baseline(path, health), self.is_at_full_speed(now, path));
         let Some(state) = self.states.get_mut(&path) else { return };
         let most = if is_fast && state.share.is_whole() { 1.0 } else { f32::MAX };
+        let was_backup = state.share.is_backup();
         state.share.adjust(now, baseline.ratio_of(&report).min(most), &baseline);
+        let (paths, backups) = self.path_counts.entry(path.near).or_default();
+        *backups = *backups + u32::from(state.share.is_backup()) - u32::from(was_backup);
         (state.report.is_slow, state.report.is_backup) =
-            (!state.share.is_whole(), state.share.is_backup());
+            (!state.share.is_whole(), state.share.is_backup() || 2 * *backups > *paths);
         let report = state.report;
         self.publish(path, report);
     }

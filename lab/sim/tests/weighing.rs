@@ -111,3 +111,28 @@ fn no_step_waits_for_a_link_that_is_100_ms_late() {
     let report = run(&["job.detection=off", "job.compute=200ms", "job.steps=7", fault]);
     assert!(report.steps.iter().all(|step| step.comm_ms < 70.0), "{report}");
 }
+
+/// A small call uses one rail, so there was once nothing to compare that with, and it took 20 times as long.
+#[test]
+fn small_calls_and_their_votes_leave_a_late_link() {
+    for (servers, target) in [(2, "s1.n0"), (8, "s0.n0"), (8, "s5.n0")] {
+        let shape = format!("fabric.servers={servers}");
+        let fault = format!(r#"event=[{{at="gap 3",target="{target}",kind="delay",by="20ms"}}]"#);
+        let small = ["fabric.nics=2", "fabric.switches=plain", r#"job.buckets=["i32[1024]"]"#];
+        let report = run(&[&small[..], &[&shape, &fault]].concat());
+        assert!(late_ms(&report) < 1.5 * report.twin.comm_ms_p50, "{target}: {report}");
+    }
+}
+
+/// Between their two servers each was the other's standard, and both kept their shares.
+#[test]
+fn two_late_links_on_different_rails_do_not_hide_each_other() {
+    let cost = |fault: &str| {
+        let event = format!(r#"event=[{{at="gap 3",target=["s1.n1","s5.n2"],{fault}}}]"#);
+        let shape = ["fabric.servers=8", "fabric.servers_per_leaf=8", "fabric.nics=4"];
+        let job = ["job.detection=off", r#"job.buckets=["i32[262144]"]"#, &event];
+        late_ms(&run(&[&shape[..], &job].concat()))
+    };
+    let (late, dead) = (cost(r#"kind="delay",by="5ms""#), cost(r#"kind="loss",rate=1.0"#));
+    assert!(late < 1.1 * dead, "{late} against {dead}");
+}

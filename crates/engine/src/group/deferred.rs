@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use graywire_multipath::Class;
 use graywire_plan::{Member, Planner};
 
 use super::membership::{Membership, SendContext};
@@ -33,8 +34,8 @@ pub(super) struct DeferredSends {
     /// The others, and their bytes.
     pieces: VecDeque<(Member, Label, Bytes)>,
     bytes: usize,
-    /// Whether the latest plan counts on detours that cross rails.
-    pub is_balanced: bool,
+    /// `Balanced` if the latest plan counts on detours that cross rails.
+    pub class: fn(u64) -> Class,
 }
 
 impl DeferredSends {
@@ -47,14 +48,14 @@ impl DeferredSends {
             urgent,
             pieces,
             bytes: 0,
-            is_balanced: false,
+            class: Class::Bulk,
         }
     }
 
     /// Adapts to the servers' health, as `planner` has it.
     pub fn suit(&mut self, planner: &Planner, me: Member) {
         self.bandwidths = Arc::clone(planner.bandwidths());
-        self.is_balanced = planner.crosses_rails();
+        self.class = if planner.crosses_rails() { Class::Balanced } else { Class::Bulk };
         let factor = match (planner.is_uneven(), planner.is_degraded(me)) {
             (false, _) => HEALTHY_FACTOR,
             (true, true) => DEGRADED_FACTOR,
@@ -105,7 +106,7 @@ impl DeferredSends {
             })
         {
             *room_bytes = room_bytes.saturating_sub(piece.len());
-            context.send_as(to, MessageKind::Piece(label), piece, self.is_balanced);
+            context.send_as(to, MessageKind::Piece(label), piece, self.class);
         }
     }
 }

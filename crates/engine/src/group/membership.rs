@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use graywire_multipath::Class;
 use graywire_plan::{Layout, Member};
 use graywire_wire::Rank;
 use rustc_hash::FxHashMap;
@@ -114,11 +115,17 @@ impl SendContext<'_> {
     }
 
     pub fn send(&mut self, to: Member, kind: MessageKind, body: Bytes) {
-        self.send_as(to, kind, body, false);
+        self.send_as(to, kind, body, Class::Bulk);
     }
 
-    /// As [`send`](Self::send), with [`Message::is_balanced`] given.
-    pub fn send_as(&mut self, to: Member, kind: MessageKind, body: Bytes, is_balanced: bool) {
+    /// As [`send`](Self::send), with [`Message::piece_class`] given.
+    pub fn send_as(
+        &mut self,
+        to: Member,
+        kind: MessageKind,
+        body: Bytes,
+        piece_class: fn(u64) -> Class,
+    ) {
         let Self { membership, epoch, .. } = *self;
         let (from, to) = (membership.rank_of(membership.me), membership.rank_of(to));
         self.effects.messages.push_back(Message {
@@ -128,7 +135,7 @@ impl SendContext<'_> {
             epoch,
             kind,
             body,
-            is_balanced,
+            piece_class,
         });
     }
 }

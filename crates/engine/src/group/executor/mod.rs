@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use graywire_multipath::Class;
 use graywire_plan::{Action, Cursor, FlowClass, Input, Member};
 use graywire_sum::Packing;
 use graywire_wire::Time;
@@ -25,6 +26,10 @@ use crate::{Buffers, Call, Ticket};
 
 /// What a piece that is only passed on or kept costs of a turn's budget.
 const HANDLING_BYTES: usize = 256;
+/// A call with less than this for each owner is not cut into channels, and so uses one rail.
+const SMALL_CALL_BYTES: usize = 8 << 10;
+/// In a larger job than this, a channel has two levels, and so fewer owners than servers.
+const MOST_OWNERS: usize = 32;
 
 /// A call whose outcome is not known yet.
 pub(super) struct PendingCall {
@@ -340,22 +345,21 @@ impl Executor {
         let (tag, staged) = (task.tag, pace == FlowClass::Stage && !is_only_lent);
         let label =
             Label { number, signature: digest.signature, tag, partial: piece.partial, staged };
+        let owners = MOST_OWNERS.min(context.membership.layout.servers() as usize);
+        let call_bytes = buffers.lengths().into_iter().max().unwrap_or(0);
+        let is_small = self.resources.network.scale.grow(call_bytes) < owners * SMALL_CALL_BYTES;
+        let class = if is_small { Class::Small } else { self.deferred.class };
         for &to in task.to.iter().filter(|&&to| to != me) {
             if staged {
                 *self.staged.entry(to).or_default() += length;
             } else if !context.membership.is_local(to) {
-                if pace == FlowClass::Free && !piece.partial {
+                if pace == FlowClass::Free && !piece.partial && !is_small {
                     self.deferred.push(to, label, piece.bytes.clone(), context.membership);
                     continue;
                 }
                 budget.network_bytes = budget.network_bytes.saturating_sub(length);
             }
-            context.send_as(
-                to,
-                MessageKind::Piece(label),
-                piece.bytes.clone(),
-                self.deferred.is_balanced,
-            );
+            context.send_as(to, MessageKind::Piece(label), piece.bytes.clone(), class);
         }
         if task.to.contains(&me) {
             run.accept(me, tag, piece);
