@@ -30,6 +30,7 @@ are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 - [path-checks.md](path-checks.md): when the trusted paths are silent, empty checks find one that works, and verdicts only rank those.
 - [multipath.md](multipath.md): a table of endpoints lets a rank drive many NICs, under a failover layer that knows nothing of collectives.
 - [scheduler.md](scheduler.md): comparing delivery times between rails cut the cost of a link that is 20 ms late from 4.3 times to 1.15.
+- [small-messages.md](small-messages.md): a small call uses one rail, so a late link made it 20 times as slow as a dead one; such calls and votes now go by the shortest round trip.
 - [shared-memory.md](shared-memory.md): with a file for each rank that only it writes, a death leaves nothing to repair.
 - [bounded-turns.md](bounded-turns.md): one send of 2 GiB stalled a rank for 4.2 s; done a little in each turn, it stalls it for 13 ms.
 - [integer-plans.md](integer-plans.md): one thread's rounding mode broke 12 sizes of 24, so the planner does its floating point in software.
