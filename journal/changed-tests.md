@@ -788,3 +788,11 @@ The others made call 576 with *it*, and rightly said that it had stopped answeri
 The library could agree with that checker only by writing every refused call to the store before it answers, and the others' call could then never succeed. **The checker was wrong again,** in the same way as [before](#causes-in-the-unruly-callers-trial).
 Each process now records its start. If one cannot be placed, its predecessor's failed calls are left out from the highest count that the others had reached when the first of them recovered, provided that all of them did recover after it started.
 The checker prints how many calls each rule leaves out. On two records of seed 12, the old rule leaves out 87 of 91,483 calls and the new one leaves out that one. The faults, callers, limits and seeds are the same.
+
+## A rank that was still joining
+
+`test_a_fenced_rank_never_rejoins_by_itself` hung once on a loaded machine, in rank 1. Rank 0 abandons the job as soon as its own `init` returns, and never recovers. A rank that reads the end of that epoch
+before the root's commit of the join waits for the next join, [as it was designed to](outcome-protocol.md#what-went-wrong). With rank 1 at idle priority on one core, that happened in 23 runs of 25.
+
+**The test was wrong** to assume that one rank's return from `init` means that all have returned. It now waits for that at a barrier outside the library, as its neighbours in that file do, and then 0 of 25 hung.
+Its calls, assertions and limits are the same. The guarantees had this limit for a recovery only, and now have it for the first join too. This change has yet to be read by someone else.

@@ -1,4 +1,4 @@
-"""Measures the README's figures, and puts them between its two markers. `run` prepares for this."""
+"""Measures the README's figures, puts them between its two markers, and draws its chart. `run` prepares for this."""
 
 import json
 import os
@@ -95,6 +95,8 @@ def main(commit: str) -> None:
         "",
         simulated,
     ]
+    chart = [GRAYWIRE, "sim", "scenarios/link-bound.toml", "--svg", "docs/link-bound.svg"]
+    subprocess.run(chart, cwd=ROOT, check=True, stdout=sys.stderr)
     readme, tables = ROOT / "README.md", "\n".join(lines)
     readme.write_text(MARKERS.sub(lambda _: tables, readme.read_text()))
     print(tables, end="")

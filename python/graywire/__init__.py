@@ -11,6 +11,7 @@
 For PyTorch, pass ``"graywire"`` to ``init_process_group``; see :mod:`graywire.torch`.
 """
 
+import os
 import sys
 
 from graywire import _native
@@ -29,7 +30,12 @@ _COMMAND = [
     "import sys; sys.path[:] = filter(None, sys.path); "
     "from graywire.__main__ import main; sys.exit(main())",
 ]
-_native.set_store_command([*_COMMAND, "store", "--job"])
+#: Every new job waits for its store, so this loads only the extension.
+_STORE = (
+    "import sys; sys.path[0] = sys.argv.pop(1); import _native; "
+    "sys.exit(_native.main([], ['graywire', 'store', '--job', *sys.argv[1:]]))"
+)
+_native.set_store_command([_COMMAND[0], "-S", "-c", _STORE, os.path.dirname(_native.__file__)])
 
 __all__ = [
     "Buffer",

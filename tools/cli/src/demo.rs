@@ -56,10 +56,18 @@ impl Demo {
             crate::say(text);
             return Ok(0);
         }
-        let source = Source::built_in(text, self.changes);
-        match self.sim {
-            true => Sim::of(source, self.output).execute(),
-            false => Run::of(source, self.output).execute(program),
+        let source = || Source::built_in(text, self.changes.clone());
+        if self.sim {
+            return Sim::of(source(), self.output).execute();
         }
+        let (report, status) = Run::of(source(), self.output).measure(program)?;
+        if report.why_no_evidence().is_none() {
+            return Ok(status);
+        }
+        crate::say(
+            "\nThis machine had too little processor time to show what the fault costs. Here is the \
+             same scenario simulated,\nwith the same engine and switches, and no charge for computing.\n\n",
+        );
+        Ok(status.max(Sim::of(source(), Output::default()).execute()?))
     }
 }

@@ -28,7 +28,7 @@ pub struct Source {
 }
 
 /// How the scenario is to differ from its file.
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub struct Changes {
     /// Use this seed in place of the file's
     #[arg(long, value_name = "N")]
@@ -53,7 +53,7 @@ impl Source {
 }
 
 /// Where the findings go.
-#[derive(Args)]
+#[derive(Args, Default)]
 pub struct Output {
     /// Write the report here, as JSON
     #[arg(long, value_name = "OUT.json")]
@@ -66,7 +66,7 @@ pub struct Output {
 }
 
 /// The report, for the eye.
-#[derive(Args)]
+#[derive(Args, Default)]
 pub struct Pictures {
     /// Write the report here, as a self-contained page
     #[arg(long, value_name = "OUT.html")]

@@ -50,6 +50,11 @@ impl Run {
     }
 
     pub fn execute(self, program: Program) -> Result<u8, Failure> {
+        self.measure(program).map(|(_, status)| status)
+    }
+
+    /// Returns the report that it has delivered, and the exit status.
+    pub fn measure(self, program: Program) -> Result<(Report, u8), Failure> {
         let (setup, scenario) = self.site.prepare(&self.source, program, None)?;
         self.output.check()?;
         let twin =
@@ -65,7 +70,7 @@ impl Run {
         {
             advise_on_sockets();
         }
-        self.output.deliver(&report)
+        self.output.deliver(&report).map(|status| (report, status))
     }
 
     fn lead(
