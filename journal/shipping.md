@@ -40,7 +40,7 @@ The exit did not let unawaited calls end because handlers run newest first, and 
 
 ## One wheel
 
-Stripped, the wheel is 7.3 MB. Zig links it against glibc 2.17, with no container. It is built from the source package, so that is tested too.
+Stripped, the wheel is 7.6 MB. Zig links it against glibc 2.17, with no container. It is built from the source package, so that is tested too.
 The buffer protocol entered Python's stable ABI only in 3.11. Rather than build a second wheel for 3.10, the extension pins an array with a
 `memoryview` and reads its address with `PyObject_AsReadBuffer`, which is deprecated but stays in that ABI.
 
@@ -75,5 +75,24 @@ lighthouse that waits 1 s. **The machine's load average was 60 to 80 on 32 cores
 A kill costs the lighthouse's wait, and a pause the timeout, whoever carries the bytes. On Gloo a kill sometimes costs the timeout too: in one log, a survivor saw the reset at once and the other waited it out.
 Segmentation offload is off, so that frames are lost singly, which is hard on TCP: do not read a fault-free speed-up from this table.
 
+On a quiet machine, at `b54506c` and with a timeout of 5 s, a kill cost 1.30 s against Gloo's 1.13, so the next all-reduce did not make it up. Timing the parts of a new quorum showed
+that 50 ms or more went to starting Python and importing the package, only to run the store. The store's process now loads the extension alone, and a quorum of two takes 19 ms, against Gloo's 20.
+[The README](../README.md#measured) has the present figures.
+
 Two things misled us. With the lighthouse's shortest wait, 100 ms, three replicas took turns in a quorum of two for ever. And two replicas step faster than three, which
 at first hid much of Gloo's loss, so a lost replica is now measured against the steps that follow it.
+
+## The demo on two cores
+
+**The aim was that real processes show P3 holding on two cores, with `demo.toml` unchanged. It is missed.** On two idle cores, in six runs at `b54506c`, the link was left in 50 to 68 ms. But a fault-free step
+took 158 to 209 ms where its links needed 105, so the ratios (0.86 to 1.11) were noise, and the judge rightly said "unsure". It [believes a ratio](rulings.md#a-twin-that-is-bound-by-processors) only below about 120 ms.
+
+That would take a third less processor time or more, for 16 ranks and 6 switches. The profile is flat. The switches have 35%, half of it in the kernel, and their hottest lines miss the cache after a wake-up.
+The kernel has 43% in all, with 190,000 wake-ups in a run. No function has 5%.
+
+| Option | What came of it |
+|---|---|
+| Probe less, since only 12% of the switches' frames are payload | With no detector at all, the run took a quarter less processor time, but a step took 170 ms against 173 (one run each, on a busy machine). Probes fill the idle time |
+| Slow the links when cores are few | Not done: it is a change of scenario by another name |
+| Let the judge pass a ratio against such a twin | Not done: it would pass a library that did nothing |
+| **Run real processes, and if their ratios are no evidence, simulate as well** | Chosen. The first run shows the sums, the reroute and the switch's memory. The second takes 4 s and shows 1.105 times, and says that it is simulated |

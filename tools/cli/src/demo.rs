@@ -66,7 +66,7 @@ impl Demo {
         }
         crate::say(
             "\nThis machine had too little processor time to show what the fault costs. Here is the \
-             same scenario simulated,\nwith the same engine and switches, and no charge for computing.\n\n",
+             same scenario simulated,\nwith the same engine and switches, and no charge for computing:",
         );
         Ok(status.max(Sim::of(source(), Output::default()).execute()?))
     }
