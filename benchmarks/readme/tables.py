@@ -1,4 +1,4 @@
-"""Measures the README's figures, puts them between its two markers, and draws its chart. `run` prepares for this."""
+"""Measures and rewrites the README's tables, and draws its chart. `run` prepares for this."""
 
 import json
 import os
