@@ -20,9 +20,10 @@ sys.path.insert(0, str(HERE.parents[1] / "python" / "checks"))
 
 import namespaces  # noqa: E402
 
-HOSTS, RATE, SIZE_BYTES, WARMUP, TIMED = 4, "1gbit", 8 << 20, 6, 8
-#: A job that has not ended this long after the fault has stopped. With none it takes a few seconds.
-PATIENCE_S = 30
+HOSTS, RATE, SIZE_BYTES, WARMUP, TIMED = 4, "1gbit", 8 << 20, 4, 6
+#: A job that has not ended this long after the fault has stopped. With none it takes a few seconds,
+#: but on a gray link TCP takes as long for each call.
+DEAD_PATIENCE_S, GRAY_PATIENCE_S = 30, 120
 
 
 def commands(network: namespaces.Network, library: str, program: str) -> list[list]:
@@ -85,7 +86,7 @@ def call_ms(library: str, program: str, loss: float) -> float | None:
             assert ranks[0].poll() is None, f"{library} did not use the link"
         if loss:
             network.lose(1, 0, loss)
-        until = time.monotonic() + PATIENCE_S
+        until = time.monotonic() + (GRAY_PATIENCE_S if loss < 1 else DEAD_PATIENCE_S)
         try:
             if any(rank.wait(until - time.monotonic()) for rank in ranks):
                 # Graywire's own check of the sums also ends it so.
