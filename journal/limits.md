@@ -27,6 +27,6 @@ A number stays in the guarantees if a caller can rely on it or must plan for it,
 | 8 | On a link that a tenant fills 70% of the time, 0.5% took up to 451 ms. At 95% it took up to 1.8 s, and a dead link 277 ms | [host-detector.md](host-detector.md#a-tenant-in-the-hosts-own-queue) |
 | 8 | Beside their budget, the probes keep 200 ms of their time in hand for tests | [probe-budget.md](probe-budget.md) |
 | 8 | An idle rank takes 0.6 to 0.7% of a core. Unwatched, 0.5% was left 132 ms after its onset at the median, but 52 of 134 were over 200, and the worst took 908. Timed from the next call, at loads of 20 to 87 on 32 cores, 6 of 322 were late, and the worst took 447 ms. Watched, 134 onsets took at most 126 ms at loads of 20 to 62, and 3 of 118 were late at 87. Most of these are the first detector's; the present one rests in the same way | [host-detector.md](host-detector.md#resting-or-not) |
-| 10 | A ring that had lost two NICs, or one on a very long call, cost about 1.2, and so did two NICs of one server on a very short step. Of 40 simulated jobs of random shapes with one link dead, 8 missed the 15%, at up to 1.45. All of those had four NICs a server, and a very short step or a ring. One other ring cost 1.6 | [few-nics.md](few-nics.md#the-degraded-servers-messages-go-first) |
+| 10 | A ring that had lost two NICs, or one on a very long call, cost about 1.2, and so did one NIC in each of four servers on a very short step. Two NICs of one server on that step once did, and now cost 1.09. Of 40 simulated jobs of random shapes with one link dead, 8 missed the 15%, at up to 1.45. All of those had four NICs a server, and a very short step or a ring. One other ring cost 1.6 | [few-nics.md](few-nics.md#the-degraded-servers-messages-go-first) |
 | P4 | Agents gave no verdict in two runs of 36 minutes of congestion on separate machines. Direct mode has been tried for minutes. With `detection = "host"` on a fabric the leaf sends a host's probes back, and the campaign allows no false reroute | [agent-counting.md](agent-counting.md) |
 | 13 | A plan left a healthy link without payload in about 2 of 100,000 simulated jobs. A verdict is debounced if it is read just after half a second out of touch, or if it is old and matters again because a better link of its server is back | [stale-verdicts.md](stale-verdicts.md) |
