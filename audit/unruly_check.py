@@ -104,27 +104,35 @@ def judge_replacements(
         verdict.judge(RESUMES, first[new["id"]] > max(made, default=-1), story)
 
 
+def after_recovery(ends: list[dict]) -> list[dict]:
+    """The calls, in order, that were made on a whole communicator after being told of an error."""
+    told = {(end["id"], end["n"]): end["at"] for end in ends if end["how"] != "OK"}
+    calls = sorted((end["call"] for end in ends), key=lambda call: call["at"])
+    return [c for c in calls if c["whole"] and told.get((c["id"], c["n"] - 1), NEVER) < c["at"]]
+
+
 def unseen_join(old: dict, started: list[dict], ends: list[dict], first: dict[int, int]) -> int:
     """The most calls that can have come before a join with a successor of `old` that left no trace.
 
     A process may vote in a join and be stopped before it learns of it. Only the others show that
     join: each calls on a whole communicator, after an error, once that process has started.
+    A rank that is only catching up looks the same, but no join forgets what an earlier one counted.
     """
     later = [it for it in started if it["rank"] == old["rank"] and it["id"] > old["id"]]
     new = min(later, key=lambda it: it["id"], default=None)
-    if new is None or new["id"] in first:
+    if new is None or new["id"] in first or old["id"] not in first:
         return NEVER
     others = [end for end in ends if end["rank"] != old["rank"] and end["id"] in first]
-    failed = {(end["id"], end["n"]) for end in others if end["how"] != "OK"}
     recovered: dict[int, float] = {}
-    for call in sorted((end["call"] for end in others), key=lambda call: call["at"]):
-        if call["whole"] and call["at"] > new["at"] and (call["id"], call["n"] - 1) in failed:
+    for call in after_recovery(others):
+        if call["at"] > new["at"]:
             recovered.setdefault(call["rank"], call["at"])
     if len(recovered) < old["size"] - 1:
         return NEVER
     joined = min(recovered.values())
-    made = (first[end["id"]] + end["n"] + 1 for end in others if end["call"]["at"] < joined)
-    return max(made, default=NEVER)
+    made = [first[end["id"]] + end["n"] + 1 for end in others if end["call"]["at"] < joined]
+    own = after_recovery([end for end in ends if end["id"] == old["id"]])
+    return max(made + [first[old["id"]] + call["n"] for call in own])
 
 
 def judge_calls(record: Record, name: str, verdict: Verdict) -> None:
@@ -150,6 +158,7 @@ def judge_calls(record: Record, name: str, verdict: Verdict) -> None:
     unseen = {
         old["id"]: unseen_join(old, record.of("started"), ends, first) for old in of("joined")
     }
+    summed = {part for end in ends if end["how"] == "OK" for part in named(end)}
     places, sums = defaultdict(list), functools.cache(lambda keys: true_sum(record.job, keys))
     for end in ends:
         verdict.counts[end["how"]] += 1
@@ -165,6 +174,8 @@ def judge_calls(record: Record, name: str, verdict: Verdict) -> None:
             verdict.judge(INTACT, end["intact"], tell(end))
         if end["id"] not in first:
             verdict.counts["calls of processes that could not be placed"] += 1
+        elif (end["id"], end["n"]) in summed:  # No join has forgotten a call that is in a sum.
+            places[first[end["id"]] + end["n"]].append(end)
         elif end["how"] != "OK" and first[end["id"]] + end["n"] >= superseded[end["id"]]:
             verdict.counts["calls that a successor's join forgot"] += 1
         elif end["how"] != "OK" and first[end["id"]] + end["n"] >= unseen[end["id"]]:

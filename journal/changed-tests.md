@@ -789,10 +789,33 @@ The library could agree with that checker only by writing every refused call to 
 Each process now records its start. If one cannot be placed, its predecessor's failed calls are left out from the highest count that the others had reached when the first of them recovered, provided that all of them did recover after it started.
 The checker prints how many calls each rule leaves out. On two records of seed 12, the old rule leaves out 87 of 91,483 calls and the new one leaves out that one. The faults, callers, limits and seeds are the same.
 
+**Second reader.** The old checker was wrong: the record shows the successor in the job, paused 3 ms after the others' recovery, and both of them at call 576 or below. But the new rule was **looser** than it needed to be, and passed three records made by hand:
+
+| What the record held | Why it passed | Now |
+|---|---|---|
+| Two causes, where the others only caught up with a join that the dead process had made | A rank that is behind recovers at once, with no new join | Calls before the dead process's own last recovery are always compared |
+| Two causes, where the others never recovered | The second call of a batch counted as a recovery if the first failed later | The error must have come before the call |
+| A sum that held a call which its maker was told had failed | The call was left out | A call that is in any sum is always compared, under either rule |
+
+All three now fail, and the two real records are judged as before. As a test of the rule, each of their 190 successors that could be placed was hidden in turn. The rule never left out a call that the true join had kept,
+and kept 34 of the 87 that it had forgotten, so it errs towards a false alarm. It still cannot compare the causes of the calls that a dead process made after its last recovery, if all the others were catching up when its unseen successor started.
+
 ## A rank that was still joining
 
 `test_a_fenced_rank_never_rejoins_by_itself` hung once on a loaded machine, in rank 1. Rank 0 abandons the job as soon as its own `init` returns, and never recovers. A rank that reads the end of that epoch
 before the root's commit of the join waits for the next join, [as it was designed to](outcome-protocol.md#what-went-wrong). With rank 1 at idle priority on one core, that happened in 23 runs of 25.
 
 **The test was wrong** to assume that one rank's return from `init` means that all have returned. It now waits for that at a barrier outside the library, as its neighbours in that file do, and then 0 of 25 hung.
-Its calls, assertions and limits are the same. The guarantees had this limit for a recovery only, and now have it for the first join too. This change has yet to be read by someone else.
+Its calls, assertions and limits are the same. The guarantees had this limit for a recovery only, and now have it for the first join too.
+
+**Second reader.** Sound as a test of fencing: only rank 0 asserts anything, the barrier comes before its first call, and no document promised that ranks leave `init` together. But the hang was the library's, and **it is not mended.**
+With rank 1 starved, its `init` raised `TimedOut` at the join's timeout in 12 runs of 12, while the other three had joined. That is 600 s by default, and the test waits 120. No call had a wrong outcome.
+Limit 5 has grown by this case, since it had covered only a rank that was paused or cut off, and no test now meets it.
+
+## Other changes from `f5db821` to `8056762`
+
+**Second reader.** Seed 15330 is stricter, as it must now pass. Two planted bugs changed only in their context lines. The two new tests of late links replace nothing. `bad_link.py` is a benchmark, and waits longer for Graywire's rivals.
+Seed 78697 joined the known failures in `0a25c94`, with no note. No test had run it, so nothing is looser, but it is an unmended failure: its error blames a slow network, and the judge rejects that cause. Its sums and outcomes are right.
+
+**The rewritten guarantees** (`1cf5dba`) were compared with the old, sentence by sentence. No promise was weakened, apart from limit 5 above. Two cases had been dropped, and are back: that a dead process's calls beyond the others' are forgotten,
+on which the unruly callers' checker relies, and that an exit's witnesses may be cut off as well as stopped. The agents' P4 had become "Yes" on 72 minutes of evidence, and again says only what was seen.
