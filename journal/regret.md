@@ -110,8 +110,16 @@ Seeds 2,000 to 2,999 were used for tuning. Seeds 2,000,000 to 2,000,999 had neve
 
 Chance alone is above the target. With other dice and the same build, 35 of 640 runs with detection off took over 1.10 times as long. But 77 of 102 misses came again with other dice, so most are real.
 In both jobs that did not finish, every link ran at 16% of its rate or less, and the rival's steps took 2.3 and 7 s against a deadline of 3. That is congestion collapse, and is not mended.
+An emulated NIC keeps to its declared rate, so it overflows its own slowed link's queue, which marks nothing, and the loss passes for the wire's. Taking loss beside a long wait for congestion, and keeping the cut between steps,
+took that job's drops down fourfold but its step only from 2.6 to 2.3 s. Over 65 draws it gained nothing and cost one of them a third, so it was not kept.
 
 On seeds 0 to 99, against the build before the scheduler, runs with detection off take 0.73 times as long, unplugged ones 0.92 and fault-free ones 0.96. Three with detection off are slower, by 12 to 27%.
+
+[Two defects](small-messages.md) were mended after this run. Two more changes did nothing for 103 draws with late, slow, stalling or busy links: sending a slow path's messages again as early as a backup's (1.003), and leaving
+rails that take twice the second best's time out of the standard (1.001).
+
+**In direct mode** (`--set fabric.switches=plain --set job.transport=selective`), seeds 2,000 to 2,199 had 46 over 1.10 and 17 over 1.25 at `f0026c1`, and the worst was 3.3. Hosts alone give no verdict on a slow or late link, so there is
+no re-plan. And where a switch's queue holds only 32 frames, their probes doubled the drops and cost 10 to 30% with no fault at all.
 
 **With real processes,** 151 draws were run on machines of 8 cores, most of them picked for having few ranks and slow links. None had a wrong answer or a false reroute. In 111 the processors were the limit.
 [The other 40](../benchmarks/reports/regret-real.json) had a median of 1.013, 7 over 1.10, and a worst of 1.50. In 32 of them the simulator's regret was within 10%. That build predates the cheaper probes.
