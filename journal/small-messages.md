@@ -43,3 +43,6 @@ A link that adds less than the call's own time is still used: at a tenth of its 
 
 Seed 2264 of the campaign had two links 4.6 ms late, on different rails, and a step took 32 ms where unplugging gave 17. We guessed that the votes were to blame. A trace of every message showed that all but two paths of those
 links had been made backups. The two were between the links' own servers, where each was the slowest of the other's three rails, and so its standard. A NIC whose paths are mostly backups is now no standard on any of them, and the step takes 22 ms.
+
+Nor is such a NIC given other ranks' messages. In seed 2067, in direct mode, 8 links of 32 run at 18%. One of their paths at a time came back, having delivered a lone duplicate quickly, and was then
+sent the work of several. That step went from 53 ms to 34, and 65 other draws did not change. Making the NIC's own remaining paths backups too gained as often as it lost, and was not kept.

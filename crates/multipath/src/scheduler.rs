@@ -473,7 +473,10 @@ impl Scheduler {
 
     /// Leaves out the slow paths, unless all are slow.
     fn drop_slow(&self, paths: &mut Vec<Path>) {
-        let keeps_up = |path: &Path| !self.report(*path).is_slow;
+        let keeps_up = |path: &Path| {
+            let report = self.report(*path);
+            !report.is_slow && !report.is_backup
+        };
         if paths.iter().any(keeps_up) {
             paths.retain(keeps_up);
         }
