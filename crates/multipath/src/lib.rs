@@ -15,7 +15,7 @@
 //! | `router::search` | Finding a path that works when the trusted ones do not |
 //! | `duplicates` | Accepting it once |
 //! | `paths` | Which ways there are to a peer |
-//! | `scheduler`, `baseline`, `share`, `rate`, `board` | Which of them to use |
+//! | `scheduler`, `baseline`, `share`, `latency`, `rate`, `board` | Which of them to use |
 //! | `load` | What came of that, for an operator |
 //! | `usage` | Whether a link that is only slow or late is worth keeping |
 //! | `health`, `gossip` | Which links are in service, and who tells whom |
