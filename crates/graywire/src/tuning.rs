@@ -16,12 +16,17 @@ pub const LINGER: Duration = Duration::from_secs(1);
 pub const PATIENCE: Duration = Duration::from_secs(2);
 /// How soon to try again when the kernel has no room for frames.
 pub const SEND_RETRY: Duration = Duration::from_micros(50);
+/// Frames that the kernel has refused for this long are dropped, so that their timers run if the NIC has hung.
+pub const SEND_PATIENCE: Duration = Duration::from_millis(10);
 /// Memory that goes unused for one to two of these is given back. It is longer than a training
 /// step, so that a steady job never faults its pages in twice.
 pub const SWEEP_INTERVAL: Duration = Duration::from_secs(15);
 
 /// The receive buffer of a socket to which every rank may send at once.
 pub const QUEUE_BYTES: usize = 4 << 20;
+/// How much one of the plugin's sockets may have in its own host's queue, as with TCP Small Queues, whose limit this long
+/// was. The acknowledgements of incoming payload wait in that queue too, and a long wait idles their sender's link.
+pub const UNSENT_BYTES: usize = 256 << 10;
 /// How many times a socket is read in one turn, so that a flood cannot keep a thread from its other work.
 pub const MAX_READS: usize = 256;
 /// What every IPv4 host must accept (RFC 791).

@@ -10,12 +10,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use graywire_engine::{Batching, Outbound};
-use graywire_wire::Key;
 use graywire_wire::datagram::{Addressee, ENVELOPE_BYTES, Envelope, MAX_BYTES, PREFIX_BYTES};
+use graywire_wire::{Key, Time};
 use smallvec::SmallVec;
 
 use super::socket::{DatagramSocket, Outgoing, Sent};
 use super::splice::{DatagramParts, Splicer};
+use crate::now;
+use crate::tuning::SEND_PATIENCE;
 
 /// Enough to share out the cost of a system call, and little enough to stay in cache.
 const ARENA_BYTES: usize = 256 << 10;
@@ -58,6 +60,8 @@ pub struct Batch {
     trains: Vec<GsoBatch>,
     /// How many trains the kernel has taken.
     sent: usize,
+    /// Since when it has had no room for the next.
+    blocked_since: Option<Time>,
     envelope: Envelope,
     /// How envelopes are sealed, if their receiver believes them.
     pub seal: Option<(Key, Addressee)>,
@@ -79,6 +83,7 @@ impl Batch {
             arena,
             trains: Vec::new(),
             sent: 0,
+            blocked_since: None,
             envelope,
             seal: None,
             datagram_bytes,
@@ -187,12 +192,19 @@ impl Batch {
         (is_even && has_room).then_some(Fit::NewDatagram)
     }
 
-    /// Hands the kernel all that it will take. What it refuses outright is lost, as on any wire.
+    /// Hands the kernel all that it will take. What it refuses outright, or for long, is lost, as on any wire.
     pub fn send(&mut self, socket: &DatagramSocket) {
         while self.sent < self.trains.len() {
+            let blocked_since = self.blocked_since.take();
             match self.splice_next(socket).unwrap_or_else(|| self.copy_next(socket)) {
                 Sent::Taken(count) => self.sent += count,
-                Sent::Blocked => return,
+                Sent::Blocked if blocked_since.is_some_and(|at| now() - at > SEND_PATIENCE) => {
+                    break;
+                }
+                Sent::Blocked => {
+                    self.blocked_since = blocked_since.or_else(|| Some(now()));
+                    return;
+                }
                 Sent::Refused => self.sent += 1,
                 Sent::CannotSegment => {
                     self.max_segments = 1;

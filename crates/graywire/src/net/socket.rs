@@ -120,6 +120,11 @@ impl DatagramSocket {
         self.set(libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1);
     }
 
+    /// Refuses to send while about this much has yet to leave the host, counting the kernel's overhead.
+    pub fn limit_unsent(&self, bytes: usize) -> io::Result<()> {
+        Ok(setsockopt(&self.0, sockopt::SndBuf, &(bytes / 2))?)
+    }
+
     /// Makes datagrams leave by this interface, even if the routing table prefers another.
     pub fn leave_by(&self, interface_index: u32) {
         const IP_UNICAST_IF: i32 = 50;

@@ -157,6 +157,23 @@ fn a_dead_nic_is_shown_in_status_and_is_taken_back_when_repaired() {
 }
 
 #[test]
+fn a_nic_that_hangs_with_its_socket_full_is_found_to_be_silent() {
+    let Some(ring) = Ring::new() else { return };
+    let shape = |rail: usize, how: &str| {
+        ring.site.hosts[1].shell(&format!("tc qdisc change dev nic{rail} root tbf burst 64k {how}"))
+    };
+    // On fast links the windows outgrow the sockets.
+    (0..RAILS).for_each(|rail| drop(shape(rail, "rate 10gbit limit 10m")));
+    let ranks = ring.start("", 8 << 20);
+    step(&ranks, 2);
+    shape(2, "rate 8kbit limit 10m");
+    step(&ranks, 2);
+    ranks[1]
+        .says("link=nic2 judge=host state=silent direction=both loss=1.0 hold_ms=0 peer=10.1.0.3");
+    ring.finish(ranks);
+}
+
+#[test]
 fn an_agents_verdict_is_obeyed_while_it_is_repeated() {
     let Some(ring) = Ring::new() else { return };
     let agent = ring.site.hosts[1].within(|| {

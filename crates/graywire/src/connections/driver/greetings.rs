@@ -16,6 +16,7 @@ use crate::error::During;
 use crate::net::interface::Interface;
 use crate::net::socket::DatagramSocket;
 use crate::net::{self, Destination, NicConfig, SocketSet};
+use crate::tuning::UNSENT_BYTES;
 use crate::{Error, fresh_key, now, ports};
 
 const GREETING_INTERVAL: Duration = Duration::from_millis(50);
@@ -137,6 +138,7 @@ impl Driver {
         for Interface { name, address, .. } in &self.interfaces {
             let socket =
                 ports::bind_one(*address, self.settings.ports.as_ref(), DatagramSocket::bind)?;
+            socket.limit_unsent(UNSENT_BYTES)?;
             let mtu = socket.mtu_of(name)?.min(self.settings.mtu.unwrap_or(usize::MAX));
             datagram_bytes = datagram_bytes.min(net::datagram_bytes(mtu, socket.address()?));
             queue_bytes = queue_bytes.min(socket.queue_bytes()?);

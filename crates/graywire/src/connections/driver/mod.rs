@@ -183,8 +183,8 @@ impl Driver {
                 let (at, _) = sockets.receive(session);
                 session.advance(at, &self.state.listeners);
                 peer.wake = match sockets.transmit(session, at) {
-                    _ if sockets.is_blocked() => at + SEND_RETRY,
                     true => at,
+                    false if sockets.is_blocked() => at + SEND_RETRY,
                     false => session.next_wake(),
                 };
                 if session.has_ended(at) {
