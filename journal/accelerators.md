@@ -30,26 +30,39 @@ and each session would spend a NIC's whole budget. Two hosts also cannot tell wh
 ## Beside NCCL's socket transport
 
 `benchmarks/nccl/ring.py`: four namespaces with four NICs, MTU 9,000, the messages of a 25 MiB ring all-reduce on four channels. Both are driven through NCCL's C interface, the socket
-transport being the real one in NCCL 2.32.3. At 500 Mbit/s the floor is 157 ms, and 210 with three NICs. These are single runs on a busy 32-core machine; a quiet one of 8 cores gave the same within 5%.
+transport being the real one in NCCL 2.32.3. At 500 Mbit/s the floor is 157 ms, and 210 with three NICs.
 
-| One NIC | Plugin | Over 4/3 of its healthy step | Lost at the onset beyond that | Socket transport |
-|---|--:|--:|--:|--:|
-| Healthy | 181 ms | | | **165 ms** |
-| Loses 0.5% | 180 | 0.75 | None | 166 |
-| Loses 5% | 209 | 0.86 | None | 273 |
-| Dead | 232 (1.11 of the floor) | 0.96 | None; at most 33 ms in other runs | Hangs |
+| One NIC | Plugin at first | Plugin now | Socket transport |
+|---|--:|--:|--:|
+| Healthy | 181 ms | **159 to 165** | 165 |
+| Loses 0.5% | 180 | 164 to 177 | 166 |
+| Loses 5% | 209 | 194 to 206 | 273 |
+| Dead | 222 to 232 | 213 (1.01 of the floor), and at most 10 ms lost at the onset | Hangs |
 
-**The aim of being no slower when healthy is missed by 10% where the link is the limit.** Where the processor is, the plugin is the quicker: 80 ms against 160 at 2 Gbit/s, and 51 against 141
-with no limit (8 cores, while it still sent probes). A ring step of 4 KiB takes 0.44 ms against 0.25, since each hop crosses to another thread and back.
+The machine was a virtual one of 32 cores with a load of 60 to 150, so these are the runs in which it kept up. Most of the plugin's had 8 cores at real-time priority, which the socket transport's
+spinning threads cannot use; its figures are its best, and a quiet machine gave the same within 5%. In other minutes, when the hypervisor took cores away, the plugin took up to 266 ms healthy and 274 with a dead NIC,
+and the socket transport up to 257 healthy. In seven alternating pairs at ordinary priority the plugin was the quicker in five. **It has not been timed on a quiet machine since the change below.**
 
-The 10% is idle wire, not overhead: NICs send 440 Mbit/s where TCP's send 480, and it is the same with one NIC, and with a step of 6 MiB. What was tried:
+Where the processor is the limit, the plugin took 80 ms against 160 at 2 Gbit/s, and 51 against 141 with no limit (8 quiet cores, while it still sent probes).
+**For small messages it is still the slower:** a ring step of 4 KiB takes 0.44 ms against 0.25, since each hop crosses to another thread and back. Letting NCCL's thread run the session has not been tried.
+
+### Why the wire was idle for a tenth of the time
+
+A capture showed single NICs going quiet for 2 to 4 ms with payload waiting, and a trace of the windows showed why. A rank's acknowledgements leave through the same queue in its host as its own payload.
+So the way back took anything from 0.3 to 7 ms, and whenever one rank's queue grew, the rank before it ran out of window. That is the ACK compression of two-way traffic (Zhang, Shenker and Clark, 1991).
+No window cures it, since a larger one lengthens the neighbour's wait as much.
 
 | Change | Healthy step | |
 |---|--:|---|
 | Hand a NIC a piece only when its backlog is empty | 187 ms | The guess was that NICs ended a step unevenly. They do not |
 | A window of 40%; of 200% | 169 to 187; 188 to 209 | Within the noise |
 | No pacing; no polling | 175 to 182; 180 | |
-| A standing queue of 4 ms; of 8 ms, in place of 2 | 174; 171 | Half of the gap or more. A process feeds the link, and any wait for a core longer than the queue idles it. Not taken: that target is what [shares a link with TCP](congestion-control.md) |
+| A standing queue of 4 ms; of 8 ms, in place of 2 | 174; 171 | Not taken: that target is what [shares a link with TCP](congestion-control.md). We blamed waits for a core, but real-time priority left it at 180 |
+| **At most 256 KiB of each socket in the host's queue** | 159 | What TCP Small Queues does, here by `SO_SNDBUF`. The NICs send 500 Mbit/s and not 445. From 32 KB up, the size made no difference |
+
+The limit is fixed, and the largest that was tried, so as not to starve a fast NIC between its interrupts. No physical NIC has tested that. The library's sockets have no such limit, as one socket carries both its payload and its acknowledgements.
+
+A full socket had been too rare to matter. Now a NIC that hangs fills it, and a sender that cannot send never times out. So frames that the kernel has refused for 10 ms are dropped. Without that, the new test of a hung NIC fails.
 
 ## What the tests found
 

@@ -39,8 +39,22 @@ So the target is met with that variable or that provider, and missed without. Ag
 
 ## A dead NIC
 
-In namespaces, four servers of two NICs left a dead one in 154 to 179 ms in 8 fresh jobs. With one fault after another the median was 208 ms, and 8 of 16 were over 200. UDP took 88 ms.
-The machine had three times as much to run as it had cores. Why it is later than UDP has not been traced. The scheduler moves payload before the verdict with either.
+`benchmarks/direct-links/dead_nic.py` kills and repairs one NIC after another among four servers of two NICs, and times until the last rank has left it. The aim is 200 ms. The machine's 32 cores had a load of about 25.
+
+| The next NIC to die | Dead for, and then a respite of | `tcp`, ms | UDP, ms |
+|---|---|---|---|
+| Another server's, 16 faults | 2 s, 2 s | **Median 91, worst 125** | 67, 109 |
+| Each server's two in turn | 2 s, 3 s | 65 to 81 | |
+| The same | 2 s, 2 s | 95 to 134 for the first, and **267 to 288** for the second | 61 to 73 |
+| The same | 3.5 s, 2.5 s | 62 to 86, and **1,778 to 1,837** | |
+| The same, with `net.ipv4.tcp_rto_max_ms=1000` | 3.5 s, 2.5 s | 68 to 120 | |
+
+An earlier run, on an overloaded machine, had a median of 208 ms, with half of its faults over 200. We had suspected the detector, and that echoes held up by an outage made it more patient. They add at most 25 ms.
+
+**The cause is that a repaired link comes back late.** TCP has doubled its timeout throughout the outage, so its connections stay silent for up to as long again, and only then does the link's hold-down begin.
+A server's last link is not left, so if the other NIC dies meanwhile, its verdict waits for the first one's return. Capping TCP's timeout removes the delay, which confirms it. That setting needs Linux 6.15.
+
+Graywire cannot set the cap itself, as a provider does not show its sockets, and a reliable endpoint has no call to reset one connection. Opening the endpoint anew was not built: its peers' connections would still be backing off.
 
 ## What went wrong
 
