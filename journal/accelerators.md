@@ -81,5 +81,22 @@ memory. So exact sums, one outcome and an untouched tensor needed no new protoco
 The copy of one call overlaps the exchange of earlier ones, but not its own. Cutting a call into several collectives would give that, and would make a rank's calls depend on where its tensors are.
 
 With three ranks on four unlimited NICs, 25 MiB took 44 ms against Gloo's 45, and 256 MiB 413 against 457. **The aim of 1.5 times is missed there.**
-That is one run of one design. How much of it is staging is not known, and loopback and shared memory, where the library leads Gloo on CPU tensors, were not timed.
-`train.py --loopback` would say both.
+That is one run. No GPU could be had again, so what follows was measured on CPU tensors, with the same three ranks and NICs, on a machine so busy that only ratios within a run mean much.
+
+In a profile, the sending system calls had 22% of all samples and the receiving ones 8%, where streaming copies had about 3% and exact addition about 1%. (Much of the rest was the benchmark's own checking.) On these links
+a send also carries its frames across the bridge and into the peer's socket, all on the rank's one thread. Staging was not measured. At the 50 GB/s of such a GPU's bus it would be 1 ms of the 44, and 11 of the 413.
+
+Two more designs were built. Each cell is two runs, on 8 cores at real-time priority.
+
+| | 25 MiB, ms | 256 MiB, ms |
+|---|--:|--:|
+| As it is | 103, 94 | 1,172, 669 |
+| Two staging buffers. The engine sends from one and gathers into the other before the commit, and so makes no copy of its own | 98, 85 | 1,119, 550 |
+| A thread for each socket's sending calls | 68, 61 | 646, 631 |
+| Both | 58, 51 | 571, 520 |
+| Gloo | 239, 250 | 2,192, 2,442 |
+
+Gloo does much worse here than beside the GPU, so its row says nothing of the aim. If the gains at 25 MiB carried over, both together would make the 44 ms about 25, which would meet it.
+
+**Neither was kept.** The first changes how CUDA tensors are staged, and has never met a GPU. At ordinary priority it also lost three pairs of four at 25 MiB. The second is the one to pursue, since a GPU's host has cores to spare.
+But it puts a queue between every frame and its socket, and has met no fault test; and where ranks fill the cores, [it gained nothing](direct-speed.md#what-did-not-at-first).
