@@ -217,18 +217,19 @@ impl Scheduler {
                 && (!is_home || is_faulty(path.near) || is_faulty(path.far));
         }
         let (age, report) = (now - sent_at, self.report(path));
-        let is_late = |factor: f32| {
+        let is_late = |time: Duration, factor: f32| {
             let usual = self.baseline(path, health).time;
-            usual.is_some_and(|usual| age > usual.mul_f32(factor) + self.granularity)
+            usual.is_some_and(|usual| time > usual.mul_f32(factor) + self.granularity)
+        };
+        // A path that is often late is given longer, unless it would seldom deliver even by then.
+        let is_worth_waiting = || {
+            age <= 2 * report.delivery_time + self.patience(now)
+                && !is_late(report.delivery_time, 1.5 * OVERDUE)
         };
         report.is_stalled
-            || state.share.is_backup() && is_late(1.0)
+            || state.share.is_backup() && is_late(age, 1.0)
             || age > self.patience(now)
-                && is_late(if age > 2 * report.delivery_time + self.patience(now) {
-                    OVERDUE
-                } else {
-                    1.5 * OVERDUE
-                })
+                && is_late(age, if is_worth_waiting() { 1.5 * OVERDUE } else { OVERDUE })
                 && !self.is_at_full_speed(now, path)
     }
 
