@@ -187,6 +187,11 @@ impl FrameCarrier {
         self.pacer.batch_interval().unwrap_or_else(|| self.transport.batch_interval())
     }
 
+    /// When the link's monitor next has something to do, however busy the link is.
+    pub fn monitor_wake(&self) -> Time {
+        self.monitor.as_ref().map_or(Time::NEVER, |it| it.next_wake(false))
+    }
+
     /// Whether its link is what holds it back: it has been given a rate to keep to, or its frames meet a standing queue.
     pub fn is_link_bound(&self) -> bool {
         !self.batch_interval().is_zero()

@@ -46,6 +46,9 @@ const LONGEST_STALL: Duration = Duration::from_secs(3);
 
 const NO_CARRIER: u32 = 1;
 
+/// Where a link's [`batch_time`] is longer than this, its switch sends once in that time, busy or idle.
+pub const SLOW_BATCH: Duration = Duration::from_millis(1);
+
 /// How long a link's frames may be gathered before they are sent. The cost is in datagrams and hardly in
 /// bytes, so without this a slower link would be no cheaper to emulate.
 pub fn batch_time(rate: Rate) -> Duration {

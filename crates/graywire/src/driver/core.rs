@@ -7,6 +7,7 @@ use std::sync::atomic::fence;
 
 use graywire_engine::{Engine, Error, Event, Ticket};
 use graywire_store::Client;
+use graywire_wire::datagram::SLOW_BATCH;
 use graywire_wire::{Time, VerdictSource};
 use rustc_hash::FxHashMap;
 
@@ -130,10 +131,16 @@ impl Core {
             store.append(append.key, append.value);
         }
         self.report(at);
-        // What fell due during the turn is not worth an alarm.
-        let wake = Some(self.next_wake(at, has_frames)).filter(|&wake| wake > now()).unwrap_or(at);
-        self.wake = wake;
         let interval = self.parts.engine.coalesce_interval();
+        let mut wake = self.next_wake(at, has_frames);
+        // Each turn costs a datagram, and a slow link's leaf reads them only once a batch. So a busy rank's timers
+        // wait for its next batch too, except those by which the link is judged.
+        if wake > at && interval > SLOW_BATCH && self.parts.sockets.has_leaf() {
+            wake = self.parts.engine.carrier(0).monitor_wake().min(at + interval);
+        }
+        // What fell due during the turn is not worth an alarm.
+        let wake = Some(wake).filter(|&wake| wake > now()).unwrap_or(at);
+        self.wake = wake;
         Turn {
             coalesce: (wake > at && !interval.is_zero()).then(|| wake.min(at + interval)),
             at,

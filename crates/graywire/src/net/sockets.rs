@@ -127,6 +127,11 @@ impl SocketSet {
     pub fn is_blocked(&self) -> bool {
         self.nics.iter().any(UdpNic::is_blocked)
     }
+
+    /// Whether frames go by way of an emulated leaf.
+    pub fn has_leaf(&self) -> bool {
+        matches!(self.route, Destination::Leaf(..))
+    }
 }
 
 /// The preferred socket.

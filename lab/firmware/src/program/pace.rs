@@ -8,7 +8,7 @@
 use core::time::Duration;
 
 use graywire_wire::Time;
-use graywire_wire::datagram::batch_time;
+use graywire_wire::datagram::{SLOW_BATCH, batch_time};
 
 use crate::message::Boot;
 
@@ -48,7 +48,7 @@ impl Pace {
         let inflow = graywire_wire::Rate(rates.fold(0, u64::saturating_add));
         let longest =
             inflow.time_for(boot.socket_bytes / 4).clamp(us(50), LONGEST_SLEEP.max(batch));
-        let least = if batch > LONGEST_SLEEP { batch } else { us(50) };
+        let least = if batch > SLOW_BATCH { batch } else { us(50) };
         Self {
             heavy: frame_time.saturating_mul(HEAVY_FRAMES).max(least.max(us(100))).min(longest),
             light: frame_time.saturating_mul(LIGHT_FRAMES).max(least).min(longest),
