@@ -3,7 +3,7 @@
 use graywire_wire::{Frame, FrameKind};
 
 use crate::ledger::{CounterTotals, Sample};
-use crate::prober::{ProbeRequest, ProbeSender, SpareCapacity, write_probe};
+use crate::prober::{ProbeKind, ProbeRequest, ProbeSender, SpareCapacity, write_probe};
 use crate::report::{
     CROWDED, CounterReport, KNOWS_PEER, Piggyback, REPORT_EVERY_FRAMES, TALLIED, TRAINS,
 };
@@ -128,7 +128,8 @@ impl LinkEnd {
         seal: &LinkAuth<'_>,
     ) -> Option<ReportSummary> {
         let (report, piggyback) = CounterReport::read(frame, seal)?;
-        self.accept(arrival, &report, piggyback, boot)
+        let received = self.received.wrapping_add_signed(-i32::from(frame.correction()));
+        self.accept(arrival, &report, received, piggyback, boot)
     }
 
     /// Starts a tick: a report is due, and a batch of probes if anyone is counting.
@@ -182,10 +183,14 @@ impl LinkEnd {
     ) -> Option<usize> {
         let probe = self.prober.next(room)?;
         let (length, count) = self.prober.take(probe, self.trains, tuning);
+        let until_report = self.until_report;
         self.count(count, tuning.is_large(length));
         if count > 1 {
             // Losses within a train cannot be told apart anyway, so it does not hasten a report.
             self.until_report = REPORT_EVERY_FRAMES as u8;
+        } else if probe == ProbeKind::Small && tuning.mini_probes {
+            // These only look for a first loss, and a report is as long as 61 of them.
+            self.until_report = until_report;
         }
         Some(write_probe(out, length, count))
     }
@@ -231,10 +236,12 @@ impl LinkEnd {
         }
     }
 
+    /// `received` leaves out the frames that were sent after the report and passed it.
     fn accept(
         &mut self,
         arrival: Timestamp,
         report: &CounterReport,
+        received: u32,
         piggyback: Piggyback,
         boot: u32,
     ) -> Option<ReportSummary> {
@@ -248,7 +255,7 @@ impl LinkEnd {
         let comparable = !restarted && self.contact == Handshake::Mutual;
         let contact = if current { Handshake::Mutual } else { Handshake::Heard };
         let before = self.inbound;
-        self.inbound = before.after(report, self.received, self.received_large);
+        self.inbound = before.after(report, received, self.received_large);
         // The judge hears of a loss at once, and two ends that have just met finish doing so.
         if restarted || contact != self.contact || self.inbound.gaps != before.gaps {
             self.report_now();

@@ -9,7 +9,7 @@ use graywire_wire::{Rate, Topology};
 use crate::cusum;
 use crate::delay::DelayLimits;
 use crate::queue_clock::QueueClock;
-use crate::report::{REPORT_BYTES, REPORT_EVERY_FRAMES};
+use crate::report::REPORT_BYTES;
 
 /// The length of a small probe that is not a minimal probe.
 pub const SMALL_PROBE_BYTES: usize = HEADER_BYTES + 2 + TRAILER_BYTES;
@@ -20,8 +20,6 @@ const TICK: Duration = Duration::from_millis(8);
 const EVIDENCE_FRAMES_PER_S: u64 = 12_500;
 /// How many of those should be full-size, for faults that spare small frames.
 const FULL_FRAMES_PER_S: u64 = 3_000;
-/// So many minimal probes in a tick, with a slow link's traffic, need no report but the tick's own.
-const UNREPORTED_MINI_PROBES: usize = REPORT_EVERY_FRAMES as usize * 3 / 4;
 /// Hardware keeps a link talking while its software is stalled, so this can be short.
 const SILENCE: Duration = Duration::from_millis(40);
 /// Nothing speaks for a stalled switch, so this is as long as a reroute within 200 ms allows.
@@ -100,8 +98,7 @@ impl DetectorTuning {
         // Each probe also costs its share of a report, which is about a byte.
         let usual_probes = busy_bytes / (SMALL_PROBE_BYTES + 1);
         let mini_probes = usual_probes < evidence;
-        let busy_mini_probes =
-            (busy_bytes / (MINI_PROBE.len() + 1)).max(busy_bytes.min(UNREPORTED_MINI_PROBES));
+        let busy_mini_probes = busy_bytes / MINI_PROBE.len();
         Self {
             rate,
             tick,

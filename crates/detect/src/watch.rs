@@ -90,8 +90,8 @@ impl LinkMonitor {
     #[inline]
     pub fn handle_arrival(&mut self, now: Time, frame: &Frame<'_>, tuning: &DetectorTuning) {
         self.silence.handle_frame(!frame.is_keepalive());
-        // A keepalive does not wait its turn, and would pass for one of a pair.
-        if !frame.is_keepalive() {
+        // These do not wait their turn, and would pass for one of a pair.
+        if !frame.is_keepalive() && !frame.kind.has_priority() {
             self.pace.handle_arrival(now, frame.length(), tuning);
         }
     }

@@ -6,7 +6,7 @@ use graywire_detect::{SpareCapacity, Timestamp};
 use graywire_wire::{Frame, FrameKind, Time, frame};
 
 use crate::port::NeighbourState;
-use crate::{DetectionMode, Switch};
+use crate::{DetectionMode, HEADROOM_FRAMES, Switch};
 
 /// Where a frame goes from its ingress port.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,7 +56,9 @@ impl Switch {
         }
         let tuning = if port < self.host_ports { &self.access } else { &self.uplink };
         let it = &mut self.ports[port as usize];
-        if queued_frames >= self.config.queue_frames {
+        let has_priority = kind.is_some_and(FrameKind::has_priority) && self.config.plain.is_none();
+        let headroom = if has_priority { HEADROOM_FRAMES } else { 0 };
+        if queued_frames >= self.config.queue_frames.saturating_add(headroom) {
             it.queue_drops = it.queue_drops.wrapping_add(1);
             return false;
         }

@@ -67,6 +67,13 @@ impl FrameKind {
             _ => return None,
         })
     }
+
+    /// Whether it passes the frames that are queued: verdicts do, as network control (RFC 4594), and so do
+    /// acknowledgements, as in Swift and NDP. A report that it passes is [corrected](correct_report).
+    #[inline]
+    pub fn has_priority(self) -> bool {
+        matches!(self, Self::Ack | Self::Notice | Self::Broadcast)
+    }
 }
 
 /// A view of a frame whose check sequence was right.
@@ -119,6 +126,11 @@ impl<'a> Frame<'a> {
     /// Whether this is a [`keepalive`].
     pub fn is_keepalive(&self) -> bool {
         self.kind == FrameKind::Probe && self.body.is_empty()
+    }
+
+    /// For a report, how many frames passed it on its link: see [`correct_report`].
+    pub fn correction(&self) -> i16 {
+        self.source as i16
     }
 
     /// How many frames this one counts as: none for a keepalive, and otherwise one, unless it is a
@@ -195,6 +207,21 @@ pub fn mark_congested(frame: &mut [u8]) {
     if let Some(flags) = frame.get_mut(1) {
         *flags |= CONGESTED;
         write_check(frame);
+    }
+}
+
+/// Whether a frame claims to be of a kind that [has priority](FrameKind::has_priority), before any check.
+#[inline]
+pub fn has_priority(frame: &[u8]) -> bool {
+    FrameKind::of(frame).is_some_and(FrameKind::has_priority)
+}
+
+/// Adds to a valid report that so many `frames` have passed it in a queue, and so precede it though its count leaves
+/// them out. A port's hardware does this as the report leaves, as PTP's transparent clocks do with time (IEEE 1588).
+pub fn correct_report(report: &mut [u8], frames: u16) {
+    if let Some(correction) = Frame::parse(report).map(|it| it.source as u16) {
+        report[2..4].copy_from_slice(&correction.wrapping_add(frames).to_le_bytes());
+        write_check(report);
     }
 }
 

@@ -24,6 +24,7 @@ fn main() {
         (100, "0.5%", Effect::loss(0.005)),
         (25, "0.5%", Effect::loss(0.005)),
         (10, "0.5%", Effect::loss(0.005)),
+        (8, "0.5%", Effect::loss(0.005)),
         (5, "0.5%", Effect::loss(0.005)),
         (2, "0.5%", Effect::loss(0.005)),
         (5, "5%", Effect::loss(0.05)),

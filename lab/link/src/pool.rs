@@ -13,7 +13,8 @@ const NEXT: usize = 8;
 const LENGTH: usize = 12;
 const WIRE_BYTES: usize = 14;
 const MISSED_BEFORE: usize = 16;
-const FRAME: usize = 20;
+const PRIORITY_BEFORE: usize = 20;
+const FRAME: usize = 22;
 
 /// The size of a slot for a short frame, and the unit in which slots are placed.
 const SHORT_SLOT_BYTES: usize = 64;
@@ -103,6 +104,15 @@ impl<M: Memory> Pool<M> {
         let old = u32::from_le_bytes(self.read(slot, MISSED_BEFORE));
         self.write(slot, MISSED_BEFORE, frames.to_le_bytes());
         old
+    }
+
+    /// Notes how many frames that have priority had entered a wire before this one, wrapping.
+    pub(crate) fn set_priority_before(&mut self, slot: Slot, frames: u16) {
+        self.write(slot, PRIORITY_BEFORE, frames.to_le_bytes());
+    }
+
+    pub(crate) fn priority_before(&self, slot: Slot) -> u16 {
+        u16::from_le_bytes(self.read(slot, PRIORITY_BEFORE))
     }
 
     fn due(&self, slot: Slot) -> Time {

@@ -47,6 +47,7 @@ impl Port {
         let to_host = matches!(neighbour, Neighbour::Host(_));
         let rate = config.port_rate(port);
         let filler_bytes = HEADER_BYTES + config.frame_bytes + TRAILER_BYTES;
+        let has_classes = config.plain.is_none();
         let least = Duration::from_nanos(1);
         Self {
             to_host,
@@ -59,8 +60,13 @@ impl Port {
                 on_nic: config.nic_rate.time_for(filler_bytes).max(least),
                 on_link: rate.time_for(filler_bytes).max(least),
             },
-            inbound: Wire::new(rate, config.link_delay, filler_bytes),
-            outbound: Wire::new(rate, config.link_delay * u32::from(to_host), filler_bytes),
+            inbound: Wire::new(rate, config.link_delay, filler_bytes, has_classes),
+            outbound: Wire::new(
+                rate,
+                config.link_delay * u32::from(to_host),
+                filler_bytes,
+                has_classes,
+            ),
             inside: Hazards::default(),
             on_keepalives: Hazards::default(),
             late_keepalives: Line::EMPTY,

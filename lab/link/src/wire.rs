@@ -4,10 +4,13 @@
 //! one line of frames is both the egress queue and the cable: those that have yet to be serialised
 //! are the queue. Faults strike at the far end, so that one which begins now also hits the frames
 //! already in flight.
+//!
+//! A frame that has priority waits only for the one that is being sent. Those that it passes keep their
+//! times, and the wire's time for it is taken from the next to enter.
 
 use core::time::Duration;
 
-use graywire_wire::{Rate, Time, frame};
+use graywire_wire::{FrameKind, Rate, Time, frame};
 
 use crate::hazards::{Fate, Hazards, Passage};
 use crate::pool::{Line, Pool, Slot};
@@ -26,6 +29,8 @@ pub(crate) struct Wire {
     pub(crate) missed_entering: u32,
     pub(crate) missed_arrived: u32,
     pub(crate) wire_cost: Option<WireCost>,
+    /// Whether its sender tells frames that have priority from the rest. An ordinary switch does not.
+    has_classes: bool,
     rate: Rate,
     delay: Duration,
     full_frame_bytes: u64,
@@ -34,6 +39,12 @@ pub(crate) struct Wire {
     free_at: Time,
     free_at_fraction: u64,
     line: Line,
+    /// The frames that have priority, and when the last of them will have left.
+    priority: Line,
+    priority_free_at: Time,
+    /// How many of them have entered and arrived, wrapping.
+    priority_entered: u16,
+    priority_arrived: u16,
     /// Frames that reached the far end and that a fault holds there: all of them, or a few.
     delayed: Line,
     overtaken: Line,
@@ -47,12 +58,18 @@ pub(crate) struct Wire {
 }
 
 impl Wire {
-    pub(crate) fn new(rate: Rate, delay: Duration, full_frame_bytes: usize) -> Self {
+    pub(crate) fn new(
+        rate: Rate,
+        delay: Duration,
+        full_frame_bytes: usize,
+        has_classes: bool,
+    ) -> Self {
         let mut wire = Self {
             stats: WireStats::default(),
             missed_entering: 0,
             missed_arrived: 0,
             wire_cost: None,
+            has_classes,
             rate,
             delay,
             full_frame_bytes: full_frame_bytes as u64,
@@ -61,6 +78,10 @@ impl Wire {
             free_at: Time::ZERO,
             free_at_fraction: 0,
             line: Line::EMPTY,
+            priority: Line::EMPTY,
+            priority_free_at: Time::ZERO,
+            priority_entered: 0,
+            priority_arrived: 0,
             delayed: Line::EMPTY,
             overtaken: Line::EMPTY,
             released_at: Time::ZERO,
@@ -111,7 +132,11 @@ impl Wire {
         self.wire_cost.map_or(frames, |wire_cost| wire_cost.queued(frames))
     }
 
-    /// Puts a frame on the wire behind those already there.
+    pub(crate) fn gives_priority(&self, frame: &[u8]) -> bool {
+        self.has_classes && frame::has_priority(frame)
+    }
+
+    /// Puts a frame on the wire behind those already there, unless it has priority.
     pub(crate) fn push<M: Memory>(&mut self, pool: &mut Pool<M>, now: Time, slot: Slot) {
         self.occupy(now, pool, slot);
         self.append(pool, slot, now);
@@ -128,7 +153,7 @@ impl Wire {
     /// When [`Self::pop`] next has work.
     pub(crate) fn next_due(&self) -> Time {
         let held = self.delayed.first_due().min(self.overtaken.first_due());
-        self.line.first_due().min(held)
+        self.line.first_due().min(self.priority.first_due()).min(held)
     }
 
     /// Takes the frame at [`Self::next_due`], and returns it if it arrives now.
@@ -140,7 +165,12 @@ impl Wire {
         if self.overtaken.first_due() == due {
             return self.overtaken.pop(pool);
         }
-        let slot = self.line.pop(pool)?;
+        let slot = if self.priority.first_due() == due {
+            self.priority_arrived = self.priority_arrived.wrapping_add(1);
+            self.priority.pop(pool)?
+        } else {
+            self.line.pop(pool).inspect(|&slot| self.correct(pool, slot))?
+        };
         if self.hazards.is_empty() && self.delayed.first_due() == Time::NEVER {
             self.unload(pool, slot);
             return Some(slot);
@@ -148,10 +178,17 @@ impl Wire {
         self.strike(pool, slot, due)
     }
 
+    /// Tells a report how many frames have passed it.
+    fn correct<M: Memory>(&self, pool: &mut Pool<M>, slot: Slot) {
+        let passed = self.priority_arrived.wrapping_sub(pool.priority_before(slot));
+        if passed != 0 && FrameKind::of(pool.frame(slot)) == Some(FrameKind::Report) {
+            frame::correct_report(pool.frame_mut(slot), passed);
+        }
+    }
+
     fn strike<M: Memory>(&mut self, pool: &mut Pool<M>, slot: Slot, due: Time) -> Option<Slot> {
         let lost_before = self.stats.lost;
-        let wire_ns = self.fractions_per_byte.saturating_mul(pool.wire_bytes(slot) as u64);
-        let wire_time = Duration::from_nanos(wire_ns >> FRACTION_BITS);
+        let wire_time = self.time_for(pool.wire_bytes(slot));
         self.measure_load(due, wire_time);
         let mut fate = self.roll(pool, slot, due);
         // What a stall has held leaves at the wire's rate, and those behind it wait their turn.
@@ -194,6 +231,10 @@ impl Wire {
             return Some(slot);
         }
         None
+    }
+
+    fn time_for(&self, bytes: usize) -> Duration {
+        Duration::from_nanos(self.fractions_per_byte.saturating_mul(bytes as u64) >> FRACTION_BITS)
     }
 
     fn measure_load(&mut self, now: Time, wire_time: Duration) {
@@ -245,9 +286,18 @@ impl Wire {
     }
 
     fn append<M: Memory>(&mut self, pool: &mut Pool<M>, slot: Slot, now: Time) {
-        pool.replace_missed(slot, core::mem::take(&mut self.missed_entering));
-        self.line.push(pool, slot, self.free_at + self.delay);
-        self.stats.add_transit(self.free_at + self.delay - now);
+        let (line, sent_at, missed) = if self.gives_priority(pool.frame(slot)) {
+            let turn = self.priority_free_at.max(now + Duration::from_nanos(self.full_frame_ns));
+            self.priority_free_at = self.free_at.min(turn + self.time_for(pool.wire_bytes(slot)));
+            self.priority_entered = self.priority_entered.wrapping_add(1);
+            (&mut self.priority, self.priority_free_at, 0)
+        } else {
+            pool.set_priority_before(slot, self.priority_entered);
+            (&mut self.line, self.free_at, core::mem::take(&mut self.missed_entering))
+        };
+        pool.replace_missed(slot, missed);
+        line.push(pool, slot, sent_at + self.delay);
+        self.stats.add_transit(sent_at + self.delay - now);
     }
 }
 

@@ -132,7 +132,7 @@ impl<M: Memory> Chassis<M> {
         // What the machines' own network has held up comes all at once. It waits, as behind a PAUSE frame.
         let may_wait = it.is_remote && !wire.hazards.takes_capacity();
         let most = self.config.max_lead + if may_wait { LONGEST_BURST } else { Duration::ZERO };
-        if it.to_host && wire.backlog(now) > most && !is_exempt() {
+        if it.to_host && wire.backlog(now) > most && !is_exempt() && !wire.gives_priority(frame) {
             // In direct mode nothing paces a host, so this is its own kernel's queue overflowing.
             if !wire.hazards.takes_capacity() && self.config.plain.is_none() {
                 return self.handle_missed(port, 1);

@@ -2,9 +2,9 @@
 
 use graywire_detect::notice::{self, NoticeEntry, NoticePosition};
 use graywire_link::SwitchId::{Leaf, Spine};
-use graywire_link::{Effect, Site};
+use graywire_link::{Config, Effect, Site};
 use graywire_wire::Direction::{Both, Down};
-use graywire_wire::{Key, Verdict, VerdictSource};
+use graywire_wire::{Key, Rate, Verdict, VerdictSource};
 
 use crate::rig::*;
 
@@ -70,4 +70,29 @@ fn a_hosts_verdict_is_copied_to_the_other_leaves_unless_it_is_forged() {
         assert_eq!(copies(&rig), [[0; 4], [believed; 4], [believed; 4]].concat());
     }
     assert_eq!(rig.hosts[9].broadcasts[0].1, verdict);
+}
+
+#[test]
+fn news_passes_a_full_queue_and_upsets_no_count() {
+    let mut rig = Rig::new(Config { nic_rate: Rate(25 * MBIT), queue_frames: 128, ..fabric(0) });
+    // These queues take 43 ms to drain. The first host is told by a broadcast, and the second by a notice.
+    for rank in [0, 4] {
+        rig.inject(
+            Site::Access(rank),
+            Down,
+            Effect::Incast { senders: 4, frames: 64, every: ms(1) },
+        );
+    }
+    rig.run(ms(100));
+    rig.inject(Site::Access(5), Down, Effect::loss(0.05));
+    rig.run(ms(500));
+    let noticed = rig.heard.iter().find(|it| it.by == 4).unwrap();
+    for at in [rig.hosts[0].broadcasts[0].0, noticed.at] {
+        assert!(at - rig.changes[0].0 < ms(5));
+    }
+    for leaf in [0, 1] {
+        assert!(rig.access_stats(4 * leaf).outbound.queue_drops > 0);
+        assert_eq!(rig.switch(Leaf(leaf)).telemetry(0).unwrap().lost_out, 0);
+    }
+    assert_eq!(rig.removals(), 1);
 }

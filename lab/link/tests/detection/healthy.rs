@@ -65,6 +65,20 @@ fn detection_takes_under_two_percent_of_a_busy_link() {
 }
 
 #[test]
+fn a_full_link_of_8_mbit_carries_enough_frames_to_judge_it_by() {
+    let mut rig = Rig::new(Config { nic_rate: Rate(8 * MBIT), frame_bytes: 512, ..pair(0) });
+    rig.load(1, 1.0);
+    rig.run(ms(100));
+    let before = rig.access_stats(0);
+    rig.run(ms(1000));
+    let after = rig.access_stats(0);
+    for (from, to) in [(before.inbound, after.inbound), (before.outbound, after.outbound)] {
+        let payload = (to.data_bytes - from.data_bytes) as f64 / (to.bytes - from.bytes) as f64;
+        assert!(to.frames - from.frames >= 12_000 && payload >= 0.98, "{from:?} to {to:?}");
+    }
+}
+
+#[test]
 fn frames_that_are_late_or_doubled_are_not_lost() {
     let late = |rate, by| Effect::Reorder { rate, by: ms(by) };
     let doubled = Effect::Duplicate { rate: 0.01, by: ms(1) };
