@@ -22,6 +22,7 @@ are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 - [fleet.md](fleet.md): when some links are always bad, a detour should leave the healthy NICs alone.
 - [near-the-floor.md](near-the-floor.md): a known share of oversubscribed uplinks beats searching for it, and no window makes up for other tenants' bursts.
 - [exact-sums.md](exact-sums.md): packed layers of `f64` keep partial sums exact, at 1.1 to 1.4 times the bytes for up to 32 `f32` terms.
+- [priority.md](priority.md): acknowledgements and verdicts pass queued payload on the emulated fabric, a full slow link gets more probes, and a busy rank wakes once a batch.
 - [tight-sums.md](tight-sums.md): lengths in nibbles take 6% off an exact `bf16` all-reduce's bytes, and are used only while the links are the limit.
 - [engine.md](engine.md): ranks as actors that write only their own memory survive each other's deaths, where a shared arena wedges.
 - [rails.md](rails.md): two servers with no clean rail in common hung, so a link that is out of service is now the last resort.

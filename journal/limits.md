@@ -20,7 +20,7 @@ A number stays in the guarantees if a caller can rely on it or must plan for it,
 | 3 | etcd needs about 2 s to elect a leader. When the root of the votes is lost, the others ask each other what they hold, over the fabric and through the store, and commit no more than that. Any rank above another in the tree can speak for it | [outcome-protocol.md](outcome-protocol.md#the-canvass-in-place-of-a-fetch) |
 | 6 | A NIC is judged by whether it reaches other servers, which is why two servers cannot be told apart | [How often a name was wrong](naming.md#figures) |
 | 7 | Exactly 0.5% on a full link of 5 Mbit/s or less is not always found in time | [loss-rates.md](loss-rates.md#how-fast) |
-| 7 | At 4,096 real ranks and 8 Mbit/s, a dead leaf took 201 ms, and one onset of 0.5% in 64 took 206 | [promises-at-size.md](promises-at-size.md) |
+| 7 | At 4,096 real ranks and 8 Mbit/s, a dead leaf took 201 ms, and one onset of 0.5% in 64 took 206. Since then verdicts have priority and such a link more probes, which only 96 ranks have run | [promises-at-size.md](promises-at-size.md), [priority.md](priority.md) |
 | 8 | In namespaces, while a job stepped, 79 onsets took 58 ms at the median and at most 196. Loss of large frames alone takes about 100 ms in the model, and up to 1 s | [cheap-probes.md](cheap-probes.md#results) |
 | 8 | On virtual machines of one core, 195 of 208 onsets were in time, and all within 400 ms. If the job never paused, about half were, and all within 1 s. The probes then made calls up to 1.25 times as long, and usually under 1.1 if it paused | [cheap-probes.md](cheap-probes.md#results) |
 | 8 | On 8, 32 and 128 such machines under load, 4, 1 and 0 of 12 onsets were in time, and all within 800 ms | [many-machines.md](many-machines.md) |

@@ -1,6 +1,6 @@
 # Fault-free steps that were far from the floor
 
-A slow twin hides what faults cost. These are four kinds of job that took 1.7 to 2.5 floors with no fault at all. Figures are from the simulator, one seed each, after the first step.
+A slow twin hides what faults cost. These are four kinds of job that took 1.7 to 2.5 floors with no fault at all. Figures are from the simulator, one seed each, after the first step. [Priority for acknowledgements](priority.md) came later, and has newer ones.
 
 **How we looked.** We logged when each message was queued, each frame sent and each message received, and charted the NICs' mean load by time and by whether the peer was on another leaf.
 

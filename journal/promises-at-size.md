@@ -39,7 +39,7 @@ A shorter lease would mistake a descheduled switch for a dead one, and switches 
 stopped. One that waits for a processor is one more stall of the emulator's.
 
 Of the 201 ms, 97 were the lease and 104 the telling. For one link the telling took 26 ms on an idle fabric and 52 on a busy one, so about half is waiting behind payload.
-Real switches give such frames a queue of their own, and the emulated wire has none. That is the next thing to try, and would also have saved the onset that took 206 ms:
+Real switches give such frames a queue of their own, and the emulated wire had none. It [has one now](priority.md), which would also have saved the onset that took 206 ms:
 92 until the first loss, 71 to convict and 44 to tell.
 
 ## A twin that is bound by its links

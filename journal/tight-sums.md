@@ -52,6 +52,13 @@ Corvane's 2 GB at 400 Gbit/s, in the model that charges for computing, over two 
 With computing free, 8 and 32 servers went from 1.24 and 1.25 to 1.18. **From 64 servers on some steps still miss 1.25,** and not by their bytes: with `striping = "static"`, 128 servers take 1.21 in every step.
 The scheduler's shares drift among healthy rails. With their gain at zero 64 servers take 1.18 to 1.19, and with shedding off nothing changes.
 
+That drift has [since been mended](scheduler.md#a-queue-of-its-own-making), and both aims are met. These are all the steps of one run each, just before [acknowledgements had priority](priority.md):
+
+| Servers | 128 | 512 |
+|---|--:|--:|
+| Exact | 1.21, 1.20, 1.20, 1.20 | 1.24, 1.22 |
+| `ordered` | 1.02 to 1.03 | 1.03, 1.03 |
+
 ## How we know that it is right
 
 - `layer.rs` writes and reads every pair of mantissa lengths with every width of exponent, and every count of words with every shortest length. All instruction sets must write the same bytes.
