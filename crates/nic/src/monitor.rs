@@ -104,6 +104,7 @@ impl LinkMonitor for Prober {
         self.handle_delivery(now, bytes);
         match frame.kind {
             FrameKind::Data if is_ours => self.handle_payload(now),
+            FrameKind::Ack if is_ours => self.handle_acknowledgement(now),
             FrameKind::HostProbe if is_ours => Prober::handle_frame(self, now, frame),
             _ => {}
         }

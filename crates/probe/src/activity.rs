@@ -15,6 +15,11 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 /// Reports may open one test in each such interval, and `REPORT_BURST` at once.
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const REPORT_BURST: u32 = 6;
+/// A working link should carry a frame so often each way. With the reflectors' warnings, 0.5% then shows within
+/// 100 ms in all but one case in 500. What is missed during a call is made up after it, up to `MOST_OWED` frames:
+/// twice as many kept a small machine busy into its next call.
+const FRAME_INTERVAL: Duration = Duration::from_nanos(156_250);
+const MOST_OWED: u32 = 96;
 /// A loss is outweighed by this many frames, so that losses add up only above 0.25%.
 const FRAMES_PER_LOSS: u64 = 400;
 
@@ -45,6 +50,8 @@ pub(crate) struct Activity {
     frames_sent: u64,
     /// Frames of payload sent, and messages of payload received, that have not yet stood in for a probe.
     unspent: [u64; 2],
+    /// The time up to which the link has carried as many frames as it should.
+    covered_until: Time,
     /// Page's CUSUM of the transport's losses, in frames.
     losses: u64,
     rationed_until: Time,
@@ -97,15 +104,15 @@ impl Activity {
         was_resting
     }
 
-    /// Takes the transport's running total, and says whether it has grown.
-    pub fn note_sent(&mut self, now: Time, total: u64) -> bool {
+    /// Takes the transport's running total, and returns by how much it has grown.
+    pub fn note_sent(&mut self, now: Time, total: u64) -> u64 {
         let frames = total - std::mem::replace(&mut self.frames_sent, total);
         if frames > 0 {
             self.payload_at = now;
             self.unspent[0] += frames;
             self.losses = self.losses.saturating_sub(frames / 2);
         }
-        frames > 0
+        frames
     }
 
     /// Notes a frame of payload. A virtual link may lose a whole message, so only its first frame is a chance of loss.
@@ -115,12 +122,17 @@ impl Activity {
         self.losses = self.losses.saturating_sub(1);
     }
 
-    /// How many of `wanted` probes are left once traffic has stood in, which it can for three rounds ahead.
-    pub fn shortfall(&mut self, now: Time, wanted: usize) -> usize {
-        let (wanted, is_heeded) = (wanted as u64, self.is_heeded(now));
-        let covered = if is_heeded { wanted.min(self.unspent[0]).min(self.unspent[1]) } else { 0 };
-        self.unspent = self.unspent.map(|it| (it - covered).min(2 * wanted));
-        (wanted - covered) as usize
+    /// How many probes the link is owed: what traffic and earlier probes have left of [`FRAME_INTERVAL`]'s rate.
+    pub fn shortfall(&mut self, now: Time) -> usize {
+        let covered = self.unspent[0].min(self.unspent[1]);
+        self.unspent = self.unspent.map(|it| (it - covered).min(MOST_OWED.into()));
+        self.note_probes(if self.is_heeded(now) { covered as usize } else { 0 });
+        self.covered_until = self.covered_until.clamp(now - MOST_OWED * FRAME_INTERVAL, now);
+        (now - self.covered_until).div_duration_f32(FRAME_INTERVAL) as usize
+    }
+
+    pub fn note_probes(&mut self, probes: usize) {
+        self.covered_until = self.covered_until + FRAME_INTERVAL * probes as u32;
     }
 
     /// Notes that the transport has lost frames, and says whether it keeps losing them.

@@ -66,7 +66,12 @@ impl Budget {
             (Share::Unused, _) => 0.5,
         };
         let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
-        self.spent = self.spent.saturating_sub(elapsed.mul_f32(self.share));
+        self.credit(elapsed);
+    }
+
+    /// Adds the present share of `time`.
+    pub fn credit(&mut self, time: Duration) {
+        self.spent = self.spent.saturating_sub(time.mul_f32(self.share));
     }
 
     /// How many background probes of `size` may go in `interval`. They leave some of the rate to refill the bucket,

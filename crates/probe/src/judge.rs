@@ -12,6 +12,7 @@ use crate::session::{Location, Outcome, Session};
 use crate::siblings::Siblings;
 use crate::signal::{KINDS, Size, WAYS, covers};
 use crate::targets;
+use crate::traffic::TrafficEvidence;
 
 /// How long the server's other NICs have to show that they lose as much, on top of a few round trips.
 const CONTROL_WAIT: Duration = Duration::from_millis(12);
@@ -26,6 +27,7 @@ const MOST_CREDITED_TICKS: u32 = 4;
 pub(crate) struct Judge {
     pub sessions: Vec<Session>,
     pub siblings: Siblings,
+    pub traffic: TrafficEvidence,
     tuning: DetectorTuning,
     tests: [Option<SequentialTest>; KINDS],
     /// The tests that a link which is out of service has yet to pass.
@@ -51,6 +53,7 @@ impl Judge {
         Self {
             sessions,
             siblings,
+            traffic: TrafficEvidence::default(),
             tuning,
             tests: Default::default(),
             owed: Default::default(),
@@ -85,7 +88,8 @@ impl Judge {
     }
 
     fn hypotheses(&self, kind: usize) -> Hypotheses {
-        Hypotheses::new(self.siblings.usual_loss(kind), self.siblings.is_network_lossy())
+        let (usual, credit) = (self.siblings.usual_loss(kind), self.traffic.credit(kind % 2));
+        Hypotheses::new(usual, self.siblings.is_network_lossy(), credit)
     }
 
     /// The directions in which `size` is under test.
@@ -118,9 +122,21 @@ impl Judge {
 
     /// Who is to get the next train of `size`, for the test that has come furthest.
     pub fn next_target(&self, size: Size, is_ready: impl Fn(&Session) -> bool) -> Option<usize> {
-        let (_, test, rates) =
-            self.open_tests(size).max_by_key(|&(_, test, rates)| test.is_promising(rates))?;
+        let (test, rates) = self.furthest(size)?;
         test.next_target(rates, |target| is_ready(&self.sessions[target]))
+    }
+
+    /// A window of trains for each reflector. Those that have decided leave theirs to the rest.
+    pub fn window(&self, size: Size, each: usize) -> usize {
+        let shared = |(test, rates): (&SequentialTest, _)| {
+            (each * test.targets().count()).checked_div(test.undecided(rates))
+        };
+        self.furthest(size).and_then(shared).unwrap_or(each)
+    }
+
+    fn furthest(&self, size: Size) -> Option<(&SequentialTest, Hypotheses)> {
+        let tests = self.open_tests(size).map(|(_, test, rates)| (test, rates));
+        tests.max_by_key(|&(test, rates)| test.is_promising(rates))
     }
 
     /// Opens the tests that are not open yet, and says whether there were any.
@@ -128,6 +144,11 @@ impl Judge {
         let closed: Vec<_> =
             self.kinds(size, direction).filter(|&kind| self.tests[kind].is_none()).collect();
         closed.into_iter().filter(|&kind| self.open_kind(now, kind)).count() > 0
+    }
+
+    /// Learns that the open tests are only a check after a rest.
+    pub fn mark_precautions(&mut self) {
+        self.tests.iter_mut().flatten().for_each(|test| test.is_precaution = true);
     }
 
     fn open_kind(&mut self, now: Time, kind: usize) -> bool {
@@ -157,9 +178,10 @@ impl Judge {
             if counts.lost > 0.0 && self.tests[kind].is_none() && self.open_kind(now, kind) {
                 opened = Some(WAYS[kind % 2]);
             }
+            let rates = self.hypotheses(kind);
             self.tests[kind]
                 .iter_mut()
-                .for_each(|test| test.add(target, counts, outcome.is_prompt));
+                .for_each(|test| test.add(target, counts, outcome.is_prompt, rates));
             self.decide(now, kind);
         }
         opened
@@ -181,8 +203,10 @@ impl Judge {
             self.fail(Finding { symptom: Symptom::Lossy, direction, loss_ppm });
             self.owed[kind] = true;
         } else if test.has_passed(rates, if self.owed[kind] { TO_RETURN } else { TO_PASS }) {
+            if !test.is_precaution {
+                self.doubts_until[kind / 2] = now + FALSE_ALARM_MEMORY;
+            }
             (self.tests[kind], self.owed[kind]) = (None, false);
-            self.doubts_until[kind / 2] = now + FALSE_ALARM_MEMORY;
             self.siblings.blame_network(now, kind);
         }
     }

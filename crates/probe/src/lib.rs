@@ -2,7 +2,7 @@
 //!
 //! A host sees only whole paths, and a path's losses may be the far link's, a queue's, a paused peer's or the
 //! whole network's. So each NIC judges just its own link. The transport's losses, which cost nothing to see, raise
-//! a suspicion, and trains of probes settle it. A link is *lossy* if the paths to three other servers all lose
+//! a suspicion and give up to half of the evidence, and trains of probes settle it. A link is *lossy* if the paths to three other servers all lose
 //! clearly more than 0.1%, and clearly more than this server's other NICs do. It is *dead* if nobody echoes though
 //! somebody is running.
 //!
@@ -15,7 +15,7 @@
 //! | `targets` | Whom to probe |
 //! | `reflector` | How to answer the probes of others |
 //! | `session` | What became of each train, and whether a queue could explain it |
-//! | `sequential_test`, `siblings` | Lossy links, and how they differ from a lossy network |
+//! | `sequential_test`, `siblings`, `traffic` | Lossy links, and how they differ from a lossy network |
 //! | `silence`, `liveness_check`, `stalls` | Dead links |
 //! | `speed` | Slow links |
 //! | `judge` | Verdicts, hold-downs and return to service |
@@ -36,6 +36,7 @@ mod silence;
 mod speed;
 mod stalls;
 mod targets;
+mod traffic;
 
 pub use activity::Watch;
 pub use prober::Prober;

@@ -5,20 +5,20 @@
 //! a faulty reflector gets few.
 //!
 //! A train that was late may have met a managed queue, or only a busy processor. It counts once the same reflector's
-//! prompt trains have lost a probe too, which a queue's never do.
+//! prompt trains, or two others', have lost a probe too, which a queue's never do.
 
 use graywire_wire::Time;
 
 use crate::session::Counts;
 
 /// A link that loses no more than this is left alone, and one that loses `EXCESS` more is not.
-const TOLERATED: f32 = 0.001;
-const EXCESS: f32 = 0.004;
+pub(crate) const TOLERATED: f32 = 0.001;
+pub(crate) const EXCESS: f32 = 0.004;
 /// The log-likelihood ratio that the reflectors must reach, in equal parts. With the overshoot, one test in some
 /// 30,000 fails a link that loses exactly the tolerated share. At 0.5% it takes about 2,800 probes.
 const TO_FAIL: f32 = 9.0;
 /// A link that loses a little is tested again and again, and each test is a chance of error. The first after a clean
-/// spell is only one chance, so it may take more of the risk (alpha spending: Lan and DeMets, 1983): one in 2,000.
+/// spell is only one chance, so it may take more of the risk (alpha spending: Lan and DeMets, 1983): about one in 700.
 const TO_FAIL_FIRST: f32 = 6.0;
 /// The ratio at which a test is worth hurrying for, if a loss is a surprise and if it is not.
 const PROMISING: [f32; 2] = [3.0, 6.0];
@@ -35,16 +35,20 @@ pub(crate) struct Hypotheses {
     lossy: f32,
     /// Whether the other links lose enough to matter, so that a loss is no surprise.
     pub expects_loss: bool,
+    /// The ratio that the job's own frames have shown.
+    credit: f32,
 }
 
 impl Hypotheses {
     /// For a link whose server's other links lose `usual`. It must stand out from those, even if that is a low guess.
-    pub fn new(usual: f32, is_network_lossy: bool) -> Self {
+    pub fn new(usual: f32, is_network_lossy: bool, credit: f32) -> Self {
         let sound = (TOLERATED + 2.0 * usual).min(0.5);
+        let expects_loss = is_network_lossy || sound > 2.0 * TOLERATED;
         Self {
             sound,
             lossy: sound + sound.max(EXCESS),
-            expects_loss: is_network_lossy || sound > 2.0 * TOLERATED,
+            expects_loss,
+            credit: if expects_loss { 0.0 } else { credit },
         }
     }
 
@@ -55,15 +59,27 @@ impl Hypotheses {
     }
 }
 
+/// What one reflector's trains have shown.
+#[derive(Clone, Copy, Default)]
+struct Evidence {
+    all: Counts,
+    prompt: Counts,
+    /// What `all` was when it said most against the link. Wald's test ends when it reaches its bound, so the trains that
+    /// were on their way by then do not undo that.
+    worst: Counts,
+}
+
 /// One test, of one size of frame in one direction.
 pub(crate) struct SequentialTest {
-    /// The index of each reflector's session, and what all its trains and its prompt ones have shown.
-    targets: Vec<(usize, [Counts; 2])>,
+    /// The index of each reflector's session, and what its trains have shown.
+    targets: Vec<(usize, Evidence)>,
     to_fail: f32,
     /// When the server's other NICs were asked to measure too.
     pub asked_at: Option<Time>,
     /// The probes that it still owes to another NIC, as that one's control.
     pub owed_probes: f32,
+    /// Whether no loss has led to it or been found by it, so that its pass is no false alarm.
+    pub is_precaution: bool,
 }
 
 impl SequentialTest {
@@ -73,6 +89,7 @@ impl SequentialTest {
             targets: targets.iter().map(|&target| (target, Default::default())).collect(),
             asked_at: None,
             owed_probes: 0.0,
+            is_precaution: false,
         }
     }
 
@@ -80,16 +97,23 @@ impl SequentialTest {
         self.targets.iter().map(|&(target, _)| target)
     }
 
-    pub fn add(&mut self, target: usize, counts: Counts, is_prompt: bool) {
+    pub fn add(&mut self, target: usize, counts: Counts, is_prompt: bool, rates: Hypotheses) {
         self.owed_probes -= counts.probes;
-        for (_, sums) in self.targets.iter_mut().filter(|it| it.0 == target) {
-            sums.iter_mut().take(1 + usize::from(is_prompt)).for_each(|sum| *sum += counts);
+        self.is_precaution &= counts.lost == 0.0;
+        for (_, it) in self.targets.iter_mut().filter(|it| it.0 == target) {
+            it.all += counts;
+            if is_prompt {
+                it.prompt += counts;
+            }
+            if rates.log_ratio(it.all) > rates.log_ratio(it.worst) {
+                it.worst = it.all;
+            }
         }
     }
 
     pub fn forget(&mut self, target: usize) {
-        let lossy = self.targets.iter_mut().filter(|it| it.0 == target && it.1[0].lost > 0.0);
-        lossy.for_each(|it| it.1 = Default::default());
+        let lossy = self.targets.iter_mut().filter(|it| it.0 == target && it.1.all.lost > 0.0);
+        lossy.for_each(|it| it.1 = Evidence::default());
     }
 
     /// Of the reflectors that are `ready` and undecided, the one that is nearest to passing. One that is far behind
@@ -100,15 +124,21 @@ impl SequentialTest {
         is_ready: impl Fn(usize) -> bool,
     ) -> Option<usize> {
         let least = self.ratios(rates).map(|it| it.1).fold(f32::MAX, f32::min);
-        let most = if least < -1.5 { least + 1.0 } else { self.part() };
+        let most = if least < -1.5 { least + 1.0 } else { self.part(rates) };
         let wanted = self.ratios(rates).filter(|&(it, ratio)| ratio < most && is_ready(it));
         wanted.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(target, _)| target)
     }
 
+    /// How many reflectors have yet to say that the link is lossy.
+    pub fn undecided(&self, rates: Hypotheses) -> usize {
+        self.ratios(rates).filter(|it| it.1 < self.part(rates)).count()
+    }
+
     /// Whether the evidence is well on the way to a verdict.
     pub fn is_promising(&self, rates: Hypotheses) -> bool {
-        let sum: f32 = self.ratios(rates).map(|(_, ratio)| ratio.min(self.part())).sum();
-        sum >= PROMISING[usize::from(rates.expects_loss)] * self.to_fail / TO_FAIL
+        let sum: f32 = self.ratios(rates).map(|(_, ratio)| ratio.min(self.part(rates))).sum();
+        let to_fail = self.part(rates) * self.targets.len() as f32;
+        sum >= PROMISING[usize::from(rates.expects_loss)] * to_fail / TO_FAIL
     }
 
     pub fn has_passed(&self, rates: Hypotheses, bound: f32) -> bool {
@@ -119,26 +149,30 @@ impl SequentialTest {
             && self
                 .targets
                 .iter()
-                .flat_map(|it| it.1)
+                .flat_map(|it| [it.1.all, it.1.prompt])
                 .any(|it| rates.log_ratio(singly(it)) <= -bound)
     }
 
     /// If the link has failed, the share that it lost in millionths.
     pub fn failure(&self, rates: Hypotheses) -> Option<u32> {
         let mut all = Counts::default();
-        self.targets.iter().for_each(|&(_, [counts, _])| all += counts);
-        let has_failed = self.ratios(rates).all(|(_, ratio)| ratio >= self.part());
+        self.targets.iter().for_each(|it| all += it.1.all);
+        let has_failed = self.ratios(rates).all(|(_, ratio)| ratio >= self.part(rates));
         has_failed.then(|| (all.lost / all.probes * 1e6) as u32)
     }
 
-    fn part(&self) -> f32 {
-        self.to_fail / self.targets.len() as f32
+    /// What each reflector must show. Congestion opens test after test, so only the first has credit.
+    fn part(&self, rates: Hypotheses) -> f32 {
+        let credit = if self.to_fail < TO_FAIL { rates.credit } else { 0.0 };
+        (self.to_fail - credit) / self.targets.len() as f32
     }
 
     fn ratios(&self, rates: Hypotheses) -> impl Iterator<Item = (usize, f32)> {
-        self.targets.iter().map(move |&(target, [all, prompt])| {
-            let ratio = rates.log_ratio(all);
-            (target, if prompt.lost > 0.0 { ratio } else { ratio.min(0.0) })
+        let prompt_losers = self.targets.iter().filter(|it| it.1.prompt.lost > 0.0).count();
+        self.targets.iter().map(move |&(target, Evidence { all, prompt, worst })| {
+            let ratio = Some(rates.log_ratio(worst)).filter(|&it| it >= self.part(rates));
+            let ratio = ratio.unwrap_or(rates.log_ratio(all));
+            (target, if prompt.lost > 0.0 || prompt_losers >= 2 { ratio } else { ratio.min(0.0) })
         })
     }
 }

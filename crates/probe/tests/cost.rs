@@ -4,6 +4,7 @@
 mod support;
 
 use graywire_probe::{Batching, Prober};
+use graywire_transport::{HEAD_BYTES, TransportMessage};
 use graywire_wire::{Frame, Time};
 use support::{DIRECT, Fault, Job, Links, MS, down, up};
 
@@ -71,6 +72,53 @@ fn probes_keep_clear_of_calls_that_come_regularly() {
         }
     }
     assert!(sent[1] > 10_000 && sent[0] < sent[1] / 3, "{sent:?}");
+}
+
+/// Has each NIC of the first rail send so many frames to the next.
+fn send_round_the_ring(job: &mut Job, frames: usize) {
+    let (now, ranks) = (job.star.now, job.star.hosts.len());
+    for rank in (0..ranks).step_by(2) {
+        let message =
+            TransportMessage { head: [0; HEAD_BYTES], body: vec![0; 1350 * frames].into() };
+        job.star.hosts[rank].transport.send(now, ((rank + 2) % ranks) as u32, 0, message, false);
+    }
+}
+
+#[test]
+fn a_little_payload_does_not_displace_more_probes_than_it_is_worth() {
+    let mut job = Job::new(DIRECT, 4, 1);
+    for step in 0..60 {
+        if step == 10 {
+            job.star.hosts[0].probed_at.clear();
+        }
+        let now = job.star.now;
+        job.star.hosts.iter_mut().for_each(|nic| nic.prober.handle_call(now));
+        send_round_the_ring(&mut job, 80);
+        job.run(20 * MS);
+        job.star.hosts.iter_mut().for_each(|nic| nic.prober.handle_completion(now + 20 * MS));
+        job.run(15 * MS);
+    }
+    // The one round that is free in each step is owed 96 frames, even after 80 of payload. Echoes double that.
+    let each_step = job.star.hosts[0].probed_at.len() / 50;
+    assert!((180..330).contains(&each_step), "{each_step}");
+}
+
+#[test]
+fn acknowledgements_stand_in_for_heartbeats() {
+    let mut job = Job::new(DIRECT, 4, 1);
+    for ms in 0..2000 {
+        if ms == 1000 {
+            job.star.hosts[0].probed_at.clear();
+        }
+        if ms % 2 == 0 {
+            send_round_the_ring(&mut job, 1);
+        }
+        job.run(MS);
+    }
+    let probed_at = &job.star.hosts[0].probed_at;
+    let lone = probed_at.chunk_by(|&a, &b| b - a < MS).filter(|it| it.len() < 32).count();
+    assert!(lone == 0 && !probed_at.is_empty(), "{lone} of {}", probed_at.len());
+    assert!(job.detect(up(1.0)) < 200);
 }
 
 #[test]

@@ -51,7 +51,9 @@ pub struct Prober {
     outcome_at: Time,
     /// The reflector whose turn it is.
     turn: usize,
-    has_held_back: bool,
+    /// When a round last went between calls.
+    free_round_at: Time,
+    acknowledged_at: Option<Time>,
     /// The background probes of each size that the budget has allowed, and that have not been sent.
     saved: [f32; 2],
     /// Rises with each train that is discarded, and falls with each that counts.
@@ -100,7 +102,8 @@ impl Prober {
             train_at: [Time::NEVER; 2],
             outcome_at: Time::NEVER,
             turn: 0,
-            has_held_back: false,
+            free_round_at: now,
+            acknowledged_at: None,
             saved: [0.0; 2],
             doubt: 0,
             arrival: None,
@@ -141,18 +144,22 @@ impl Prober {
         if is_watched && self.activity.note_work(now) {
             self.round_at = self.round_at.min(now + ROUND);
             self.suspect(now, Size::Small, Direction::Both);
+            self.judge.mark_precautions();
         }
     }
 
     /// Takes what the transport has seen since the last call. `nic_of` says which NIC a peer's endpoint is on.
     pub fn observe(&mut self, now: Time, transport: &mut Endpoint, nic_of: impl Fn(Rank) -> Rank) {
-        if self.activity.note_sent(now, transport.counters().frames_sent) {
+        let sent = self.activity.note_sent(now, transport.counters().frames_sent);
+        if sent > 0 {
+            self.judge.traffic.note_frames(Direction::Up, sent);
             self.note_work(now);
         }
         while let Some((peer, direction, frames)) = transport.poll_loss() {
             if self.judge.sessions.iter().any(|it| it.is_excluded && it.nic == nic_of(peer)) {
                 continue;
             }
+            self.judge.traffic.note_loss(self.layout.server_of(nic_of(peer)), direction, frames);
             // Background probes are small, so the ration goes first to what only this can find.
             if self.activity.note_loss(frames) {
                 self.suspect(now, Size::Full, direction);
@@ -188,6 +195,13 @@ impl Prober {
     pub fn handle_payload(&mut self, now: Time) {
         let is_first = self.arrival.as_mut().is_none_or(|it| !std::mem::replace(&mut it.1, true));
         self.activity.note_received(now, is_first);
+        self.judge.traffic.note_frames(Direction::Down, 1);
+    }
+
+    /// Learns that an acknowledgement has arrived. It shows what a heartbeat would: the link works both ways.
+    #[inline]
+    pub fn handle_acknowledgement(&mut self, now: Time) {
+        self.acknowledged_at = Some(now);
     }
 
     /// Learns that a NIC is, or is no longer, known to be faulty or gone.

@@ -17,8 +17,7 @@ use crate::targets::{self, Scope};
 
 /// A resting NIC sends one train so often, which fits in 1% of a core.
 const REST: (Duration, usize) = (Duration::from_millis(60), 32);
-/// A working one sends up to a long train so often. With the reflectors' warnings, 0.5% then shows within 100 ms in
-/// all but one case in 500.
+/// A working one sends what its link is owed so often.
 pub(super) const ROUND: Duration = Duration::from_millis(10);
 /// The fewest probes that are worth a train, and the most bytes that one may hold.
 const LEAST_TRAIN: usize = 4;
@@ -162,6 +161,7 @@ impl Prober {
                 (self.turn..count).chain(0..count).find(|&it| is_fit(&self.judge.sessions[it]))
             }),
         };
+        let is_turn_fit = is_fit(&self.judge.sessions[self.turn]);
         // A wake-up costs as much as a short train.
         let is_urgent = Size::BOTH.iter().any(|&it| self.judge.is_urgent(it));
         let rounds = if share == Share::BetweenCalls || is_urgent { 1 } else { 4 };
@@ -172,24 +172,34 @@ impl Prober {
             // A loopback has no reflector to warn it, and needs no echoes.
             false if is_paced => (ROUND, 2 * LONG_TRAIN),
             false if is_testing[0] => (rounds * ROUND, LONG_TRAIN),
-            false => (rounds * ROUND, self.activity.shortfall(now, rounds as usize * LONG_TRAIN)),
+            false => (rounds * ROUND, self.activity.shortfall(now)),
         };
         let most = target.and_then(|it| self.short_train(now, it, share)).unwrap_or(if is_paced {
             wanted
         } else {
             LONG_TRAIN
         });
-        let length = self.afford(Size::Small, interval, wanted.min(most), LEAST_TRAIN);
+        // The first round after a call makes up for those that kept clear of it.
+        let mut missed = Duration::ZERO;
+        if share == Share::BetweenCalls && !is_paced && !is_resting && most == LONG_TRAIN {
+            missed = (now - ROUND - std::mem::replace(&mut self.free_round_at, now)).min(ROUND);
+            self.budget.credit(missed);
+        }
+        let wanted = wanted.min(most * (1 + missed.div_duration_f32(ROUND).round() as usize));
+        // While payload is acknowledged no heartbeat is needed, so probes can wait until they make a whole train.
+        let is_alive = !is_paced && self.acknowledged_at.is_some_and(|at| now - at < ROUND);
+        let least = if is_alive && share != Share::BetweenCalls { wanted } else { 0 };
+        let length = self.afford(Size::Small, interval + missed, wanted, least.max(LEAST_TRAIN));
         let target = target.filter(|_| length > 0);
         if let Some(target) = target {
-            // The first round after a call makes up for those that kept clear of it.
-            let makes_up = std::mem::take(&mut self.has_held_back) && share == Share::BetweenCalls;
-            for _ in 0..=usize::from(makes_up) {
-                self.send(now, target, (Size::Small, purpose, Direction::Both), length, 0);
+            let trains = length.div_ceil(most);
+            for _ in 0..trains {
+                self.send(now, target, (Size::Small, purpose, Direction::Both), length / trains, 0);
             }
+            self.activity.note_probes(length);
         }
-        self.has_held_back |= share == Share::BesidePayload && !is_paced;
-        if target != Some(self.turn) {
+        let needs_heartbeat = is_paced || !is_turn_fit || target.is_none() && !is_alive;
+        if needs_heartbeat && target != Some(self.turn) {
             self.send(now, self.turn, (Size::Small, purpose, Direction::Both), 1, 0);
         }
         interval
@@ -230,7 +240,7 @@ impl Prober {
         // Where the rate is known, the pace alone keeps the queues short.
         let window = match self.config.rate {
             Some(_) => LONG_TRAIN,
-            None => WINDOW - (WINDOW - 1).min(doubt as usize / 2),
+            None => self.judge.window(size, WINDOW - (WINDOW - 1).min(doubt as usize / 2)),
         };
         let is_ready = |it: &Session| it.in_flight(now) < window && !it.is_mute(now);
         let target = match self.judge.focus(size) {

@@ -67,8 +67,10 @@ impl Nic {
         match frame.kind {
             FrameKind::HostProbe => self.prober.handle_frame(now, frame),
             _ => {
-                if frame.kind == FrameKind::Data {
-                    self.prober.handle_payload(now);
+                match frame.kind {
+                    FrameKind::Data => self.prober.handle_payload(now),
+                    FrameKind::Ack => self.prober.handle_acknowledgement(now),
+                    _ => {}
                 }
                 self.transport.handle_frame(now, frame);
             }
