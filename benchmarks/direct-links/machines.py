@@ -215,9 +215,11 @@ def tcp(machines: Machines, args: argparse.Namespace, load: str, mbit: float, qu
     job, flow_mbit = Job(machines, args, load, args.settings[-1]), 0.0
     server = subprocess.Popen(["iperf3", "--server"], stdout=subprocess.DEVNULL)
     machines.gather(time.sleep(1))
+    skipped = len(job.calls_ms)
     if args.index == 0:
         client = f"iperf3 -c 192.168.200.2 --congestion cubic --json --time {args.seconds:.0f}"
         flow_mbit = json.loads(shell(client))["end"]["sum_received"]["bits_per_second"] / 1e6
+    call_ms = statistics.mean(job.calls_ms[skipped:] or [0])
     metrics = shell(f"{args.graywire} metrics") if args.index == 0 else ""
     sent, resent = (
         sum(map(int, re.findall(rf"_{it}_frames_total{{.*}} (\d+)", metrics)))
@@ -227,7 +229,8 @@ def tcp(machines: Machines, args: argparse.Namespace, load: str, mbit: float, qu
     server.kill()
     shell("tc qdisc delete dev gray0 ingress; ip link delete grayq")
     return (
-        f"  CUBIC got {flow_mbit:.0f} Mbit/s; {resent / max(sent, 1):.2%} of {sent} frames resent"
+        f"  CUBIC got {flow_mbit:.0f} Mbit/s; {resent / max(sent, 1):.2%} of {sent} frames resent;"
+        f" a call took {call_ms:.0f} ms"
     )
 
 

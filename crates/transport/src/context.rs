@@ -7,6 +7,7 @@ use graywire_wire::{Direction, Rank, Time};
 
 use crate::coupled::CoupledWindow;
 use crate::mtu::PathMtu;
+use crate::queue_target::QueueTarget;
 use crate::shares::CreditAllocator;
 use crate::signer::{Signer, StreamId};
 use crate::{Counters, Heap, TransportConfig, TransportEvent};
@@ -23,11 +24,14 @@ pub(crate) struct FlowContext {
     /// Frames lost with each peer with no sign of congestion, until a detector takes them.
     pub losses: BTreeMap<Rank, (Direction, u32)>,
     pub streams: u32,
+    /// How many flows it has sent on.
+    pub flows: u32,
     /// The paths that have lost large frames.
     pub mtus: BTreeMap<Rank, PathMtu>,
     /// When the kernel received the present frame, if the driver says.
     pub arrived_at: Time,
     pub coupled: CoupledWindow,
+    pub queue_target: QueueTarget,
 }
 
 impl FlowContext {

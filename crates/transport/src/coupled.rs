@@ -12,7 +12,7 @@ use std::time::Duration;
 use graywire_wire::Time;
 
 use crate::TransportConfig;
-use crate::pace::TokenBucket;
+use crate::pace::{TokenBucket, burst_bytes};
 use crate::throttle::{Feedback, Throttle};
 use crate::tuning::PRESUMED_SENDERS;
 
@@ -73,19 +73,15 @@ impl CoupledWindow {
         if config.oversubscribed.is_some() {
             return;
         }
-        let frame = config.frame_bytes as f32 / MOST_BYTES;
+        let frame = config.increase_bytes() as f32 / MOST_BYTES;
         let is_limited = std::mem::take(&mut self.was_limited);
-        if self.throttle.update(
-            now,
-            &Feedback { is_limited, ..feedback },
-            config.queue_time(),
-            frame,
-        ) || feedback.lost > 0
+        if self.throttle.update(now, &Feedback { is_limited, ..feedback }, feedback.target, frame)
+            || feedback.lost > 0
         {
             let least = 4.0 * config.grain_bytes() as f32 / MOST_BYTES;
             self.throttle.part = self.throttle.part.max(least);
             let bytes = self.bytes();
-            self.pace.set(bytes, period, config.burst_bytes(bytes, period).min(bytes));
+            self.pace.set(bytes, period, burst_bytes(bytes, period, feedback.target).min(bytes));
         }
     }
 }

@@ -54,6 +54,8 @@ pub(crate) struct AckSummary {
     /// Segments found missing. Go-back-N learns of one for each rewind.
     pub lost: u32,
     pub lost_bytes: usize,
+    /// How many of them were sent just after another of them.
+    pub lost_in_runs: u32,
     /// Transmissions whose fate is now known, the lost ones included.
     pub retired: u32,
 }
@@ -144,8 +146,11 @@ impl Scoreboard {
         let echoed = usize::from(ack.echo.wrapping_sub(self.first_serial as u16));
         if let Some(transmission) = self.log.get(echoed) {
             (news.echoed, news.departed) = (Some(transmission.at), transmission.departs);
+            let mut was_lost = false;
             for _ in 0..=echoed {
                 let lost_bytes = self.retire_transmission(recovery);
+                news.lost_in_runs += u32::from(was_lost && lost_bytes.is_some());
+                was_lost = lost_bytes.is_some();
                 news.retired += 1;
                 news.lost += u32::from(lost_bytes.is_some());
                 news.lost_bytes += lost_bytes.unwrap_or(0);

@@ -19,7 +19,7 @@
 //! | `flight` | Finds the lost ones, under either [`Recovery`] |
 //! | `rtt`, `base_rtt` | Round trips: when to probe, and how much fills the path |
 //! | `shares`, `window` | Congestion control: the receiver's half and the sender's |
-//! | `throttle`, `heavy_loss` | How a window answers to delay and loss |
+//! | `throttle`, `heavy_loss`, `queue_target` | How a window answers to delay and loss |
 //! | `coupled` | One more window, over all of a NIC's flows |
 //! | `pace` | Spreads a window over its round trip |
 //! | `held` | Lets acknowledgements share a datagram with payload |
@@ -44,6 +44,7 @@ mod outbox;
 mod pace;
 mod path;
 mod queue;
+mod queue_target;
 mod receiver;
 mod rtt;
 mod segment;

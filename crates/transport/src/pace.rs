@@ -8,6 +8,11 @@ use std::time::Duration;
 
 use graywire_wire::Time;
 
+/// How much may be sent at once of a window that is spread over `period`: what a queue of `queue_time` can take.
+pub(crate) fn burst_bytes(window_bytes: usize, period: Duration, queue_time: Duration) -> usize {
+    (window_bytes as f32 * queue_time.div_duration_f32(period)) as usize
+}
+
 /// A token bucket, kept as the time at which it will be full again.
 #[derive(Default)]
 pub(crate) struct TokenBucket {

@@ -75,6 +75,7 @@ pub(crate) struct Sender {
 
 impl Sender {
     pub fn new(context: &mut FlowContext, id: FlowId) -> Self {
+        context.flows += 1;
         Self {
             id,
             is_coupled: !id.urgent && context.config.is_coupled(id.peer),
@@ -180,6 +181,7 @@ impl Sender {
             return;
         }
         context.counters.timeouts += 1;
+        self.rtt.set_crowd(context.config.kernel_flows(context.flows));
         if self.progress.flight.is_exhausted() {
             self.restart(context);
         } else {
@@ -358,8 +360,9 @@ impl Sender {
         self.rtt.sample(now - sent);
         (self.active_at, self.awaited_since, self.probe_due) = (now, now, false);
         self.progress.unanswered_probes = 0;
+        let target = context.queue_target.update(now, &context.config, &news);
         let feedback =
-            self.window.update(now, &context.config, &self.rtt, (ack, &news), flying_bytes);
+            self.window.update(now, &context.config, &self.rtt, (ack, &news), flying_bytes, target);
         if let Some(feedback) = feedback.filter(|_| self.is_coupled) {
             context.coupled.update(now, &context.config, feedback, self.window.period);
         }

@@ -57,9 +57,10 @@ impl TransportConfig {
         Some((each_bytes * fabric.spines as usize / hosts as usize).max(4 * self.frame_bytes))
     }
 
-    /// How much may be sent at once of a window that is spread over `period`: what a queue can take.
-    pub(crate) fn burst_bytes(&self, window_bytes: usize, period: Duration) -> usize {
-        (window_bytes as f32 * self.queue_time().div_duration_f32(period)) as usize
+    /// The frame by which a window grows. CUBIC's growth in a deep queue goes by the clock, and would not keep up with
+    /// jumbo frames' for each round trip.
+    pub(crate) fn increase_bytes(&self) -> usize {
+        self.rate.map_or(self.frame_bytes.min(1500), |_| self.frame_bytes)
     }
 
     /// The most time that frames are meant to spend in queues.
@@ -99,6 +100,11 @@ impl TransportConfig {
     /// could overflow the socket of a peer that is only descheduled.
     pub(crate) fn max_probe_bytes(&self) -> usize {
         self.scale.shrink(4 * GRAIN_BYTES)
+    }
+
+    /// How many of `flows` a kernel carries. An emulated NIC's probes cost a peer only their time on its link.
+    pub(crate) fn kernel_flows(&self, flows: u32) -> u32 {
+        self.rate.map_or(flows, |_| 0)
     }
 
     /// With no more than this unacknowledged, a sender is unlikely to be waiting for its window.

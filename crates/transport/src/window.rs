@@ -11,7 +11,7 @@ use graywire_wire::Time;
 use crate::ack::{Ack, Grant};
 use crate::base_rtt::BaseRtt;
 use crate::flight::AckSummary;
-use crate::pace::TokenBucket;
+use crate::pace::{self, TokenBucket};
 use crate::rtt::RttEstimator;
 use crate::throttle::{Feedback, Throttle};
 use crate::tuning::PRESUMED_SENDERS;
@@ -98,11 +98,13 @@ impl CongestionWindow {
         self.even_bytes = (even_bytes as f32 * part.max(config.assured_part())) as usize;
         // With no acknowledgements to space it out, what is not paced must fit the queue alone.
         let burst_bytes = config.queue_allowance_bytes() / usize::from(self.senders.max(1));
-        let burst_bytes = burst_bytes.min(config.burst_bytes(self.bytes, self.period));
+        let burst_bytes =
+            burst_bytes.min(pace::burst_bytes(self.bytes, self.period, config.queue_time()));
         self.pace.set(self.bytes, self.period, burst_bytes.max(least_bytes));
     }
 
     /// Takes an acknowledgement, which found `flying_bytes` in flight, and says what it showed if it was fresh.
+    /// `target` is the queueing to aim for.
     pub fn update(
         &mut self,
         now: Time,
@@ -110,13 +112,14 @@ impl CongestionWindow {
         rtt: &RttEstimator,
         (ack, news): (&Ack<'_>, &AckSummary),
         flying_bytes: usize,
+        target: Duration,
     ) -> Option<Feedback> {
         let sent = news.echoed?;
         let feedback = Feedback {
             sent,
             queueing: self.base_rtt.sample(now, now - sent, news.departed, ack.arrived),
             length: self.base_rtt.length(),
-            target: config.queue_time(),
+            target,
             frames: news.retired,
             lost: news.lost,
             is_limited: 2 * flying_bytes >= self.bytes,
@@ -126,9 +129,9 @@ impl CongestionWindow {
         self.marked_at = (ack.marked > 0 || is_long).then_some(now).or(self.marked_at);
         self.marks.acks += 1;
         self.marks.marked += u32::from(ack.marked);
-        let frame = config.frame_bytes as f32 / self.capacity_bytes.max(1) as f32;
+        let frame = config.increase_bytes() as f32 / self.capacity_bytes.max(1) as f32;
         // The NIC's coupled window sees to the queue that all flows meet.
-        let limit = 4 * config.queue_time();
+        let limit = 4 * target;
         if self.throttle.update(now, &feedback, limit, frame) {
             let Marks { acks, marked, .. } = std::mem::take(&mut self.marks);
             self.throttle.scale(1.0 - MARK_PENALTY * marked as f32 / (255.0 * acks as f32));

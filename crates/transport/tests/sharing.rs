@@ -160,3 +160,9 @@ fn the_wires_own_loss_costs_little() {
         );
     }
 }
+
+#[test]
+fn a_queue_of_two_milliseconds_is_shared_too() {
+    let [job, flow, resent] = exchange(Links { queue_frames: 32, ..SLOW }, 8, true, 0.0);
+    assert!(flow > 1.0 / 3.0 && job > 0.15 && resent < 0.02, "{job} {flow} {resent}");
+}

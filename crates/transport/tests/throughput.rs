@@ -6,9 +6,9 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use graywire_transport::Recovery;
-use graywire_wire::{Rank, Rate};
+use graywire_wire::{Rank, Rate, Time};
 use support::star::{Links, Star};
-use support::{BOTH, MS, Peer};
+use support::{BOTH, MS, Peer, message};
 
 const SHORT: Links = Links { delay: Duration::from_micros(50), queue_frames: 128, ..Links::LONG };
 const FAST: Links = Links {
@@ -158,4 +158,20 @@ fn a_flow_resumes_promptly_after_a_long_partition() {
         star.faults[1].loss_down = 0.0;
         assert!(star.drain() < 150 * MS);
     }
+}
+
+/// In a symmetric job, a silent peer is sent as much as each NIC would send if all its peers were silent.
+#[test]
+fn a_large_job_does_not_flood_a_peer_that_has_fallen_behind() {
+    let links = Links { managed: false, ..Links::LONG };
+    let mut endpoint = Peer::new(links.config(0, Recovery::Selective)).endpoint;
+    (1..=40).for_each(|peer| endpoint.send(Time::ZERO, peer, peer.into(), message(1, 100), false));
+    let (mut out, mut frames) = (vec![0; 1 << 16], 0);
+    for ms in 0..3000 {
+        let now = Time::ZERO + Duration::from_millis(ms);
+        while endpoint.poll_frame(now, true, &mut out).is_some() {
+            frames += u32::from(ms >= 2000);
+        }
+    }
+    assert!((400..=520).contains(&frames), "{frames}");
 }
