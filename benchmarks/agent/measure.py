@@ -211,7 +211,7 @@ class Run:
                 it for it in json.loads(machine.shell("tc -s -j qdisc")) if it["kind"] == "tbf"
             ]
             rows.append((number, machine.shell(fetch), queues, agents.processor_s(number)))
-        everyone = self.gather({"rows": rows, "verdicts": self.verdicts})
+        everyone = self.gather({"rows": rows, "verdicts": self.verdicts, "stalls": self.clock.stalls})
         for number, metrics, queues, processor_s in sorted(everyone["rows"]):
             print(f"machine {number}: {describe(metrics)}")
             worst = max(it["drops"] / (it["drops"] + it["packets"]) for it in queues)
@@ -220,7 +220,9 @@ class Run:
                 f"  its fullest queue dropped {worst:.1%}; the agent took {share:.2%} of a core a port"
             )
         print(f"{len(everyone['verdicts'])} verdicts in {args.seconds:.0f} s")
-        print(*everyone["verdicts"][:5], sep="\n")
+        print(*everyone["verdicts"][:8], sep="\n")
+        for began, trip in sorted(everyone["stalls"], key=lambda it: -it[1])[:8]:
+            print(f"the underlay did not answer for {1000 * trip:.0f} ms at {began:.1f} s")
         if isinstance(network, Namespaces):
             print(f"the wire itself dropped {network.wire_drops()} frames")
         has_drops = any(it["drops"] for row in everyone["rows"] for it in row[2])
