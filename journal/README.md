@@ -73,6 +73,7 @@ are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 - [results.md](results.md): over twenty seeds on real processes a fault costs a median of 0.99 to 1.11 times, against a twin that waits for cores.
 - [probe-budget.md](probe-budget.md): its redesign, after it did harm on lossy networks and small machines.
 - [cheap-probes.md](cheap-probes.md): what probes really cost on small machines, and how they were made cheap.
+- [payload-as-evidence.md](payload-as-evidence.md): why a busy job's own frames say too little on a small machine, and the hosts' detector's present figures.
 - [agent-counting.md](agent-counting.md): colours, counters or probes on a real Linux link, and why none decides alone.
 - [agent-protocol.md](agent-protocol.md): how agents find and believe each other, and how jobs follow them.
 

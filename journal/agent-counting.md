@@ -90,6 +90,24 @@ too, and it takes 0.72 to 0.88 s behind any queue up to 80 ms. It cannot be 200 
 
 **Unexplained:** over VXLAN with offloads on, receivers counted up to 2% more coloured frames than were sent. Over veth it was about 0.1% at most. A surplus closes the case against traffic, so it can hide a loss from the colours but cannot invent one, and probes are not affected.
 
+## An hour on separate machines, and a larger switch
+
+Two sets of a switch and three hosts, of two cores each, ran side by side for 3,660 s, with the fullest queue dropping 12%. With offloads off there was no verdict, and none of 367 million probes was lost.
+**With offloads on there were six,** apparently in three pairs, between 396 and 640 s. The five that were printed were for silence, on one host's links, both at once and in one direction.
+That takes over a second without an answer, and 600 probes never arrived, which is a round's on each of two links three times. So the tunnel between those two machines probably failed, but that run did not time it.
+The benchmark now does. The same machines then ran for 25 minutes more with no verdict, though their tunnels stalled for up to 140 ms.
+
+The late onsets of three busy hosts were mostly the switch's tunnel. Each cell is 100 onsets, with a switch of four cores: the median, the worst, and how many were over 200 ms.
+
+| Hosts | Busy, offloads on | Busy, off | Idle, on | Idle, off |
+|---|--:|--:|--:|--:|
+| Three | 101, 193, 0 | 97, 210, **2** | 72, 161, 0 | 66, 150, 0 |
+| Two | 92, 186, 0 | 94, 230, **2** | | |
+| Three, with 18,000 probes a second | | 96, never, **4** | | |
+
+In the first row's two, the underlay stalled for 38 and 51 ms. In the second's, the link's own rank left after 126 and 143 ms, and the rest went on telling the others, through queues that hold 68 ms. More probes overloaded
+the tunnel, which stalled for up to 554 ms, and healthy links were left. Half as many were late too (below). A port took 5.0 to 7.5% of a core.
+
 ## Dead links
 
 Of 12 onsets of total loss in one direction, in namespaces, eight were left in 83 to 103 ms. One took 222, though its verdict came within 135, and I did not find what the job waited for. Three fell on a host whose other link was still held down, since silence counts against both ends

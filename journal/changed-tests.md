@@ -819,3 +819,9 @@ Seed 78697 joined the known failures in `0a25c94`, with no note. No test had run
 
 **The rewritten guarantees** (`1cf5dba`) were compared with the old, sentence by sentence. No promise was weakened, apart from limit 5 above. Two cases had been dropped, and are back: that a dead process's calls beyond the others' are forgotten,
 on which the unruly callers' checker relies, and that an exit's witnesses may be cut off as well as stopped. The agents' P4 had become "Yes" on 72 minutes of evidence, and again says only what was seen.
+
+## The hosts' times to a verdict
+
+`time_to_a_verdict`'s snapshot was stored again when [payload became evidence](payload-as-evidence.md). Its seeds, faults and assertions are as they were. The model's NIC now also tells its prober of acknowledgements, as the real one does.
+In direct mode the worst of 0.5% fell from 117 and 50 ms to 31 and 37, and the loss of all large frames rose from 41 to 51. A resting link's medians rose from 113 and 163 ms to 201 and 223, and its worst went from 741 and 724 to 345 and 784.
+A resting NIC's rate of probes did not change, and seven seeds' median of such a wait varies by about 70 ms. No second reader has checked this yet.

@@ -4,6 +4,8 @@ This follows [probe-budget.md](probe-budget.md), whose detector had been tuned i
 `benchmarks/direct-links/machines.py` on eight virtual machines of one core, each with two ranks and two VXLAN devices, over a tunnel that runs on the same core.
 Round trips are 1 to 3 ms, processors differ by up to a factor of two, and single runs by a fifth.
 
+[payload-as-evidence.md](payload-as-evidence.md) has later figures.
+
 ## The problem
 
 | With the hosts' detector | Mean call, ms | With detection off |

@@ -66,6 +66,23 @@ separate machines, or for what it costs a fast or a lossy link. Shorter bursts l
 The emulated fabric is as it was: 40 simulated shapes took 1.000 and 0.999 of their time, healthy and with a link down. A job on a slow plain network takes about five
 steps, each up to a quarter slower, to find its window. With 20 ms round trips and queues of a fifth of that, it stays 40% slower than the old code, which overflowed them.
 
+### A target that follows the queue
+
+On separate machines, no answer to the losses themselves gave CUBIC a third of a 64 KB queue's link: harder cuts, smaller steps and a lower threshold for heavy loss left it 29 to 63 Mbit/s. Shorter bursts gave it
+anything from 36 to 85, and cost an uncapped job a tenth. The link was not even full. The job's 1.5 ms of queue and its bursts overflowed it, and CUBIC backed off for that. A target of 0.5 ms gave it 70,
+but is less than a virtual machine's jitter. So **the target now falls, to an eighth at most, while losses come in runs** (`queue_target.rs`). The model shows the same with a queue of 32 frames: 17% before, and 60% after.
+
+In the deep queue the job had grown by a jumbo frame each round trip, and CUBIC by the clock. It now grows by at most 1,500 bytes. Two runs of 8 s each, with one rank a machine:
+
+| Queue | MTU 1,500: CUBIC, Mbit/s | Frames resent | MTU 9,000 | Frames resent |
+|---|--:|--:|--:|--:|
+| 64 KB | 84, 84 | 0.8% | 69, **54** | **2.4%** |
+| 256 KB | 118, 103 | 0.2% | 91, 98 | 1.1% |
+| 1.5 MB | 144, 141 | 0.2% | 82, 72 | 0.1% |
+
+The queue that still misses holds seven frames; it had given 47 Mbit/s and 8.5% that day. Also cutting by the delay of the acknowledgement that tells of the loss gave 78 and 2.3%, and was not kept.
+The job pays: beside the flow at MTU 1,500, a call of 4 MB takes 1.3 to 2.8 s, which is 10 to 22% of the link. With no cap, at a wire loss of 0, 0.5% and 5%, calls took 0.98 to 1.05 times as long as before.
+
 ## Polling
 
 A caller polled for 2 ms after every input, so it never slept while frames came. It may now poll for half as long as it has worked, and for 2 ms more if its calls

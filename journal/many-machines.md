@@ -41,7 +41,7 @@ shortly before.
 - **Gray links** are late in the detector and not in the gossip, which adds 5 to 45 ms as a rule. The probes' budget buys little evidence at these prices.
 - **With agents, on 64 machines,** 26 of 26 onsets were left within 149 ms, with no false reroute, and the partition and the loss of power ended in time. Each machine ran its own leaf, and so two agents. But that was before the re-plan's mend,
   when a lost NIC mostly cost 1.3 to 1.8 times, and two calls took 2.4 and 3.9 s for no reason that we found. **On 128 the run failed:** one machine stood still again and again, for up to 1 s, so every step failed in its name until the ranks gave up
-  joining. We suspect that its two agents, at top priority, took all of a slow core. It was not run again.
+  joining. [The cause is below](#a-machine-that-falls-behind). Gray links have [later figures](payload-as-evidence.md#results) too.
 
 ## What grew with the job, and the mends
 
@@ -63,6 +63,16 @@ The hosts' first probes were worse than any of these: a healthy 1 MiB call took 
 an epoch writes twice, and waited behind everybody each time. Meanwhile the others took it for lost, and all wrote too. Now its two entries reach most ranks in one
 message. The margin is 225 ms, so such a store would fail again at about a thousand ranks with a deadline of 5 s. Passing entries down the tree of votes would make it
 logarithmic, and was not built. Nor was a margin that grows with the job, which stragglers would pay for.
+
+## A machine that falls behind
+
+With agents, two more runs on 128 and 120 machines failed in the same way, each time on another machine. We had suspected the agents, but they took 7% of that core, and 30% elsewhere. The rank got 0.4%, and the
+tunnel and the kernel the rest: 528,000 datagrams had overflowed its sockets. A flow probes a silent peer every 20 ms for ever, and some twenty peers have several flows each. At 0.1 ms a packet, a machine that had stalled once could not catch up.
+
+A NIC with many flows now backs off further: 2 ms for each, up to 100 ms. The price is that a large job resumes up to that much later after a partition. **Both runs since then kept going,** with no wrong element and no false reroute.
+They were not well, though. Machines stood still for up to 0.5 s, calls of 1 MiB took 0.2 to 2 s, and only 15 of 24 gray links and 6 of 8 dead ones were left by every rank within 200 ms. In the first, every verdict came within 128 ms, so the
+time went on spreading it. **One call in each run took 7 s, against a deadline of 5;** in the first it came before any fault. That is untraced. A host's agent, its leaf's, a tunnel and a rank are too much for one such core.
+Without agents, on the same code and machines, a one-way partition failed one step on every rank in 4.86 s, and the job went on.
 
 ## What was tried and left
 

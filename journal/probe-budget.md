@@ -1,7 +1,7 @@
 # A budget for probes, and a control for verdicts
 
 This replaces the detector of [host-detector.md](host-detector.md), and keeps its loopback, its liveness checks and its measure of speed.
-[cheap-probes.md](cheap-probes.md) tells what then happened on separate machines, and has the present figures.
+[cheap-probes.md](cheap-probes.md) tells what then happened on separate machines.
 
 ## The problem
 
