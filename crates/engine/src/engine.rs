@@ -390,11 +390,15 @@ impl Engine {
         groups.fold(nic.min(self.processes.next_wake()), Time::min)
     }
 
-    /// How long input may go unread at no cost, because the link has plenty to send anyway. A driver
+    /// How long input may go unread at no cost, because the link has plenty to send or to receive anyway. A driver
     /// that then takes input in batches saves most of its wake-ups, as a NIC's does by moderating
     /// interrupts.
     pub fn coalesce_interval(&self) -> Duration {
-        let is_busy = self.links.multipath.exceeds(2 * self.config.network.piece_bytes());
+        let sizes = self.config.network.sizes();
+        let has_much_to_come =
+            |group: &Group| group.awaited_pieces() * sizes.piece_bytes > sizes.window_bytes;
+        let is_busy = self.links.multipath.exceeds(2 * sizes.piece_bytes)
+            || sizes.processor_bound && self.groups.active.values().any(|it| has_much_to_come(it));
         let homes = self.config.map.homes_of(self.config.rank);
         let carriers = self.links.multipath.carriers().iter().enumerate();
         let in_use = carriers.filter(|&(index, _)| is_busy && homes.contains(&self.link_of(index)));

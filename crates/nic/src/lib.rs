@@ -194,7 +194,7 @@ impl FrameCarrier {
 
     /// Whether its link is what holds it back: it has been given a rate to keep to, or its frames meet a standing queue.
     pub fn is_link_bound(&self) -> bool {
-        !self.batch_interval().is_zero()
+        self.pacer.batch_interval().is_some() || self.transport.has_standing_queue()
     }
 
     /// The most payload that a frame to `peer` carries, if the path's MTU makes that less than a full frame's.

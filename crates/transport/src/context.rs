@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use graywire_wire::{Direction, Rank, Time};
 
@@ -32,6 +33,8 @@ pub(crate) struct FlowContext {
     pub arrived_at: Time,
     pub coupled: CoupledWindow,
     pub queue_target: QueueTarget,
+    /// How much longer than their paths' round trips bulk messages have lately taken, smoothed.
+    pub waiting: Duration,
 }
 
 impl FlowContext {

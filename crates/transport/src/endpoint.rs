@@ -112,6 +112,7 @@ impl Endpoint {
                 flows: 0,
                 mtus: BTreeMap::new(),
                 arrived_at: Time::NEVER,
+                waiting: Duration::ZERO,
                 coupled: CoupledWindow::new(&config),
                 queue_target: Default::default(),
             },
@@ -169,7 +170,8 @@ impl Endpoint {
             if crosses_uplinks || self.bottlenecks.contains(&id.peer) { 0 } else { HEAD_START };
         let class = if is_coupled { BULK } else { BULK | UNCOUPLED };
         let order = if id.urgent { self.queued } else { (self.queued + wait) | class };
-        flow.sender.push(now, &self.context.config, QueuedMessage { token, order, kind, message });
+        let message = QueuedMessage { token, order, kind, queued_at: now, message };
+        flow.sender.push(now, &self.context.config, message);
         self.scheduler.refile(&mut self.context, id, flow);
     }
 
@@ -351,11 +353,19 @@ impl Endpoint {
         Some(self.context.frame_bytes_to(peer)).filter(|&it| it < self.context.config.frame_bytes)
     }
 
-    /// How long input can wait while a queue in the network keeps the path busy.
+    /// Whether every flow meets a queue in the network.
+    pub fn has_standing_queue(&self) -> bool {
+        self.context.coupled.queueing() >= self.context.config.queue_time() / 4
+    }
+
+    /// How long input can wait while a queue keeps the link busy. Flows that take turns often leave some port's
+    /// queue empty, so messages that wait long in any queue, this NIC's included, count as a full one.
     pub fn batch_interval(&self) -> Duration {
-        let (queueing, target) =
-            (self.context.coupled.queueing(), self.context.config.queue_time());
-        if queueing < target / 4 { Duration::ZERO } else { queueing.min(target) / 2 }
+        let FlowContext { config, coupled, queue_target, waiting, .. } = &self.context;
+        let standing =
+            self.has_standing_queue().then(|| coupled.queueing().min(config.queue_time()));
+        let full = (*waiting >= 2 * config.queue_time()).then(|| queue_target.get(config));
+        standing.max(full).unwrap_or_default() / 2
     }
 
     /// The next thing to act on.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use graywire_wire::FrameKind;
+use graywire_wire::{FrameKind, Time};
 
 use crate::segment::MessageHeader;
 use crate::{Queue, TransportMessage};
@@ -19,6 +19,7 @@ pub(crate) struct QueuedMessage {
     /// Its place among all that the endpoint has queued.
     pub order: u64,
     pub kind: FrameKind,
+    pub queued_at: Time,
     pub message: TransportMessage,
 }
 
@@ -107,12 +108,12 @@ impl Outbox {
         body.slice(cut.offset as usize..(cut.offset + cut.bytes) as usize)
     }
 
-    /// Drops the oldest message, whose last cut has been acknowledged, and returns its token.
-    pub fn deliver(&mut self) -> Option<u64> {
+    /// Drops the oldest message, whose last cut has been acknowledged, and returns its token and when it was queued.
+    pub fn deliver(&mut self) -> Option<(u64, Time)> {
         let message = self.messages.take_next()?;
         self.delivered += 1;
         self.cursor -= 1;
-        Some(message.token)
+        Some((message.token, message.queued_at))
     }
 
     /// Removes the messages that `pick` selects. If any had been begun it returns true, and all

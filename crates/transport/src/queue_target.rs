@@ -37,6 +37,10 @@ impl QueueTarget {
         let steps = news.lost_in_runs as f32 - alone as f32 * ALONE;
         self.halvings -= steps * KEPT.log2() + elapsed.div_duration_f32(RECOVERY);
         self.halvings = self.halvings.clamp(0.0, -LEAST.log2());
+        self.get(config)
+    }
+
+    pub fn get(&self, config: &TransportConfig) -> Duration {
         config.queue_time().mul_f32((-self.halvings).exp2())
     }
 }

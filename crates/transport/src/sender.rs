@@ -353,8 +353,13 @@ impl Sender {
         let flying_bytes = flight.flying_bytes();
         let news = flight.acknowledge(expected, ack, context.config.recovery);
         self.probe_due &= flight.flying_bytes() > 0;
-        let tokens = (0..news.delivered).filter_map(|_| self.outbox.deliver());
-        context.events.extend(tokens.map(TransportEvent::Delivered));
+        for (token, queued_at) in (0..news.delivered).filter_map(|_| self.outbox.deliver()) {
+            context.events.push_back(TransportEvent::Delivered(token));
+            if !self.id.urgent {
+                let waited = (now - queued_at).saturating_sub(self.rtt.least());
+                context.waiting = (7 * context.waiting + waited) / 8;
+            }
+        }
         context.note_sizes(self.id.peer, ack.largest_bytes.into(), news.lost_bytes);
         let Some(sent) = news.echoed else { return };
         self.rtt.sample(now - sent);

@@ -328,6 +328,10 @@ impl Group {
     }
 
     /// Whether a committed result or a message is only partly in its caller's buffer.
+    pub fn awaited_pieces(&self) -> usize {
+        self.epoch.executor.awaited_pieces()
+    }
+
     pub fn is_copying_out(&self) -> bool {
         !self.copy_out.is_empty() || self.point_to_point.is_copying_out()
     }

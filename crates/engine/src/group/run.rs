@@ -202,6 +202,11 @@ impl Run {
         }
     }
 
+    /// How many pieces of its result are still to come from other members.
+    pub fn awaited_pieces(&self) -> usize {
+        self.awaited_finals
+    }
+
     pub fn is_finished(&self) -> bool {
         self.unfinished == 0
     }

@@ -42,6 +42,8 @@ const PARTING_TURNS: usize = 3;
 const BACK_TO_BACK_GAP: Duration = Duration::from_micros(50);
 /// How long a caller polls before it starts offering its core to other processes.
 const BUSY_POLL: Duration = Duration::from_micros(100);
+/// For how many of its longest polls a caller may save up. The quickest ranks do their work first and wait afterwards.
+const SAVED_SPINS: u32 = 16;
 
 /// What a process learned in joining.
 pub struct Identity {
@@ -268,20 +270,22 @@ impl Driver {
         }
         let began = now();
         let (mut busy_at, mut turn_at) = (began, began);
-        // Polling pays only while waits are short. So it may use half as much time as work has, and more only if calls
-        // are brief. A call that waits for the network thus sleeps.
-        let mut credit = if poller.call_time < self.spin { self.spin } else { Duration::ZERO };
-        let (mut is_polling, mut most_credit) = (false, self.spin);
+        // Polling may use twice as much time as work has, and more only if calls are brief. So a call that waits for the
+        // network sleeps, and one that waits for other ranks' processors does not: those would have to wake it.
+        let grant = if poller.call_time < self.spin { self.spin } else { Duration::ZERO };
+        let mut credit = poller.polling_credit.max(grant);
+        let (mut is_polling, mut most_credit) = (false, SAVED_SPINS * self.spin);
         loop {
             let turn = self.with_core(|core| core.turn(&self.inbox, take(&mut is_polling)))?;
             if slot.is_done() || turn.at >= until {
                 poller.call_time = (2 * poller.call_time).min(turn.at - began).max(self.spin / 4);
+                poller.polling_credit = credit;
                 return Ok(turn.wake);
             }
             let ended = now();
             let took = ended - std::mem::replace(&mut turn_at, ended);
             if turn.had_input || turn.wake <= turn.at {
-                (busy_at, credit) = (turn.at, (credit + took / 2).min(most_credit));
+                (busy_at, credit) = (turn.at, (credit + 2 * took).min(most_credit));
             } else {
                 credit = credit.saturating_sub(took);
             }
@@ -292,7 +296,7 @@ impl Driver {
                 // The link is the limit, so no poll would end the call any sooner.
                 (credit, most_credit) = (Duration::ZERO, Duration::ZERO);
                 std::thread::sleep(end.min(until) - now());
-            } else if !credit.is_zero() {
+            } else if !credit.is_zero() && turn.at - busy_at < self.spin {
                 match turn.at - busy_at < BUSY_POLL {
                     true => std::hint::spin_loop(),
                     false => std::thread::yield_now(),

@@ -31,6 +31,8 @@ pub struct Poller {
     pub left_at: Time,
     /// How long a caller has lately had to drive. One slow call only doubles it.
     pub call_time: Duration,
+    /// How long callers may still poll, for the work that they have done.
+    pub polling_credit: Duration,
     reminder_at: Time,
 }
 
@@ -85,6 +87,7 @@ pub fn create_pollers(
             set_for: Time::NEVER,
             left_at: Time::ZERO,
             call_time: Duration::ZERO,
+            polling_credit: Duration::ZERO,
             reminder_at: Time::ZERO,
         },
         interest,

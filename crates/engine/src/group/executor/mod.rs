@@ -150,6 +150,11 @@ impl Executor {
         self.pending.get(number.checked_sub(self.first)? as usize)
     }
 
+    /// How many pieces of the oldest call's result are still to come from other members.
+    pub fn awaited_pieces(&self) -> usize {
+        self.pending.front().and_then(|it| it.run.as_ref()).map_or(0, |run| run.awaited_pieces())
+    }
+
     /// The call whose deadline comes first.
     pub fn pressing(&self) -> Option<&PendingCall> {
         self.pending.get(self.pressing)
