@@ -40,8 +40,8 @@ transport being the real one in NCCL 2.32.3. At 500 Mbit/s the floor is 157 ms, 
 | Dead | 222 to 232 | 213 (1.01 of the floor), and at most 10 ms lost at the onset | Hangs |
 
 The machine was a virtual one of 32 cores with a load of 60 to 150, so these are the runs in which it kept up. Most of the plugin's had 8 cores at real-time priority, which the socket transport's
-spinning threads cannot use; its figures are its best, and a quiet machine gave the same within 5%. In other minutes, when the hypervisor took cores away, the plugin took up to 266 ms healthy and 274 with a dead NIC,
-and the socket transport up to 257 healthy. In seven alternating pairs at ordinary priority the plugin was the quicker in five. **It has not been timed on a quiet machine since the change below.**
+spinning threads cannot use; its figures are its best, and a quiet machine gave the same within 5%. In other minutes, when the hypervisor took cores away, the plugin took up to 269 ms healthy and 274 with a dead NIC,
+and the socket transport up to 290 healthy. In 13 alternating pairs at ordinary priority the plugin was the quicker in 8, which shows no difference. **It has not been timed on a quiet machine since the change below.**
 
 Where the processor is the limit, the plugin took 80 ms against 160 at 2 Gbit/s, and 51 against 141 with no limit (8 quiet cores, while it still sent probes).
 **For small messages it is still the slower:** a ring step of 4 KiB takes 0.44 ms against 0.25, since each hop crosses to another thread and back. Letting NCCL's thread run the session has not been tried.
