@@ -37,7 +37,8 @@ are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 - [integer-plans.md](integer-plans.md): one thread's rounding mode broke 12 sizes of 24, so the planner does its floating point in software.
 - [unreadable-peers.md](unreadable-peers.md): a `setuid` made every step fail, so a reader now asks for the slices that it could not read.
 - [direct-speed.md](direct-speed.md): polling, pieces that fit the cache and delayed acknowledgements paid most; 2 x 8 ranks beat Gloo twofold at 64 MiB.
-- [processor-cost.md](processor-cost.md): probes slowed small calls; buffers that may move save two copies; relaying beats a socket on every NIC; 64 MiB is still slower than it was.
+- [processor-cost.md](processor-cost.md): probes slowed small calls; buffers that may move save two copies; relaying beats a socket on every NIC.
+- [sleeping.md](sleeping.md): 2 x 8 ranks were slow because they slept while waiting for each other, and costly under a rate cap because they woke too often.
 - [fabric-speed.md](fabric-speed.md): the gap to the floor was partly the protocol's tail (200 to 179 ms) and partly processor time (5.5 to 3.2 s a step).
 - [outcome-protocol.md](outcome-protocol.md): votes on a tree, with a log only for failures, give each step one outcome and keep the store off a healthy step's path.
 - [counting-calls.md](counting-calls.md): a loop that skipped a failed step got wrong sums, so a join now agrees on the highest count of calls.

@@ -86,7 +86,7 @@ The job pays: beside the flow at MTU 1,500, a call of 4 MB takes 1.3 to 2.8 s, w
 ## Polling
 
 A caller polled for 2 ms after every input, so it never slept while frames came. It may now poll for half as long as it has worked, and for 2 ms more if its calls
-are brief. On a busy machine, at an MTU of 1,500, in processor seconds for each rank and GiB:
+are brief ([later, twice as long](sleeping.md)). On a busy machine, at an MTU of 1,500, in processor seconds for each rank and GiB:
 
 | | Before | After | Gloo |
 |---|--:|--:|--:|

@@ -25,7 +25,7 @@ Figures are from virtual machines with 32 EPYC cores, unless they say 8, in alte
 **At 4 KiB it was the probes.** On 8 cores, 2 x 4 took 54 us, 41 with detection off, and 43 at `fa5cb70`. It sent 130,000 datagrams where the old code sent 44,000. The old detector took any MTU over 10,000 for a loopback and hardly probed it,
 and that guess had been removed. A job whose addresses are all on the loopback now sends heartbeats and no trains: 39 us against 41. This does nothing for real NICs. A caller that polls also no longer runs the engine when nothing has come, which gave 54 to 49 us.
 
-**At 64 MiB we have not found it.** On 8 cores there is no gap (2 x 4: 20.9 ms for both; 7 x 1: 38.0 against 38.8), and the two profiles there differ only in that the new code sleeps more. On 32 cores we tried two designs, and a diagnosis:
+**At 64 MiB we did not find it** until [later](sleeping.md). On 8 cores there is no gap (2 x 4: 20.9 ms for both; 7 x 1: 38.0 against 38.8), and the two profiles there differ only in that the new code sleeps more. On 32 cores we tried two designs, and a diagnosis:
 
 | | 16 x 1, ms | 2 x 8, ms |
 |---|--:|--:|
@@ -58,7 +58,7 @@ Half the queue once cost a lone rank's second NIC a tenth. Ten runs now took 132
 | 8 x 1 | **3.69**, 23% | 2.12, 13% |
 | 8 x 4 with no segmentation offload, one run | **15.9, 87%**, in calls of 285 ms | 10.9, 20%, in calls of 842 ms |
 
-**So Gloo's figure is missed.** [The earlier comparison](congestion-control.md#polling), which met it at 8 x 4, was on a loaded machine of another kind. Gloo fills the 12 ms queue and is woken seldom. We aim for 1.5 ms.
+**So Gloo's figure was missed,** and [8 x 4 has since drawn level](sleeping.md#waiting-for-a-link). [The earlier comparison](congestion-control.md#polling), which met it at 8 x 4, was on a loaded machine of another kind. Gloo fills the 12 ms queue and is woken seldom. We aim for 1.5 ms.
 A second design gives that up: no interleaving of messages, a wait of the whole queue, and no polling took 4.01 to 2.86, which is about Gloo's. It was not kept, since never interleaving makes a step on slow links [a third slower](congestion-control.md#options).
 
 ## Buffers that the library allocates
