@@ -59,6 +59,8 @@ That drift has [since been mended](scheduler.md#a-queue-of-its-own-making), and 
 | Exact | 1.21, 1.20, 1.20, 1.20 | 1.24, 1.22 |
 | `ordered` | 1.02 to 1.03 | 1.03, 1.03 |
 
+With that priority, exact sums on 512 servers take 1.21 and 1.20.
+
 ## How we know that it is right
 
 - `layer.rs` writes and reads every pair of mantissa lengths with every width of exponent, and every count of words with every shortest length. All instruction sets must write the same bytes.
