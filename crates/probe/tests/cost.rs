@@ -116,8 +116,9 @@ fn acknowledgements_stand_in_for_heartbeats() {
         job.run(MS);
     }
     let probed_at = &job.star.hosts[0].probed_at;
-    let lone = probed_at.chunk_by(|&a, &b| b - a < MS).filter(|it| it.len() < 32).count();
-    assert!(lone == 0 && !probed_at.is_empty(), "{lone} of {}", probed_at.len());
+    // A heartbeat in every round would make 25.
+    let wakes = probed_at.chunk_by(|&a, &b| b - a < MS).count();
+    assert!((1..20).contains(&wakes), "{wakes}");
     assert!(job.detect(up(1.0)) < 200);
 }
 
