@@ -329,8 +329,8 @@ impl<C: Carrier> Multipath<C> {
             let has_changed = if stands || fault.is_none() {
                 usage.retain(|it| it.nic != link);
                 stands && fault.is_none()
-            } else if fault.is_some_and(|(it, _)| it.symptom == Symptom::Slow) {
-                // Its monitor has already found that it cannot carry its share.
+            } else if fault.is_some_and(|(it, is_fresh)| is_fresh && it.symptom == Symptom::Slow) {
+                // Its monitor has just found that it cannot carry its share. An older finding may have ended.
                 true
             } else if let Some(usage) = usage.iter_mut().find(|it| it.nic == link) {
                 usage.is_avoided(now, homes.len(), rails) && self.health.is_in_service(link)
@@ -340,9 +340,7 @@ impl<C: Carrier> Multipath<C> {
             };
             let version = last.map_or(0, |it| it.version).saturating_add(1);
             let verdict = Verdict { link, judge, version, fault: fault.map(|(it, _)| it) };
-            // An old verdict that matters again, because a sibling has mended, may be about to be withdrawn.
-            let is_fresh = fault.is_none_or(|(it, is_news)| is_news || it.symptom != Symptom::Slow);
-            updates.extend(has_changed.then_some(HealthUpdate { verdict, is_fresh }));
+            updates.extend(has_changed.then_some(HealthUpdate { verdict, is_fresh: true }));
         }
         self.hear(now, updates, HeardFrom::Firsthand);
     }

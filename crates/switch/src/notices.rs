@@ -28,7 +28,12 @@ impl Switch {
     pub(crate) fn fault(&self, port: u32) -> Option<LinkFault> {
         let own = self.ports[port as usize].watch.fault();
         let shared = self.own_fault.filter(|_| port < self.host_ports || self.host_ports == 0);
-        own.or(shared)
+        self.failure(port).or(shared).or(own)
+    }
+
+    /// A link's own fault, unless that is only an impairment, which hosts may bear and so must not hide its leaf's.
+    fn failure(&self, port: u32) -> Option<LinkFault> {
+        self.ports[port as usize].watch.damping().fault().filter(|it| !it.symptom.is_impairment())
     }
 
     /// Records a new verdict on `port`, for the hosts and for whoever manages the switch.
@@ -57,7 +62,7 @@ impl Switch {
         if changed || fault.is_some() != self.own_fault.is_some() {
             self.own_fault = fault;
             for port in 0..self.port_count {
-                if self.ports[port as usize].watch.damping().is_healthy() {
+                if self.failure(port).is_none() {
                     self.announce(now, port);
                 }
             }
