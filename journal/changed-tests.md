@@ -825,3 +825,7 @@ on which the unruly callers' checker relies, and that an exit's witnesses may be
 `time_to_a_verdict`'s snapshot was stored again when [payload became evidence](payload-as-evidence.md). Its seeds, faults and assertions are as they were. The model's NIC now also tells its prober of acknowledgements, as the real one does.
 In direct mode the worst of 0.5% fell from 117 and 50 ms to 31 and 37, and the loss of all large frames rose from 41 to 51. A resting link's medians rose from 113 and 163 ms to 201 and 223, and its worst went from 741 and 724 to 345 and 784.
 A resting NIC's rate of probes did not change, and seven seeds' median of such a wait varies by about 70 ms. No second reader has checked this yet.
+
+## Known failures, after the campaign at `48f59e9`
+
+Leisurely seed 980 failed there, and the system was mended; it and 7915, which now passes, have joined the seeds in `campaign.rs` that must pass. Seed 96341 newly leaves a healthy link without payload for a step, as 31062 and 44637 do, and is listed with them.

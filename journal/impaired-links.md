@@ -48,3 +48,13 @@ The four seeds now take 16, 38, 664 and 304 ms. Over the whole campaign the gain
 link that should be left is now left half a second later, and these runs last only two seconds. That was measured while slow links were counted too.
 
 **The price.** A link that is already impaired and then dies is named after 140 ms and not 40. The scheduler leaves it in a few round trips all the same.
+
+## Three more cases, from a later campaign
+
+| Seed | What happened | Mend |
+|---|---|---|
+| Leisurely 980 | A leaf was slow for 0.2 s. Each link's own verdict, which hosts could bear, hid the leaf's, which they could not. So the links were left a second later, as their own verdicts ended | The leaf's failure is told in place of a link's impairment |
+| Regret 3000627 | All links were slow for 60 ms in every 430. The first to end its hold-down made the others' old verdicts matter, and 31 were left | Only a fresh verdict of slowness is taken at once, and an old one is counted as lateness is. 12 were left, and the last steps took 19 ms and not 30 |
+| Regret 3000565 | A link that lost 0.14% was left for one at 6% of its rate, which cost 11.7 times | A slow link counts as losing 0.5%, so it is not clearly better. It still costs 5.8 times, since another server has left its link on the good rail |
+
+We first put seed 980 down to the second cause, and that mend did nothing for it.

@@ -23,6 +23,8 @@ use crate::LinkEvent;
 const LEAST_FAULTY_FACTOR: u32 = 4;
 /// A link that has failed is no culprit unless it loses this many times as much as its server's best.
 const ALIKE_FACTOR: u32 = 3;
+/// A slow link, which may have almost none of its rate left, is no better than one that loses this much.
+const SLOW_PPM: u32 = 5_000;
 /// Under go-back-N, a degraded link that loses this much slows a step more than its absence would.
 const GO_BACK_N_PPM: u32 = 2_000;
 /// For how long after hearing a verdict a rank may still send it as fresh.
@@ -291,9 +293,11 @@ impl Health {
         self.faults(link).map(|(fault, _)| fault.loss_ppm.max(fault.delay_us)).max()
     }
 
-    /// What a link that has not failed is known to lose.
+    /// What a link that has not failed is known to lose, or counts as losing.
     fn mild_loss_ppm(&self, link: NicId) -> u32 {
-        let losses = self.heard(link).filter_map(|it| Some(it.verdict.fault?.loss_ppm));
+        let faults = self.heard(link).filter_map(|it| it.verdict.fault);
+        let losses =
+            faults.map(|it| if it.symptom == Symptom::Slow { SLOW_PPM } else { it.loss_ppm });
         losses.max().unwrap_or(0).min(HOPELESS_PPM)
     }
 
@@ -395,6 +399,22 @@ mod tests {
         assert_eq!(left([drained, late(3), mild(3000)]), (vec![0, 1], false));
         assert_eq!(left([late(20), late(21), late(19)]), (vec![], true));
         assert_eq!(left([late(100), late(3), lossy]), (vec![0], true));
+    }
+
+    #[test]
+    fn a_slow_link_is_not_clearly_better_than_one_that_loses_a_little() {
+        for (loss_ppm, is_left) in [(5000, false), (50_000, true)] {
+            let mut health = health();
+            for (link, symptom) in (0..).zip([Symptom::Lossy, Symptom::Slow, Symptom::Slow]) {
+                let (direction, loss_ppm) = (Direction::Both, if link == 0 { loss_ppm } else { 0 });
+                let fault =
+                    Some(LinkFault { symptom, direction, loss_ppm, delay_us: 0, hold_ms: 0 });
+                let verdict = Verdict { link, judge: VerdictSource::Switch, version: 1, fault };
+                health.learn(LATER, HealthUpdate { verdict, is_fresh: true });
+            }
+            health.review(LATER, 0, drop);
+            assert_eq!(health.is_in_service(0), !is_left);
+        }
     }
 
     #[test]

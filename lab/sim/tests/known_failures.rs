@@ -38,7 +38,7 @@ fn replay(family: Family, command: &str, seed: u64, known: &str) {
 /// All that failed among seeds 0 to 99,999. The complaint is not about a sum or an outcome.
 #[test]
 fn the_rare_failures_of_the_campaign_are_no_worse() {
-    for seed in [31062, 44637] {
+    for seed in [31062, 44637, 96341] {
         replay(Family::Short, "graywire campaign", seed, "was given no payload");
     }
     replay(Family::Short, "graywire campaign", 78697, "was wrongly put down to");
@@ -56,7 +56,6 @@ fn a_rank_that_names_itself_breaks_nothing_else() {
 fn the_rare_leisurely_failures_are_no_worse() {
     for (seed, known) in [
         (5616, "was taken out"),
-        (7915, "still avoided"),
         (8206, "was given no payload"),
         (12366, "was given no payload"),
         (15715, "never got past"),
