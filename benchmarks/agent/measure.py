@@ -211,7 +211,9 @@ class Run:
                 it for it in json.loads(machine.shell("tc -s -j qdisc")) if it["kind"] == "tbf"
             ]
             rows.append((number, machine.shell(fetch), queues, agents.processor_s(number)))
-        everyone = self.gather({"rows": rows, "verdicts": self.verdicts, "stalls": self.clock.stalls})
+        everyone = self.gather(
+            {"rows": rows, "verdicts": self.verdicts, "stalls": self.clock.stalls}
+        )
         for number, metrics, queues, processor_s in sorted(everyone["rows"]):
             print(f"machine {number}: {describe(metrics)}")
             worst = max(it["drops"] / (it["drops"] + it["packets"]) for it in queues)
