@@ -829,3 +829,4 @@ A resting NIC's rate of probes did not change, and seven seeds' median of such a
 ## Known failures, after the campaign at `48f59e9`
 
 Leisurely seed 980 failed there, and the system was mended; it and 7915, which now passes, have joined the seeds in `campaign.rs` that must pass. Seed 96341 newly leaves a healthy link without payload for a step, as 31062 and 44637 do, and is listed with them.
+Leisurely seeds 7201 and 7473 failed at `6a79d9f`; the system was mended, and they must now pass too. Seed 7121 fails as 15715 does, and did before: a communicator of one rank is killed and repeats its steps.

@@ -27,6 +27,9 @@ Every train was traced, in about 300 onsets of 0.5%, on machines of one core.
 | The test after a rest counted as a false alarm, so the next second's tests were stricter and slower | It does not, unless it lost a probe |
 | On a lossy network the cost was in wake-ups: 90 messages a second from each machine, of one to ten probes | An acknowledgement serves as a heartbeat, so probes beside payload wait until they make a whole train |
 
+At first a decision stood for as long as its test was open. After a burst of loss on all links, the siblings' losses excused it until they were forgotten, and healthy links were then left seconds later
+(leisurely seeds 7201 and 7473). Letting 256 further probes end a decision made one test take 143 ms and not 37, and 768 did not mend 7201. A decision now stands for 500 ms. The results below predate that.
+
 ## Results
 
 Bold figures miss. No healthy link was left in any run.

@@ -118,6 +118,14 @@ On seeds 0 to 99, against the build before the scheduler, runs with detection of
 [Two defects](small-messages.md) were mended after this run. Two more changes did nothing for 103 draws with late, slow, stalling or busy links: sending a slow path's messages again as early as a backup's (1.003), and leaving
 rails that take twice the second best's time out of the standard (1.001).
 
+Seeds 4,000,000 to 4,000,999, also never run before, were simulated at `6a79d9f`, which has those mends, [priority for acknowledgements](priority.md) and [three more](impaired-links.md#three-more-cases-from-a-later-campaign):
+
+| Median | Ninth decile | 99th centile | Worst | Over 1.10 | Over 1.25 |
+|--:|--:|--:|--:|--:|--:|
+| 1.006 | 1.17 | 1.64 | 8.3 | 149 | 67 |
+
+All finished, with no wrong answer or false reroute. In each of the three worst, three links are 11 to 50 ms late and the hosts judge, so nothing is re-planned.
+
 **In direct mode** (`--set fabric.switches=plain --set job.transport=selective`), seeds 2,000 to 2,199 had 46 over 1.10 and 17 over 1.25 at `f0026c1`, and the worst was 3.3. Hosts alone give no verdict on a slow or late link, so there is
 no re-plan. And where a switch's queue holds only 32 frames, their probes doubled the drops and cost 10 to 30% with no fault at all.
 

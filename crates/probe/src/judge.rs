@@ -181,7 +181,7 @@ impl Judge {
             let rates = self.hypotheses(kind);
             self.tests[kind]
                 .iter_mut()
-                .for_each(|test| test.add(target, counts, outcome.is_prompt, rates));
+                .for_each(|test| test.add(now, target, counts, outcome.is_prompt, rates));
             self.decide(now, kind);
         }
         opened
@@ -191,6 +191,7 @@ impl Judge {
         let (rates, direction) = (self.hypotheses(kind), self.direction_of(kind));
         let wait = CONTROL_WAIT + 4 * self.sessions[0].base_round_trip().min(CONTROL_WAIT / 4);
         let Some(test) = &mut self.tests[kind] else { return };
+        test.expire(now);
         if test.asked_at.is_none() && test.is_promising(rates) {
             test.asked_at = Some(now);
             if self.damping.is_healthy() {

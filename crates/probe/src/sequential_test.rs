@@ -7,6 +7,8 @@
 //! A train that was late may have met a managed queue, or only a busy processor. It counts once the same reflector's
 //! prompt trains, or two others', have lost a probe too, which a queue's never do.
 
+use std::time::Duration;
+
 use graywire_wire::Time;
 
 use crate::session::Counts;
@@ -20,6 +22,8 @@ const TO_FAIL: f32 = 9.0;
 /// A link that loses a little is tested again and again, and each test is a chance of error. The first after a clean
 /// spell is only one chance, so it may take more of the risk (alpha spending: Lan and DeMets, 1983): about one in 700.
 const TO_FAIL_FIRST: f32 = 6.0;
+/// For how long a reflector's decision stands while the others make theirs.
+const DECISION_STANDS: Duration = Duration::from_millis(500);
 /// The ratio at which a test is worth hurrying for, if a loss is a surprise and if it is not.
 const PROMISING: [f32; 2] = [3.0, 6.0];
 /// The ratio that passes a link in service, after 1,400 clean probes, and one that is to return, after 3,000.
@@ -67,6 +71,7 @@ struct Evidence {
     /// What `all` was when it said most against the link. Wald's test ends when it reaches its bound, so the trains that
     /// were on their way by then do not undo that.
     worst: Counts,
+    worst_at: Time,
 }
 
 /// One test, of one size of frame in one direction.
@@ -97,7 +102,14 @@ impl SequentialTest {
         self.targets.iter().map(|&(target, _)| target)
     }
 
-    pub fn add(&mut self, target: usize, counts: Counts, is_prompt: bool, rates: Hypotheses) {
+    pub fn add(
+        &mut self,
+        now: Time,
+        target: usize,
+        counts: Counts,
+        is_prompt: bool,
+        rates: Hypotheses,
+    ) {
         self.owed_probes -= counts.probes;
         self.is_precaution &= counts.lost == 0.0;
         for (_, it) in self.targets.iter_mut().filter(|it| it.0 == target) {
@@ -106,9 +118,15 @@ impl SequentialTest {
                 it.prompt += counts;
             }
             if rates.log_ratio(it.all) > rates.log_ratio(it.worst) {
-                it.worst = it.all;
+                (it.worst, it.worst_at) = (it.all, now);
             }
         }
+    }
+
+    /// Lets later trains count against the decisions that have stood for long, since that loss may have ended.
+    pub fn expire(&mut self, now: Time) {
+        let old = self.targets.iter_mut().filter(|it| now - it.1.worst_at > DECISION_STANDS);
+        old.for_each(|(_, it)| it.worst = it.all);
     }
 
     pub fn forget(&mut self, target: usize) {
@@ -169,7 +187,7 @@ impl SequentialTest {
 
     fn ratios(&self, rates: Hypotheses) -> impl Iterator<Item = (usize, f32)> {
         let prompt_losers = self.targets.iter().filter(|it| it.1.prompt.lost > 0.0).count();
-        self.targets.iter().map(move |&(target, Evidence { all, prompt, worst })| {
+        self.targets.iter().map(move |&(target, Evidence { all, prompt, worst, .. })| {
             let ratio = Some(rates.log_ratio(worst)).filter(|&it| it >= self.part(rates));
             let ratio = ratio.unwrap_or(rates.log_ratio(all));
             (target, if prompt.lost > 0.0 || prompt_losers >= 2 { ratio } else { ratio.min(0.0) })

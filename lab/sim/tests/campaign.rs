@@ -61,7 +61,7 @@ fn seeds_in_which_word_was_held_up_on_its_way() {
 
 #[test]
 fn seeds_with_an_uplink_that_was_only_serving_its_hold_or_a_link_that_never_returned() {
-    replay(Family::Leisurely, [504, 549, 835, 916, 980, 7915, 15_330]);
+    replay(Family::Leisurely, [504, 549, 835, 916, 980, 7201, 7473, 7915, 15_330]);
     replay(Family::Patient, [504, 549, 835, 916]);
 }
 
