@@ -77,7 +77,8 @@ Segmentation offload is off, so that frames are lost singly, which is hard on TC
 
 On a quiet machine, at `b54506c` and with a timeout of 5 s, a kill cost 1.30 s against Gloo's 1.13, so the next all-reduce did not make it up. Timing the parts of a new quorum showed
 that 50 ms or more went to starting Python and importing the package, only to run the store. The store's process now loads the extension alone, and a quorum of two takes 19 ms, against Gloo's 20.
-[The README](../README.md#measured) has the present figures.
+That did not show in the result. At `48f59e9` a kill still cost 1.30 s against 1.16, and a pause 5.17 against 5.14, so **the aim of being no worse is missed for a kill.** The longest step is
+shorter than Gloo's in both cases (1,342 ms against 1,389, and 5,210 against 5,462), but the measure takes off one usual step, and Graywire's is about 115 ms shorter. [The README](../README.md#measured) has the other figures.
 
 Two things misled us. With the lighthouse's shortest wait, 100 ms, three replicas took turns in a quorum of two for ever. And two replicas step faster than three, which
 at first hid much of Gloo's loss, so a lost replica is now measured against the steps that follow it.
@@ -96,3 +97,5 @@ The kernel has 43% in all, with 190,000 wake-ups in a run. No function has 5%.
 | Slow the links when cores are few | Not done: it is a change of scenario by another name |
 | Let the judge pass a ratio against such a twin | Not done: it would pass a library that did nothing |
 | **Run real processes, and if their ratios are no evidence, simulate as well** | Chosen. The first run shows the sums, the reroute and the switch's memory. The second takes 4 s and shows 1.105 times, and says that it is simulated |
+
+At `48f59e9`, a fault-free step on two idle cores took 132 ms in one run, which is still "unsure". On four, real processes held P3 at 1.098 times, and on eight at 1.087 and 1.095.
