@@ -808,13 +808,13 @@ before the root's commit of the join waits for the next join, [as it was designe
 **The test was wrong** to assume that one rank's return from `init` means that all have returned. It now waits for that at a barrier outside the library, as its neighbours in that file do, and then 0 of 25 hung.
 Its calls, assertions and limits are the same. The guarantees had this limit for a recovery only, and now have it for the first join too.
 
-**Second reader.** Sound as a test of fencing: only rank 0 asserts anything, the barrier comes before its first call, and no document promised that ranks leave `init` together. But the hang was the library's, and **it is not mended.**
+**Second reader.** Sound as a test of fencing: only rank 0 makes a call, the barrier comes before its first call, and no document promised that ranks leave `init` together. But the hang was the library's, and **it is not mended.**
 With rank 1 starved, its `init` raised `TimedOut` at the join's timeout in 12 runs of 12, while the other three had joined. That is 600 s by default, and the test waits 120. No call had a wrong outcome.
-Limit 5 has grown by this case, since it had covered only a rank that was paused or cut off, and no test now meets it.
+Limit 5 has grown by this case, since it had covered only a rank that was paused or cut off, and this test no longer meets it.
 
 ## Other changes from `f5db821` to `8056762`
 
-**Second reader.** Seed 15330 is stricter, as it must now pass. Two planted bugs changed only in their context lines. The two new tests of late links replace nothing. `bad_link.py` is a benchmark, and waits longer for Graywire's rivals.
+**Second reader.** Seed 15330 is stricter, as it must now pass. Two planted bugs changed only in their context lines, and are still caught, by 90 and 49 seeds of 1,000. The two new tests of late links replace nothing. `bad_link.py` is a benchmark, and waits longer for Graywire's rivals.
 Seed 78697 joined the known failures in `0a25c94`, with no note. No test had run it, so nothing is looser, but it is an unmended failure: its error blames a slow network, and the judge rejects that cause. Its sums and outcomes are right.
 
 **The rewritten guarantees** (`1cf5dba`) were compared with the old, sentence by sentence. No promise was weakened, apart from limit 5 above. Two cases had been dropped, and are back: that a dead process's calls beyond the others' are forgotten,
@@ -824,9 +824,15 @@ on which the unruly callers' checker relies, and that an exit's witnesses may be
 
 `time_to_a_verdict`'s snapshot was stored again when [payload became evidence](payload-as-evidence.md). Its seeds, faults and assertions are as they were. The model's NIC now also tells its prober of acknowledgements, as the real one does.
 In direct mode the worst of 0.5% fell from 117 and 50 ms to 31 and 37, and the loss of all large frames rose from 41 to 51. A resting link's medians rose from 113 and 163 ms to 201 and 223, and its worst went from 741 and 724 to 345 and 784.
-A resting NIC's rate of probes did not change, and seven seeds' median of such a wait varies by about 70 ms. No second reader has checked this yet.
+A resting NIC's rate of probes did not change, and seven seeds' median of such a wait varies by about 70 ms.
+
+**Second reader.** Sound. With 100 seeds in place of seven, a resting link's medians are 167 and 163 ms before the change, and 141 and 163 after it, so the rise is chance. The model's change mirrors the NIC's.
+
+The first form of `acknowledgements_stand_in_for_heartbeats` passed even when the prober was told of no acknowledgement. That of `9158d79` then fails, with 25 wake-ups, so it is stricter.
 
 ## Known failures, after the campaign at `48f59e9`
 
 Leisurely seed 980 failed there, and the system was mended; it and 7915, which now passes, have joined the seeds in `campaign.rs` that must pass. Seed 96341 newly leaves a healthy link without payload for a step, as 31062 and 44637 do, and is listed with them.
 Leisurely seeds 7201 and 7473 failed at `6a79d9f`; the system was mended, and they must now pass too. Seed 7121 fails as 15715 does, and did before: a communicator of one rank is killed and repeats its steps.
+
+**Second reader.** Four more seeds must pass, which is stricter. Listing 96341 loosens no test, since none ran it, but it is a new failure of P4 that was recorded and **not mended.** At `48f59e9` it makes only that complaint. Seed 7121 is in no list.

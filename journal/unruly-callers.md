@@ -69,3 +69,37 @@ Step numbers, causes and the needless fence have [since been mended](counting-ca
 
 [An epoch that goes on](resuming.md) had been checked with two members. With three, two calls and two freezes, every property holds in a chain (15.8 million states) and in a star (33.6 million).
 With a vote poll and one freeze every safety property holds too (6.6 million), but that is too small for a call to fail after the epoch has gone on, so it is not kept as a test. With two freezes that check was stopped after nine minutes, unfinished.
+
+## The check after the last fixes
+
+Someone who wrote none of the library listed the promises of the README and the guarantees, and ran this trial and part of the audit once at `a54cdb9`, on 32 cores that other work shared.
+Here seeds 12, 21, 22 and 23 ran over UDP, and 24 over libfabric's `tcp`, through 1,021 faults at a load of 22 to 38. **All five passed.** Of `audit/run`, 16 of its 37 trials ran with seed 1, at a load of 10 to 34. **One failed.**
+
+| Promise | Judged here | In the audit's trials | Broken |
+|---|--:|--:|--:|
+| P1: the exact sum; here also of each rank's n-th call | 290,846 | 85,480 | 0 |
+| P1: other collectives | | 53,426 | 0 |
+| P2: never OK on one rank and Failed on another | 120,507 | 18,744 | 0 |
+| P2: one step number and one cause | 33,196 | 215 | 0 |
+| P2: an error leaves the buffer intact | 129,253 | 2,622 | 0 |
+| P2: by the deadline | 369,570 | 140,242 | 0 |
+| P2: fenced only with cause | | 99 | 0 |
+| P2: the error names the culprit | | 182 | 0 |
+| P2: an exit is told in 500 ms | | 95, in at most 87 ms | 0 |
+| Messages arrive whole, in order and once | 44,707 | | 0 |
+| No call fails while a path is left | 67,961 | | 0 |
+| The job goes on once the faults end | 150 | 163 | 0 |
+| P3: a link is left in 200 ms | | 35, in at most 122 ms | 0 |
+| P3: a flapping link is left, and kept out | | 171 | 0 |
+| P3: then within 15% | | 10 | **1** |
+| P4: at most one needless reroute | | 12 short trials, with none | 0 |
+| P5: 32 KB | | 4,444 readings | 0 |
+
+**The miss** was in `gray-links`, at the last of ten faults: 165 ms a call before it and 191 after, or 15.9%. Calls had taken about 105 ms until two seconds before that fault, and the load was rising from 25 to 34, so other work is the likely cause.
+That is not proven, and the trial was not run again. Two lossy links of an idle job, which are owed no 200 ms, were left in 55 and 800 ms. The checker left out 228 failed calls that a successor's join forgot, and none for [an unseen successor](changed-tests.md#a-successor-that-left-no-trace).
+
+The same runs had all passed at `48f59e9`, before the last mends, with 277,381 sums here and at most 13.5% in `gray-links`. At `9fd884e` this trial had no wrong sum in 397,119, but seed 12 gave two causes for 2 of 6,374 failed calls,
+after which the checker was changed, and one call over libfabric was 11 ms late at a load of 100.
+
+**Not tried:** P4 for an hour; agents, PyTorch, GPUs and NCCL's plugin; `ordered` sums, lent buffers and a stranger's replays; the loss of the default store; separate machines; more than 32 ranks.
+The trials were `gray-links`, `congestion`, `flapping`, `network`, `processes`, `embedded`, `direct`, and `direct-` with `busy`, `links`, `congestion`, `tenant`, `idle`, `watched`, `waking`, `flapping` and `flapping-4`.
