@@ -836,3 +836,5 @@ Leisurely seed 980 failed there, and the system was mended; it and 7915, which n
 Leisurely seeds 7201 and 7473 failed at `6a79d9f`; the system was mended, and they must now pass too. Seed 7121 fails as 15715 does, and did before: a communicator of one rank is killed and repeats its steps.
 
 **Second reader.** Four more seeds must pass, which is stricter. Listing 96341 loosens no test, since none ran it, but it is a new failure of P4 that was recorded and **not mended.** At `48f59e9` it makes only that complaint. Seed 7121 is in no list.
+
+`ad1021b`, which tightened the rule for an unseen successor, was read by the rule's first author. Each of its three changes can only put more calls among those that are compared, so it is at least as strict. Seed 7121 is now among the known failures.

@@ -50,7 +50,7 @@ fn a_rank_that_names_itself_breaks_nothing_else() {
     replay(Family::Short, "graywire campaign", 112_206, "was wrongly put down to");
 }
 
-/// Those that are known to fail among leisurely seeds 0 to 15,999. In the last, a lone rank is killed and
+/// Those that are known to fail among leisurely seeds 0 to 15,999. In the last two, a lone rank is killed and
 /// repeats its steps, which the simulator does not take for progress.
 #[test]
 fn the_rare_leisurely_failures_are_no_worse() {
@@ -58,6 +58,7 @@ fn the_rare_leisurely_failures_are_no_worse() {
         (5616, "was taken out"),
         (8206, "was given no payload"),
         (12366, "was given no payload"),
+        (7121, "never got past"),
         (15715, "never got past"),
     ] {
         replay(Family::Leisurely, "graywire campaign --leisurely", seed, known);
