@@ -166,6 +166,14 @@ impl Engine {
         }
     }
 
+    /// Completes every request whose result has committed or whose message is whole, however long the copies take. A
+    /// driver must do so, and take the completions, before it drops the engine.
+    pub fn finish_copying_out(&mut self) {
+        for group in self.groups.active.values_mut() {
+            group.copy_to_callers(usize::MAX, &mut self.effects);
+        }
+    }
+
     /// Whether a result or a message is only partly in its caller's buffer.
     pub fn is_copying_out(&self, group: GroupId) -> bool {
         self.groups.get(group).is_some_and(|group| group.is_copying_out())

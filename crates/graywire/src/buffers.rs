@@ -2,10 +2,13 @@
 
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
 
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
-use graywire_engine::{Buffers, SharedBuffer};
+use graywire_engine::{Buffers, Heap, SharedBuffer};
 use graywire_sum::Dtype;
+
+use crate::fork;
 
 /// A type that collectives can carry.
 pub trait Element: Pod + Send {
@@ -37,25 +40,42 @@ impl<T: Element> Buffers for Owned<T> {
 }
 
 /// Elements in memory that [`Communicator::allocate`](crate::Communicator::allocate) has given. An all-reduce of them
-/// is spared two copies, and moves them to another address.
-pub struct SharedVec<T>(pub(crate) Box<SharedBuffer>, pub(crate) PhantomData<T>);
+/// is spared two copies, and moves them to another address. A forked child does not have that memory, and panics if it
+/// does anything with an inherited vector but drop it.
+pub struct SharedVec<T> {
+    pub(crate) buffer: Box<SharedBuffer>,
+    fork_depth: u32,
+    element: PhantomData<T>,
+}
 
 impl<T> SharedVec<T> {
+    pub(crate) fn new(heap: Arc<dyn Heap>, elements: usize) -> Self {
+        let buffer = Box::new(SharedBuffer::new(heap, elements.saturating_mul(size_of::<T>())));
+        Self { buffer, fork_depth: fork::depth(), element: PhantomData }
+    }
+
+    fn check_owner(&self) {
+        assert!(self.fork_depth == fork::depth(), "a shared vector was used after a fork");
+    }
+
     /// The same memory, for a [`Request`](crate::Request) that works in place.
     pub fn into_buffers(self) -> Box<dyn Buffers> {
-        self.0
+        self.check_owner();
+        self.buffer
     }
 }
 
 impl<T: Element> Deref for SharedVec<T> {
     type Target = [T];
     fn deref(&self) -> &[T] {
-        cast_slice(self.0.bytes())
+        self.check_owner();
+        cast_slice(self.buffer.bytes())
     }
 }
 
 impl<T: Element> DerefMut for SharedVec<T> {
     fn deref_mut(&mut self) -> &mut [T] {
-        cast_slice_mut(self.0.bytes_mut())
+        self.check_owner();
+        cast_slice_mut(self.buffer.bytes_mut())
     }
 }

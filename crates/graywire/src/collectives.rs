@@ -1,11 +1,10 @@
 //! The typed calls. Every member must make the same collectives in the same order.
 
 use std::any::Any;
-use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
 
-use graywire_engine::{Call, Done, Request, SharedBuffer};
+use graywire_engine::{Call, Done, Request};
 use graywire_plan::{Collective, Member};
 use graywire_sum::Op;
 
@@ -24,11 +23,10 @@ impl Communicator {
         self.blocking(Collective::AllReduce, op, None, data)
     }
 
-    /// Zeros in this rank's shared memory, which must not be used after a `fork`.
+    /// Zeros in this rank's shared memory, which must not be used after a `fork`. Like a `Vec`, it panics if no
+    /// memory could hold so many.
     pub fn allocate<T: Element>(&self, elements: usize) -> SharedVec<T> {
-        let heap = Arc::clone(&self.driver().identity().heap);
-        let bytes = elements.saturating_mul(size_of::<T>());
-        SharedVec(Box::new(SharedBuffer::new(heap, bytes)), PhantomData)
+        SharedVec::new(Arc::clone(&self.driver().identity().heap), elements)
     }
 
     /// As [`all_reduce`](Self::all_reduce), and quicker for large `data`. Other members may use either.
@@ -42,7 +40,7 @@ impl Communicator {
         let handle = self.run_for(Request::Collective(call, buffers), Duration::MAX);
         let result = handle.wait().map(drop);
         if let Some(Ok(buffer)) = handle.take_buffers().map(|it| (it as Box<dyn Any>).downcast()) {
-            data.0 = buffer;
+            data.buffer = buffer;
         }
         result
     }

@@ -5,6 +5,7 @@
 
 #![allow(unsafe_code)]
 
+use std::mem::ManuallyDrop;
 use std::ops::Deref;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::sync::Once;
@@ -61,6 +62,40 @@ extern "C" fn in_child() {
             libc::dup3(null, number as RawFd, libc::O_CLOEXEC);
         }
         libc::close(null);
+    }
+}
+
+/// A value that only the process which made it may drop. In a child its descriptors' numbers and its addresses may
+/// have been reused, and its locks may be held for ever, so there it is leaked.
+pub struct ProcessLocal<T> {
+    value: ManuallyDrop<T>,
+    depth: u32,
+}
+
+impl<T> ProcessLocal<T> {
+    pub fn new(value: T) -> Self {
+        Self { value: ManuallyDrop::new(value), depth: depth() }
+    }
+
+    /// Whether this is a forked child's copy.
+    pub fn is_inherited(&self) -> bool {
+        self.depth != depth()
+    }
+}
+
+impl<T> Drop for ProcessLocal<T> {
+    fn drop(&mut self) {
+        if !self.is_inherited() {
+            // SAFETY: it is never used again.
+            unsafe { ManuallyDrop::drop(&mut self.value) }
+        }
+    }
+}
+
+impl<T> Deref for ProcessLocal<T> {
+    type Target = T;
+    fn deref(&self) -> &T {
+        &self.value
     }
 }
 

@@ -307,7 +307,7 @@ impl Group {
     }
 
     /// Results and messages have a queue each, so that a long message delays no collective.
-    fn copy_to_callers(&mut self, bytes: usize, effects: &mut Effects) {
+    pub fn copy_to_callers(&mut self, bytes: usize, effects: &mut Effects) {
         self.copy_out.work(bytes, self.membership.id, effects);
         self.point_to_point.copy_out.work(bytes, self.membership.id, effects);
     }

@@ -9,9 +9,11 @@ use std::io::Write;
 use std::sync::Arc;
 
 use graywire_engine::{Cause, Engine, Event, GroupId, NicMap};
-use graywire_wire::{Rank, Verdict};
+use graywire_wire::{Rank, Time, Verdict};
 use serde_json::{Value, json};
 use tracing::Level;
+
+use crate::tuning::SWEEP_INTERVAL;
 
 type Fields = Vec<(&'static str, Value)>;
 
@@ -22,12 +24,14 @@ pub struct Log {
     /// The first epoch to end since each join, until it fails a call here. When a job ends, the first exit ends
     /// its last epoch, and that is no failure.
     unfelt: BTreeMap<GroupId, (u32, Cause)>,
+    /// When a full heap may next be told of.
+    heap_warning_at: Time,
 }
 
 impl Log {
     pub fn new(rank: Rank, map: Arc<NicMap>) -> Self {
         let style = std::env::var("GRAYWIRE_LOG").unwrap_or_default();
-        Self { rank, map, style, unfelt: BTreeMap::new() }
+        Self { rank, map, style, unfelt: BTreeMap::new(), heap_warning_at: Time::ZERO }
     }
 
     pub fn write(&mut self, event: &Event, engine: &Engine) {
@@ -86,6 +90,19 @@ impl Log {
             self.say(Level::ERROR, "failure", fields);
         }
         true
+    }
+
+    /// Tells now and then that the heap is full, for as long as it is.
+    pub fn follow_heap(&mut self, now: Time, is_full: bool, bytes: usize) {
+        if is_full && now >= self.heap_warning_at {
+            self.heap_warning_at = now + SWEEP_INTERVAL;
+            let cause = "calls wait for room in shared memory, and may fail; raise `ulimit -f` and `ulimit -v`";
+            self.say(
+                Level::WARN,
+                "heap-full",
+                vec![("bytes", json!(bytes)), ("cause", json!(cause))],
+            );
+        }
     }
 
     pub fn unreachable(&self, evidence: &str) {

@@ -18,7 +18,7 @@ use super::{Driver, DriverInbox, DriverInput, Identity, sleep};
 use crate::control::{ControlEndpoint, ControlSocket};
 use crate::error::During;
 use crate::flight::Recorder;
-use crate::fork::{self, Unshared};
+use crate::fork::{ProcessLocal, Unshared};
 use crate::join::bootstrap::Bootstrap;
 use crate::join::membership::{self, JobMembership, RankInfo};
 use crate::join::{self, Contact, Process};
@@ -275,7 +275,7 @@ impl Registration {
         let local_ranks = layout.members_of(layout.server_of(rank));
         let (heap, heap_file) =
             SharedHeap::create(local_ranks.len()).during("making shared memory")?;
-        let callers_heap = Arc::new(heap.clone());
+        let callers_heap = Arc::new(heap.downgrade());
         let watched = Monitored {
             neighbours: LocalPeers::new(
                 listener,
@@ -339,13 +339,12 @@ impl Registration {
         };
         Ok(Driver {
             identity: Identity { settings, layout, nics, incarnation, heap: callers_heap },
-            core: Mutex::new(Some(Core::new(parts))),
-            driver_lock: Mutex::new(poller),
-            outer_poller,
-            inbox,
-            completions: Arc::default(),
+            core: ProcessLocal::new(Mutex::new(Some(Core::new(parts)))),
+            driver_lock: ProcessLocal::new(Mutex::new(poller)),
+            outer_poller: ProcessLocal::new(outer_poller),
+            inbox: ProcessLocal::new(inbox),
+            completions: ProcessLocal::new(Arc::default()),
             spin,
-            fork_depth: fork::depth(),
         })
     }
 }

@@ -4,6 +4,8 @@
 //! free, and only touched pages cost memory. A freed block stays *warm*, since a page fault costs
 //! more than filling the page, and the latest freed is reused first, since it is still in cache.
 //! Warm blocks go *cold*, their pages returned, when they lie unused or crowd out other sizes.
+//!
+//! What the file has no room for, as under `ulimit -f`, is put in private memory, which cannot be lent.
 
 #![allow(unsafe_code)]
 
@@ -11,7 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use graywire_engine::{Block, Heap};
@@ -19,6 +21,8 @@ use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
 
 use super::mapping::Mapping;
+use super::private_block::PrivateBlock;
+use crate::fork::ProcessLocal;
 
 /// The start of the file is not the allocator's.
 pub const HEADER_BYTES: usize = 40 << 10;
@@ -29,12 +33,16 @@ const LARGE_BYTES: usize = 16 << 10;
 /// What may stay warm however little is in use.
 const SLACK_BYTES: usize = 4 << 20;
 
-/// How much one call to [`SharedHeap::sweep`] gives back, which takes the kernel under a millisecond.
+/// How much one allocation, trim or sweep gives back, which takes the kernel under a millisecond.
 const SWEPT_BYTES: usize = 2 << 20;
 
 /// A rank's own heap. Clones share it.
 #[derive(Clone)]
 pub struct SharedHeap(Arc<Inner>);
+
+/// The heap as callers allocate from it. It keeps no page alive, and gives private memory once the heap has gone,
+/// or in a forked child.
+pub struct WeakHeap(ProcessLocal<Weak<Inner>>);
 
 struct Inner {
     mapping: Mapping,
@@ -57,6 +65,8 @@ struct FreeLists {
     /// How many blocks have been freed, which serves as a clock, and its reading at the last sweep.
     frees: u64,
     swept_at: u64,
+    /// Whether blocks are no longer freed.
+    is_retired: bool,
 }
 
 #[derive(Default)]
@@ -75,9 +85,13 @@ impl SharedHeap {
         let (address_space, _) = getrlimit(Resource::RLIMIT_AS)?;
         let (file_size, _) = getrlimit(Resource::RLIMIT_FSIZE)?;
         let share = address_space.min(1 << 47) / 4 / ranks as u64;
-        let bytes = share.min(file_size).min(1 << 40) as usize;
-        let (shared, file) = Mapping::create(bytes)?;
-        let mapping = if ranks == 1 { Mapping::private(bytes).unwrap_or(shared) } else { shared };
+        let bytes = share.min(1 << 40);
+        let (shared, file) = Mapping::create(bytes.min(file_size) as usize)?;
+        let private = (ranks == 1).then(|| Mapping::private(bytes as usize).ok());
+        let mapping = private.flatten().unwrap_or(shared);
+        if !mapping.covers(0, HEADER_BYTES) {
+            return Err(io::ErrorKind::OutOfMemory.into());
+        }
         let page_bytes = nix::unistd::sysconf(nix::unistd::SysconfVar::PAGE_SIZE)?;
         let inner = Inner {
             mapping,
@@ -92,9 +106,31 @@ impl SharedHeap {
         &self.0.mapping
     }
 
-    /// The offset of `bytes` of zeros that are never freed.
-    pub fn reserve(&self, bytes: usize) -> usize {
+    pub fn downgrade(&self) -> WeakHeap {
+        WeakHeap(ProcessLocal::new(Arc::downgrade(&self.0)))
+    }
+
+    /// The offset of `bytes` of zeros that are never freed, if there is room.
+    pub fn reserve(&self, bytes: usize) -> Option<usize> {
         self.0.extend(&mut self.0.free_lists.lock(), bytes, LINE_BYTES)
+    }
+
+    /// A block that neighbours can read, if there is room.
+    pub fn allocate_shared(&self, bytes: usize) -> Option<Box<dyn Block>> {
+        let size = (bytes <= self.0.mapping.bytes()).then(|| self.0.size_for(bytes))?;
+        let (offset, size) = self.0.take(size)?;
+        let heap = ProcessLocal::new(self.0.clone());
+        Some(Box::new(HeapBlock { heap, range: offset..offset + bytes, size }))
+    }
+
+    /// Frees no block from now on. Neighbours may still be reading what a rank had lent them when it stopped.
+    pub fn retire(&self) {
+        self.0.free_lists.lock().is_retired = true;
+    }
+
+    /// Returns the pages of some blocks that crowd out other sizes, and says whether there are more.
+    pub fn trim(&self) -> bool {
+        self.0.trim(&mut self.0.free_lists.lock())
     }
 
     /// Shows `block` to `reader`, who may meanwhile [`adopt`](Heap::adopt) parts of it.
@@ -123,9 +159,7 @@ impl SharedHeap {
 
 impl Heap for SharedHeap {
     fn allocate(&self, bytes: usize) -> Box<dyn Block> {
-        let size = self.0.size_for(bytes);
-        let offset = self.0.take(size);
-        Box::new(HeapBlock { heap: self.0.clone(), range: offset..offset + bytes, size })
+        self.allocate_shared(bytes).unwrap_or_else(|| Box::new(PrivateBlock::new(bytes)))
     }
 
     fn adopt(&self, bytes: &[u8]) -> Option<Bytes> {
@@ -134,6 +168,15 @@ impl Heap for SharedHeap {
         // A small part would keep much more memory than it uses.
         let is_most = start + bytes.len() <= block.len() && bytes.len() > block.len() / 2;
         is_most.then(|| block.slice(start..start + bytes.len()))
+    }
+}
+
+impl Heap for WeakHeap {
+    fn allocate(&self, bytes: usize) -> Box<dyn Block> {
+        match (!self.0.is_inherited()).then(|| self.0.upgrade()).flatten() {
+            Some(heap) => SharedHeap(heap).allocate(bytes),
+            None => Box::new(PrivateBlock::new(bytes)),
+        }
     }
 }
 
@@ -147,28 +190,38 @@ impl Inner {
         if size < LARGE_BYTES { LINE_BYTES } else { self.page_bytes }
     }
 
-    fn take(&self, size: usize) -> usize {
+    /// The offset and the size of a block. It is larger than `size` only if the file has no room for a new one.
+    fn take(&self, size: usize) -> Option<(usize, usize)> {
         let free_lists = &mut *self.free_lists.lock();
-        let counted = if size < LARGE_BYTES { 0 } else { size };
-        free_lists.live_bytes += counted;
+        let (offset, size) = (free_lists.reuse(size))
+            .or_else(|| Some((self.extend(free_lists, size, self.alignment(size))?, size)))
+            .or_else(|| free_lists.reuse(free_lists.least_free_size(size)?))?;
+        free_lists.live_bytes += if size < LARGE_BYTES { 0 } else { size };
         free_lists.peak_bytes = free_lists.peak_bytes.max(free_lists.live_bytes);
-        let free = free_lists.sizes.entry(size).or_default();
-        if let Some((_, offset)) = free.warm.pop_back() {
-            free.cooled_bytes *= usize::from(!free.warm.is_empty());
-            free_lists.warm_bytes -= counted;
-            return offset;
-        }
-        let cold = free.cold.pop();
-        // Without this, a job that moved from one size to another would keep the peak of each.
+        self.trim(free_lists);
+        Some((offset, size))
+    }
+
+    /// Without this, a job that moved from one size to another would keep the peak of each.
+    fn trim(&self, free_lists: &mut FreeLists) -> bool {
+        let mut trimmed_bytes = 0;
         while free_lists.live_bytes + free_lists.warm_bytes
             > free_lists.peak_bytes * 3 / 2 + SLACK_BYTES
-            && self.cool_oldest(free_lists, u64::MAX).is_some()
-        {}
-        cold.unwrap_or_else(|| self.extend(free_lists, size, self.alignment(size)))
+            && let Some(bytes) = self.cool_oldest(free_lists, u64::MAX)
+        {
+            trimmed_bytes += bytes;
+            if trimmed_bytes >= SWEPT_BYTES {
+                return true;
+            }
+        }
+        false
     }
 
     fn give(&self, offset: usize, size: usize) {
         let free_lists = &mut *self.free_lists.lock();
+        if free_lists.is_retired {
+            return;
+        }
         if size >= LARGE_BYTES {
             free_lists.live_bytes -= size;
             free_lists.warm_bytes += size;
@@ -177,15 +230,12 @@ impl Inner {
         free_lists.frees += 1;
     }
 
-    fn extend(&self, free_lists: &mut FreeLists, bytes: usize, alignment: usize) -> usize {
+    fn extend(&self, free_lists: &mut FreeLists, bytes: usize, alignment: usize) -> Option<usize> {
         let offset = free_lists.frontier.next_multiple_of(alignment);
-        // Like any allocator's, this failure cannot be handled; the driver makes it an error.
-        assert!(
-            self.mapping.covers(offset, bytes),
-            "the shared heap has no room for {bytes} bytes"
-        );
-        free_lists.frontier = offset + bytes;
-        offset
+        self.mapping.covers(offset, bytes).then(|| {
+            free_lists.frontier = offset + bytes;
+            offset
+        })
     }
 
     /// Makes some of the oldest warm block cold, if it was freed `before` that count, and says how much.
@@ -207,8 +257,26 @@ impl Inner {
     }
 }
 
+impl FreeLists {
+    /// The offset and the size of a free block of just this size.
+    fn reuse(&mut self, size: usize) -> Option<(usize, usize)> {
+        let free = self.sizes.get_mut(&size)?;
+        let Some((_, offset)) = free.warm.pop_back() else {
+            return Some((free.cold.pop()?, size));
+        };
+        free.cooled_bytes *= usize::from(!free.warm.is_empty());
+        self.warm_bytes -= if size < LARGE_BYTES { 0 } else { size };
+        Some((offset, size))
+    }
+
+    fn least_free_size(&self, least: usize) -> Option<usize> {
+        let mut sizes = self.sizes.range(least..);
+        sizes.find(|(_, free)| free.warm.len() + free.cold.len() > 0).map(|(&size, _)| size)
+    }
+}
+
 struct HeapBlock {
-    heap: Arc<Inner>,
+    heap: ProcessLocal<Arc<Inner>>,
     range: Range<usize>,
     size: usize,
 }
@@ -236,89 +304,11 @@ impl Block for HeapBlock {
 
 impl Drop for HeapBlock {
     fn drop(&mut self) {
-        self.heap.give(self.range.start, self.size);
+        if !self.heap.is_inherited() {
+            self.heap.give(self.range.start, self.size);
+        }
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use std::fs::File;
-    use std::os::unix::fs::MetadataExt;
-
-    use super::*;
-
-    fn filled(heap: &SharedHeap, bytes: usize, value: u8) -> Bytes {
-        let mut block = heap.allocate(bytes);
-        (*block).as_mut().fill(value);
-        block.freeze(bytes)
-    }
-
-    fn resident_mib(file: &File) -> u64 {
-        (file.metadata().unwrap().blocks() * 512) >> 20
-    }
-
-    #[test]
-    fn live_blocks_survive_their_neighbours_going_cold() {
-        for ranks in [1, 2] {
-            let (heap, _) = SharedHeap::create(ranks).unwrap();
-            let sizes = (0..200).map(|n| n * n * 7 + n % 3);
-            let mut blocks: Vec<_> = sizes.map(|bytes| filled(&heap, bytes, bytes as u8)).collect();
-            blocks.retain(|block| block.len() % 2 == 0);
-            while !heap.sweep() {}
-            while !heap.sweep() {}
-            assert!(blocks.iter().all(|block| block.iter().all(|&byte| byte == block.len() as u8)));
-            drop(heap.allocate(20 << 30));
-        }
-    }
-
-    #[test]
-    fn only_most_of_the_block_on_show_is_adopted() {
-        let (heap, _) = SharedHeap::create(1).unwrap();
-        let (other, mut adopted) = (filled(&heap, 1000, 1), None);
-        heap.while_adoptable(filled(&heap, 1000, 2), |block| {
-            assert_eq!((heap.adopt(&other), heap.adopt(&block[..100])), (None, None));
-            adopted = heap.adopt(&block[100..]);
-        });
-        drop(filled(&heap, 1000, 3));
-        assert_eq!(adopted.unwrap(), [2; 900][..]);
-    }
-
-    #[test]
-    fn a_sweep_gives_memory_back_a_little_at_a_time() {
-        let (heap, file) = SharedHeap::create(2).unwrap();
-        let file = File::from(file);
-        drop(Vec::from_iter((0..512).map(|_| filled(&heap, 64 << 10, 1))));
-        heap.sweep();
-        heap.sweep();
-        assert_eq!(resident_mib(&file), 30);
-    }
-
-    #[test]
-    fn a_large_block_goes_cold_a_little_at_a_time() {
-        let (heap, file) = SharedHeap::create(2).unwrap();
-        let file = File::from(file);
-        drop(filled(&heap, 32 << 20, 1));
-        heap.sweep();
-        heap.sweep();
-        assert_eq!(resident_mib(&file), 30);
-        drop(filled(&heap, 32 << 20, 1));
-        (0..2).for_each(|_| while !heap.sweep() {});
-        assert_eq!(resident_mib(&file), 0);
-    }
-
-    #[test]
-    fn memory_follows_use() {
-        let (heap, file) = SharedHeap::create(2).unwrap();
-        let file = File::from(file);
-        for kib in (64..1024).step_by(40) {
-            let blocks: Vec<_> =
-                (0..(16 << 10) / kib).map(|_| filled(&heap, kib << 10, 1)).collect();
-            drop(blocks);
-            assert!(resident_mib(&file) <= 32, "each size kept its own peak");
-        }
-        while !heap.sweep() {}
-        assert!(resident_mib(&file) >= 15, "blocks in recent use went cold");
-        while !heap.sweep() {}
-        assert_eq!(resident_mib(&file), 0);
-    }
-}
+mod tests;

@@ -8,16 +8,27 @@ use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::ptr::NonNull;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use nix::fcntl::{FcntlArg, SealFlag, fcntl};
 use nix::sys::memfd::{MFdFlags, memfd_create};
-use nix::sys::mman::{MapFlags, MmapAdvise, ProtFlags, madvise, mmap, mmap_anonymous, munmap};
+use nix::sys::mman::{
+    MapFlags, MmapAdvise, ProtFlags, madvise, mmap, mmap_anonymous, mprotect, munlock, munmap,
+};
+
+/// How much more of a mapping is made accessible at a time, and how much is let go of at a time.
+const STEP_BYTES: usize = 16 << 20;
 
 /// A whole file in memory. Only the pages that have been written cost anything.
+///
+/// It is accessible only as far as it has been used, since `mlockall` faults in every page that is. A forked child
+/// does not have it, and may have put memory of its own there, so there it must be neither used nor dropped.
 pub struct Mapping {
     base: NonNull<u8>,
     bytes: usize,
+    accessible_bytes: AtomicUsize,
+    protection: ProtFlags,
     /// How its pages are given back.
     discarding: MmapAdvise,
 }
@@ -51,17 +62,22 @@ impl Mapping {
         let length = NonZeroUsize::new(bytes).ok_or(io::ErrorKind::InvalidData)?;
         let flags = MapFlags::MAP_SHARED | MapFlags::MAP_NORESERVE;
         // SAFETY: the kernel picks an unused address.
-        let base = unsafe { mmap(None, length, protection, flags, file, 0)? };
-        Ok(Self::at(base, bytes, MmapAdvise::MADV_REMOVE))
+        let base = unsafe { mmap(None, length, ProtFlags::PROT_NONE, flags, file, 0)? };
+        Ok(Self::at(base, bytes, protection, MmapAdvise::MADV_REMOVE))
     }
 
-    fn at(base: NonNull<libc::c_void>, bytes: usize, discarding: MmapAdvise) -> Self {
+    fn at(
+        base: NonNull<libc::c_void>,
+        bytes: usize,
+        protection: ProtFlags,
+        discarding: MmapAdvise,
+    ) -> Self {
         // A forked child would pin the pages, and a core dump would fill in all the holes.
         for advice in [MmapAdvise::MADV_DONTFORK, MmapAdvise::MADV_DONTDUMP] {
             // SAFETY: neither changes any contents.
             let _ = unsafe { madvise(base, bytes, advice) };
         }
-        Self { base: base.cast(), bytes, discarding }
+        Self { base: base.cast(), bytes, accessible_bytes: 0.into(), protection, discarding }
     }
 
     /// Memory that no neighbour can map. Unlike a file's, most kernels will give it huge pages.
@@ -71,16 +87,37 @@ impl Mapping {
         let flags = MapFlags::MAP_PRIVATE | MapFlags::MAP_NORESERVE;
         // SAFETY: the kernel picks an unused address, and the advice changes no contents.
         let base = unsafe {
-            let base = mmap_anonymous(None, length, protection, flags)?;
+            let base = mmap_anonymous(None, length, ProtFlags::PROT_NONE, flags)?;
             let _ = madvise(base, bytes, MmapAdvise::MADV_HUGEPAGE);
             base
         };
-        Ok(Self::at(base, bytes, MmapAdvise::MADV_DONTNEED))
+        Ok(Self::at(base, bytes, protection, MmapAdvise::MADV_DONTNEED))
     }
 
-    /// Whether `bytes` at `offset` lie inside.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Whether `bytes` at `offset` lie inside. If so, they are accessible from now on.
     pub fn covers(&self, offset: usize, bytes: usize) -> bool {
-        offset.checked_add(bytes).is_some_and(|end| end <= self.bytes)
+        let Some(end) = offset.checked_add(bytes).filter(|&end| end <= self.bytes) else {
+            return false;
+        };
+        let start = self.accessible_bytes.load(Acquire);
+        end <= start
+            || self.make_accessible(start..end.next_multiple_of(STEP_BYTES).min(self.bytes))
+    }
+
+    #[cold]
+    fn make_accessible(&self, range: Range<usize>) -> bool {
+        // SAFETY: the range lies inside, and neither call changes any contents or takes away any access.
+        let is_done = unsafe {
+            let start = self.base.add(range.start).cast();
+            let _ = munlock(start, range.len());
+            mprotect(start, range.len(), self.protection).is_ok()
+        };
+        self.accessible_bytes.fetch_max(if is_done { range.end } else { 0 }, Release);
+        is_done
     }
 
     /// Where `slice` begins, if it lies inside.
@@ -125,7 +162,15 @@ impl Mapping {
 
 impl Drop for Mapping {
     fn drop(&mut self) {
-        // SAFETY: every view borrows from `self`, so none is left.
+        // The kernel keeps other threads from mapping memory for as long as each call takes.
+        let used_bytes = *self.accessible_bytes.get_mut();
+        for start in (0..used_bytes).step_by(STEP_BYTES) {
+            let bytes = STEP_BYTES.min(used_bytes - start);
+            // SAFETY: every view borrows from `self`, so none is left. A file keeps its contents.
+            let _ =
+                unsafe { madvise(self.base.add(start).cast(), bytes, MmapAdvise::MADV_DONTNEED) };
+        }
+        // SAFETY: as above.
         let _ = unsafe { munmap(self.base.cast(), self.bytes) };
     }
 }

@@ -10,5 +10,6 @@
 pub mod heap;
 pub mod mapping;
 pub mod peers;
+mod private_block;
 pub mod reach;
 pub mod ring_pair;

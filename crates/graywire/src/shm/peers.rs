@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, fence};
 
 use bytes::Bytes;
-use graywire_engine::{BOARD_WORDS, Board, HEAD_BYTES, Heap, Neighbours, Packet};
+use graywire_engine::{BOARD_WORDS, Board, HEAD_BYTES, Neighbours, Packet};
 use graywire_wire::Rank;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -91,6 +91,8 @@ struct Neighbour {
     ring_pair: RingPair,
     loans: FxHashMap<u64, Bytes>,
     next_loan: u64,
+    /// A message whose body the heap has no room for yet, and those after it.
+    unlent: VecDeque<Packet>,
     /// Whether it has been sent a message since the last flush.
     has_messages: bool,
     /// Whether anything was taken from it since then, which may have made room in its ring.
@@ -190,6 +192,7 @@ impl Peers {
             ring_pair,
             loans: FxHashMap::default(),
             next_loan: 0,
+            unlent: VecDeque::new(),
             has_messages: false,
             was_read: false,
             rung_for: 0,
@@ -240,8 +243,19 @@ impl Peers {
     /// wake nobody: their owner reads them before it next allocates.
     pub fn flush(&mut self) {
         for neighbour in &mut self.neighbours {
+            while let Some(message) = neighbour.unlent.pop_front() {
+                if let Err(message) = neighbour.try_lend(&self.heap, message) {
+                    neighbour.unlent.push_front(message);
+                    break;
+                }
+            }
             neighbour.flush(self.heap.mapping());
         }
+    }
+
+    /// Whether messages are waiting for room in the heap.
+    pub fn lacks_room(&self) -> bool {
+        self.neighbours.iter().any(|other| !other.unlent.is_empty())
     }
 
     /// Whether a neighbour has posted anything, or made room for what waits.
@@ -251,7 +265,7 @@ impl Peers {
 
     /// Whether every living neighbour could read all that it was sent even if this rank exited now.
     pub fn is_flushed(&self) -> bool {
-        !self.neighbours.iter().any(|other| other.ring_pair.is_stalled())
+        !self.lacks_room() && !self.neighbours.iter().any(|other| other.ring_pair.is_stalled())
     }
 
     /// Tells the neighbours that this rank's exit is on purpose.
@@ -262,17 +276,27 @@ impl Peers {
 
 impl Neighbour {
     fn lend(&mut self, heap: &SharedHeap, message: Packet) {
+        let result =
+            if self.unlent.is_empty() { self.try_lend(heap, message) } else { Err(message) };
+        self.unlent.extend(result.err());
+    }
+
+    fn try_lend(&mut self, heap: &SharedHeap, message: Packet) -> Result<(), Packet> {
         let mut descriptor: Descriptor = [0; WORDS];
         descriptor[0] = MESSAGE;
         bytemuck::cast_slice_mut(&mut descriptor[4..]).copy_from_slice(&message.head);
         if !message.body.is_empty() {
-            let (offset, body) = in_own_heap(heap, message.body);
+            let (offset, body) = match in_own_heap(heap, message.body) {
+                Ok(found) => found,
+                Err(body) => return Err(Packet { body, ..message }),
+            };
             descriptor[1..4].copy_from_slice(&[self.next_loan, offset as u64, body.len() as u64]);
             self.loans.insert(self.next_loan, body);
             self.next_loan += 1;
         }
         self.ring_pair.push(descriptor);
         self.has_messages = true;
+        Ok(())
     }
 
     fn receive(&mut self, heap: &SharedHeap, deliver: &mut impl FnMut(Rank, Packet)) {
@@ -341,13 +365,13 @@ pub fn ring(mut eventfd: &File) {
 }
 
 /// `body` or a copy of it, and its offset. Lending on a borrowed block would make its safety hang on
-/// a third rank's staying alive.
-fn in_own_heap(heap: &SharedHeap, mut body: Bytes) -> (usize, Bytes) {
+/// a third rank's staying alive. If there is no room for the copy, `body` is given back.
+fn in_own_heap(heap: &SharedHeap, mut body: Bytes) -> Result<(usize, Bytes), Bytes> {
     loop {
         if let Some(offset) = heap.mapping().offset_of(&body) {
-            return (offset, body);
+            return Ok((offset, body));
         }
-        let mut block = heap.allocate(body.len());
+        let Some(mut block) = heap.allocate_shared(body.len()) else { return Err(body) };
         (*block).as_mut().copy_from_slice(&body);
         body = block.freeze(body.len());
     }

@@ -121,7 +121,7 @@ impl LocalPeers {
         if !is_same_user(&socket) {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
-        let half = self.heap.reserve(HALF_BYTES);
+        let half = self.heap.reserve(HALF_BYTES).ok_or(io::ErrorKind::OutOfMemory)?;
         let offer: Offer = [
             own.rank.into(),
             own.incarnation.into(),

@@ -38,6 +38,11 @@ impl Drop for Ranks {
     }
 }
 
+/// Whether this process is one of a job's ranks, and not the test that starts them.
+pub fn is_rank() -> bool {
+    std::env::var_os(IS_RANK).is_some()
+}
+
 pub fn die() {
     raise(Signal::SIGKILL).unwrap();
 }
@@ -72,7 +77,7 @@ impl Job {
 
     /// Passes if `body` returns on every rank that is not killed, and the store then goes away.
     pub fn run(self, body: impl FnOnce(Communicator)) {
-        if std::env::var_os(IS_RANK).is_some() {
+        if is_rank() {
             nix::sys::prctl::set_pdeathsig(Signal::SIGKILL).unwrap();
             return body(Communicator::from_env().unwrap());
         }

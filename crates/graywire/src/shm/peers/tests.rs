@@ -15,7 +15,7 @@ fn end(rank: Rank, incarnation: u32) -> End {
 }
 
 fn connect(a: &mut End, b: &mut End) {
-    let halves = [&a, &b].map(|end| end.peers.heap.reserve(HALF_BYTES));
+    let halves = [&a, &b].map(|end| end.peers.heap.reserve(HALF_BYTES).unwrap());
     let link = |to: &End, ours, theirs| Link {
         process: to.process,
         mapping: Mapping::open(to.file.try_clone().unwrap()).unwrap(),

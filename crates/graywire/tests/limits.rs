@@ -1,0 +1,57 @@
+//! Ranks whose processes have limits and modes that most do not.
+
+mod job;
+
+use std::time::Duration;
+
+use graywire::Error;
+use job::{Job, is_rank, step};
+use nix::sys::mman::{MlockAllFlags, mlockall};
+use nix::sys::resource::{Resource, setrlimit};
+
+fn limit_files(bytes: u64) {
+    if is_rank() {
+        setrlimit(Resource::RLIMIT_FSIZE, bytes, bytes).unwrap();
+    }
+}
+
+#[test]
+fn a_limit_on_files_is_nothing_to_a_lone_rank() {
+    limit_files(8 << 20);
+    Job::of(&[1, 1]).run(|world| step(&world, 0, 4 << 20).unwrap());
+}
+
+#[test]
+fn a_call_that_shared_memory_cannot_hold_fails_and_the_job_goes_on() {
+    limit_files(4 << 20);
+    Job::of(&[2]).run(|world| {
+        let error = step(&world.with_deadline(Duration::from_secs(3)), 0, 4 << 20).unwrap_err();
+        assert!(matches!(error, Error::Failed { .. } | Error::Fenced { .. }), "{error:?}");
+        world.resync().unwrap();
+        step(&world, 1, 10_000).unwrap();
+    });
+}
+
+const CAP_IPC_LOCK: u64 = 1 << 14;
+
+fn status_of(field: &str, radix: u32) -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix(field)).unwrap();
+    u64::from_str_radix(line.trim().trim_end_matches(" kB"), radix).unwrap()
+}
+
+/// The limit on files keeps a failure from using up the machine's memory.
+#[test]
+fn locking_all_memory_does_not_fill_the_heaps() {
+    limit_files(512 << 20);
+    // Only a process that may lock without limit can lock a mapping of that size.
+    let is_unlimited = is_rank() && status_of("CapEff:", 16) & CAP_IPC_LOCK != 0;
+    let lock = |flags| _ = is_unlimited.then(|| mlockall(flags));
+    lock(MlockAllFlags::MCL_FUTURE);
+    Job::of(&[2]).run(|world| {
+        step(&world, 0, 1000).unwrap();
+        lock(MlockAllFlags::MCL_CURRENT);
+        step(&world, 1, 1000).unwrap();
+        assert!(status_of("RssShmem:", 10) < 100 << 10);
+    });
+}
