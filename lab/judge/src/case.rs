@@ -8,6 +8,7 @@ use graywire_scenario::{Link, Scenario};
 use graywire_wire::Time;
 
 use crate::attempts::{self, Attempt, median, millis};
+use crate::gray::{self, GrayInterval};
 use crate::impairments::Impairments;
 use crate::outages::{self, Outage};
 use crate::recording::ActiveInterval;
@@ -19,6 +20,7 @@ pub(crate) struct Case<'a> {
     pub scenario: &'a Scenario,
     pub recording: &'a Recording,
     pub active_intervals: Vec<ActiveInterval<'a>>,
+    pub grays: Vec<GrayInterval<'a>>,
     pub attempts: Vec<Attempt>,
     pub outages: Vec<Outage>,
     pub impairments: Impairments,
@@ -33,12 +35,14 @@ impl<'a> Case<'a> {
         let topology = &scenario.fabric.topology;
         let history = recording.history(scenario);
         let active_intervals = recording.active_intervals(scenario);
+        let grays = gray::list(scenario, &active_intervals);
         let outages = outages::list(topology, recording, &history.disturbances);
         Self {
             scenario,
             recording,
-            impairments: Impairments::new(scenario, &active_intervals, &outages),
+            impairments: Impairments::new(scenario, &active_intervals, &grays, &outages),
             active_intervals,
+            grays,
             attempts: attempts::list(scenario, recording),
             outages,
             traffic: Traffic::new(topology, &recording.samples),

@@ -1,35 +1,16 @@
-//! Which faults P3 speaks of, and what the links that remain can do at best.
+//! What the links that remain can do at best.
 
 use std::collections::BTreeMap;
 
-use graywire_scenario::{Effect, Event, Kind, Link, Process, Scenario};
+use graywire_scenario::{Link, Scenario};
 use graywire_sum::{Op, Reduction};
-
-/// P3 speaks of links that lose at least this share of their frames.
-const GRAY_LOSS: f64 = 0.005;
+use graywire_wire::Topology;
 
 /// The share of its rate that each impaired link has left: 0 if it is lost. The others are whole.
 pub(crate) type Capacities = BTreeMap<Link, f64>;
 
-/// Whether `event` costs its links at least 0.5% of their full frames, and does nothing else.
-pub(crate) fn is_gray(event: &Event, scenario: &Scenario) -> bool {
-    let full = scenario.fabric.frame_bytes as u32;
-    match event.kind {
-        Kind::Wire(Effect::Loss { rate, min_bytes, max_bytes, .. }) => {
-            let overhead = graywire_wire::frame::MAX_OVERHEAD_BYTES as u32;
-            rate >= GRAY_LOSS && min_bytes <= full && max_bytes >= full + overhead
-        }
-        Kind::Wire(Effect::Corrupt { rate }) => rate >= GRAY_LOSS,
-        Kind::Wire(Effect::Down) => true,
-        Kind::Kill | Kind::Pause => {
-            let processes = event.processes(&scenario.fabric.topology);
-            processes.iter().all(|process| matches!(process, Process::Switch(_)))
-        }
-        _ => false,
-    }
-}
-
-/// Whether traffic can leave `link` for another: one of the same server, or an uplink of the same leaf.
+/// Whether traffic can leave `link` for another: one of the same server, an uplink of the same leaf, or failing
+/// that, other leaves.
 pub(crate) fn has_detour(scenario: &Scenario, capacities: &Capacities, link: Link) -> bool {
     let topology = scenario.fabric.topology;
     let is_usable = |link| capacities.get(&link) != Some(&0.0);
@@ -40,8 +21,21 @@ pub(crate) fn has_detour(scenario: &Scenario, capacities: &Capacities, link: Lin
         }
         Link::Uplink { leaf, .. } => {
             (0..topology.spines).map(|spine| Link::Uplink { leaf, spine }).any(is_usable)
+                || topology.servers > topology.servers_per_leaf
+                    && bound(scenario, capacities).is_some()
         }
     }
+}
+
+/// Whether `leaf` has no clean uplink, or none to a spine by which another leaf of its rail can be reached.
+pub(crate) fn is_stranded(topology: &Topology, leaf: u32, is_clean: impl Fn(Link) -> bool) -> bool {
+    let rail = |leaf| topology.rank_at(leaf, 0) % topology.nics;
+    let are_joined = |leaves: [u32; 2]| {
+        let joins = |spine| leaves.iter().all(|&leaf| is_clean(Link::Uplink { leaf, spine }));
+        (0..topology.spines).any(joins)
+    };
+    let mut peers = (0..topology.leaves()).filter(|&it| rail(it) == rail(leaf));
+    !are_joined([leaf; 2]) || peers.any(|peer| are_joined([peer; 2]) && !are_joined([leaf, peer]))
 }
 
 /// The best communication time on links of these `capacities`, over the best on whole ones; `None` if

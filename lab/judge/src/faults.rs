@@ -1,5 +1,6 @@
 //! What each fault cost.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use graywire_engine::Event as Seen;
@@ -11,7 +12,7 @@ use crate::case::Case;
 use crate::outages::Outage;
 use crate::recording::faulted;
 use crate::recording::{ActiveInterval, queue_time};
-use crate::{Fault, Twin, envelope};
+use crate::{Fault, Twin, envelope, gray};
 
 /// P3's time to leave a link, after which steps count as settled.
 pub(crate) const REROUTE_LIMIT: Duration = Duration::from_millis(200);
@@ -40,11 +41,7 @@ pub(crate) fn fault_windows<'a>(case: &'a Case<'a>) -> Vec<FaultWindow<'a>> {
     firsts.sort_by_key(|active_interval| active_interval.index);
     firsts.dedup_by_key(|active_interval| active_interval.index);
     let fault_window = |&active_interval: &ActiveInterval<'a>| {
-        let mut links =
-            Vec::from_iter(faulted(active_interval.event, &case.scenario.fabric.topology));
-        if links.iter().any(|link| matches!(link, Link::Access(_))) {
-            links.retain(|link| matches!(link, Link::Access(_)));
-        }
+        let links = links_to_leave(&faulted(active_interval.event, &case.scenario.fabric.topology));
         let last = case.active_intervals.iter().rfind(|it| it.index == active_interval.index);
         let later = firsts.iter().map(|it| it.from).filter(|&from| from > active_interval.from);
         FaultWindow {
@@ -58,10 +55,16 @@ pub(crate) fn fault_windows<'a>(case: &'a Case<'a>) -> Vec<FaultWindow<'a>> {
     firsts.iter().copied().map(fault_window).collect()
 }
 
+fn links_to_leave(faulty: &BTreeSet<Link>) -> Vec<Link> {
+    let is_access = |link: &Link| matches!(link, Link::Access(_));
+    let has_access = faulty.iter().any(is_access);
+    faulty.iter().copied().filter(|link| is_access(link) == has_access).collect()
+}
+
 impl<'a> FaultWindow<'a> {
-    /// The same fault, timed from a later `active_interval` of it.
-    pub fn starting_at(&self, active_interval: ActiveInterval<'a>) -> Self {
-        Self { active_interval, links: self.links.clone(), ..*self }
+    /// The same fault on these `links`, timed from a later `active_interval` of it.
+    pub fn starting_at(&self, active_interval: ActiveInterval<'a>, links: &BTreeSet<Link>) -> Self {
+        Self { active_interval, links: links_to_leave(links), ..*self }
     }
 
     pub fn report(&self, twin: &Twin) -> Fault {
@@ -124,7 +127,7 @@ impl<'a> FaultWindow<'a> {
 
     /// Whether `active_interval` stops or isolates a rank or the store, and so may fail a step.
     pub fn cuts_off_a_process(&self, active_interval: &ActiveInterval<'_>) -> bool {
-        !envelope::is_gray(active_interval.event, self.case.scenario)
+        !gray::is_gray(active_interval.event, self.case.scenario)
             && matches!(
                 active_interval.event.kind,
                 Kind::Kill | Kind::Pause | Kind::Partition | Kind::Split
@@ -152,10 +155,21 @@ impl<'a> FaultWindow<'a> {
         let fabric = &self.case.scenario.fabric;
         let hop = fabric.link_delay + queue_time(fabric);
         let drained = 4 * hop + self.case.recording.slack;
+        let limit = self.active_interval.from + REROUTE_LIMIT;
+        let capacities = self.case.impairments.capacities(self.active_interval.from, limit);
+        let is_clean = |link| capacities.get(&link) != Some(&0.0);
         let leaks = self.links.iter().filter_map(|&link| {
             let outage = self.outage(link)?;
-            let until = outage.until.unwrap_or(Time::NEVER);
-            self.case.traffic.payload_between(link, outage.everywhere? + drained, until)
+            let (from, until) = (outage.everywhere? + drained, outage.until.unwrap_or(Time::NEVER));
+            match link {
+                // A leaf with no better way goes on using the uplink, so its hosts have the 200 ms to leave.
+                Link::Uplink { leaf, .. }
+                    if envelope::is_stranded(&fabric.topology, leaf, is_clean) =>
+                {
+                    self.case.traffic.payload_between(link, from.max(limit), until.min(self.over))
+                }
+                _ => self.case.traffic.payload_between(link, from, until),
+            }
         });
         leaks.min()
     }

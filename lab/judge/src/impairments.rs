@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use graywire_scenario::{Effect, Kind, Link, Process, Scenario};
 use graywire_wire::Time;
 
-use crate::envelope::{Capacities, is_gray};
+use crate::envelope::Capacities;
+use crate::gray::GrayInterval;
 use crate::outages::Outage;
 use crate::recording::ActiveInterval;
 use crate::recording::faulted;
@@ -30,12 +31,11 @@ impl Impairments {
     pub fn new(
         scenario: &Scenario,
         active_intervals: &[ActiveInterval<'_>],
+        grays: &[GrayInterval<'_>],
         outages: &[Outage],
     ) -> Self {
         let of_active_interval = |active_interval: &ActiveInterval<'_>| {
-            let is_gray = is_gray(active_interval.event, scenario);
             let capacity = match active_interval.event.kind {
-                _ if is_gray => 0.0,
                 Kind::Partition => 0.0,
                 Kind::Wire(Effect::Slow { fraction }) => fraction,
                 Kind::Wire(
@@ -53,13 +53,20 @@ impl Impairments {
                 until: active_interval.until,
                 links,
                 capacity,
-                is_gray,
+                is_gray: false,
             })
         };
         // The twin has the conditions too, so only faults change a ratio.
         let faults =
             active_intervals.iter().filter(|active_interval| active_interval.event.is_fault());
         let mut all: Vec<_> = faults.filter_map(of_active_interval).collect();
+        all.extend(grays.iter().map(|GrayInterval { interval, links }| Impairment {
+            from: interval.from,
+            until: interval.until,
+            links: links.clone(),
+            capacity: 0.0,
+            is_gray: true,
+        }));
         let of_outage = |outage: &Outage| {
             let until = outage.until.unwrap_or(Time::NEVER);
             let is_cause = |it: &&Impairment| it.from < until && it.links.contains(&outage.link);

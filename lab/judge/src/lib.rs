@@ -18,6 +18,7 @@ mod exactness;
 mod faults;
 mod findings;
 mod format;
+mod gray;
 mod history;
 mod host_load;
 mod impairments;

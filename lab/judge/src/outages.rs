@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use graywire_engine::Event as Seen;
-use graywire_scenario::{Event, Link, SwitchId, Target};
+use graywire_scenario::{Event, Link};
 use graywire_wire::{Rank, Time, Topology, VerdictSource};
 
+use crate::envelope::is_stranded;
 use crate::recording::ActiveInterval;
 use crate::recording::faulted;
 use crate::{Disturbance, Harm, Recording};
@@ -200,7 +201,7 @@ impl Outage {
             .collect()
     }
 
-    /// Whether the link was healthy, and so were its leaf and at least one way up from there.
+    /// Whether the link was healthy, and so were its leaf and a way from there to its rail's other leaves.
     pub fn is_false(
         &self,
         topology: &Topology,
@@ -210,9 +211,7 @@ impl Outage {
         let suspects = self.suspects(active_intervals, slack).into_iter();
         let faulty: BTreeSet<_> = suspects.flat_map(|event| faulted(event, topology)).collect();
         let (leaf, _) = self.link.leaf_port(topology);
-        let mut links = Target::Switch(SwitchId::Leaf(leaf)).links(topology).into_iter();
-        let has_way_up =
-            links.any(|link| matches!(link, Link::Uplink { .. }) && !faulty.contains(&link));
+        let has_way_up = !is_stranded(topology, leaf, |link| !faulty.contains(&link));
         !self.is_drain && !faulty.contains(&self.link) && (has_way_up || topology.spines == 0)
     }
 }

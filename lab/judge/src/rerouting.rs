@@ -1,11 +1,14 @@
 //! Rules on P3: a gray link is left within 200 ms, and communication time then stays within 15%.
 
-use graywire_scenario::Scenario;
+use std::collections::BTreeSet;
+
+use graywire_scenario::{Effect, Kind, Link, Scenario, UNTIMED_STEPS};
 use graywire_wire::Time;
 
 use crate::attempts::{Attempt, millis};
 use crate::case::Case;
 use crate::faults::{self, FaultWindow, REROUTE_LIMIT};
+use crate::gray::{GRAY_LOSS, GrayInterval};
 use crate::impairments::stops_a_rank;
 use crate::recording::ActiveInterval;
 use crate::ruling::Ruled;
@@ -34,7 +37,7 @@ pub fn late_reroutes(scenario: &Scenario, recording: &Recording) -> Vec<String> 
     rulings.filter(|&(ruling, _)| ruling == Ruling::Broken).map(|(_, why)| why).collect()
 }
 
-impl FaultWindow<'_> {
+impl<'a> FaultWindow<'a> {
     /// What P3 makes of this fault window: `None` if no link was gray in it. An earlier fault's link counts,
     /// or any later fault would end the promise.
     pub fn rule(&self, twin: &Twin) -> Option<Ruled> {
@@ -71,34 +74,62 @@ impl FaultWindow<'_> {
     /// Whether the link stayed in use, which no slow machine explains.
     fn was_never_left(&self) -> bool {
         self.rule_on_reroute().is_some_and(|(ruling, _)| ruling == Ruling::Broken)
-            && (self.rerouted_at().is_none() || self.leaked_at().is_some())
+            && self.onsets().any(|it| it.rerouted_at().is_none() || it.leaked_at().is_some())
     }
 
-    /// The 200 ms, for the worst of the fault's intervals.
+    /// The 200 ms, for the worst of the fault's onsets.
     fn rule_on_reroute(&self) -> Option<Ruled> {
-        let scenario = self.case.scenario;
-        if !envelope::is_gray(self.active_interval.event, scenario)
-            || self.links.is_empty()
-            || scenario.fabric.topology.servers == 1
-        {
+        if self.case.scenario.fabric.topology.servers == 1 {
             return None;
         }
-        let active_intervals =
-            self.case.active_intervals.iter().filter(|it| it.index == self.active_interval.index);
-        let rulings = active_intervals.filter_map(|&active_interval| {
-            self.starting_at(active_interval).rule_on_active_interval()
-        });
+        let rulings = self.onsets().filter_map(|it| it.rule_on_onset());
         rulings.reduce(|worst, next| if next.0 > worst.0 { next } else { worst })
     }
 
-    fn rule_on_active_interval(&self) -> Option<Ruled> {
-        let (case, name, onset) =
-            (self.case, &self.active_interval.event.name, self.active_interval.from);
+    /// The fault, from each time that it made links gray, and from each return of one that still was.
+    fn onsets(&self) -> impl Iterator<Item = Self> {
+        let is_own = |it: &&GrayInterval<'_>| it.interval.index == self.active_interval.index;
+        let grays = self.case.grays.iter().filter(is_own);
+        let onsets = grays.flat_map(move |&GrayInterval { interval, ref links }| {
+            let first = self.starting_at(self.losing(interval, links), links);
+            let outages = self.case.outages.iter().filter(|it| first.links.contains(&it.link));
+            let returns = outages.filter_map(|outage| {
+                let from = outage.until.filter(|&at| interval.from < at && at < interval.until)?;
+                Some(self.starting_at(ActiveInterval { from, ..interval }, &[outage.link].into()))
+            });
+            let returns = Vec::from_iter(returns);
+            [first].into_iter().chain(returns)
+        });
+        onsets.filter(|it| !it.links.is_empty())
+    }
+
+    /// The part of `interval` from the first frame that load cost one of `links`, for a fault that waits for load.
+    fn losing(&self, interval: ActiveInterval<'a>, links: &BTreeSet<Link>) -> ActiveInterval<'a> {
+        if !waits_for_load(&interval) {
+            return interval;
+        }
+        let first_loss = |&link| self.case.traffic.first_loss(link, interval.from, interval.until);
+        let from = links.iter().filter_map(first_loss).min().unwrap_or(interval.until);
+        ActiveInterval { from, ..interval }
+    }
+
+    /// Whether the links were loaded enough to lose 0.5% in the first 200 ms, if that is what the fault takes.
+    fn was_loaded(&self) -> bool {
+        let from = self.active_interval.from;
+        let loss = |&link| self.case.traffic.loss(link, from, from + REROUTE_LIMIT);
+        !waits_for_load(&self.active_interval)
+            || self.links.iter().map(loss).all(|loss| loss >= GRAY_LOSS)
+    }
+
+    fn rule_on_onset(&self) -> Option<Ruled> {
+        let (case, onset) = (self.case, self.active_interval.from);
+        let is_return = case.outages.iter().any(|it| it.until == Some(onset));
+        let name = &self.active_interval.event.name;
+        let name = if is_return { format!("{name}, back while gray,") } else { name.clone() };
         let took = self.rerouted_at().map(|at| at - onset);
         let is_in_time = took.is_some_and(|took| took <= REROUTE_LIMIT);
-        if self.active_interval.until.min(case.recording.ended) - onset < REROUTE_LIMIT
-            && !is_in_time
-        {
+        let lasted = self.active_interval.until.min(case.recording.ended) - onset;
+        if !is_in_time && (lasted < REROUTE_LIMIT || !self.was_loaded()) {
             return None;
         }
         let capacities = case.impairments.capacities(onset, onset + REROUTE_LIMIT);
@@ -134,7 +165,7 @@ impl FaultWindow<'_> {
         let (ratio, worst) = (median(ratios())?, ratios().fold(0.0, f64::max));
         let bound = median(steps().map(|&(_, bound)| bound))?;
         let is_other = |it: &ActiveInterval<'_>| {
-            it.event.is_fault() && !envelope::is_gray(it.event, case.scenario)
+            it.event.is_fault() && !case.grays.iter().any(|gray| gray.interval.index == it.index)
         };
         let is_alone =
             !steps().any(|(it, _)| self.any_active_interval(it.submitted, it.ended, is_other));
@@ -146,7 +177,13 @@ impl FaultWindow<'_> {
         let beside = if is_alone { "" } else { " beside another fault" };
         let cost = format!("cost {ratio:.3}x (worst step {worst:.3}x){beside}");
         let best = format!("the remaining links allow {bound:.3}x");
-        Some(if ratio <= RATIO_LIMIT {
+        // The median would let nearly half of the steps be any amount slower.
+        let average = mean(steps().map(|(attempt, _)| millis(attempt.comm()))) / mean_comm_ms(twin);
+        Some(if ratio <= limit && average > limit {
+            // One hiccup of a real machine can move a mean.
+            let ruling = if case.recording.simulated { Ruling::Broken } else { Ruling::Unsure };
+            (ruling, format!("{cost}, but {average:.3}x on average; {best}"))
+        } else if ratio <= RATIO_LIMIT {
             (Ruling::Held, cost)
         } else if ratio > limit {
             (Ruling::Broken, format!("{cost}, over the limit of {limit:.3}x; {best}"))
@@ -168,10 +205,10 @@ impl FaultWindow<'_> {
     }
 
     /// A step that fails is not within 15% either, unless a stopped process or the twin explains it.
-    fn failure<'a>(
+    fn failure<'b>(
         &self,
         twin: &Twin,
-        mut settled: impl Iterator<Item = &'a Attempt>,
+        mut settled: impl Iterator<Item = &'b Attempt>,
     ) -> Option<String> {
         let case = self.case;
         let is_excused = |until| {
@@ -197,6 +234,21 @@ impl FaultWindow<'_> {
     ) -> bool {
         self.case.active_intervals.iter().any(|it| it.overlaps(from, until) && is_such(it))
     }
+}
+
+fn waits_for_load(interval: &ActiveInterval<'_>) -> bool {
+    matches!(interval.event.kind, Kind::Wire(Effect::LossUnderLoad { .. }))
+}
+
+/// The mean of the twin's timed steps, or their median if that is more.
+fn mean_comm_ms(twin: &Twin) -> f64 {
+    let timed = twin.steps.iter().filter(|it| it.step >= UNTIMED_STEPS.into());
+    mean(timed.map(|it| it.comm_ms)).max(twin.comm_ms_p50)
+}
+
+fn mean(values: impl Iterator<Item = f64>) -> f64 {
+    let (count, sum) = values.fold((0.0, 0.0), |(count, sum), it| (count + 1.0, sum + it));
+    sum / f64::max(count, 1.0)
 }
 
 fn median(values: impl Iterator<Item = f64>) -> Option<f64> {

@@ -115,6 +115,15 @@ impl Traffic {
         times.filter(|at| (from..=until).contains(at)).min()
     }
 
+    /// The share of its frames that the worse direction of `link` lost to faults between the two times.
+    pub fn loss(&self, link: Link, from: Time, until: Time) -> f64 {
+        let loss = |way: &Series| {
+            let frames = way.growth(from, until, |it| it.frames).max(1);
+            way.growth(from, until, |it| it.dropped) as f64 / frames as f64
+        };
+        self.ways(link).map(loss).fold(0.0, f64::max)
+    }
+
     /// How much `count` grew on `link`, both ways, taking it to grow evenly between samples.
     pub fn growth(&self, link: Link, from: Time, until: Time, count: fn(&Totals) -> u64) -> u64 {
         self.ways(link).map(|way| way.growth(from, until, count)).sum()

@@ -341,3 +341,56 @@ fn the_fourth_holds_only_after_an_hour_of_congestion() {
     fourth(10, 3600, 1000, "P4 quiet UNSURE");
     fourth(0, 3600, 0, "P4 quiet UNSURE");
 }
+
+/// Nobody ever leaves the link.
+fn ignored(events: &str, changes: &[(usize, bool, u64)]) -> Report {
+    judge(events, 100, LINK, 20, |run| {
+        run.observations.clear();
+        run.changes.extend(changes.iter().map(|&(event, on, ms)| Change { event, on, at: at(ms) }));
+    })
+}
+
+#[test]
+fn a_link_that_flaps_quickly_is_gray_if_it_is_on_average() {
+    let flaps = (1..9).flat_map(|it| [(0, false, 1040 + 200 * it), (0, true, 1050 + 200 * it)]);
+    let flaps = Vec::from_iter(flaps.chain([(0, false, 2840)]));
+    for (rate, is_gray) in [("0.006", true), ("0.005", false)] {
+        let event = GRAY.replace("0.005", rate) + "\npattern = [\"190ms\", \"10ms\"]";
+        assert_eq!(!ignored(&event, &flaps).promises.rerouted, is_gray, "{rate}");
+    }
+}
+
+#[test]
+fn mild_losses_add_up_if_they_go_the_same_way() {
+    let mild = GRAY.replace("0.005", "0.003");
+    for (direction, is_gray) in [("up", true), ("both", true), ("down", false)] {
+        let events =
+            format!("{mild}\ndirection = \"up\"\n[[event]]\n{mild}\ndirection = \"{direction}\"");
+        assert_eq!(!ignored(&events, &[(1, true, 1500)]).promises.rerouted, is_gray, "{direction}");
+    }
+}
+
+#[test]
+fn a_link_that_returns_while_gray_has_another_200_ms() {
+    for (back_ms, is_in_time) in [(150, true), (250, false)] {
+        let report = judge(GRAY, 100, LINK, 20, |run| {
+            let (back, out) = (Event::Restored { link: LINK }, Event::Excluded { link: LINK });
+            for (ms, event) in [(2100, back), (2100 + back_ms, out)] {
+                let seen = |rank| Observation { rank, at: at(ms), event: event.clone() };
+                run.observations.extend((0..32).map(seen));
+            }
+        });
+        assert_eq!(report.promises.rerouted, is_in_time, "{report}");
+    }
+}
+
+#[test]
+fn a_few_very_slow_steps_do_not_hide_behind_the_median() {
+    for (simulated, ruling) in [(true, Ruling::Broken), (false, Ruling::Unsure)] {
+        let report = judge(GRAY, 100, LINK, 20, |run| {
+            run.simulated = simulated;
+            run.entries.iter_mut().filter(|it| it.at == at(1800)).for_each(|it| it.at = at(1950));
+        });
+        assert_eq!(report.rulings.rerouted, ruling, "{report}");
+    }
+}

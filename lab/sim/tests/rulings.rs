@@ -60,3 +60,33 @@ fn a_twin_that_waits_for_processors_is_no_evidence_for_a_ratio() {
     let (ruling, warning) = third("link-bound");
     assert!(ruling.starts_with("P3 rerouted held") && warning.is_empty(), "{ruling}");
 }
+
+fn report(text: &str) -> Report {
+    graywire_sim::report(&Scenario::parse(text, &Options::default()).unwrap()).unwrap()
+}
+
+#[test]
+fn a_link_that_loses_under_load_is_gray_once_it_is_loaded() {
+    let fault = r#"event=[{at="step 1",target="s1.n1",kind="loss-under-load",rate=0.05}]"#;
+    let report = graywire_sim::report(&load("demo", &["job.steps=4", "job.detection=off", fault]));
+    assert!(line(&report.unwrap(), "P3").contains("BROKEN s1.n1 was never routed around"));
+}
+
+#[test]
+fn a_leaf_with_no_clean_uplink_must_be_left_for_the_other_rails() {
+    let report = report(
+        r#"fabric = { servers = 4, nics = 2, servers_per_leaf = 2, spines = 1 }
+        job = { steps = 3, buckets = ["f32[65536]"], detection = "off" }
+        event = [{ target = "leaf1-spine0", kind = "loss", rate = 0.01 }]"#,
+    );
+    assert!(line(&report, "P3").contains("BROKEN leaf1-spine0 was never"), "{report}");
+}
+
+#[test]
+fn a_step_too_small_for_every_rail_is_no_reroute() {
+    let report = report(
+        r#"fabric = { servers = 48, nics = 2, servers_per_leaf = 48, spines = 1, link_delay = "10us" }
+        job = { steps = 2, compute = "10ms", buckets = ["i32[32768]"] }"#,
+    );
+    assert_eq!(report.false_reroutes, 0, "{report}");
+}

@@ -10,6 +10,9 @@ use crate::Failure;
 use crate::options::parse_seeds;
 use crate::progress::Display;
 
+/// The exit status when all sums and outcomes were right, but a link was left late or misjudged.
+const LINKS_MISJUDGED: u8 = 3;
+
 #[derive(Args)]
 pub struct Campaign {
     /// The seeds to run, both ends included
@@ -30,10 +33,10 @@ pub struct Campaign {
     /// As --leisurely, with deadlines eight times as long, so that steps outlast the faults
     #[arg(long, conflicts_with_all = ["long", "leisurely", "unruly", "direct"])]
     patient: bool,
-    /// List the seeds that missed P3's 200 ms, and exit with status 1 for those too
+    /// List the seeds that missed P3's 200 ms, and exit with status 1 for those too, not 3
     #[arg(long)]
     speed: bool,
-    /// Run direct mode on plain switches. False reroutes and wrong names are listed, and fail no seed
+    /// Run direct mode on plain switches. False reroutes and wrong names are listed apart, for exit status 3
     #[arg(long, conflicts_with_all = ["long", "leisurely", "unruly"])]
     direct: bool,
 }
@@ -63,6 +66,12 @@ impl Campaign {
             .iter()
             .for_each(|(seed, how)| crate::say(format_args!("seed {seed} was slow: {how}")));
         crate::say(&tally);
-        Ok(u8::from(!tally.violations.is_empty() || !misses.is_empty()))
+        Ok(if !tally.violations.is_empty() || !misses.is_empty() {
+            1
+        } else if !tally.speed_misses.is_empty() || !tally.misjudged.is_empty() {
+            LINKS_MISJUDGED
+        } else {
+            0
+        })
     }
 }

@@ -45,3 +45,14 @@ fn the_page_gives_each_links_loss_delay_and_share_and_says_why() {
     assert!((0.9..1.1).contains(&(figure("s0.n1", "delay_ms") - figure("s2.n1", "delay_ms"))));
     assert!(bench.read("r.html").contains("<td>0%</td><td>out of service: it lost frames</td>"));
 }
+
+#[test]
+fn a_campaign_whose_links_alone_missed_a_promise_has_a_status_of_its_own() {
+    let bench = Bench::new(&[]);
+    for seeds in ["--seeds 0..9", "--seeds 121..121", "--direct --seeds 3000213..3000213"] {
+        let output = bench.output(&format!("campaign {seeds}"));
+        let text = String::from_utf8_lossy(&output.stdout);
+        let has_missed = !text.contains("\n0 seeds missed P3") || text.contains("misjudged");
+        assert_eq!(output.status.code(), Some(if has_missed { 3 } else { 0 }), "{output:?}");
+    }
+}

@@ -310,6 +310,10 @@ impl fmt::Display for Tally {
             "{calls} calls, of which {failed} failed and {fenced} were fenced; {elements_checked} elements checked"
         )?;
         writeln!(f, "{} seeds missed P3's 200 ms", self.speed_misses.len())?;
+        if !self.misjudged.is_empty() {
+            let count = self.misjudged.len();
+            writeln!(f, "{count} times, direct mode left a healthy link or named the wrong rank")?;
+        }
         writeln!(f, "{} seeds broke a promise of safety", self.violations.len())
     }
 }

@@ -1,0 +1,96 @@
+//! When each link was *gray*: losing 0.5% or more, to one fault, to several together, or over a flapping
+//! fault's whole pattern.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use graywire_scenario::{Effect, Event, Kind, Link, Process, Scenario};
+use graywire_wire::{Direction, Time};
+
+use crate::recording::{ActiveInterval, faulted};
+
+/// P3 speaks of links that lose at least this share of their frames.
+pub(crate) const GRAY_LOSS: f64 = 0.005;
+
+/// A time for which some links were gray.
+#[derive(Clone, Debug)]
+pub(crate) struct GrayInterval<'a> {
+    /// Its event is the one that made them so.
+    pub interval: ActiveInterval<'a>,
+    pub links: BTreeSet<Link>,
+}
+
+/// Whether `event` alone makes its links gray while it is in force, and does nothing else.
+pub(crate) fn is_gray(event: &Event, scenario: &Scenario) -> bool {
+    let stops_switches = matches!(event.kind, Kind::Kill | Kind::Pause)
+        && (event.processes(&scenario.fabric.topology).iter())
+            .all(|process| matches!(process, Process::Switch(_)));
+    stops_switches || loss(event, scenario) >= GRAY_LOSS
+}
+
+/// Every gray interval. Those of a flapping fault overlap the one for its whole pattern.
+pub(crate) fn list<'a>(scenario: &Scenario, all: &[ActiveInterval<'a>]) -> Vec<GrayInterval<'a>> {
+    let (mut grays, mut begun) = (Vec::new(), BTreeSet::new());
+    for (place, &interval) in all.iter().enumerate().filter(|(_, it)| it.event.is_fault()) {
+        if !is_gray(interval.event, scenario) {
+            grays.extend(together(scenario, interval, &all[..place]));
+            continue;
+        }
+        let links = faulted(interval.event, &scenario.fabric.topology);
+        if begun.insert(interval.index) && is_gray_on_average(interval.event, scenario) {
+            let last = all.iter().rfind(|it| it.index == interval.index).unwrap_or(&interval);
+            let interval = ActiveInterval { until: last.until, ..interval };
+            grays.push(GrayInterval { interval, links: links.clone() });
+        }
+        grays.push(GrayInterval { interval, links });
+    }
+    grays
+}
+
+/// The share of full frames that `event` takes from a loaded link.
+fn loss(event: &Event, scenario: &Scenario) -> f64 {
+    let full = scenario.fabric.frame_bytes as u32;
+    let overhead = graywire_wire::frame::MAX_OVERHEAD_BYTES as u32;
+    match event.kind {
+        Kind::Wire(Effect::Loss { rate, min_bytes, max_bytes, .. })
+            if min_bytes <= full && max_bytes >= full + overhead =>
+        {
+            rate
+        }
+        Kind::Wire(Effect::Corrupt { rate } | Effect::LossUnderLoad { rate, .. }) => rate,
+        Kind::Wire(Effect::Down) => 1.0,
+        _ => 0.0,
+    }
+}
+
+fn is_gray_on_average(event: &Event, scenario: &Scenario) -> bool {
+    // Twice round, since a pattern of odd length is on where it was off the first time.
+    let phases = event.pattern.iter().chain(&event.pattern);
+    let (on, all) = (phases.clone().step_by(2).sum::<Duration>(), phases.sum::<Duration>());
+    !all.is_zero() && loss(event, scenario) * on.div_duration_f64(all) >= GRAY_LOSS
+}
+
+/// The links that a mild fault makes gray by adding to `earlier` ones, until the first of those ends.
+fn together<'a>(
+    scenario: &Scenario,
+    latest: ActiveInterval<'a>,
+    earlier: &[ActiveInterval<'a>],
+) -> Option<GrayInterval<'a>> {
+    let is_mild =
+        |it: &&ActiveInterval<'_>| loss(it.event, scenario) > 0.0 && !is_gray(it.event, scenario);
+    let own = faulted(Some(&latest).filter(is_mild)?.event, &scenario.fabric.topology);
+    let mut totals = BTreeMap::<_, (f64, Time)>::new();
+    for it in earlier.iter().filter(|it| it.until > latest.from).filter(is_mild).chain([&latest]) {
+        let ways = [Direction::Up, Direction::Down].into_iter().enumerate();
+        for (way, _) in ways.filter(|&(_, way)| it.event.direction != way.reversed()) {
+            for &link in faulted(it.event, &scenario.fabric.topology).intersection(&own) {
+                let (total, until) = totals.entry((link, way)).or_insert((0.0, Time::NEVER));
+                (*total, *until) = (*total + loss(it.event, scenario), it.until.min(*until));
+            }
+        }
+    }
+    totals.retain(|_, &mut (total, _)| total >= GRAY_LOSS);
+    let until = totals.values().map(|&(_, until)| until).min()?;
+    let links = totals.keys().map(|&(link, _)| link).collect();
+    Some(GrayInterval { interval: ActiveInterval { until, ..latest }, links })
+}
