@@ -17,6 +17,8 @@ class Buffer(NamedTuple):
     #: As the engine names it. It has no wide unsigned types, and carries those as signed.
     dtype: str
     unsigned: bool = False
+    #: What else the members of a collective must agree on, such as the true type, in words for an error.
+    meaning: str = ""
 
     @classmethod
     def of(cls, array: Any) -> "Buffer":
@@ -27,9 +29,11 @@ class Buffer(NamedTuple):
             view = memoryview(array)
         except ValueError:
             # The buffer protocol has no code for it, so NumPy refuses to export it.
-            if array.dtype.name == "bfloat16":
-                return cls.bfloat16(array.view("uint16"))
-            raise
+            if array.dtype.name != "bfloat16":
+                raise
+            if not array.dtype.isnative:
+                raise TypeError("Graywire cannot carry bfloat16 with its bytes swapped") from None
+            return cls.bfloat16(array.view("uint16"))
         code, bits = view.format.lstrip(_NATIVE_ORDER), 8 * view.itemsize
         unsigned = code in ("H", "I", "L", "Q", "N")
         if code in _FLOATS:
@@ -45,7 +49,8 @@ class Buffer(NamedTuple):
                 "the array must be C-contiguous: Graywire works in place, and makes no copy"
             )
         flat = view.cast("B") if view.ndim == 0 else view
-        return cls(Memory(flat), view.nbytes // view.itemsize, dtype, unsigned)
+        meaning = f"as uint{bits}" if unsigned else ""
+        return cls(Memory(flat), view.nbytes // view.itemsize, dtype, unsigned, meaning)
 
     @classmethod
     def bfloat16(cls, bits: Any) -> "Buffer":

@@ -20,6 +20,7 @@ class Call(NamedTuple):
     kind: str
     elements: int
     dtype: str
+    meaning: str
     input: Memory | None
     output: Memory | None
     op: str
@@ -42,8 +43,9 @@ def describe(
         raise ValueError("a root or a length cannot be negative")
     given = None if source is _ABSENT else Buffer.of(source)
     taken = given if target is source else None if target is _ABSENT else Buffer.of(target)
-    if given and taken and given.dtype != taken.dtype:
-        raise TypeError(f"the input is {given.dtype} but the output is {taken.dtype}")
+    if given and taken and (given.dtype, given.meaning) != (taken.dtype, taken.meaning):
+        one, other = (f"{it.dtype} {it.meaning}".strip() for it in (given, taken))
+        raise TypeError(f"the input is {one} but the output is {other}")
     # A call's count is that of one member's block.
     block = (taken if kind in ("reduce_scatter", "scatter") else given) or taken
     if block and block.unsigned and op in ("avg", "min", "max"):
@@ -52,6 +54,7 @@ def describe(
         kind,
         block.elements if block and kind != "all_to_all" else 0,
         block.dtype if block else "u8",
+        block.meaning if block else "",
         given.memory if given else None,
         taken.memory if taken else None,
         op,

@@ -17,11 +17,15 @@ _REJOIN_PERIOD = timedelta(milliseconds=50)
 
 
 def open_subgroup(
-    parent: Communicator, name: str, members: list[int], idle: Sequence[Communicator]
+    parent: Communicator,
+    name: str,
+    members: list[int],
+    idle: Sequence[Communicator],
+    timeout: timedelta | None = None,
 ) -> Communicator:
     """Like ``parent.subgroup``, while keeping the ``idle`` communicators whole."""
     group = Communicator(parent._native.open(name, members))
-    _Rejoiner(idle).wait(group._native.join())
+    _Rejoiner(idle).wait(group._native.join(timeout))
     return group
 
 

@@ -49,6 +49,12 @@ pub trait Buffers: Any + Send {
         self.input().get(bytes)
     }
 
+    /// What the elements stand for, where the [`Call`] cannot say: a type that travels as another, or the blocks
+    /// that they make up. Members that differ in it have made different calls.
+    fn meaning(&self) -> &str {
+        ""
+    }
+
     /// The buffer that is both the input and the output, if they are all of a shared one.
     fn as_shared(&mut self) -> Option<&mut SharedBuffer> {
         None

@@ -142,6 +142,11 @@ impl Communicator {
         Self { step: Some(step), ..self.clone() }
     }
 
+    /// How long its calls may take.
+    pub fn deadline(&self) -> Duration {
+        self.deadline
+    }
+
     /// The same communicator, whose calls end within `deadline`.
     pub fn with_deadline(&self, deadline: Duration) -> Self {
         Self { deadline, ..self.clone() }

@@ -62,7 +62,7 @@ fn digest() -> u64 {
 }
 
 /// Builds whose plans differ cannot work together, so this changes only with the planner's version.
-const DIGEST: u64 = 7_890_652_834_566_851_532;
+const DIGEST: u64 = 10_459_061_014_606_773_711;
 
 #[test]
 fn plans_are_the_same_on_every_machine() {

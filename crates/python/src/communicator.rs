@@ -21,6 +21,7 @@ struct Described {
     kind: String,
     elements: usize,
     dtype: String,
+    meaning: String,
     op: String,
     root: Member,
     send: Vec<usize>,
@@ -75,8 +76,10 @@ impl Communicator {
     }
 
     /// Unlike the other requests, a join has started when this returns.
-    fn join(&self, py: Python<'_>) -> Handle {
+    #[pyo3(signature = (timeout = None))]
+    fn join(&self, py: Python<'_>, timeout: Option<Duration>) -> Handle {
         let handle = self.prepare(Request::Join, None);
+        handle.allow(timeout.unwrap_or(self.join_timeout()));
         handle.start(py, false);
         handle
     }
@@ -107,7 +110,7 @@ impl Communicator {
                 return Err(PyValueError::new_err(format!("there is no collective {other:?}")));
             }
         };
-        let buffers = PinnedBuffers::new(call.input, call.output)?;
+        let buffers = PinnedBuffers::new(call.input, call.output)?.with_meaning(call.meaning);
         let call = Call {
             collective,
             elements: call.elements,

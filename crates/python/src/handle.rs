@@ -37,6 +37,7 @@ pub fn interruptibly<T: Send + 'static>(
 pub struct Handle {
     communicator: graywire::Communicator,
     request: Mutex<Request>,
+    allowed: Mutex<Option<Duration>>,
     started: OnceLock<graywire::Handle>,
 }
 
@@ -46,6 +47,17 @@ impl Handle {
     #[pyo3(signature = (is_awaited = false))]
     pub fn start(&self, py: Python<'_>, is_awaited: bool) {
         self.started(py, is_awaited);
+    }
+
+    /// How long a collective or a message may take, once it has started.
+    #[getter]
+    fn deadline(&self) -> Duration {
+        self.communicator.deadline()
+    }
+
+    /// Gives the request this long to end in, in place of its usual time, unless it has started.
+    pub fn allow(&self, time: Duration) {
+        *self.allowed.lock().unwrap_or_else(PoisonError::into_inner) = Some(time);
     }
 
     /// Whether the request ends within `timeout`. If a signal handler raises, the communicator's calls
@@ -87,7 +99,12 @@ impl Handle {
 
 impl Handle {
     pub fn new(communicator: graywire::Communicator, request: Request) -> Self {
-        Self { communicator, request: Mutex::new(request), started: OnceLock::new() }
+        Self {
+            communicator,
+            request: Mutex::new(request),
+            allowed: Mutex::new(None),
+            started: OnceLock::new(),
+        }
     }
 
     /// If the caller is about to wait, it does the engine's work itself for a while, which saves waking
@@ -97,9 +114,11 @@ impl Handle {
             let mut slot = self.request.lock().unwrap_or_else(PoisonError::into_inner);
             // This runs once, so what is left in the request's place is never used.
             let request = std::mem::replace(&mut *slot, Request::Join);
-            match is_awaited {
-                true => self.communicator.run_for(request, SIGNAL_PERIOD),
-                false => self.communicator.submit(request),
+            let allowed = *self.allowed.lock().unwrap_or_else(PoisonError::into_inner);
+            match allowed {
+                Some(time) => self.communicator.submit_within(request, time),
+                None if is_awaited => self.communicator.run_for(request, SIGNAL_PERIOD),
+                None => self.communicator.submit(request),
             }
         };
         self.started.get().unwrap_or_else(|| py.detach(|| self.started.get_or_init(start)))

@@ -67,6 +67,7 @@ impl Memory {
 pub struct PinnedBuffers {
     input: Option<Py<Memory>>,
     output: Option<Py<Memory>>,
+    meaning: String,
 }
 
 impl PinnedBuffers {
@@ -74,7 +75,12 @@ impl PinnedBuffers {
         if output.as_ref().is_some_and(|output| !output.get().writable) {
             return Err(PyValueError::new_err("the array for the result is read-only"));
         }
-        Ok(Box::new(Self { input, output }))
+        Ok(Box::new(Self { input, output, meaning: String::new() }))
+    }
+
+    pub fn with_meaning(mut self: Box<Self>, meaning: String) -> Box<Self> {
+        self.meaning = meaning;
+        self
     }
 }
 
@@ -97,5 +103,9 @@ impl Buffers for PinnedBuffers {
     fn output(&mut self) -> &mut [u8] {
         // SAFETY: as above; `new` checked that they are writable, and `&mut self` excludes other views.
         unsafe { bytes_of(self.output.as_ref()).as_mut() }
+    }
+
+    fn meaning(&self) -> &str {
+        &self.meaning
     }
 }

@@ -1,5 +1,6 @@
 """Tensors as buffers. A contiguous CPU tensor is used where it lies; any other goes through a copy."""
 
+import hashlib
 from collections.abc import Sequence
 from typing import Any
 
@@ -57,10 +58,21 @@ def carried(tensor: Tensor) -> tuple[str, int]:
     return (_DTYPES[tensor.dtype], 1) if tensor.dtype in _DTYPES else ("u8", tensor.itemsize)
 
 
+def in_blocks(tensors: Sequence[Tensor]) -> str:
+    """Their sizes, as a meaning: ranks whose totals agree must not succeed if their blocks do not."""
+    if len(tensors) == 1:
+        return ""
+    sizes = str([tensor.numel() for tensor in tensors])
+    if len(sizes) > 80:
+        sizes = f"{sizes[:60]}... ({hashlib.sha256(sizes.encode()).hexdigest()[:16]})"
+    return f"in blocks of {sizes}"
+
+
 class Flat:
     """Tensors of one type, end to end in one buffer."""
 
-    def __init__(self, tensors: Sequence[Tensor]) -> None:
+    def __init__(self, tensors: Sequence[Tensor], meaning: str = "") -> None:
+        """All ranks must give the same ``meaning``, and the same for a call's input and its output."""
         if not tensors:
             raise ValueError("the list of tensors is empty")
         first = tensors[0]
@@ -92,7 +104,9 @@ class Flat:
         dtype, parts = carried(flat)
         # The storage is what is held, since the tensor may be pointed at another meanwhile.
         memory = Memory.at(flat.data_ptr(), flat.nbytes, flat.untyped_storage())
-        self.buffer = Buffer(memory, flat.numel() * parts, dtype)
+        if first.dtype not in _DTYPES:
+            meaning = f"as {first.dtype} {meaning}".strip()
+        self.buffer = Buffer(memory, flat.numel() * parts, dtype, meaning=meaning)
 
     @property
     def is_copy(self) -> bool:

@@ -179,7 +179,7 @@ impl Group {
         let (seq, bytes) =
             (self.epoch.seq(self.epoch.executor.next_number()), buffers.lengths()[0] as u64);
         effects.report(Event::Called { group: self.membership.id, seq, step, bytes });
-        let digest = call.digest(self.membership.me, &self.resources.key);
+        let digest = call.digest(buffers.meaning(), self.membership.me, &self.resources.key);
         self.epoch.executor.push(PendingCall {
             ticket,
             call,

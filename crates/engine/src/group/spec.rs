@@ -23,11 +23,12 @@ impl Call {
         let [input_bytes, output_bytes] = buffers.lengths();
         let sides = [("input", input, input_bytes), ("output", output, output_bytes)];
         for (side, elements, bytes) in sides {
+            let Some(elements) = elements else { continue };
             let needed = elements.saturating_mul(self.dtype.bytes());
-            if needed != 0 && needed != bytes {
+            if needed != bytes {
                 return Err(format!(
                     "{} needs an {side} of {needed} bytes, not {bytes}",
-                    self.describe()
+                    self.describe(buffers.meaning())
                 ));
             }
         }
@@ -74,7 +75,7 @@ impl Call {
         }
     }
 
-    pub(super) fn digest(&self, me: Member, key: &Key) -> CallDigest {
+    pub(super) fn digest(&self, meaning: &str, me: Member, key: &Key) -> CallDigest {
         let arithmetic = self.reduces().then_some((self.op, self.sum));
         let (collective, balance) = match &self.collective {
             Collective::AllToAll { send, receive } => {
@@ -91,12 +92,12 @@ impl Call {
             other => (Some((other, self.elements)), 0),
         };
         let signature =
-            key.tag("call", &[&encode(&(collective, self.dtype, arithmetic, self.step))]);
+            key.tag("call", &[&encode(&(collective, self.dtype, meaning, arithmetic, self.step))]);
         CallDigest { signature, balance }
     }
 
     /// The call, as an error shows it: `all-reduce of f32[1024] (exact sum) for step 3`.
-    pub(super) fn describe(&self) -> String {
+    pub(super) fn describe(&self, meaning: &str) -> String {
         let data = format!("{:?}[{}]", self.dtype, self.elements);
         let mut text = match &self.collective {
             Collective::Barrier => "barrier".into(),
@@ -109,6 +110,9 @@ impl Call {
             Collective::Scatter(root) => format!("scatter from {root} of {data}"),
             Collective::AllToAll { .. } => format!("all-to-all of {:?}", self.dtype),
         };
+        if !meaning.is_empty() {
+            text += &format!(" {meaning}");
+        }
         if self.reduces() {
             text += &format!(" ({:?} {:?})", self.sum, self.op);
         }
@@ -125,10 +129,13 @@ impl Call {
         )
     }
 
-    /// How many elements this member puts in and gets out.
-    fn elements_at(&self, membership: &Membership) -> Result<(usize, usize), String> {
+    /// How many elements this member puts in and gets out, unless it has no input, or no output.
+    fn elements_at(
+        &self,
+        membership: &Membership,
+    ) -> Result<(Option<usize>, Option<usize>), String> {
         let (me, size) = (membership.me, membership.size() as usize);
-        let (one, all) = (self.elements, self.elements.saturating_mul(size));
+        let (one, all) = (Some(self.elements), Some(self.elements.saturating_mul(size)));
         let by_root = |root: Member, at_root, elsewhere| match root {
             _ if root == me => Ok(at_root),
             _ if root < membership.size() => Ok(elsewhere),
@@ -138,14 +145,14 @@ impl Call {
             counts.iter().fold(0, |sum: usize, &count| sum.saturating_add(count))
         };
         match &self.collective {
-            Collective::Barrier => Ok((0, 0)),
+            Collective::Barrier => Ok((None, None)),
             Collective::AllReduce => Ok((one, one)),
             Collective::AllGather => Ok((one, all)),
             Collective::ReduceScatter => Ok((all, one)),
-            Collective::Reduce(root) => by_root(*root, (one, one), (one, 0)),
-            Collective::Broadcast(root) => by_root(*root, (one, 0), (0, one)),
-            Collective::Gather(root) => by_root(*root, (one, all), (one, 0)),
-            Collective::Scatter(root) => by_root(*root, (all, one), (0, one)),
+            Collective::Reduce(root) => by_root(*root, (one, one), (one, None)),
+            Collective::Broadcast(root) => by_root(*root, (one, None), (None, one)),
+            Collective::Gather(root) => by_root(*root, (one, all), (one, None)),
+            Collective::Scatter(root) => by_root(*root, (all, one), (None, one)),
             Collective::AllToAll { send, receive } => {
                 if send.len() != size || receive.len() != size {
                     return Err(format!("all-to-all needs {size} splits each way"));
@@ -153,7 +160,7 @@ impl Call {
                 if send[me as usize] != receive[me as usize] {
                     return Err("all-to-all must send itself as much as it receives".into());
                 }
-                Ok((total(send), total(receive)))
+                Ok((Some(total(send)), Some(total(receive))))
             }
         }
     }

@@ -141,8 +141,8 @@ fn splits_that_do_not_fit_never_commit() {
     let mut job = Job::new(2, 1);
     let splits = [(vec![0, 0], vec![0, 0]), (vec![1, 0], vec![0, 0])];
     let tickets = (0..).zip(splits).map(|(rank, (send, receive))| {
-        let request =
-            Request::Collective(call(Collective::AllToAll { send, receive }, 0), buffers(&[1], 0));
+        let buffers = buffers(&[1][..send[0]], 0);
+        let request = Request::Collective(call(Collective::AllToAll { send, receive }, 0), buffers);
         job.submit(rank, GroupId::WORLD, request)
     });
     for ticket in tickets.collect::<Vec<_>>() {

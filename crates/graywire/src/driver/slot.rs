@@ -117,6 +117,9 @@ impl Buffers for LentBuffers {
     fn output(&mut self) -> &mut [u8] {
         self.buffers.as_mut().map_or(&mut [], |buffers| buffers.output())
     }
+    fn meaning(&self) -> &str {
+        self.buffers.as_ref().map_or("", |buffers| buffers.meaning())
+    }
     fn as_shared(&mut self) -> Option<&mut SharedBuffer> {
         self.buffers.as_mut()?.as_shared()
     }

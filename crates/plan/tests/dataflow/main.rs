@@ -198,6 +198,27 @@ fn dozens_of_groups_take_a_third_level_that_keeps_its_order() {
 }
 
 #[test]
+fn a_fixed_order_does_not_follow_the_size_of_a_frame() {
+    for schedule in [Schedule::Auto, Schedule::Ring, Schedule::Tree] {
+        for elements in [100, 2500, 3500, 40_000] {
+            let orders = [16 << 10, 20 << 10, 56 << 10].map(|piece_bytes| {
+                let job = Job {
+                    layout: Layout::uniform(3, 2, 2),
+                    options: Options { schedule, piece_bytes, ..TINY_PIECES },
+                    degraded: Vec::new(),
+                    shape: Shape {
+                        fixed_order: true,
+                        ..common::shape(Collective::AllReduce, elements)
+                    },
+                };
+                job.run(|_| Collective::AllReduce)
+            });
+            assert!(orders.iter().all(|it| *it == orders[0]), "{schedule:?} of {elements}");
+        }
+    }
+}
+
+#[test]
 fn a_group_too_large_for_one_owner_is_split() {
     for servers_per_leaf in [1, 70] {
         let job = Job {

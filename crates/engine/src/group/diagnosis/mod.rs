@@ -187,7 +187,8 @@ impl Diagnosis {
             && mismatch.missing(membership).any(|rank| rank == me)
         {
             self.described_at = Some(Time::NEVER);
-            let (signature, call) = (call.digest.signature, call.call.describe());
+            let (signature, call) =
+                (call.digest.signature, call.call.describe(call.buffers.meaning()));
             append(LogRecord::ReportCall { signature, call });
         }
     }

@@ -1,0 +1,15 @@
+# M11: An `ordered` sum on a ring depends on the MTU
+
+**State:** mended.
+
+**How it showed.** The same inputs gave other bits at an MTU of 9000 than at 1500.
+
+**Cause.** The buffer was cut into rounds by the size of a piece, and each round among the owners. On a ring the owner decides where a sum
+begins.
+
+**Fix.** A ring with a fixed order gives each owner one run of the buffer, and cuts that into rounds. Pieces keep their size. The bound
+below which a call counts as small is 4 KiB at every MTU; only an emulated fabric whose pieces are under 16 KiB lowers it.
+
+**Test.** `crates/plan/tests/dataflow`, `a_fixed_order_does_not_follow_the_size_of_a_frame`.
+
+**Cost.** Plans for `ordered` rings change, and so do their bits from the last build's, and the digest of plans in `rounding.rs`.
