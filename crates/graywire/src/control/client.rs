@@ -51,6 +51,8 @@ pub struct Reply<T> {
 /// One sending of a question.
 struct Query {
     to: SocketAddr,
+    /// The address that it went to, until that has asked for it to be sent again with a ticket.
+    by: Option<SocketAddr>,
     asked: Instant,
     parts: BTreeMap<u16, Vec<u8>>,
 }
@@ -113,15 +115,15 @@ impl Job {
         patience: Duration,
     ) -> Result<BTreeMap<SocketAddr, Reply<T>>, Error> {
         let whom = BTreeSet::from_iter(whom.iter().copied());
-        let mut round = Poll::new(self.key, whom.iter().any(SocketAddr::is_ipv6))?;
-        let mut is_retry = false;
         let body = postcard::to_allocvec(&question).map_err(Error::other)?;
+        let mut round = Poll::new(self.key, body, whom.iter().any(SocketAddr::is_ipv6))?;
+        let mut is_retry = false;
         let until = Instant::now() + patience;
         while round.replies.len() < whom.len() && Instant::now() < until {
             for &to in &whom {
                 let alternates =
                     self.alternates.get(&to).filter(|_| is_retry).into_iter().flatten();
-                alternates.chain([&to]).for_each(|&by| round.send(to, by, &body));
+                alternates.chain([&to]).for_each(|&by| round.send(to, by, 0));
                 // Thousands of answers would overflow the socket if they were left until the end.
                 round.receive();
             }
@@ -139,6 +141,7 @@ impl Job {
 /// One question, to many.
 struct Poll<T> {
     key: Key,
+    body: Vec<u8>,
     socket: UdpSocket,
     /// A query's nonce is this plus its index.
     first_nonce: u64,
@@ -147,7 +150,7 @@ struct Poll<T> {
 }
 
 impl<T: DeserializeOwned> Poll<T> {
-    fn new(key: Key, is_ipv6: bool) -> Result<Self, Error> {
+    fn new(key: Key, body: Vec<u8>, is_ipv6: bool) -> Result<Self, Error> {
         let any: IpAddr = match is_ipv6 {
             true => Ipv6Addr::UNSPECIFIED.into(),
             false => Ipv4Addr::UNSPECIFIED.into(),
@@ -156,14 +159,19 @@ impl<T: DeserializeOwned> Poll<T> {
         socket.set_nonblocking(true)?;
         setsockopt(&socket, sockopt::RcvBuf, &QUEUE_BYTES)?;
         let first_nonce = fresh_key().map_err(Error::other)?.tag("nonce", &[]);
-        Ok(Self { key, socket, first_nonce, queries: Vec::new(), replies: BTreeMap::new() })
+        Ok(Self { key, body, socket, first_nonce, queries: Vec::new(), replies: BTreeMap::new() })
     }
 
-    fn send(&mut self, to: SocketAddr, by: SocketAddr, body: &[u8]) {
+    fn send(&mut self, to: SocketAddr, by: SocketAddr, ticket: u64) {
         if !self.replies.contains_key(&to) {
             let nonce = self.first_nonce.wrapping_add(self.queries.len() as u64);
-            self.queries.push(Query { to, asked: Instant::now(), parts: BTreeMap::new() });
-            let packet = Packet { nonce, part: 0, parts: 1, body };
+            self.queries.push(Query {
+                to,
+                by: Some(by),
+                asked: Instant::now(),
+                parts: BTreeMap::new(),
+            });
+            let packet = Packet { nonce, ticket, part: 0, parts: 1, body: &self.body };
             // An unreachable rank is a silent one.
             let _ = self.socket.send_to(&packet.seal(self.key, QUESTION), by);
         }
@@ -179,7 +187,12 @@ impl<T: DeserializeOwned> Poll<T> {
     fn take(&mut self, datagram: &[u8]) -> Option<()> {
         let packet = Packet::open(datagram, self.key, ANSWER)?;
         let index = usize::try_from(packet.nonce.wrapping_sub(self.first_nonce)).ok()?;
-        let Query { to, asked, parts } = self.queries.get_mut(index)?;
+        let Query { to, by, asked, parts } = self.queries.get_mut(index)?;
+        if packet.parts == 0 {
+            let (to, by) = (*to, by.take()?);
+            self.send(to, by, packet.ticket);
+            return Some(());
+        }
         parts.insert(packet.part, packet.body.into());
         if parts.len() == usize::from(packet.parts) {
             let bytes: Vec<u8> = std::mem::take(parts).into_values().flatten().collect();
@@ -254,5 +267,45 @@ mod tests {
 
         let stranger = Job::new(job.name, Key([0; 16]));
         assert!(stranger.ask::<Vec<u8>>(&whom, Question::Vitals, RETRY).unwrap().is_empty());
+    }
+
+    #[test]
+    fn a_recorded_order_is_obeyed_neither_by_this_run_nor_by_the_next() {
+        let (key, (obeyed, orders)) = (fresh_key().unwrap(), std::sync::mpsc::channel());
+        let runs = [(); 2].map(|()| {
+            let (post, obeyed) =
+                (ControlSocket::bind(Ipv4Addr::LOCALHOST.into(), ""), obeyed.clone());
+            let answer =
+                move |it: Question| (!it.is_order() || obeyed.send(it).is_ok()).then(Vec::new);
+            let post = post.unwrap();
+            (post.address(), post.open(None, Some(0), key, String::new(), answer).unwrap())
+        });
+        let (job, patience) = (Job::new(String::new(), key), Duration::from_secs(60));
+        let tap = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        tap.set_read_timeout(Some(RETRY)).unwrap();
+        let (mut recorded, mut datagram, mut operator) = (Vec::new(), [0; MAX_BYTES], runs[0].0);
+        std::thread::scope(|scope| {
+            let order = Question::Drain { link: 1, drained: true, version: 1 };
+            let (job, whom) = (&job, [tap.local_addr().unwrap()]);
+            let asking = scope.spawn(move || job.ask::<()>(&whom, order, patience));
+            while !asking.is_finished() {
+                let Ok((length, from)) = tap.recv_from(&mut datagram) else { continue };
+                if from != runs[0].0 {
+                    operator = from;
+                    recorded.push(datagram[..length].to_vec());
+                }
+                let to = if from == operator { runs[0].0 } else { operator };
+                tap.send_to(&datagram[..length], to).unwrap();
+            }
+        });
+        // Questions are answered in turn, so each of these returns after all that went before it.
+        let settle = |to| job.ask::<()>(&[to], Question::Vitals, patience).unwrap();
+        settle(runs[0].0);
+        assert!(orders.try_iter().count() > 0);
+        for (address, _) in &runs {
+            recorded.iter().for_each(|it| _ = tap.send_to(it, address).unwrap());
+            settle(*address);
+        }
+        assert_eq!(orders.try_iter().count(), 0);
     }
 }

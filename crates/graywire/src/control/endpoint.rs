@@ -14,8 +14,8 @@ use super::Question;
 use super::listener::{ControlListener, job_name};
 use super::packet::{ANSWER, MAX_BYTES, PART_BYTES, Packet, QUESTION};
 use crate::fork::Unshared;
-use crate::ports;
 use crate::tuning::MAX_READS;
+use crate::{fresh_key, ports};
 
 /// The pause after each question, which bounds what a flood of them can take from the job.
 const PAUSE: Duration = Duration::from_millis(1);
@@ -38,6 +38,8 @@ struct ControlServer<F> {
     owner: Unshared<UnixStream>,
     key: Key,
     store: String,
+    /// What the next order must bear.
+    ticket: u64,
     answer: F,
 }
 
@@ -97,7 +99,8 @@ impl ControlSocket {
         };
         let (presence, owner) = UnixStream::pair()?;
         let (listener, owner) = (Unshared::new(listener.listen()?), Unshared::new(owner));
-        let mut server = ControlServer { sockets, listener, owner, key, store, answer };
+        let ticket = fresh_key().map_err(io::Error::other)?.tag("ticket", &[]);
+        let mut server = ControlServer { sockets, listener, owner, key, store, ticket, answer };
         let thread = std::thread::Builder::new().name("graywire-control".into());
         thread.spawn(move || while server.serve() {})?;
         Ok(ControlEndpoint { _presence: Unshared::new(presence) })
@@ -126,15 +129,25 @@ impl<F: FnMut(Question) -> Option<Vec<u8>>> ControlServer<F> {
         let arrivals = std::iter::from_fn(|| {
             let (length, from) = socket.recv_from(&mut datagram).ok()?;
             let packet = Packet::open(&datagram[..length], self.key, QUESTION);
-            Some(packet.and_then(|it| Some((from, it.nonce, postcard::from_bytes(it.body).ok()?))))
+            Some(packet.and_then(|it| {
+                Some((from, it.nonce, it.ticket, postcard::from_bytes::<Question>(it.body).ok()?))
+            }))
         });
         // Were only one datagram of junk thrown away between pauses, a trickle would lock operators out.
-        let (from, nonce, question) = arrivals.take(MAX_READS).flatten().next()?;
+        let (from, nonce, ticket, question) = arrivals.take(MAX_READS).flatten().next()?;
+        if question.is_order() {
+            if ticket != self.ticket {
+                let packet = Packet { nonce, ticket: self.ticket, part: 0, parts: 0, body: &[] };
+                return socket.send_to(&packet.seal(self.key, ANSWER), from).ok().map(drop);
+            }
+            self.ticket = ticket.wrapping_add(1);
+        }
         let answer = (self.answer)(question)?;
         let parts = u16::try_from(answer.len().div_ceil(PART_BYTES).max(1)).ok()?;
         let mut bodies = answer.chunks(PART_BYTES);
         for part in 0..parts {
-            let packet = Packet { nonce, part, parts, body: bodies.next().unwrap_or_default() };
+            let packet =
+                Packet { nonce, ticket, part, parts, body: bodies.next().unwrap_or_default() };
             // The operator asks again for an answer that does not arrive whole.
             socket.send_to(&packet.seal(self.key, ANSWER), from).ok()?;
         }

@@ -36,7 +36,7 @@ pub fn drain_version() -> u64 {
     since_epoch.unwrap_or_default().as_micros() as u64
 }
 
-/// What an operator may ask. To ask again changes nothing, so neither does a replay.
+/// What an operator may ask. To ask again does no harm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Question {
     /// Answered with [`Vitals`].
@@ -56,6 +56,13 @@ pub enum Question {
     },
     /// Has the rank write its flight record now. Answered with the path, or why there is none.
     Record,
+}
+
+impl Question {
+    /// Whether it has a rank do something.
+    fn is_order(self) -> bool {
+        matches!(self, Self::Drain { .. } | Self::Record)
+    }
 }
 
 /// What one rank says of itself. Its size does not grow with the job's.

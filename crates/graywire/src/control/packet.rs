@@ -1,5 +1,8 @@
 //! The control protocol's format. A datagram is an authentication tag and then a [`Packet`]. An answer repeats
 //! its question's nonce, so an old one is never taken for news, and the two directions are tagged apart.
+//!
+//! An order must also bear the endpoint's *ticket*, which is random and changes with each order, so a recorded
+//! one is never obeyed again. To an order without it, the endpoint answers with the ticket and no parts.
 
 use graywire_wire::Key;
 use serde::{Deserialize, Serialize};
@@ -14,6 +17,7 @@ pub const ANSWER: &str = "control answer";
 #[derive(Serialize, Deserialize)]
 pub struct Packet<'a> {
     pub nonce: u64,
+    pub ticket: u64,
     pub part: u16,
     pub parts: u16,
     pub body: &'a [u8],
@@ -39,7 +43,8 @@ mod tests {
     #[test]
     fn opens_only_intact_under_its_own_key_and_direction() {
         let (key, body) = (Key([1; 16]), &[7; PART_BYTES]);
-        let packet = Packet { nonce: u64::MAX, part: u16::MAX, parts: u16::MAX, body };
+        let packet =
+            Packet { nonce: u64::MAX, ticket: u64::MAX, part: u16::MAX, parts: u16::MAX, body };
         let datagram = packet.seal(key, QUESTION);
         assert!(datagram.len() <= MAX_BYTES && Packet::open(&datagram, key, QUESTION).is_some());
         assert!(Packet::open(&datagram, key, ANSWER).is_none());
