@@ -9,12 +9,14 @@ import atexit
 import os
 import threading
 from datetime import timedelta
+from typing import Any
 
 import torch.distributed as dist
 from torchft.process_group import ProcessGroupWrapper
 
 from graywire.torch._job import start_job
 from graywire.torch._process_group import GraywireProcessGroup
+from graywire.torch._rendezvous import Scope
 
 __all__ = ["ProcessGroupGraywire"]
 
@@ -31,6 +33,11 @@ class ProcessGroupGraywire(ProcessGroupWrapper):  # type: ignore[misc]
     def getBackendName(self) -> str:
         return "torchft-graywire"
 
+    def configure(self, store_addr: str, *args: Any, **named: Any) -> None:
+        """What follows the store's host names the quorum, and the rank within each replica."""
+        self._scope = Scope(store_addr.partition("/")[2], is_launchers=False)
+        super().configure(store_addr, *args, **named)
+
     def errored(self) -> Exception | None:
         group = self._pg
         return group.group.communicator.failure if group else None
@@ -43,7 +50,7 @@ class ProcessGroupGraywire(ProcessGroupWrapper):  # type: ignore[misc]
             group.shutdown()
 
     def _create_pg(self, store: dist.Store, rank: int, world_size: int) -> dist.ProcessGroup:
-        group = start_job(store, rank, world_size, self._timeout)
+        group = start_job(store, rank, world_size, self._timeout, self._scope)
         # Handlers run newest first, and the group's threads must end before its engine does.
         atexit.unregister(self.shutdown)
         atexit.register(self.shutdown)

@@ -2,6 +2,7 @@
 //!
 //! `docs/library.md` lists the variables.
 
+mod launch;
 mod variables;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,8 @@ use crate::Error;
 use crate::error::During;
 use crate::tuning::LEAST_MTU;
 
+pub(crate) const RANK_NAMES: [&str; 3] = ["RANK", "SLURM_PROCID", "OMPI_COMM_WORLD_RANK"];
+pub(crate) const DEFAULT_PORT: u16 = 29_500;
 const JOB_NAMES: [&str; 3] = ["GRAYWIRE_JOB", "SLURM_JOB_ID", "PMIX_NAMESPACE"];
 /// A key of fewer characters, or of fewer different ones, can be guessed from one recorded frame.
 const KEY_CHARACTERS: usize = 16;
@@ -44,6 +47,9 @@ pub struct Settings {
     pub master_port: u16,
     /// Tells apart the jobs of one machine that have no key and the same `master_port`.
     pub job: Option<String>,
+    /// Which start of the job this process is of, such as a step of Slurm's. Processes that differ in it never
+    /// join each other, even if they share a name or a key.
+    pub launch: Option<String>,
     /// The job's secret. A job on one machine makes its own if it has none.
     pub key: Option<Key>,
     /// The store's address. Without one, the ranks on the master start an embedded store.
@@ -66,6 +72,9 @@ pub struct Settings {
     pub sum: SumMode,
     /// The choices that all ranks make alike. With no switches to ask, hosts do the detecting.
     pub policy: Policy,
+    /// Whether payload may leave loopback with only a checksum. If not, the default, it is then authenticated,
+    /// whatever the policy says. On the emulated fabric the policy alone decides.
+    pub trusts_network: bool,
     /// Where this rank plugs into the emulated fabric. `None` is direct mode.
     pub fabric: Option<Attachment>,
 }
@@ -101,8 +110,9 @@ impl Settings {
             size,
             local_rank: None,
             master: "127.0.0.1".into(),
-            master_port: 29_500,
+            master_port: DEFAULT_PORT,
             job: None,
+            launch: None,
             key: None,
             store: None,
             interfaces: Vec::new(),
@@ -114,6 +124,7 @@ impl Settings {
             join_timeout: Duration::from_secs(600),
             sum: SumMode::default(),
             policy: Policy::default(),
+            trusts_network: false,
             fabric: None,
         }
     }
@@ -149,7 +160,7 @@ impl Settings {
         env.get::<LogStyle>("GRAYWIRE_LOG")?;
         env.get::<bool>("GRAYWIRE_PTRACER")?;
         let missing = |name| Error::Settings(format!("{name} is not set; is there a launcher?"));
-        let rank = env.first(&["RANK", "SLURM_PROCID", "OMPI_COMM_WORLD_RANK"])?;
+        let rank = env.first(&RANK_NAMES)?;
         let size = env.first(&["WORLD_SIZE", "SLURM_NTASKS", "OMPI_COMM_WORLD_SIZE"])?;
         let base = Self::new(
             rank.ok_or_else(|| missing("RANK"))?,
@@ -164,6 +175,7 @@ impl Settings {
             ])?,
             master: env.master(base.size)?.unwrap_or(base.master),
             job: JOB_NAMES.iter().find_map(|name| env.text(name)),
+            launch: env.launch(base.size),
             master_port: env.get("MASTER_PORT")?.unwrap_or(base.master_port),
             key: env.text("GRAYWIRE_KEY").map(|text| read_key(&text)).transpose()?,
             store: env.text("GRAYWIRE_STORE"),
@@ -176,6 +188,7 @@ impl Settings {
             join_timeout: env.seconds("GRAYWIRE_JOIN_TIMEOUT")?.unwrap_or(base.join_timeout),
             sum: env.get("GRAYWIRE_SUM")?.unwrap_or(base.sum),
             policy: env.policy()?,
+            trusts_network: env.get("GRAYWIRE_AUTHENTICATE_DATA")? == Some(false),
             fabric: env.get("GRAYWIRE_FABRIC")?,
             ..base
         };
@@ -186,6 +199,7 @@ impl Settings {
     pub fn to_env(&self) -> Vec<(String, String)> {
         let policy = self.policy;
         let interfaces = Some(self.interfaces.join(",")).filter(|list| !list.is_empty());
+        let is_chosen = policy.authenticate_data || self.trusts_network;
         let variables = [
             ("RANK", show(self.rank)),
             ("WORLD_SIZE", show(self.size)),
@@ -193,6 +207,7 @@ impl Settings {
             ("MASTER_ADDR", show(&self.master)),
             ("MASTER_PORT", show(self.master_port)),
             ("GRAYWIRE_JOB", show(&self.job)),
+            ("GRAYWIRE_LAUNCH", show(&self.launch)),
             ("GRAYWIRE_KEY", self.key.map(|key| hex::encode(key.0))),
             ("GRAYWIRE_STORE", show(&self.store)),
             ("GRAYWIRE_INTERFACES", interfaces),
@@ -212,11 +227,17 @@ impl Settings {
             ("GRAYWIRE_DETECTION", show(policy.detection)),
             ("GRAYWIRE_WATCH_IDLE_LINKS", show(policy.watch_idle_links)),
             ("GRAYWIRE_DETOUR", show(policy.detour)),
-            ("GRAYWIRE_AUTHENTICATE_DATA", show(policy.authenticate_data)),
+            ("GRAYWIRE_AUTHENTICATE_DATA", show(is_chosen.then_some(policy.authenticate_data))),
             ("GRAYWIRE_FABRIC", show(self.fabric)),
         ];
         let set = variables.into_iter().filter_map(|(name, value)| Some((name.into(), value?)));
         set.collect()
+    }
+
+    /// The policy of a rank whose payload may, or may not, cross a real network.
+    pub(crate) fn policy_for(&self, leaves_loopback: bool) -> Policy {
+        let is_exposed = leaves_loopback && !self.trusts_network;
+        Policy { authenticate_data: self.policy.authenticate_data || is_exposed, ..self.policy }
     }
 
     pub(crate) fn check(&self) -> Result<(), Error> {

@@ -6,6 +6,7 @@
 mod communicator;
 mod error;
 mod handle;
+mod keys;
 mod memory;
 
 use pyo3::prelude::*;
@@ -18,6 +19,9 @@ mod native {
 
     #[pymodule_export]
     use crate::{communicator::Communicator, handle::Handle, memory::Memory};
+
+    #[pymodule_export]
+    use crate::keys::{KeyPair, read_key, seal};
 
     /// Names the command that serves the store of a job that is given none.
     #[pyfunction]

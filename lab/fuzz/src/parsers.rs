@@ -28,7 +28,7 @@ pub fn datagram(input: &[u8]) {
     }
 }
 
-/// A real partial sum, altered. Anyone on the path can do that, unless payload is authenticated.
+/// A real partial sum, altered. Anyone on the path can do that, if payload is not authenticated.
 pub fn partial(input: &[u8]) {
     let mut tape = Tape(input);
     let reduction = Reduction {

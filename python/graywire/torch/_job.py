@@ -18,7 +18,7 @@ from graywire.torch._backend import GraywireBackend, label_shrunk_groups
 from graywire.torch._completer import join_apart
 from graywire.torch._group import Group
 from graywire.torch._process_group import GraywireProcessGroup
-from graywire.torch._rendezvous import Rendezvous
+from graywire.torch._rendezvous import Rendezvous, Scope
 from graywire.torch._work import reveal_failures
 
 #: Whether PyTorch can make full use of a backend that is written in Python.
@@ -131,7 +131,8 @@ def create(options: Any) -> GraywireBackend | GraywireProcessGroup:
         group.set_default_timeout(options.timeout)
     else:
         rank, size = options.group_rank, options.group_size
-        group = start_job(options.store, rank, size, options.timeout, is_default=not ranks)
+        scope = Scope(f"{options.group_id} {ranks}", is_launchers=True)
+        group = start_job(options.store, rank, size, options.timeout, scope, is_default=not ranks)
         _groups.append(group)
     if _HAS_BACKENDS:
         return GraywireBackend(group, _derive)
@@ -147,7 +148,12 @@ def _derive(parent: Group, name: str, members: list[int]) -> Group:
 
 
 def start_job(
-    store: dist.Store, rank: int, size: int, timeout: timedelta, is_default: bool = False
+    store: dist.Store,
+    rank: int,
+    size: int,
+    timeout: timedelta,
+    scope: Scope,
+    is_default: bool = False,
 ) -> Group:
     """Starts an engine: for the default group, or for a group that is no part of one of Graywire's."""
     variables = {"RANK": str(rank), "WORLD_SIZE": str(size)}
@@ -155,7 +161,7 @@ def start_job(
         variables["GRAYWIRE_JOIN_TIMEOUT"] = str(timeout.total_seconds())
     rendezvous = None
     if not (is_default and os.environ.get("GRAYWIRE_STORE")):
-        rendezvous = Rendezvous(dist.PrefixStore("graywire", store), rank, size, timeout)
+        rendezvous = Rendezvous(dist.PrefixStore("graywire", store), rank, size, timeout, scope)
         variables |= {**rendezvous.variables(), "GRAYWIRE_FABRIC": ""}
     with rendezvous.waiting() if rendezvous else contextlib.nullcontext():
         world = graywire.init(variables=variables)

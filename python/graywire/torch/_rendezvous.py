@@ -4,23 +4,32 @@ That store may hold what earlier jobs left, since torchrun's outlives a restart.
 on which the ranks agree: each agent counts its own restarts, and a new process may meet survivors. So a
 process believes only what it knows to be fresh, by challenge and response:
 
-| Key | Written by | Value |
+| Record | Written by | Fields |
 |---|---|---|
 | ``offer`` | Rank 0 | Its nonce |
 | ``answer/RANK`` | Each rank, whenever the offer changes | The offer, its own nonce and its host |
 | ``job/RANK`` | Rank 0, once all have answered its offer | That rank's nonce, and the job |
-| ``waiting`` | Any member that is waiting for the others | The job, and a value that keeps changing |
+| ``waiting`` | Any member that is waiting for the others | A changing value, and the job's name |
+| ``knock/SLOT`` | A new process that sees ``waiting`` change | Those two, its rank and its nonce |
+| ``welcome/RANK`` | A waiting member that sees a knock | As for ``job/RANK`` |
 
-A process that sees ``waiting`` change replaces a lost member of that job.
+A process that is welcomed replaces a lost member. Each job has its own key, never sent in the clear:
+
+| The job | Its key |
+|---|---|
+| Has ``GRAYWIRE_KEY`` | Each rank derives it from that and the job's name. Records are authenticated |
+| Is on one machine | The library makes it, in the user's private directory |
+| Spans machines | Rank 0 makes it, and seals it for each rank, whose nonce is a public key |
 """
 
 import contextlib
 import errno
+import functools
 import ipaddress
-import json
 import os
 import secrets
 import socket
+import sys
 import threading
 import time
 from collections.abc import Iterator
@@ -29,42 +38,65 @@ from typing import Any, NamedTuple
 
 import torch.distributed as dist
 
-from graywire import TimedOut
+from graywire import TimedOut, _native
+from graywire.torch._records import Records
 
 #: How often, in seconds, a waiting member says so. It is also the longest pause between two polls.
 _PERIOD = 0.25
+#: Every waiting member reads every knock, so ranks share this many records, and knock until they are heard.
+_KNOCK_SLOTS = 32
+_LOOPBACK = "127.0.0.1"
 
 #: The jobs that this process has been in. It never goes back to one, whoever may still wait there.
 _joined: set[str] = set()
 
 
+class Scope(NamedTuple):
+    """Which group a rendezvous is for."""
+
+    #: The same on all its ranks, and different from that of any other group that they make.
+    name: str
+    #: Whether all its ranks are among those that this process's launcher started.
+    is_launchers: bool
+
+
 class Job(NamedTuple):
     name: str
-    size: int
-    #: None if it is in ``GRAYWIRE_KEY``. Otherwise anyone who can reach PyTorch's store may read it.
-    key: str | None
     host: str
     port: int
+    #: Empty unless rank 0 made it.
+    key: bytes
 
 
 class Rendezvous:
     """Waits until all ranks have come to start a job, or until the members of one wait for this rank."""
 
-    def __init__(self, store: dist.Store, rank: int, size: int, timeout: timedelta) -> None:
-        self._store, self._rank, self._size = store, rank, size
+    def __init__(
+        self, store: dist.Store, rank: int, size: int, timeout: timedelta, scope: Scope
+    ) -> None:
+        key = os.environ.get("GRAYWIRE_KEY")
+        self._has_key, self._rank, self._size = bool(key), rank, size
+        self._server = _server_of(store)
+        self._is_confined = not key and _is_one_machine(self._server, size, scope)
+        self._records = Records(
+            store, _native.read_key(key) if key else None, f"{scope.name} {size}"
+        )
+        self._pair = _native.KeyPair()
         self._job = self._meet(timeout.total_seconds())
         _joined.add(self._job.name)
 
     def variables(self) -> dict[str, str]:
-        """These name the job's key, and say where its ranks are to start a store."""
-        if not (key := self._job.key or os.environ.get("GRAYWIRE_KEY")):
-            raise ValueError("GRAYWIRE_KEY is set on rank 0, and so must be set on every rank")
+        """These name the job and its key, and say where its ranks are to start a store."""
+        job, derive = self._job, self._records.derive
+        # A writer to the store chooses the name, but cannot make it that of a job with another store.
+        store_port = self._server.port if self._server and job.host == _LOOPBACK else None
         return {
-            "GRAYWIRE_KEY": key,
+            "GRAYWIRE_KEY": derive("key", job.name) if self._has_key else job.key.hex(),
+            "GRAYWIRE_LAUNCH": derive("launch", job.name, str(store_port)),
             "GRAYWIRE_STORE": "",
-            "MASTER_ADDR": self._job.host,
+            "MASTER_ADDR": job.host,
             # The store takes the port after the launcher's.
-            "MASTER_PORT": str(self._job.port - 1),
+            "MASTER_PORT": str(job.port - 1),
             # These count the launcher's ranks, and would make a subgroup of as many seem to be all here.
             "LOCAL_WORLD_SIZE": "",
             "OMPI_COMM_WORLD_LOCAL_SIZE": "",
@@ -76,10 +108,17 @@ class Rendezvous:
         ended = threading.Event()
 
         def announce() -> None:
+            names = [f"knock/{slot}" for slot in range(min(self._size, _KNOCK_SLOTS))]
+            heard: list[Any] = []
             # PyTorch's store may have died with rank 0.
             with contextlib.suppress(dist.DistError):
                 while not ended.wait(_PERIOD):
-                    self._store.set("waiting", json.dumps([secrets.token_hex(8), self._job]))
+                    self._records.write("waiting", secrets.token_hex(8), self._job.name)
+                    knocks = self._records.read(names)
+                    for _, name, rank, nonce in (it for it in knocks if it and it not in heard):
+                        if name == self._job.name:
+                            self._welcome(f"welcome/{rank}", nonce, self._job)
+                    heard = knocks
 
         thread = threading.Thread(target=announce, daemon=True)
         try:
@@ -90,49 +129,110 @@ class Rendezvous:
         thread.join(timeout=1)
 
     def _meet(self, timeout: float) -> Job:
-        store, nonce, began = self._store, secrets.token_hex(8), time.monotonic()
+        records, rank, began = self._records, self._rank, time.monotonic()
+        nonce = self._pair.public.hex()
         # Ranks in different network namespaces share a name but not a loopback.
         host = f"{socket.gethostname()} {os.stat('/proc/self/ns/net').st_ino}"
-        keys = ["offer", f"job/{self._rank}", "waiting"]
-        answer_keys = [f"answer/{rank}" for rank in range(self._size)]
-        # To read a key that is absent would block.
-        *_, stale = [json.loads(store.compare_set(key, "", "null")) for key in keys]
-        if self._rank == 0:
-            for key in answer_keys:
-                store.set(key, "null")
-            store.set("offer", json.dumps(nonce))
+        answer_names = [f"answer/{rank}" for rank in range(self._size)]
+        polled = ["offer", "waiting", f"job/{rank}", f"welcome/{rank}"]
+        (seen,) = records.read(["waiting"])
+        if rank == 0:
+            records.write("offer", nonce)
         answered, missing = None, [0]
         while (waited := time.monotonic() - began) <= timeout:
-            offer, welcome, waiting = self._read(keys)
-            if welcome and welcome[0] == nonce:
-                return Job(*welcome[1])
-            if waiting != stale:
-                job = Job(*waiting[1])
-                if job.size == self._size and job.name not in _joined:
+            offer, waiting, *welcomes = records.read(polled)
+            for welcome in welcomes:
+                if welcome and welcome[0] == nonce and (job := self._accept(*welcome[1:])):
                     return job
-            if offer != answered:
-                store.set(answer_keys[self._rank], json.dumps([offer, nonce, host]))
+            if waiting and waiting != seen and waiting[1] not in _joined:
+                records.write(f"knock/{rank % _KNOCK_SLOTS}", *waiting, rank, nonce)
+                seen = waiting
+            if offer and offer != answered:
+                records.write(answer_names[rank], offer[0], nonce, host)
                 answered = offer
-            if self._rank == 0:
-                answers = self._read(answer_keys)
+            if not self._has_key and records.foreign & {"offer", "waiting"}:
+                raise ValueError(
+                    "GRAYWIRE_KEY is set on another rank, and so must be set on every rank"
+                )
+            if rank == 0:
+                answers = records.read(answer_names)
                 missing = [rank for rank, it in enumerate(answers) if not it or it[0] != nonce]
                 if not missing:
                     return self._start(nonce, answers)
             time.sleep(min(0.001 + waited / 10, _PERIOD))
-        who = f"ranks {missing[:8]}" if self._rank == 0 else "rank 0, or a rank that it waits for,"
-        raise TimedOut(f"{who} did not reach PyTorch's store within {timeout:g} s")
+        who = f"ranks {missing[:8]}" if rank == 0 else "rank 0, or a rank that it waits for,"
+        hint = "; is GRAYWIRE_KEY the same on every rank?" if records.foreign else ""
+        raise TimedOut(f"{who} did not reach PyTorch's store within {timeout:g} s{hint}")
 
     def _start(self, name: str, answers: list[Any]) -> Job:
         is_local = len({host for _, _, host in answers}) == 1
-        host = "127.0.0.1" if is_local else _own_address(self._store)
-        key = None if os.environ.get("GRAYWIRE_KEY") else secrets.token_hex(16)
-        job = Job(name, self._size, key, host, _port(host))
+        if not is_local:
+            self._refuse_if_confined()
+        host, key = _LOOPBACK if is_local else _own_address(self._server), b""
+        if not is_local and not self._has_key:
+            key = secrets.token_bytes(16)
+            _say_that_writers_are_trusted()
+        job = Job(name, host, _port(host), key)
         for rank, (_, nonce, _) in enumerate(answers):
-            self._store.set(f"job/{rank}", json.dumps([nonce, job]))
+            self._welcome(f"job/{rank}", nonce, job)
         return job
 
-    def _read(self, keys: list[str]) -> list[Any]:
-        return [json.loads(value) for value in self._store.multi_get(keys)]
+    def _welcome(self, record: str, nonce: str, job: Job) -> None:
+        sealed = _native.seal(_bytes(nonce), job.key) if job.key else b""
+        if sealed is not None:
+            self._records.write(record, nonce, job.name, job.host, job.port, sealed.hex())
+
+    def _accept(self, name: str, host: str, port: int, sealed: str) -> Job | None:
+        if sealed or host != _LOOPBACK:
+            self._refuse_if_confined()
+        key = self._pair.unseal(_bytes(sealed)) if sealed else b""
+        return None if key is None else Job(name, host, port, key)
+
+    def _refuse_if_confined(self) -> None:
+        if self._is_confined:
+            raise ValueError(
+                "PyTorch's store says that this job spans machines, but it was started as a job of "
+                "one; if it does span them, set MASTER_ADDR to an address that all can reach"
+            )
+
+
+@functools.cache
+def _say_that_writers_are_trusted() -> None:
+    print(
+        "graywire: GRAYWIRE_KEY is not set, so anyone who can write to PyTorch's store can join "
+        "this job, as with Gloo; set the same secret in it on every rank to keep them out",
+        file=sys.stderr,
+    )
+
+
+def _bytes(digits: str) -> bytes:
+    """Empty if they are malformed."""
+    try:
+        return bytes.fromhex(digits)
+    except ValueError:
+        return b""
+
+
+def _server_of(store: dist.Store) -> dist.TCPStore | None:
+    while isinstance(store, dist.PrefixStore):
+        store = store.underlying_store
+    return store if isinstance(store, dist.TCPStore) else None
+
+
+def _is_one_machine(server: dist.TCPStore | None, size: int, scope: Scope) -> bool:
+    """Whether this process knows, without believing the store, that all the ranks are here."""
+    get = os.environ.get
+    for here, world in [
+        (get("LOCAL_WORLD_SIZE"), get("WORLD_SIZE")),
+        (get("OMPI_COMM_WORLD_LOCAL_SIZE"), get("OMPI_COMM_WORLD_SIZE")),
+    ]:
+        if here and world and here != world:
+            return False
+        is_launchers = scope.is_launchers and server and str(server.port) == get("MASTER_PORT")
+        if here and here == world and is_launchers and here.isdecimal() and size <= int(here):
+            return True
+    loopback = {"localhost", _LOOPBACK, "::1"}
+    return server is not None and {server.host, get("MASTER_ADDR") or _LOOPBACK} <= loopback
 
 
 def _port(host: str) -> int:
@@ -154,14 +254,9 @@ def _port(host: str) -> int:
     raise OSError(errno.EADDRINUSE, "no port of GRAYWIRE_PORTS is free for the job's store")
 
 
-def _own_address(store: dist.Store) -> str:
+def _own_address(server: dist.TCPStore | None) -> str:
     """An address by which other machines reach this one: the one that faces PyTorch's store."""
-    while isinstance(store, dist.PrefixStore):
-        store = store.underlying_store
-    names = [
-        store.host if isinstance(store, dist.TCPStore) else None,
-        os.environ.get("MASTER_ADDR"),
-    ]
+    names = [server.host if server else None, os.environ.get("MASTER_ADDR")]
     for name in filter(None, [*names, socket.gethostname()]):
         family, kind, _, _, target = socket.getaddrinfo(name, 1, type=socket.SOCK_DGRAM)[0]
         with socket.socket(family, kind) as probe:

@@ -77,7 +77,7 @@ pub(super) struct Greeting {
     pub prefix_bits: u32,
     pub datagram_bytes: u16,
     pub queue_bytes: u32,
-    /// The sender's is the one that counts.
+    /// The sender's is the one that counts, but either side may ask for payload to be authenticated.
     pub policy: Policy,
 }
 
@@ -134,10 +134,11 @@ impl Terms {
             has_wires: true,
             scale: Default::default(),
         };
+        let authenticate_data = both.iter().any(|it| it.policy.authenticate_data);
         // Probes between two hosts cannot tell whose link is at fault, and every session would spend a NIC's whole budget.
         let (key, policy) = (
             derive(key, &sender.token.to_le_bytes()),
-            Policy { detection: Detection::Off, ..sender.policy },
+            Policy { detection: Detection::Off, authenticate_data, ..sender.policy },
         );
         let config = Config { rank: own.rank(), incarnation: 0, map, key, policy, network };
         Self { config, datagram_bytes, addresses }

@@ -62,7 +62,6 @@ struct Registration {
     inbox: Arc<DriverInbox>,
     store: Arc<Client>,
     bootstrap: Bootstrap,
-    listener: PeerListener,
 }
 
 impl Driver {
@@ -71,6 +70,7 @@ impl Driver {
             settings.policy.detection = Detection::Host;
         }
         let (ports, control_socket) = Ports::open(&settings)?;
+        settings.policy = ports.rank_info.policy;
         let (member, driver_cell) =
             (Registration::claim(settings, &ports.rank_info)?, DriverCell::default());
         let interfaces = ports.interfaces.iter().map(|own| own.name.clone()).collect();
@@ -176,6 +176,7 @@ impl Ports {
         let control_socket = ControlSocket::bind_all(address, &addresses, range)
             .during("listening for an operator")?;
         let prefix_bits = interfaces.iter().map(|interface| interface.prefix_bits).max();
+        let leaves_loopback = interfaces.iter().any(|it| !it.address.is_loopback());
         let rank_info = RankInfo {
             nonce: fresh_key()?.0,
             contact: Contact { nics, liveness_connection: (address, port).into() },
@@ -187,7 +188,7 @@ impl Ports {
             queue_bytes,
             size: settings.size,
             libfabric: settings.libfabric.clone(),
-            policy: settings.policy,
+            policy: settings.policy_for(leaves_loopback),
         };
         Ok((Self { sockets, ofi, liveness_connections, interfaces, rank_info }, control_socket))
     }
@@ -255,10 +256,10 @@ impl Registration {
         (settings.key, settings.store) = (Some(bootstrap.key), Some(bootstrap.store.clone()));
         let inbox = Arc::new(DriverInbox::new().during("making an eventfd")?);
         let store = Arc::new(follow_log(&bootstrap.store, bootstrap.key, inbox.clone())?);
-        let own = join::claim(&store, settings.rank, rank_info, settings.join_timeout);
+        let own = join::identity::check_launch(&store, &settings)
+            .and_then(|()| join::claim(&store, settings.rank, rank_info, settings.join_timeout));
         let own = own.map_err(|error| bootstrap.explain(error))?;
-        let listener = PeerListener::open(bootstrap.key, own).during("listening for neighbours")?;
-        Ok(Self { settings, own, inbox, store, bootstrap, listener })
+        Ok(Self { settings, own, inbox, store, bootstrap })
     }
 
     fn assemble(
@@ -268,7 +269,8 @@ impl Registration {
         control: ControlEndpoint,
         run_key: Key,
     ) -> Result<Driver, Error> {
-        let Self { settings, own, inbox, store, bootstrap, listener } = self;
+        let Self { settings, own, inbox, store, bootstrap } = self;
+        let listener = PeerListener::open(run_key, own).during("listening for neighbours")?;
         let Map { nics, network, route, datagram_bytes, spin } = map;
         let layout = nics.ranks().clone();
         let (key, Process { rank, incarnation }) = (bootstrap.key, own);

@@ -14,21 +14,16 @@ use std::time::Instant;
 
 use graywire_store::Client;
 use graywire_wire::{Key, Rank};
-use parking_lot::Mutex;
 
 use super::Process;
-use super::membership::{digest, network_namespace};
+use super::identity::{hold_rank, job_name};
 use super::runtime_dir::{Gate, RuntimeDir, patiently, private_root};
 use super::store_daemon::DaemonArgs;
 use crate::error::During;
 use crate::fork::Unshared;
 use crate::net::interface::resolve;
-use crate::tuning::LINGER;
+use crate::tuning::{LINGER, PATIENCE, POLL_INTERVAL};
 use crate::{Error, Settings, fresh_key};
-
-/// How many times this process has joined a job of each name, as each rank, with no key. To join
-/// again is to start a new job, even while the last one's other ranks are still leaving.
-static JOINS: Mutex<BTreeMap<(String, Rank), u32>> = Mutex::new(BTreeMap::new());
 
 /// A job's key and store, however they came about.
 pub struct Bootstrap {
@@ -44,6 +39,7 @@ struct DirLease {
     runtime_dir: RuntimeDir,
     /// This rank restarts the store daemon only while it has this, which must thus go before the lease.
     _duty: Arc<()>,
+    _rank: Option<Unshared<File>>,
     presence: Unshared<File>,
     _lease: Unshared<File>,
 }
@@ -65,22 +61,37 @@ impl Bootstrap {
                 return Ok(Self { key, store: address.to_string(), is_spread, dir_lease: None });
             }
         }
-        Self::take_lease(settings, address, is_spread).during("setting up the embedded store")
+        let (name, began) = (job_name(settings), Instant::now());
+        loop {
+            match Self::take_lease(settings, name, address, is_spread) {
+                // The process that is in the way may be on its way out.
+                Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
+                    if began.elapsed() > PATIENCE {
+                        return Err(Error::Settings(error.to_string()));
+                    }
+                    std::thread::sleep(POLL_INTERVAL);
+                }
+                result => return result.during("setting up the embedded store"),
+            }
+        }
     }
 
     fn take_lease(
         settings: &Settings,
+        name: u64,
         mut address: SocketAddr,
         is_spread: bool,
     ) -> io::Result<Self> {
         let gate = Gate::enter(&private_root()?)?;
-        let runtime_dir = gate.runtime_dir(job_name(settings), is_spread)?;
+        let runtime_dir = gate.runtime_dir(name, is_spread)?;
         let presence = Unshared::new(runtime_dir.open("key")?);
         let lease = Unshared::new(runtime_dir.open("lease")?);
         patiently(|| lease.lock_shared())?;
         let daemon_args = |address| DaemonArgs { runtime_dir: runtime_dir.clone(), address };
+        let is_first = presence.try_lock().is_ok();
+        let rank = hold_rank(&runtime_dir, settings, is_first)?;
         // A job that spans machines may live on at the others, and finds its log as it left it.
-        if presence.try_lock().is_ok() {
+        if is_first {
             let key = settings.key.map_or_else(fresh_key, Ok).map_err(io::Error::other)?;
             presence.write_all_at(&key.0, 0)?;
             if settings.store.is_none() {
@@ -97,7 +108,7 @@ impl Bootstrap {
             daemon_args(address).stand_by(Arc::downgrade(&duty))?;
         }
         let store = settings.store.clone().unwrap_or_else(|| address.to_string());
-        let dir_lease = DirLease { runtime_dir, _duty: duty, presence, _lease: lease };
+        let dir_lease = DirLease { runtime_dir, _duty: duty, _rank: rank, presence, _lease: lease };
         Ok(Self { key, store, is_spread, dir_lease: Some(dir_lease) })
     }
 
@@ -172,20 +183,6 @@ fn wait_for_latest_processes(store: &Client) -> Option<()> {
     }
 }
 
-fn job_name(settings: &Settings) -> u64 {
-    let name = match settings.key {
-        Some(key) => format!("{:x}", key.tag("home", &[&settings.master_port.to_le_bytes()])),
-        None => {
-            let name = format!("{:?} {} {}", settings.job, settings.master_port, settings.size);
-            let mut joins = JOINS.lock();
-            let count = joins.entry((name.clone(), settings.rank)).or_default();
-            *count += 1;
-            format!("{name} {count}")
-        }
-    };
-    digest(format!("{name} {}", network_namespace()).as_bytes())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -194,7 +191,9 @@ mod tests {
     #[test]
     fn other_jobs_can_start_while_the_last_rank_here_waits_for_those_elsewhere() {
         let settings = Settings { key: Some(fresh_key().unwrap()), ..Settings::new(0, 2) };
-        let mut here = Bootstrap::take_lease(&settings, ([127, 0, 0, 1], 0).into(), true).unwrap();
+        let mut here =
+            Bootstrap::take_lease(&settings, job_name(&settings), ([127, 0, 0, 1], 0).into(), true)
+                .unwrap();
         let runtime_dir = here.dir_lease.as_ref().unwrap().runtime_dir.clone();
         let [ours, theirs] =
             [(); 2].map(|()| Client::connect(&here.store, here.key, Box::new(drop)).unwrap());

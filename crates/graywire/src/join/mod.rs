@@ -9,6 +9,7 @@
 pub mod absence;
 pub mod bootstrap;
 mod build;
+pub mod identity;
 pub mod membership;
 pub mod runtime_dir;
 pub mod spawn;

@@ -5,6 +5,7 @@
 //! | `key` | The job's key, and the store's port | Shared by every rank, so whoever can have it alone knows that there is none |
 //! | `lease` | Nothing | Likewise. The store daemon waits on this one, where it cannot be mistaken for a rank |
 //! | `log` | The store | The store daemon's, for as long as it lives |
+//! | `launcher`, `rank-N` | Who started a job that [nothing identifies](super::identity) | The process's that is rank N |
 //!
 //! The kernel drops a process's locks however it ends, and keeps them while it is paused.
 

@@ -1,7 +1,7 @@
 //! How the ranks of a server find each other and exchange their files.
 //!
 //! Each process listens on an abstract Unix socket, which leaves no file behind, under a name that only
-//! holders of the key can work out. It *greets* a neighbour by connecting and sending an offer: its
+//! holders of this run's key can work out. It *greets* a neighbour by connecting and sending an offer: its
 //! heap, its eventfd and its half of a ring pair. It greets all whom it knows of when it starts, and
 //! anyone who greets it, so whichever of two starts later brings them together with no polling.
 
@@ -33,7 +33,7 @@ use crate::shm::ring_pair::{HALF_BYTES, RingPair};
 /// its landmark.
 type Offer = [u64; 5];
 
-/// Where a process takes greetings. It is opened before anyone is told that the process exists.
+/// Where a process takes greetings. It is opened before the process greets anyone.
 pub struct PeerListener {
     listener: Unshared<UnixListener>,
     key: Key,

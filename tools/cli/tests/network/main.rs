@@ -7,6 +7,7 @@ mod doctor;
 mod machine;
 mod nccl;
 mod site;
+mod strangers;
 
 use machine::can_run;
 use site::{STEP_FOR_EVER, Site, ends};

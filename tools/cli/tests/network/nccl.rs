@@ -211,3 +211,10 @@ fn with_no_path_left_every_rank_has_an_error() {
         assert!(status == 3 && log.contains("error 6 from"), "{status}: {log}");
     }
 }
+
+#[test]
+fn payload_that_is_altered_on_its_way_is_not_delivered() {
+    let Some(ring) = Ring::new() else { return };
+    ring.filter(crate::strangers::ALTER_PAYLOAD);
+    step(&ring.start("", 256 << 10), 3);
+}

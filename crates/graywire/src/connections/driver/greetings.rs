@@ -151,7 +151,7 @@ impl Driver {
             prefix_bits: self.interfaces.iter().map(|it| it.prefix_bits).max().unwrap_or(0),
             datagram_bytes: datagram_bytes as u16,
             queue_bytes: queue_bytes as u32,
-            policy: self.settings.policy,
+            policy: self.settings.policy_for(true),
         };
         Ok((sockets, greeting))
     }

@@ -1,0 +1,101 @@
+//! What tells one job from another, so that no process takes a rank in a job that is not its own.
+//!
+//! | A job that has | is found by | and refuses |
+//! |---|---|---|
+//! | A key | That, and the master's port | A process of another [launch](Settings::launch) |
+//! | No key, but a launch | That, and its name, port and size | |
+//! | Neither | Its name, port and size | A second process for a rank. On the default port, also one that another program started |
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+
+use graywire_store::Client;
+use graywire_wire::Rank;
+use parking_lot::Mutex;
+
+use super::membership::{digest, network_namespace};
+use super::runtime_dir::RuntimeDir;
+use crate::error::During;
+use crate::fork::Unshared;
+use crate::settings::{DEFAULT_PORT, RANK_NAMES};
+use crate::{Error, Settings};
+
+/// How many times this process has joined a job of each name, as each rank, with no key. To join
+/// again is to start a new job, even while the last one's other ranks are still leaving.
+static JOINS: Mutex<BTreeMap<(String, Rank), u32>> = Mutex::new(BTreeMap::new());
+
+/// What the job's runtime directory is called.
+pub fn job_name(settings: &Settings) -> u64 {
+    let name = match settings.key {
+        Some(key) => format!("{:x}", key.tag("home", &[&settings.master_port.to_le_bytes()])),
+        None => {
+            let Settings { job, launch, master_port, size, .. } = settings;
+            let name = format!("{job:?} {launch:?} {master_port} {size}");
+            let mut joins = JOINS.lock();
+            let count = joins.entry((name.clone(), settings.rank)).or_default();
+            *count += 1;
+            format!("{name} {count}")
+        }
+    };
+    digest(format!("{name} {}", network_namespace()).as_bytes())
+}
+
+/// Refuses a job that has this process's key, but came of another launch.
+pub fn check_launch(store: &Client, settings: &Settings) -> Result<(), Error> {
+    let Some(own) = &settings.launch else { return Ok(()) };
+    let first = store.claim("launch", own.as_bytes(), settings.join_timeout);
+    match String::from_utf8_lossy(&first.during("claiming a rank")?) {
+        first if first == *own => Ok(()),
+        first => Err(Error::Settings(format!(
+            "this key's job is the launch {first}, and this process is of {own}; every job needs a \
+             fresh key, and a replacement for a rank of that one needs GRAYWIRE_LAUNCH={first}"
+        ))),
+    }
+}
+
+/// In a job that nothing identifies, a lock on this rank. Call it inside the gate. `is_first` says that
+/// the job has no other process. It fails with `ResourceBusy` if the job seems to be another.
+pub fn hold_rank(
+    runtime_dir: &RuntimeDir,
+    settings: &Settings,
+    is_first: bool,
+) -> io::Result<Option<Unshared<File>>> {
+    if settings.key.is_some() || settings.launch.is_some() {
+        return Ok(None);
+    }
+    let (record, own) = (runtime_dir.open("launcher")?, launcher().to_le_bytes());
+    let mut first = own;
+    match is_first {
+        true => record.write_all_at(&own, 0)?,
+        false => record.read_exact_at(&mut first, 0)?,
+    }
+    let Settings { rank, master_port, .. } = settings;
+    let lock = Unshared::new(runtime_dir.open(&format!("rank-{rank}"))?);
+    let problem = if lock.try_lock().is_err() {
+        format!("another process is rank {rank} of a job with port {master_port}")
+    } else if first != own && *master_port == DEFAULT_PORT {
+        format!("process {} has started a job with port {master_port}", u32::from_le_bytes(first))
+    } else {
+        return Ok(Some(lock));
+    };
+    let advice = "give each job a name of its own in GRAYWIRE_JOB, the same on all its ranks";
+    Err(io::Error::new(ErrorKind::ResourceBusy, format!("{problem}; {advice}")))
+}
+
+/// The process that gave this one its rank: the nearest ancestor that was not itself started as a rank.
+fn launcher() -> u32 {
+    let is_rank = |pid: u32| {
+        let variables = fs::read(format!("/proc/{pid}/environ")).unwrap_or_default();
+        let mut names =
+            variables.split(|&it| it == 0).flat_map(|it| it.split(|&it| it == b'=').next());
+        names.any(|name| RANK_NAMES.iter().any(|it| it.as_bytes() == name))
+    };
+    let parent_of = |pid: &u32| {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+        status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok()
+    };
+    let mut ancestors = std::iter::successors(Some(std::os::unix::process::parent_id()), parent_of);
+    ancestors.find(|&pid| !is_rank(pid)).unwrap_or(0)
+}

@@ -1,0 +1,65 @@
+"""Records in PyTorch's store, which anyone who can reach it may read and write.
+
+A record is a tag, a space and a JSON list. The tag is an HMAC under ``GRAYWIRE_KEY`` that also covers
+the record's name and scope, so that none can be moved to another rank or group. With no key it is empty.
+"""
+
+import hmac
+import json
+from collections.abc import Sequence
+from typing import Any
+
+import torch.distributed as dist
+
+#: The types of the fields of each kind of record.
+FORMS: dict[str, tuple[type, ...]] = {
+    "offer": (str,),
+    "answer": (str, str, str),
+    "job": (str, str, str, int, str),
+    "waiting": (str, str),
+    "knock": (str, str, int, str),
+    "welcome": (str, str, str, int, str),
+}
+
+
+class Records:
+    """One group's records. Any that is forged or malformed reads as absent."""
+
+    def __init__(self, store: dist.Store, key: bytes | None, scope: str) -> None:
+        self._store, self._key, self._scope = store, key, scope
+        self._present: set[str] = set()
+        #: The names under which something has been found that was written with another key, or with none.
+        self.foreign: set[str] = set()
+
+    def write(self, name: str, *fields: str | int) -> None:
+        body = json.dumps(fields)
+        self._store.set(name, f"{self._tag(name, body)} {body}")
+        self._present.add(name)
+
+    def read(self, names: Sequence[str]) -> list[list[Any] | None]:
+        # To read a name that is absent would block.
+        for name in set(names) - self._present:
+            self._store.compare_set(name, "", "-")
+            self._present.add(name)
+        values = self._store.multi_get(list(names))
+        return [self._open(name, it) for name, it in zip(names, values, strict=True)]
+
+    def derive(self, *words: str) -> str:
+        """32 hexadecimal digits that depend on the key, the scope and ``words``."""
+        message = json.dumps([self._scope, *words]).encode()
+        return hmac.digest(self._key or b"", message, "sha256").hex()[:32]
+
+    def _tag(self, name: str, body: str) -> str:
+        return self.derive("record", name, body) if self._key else ""
+
+    def _open(self, name: str, value: bytes) -> list[Any] | None:
+        tag, _, body = value.decode("latin-1").partition(" ")
+        if not hmac.compare_digest(tag.encode(), self._tag(name, body).encode()):
+            self.foreign |= {name} if body else set()
+            return None
+        try:
+            fields = json.loads(body)
+        except (ValueError, RecursionError):
+            return None
+        form = FORMS[name.partition("/")[0]]
+        return fields if isinstance(fields, list) and tuple(map(type, fields)) == form else None

@@ -1,0 +1,228 @@
+"""Strangers at PyTorch's store, and jobs that must not be taken for one another."""
+
+import os
+import secrets
+import socket
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
+from random import Random
+
+import pytest
+import torch
+import torch.distributed as dist
+from conftest import PATIENCE_S
+from test_rendezvous import free_port
+
+import graywire
+from graywire.torch import _rendezvous
+from graywire.torch._records import FORMS, Records
+from graywire.torch._rendezvous import Rendezvous, Scope
+
+SCOPE = Scope("group", is_launchers=True)
+PATIENCE, BRIEFLY = timedelta(seconds=PATIENCE_S), timedelta(seconds=1)
+
+
+@pytest.fixture(autouse=True)
+def as_new_processes(monkeypatch):
+    """Threads stand for ranks, and none has been in a job before."""
+
+    class Forgetful(set):
+        def add(self, _):
+            pass
+
+    monkeypatch.setattr(_rendezvous, "_joined", Forgetful())
+    for name in ("GRAYWIRE_KEY", "MASTER_ADDR", "LOCAL_WORLD_SIZE"):
+        monkeypatch.delenv(name, raising=False)
+
+
+@pytest.fixture
+def on_many_machines(monkeypatch):
+    monkeypatch.setattr(socket, "gethostname", lambda: secrets.token_hex(4))
+    monkeypatch.setattr(_rendezvous, "_own_address", lambda _: "127.0.0.2")
+
+
+def meet(store, size=2, scope=SCOPE):
+    with ThreadPoolExecutor(size) as pool:
+        return list(
+            pool.map(lambda rank: Rendezvous(store, rank, size, PATIENCE, scope), range(size))
+        )
+
+
+def contents(store):
+    return {name: store.get(name) for name in store.list_keys()}
+
+
+@pytest.mark.parametrize("has_key", [False, True])
+def test_no_key_crosses_the_store(monkeypatch, on_many_machines, capsys, has_key):
+    secret, store = secrets.token_hex(16), dist.HashStore()
+    monkeypatch.setenv("GRAYWIRE_KEY", secret if has_key else "")
+    _rendezvous._say_that_writers_are_trusted.cache_clear()
+    first, second = meet(store), meet(store)
+    with second[0].waiting():
+        second.append(Rendezvous(store, 1, 2, PATIENCE, SCOPE))
+    (old,), (new,) = ({it.variables()["GRAYWIRE_KEY"] for it in job} for job in (first, second))
+    assert len({old, new, secret, ""}) == 4
+    assert not any(key in str(contents(store)) for key in (old, new, secret))
+    assert capsys.readouterr().err.count("can write to PyTorch's store") == (not has_key)
+
+
+def test_one_machine_needs_no_key_but_each_job_has_a_name():
+    store = dist.HashStore()
+    jobs = [[it.variables() for it in meet(store)] for _ in range(2)]
+    assert all(one == other and not one["GRAYWIRE_KEY"] for one, other in jobs)
+    assert jobs[0][0]["GRAYWIRE_LAUNCH"] != jobs[1][0]["GRAYWIRE_LAUNCH"]
+
+
+@pytest.mark.parametrize("stranger", ["has no key", "has another key", "relays another group"])
+def test_with_a_key_a_rank_follows_no_stranger(monkeypatch, on_many_machines, stranger):
+    secret, store = secrets.token_hex(16), dist.HashStore()
+    theirs = {"has no key": "", "has another key": secrets.token_hex(16)}.get(stranger, secret)
+    monkeypatch.setenv("GRAYWIRE_KEY", theirs)
+    member, _ = meet(store, scope=Scope("other", True) if theirs == secret else SCOPE)
+    monkeypatch.setenv("GRAYWIRE_KEY", secret)
+    with member.waiting(), pytest.raises(graywire.TimedOut, match="GRAYWIRE_KEY"):
+        Rendezvous(store, 1, 2, BRIEFLY, SCOPE)
+
+
+@pytest.mark.parametrize("victim", [0, 1])
+def test_a_job_of_one_machine_takes_no_rank_or_key_from_elsewhere(
+    monkeypatch, on_many_machines, victim
+):
+    server = dist.TCPStore("127.0.0.1", port := free_port(), is_master=True)
+    is_one_machine = _rendezvous._is_one_machine
+    is_victim = lambda: threading.current_thread() is threading.main_thread()  # noqa: E731
+    monkeypatch.setattr(
+        _rendezvous, "_is_one_machine", lambda *it: is_victim() and is_one_machine(*it)
+    )
+    theirs = dist.TCPStore("127.0.0.1", port)
+    with ThreadPoolExecutor() as pool:
+        pool.submit(Rendezvous, theirs, 1 - victim, 2, PATIENCE, SCOPE)
+        with pytest.raises(ValueError, match="started as a job of one"):
+            Rendezvous(server, victim, 2, PATIENCE, SCOPE)
+        if victim == 0:
+            # Lets the stranger go.
+            pool.submit(Rendezvous, server, 0, 2, PATIENCE, SCOPE)
+
+
+def test_altered_records_are_well_formed_or_absent():
+    store, random = dist.HashStore(), Random(1)
+    for key in (None, b"k" * 16):
+        records = Records(store, key, "")
+        for kind, form in FORMS.items():
+            fields = [it(7) for it in form]
+            records.write(kind, *fields)
+            genuine = store.get(kind)
+            for _ in range(500):
+                at = random.randrange(len(genuine))
+                junk = random.choice([random.randbytes(2), b"[" * 10**4, b"9" * 10**4, b"", b"[]"])
+                store.set(kind, genuine[:at] + junk + genuine[at + random.randrange(3) :])
+                (read,) = records.read([kind])
+                assert read in (None, fields) or (not key and tuple(map(type, read)) == form)
+
+
+def test_groups_that_share_a_key_and_a_port_keep_their_sums_apart(job, monkeypatch):
+    job.variables = {"GRAYWIRE_KEY": secrets.token_hex(16), "GLOO_SOCKET_IFNAME": "lo"}
+    job.variables |= {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(free_port())}
+    monkeypatch.setattr(_rendezvous, "_port", lambda _: 21000)
+
+    def main():
+        dist.init_process_group("gloo")
+        groups = [
+            dist.new_group(it, backend="graywire", timeout=PATIENCE) for it in ([0, 2], [1, 3])
+        ]
+        dist.all_reduce(
+            value := torch.tensor([10 ** dist.get_rank()]), group=groups[dist.get_rank() % 2]
+        )
+        dist.barrier()
+        return int(value)
+
+    assert job.run(main) == [101, 1010, 101, 1010]
+
+
+RANK = """
+import sys, graywire, numpy
+world, value = graywire.init(), numpy.array([int(sys.argv[1])])
+world.all_reduce(value)
+print(value[0], flush=True)
+sys.stdin.read()
+"""
+#: Starts the command as a rank, as a launcher of its own.
+LAUNCHER = ["sh", "-c", 'rank=$1; shift; RANK=$rank "$@"; exit $?', "-"]
+
+
+@pytest.fixture
+def start(tmp_path):
+    processes = []
+
+    def start(value, prefix=(), **variables):
+        command, pipe = [*prefix, sys.executable, "-c", RANK, str(value)], subprocess.PIPE
+        env = os.environ | {"TMPDIR": str(tmp_path), "GRAYWIRE_JOIN_TIMEOUT": "60"}
+        env |= {name: str(it) for name, it in variables.items()}
+        processes.append(
+            subprocess.Popen(
+                command,
+                env=env,
+                stdin=pipe,
+                stdout=pipe,
+                stderr=subprocess.STDOUT,
+                text=True,
+                start_new_session=True,
+            )
+        )
+        return processes[-1]
+
+    def first(*args, **variables):
+        """Returns once the rank has claimed its place."""
+        process, end = start(*args, **variables), time.monotonic() + PATIENCE_S
+        while not any(b"member/" in it.read_bytes() for it in tmp_path.glob("*/*/log")):
+            assert time.monotonic() < end
+            time.sleep(0.01)
+        return process
+
+    start.first = first
+    yield start
+    for process in processes:
+        if process.poll() is None:
+            os.killpg(process.pid, 9)
+        process.communicate()
+
+
+def slurm(job, rank):
+    return dict(SLURM_JOB_ID=77, SLURM_STEP_ID=job, SLURM_PROCID=rank, SLURM_NTASKS=2)
+
+
+def mpirun(job, rank):
+    place = dict(OMPI_COMM_WORLD_RANK=rank, OMPI_COMM_WORLD_SIZE=2)
+    return dict(SLURM_JOB_ID=77, PMIX_NAMESPACE=job, **place)
+
+
+def torchrun(job, rank):
+    error_file = f"/torchelastic_{job}/none/attempt_0/{rank}/error.json"
+    return dict(TORCHELASTIC_ERROR_FILE=error_file, RANK=rank, WORLD_SIZE=2, LOCAL_WORLD_SIZE=2)
+
+
+@pytest.mark.parametrize("launcher", [slurm, mpirun, torchrun])
+def test_two_launches_on_one_machine_are_two_jobs(start, launcher):
+    ranks = [start.first(1, **launcher(0, 0))]
+    ranks += [start(1000**job, **launcher(job, rank)) for job, rank in [(1, 1), (1, 0), (0, 1)]]
+    assert [it.stdout.readline() for it in ranks] == ["2\n", "2000\n", "2000\n", "2\n"]
+
+
+def test_a_job_refuses_another_launch_that_has_its_key(start):
+    key = secrets.token_hex(16)
+    start.first(1, GRAYWIRE_KEY=key, **slurm(0, 0))
+    output, _ = start(1000, GRAYWIRE_KEY=key, **slurm(1, 1)).communicate()
+    assert "every job needs a fresh key" in output
+
+
+def test_a_job_with_no_name_refuses_what_seems_to_be_another(start):
+    first = start.first(1, RANK=0, WORLD_SIZE=2)
+    twin, cousin = start(1000, RANK=0, WORLD_SIZE=2), start(1000, [*LAUNCHER, "1"], WORLD_SIZE=2)
+    assert "has started a job with port 29500" in cousin.communicate()[0]
+    assert "another process is rank 0" in twin.communicate()[0]
+    wrapped = start(1, [*LAUNCHER, "1"], RANK=1, WORLD_SIZE=2)
+    assert [first.stdout.readline(), wrapped.stdout.readline()] == ["2\n", "2\n"]
