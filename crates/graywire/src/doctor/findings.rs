@@ -47,13 +47,13 @@ impl Report {
         let paths =
             Vec::from_iter(paths.iter().filter(|it| has(it.from, it.rail) && has(it.to, it.rail)));
         let usual_rate =
-            quantile(paths.iter().filter_map(|it| it.bits_per_second), 0.75).unwrap_or(0.0);
+            quantile(paths.iter().filter_map(|it| it.bits_per_second()), 0.75).unwrap_or(0.0);
         let mut report = Self { problems: Vec::new(), servers: hosts.len(), rails: Vec::new() };
         for rail in 0..hosts.iter().map(|it| it.nics.len()).max().unwrap_or(0) {
             let paths = Vec::from_iter(paths.iter().copied().filter(|it| it.rail == rail));
             report.check_settings(hosts, rail);
             report.check_paths(hosts, &paths, usual_rate);
-            let rates = || paths.iter().filter_map(|it| it.bits_per_second);
+            let rates = || paths.iter().filter_map(|it| it.bits_per_second());
             report.rails.push(RailSummary {
                 rail,
                 paths: paths.len(),
@@ -96,6 +96,12 @@ impl Report {
     fn check_paths(&mut self, hosts: &[Host], paths: &[&PathResult], usual_rate: f64) {
         let end_mtu =
             |it: &PathResult| hosts[it.from].nics[it.rail].mtu.min(hosts[it.to].nics[it.rail].mtu);
+        // A low rate that a busy sender set says nothing of the path.
+        let is_slow = |it: &PathResult| {
+            let rate = it.rate?;
+            let is_low = rate.bits_per_second * SLOW_FACTOR < usual_rate;
+            (!is_low || !rate.is_application_limited).then_some(is_low)
+        };
         let symptoms: [(Test<'_>, Wording<'_>); 5] = [
             (&|it| Some(it.round_trip.is_none()), &|bad| match bad
                 .iter()
@@ -119,8 +125,8 @@ impl Report {
                 &|it| it.loss.map(|(lost, sent)| lost >= LEAST_LOST && lost >= sent / LOSS_ONE_IN),
                 &|bad| format!("loses {:.2}%", loss_rate(bad).unwrap_or(0.0) * 100.0),
             ),
-            (&|it| Some(it.bits_per_second? * SLOW_FACTOR < usual_rate), &|bad| {
-                let best = quantile(bad.iter().filter_map(|it| it.bits_per_second), 1.0);
+            (&is_slow, &|bad| {
+                let best = quantile(bad.iter().filter_map(|it| it.bits_per_second()), 1.0);
                 format!("carries {} where others carry {}", rate(best), rate(Some(usual_rate)))
             }),
         ];

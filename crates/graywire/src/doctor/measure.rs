@@ -2,19 +2,23 @@
 //!
 //! There is one exchange: some datagrams of filler, and then a query, whose reply says how many datagrams the peer has had
 //! from this NIC. So loss is counted in one direction, as in RFC 6374. Reach is a reply to any query. The MTU is the largest size of
-//! query that is answered, found by bisection as in RFC 8899. The rate is that of the quickest train of filler.
+//! query that is answered, found by bisection as in RFC 8899. The rate is that of the median train of filler.
 
 use std::collections::BTreeMap;
+use std::io::IoSliceMut;
 use std::net::UdpSocket;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
+use nix::sys::time::{TimeVal, TimeValLike};
 use serde::{Deserialize, Serialize};
 
 use super::rail::{Host, Nic, Rail};
+use super::rate::{Arrivals, Rate, Tally};
 use crate::error::During;
 use crate::tuning::{LEAST_MTU, RETRY};
 use crate::watch::liveness_connection;
@@ -33,14 +37,15 @@ const LOSS_TRAIN: usize = 8;
 const LOSS_TIME: Duration = Duration::from_secs(2);
 const RATE_TRAIN_BYTES: usize = 1 << 20;
 const SHORT_TRAINS: usize = 8;
+const LEAST_TRAIN: usize = 2;
 const RATE_PASSES: usize = 3;
 const RATE_TIME: Duration = Duration::from_millis(100);
 
 const FILLER: u64 = 0;
 const QUERY: u64 = 1;
 const REPLY: u64 = 2;
-/// The receiver's nonce, which strangers lack; the kind; the sender; the query's number; and a reply's count.
-type Header = [u64; 5];
+/// The receiver's nonce, which strangers lack; the kind; the sender; the number of the query or the train; and a reply's [`Arrivals`].
+type Header = [u64; 6];
 const HEADER_BYTES: usize = size_of::<Header>();
 
 /// One direction of one path. What was not measured is `None`.
@@ -54,7 +59,13 @@ pub struct PathResult {
     pub mtu: Option<usize>,
     /// Datagrams lost, and sent.
     pub loss: Option<(u64, u64)>,
-    pub bits_per_second: Option<f64>,
+    pub rate: Option<Rate>,
+}
+
+impl PathResult {
+    pub fn bits_per_second(&self) -> Option<f64> {
+        self.rate.map(|it| it.bits_per_second)
+    }
 }
 
 /// What one rail's two threads share.
@@ -68,8 +79,8 @@ struct Link<'a> {
 /// The thread that asks.
 struct Prober<'a> {
     link: &'a Link<'a>,
-    /// Each reply's query and count.
-    replies: mpsc::Receiver<(u64, u64)>,
+    /// Each reply, with its query's number.
+    replies: mpsc::Receiver<(u64, Arrivals)>,
     queries: u64,
     paths: Vec<PathResult>,
 }
@@ -86,6 +97,7 @@ pub fn all(
         let socket = it.socket(others.filter_map(|(_, host)| host.nics.get(rail)))?;
         socket.set_read_timeout(Some(RETRY))?;
         socket.set_write_timeout(Some(RETRY))?;
+        setsockopt(&socket, sockopt::ReceiveTimestamp, &true)?;
         Ok(Link { socket, rail, own, hosts })
     };
     let links: std::io::Result<Vec<_>> = rails.iter().enumerate().map(link).collect();
@@ -126,9 +138,9 @@ impl Link<'_> {
     }
 
     /// Sends `count` packets that each fill `mtu`, or are as small as can be. One that the kernel refuses is lost.
-    fn send(&self, to: usize, [kind, number, value]: [u64; 3], mtu: usize, count: usize) {
+    fn send(&self, to: usize, [kind, number, had, span_ns]: [u64; 4], mtu: usize, count: usize) {
         let Some(nic) = self.nic(to) else { return };
-        let header: Header = [self.hosts[to].nonce, kind, self.own as u64, number, value];
+        let header: Header = [self.hosts[to].nonce, kind, self.own as u64, number, had, span_ns];
         let mut datagram = header.map(u64::to_le_bytes).concat();
         datagram.resize(net::datagram_bytes(mtu, nic.udp).max(HEADER_BYTES), 0);
         (0..count).for_each(|_| _ = self.socket.send_to(&datagram, nic.udp));
@@ -143,17 +155,37 @@ impl Link<'_> {
         stream.peer_addr().ok().map(drop)
     }
 
-    fn serve(&self, replies: &mpsc::Sender<(u64, u64)>, is_done: &AtomicBool) {
-        let (mut bytes, mut counts) = ([[0; 8]; 5], vec![0; self.hosts.len()]);
+    /// The next datagram's header, and when the kernel took it in.
+    fn receive(&self) -> Option<(Header, Duration)> {
+        let (mut bytes, mut control) = ([[0; 8]; 6], nix::cmsg_space!(TimeVal));
+        let (socket, mut parts) =
+            (self.socket.as_raw_fd(), [IoSliceMut::new(bytes.as_flattened_mut())]);
+        let datagram = recvmsg::<()>(socket, &mut parts, Some(&mut control), MsgFlags::empty());
+        let datagram = datagram.ok().filter(|it| it.bytes == HEADER_BYTES)?;
+        let stamp = datagram.cmsgs().into_iter().flatten().find_map(|it| match it {
+            ControlMessageOwned::ScmTimestamp(at) => at.num_microseconds().try_into().ok(),
+            _ => None,
+        });
+        Some((bytes.map(u64::from_le_bytes), Duration::from_micros(stamp.unwrap_or(0))))
+    }
+
+    fn serve(&self, replies: &mpsc::Sender<(u64, Arrivals)>, is_done: &AtomicBool) {
+        let mut tallies = vec![Tally::default(); self.hosts.len()];
         while !is_done.load(Ordering::Relaxed) {
-            let is_whole =
-                self.socket.recv(bytes.as_flattened_mut()).is_ok_and(|it| it == HEADER_BYTES);
-            let [nonce, kind, from, number, value] = bytes.map(u64::from_le_bytes);
-            let is_ours = is_whole && nonce == self.hosts[self.own].nonce;
-            match (kind, counts.get_mut(from as usize).filter(|_| is_ours)) {
-                (FILLER, Some(count)) => *count += 1,
-                (QUERY, Some(count)) => self.send(from as usize, [REPLY, number, *count], 0, 1),
-                (REPLY, Some(_)) => _ = replies.send((number, value)),
+            let Some(([nonce, kind, from, number, count, span_ns], at)) = self.receive() else {
+                continue;
+            };
+            let is_ours = nonce == self.hosts[self.own].nonce;
+            match (kind, tallies.get_mut(from as usize).filter(|_| is_ours)) {
+                (FILLER, Some(tally)) => tally.add(number, at),
+                (QUERY, Some(tally)) => {
+                    let Arrivals { count, span } = tally.arrivals;
+                    self.send(from as usize, [REPLY, number, count, span.as_nanos() as u64], 0, 1);
+                }
+                (REPLY, Some(_)) => {
+                    _ = replies
+                        .send((number, Arrivals { count, span: Duration::from_nanos(span_ns) }))
+                }
                 _ => {}
             }
         }
@@ -195,7 +227,7 @@ impl Prober<'_> {
             for (&to, _) in found.iter().filter(|it| it.1.is_none()) {
                 self.queries += 1;
                 asked.insert(self.queries, (to, Instant::now()));
-                self.link.send(to, [QUERY, self.queries, 0], 0, 1);
+                self.link.send(to, [QUERY, self.queries, 0, 0], 0, 1);
             }
             while found.values().any(Option::is_none)
                 && let Ok((number, _)) = self.replies.recv_timeout(RETRY)
@@ -206,17 +238,23 @@ impl Prober<'_> {
         found
     }
 
-    /// How much filler `to` has had, if it answers a query of this size. The wait doubles with each try.
-    fn query(&mut self, to: usize, mtu: usize, round_trip: Duration, tries: u32) -> Option<u64> {
+    /// The filler that `to` has had, if it answers a query of this size. The wait doubles with each try.
+    fn query(
+        &mut self,
+        to: usize,
+        mtu: usize,
+        round_trip: Duration,
+        tries: u32,
+    ) -> Option<Arrivals> {
         let first = self.queries + 1;
         for attempt in 0..tries {
             self.queries += 1;
-            self.link.send(to, [QUERY, self.queries, 0], mtu, 1);
+            self.link.send(to, [QUERY, self.queries, 0, 0], mtu, 1);
             let until =
                 Instant::now() + (2 * round_trip).min(RETRY) + Duration::from_millis(4 << attempt);
-            while let Ok((number, count)) = self.replies.recv_timeout(until - Instant::now()) {
+            while let Ok((number, arrivals)) = self.replies.recv_timeout(until - Instant::now()) {
                 if number >= first {
-                    return Some(count);
+                    return Some(arrivals);
                 }
             }
         }
@@ -224,7 +262,7 @@ impl Prober<'_> {
     }
 
     /// A small query, which waits for as long as a slow link or a busy peer may take.
-    fn count(&mut self, to: usize, round_trip: Duration) -> Option<u64> {
+    fn arrivals(&mut self, to: usize, round_trip: Duration) -> Option<Arrivals> {
         self.query(to, 0, round_trip, TRIES + 4)
     }
 
@@ -250,43 +288,52 @@ impl Prober<'_> {
             (self.link.nic(to)?.queue_bytes / (4 * NEAR_SPAN) / mtu.max(1)).clamp(1, LOSS_TRAIN);
         let (mut sent, until) = (0, Instant::now() + LOSS_TIME);
         while sent < LOSS_DATAGRAMS && Instant::now() < until {
-            self.link.send(to, [FILLER, 0, 0], mtu, train);
+            self.link.send(to, [FILLER, 0, 0, 0], mtu, train);
             sent += train as u64;
-            self.count(to, round_trip);
+            self.arrivals(to, round_trip);
         }
         // A query may overtake the filler.
         std::thread::sleep(Duration::from_millis(20));
-        Some((sent.saturating_sub(self.count(to, round_trip)?), sent))
+        Some((sent.saturating_sub(self.arrivals(to, round_trip)?.count), sent))
     }
 
-    /// The best train counts, since a wait for a core only ever slows one. A path is visited several times, as such
-    /// waits come in spells.
+    /// A path is visited several times, since waits for a core come in spells.
     fn measure_rates(&mut self) {
+        let mut trains = vec![Vec::new(); self.paths.len()];
         for index in (0..self.paths.len()).cycle().take(RATE_PASSES * self.paths.len()) {
             let PathResult { to, mtu, round_trip, .. } = self.paths[index];
-            let rate = mtu.zip(round_trip).and_then(|(mtu, it)| self.find_rate(to, mtu, it));
-            let best = &mut self.paths[index].bits_per_second;
-            *best = best.iter().copied().chain(rate).reduce(f64::max);
+            if let Some((mtu, round_trip)) = mtu.zip(round_trip) {
+                self.time_trains(to, mtu, round_trip, &mut trains[index]);
+            }
         }
+        self.paths.iter_mut().zip(trains).for_each(|(path, it)| path.rate = Rate::median(it));
     }
 
-    /// Long trains outlast the round trip and empty any token bucket. Short ones fit in a busy machine's time slice.
-    fn find_rate(&mut self, to: usize, mtu: usize, round_trip: Duration) -> Option<f64> {
+    /// Long trains empty any token bucket. Short ones fit in a busy machine's time slice.
+    fn time_trains(
+        &mut self,
+        to: usize,
+        mtu: usize,
+        round_trip: Duration,
+        rates: &mut Vec<Rate>,
+    ) -> Option<()> {
         let long = (self.link.nic(to)?.queue_bytes / 2).min(RATE_TRAIN_BYTES).div_ceil(mtu.max(1));
-        let (mut before, mut best) = (self.count(to, round_trip)?, 0_f64);
+        let mut before = self.arrivals(to, round_trip)?.count;
         let until = Instant::now() + RATE_TIME;
         while Instant::now() < until {
             for train in [long].into_iter().chain([long.div_ceil(SHORT_TRAINS); SHORT_TRAINS]) {
-                let began = Instant::now();
-                self.link.send(to, [FILLER, 0, 0], mtu, train);
-                let Some(after) = self.count(to, round_trip) else { return Some(best) };
-                let bits = after.saturating_sub(before) as f64 * mtu as f64 * 8.0;
-                (before, best) = (after, best.max(bits / began.elapsed().as_secs_f64()));
-                if began.elapsed() > RATE_TIME {
+                let (train, began) = (train.max(LEAST_TRAIN), Instant::now());
+                self.link.send(to, [FILLER, self.queries, 0, 0], mtu, train);
+                let sending = began.elapsed();
+                let Arrivals { count, span } = self.arrivals(to, round_trip)?;
+                let arrived = Arrivals { count: count.saturating_sub(before), span };
+                rates.push(Rate::of_train(mtu, train, sending, arrived));
+                before = count;
+                if span.saturating_sub(sending) > RATE_TIME {
                     break;
                 }
             }
         }
-        Some(best)
+        Some(())
     }
 }

@@ -7,6 +7,7 @@
 mod findings;
 mod measure;
 mod rail;
+mod rate;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

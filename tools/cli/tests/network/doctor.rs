@@ -34,6 +34,20 @@ fn it_finds_nothing_wrong_with_a_sound_network_even_after_a_run_that_lacked_a_ra
     assert_finds(&site, &[]);
 }
 
+/// Host 1's answers each take some 20 ms, as if it had to wait for a core, while its payload goes at full speed.
+#[test]
+fn it_calls_no_path_slow_for_a_machine_that_is_kept_waiting() {
+    if !can_run(&["tc"]) {
+        return;
+    }
+    let site = Site::new(4, 1);
+    site.hosts[1].shell(
+        "tc qdisc add dev nic0 root handle 1: htb; tc class add dev nic0 parent 1: classid 1:1 htb rate 40kbit burst 1 cburst 1
+         tc filter add dev nic0 parent 1: protocol ip u32 match ip protocol 17 0xff match u16 0 0xff80 at 2 flowid 1:1",
+    );
+    assert_finds(&site, &[]);
+}
+
 #[test]
 fn it_names_a_nic_that_is_dead_lossy_narrow_or_slow() {
     if !can_run(&["nft", "tc"]) {
