@@ -95,8 +95,8 @@ rank, and gave all 16 the same report. It has not been run between real machines
 ## Leaving nothing behind
 
 A handler cannot tidy up after `SIGKILL`, so there is nothing to tidy. Children get a parent-death signal, which
-kills stopped processes too. That does not reach grandchildren, so `launch` adds a reaper that kills its process
-groups when a pipe closes. The store's file has no name. The control socket is abstract, found through
+kills stopped processes too. That does not reach grandchildren, so `launch` runs each command under a subreaper that kills its
+descendants when a pipe closes. The store's file has no name. The control socket is abstract, found through
 `/proc/net/unix`, and the kernel vouches for the user at both ends.
 
 ## Slow links were losing frames in the emulator

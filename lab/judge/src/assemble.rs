@@ -57,6 +57,7 @@ impl Report {
             machine_kept_up: run.host_load.kept_up() && twin.machine_kept_up,
             host_load: run.host_load,
             finished: case.is_finished(),
+            stalled: case.is_stalled(),
             startup_ms: millis(run.started - run.launched),
             commit_ms_p50: case.commit_latency().map_or(0.0, millis),
             twin,

@@ -87,6 +87,12 @@ impl<'a> Case<'a> {
         self.attempts.iter().any(|attempt| attempt.step + 1 >= steps && attempt.ok > 0)
     }
 
+    /// An event that flaps may be off at the very end, so any in the last deadline counts.
+    pub fn is_stalled(&self) -> bool {
+        let lately = self.recording.ended - self.scenario.job.deadline;
+        !self.is_finished() && self.active_intervals.iter().all(|it| it.until < lately)
+    }
+
     /// The timed steps; all of them in a job too short to have any.
     fn timed(&self) -> impl Iterator<Item = &Attempt> {
         let any = self.attempts.iter().any(Attempt::is_timed);

@@ -31,6 +31,9 @@ pub struct Report {
     pub host_load: HostLoad,
     /// Whether the last step succeeded.
     pub finished: bool,
+    /// Whether the job or its twin stopped short, with no event in force to explain that.
+    #[serde(default)]
+    pub stalled: bool,
     /// From the launch until every rank had joined.
     pub startup_ms: f64,
     /// The median time from when the last rank holds a result until the last rank has returned it.

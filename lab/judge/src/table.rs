@@ -38,6 +38,9 @@ impl fmt::Display for Report {
         if !self.finished {
             writeln!(f, "The job could not go on to its last step.")?;
         }
+        if self.stalled {
+            writeln!(f, "The job or its twin stood still, and no event explains that.")?;
+        }
         if let Some(excuse) = self.why_no_evidence() {
             writeln!(f, "{excuse}")?;
         }

@@ -27,6 +27,7 @@ mod placement;
 mod process;
 mod protocol;
 mod setup;
+mod supervisor;
 mod worker;
 
 use std::net::TcpListener;
@@ -117,15 +118,12 @@ pub fn follow(setup: &Setup, cluster: &Cluster, scenario: &Scenario) -> Result<E
     agent::run(setup, &placement, cluster.key, hello)
 }
 
-/// The whole life of one of the lab's own processes.
-pub fn serve(role: &str) -> Result<(), Error> {
+/// The whole life of one of the lab's own processes. Only a supervisor has a `command`.
+pub fn serve(role: &str, command: &Program) -> Result<(), Error> {
     match role {
         "worker" => worker::serve(),
         "store" => Ok(agent::serve_store()?),
-        "reaper" => {
-            process::reap();
-            Ok(())
-        }
+        "supervisor" => Ok(supervisor::serve(command)?),
         _ => Err(Error::Input(format!("there is no role {role:?}"))),
     }
 }

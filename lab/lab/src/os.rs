@@ -46,6 +46,15 @@ pub fn die_on_interrupt() {
     let _ = unsafe { signal(Signal::SIGINT, SigHandler::SigDfl) };
 }
 
+/// Ends this process as `cause` would have, but leaves no core.
+pub fn die_of(cause: Signal) -> ! {
+    let _ = nix::sys::prctl::set_dumpable(false);
+    // SAFETY: the default action runs no code of ours.
+    let _ = unsafe { signal(cause, SigHandler::SigDfl) };
+    let _ = nix::sys::signal::raise(cause);
+    std::process::exit(128 + cause as i32)
+}
+
 /// Gives the calling thread about a third of the weight that it had. Not `SCHED_IDLE`: on a full
 /// machine such a thread starves for seconds, with whatever locks it holds.
 pub fn give_way_to_engines() {

@@ -1,14 +1,12 @@
 //! Children that never outlive the lab.
 //!
 //! The kernel kills a child when its parent dies, but not that child's own children, and a launched
-//! command may be a script. So each child leads a process group, which is what gets signalled, and
-//! a *reaper* process kills every group that is left when its pipe from the lab closes.
+//! command may be a script. So that runs under a [supervisor](crate::supervisor).
 
-use std::collections::BTreeSet;
 use std::ffi::OsString;
-use std::io::{self, BufRead, Write};
+use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::process::{Child, ChildStdin, Command, ExitStatus, Stdio};
 
 use nix::errno::Errno;
 use nix::sys::signal::{Signal, killpg};
@@ -37,21 +35,40 @@ impl Program {
         command.args(["internal", role]);
         command
     }
+
+    /// The command that makes Graywire's own program run `launched` as its supervisor.
+    pub(crate) fn supervising(&self, launched: &Self) -> Command {
+        let mut command = self.internal("supervisor");
+        command.arg("--").args(&launched.0);
+        command
+    }
+}
+
+/// Starts `command`, and names it in any error.
+pub fn spawn(command: &mut Command) -> io::Result<Child> {
+    let program = command.get_program().to_owned();
+    command.spawn().map_err(|error| io::Error::new(error.kind(), format!("{program:?}: {error}")))
 }
 
 /// A child and its descendants. Dropping it kills them.
 pub struct Group {
     child: Child,
+    /// Where signals go, if the child is a supervisor.
+    supervisor: Option<ChildStdin>,
     pub is_paused: bool,
 }
 
 impl Group {
+    /// Starts one of Graywire's own processes, whose descendants stay in its process group.
     pub fn spawn(command: &mut Command) -> io::Result<Self> {
         crate::os::die_with_parent(command);
-        let program = command.get_program().to_owned();
-        let named =
-            |error: io::Error| io::Error::new(error.kind(), format!("{program:?}: {error}"));
-        Ok(Self { child: command.spawn().map_err(named)?, is_paused: false })
+        Ok(Self { child: spawn(command)?, supervisor: None, is_paused: false })
+    }
+
+    /// Starts a command that was made by [`Program::supervising`].
+    pub fn spawn_supervisor(command: &mut Command) -> io::Result<Self> {
+        let mut child = spawn(command.stdin(Stdio::piped()))?;
+        Ok(Self { supervisor: child.stdin.take(), child, is_paused: false })
     }
 
     pub fn id(&self) -> Pid {
@@ -60,13 +77,21 @@ impl Group {
 
     /// The leader stays unreaped for as long as `self` lives, so its id cannot be anyone else's.
     pub fn signal(&self, signal: Signal) {
-        let _ = killpg(self.id(), signal);
+        match self.supervisor.as_ref() {
+            Some(mut pipe) => _ = pipe.write_all(&[signal as u8]),
+            None => _ = killpg(self.id(), signal),
+        }
     }
 
     pub fn set_paused(&mut self, paused: bool) {
         if std::mem::replace(&mut self.is_paused, paused) != paused {
             self.signal(if paused { Signal::SIGSTOP } else { Signal::SIGCONT });
         }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        let flags = WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT | WaitPidFlag::WNOHANG;
+        waitid(Id::Pid(self.id()), flags).is_ok_and(|status| status.pid().is_some())
     }
 
     /// Kills whatever still runs, and says how the leader ended.
@@ -89,41 +114,4 @@ impl Drop for Group {
 pub fn await_exit(id: Pid) {
     let flags = WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT;
     while waitid(Id::Pid(id), flags) == Err(Errno::EINTR) {}
-}
-
-/// The lab's end of the reaper.
-pub struct Reaper(Child);
-
-impl Reaper {
-    pub fn spawn(program: &Program) -> io::Result<Self> {
-        program.internal("reaper").stdin(Stdio::piped()).spawn().map(Self)
-    }
-
-    /// Puts a group on the reaper's list, or takes it off if it is there.
-    pub fn toggle(&mut self, group: Pid) {
-        if let Some(pipe) = &mut self.0.stdin {
-            let _ = pipe.write_all(format!("{group}\n").as_bytes());
-        }
-    }
-}
-
-impl Drop for Reaper {
-    fn drop(&mut self) {
-        // Waiting closes the pipe first.
-        let _ = self.0.wait();
-    }
-}
-
-/// The reaper's whole life.
-pub fn reap() {
-    let mut groups = BTreeSet::new();
-    let lines = io::stdin().lock().lines().map_while(Result::ok);
-    for group in lines.filter_map(|line| line.parse::<i32>().ok()) {
-        if !groups.remove(&group) {
-            groups.insert(group);
-        }
-    }
-    for group in groups {
-        let _ = killpg(Pid::from_raw(group), Signal::SIGKILL);
-    }
 }

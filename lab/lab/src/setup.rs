@@ -64,6 +64,8 @@ pub struct Run {
     pub recording: Recording,
     /// Why the job did not finish, if it did not.
     pub failure: Option<String>,
+    /// Whether a machine was lost or silent at the end.
+    pub has_lost_machine: bool,
 }
 
 impl Cluster {

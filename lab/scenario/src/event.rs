@@ -16,6 +16,10 @@ const COMMON_KEYS: [&str; 7] =
     ["at", "for", "target", "kind", "direction", "pattern", "background"];
 const DEFAULT_RATE: f64 = 0.01;
 
+/// Each phase of a flapping event is ordered, applied and recorded, and a driver must keep up with that.
+const LEAST_REAL_PHASE: Duration = Duration::from_millis(1);
+const LEAST_SIMULATED_PHASE: Duration = Duration::from_micros(100);
+
 /// Something that happens to part of the fabric, for a while.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Event {
@@ -81,12 +85,19 @@ pub enum Kind {
 }
 
 impl Event {
-    pub(crate) fn read(keys: &Keys<'_>, fabric: &Fabric) -> Result<Self, Error> {
+    pub(crate) fn read(keys: &Keys<'_>, fabric: &Fabric, is_real: bool) -> Result<Self, Error> {
         let kind = Kind::read(keys)?;
         let (name, targets) = read_targets(keys, fabric, kind)?;
         let pattern = keys.list("pattern", parse_duration)?.unwrap_or_default();
         if pattern.contains(&Duration::ZERO) {
             return Err(keys.error("pattern", "a phase must not be zero"));
+        }
+        let least = if is_real { LEAST_REAL_PHASE } else { LEAST_SIMULATED_PHASE };
+        let period = pattern.iter().fold(Duration::ZERO, |sum, phase| sum.saturating_add(*phase));
+        if period < least.saturating_mul(pattern.len() as u32) {
+            return Err(
+                keys.error("pattern", format!("the phases must average at least {least:?}"))
+            );
         }
         let at = keys.text("at", When::parse)?;
         Ok(Self {

@@ -92,7 +92,7 @@ impl Scenario {
         let fabric = Fabric::read(&root.table("fabric")?, options.limits)?;
         let job = Job::read(&root.table("job")?, &fabric, options.limits)?;
         let events = root.tables("event")?;
-        let events = events.iter().map(|keys| Event::read(keys, &fabric));
+        let events = events.iter().map(|keys| Event::read(keys, &fabric, options.limits.is_some()));
         Ok(Self {
             seed: options.seed.unwrap_or(seed),
             events: events.collect::<Result<_, _>>()?,
@@ -110,7 +110,7 @@ impl Scenario {
         for assignment in named.iter().chain(keys) {
             document.assign(assignment)?;
         }
-        Event::read(&document.root(), &self.fabric)
+        Event::read(&document.root(), &self.fabric, true)
     }
 
     /// The same with its conditions and without its faults.

@@ -84,7 +84,11 @@ enum Command {
     Render(render::Render),
     /// Be one of the lab's own processes
     #[command(hide = true)]
-    Internal { role: String },
+    Internal {
+        role: String,
+        #[arg(last = true)]
+        command: Vec<OsString>,
+    },
 }
 
 /// Runs the command with `args`, the first of which is the program's name, and returns its status.
@@ -131,6 +135,8 @@ fn execute(command: Command, program: Program) -> Result<u8, Failure> {
         Command::Campaign(campaign) => campaign.execute(),
         Command::Regret(regret) => regret.execute(program),
         Command::Render(render) => render.execute(),
-        Command::Internal { role } => Ok(graywire_lab::serve(&role).map(|()| 0)?),
+        Command::Internal { role, command } => {
+            Ok(graywire_lab::serve(&role, &Program(command)).map(|()| 0)?)
+        }
     }
 }

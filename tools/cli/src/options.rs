@@ -120,7 +120,7 @@ impl Output {
             fs::write(path, report.to_json()).map_err(Failure::file(path))?;
         }
         self.pictures.write(report)?;
-        Ok(u8::from(!report.held()))
+        Ok(u8::from(!report.held() || report.stalled))
     }
 }
 

@@ -87,10 +87,17 @@ impl Run {
         let run = lab.run(scenario, &mut |progress| display.show(progress))?;
         run.failure.iter().for_each(|why| display.print(&format!("The job cannot go on: {why}.")));
         self.output.write_history(|| run.recording.history(&run.scenario))?;
-        Ok(match twin {
+        let has_twin_stopped = twin.as_ref().is_ok_and(|twin| twin.failure.is_some());
+        let mut report = match twin {
             Ok(twin) => Report::new(&run.scenario, &twin.recording, &run.recording),
             Err(earlier) => Report::beside(&run.scenario, earlier, &run.recording),
-        })
+        };
+        // The judge takes a lost machine for an event, but nobody asked for it.
+        report.stalled |= !report.finished && run.has_lost_machine;
+        // Conditions that the job got through do not excuse its twin.
+        report.stalled |=
+            has_twin_stopped && (report.finished || scenario.twin().events.is_empty());
+        Ok(report)
     }
 }
 
@@ -103,6 +110,14 @@ fn run_twin(lab: &mut Lab, scenario: &Scenario) -> Result<graywire_lab::Run, Fai
             .for_each(|why| display.print(&format!("The twin cannot go on: {why}.")));
         if twin.scenario == scenario.twin() || twin.failure.is_some() {
             return Ok(twin);
+        }
+        let history = twin.recording.history(&twin.scenario);
+        let findings = graywire_judge::check(&history, twin.recording.slack);
+        if let Some(violation) = findings.inexact.iter().chain(&findings.disagreed).next() {
+            return Err(Failure::broken(format!(
+                "in a twin that lost a process, {}",
+                violation.what
+            )));
         }
     }
     Err(Failure::broken("every try at a fault-free twin lost a process or a machine"))

@@ -58,6 +58,57 @@ fn as_a_rank() {
     }
 }
 
+/// The last rank fails after the job's last call, as when it cannot save the result.
+#[test]
+#[ignore = "the test below runs it as each rank"]
+fn as_a_rank_that_cannot_save() {
+    if let Ok(world) = Communicator::from_env() {
+        world.barrier().unwrap();
+        assert!(world.rank() < 5, "the disk is full");
+    }
+}
+
+#[test]
+fn a_rank_that_fails_too_late_to_rejoin_fails_the_launch() {
+    let bench = Bench::new(&[]);
+    let mut command = bench.command("launch s.toml --max-restarts 3 --");
+    command.arg(std::env::current_exe().unwrap());
+    let output =
+        command.args(["--exact", "as_a_rank_that_cannot_save", "--ignored"]).output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains("rank 5 did not finish"),
+        "{output:?}"
+    );
+}
+
+#[test]
+fn a_launch_in_which_no_rank_finishes_fails() {
+    let bench = Bench::new(&[]);
+    let mut command = bench.command(r#"launch s.toml --set event.0.kind=kill --set"#);
+    command
+        .args([r#"event.0.target=["s0", "s1", "s2"]"#, "--"])
+        .arg(std::env::current_exe().unwrap());
+    let output = command.args(["--exact", "as_a_rank", "--ignored"]).output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("stopped every rank"), "{output:?}");
+}
+
+#[test]
+fn events_and_the_launchers_death_reach_descendants_that_left_their_group() {
+    let bench = Bench::new(&[]);
+    let script = "(setsid sleep 1000 &); timeout 1000 sleep 1000; echo done";
+    let launcher = bench.start(bench.command("launch s.toml -- sh -c").arg(script), "log");
+    let sleepers = || bench.processes().into_iter().filter(|it| it.name == "sleep");
+    eventually("all have children", || sleepers().count() == 12);
+    assert!(bench.output("fault rank1 pause").status.success());
+    eventually("one rank's are paused", || sleepers().filter(|it| it.state == "T").count() == 2);
+    assert!(bench.output("fault rank2 kill").status.success());
+    eventually("another's are dead", || sleepers().count() == 10);
+    drop(launcher);
+    eventually("all are dead", || bench.processes().is_empty());
+}
+
 #[test]
 fn a_launchers_death_leaves_no_process_and_no_file() {
     let launch = ["launch s.toml -- sh -c", "sleep 1000 & sleep 1000"];

@@ -25,6 +25,8 @@ fn bad_input_is_named_and_starts_nothing() {
         ("run s.toml --set event=[] --report nowhere/r.json", "--report"),
         ("run s.toml --set event=[] --history s.toml", "--history"),
         ("run s.toml --set event=[] --store etcd://nowhere", "--store"),
+        ("run s.toml --set event.0.target=s0 --set event.0.pattern=['500us']", "at least 1ms"),
+        ("sim s.toml --set event.0.target=s0 --set event.0.pattern=['1ns']", "at least 100"),
         ("perf -b 8 -e 8 --root 4", "root"),
         ("run absent.toml", "absent.toml"),
         ("fault s0 down --job none", "no such fabric"),
@@ -117,6 +119,28 @@ fn the_job_outlives_every_kind_of_process_event() {
 fn a_job_that_cannot_go_on_ends_and_pays_for_a_reload() {
     let report = Bench::new(&[r#"at = "gap 3", target = "rank4", kind = "kill""#]).run("");
     assert!(!report.finished && report.faults[0].seconds_lost >= 2400.0, "{report}");
+}
+
+#[test]
+fn a_job_that_stands_still_with_no_event_fails() {
+    let output = Bench::new(&[]).output("sim s.toml --set fabric.link_delay=2s");
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stdout).contains("stood still"), "{output:?}");
+}
+
+#[test]
+fn a_store_that_dies_unbidden_fails_the_run() {
+    let bench = Bench::new(&[]);
+    let run = bench.start(&mut bench.command("run s.toml --set job.steps=100000"), "log");
+    let is_run_as = |id: u32, role: &str| {
+        std::fs::read_to_string(format!("/proc/{id}/cmdline")).is_ok_and(|it| it.contains(role))
+    };
+    let find = |role| bench.processes().into_iter().find(|it| is_run_as(it.id, role));
+    eventually("the ranks start", || find("internal\0worker").is_some());
+    let store = find("internal\0store").unwrap().id.to_string();
+    assert!(std::process::Command::new("kill").args(["-KILL", &store]).status().unwrap().success());
+    assert_eq!(run.status(), Some(1));
+    assert!(bench.read("log").contains("the store exited unbidden"), "{}", bench.read("log"));
 }
 
 #[test]

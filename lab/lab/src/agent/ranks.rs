@@ -17,7 +17,7 @@ use nix::unistd::Pid;
 use super::proxy::Proxy;
 use super::{Context, Input, Wanted, environment};
 use crate::channel::{Reader, Writer};
-use crate::process::{Group, Reaper, await_exit};
+use crate::process::{Group, await_exit};
 use crate::protocol::{AgentMessage, Exit, RankMessage, WorkerCommand};
 
 /// A worker reads its commands on a thread of its own, so only a paused one could hold the agent up.
@@ -26,8 +26,7 @@ const COMMAND_TIMEOUT: Duration = Duration::from_millis(20);
 pub struct Ranks {
     scenario: Scenario,
     seats: BTreeMap<Rank, Seat>,
-    /// Only a launched command needs these: a worker has no children, and a line of its own.
-    reaper: Option<Reaper>,
+    /// Only a launched command needs this: a worker has a line of its own.
     feed: Option<Feed>,
     is_stopping: bool,
 }
@@ -76,7 +75,6 @@ impl Ranks {
         Ok(Self {
             scenario: scenario.clone(),
             seats: ranks.map(|rank| (rank, seat(rank))).collect(),
-            reaper: is_launch.then(|| Reaper::spawn(&context.setup.program)).transpose()?,
             feed: is_launch.then(|| Feed::listen(key, relay)).transpose()?,
             is_stopping: false,
         })
@@ -114,18 +112,20 @@ impl Ranks {
         };
         let (mut command, mut line) = (context.setup.program.internal("worker"), None);
         if let Some(launch) = &context.setup.launch {
-            command = launch.command.command();
+            command = context.setup.program.supervising(&launch.command);
             command.envs(self.feed.iter().map(Feed::variable));
         } else {
             let (ours, theirs) = UnixStream::pair()?;
             command.stdin(OwnedFd::from(theirs));
+            crate::os::give_way_to_switches(&mut command);
             line = Some(ours);
         }
         command.envs(seat.variables.iter().cloned());
         command.env("TORCHELASTIC_RESTART_COUNT", seat.starts.to_string());
-        crate::os::give_way_to_switches(&mut command);
-        let group = Group::spawn(&mut command)?;
-        self.reaper.iter_mut().for_each(|reaper| reaper.toggle(group.id()));
+        let group = match context.setup.launch {
+            Some(_) => Group::spawn_supervisor(&mut command)?,
+            None => Group::spawn(&mut command)?,
+        };
         context.tell(AgentMessage::Spawned(rank));
         let words = line.as_ref().map(UnixStream::try_clone).transpose()?;
         attend(context, rank, group.id(), words);
@@ -168,8 +168,6 @@ impl Ranks {
         let Some(holder) = seat.holder.take_if(|holder| holder.group.id() == id) else {
             return Ok(());
         };
-        holder.group.signal(Signal::SIGKILL);
-        self.reaper.iter_mut().for_each(|reaper| reaper.toggle(id));
         let status = holder.group.finish()?;
         let exit = match holder.was_killed || self.is_stopping {
             true => Exit::Ordered,
@@ -183,7 +181,7 @@ impl Ranks {
     /// Asks every process to end. A paused one is not woken to report on a run that is over.
     pub fn stop(&mut self) {
         self.is_stopping = true;
-        let is_launch = self.reaper.is_some();
+        let is_launch = self.feed.is_some();
         for holder in self.holders() {
             if holder.group.is_paused {
                 holder.group.signal(Signal::SIGKILL);
@@ -195,7 +193,7 @@ impl Ranks {
     }
 
     pub fn have_stopped(&self) -> bool {
-        let is_done = |holder: &Holder| self.reaper.is_none() && holder.commands.is_none();
+        let is_done = |holder: &Holder| self.feed.is_none() && holder.commands.is_none();
         self.seats.values().all(|seat| seat.holder.as_ref().is_none_or(is_done))
     }
 }
@@ -205,7 +203,6 @@ impl Drop for Ranks {
     fn drop(&mut self) {
         for holder in self.seats.values().filter_map(|seat| seat.holder.as_ref()) {
             holder.group.signal(Signal::SIGKILL);
-            self.reaper.iter_mut().for_each(|reaper| reaper.toggle(holder.group.id()));
         }
     }
 }

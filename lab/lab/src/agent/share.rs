@@ -127,7 +127,9 @@ impl Share {
 
     pub fn tick(&mut self, context: &Context<'_>) -> Result<(), Error> {
         match self.stop_by {
-            None => self.switches.watch(context),
+            None => {
+                self.switches.watch(context).and(self.store.as_mut().map_or(Ok(()), Store::watch))
+            }
             Some(_) => Ok(()),
         }
     }

@@ -9,6 +9,7 @@ use std::process::Stdio;
 use graywire_wire::Key;
 
 use super::Wanted;
+use crate::Error;
 use crate::process::{Group, Program};
 
 const ADDRESS_VARIABLE: &str = "GRAYWIRE_STORE";
@@ -49,6 +50,14 @@ impl Store {
             process.set_paused(wanted == Wanted::Paused);
         }
         Ok(())
+    }
+
+    /// Only an event may end it.
+    pub fn watch(&mut self) -> Result<(), Error> {
+        match self.process.take_if(|process| process.has_ended()).map(Group::finish).transpose()? {
+            Some(status) => Err(Error::Broken(format!("the store exited unbidden ({status})"))),
+            None => Ok(()),
+        }
     }
 
     fn spawn(&mut self, ready: Stdio) -> io::Result<()> {

@@ -19,5 +19,9 @@ pub(crate) trait Job {
     fn handle_word(&mut self, stage: &mut Stage<'_>, rank: Rank, word: &RankMessage);
     fn handle_spawn(&mut self, _rank: Rank) {}
     fn handle_exit(&mut self, stage: &mut Stage<'_>, rank: Rank, exit: &Exit);
+    /// The rank's machine has gone, and its process with it.
+    fn handle_loss(&mut self, stage: &mut Stage<'_>, rank: Rank) {
+        self.handle_exit(stage, rank, &Exit::Ordered);
+    }
     fn poll(&mut self, stage: &mut Stage<'_>) -> Option<Ending>;
 }

@@ -17,12 +17,16 @@ const JOIN_PATIENCE: Duration = Duration::from_secs(60);
 /// After a rank has failed for good, the others have a deadline and this long to see it and exit.
 const GRACE: Duration = Duration::from_secs(10);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Seat {
     has_joined: bool,
     /// Whether an earlier process held it.
     is_replacement: bool,
     is_over: bool,
+    /// Whether any of its processes has ended with status 0.
+    has_finished: bool,
+    /// What stopped its last process, unless that was an event or a successor has joined.
+    mishap: Option<String>,
     /// The label and number of its latest call.
     called: Option<(u64, u64)>,
     /// The latest label whose calls have all returned.
@@ -59,13 +63,42 @@ impl Launched {
     /// Whether nothing is left but ranks that can never be part of a job again.
     fn is_over(&self, stage: &Stage<'_>) -> bool {
         let is_stranded = |(rank, seat): (Rank, &Seat)| {
-            stage.absence(rank) >= Absence::Away || seat.is_replacement && !seat.has_joined
+            // The ranks of a silent machine may be at work still.
+            let is_awaited =
+                seat.mishap.is_none() && stage.is_on_lost_machine(rank) && now() < stage.hope_until;
+            let is_away = stage.absence(rank) >= Absence::Away;
+            !is_awaited && (is_away || seat.is_replacement && !seat.has_joined)
         };
         let mut left = (0..).zip(&self.seats).filter(|(_, seat)| !seat.is_over);
         match self.seats.iter().any(|seat| seat.is_over && seat.has_joined) {
             true => left.all(is_stranded),
             false => left.all(|(rank, _)| stage.absence(rank) == Absence::ForGood),
         }
+    }
+
+    /// A job has finished if some rank has, and only events stopped the rest.
+    fn conclude(&mut self, stage: &mut Stage<'_>) -> Ending {
+        if let Some((_, why)) = self.failure.take() {
+            return Ending::Failed(why);
+        }
+        let (mut stopped, mut lost) = (Vec::new(), Vec::new());
+        for (rank, seat) in (0..).zip(&self.seats).filter(|(_, seat)| !seat.has_finished) {
+            let silence = stage.is_on_lost_machine(rank).then_some("its machine fell silent");
+            match seat.mishap.as_deref().or(silence) {
+                Some(why) => lost.push(format!("rank {rank} did not finish ({why})")),
+                None => stopped.push(rank.to_string()),
+            }
+        }
+        if !lost.is_empty() {
+            return Ending::Failed(lost.join("; "));
+        }
+        if stopped.len() == self.seats.len() {
+            return Ending::Failed("events stopped every rank before it had finished".into());
+        }
+        if !stopped.is_empty() {
+            stage.notice(format!("events kept these ranks from finishing: {}", stopped.join(", ")));
+        }
+        Ending::Finished
     }
 }
 
@@ -76,7 +109,7 @@ impl Job for Launched {
             return;
         };
         match *event {
-            Seen::Joined { .. } => seat.has_joined = true,
+            Seen::Joined { .. } => (seat.has_joined, seat.mishap) = (true, None),
             Seen::Called { group: GroupId::WORLD, seq, step, .. } => {
                 seat.called = Some((step, seq))
             }
@@ -99,19 +132,28 @@ impl Job for Launched {
             return;
         };
         match exit {
-            Exit::Clean | Exit::Failed(_) => seat.is_over = true,
+            Exit::Clean => (seat.is_over, seat.has_finished) = (true, true),
+            Exit::Failed(_) => seat.is_over = true,
             Exit::Ordered | Exit::Restarting(_) => {
                 (seat.is_replacement, seat.has_joined) = (true, false)
             }
         }
         match exit {
             Exit::Restarting(status) => {
+                seat.mishap = Some(format!("it ended with {status}, and could not rejoin"));
                 stage.notice(format!("rank {rank} ended ({status}) and restarts"))
             }
             Exit::Failed(status) if self.failure.is_none() => {
                 self.failure = Some((now(), format!("rank {rank} failed ({status})")));
             }
             _ => {}
+        }
+    }
+
+    fn handle_loss(&mut self, stage: &mut Stage<'_>, rank: Rank) {
+        if let Some(seat) = self.seats.get_mut(rank as usize).filter(|seat| !seat.is_over) {
+            seat.mishap = Some("its machine was lost".into());
+            self.handle_exit(stage, rank, &Exit::Ordered);
         }
     }
 
@@ -132,7 +174,6 @@ impl Job for Launched {
             false => GRACE / 5,
         };
         let is_late = self.failure.as_ref().is_some_and(|(at, _)| now() - *at > grace);
-        (is_late || self.is_over(stage))
-            .then(|| self.failure.take().map_or(Ending::Finished, |(_, why)| Ending::Failed(why)))
+        (is_late || self.is_over(stage)).then(|| self.conclude(stage))
     }
 }

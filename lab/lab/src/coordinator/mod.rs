@@ -14,7 +14,7 @@ use graywire::now;
 use graywire_scenario::Scenario;
 use graywire_wire::Time;
 
-use crate::protocol::{AgentCommand, AgentMessage, Exit, HEARTBEAT};
+use crate::protocol::{AgentCommand, AgentMessage, HEARTBEAT};
 use crate::{Error, Run};
 use job::{Ending, Job};
 use launched::Launched;
@@ -114,7 +114,7 @@ fn dispatch(
         Arrival::Left => {
             stage.lose(machine);
             for rank in stage.roster.placement.ranks_on(machine) {
-                job.handle_exit(stage, rank, &Exit::Ordered);
+                job.handle_loss(stage, rank);
             }
         }
         Arrival::Note(note) => {

@@ -126,7 +126,8 @@ impl<'a> Stage<'a> {
     }
 
     pub fn apply_changes(&mut self) {
-        while let Some(Change { event: id, on, .. }) = self.timeline.poll_change(now()) {
+        let due = now();
+        while let Some(Change { event: id, on, .. }) = self.timeline.poll_change(due) {
             let (event, at) = (self.timeline.events()[id].clone(), now());
             let text = format!(
                 "{} on {} {}",

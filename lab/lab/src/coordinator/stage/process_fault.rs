@@ -4,7 +4,7 @@
 
 use graywire::now;
 use graywire_scenario::{Change, Event, Kind, Scenario, Target, When};
-use graywire_wire::{Direction, Time};
+use graywire_wire::{Direction, Rank, Time};
 
 use super::{HUMAN_PATIENCE, Stage};
 use crate::Run;
@@ -18,6 +18,10 @@ pub struct ProcessFault {
 impl Stage<'_> {
     pub fn is_lost(&self, machine: u32) -> bool {
         self.lost.contains_key(&machine)
+    }
+
+    pub fn is_on_lost_machine(&self, rank: Rank) -> bool {
+        self.lost.keys().any(|&machine| self.roster.placement.ranks_on(machine).contains(&rank))
     }
 
     pub fn notice_silence(&mut self) {
@@ -87,6 +91,7 @@ impl Stage<'_> {
             scenario: Scenario { events, ..self.scenario.clone() },
             recording: self.recording,
             failure,
+            has_lost_machine: !self.lost.is_empty(),
         }
     }
 }
