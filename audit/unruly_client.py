@@ -115,6 +115,7 @@ class Caller:
             time.sleep(JOB["deadline_s"] * self.random.choice([0.3, 1.3, 1.3, 4.5]))
         try:
             self.comm.recover()
+            self.comm.acknowledge()
         except ERRORS as error:
             self.write("no recovery", why=str(error))
 

@@ -18,7 +18,7 @@ from graywire import _native
 from graywire._buffer import Buffer
 from graywire._calls import Op
 from graywire._communicator import Communicator, Handle, init
-from graywire._errors import Fenced, GraywireError, StepFailed, Superseded, TimedOut
+from graywire._errors import Fenced, FencedCall, GraywireError, StepFailed, Superseded, TimedOut
 
 __version__ = _native.VERSION
 
@@ -41,6 +41,7 @@ __all__ = [
     "Buffer",
     "Communicator",
     "Fenced",
+    "FencedCall",
     "GraywireError",
     "Handle",
     "Op",

@@ -1,4 +1,9 @@
-"""What a call can raise. Whatever it is, the caller's arrays are as they were."""
+"""What a call can raise. Whatever it is, the caller's arrays are as they were.
+
+No error has a constructor written in Python: a signal handler could raise in it, and take its place.
+"""
+
+from typing import NamedTuple
 
 
 class GraywireError(RuntimeError):
@@ -9,34 +14,55 @@ class GraywireError(RuntimeError):
 
 
 class StepFailed(GraywireError):
-    """The step failed, and succeeded on no rank.
+    """The step failed, and succeeded on no rank."""
 
-    Attributes:
-        step: The call's label; by default, how many calls came before it, those that raised included.
-        committed: How many of the communicator's collectives committed. No later one did.
-        rank: The job's rank that is to blame, if one is.
-        server: That rank's server.
-    """
+    args: tuple[str, int, int, int | None, int | None]
 
-    def __init__(
-        self, message: str, step: int, committed: int, rank: int | None, server: int | None
-    ) -> None:
-        super().__init__(message, step, committed, rank, server)
-        self.step = step
-        self.committed = committed
-        self.rank = rank
-        self.server = server
+    @property
+    def step(self) -> int:
+        """The call's label; by default, how many calls came before it, those that raised included."""
+        return self.args[1]
+
+    @property
+    def committed(self) -> int:
+        """How many of the communicator's collectives committed. No later one did."""
+        return self.args[2]
+
+    @property
+    def rank(self) -> int | None:
+        """The job's rank that is to blame, if one is."""
+        return self.args[3]
+
+    @property
+    def server(self) -> int | None:
+        """That rank's server."""
+        return self.args[4]
 
 
 class Fenced(GraywireError):
     """This rank could not learn the outcome of ``step`` in time, and the job may have gone on.
 
-    It must call :meth:`Communicator.recover`, and then take its state from a peer.
+    Its collectives are counted and raise this until it has called :meth:`Communicator.recover` and then
+    :meth:`Communicator.acknowledge`, or else :meth:`Communicator.resync`.
     """
 
-    def __init__(self, message: str, step: int) -> None:
-        super().__init__(message, step)
-        self.step = step
+    args: tuple[str, int]
+
+    @property
+    def step(self) -> int:
+        """The call's label, or else how many calls came before it."""
+        return self.args[1]
+
+
+class FencedCall(NamedTuple):
+    """A collective that raised :class:`Fenced` or was interrupted, and how it ended for the others."""
+
+    #: How many calls came before it.
+    place: int
+    #: Its label, or else its place.
+    step: int
+    #: Whether it committed, or else failed on every rank. ``None`` while this rank cannot tell.
+    committed: bool | None
 
 
 class Superseded(GraywireError):

@@ -53,8 +53,6 @@ def recover_all(communicators: Sequence[Communicator]) -> None:
         except (StepFailed, Fenced):
             if time.monotonic() > give_up:
                 raise
-    for communicator in communicators:
-        communicator._mark_recovered()
 
 
 class _Rejoiner:

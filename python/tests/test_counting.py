@@ -75,6 +75,11 @@ def test_a_call_whose_recovery_times_out_fails_on_the_others_too(job):
         assert comm.rank != 0 or timed_out.wait(PATIENCE_S)
         sums = [take(comm, 1)]
         timed_out.set()
+        if is_hasty:
+            # It may not try again, as the others may skip the step, nor skip, as they may try again.
+            assert isinstance(comm.failure, graywire.Fenced)
+            comm.recover()
+            assert comm.acknowledge() == [(1, 1, False)]
         return [*sums, take(comm, 2), take(comm, 3)]
 
     assert job.run(main) == [[None, 400, 4000]] * 4
@@ -91,6 +96,7 @@ def test_calls_that_a_fenced_rank_goes_on_making_count(job):
             with pytest.raises(graywire.Fenced):
                 take(comm, step)
         comm.recover()
+        assert comm.acknowledge() == [(place, place, False) for place in (1, 2, 3)]
         return [None] * 3 + [take(comm, 3)]
 
     assert job.run(main) == [[None, None, None, 4000]] * 4
@@ -114,3 +120,39 @@ def test_overlapped_buckets_that_fail_in_part_can_be_retried(job):
         return [bucket[0] for bucket in buckets]
 
     assert job.run(main) == [[4, 40, 400]] * 4
+
+
+@pytest.mark.parametrize("reaction", ["retry", "skip"])
+def test_a_fenced_rank_that_only_recovers_gets_errors_and_no_mixed_sum(job, reaction):
+    """The others do the opposite, which is what a loop with a rule for each error comes to."""
+
+    def main():
+        comm = graywire.init()
+        if comm.rank != 1:
+            sums = [take(comm, step) for step in ((0, 1, 2) if reaction == "retry" else (0, 0, 0))]
+            comm.recover()
+            return sums
+        comm.abandon()
+        for step in (0, 0, 0) if reaction == "retry" else (0, 1, 2):
+            with pytest.raises(graywire.Fenced):
+                take(comm, step)
+            comm.recover()
+            assert isinstance(comm.failure, graywire.Fenced)
+        return [None] * 3
+
+    assert job.run(main) == [[None] * 3] * 4
+
+
+def test_an_invalid_asynchronous_call_raises_at_once_and_is_not_counted(job):
+    def main():
+        comm, out = graywire.init(), np.zeros(4)
+        if comm.rank == 2:
+            with pytest.raises(ValueError, match="output"):
+                comm.start.all_gather(np.ones(1), np.zeros(5))
+            with pytest.raises(ValueError, match="no member"):
+                comm.start.send(out, 4)
+        assert comm.calls == 0 and comm.failure is None
+        comm.start.all_gather(np.ones(1), out).wait()
+        return out.tolist()
+
+    assert job.run(main) == [[1] * 4] * 4

@@ -219,11 +219,51 @@ def test_an_interrupted_call_has_been_counted_if_and_only_if_the_rank_is_fenced(
     def main():
         comm = graywire.init()
         for point in itertools.count():
-            comm.step = point
+            before = comm.calls
             if not interrupt(comm.barrier, point):
                 break
-            is_counted = comm._native.last_step == point
+            is_counted = comm.calls > before
             assert is_counted == isinstance(comm.failure, graywire.Fenced), f"at point {point}"
             comm.recover()
+            assert [call.place for call in comm.acknowledge()] == [before] * is_counted
+
+    job.run(main)
+
+
+@pytest.mark.parametrize("is_retry", [False, True])
+def test_so_has_a_call_that_fails_or_follows_a_failure(job, is_retry):
+    job.size = 2
+    meet, is_over = fork.Barrier(2, timeout=PATIENCE_S), fork.RawValue("b", False)
+
+    def main():
+        comm = graywire.init()
+
+        def fail():
+            try:
+                comm.all_reduce(np.ones(1 + comm.rank))
+            except graywire.StepFailed:
+                sys.setprofile(None)
+
+        for point in itertools.count():
+            if is_retry:
+                fail()
+            meet.wait()
+            if comm.rank == 1:
+                # It is ready for rank 0 to recover, and then fails its call.
+                if is_retry:
+                    comm._native.join()
+                    while not comm.status()["groups"][0]["joined"] and not meet.n_waiting:
+                        time.sleep(0.001)
+                comm.abandon()
+            else:
+                before = comm.calls
+                is_over.value = not interrupt(fail, point)
+                is_fenced = isinstance(comm.failure, graywire.Fenced)
+                assert is_over.value or is_fenced == (comm.calls > before), f"at point {point}"
+            meet.wait()
+            comm.abandon()
+            comm.resync()
+            if is_over.value:
+                return
 
     job.run(main)

@@ -111,7 +111,8 @@ pub enum Request {
     /// Joins, and counts this member as having made as many collectives as any other. It is for callers
     /// that go on from one place whatever each had reached, as by agreeing on the step.
     Resync,
-    /// A collective, with one outcome for all members.
+    /// A collective, with one outcome for all members. One that does not pass [`Call::check`] is counted
+    /// like any other, and fails on them all.
     Collective(Call, Box<dyn Buffers>),
     /// Sends the input to one member. It completes once the input is copied, which waits while that
     /// member has 256 MiB of this one's messages yet to receive.
@@ -171,6 +172,18 @@ pub enum Done {
     Received(Member),
 }
 
+/// A collective whose caller was told [`Error::Fenced`], or was interrupted, and how it ended for the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FencedCall {
+    /// How many calls came before it.
+    pub place: u64,
+    /// Its label, or else its place.
+    pub step: u64,
+    /// Whether it committed, so that the others have gone on, or else failed on all. `None` while this rank
+    /// cannot tell, which it can once it has recovered unless the evidence was lost.
+    pub committed: Option<bool>,
+}
+
 /// Why a request did not succeed. Whatever the error, the caller's buffers are as they were.
 ///
 /// The last three come from a driver, and never from the engine.
@@ -187,8 +200,12 @@ pub enum Error {
         cause: Cause,
     },
     /// This rank could not learn the outcome in time, or lacks a result that others have. It must
-    /// join again and take its state from a peer.
-    #[error("step {step} fenced: this rank was cut off or paused, and the job may have gone on")]
+    /// join again. Its collectives are counted and end in this way until it has then acknowledged the
+    /// [`FencedCall`]s, or resynced.
+    #[error(
+        "step {step} fenced: this rank was cut off, paused or interrupted, and the job may have gone on; \
+         it must recover and acknowledge, or resync"
+    )]
     Fenced {
         /// The call's label.
         step: u64,
@@ -282,6 +299,12 @@ pub enum Cause {
          mean to start again together, they must resync"
     )]
     OutOfStep(FailedRank),
+    /// A rank's caller went on after [`Error::Fenced`] without having learnt how those calls ended.
+    #[error("{0} made the call before it had acknowledged its fenced calls, or resynced")]
+    Unacknowledged(FailedRank),
+    /// A rank's call made no sense, and its caller may have made later ones before it could be told.
+    #[error("{0} made an invalid call: {1}")]
+    Invalid(FailedRank, String),
 }
 
 impl Cause {
@@ -296,6 +319,8 @@ impl Cause {
             | Self::SizeMismatch(who)
             | Self::Abandoned(who)
             | Self::OutOfStep(who)
+            | Self::Unacknowledged(who)
+            | Self::Invalid(who, _)
             | Self::Mismatch { odd: who, .. } => Some(who),
             Self::Deadline => None,
         }

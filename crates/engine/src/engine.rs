@@ -18,8 +18,8 @@ use crate::links::Links;
 use crate::message::{Message, MessageKind};
 use crate::processes::{ProcessStage, Processes};
 use crate::{
-    Append, Completion, Config, Detour, Error, Event, FailedRank, GroupId, Neighbours, Request,
-    Snapshot, Ticket,
+    Append, Completion, Config, Detour, Error, Event, FailedRank, FencedCall, GroupId, Neighbours,
+    Request, Snapshot, Ticket,
 };
 
 /// One rank's whole protocol, as a state machine that opens no socket and reads no clock.
@@ -171,6 +171,28 @@ impl Engine {
     pub fn finish_copying_out(&mut self) {
         for group in self.groups.active.values_mut() {
             group.copy_to_callers(usize::MAX, &mut self.effects);
+        }
+    }
+
+    /// How many collectives have been called on the communicator, and so the next one's place.
+    pub fn calls(&self, group: GroupId) -> u64 {
+        self.groups.get(group).map_or(0, Group::calls)
+    }
+
+    /// The collectives that the caller has yet to [`acknowledge`](Self::acknowledge). `None` if it need not.
+    pub fn fenced_calls(&self, group: GroupId) -> Option<Vec<FencedCall>> {
+        self.groups.get(group)?.fenced_calls()
+    }
+
+    /// Says how each fenced call ended, and lets collectives run again. If that is not known, they stay fenced.
+    pub fn acknowledge(&mut self, group: GroupId) -> Result<Vec<FencedCall>, Error> {
+        self.groups.get_mut(group).map_or(Ok(Vec::new()), Group::acknowledge)
+    }
+
+    /// Counts among the fenced calls one that has ended, but whose caller may not have heard how.
+    pub fn fence(&mut self, group: GroupId, call: FencedCall) {
+        if let Some(group) = self.groups.get_mut(group) {
+            group.fence(call);
         }
     }
 

@@ -48,11 +48,13 @@ pub(crate) enum LogRecord {
 }
 
 /// What a rank knows of why the epoch has to end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum FaultReport {
     Disagrees { number: u64, with: Rank },
     Abandoned,
     OutOfStep,
+    Unacknowledged,
+    Invalid(String),
 }
 
 /// The worst stalls that a member has seen in the last deadline.

@@ -136,6 +136,8 @@ impl Communicator {
     }
 
     /// Starts any collective and returns at once. Without `input` it works in place on `output`.
+    ///
+    /// It has no error to return, so a call that makes no sense is counted, and fails on every member.
     pub fn start<T: Element>(
         &self,
         collective: Collective,

@@ -3,12 +3,12 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use graywire_engine::{Done, Engine, Event, GroupId, Request, Snapshot};
+use graywire_engine::{Done, Engine, Event, FencedCall, GroupId, Request, Snapshot};
 use graywire_plan::{Layout, Member};
 use graywire_sum::SumMode;
 use graywire_wire::{Rank, Time};
 
-use crate::driver::{Driver, Identity};
+use crate::driver::{CompletionSlot, Driver, Identity};
 use crate::{Error, Handle, Settings, now};
 
 /// How many events a subscriber may fall behind before it misses some.
@@ -157,8 +157,25 @@ impl Communicator {
         Self { sum, ..self.clone() }
     }
 
+    /// Refuses a request that makes no sense, as the blocking calls do before they count it.
+    pub fn check(&self, request: &mut Request) -> Result<(), Error> {
+        match *request {
+            Request::Collective(ref call, ref mut buffers) => {
+                call.check(&mut **buffers, self.member, self.size()).map_err(Error::Invalid)
+            }
+            Request::Send { to: peer, .. } | Request::Receive { from: Some(peer), .. }
+                if peer >= self.size() =>
+            {
+                Err(Error::Invalid(format!("there is no member {peer} among {}", self.size())))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Starts any request and returns at once. A join has the settings' `join_timeout` to end in,
     /// and anything else this communicator's deadline.
+    ///
+    /// A collective that does not pass [`check`](Self::check) is counted, and fails on every member.
     pub fn submit(&self, request: Request) -> Handle {
         let deadline = self.deadline_for(&request);
         self.submit_within(request, deadline)
@@ -181,7 +198,11 @@ impl Communicator {
     /// so that the caller can look for signals.
     pub fn run_for(&self, request: Request, patience: Duration) -> Handle {
         let (driver, deadline) = (self.driver().clone(), self.deadline_for(&request));
-        let slot = driver.run(self.group, self.label(request), deadline, now() + patience);
+        let mut request = self.label(request);
+        let slot = match self.check(&mut request) {
+            Ok(()) => driver.run(self.group, request, deadline, now() + patience),
+            Err(error) => CompletionSlot::refused(request, error),
+        };
         Handle { driver, slot }
     }
 
@@ -191,9 +212,46 @@ impl Communicator {
     /// Each member's n-th collective runs with every other's n-th, failed ones included. If this one
     /// has made fewer than another, its next ones fail until it has made as many.
     ///
-    /// Returns how many collectives the communicator has committed in all.
+    /// Returns how many collectives the communicator has committed in all. A member that was fenced
+    /// must then [`acknowledge`](Self::acknowledge).
     pub fn recover(&self) -> Result<u64, Error> {
         self.join(Request::Join)
+    }
+
+    /// Says how each collective that was fenced here ended for the others, as [`recover`](Self::recover)
+    /// has learnt. Until the caller has taken this list, or resynced, its collectives are counted and
+    /// end as [`Error::Fenced`].
+    ///
+    /// It must treat a call that did not commit as the others treat [`Error::Failed`], and must not repeat one
+    /// that did. If an end is not known, this is [`Error::Fenced`] too, and only a resync can go on.
+    pub fn acknowledge(&self) -> Result<Vec<FencedCall>, Error> {
+        self.driver().command(|engine, _| engine.acknowledge(self.group))?
+    }
+
+    /// What [`acknowledge`](Self::acknowledge) would say, or `None` if there is nothing to acknowledge.
+    pub fn fenced_calls(&self) -> Result<Option<Vec<FencedCall>>, Error> {
+        self.driver().command(|engine, _| engine.fenced_calls(self.group))
+    }
+
+    /// How many collectives have been called, whatever their ends, and so the next one's place among all
+    /// members' calls.
+    pub fn calls(&self) -> Result<u64, Error> {
+        self.driver().command(|engine, _| engine.calls(self.group))
+    }
+
+    /// Counts a collective among the fenced calls, because its caller was interrupted and may not have heard
+    /// how it ended. It must have ended, as it has after [`abandon`](Self::abandon).
+    pub fn fence(&self, call: &Handle) {
+        let committed = match call.wait() {
+            Ok(_) => Some(true),
+            Err(Error::Failed { .. }) => Some(false),
+            Err(_) => return,
+        };
+        if let Some((place, step)) = call.slot.place() {
+            let call = FencedCall { place, step, committed };
+            // A stopped engine takes no calls anyway.
+            let _ = self.driver().command(|engine, _| engine.fence(self.group, call));
+        }
     }
 
     /// Like [`recover`](Self::recover), but this member's next collective runs with the others' next,

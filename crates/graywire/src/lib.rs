@@ -52,8 +52,8 @@ pub use join::{spawn::set_store_command, store_daemon::serve_store};
 pub use settings::{Attachment, Settings, Socket, derive_key, fresh_key, read_key};
 
 pub use graywire_engine::{
-    Buffers, Call, Cause, Detection, Detour, Done, Event, FailedRank, GroupId, GroupSnapshot,
-    Network, NicLoad, Policy, Request, SharedBuffer, Snapshot, Striping, Uplinks,
+    Buffers, Call, Cause, Detection, Detour, Done, Event, FailedRank, FencedCall, GroupId,
+    GroupSnapshot, Network, NicLoad, Policy, Request, SharedBuffer, Snapshot, Striping, Uplinks,
 };
 pub use graywire_plan::{Collective, Layout, Member, Schedule};
 pub use graywire_sum::{Dtype, Op, SumMode};

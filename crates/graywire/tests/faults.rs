@@ -116,6 +116,7 @@ fn a_pause_past_the_deadline_fails_the_step_everywhere() {
             other => panic!("{other:?}"),
         }
         assert_eq!(world.recover(), Ok(1));
+        assert!(world.acknowledge().unwrap().iter().all(|call| call.committed == Some(false)));
         step(&world, 1, ELEMENTS).unwrap();
     });
 }
@@ -138,6 +139,7 @@ fn a_buffer_that_is_reused_after_an_error_spoils_no_sum() {
         assert!(buffer.iter().all(|&element: &i32| element == 3));
         buffer.fill(5);
         assert_eq!(world.recover(), Ok(1));
+        world.acknowledge().unwrap();
         world.all_reduce(&mut buffer, Op::Sum).unwrap();
         assert!(buffer.iter().all(|&element| element == 15));
     });
@@ -226,6 +228,7 @@ fn a_shared_buffer_gets_the_sum_or_stays_as_it_was() {
             if result.is_err() {
                 data.fill(Default::default());
                 world.recover().unwrap();
+                world.acknowledge().unwrap();
             }
         }
         let (alone, before) = (world.subgroup("alone", &[rank]).unwrap(), data.to_vec());

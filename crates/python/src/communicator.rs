@@ -1,19 +1,24 @@
 //! Checks requests, and makes a handle of each, which is where the starting and waiting are done.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use graywire::{Call, Collective, Member, Rank, Request, Settings};
+use graywire::{Call, Collective, Error, FencedCall, Member, Rank, Request, Settings};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
 use crate::error::{parse, raise};
 use crate::handle::{Handle, interruptibly};
 use crate::memory::{Memory, PinnedBuffers};
+use crate::standing::Standing;
 
 /// One rank's end of a group of ranks.
 #[pyclass(frozen)]
-pub struct Communicator(graywire::Communicator);
+pub struct Communicator(graywire::Communicator, Arc<Standing>);
+
+/// A call's place, its step, and whether it committed.
+type Fenced = (u64, u64, Option<bool>);
 
 /// A collective, as `graywire._calls.Call` describes it.
 #[derive(FromPyObject)]
@@ -36,7 +41,9 @@ impl Communicator {
     #[new]
     fn new(py: Python<'_>, variables: BTreeMap<String, String>) -> PyResult<Self> {
         let settings = Settings::from_variables(&variables).map_err(raise)?;
-        interruptibly(py, || graywire::Communicator::connect(settings))?.map(Self).map_err(raise)
+        interruptibly(py, || graywire::Communicator::connect(settings))?
+            .map(Self::of)
+            .map_err(raise)
     }
 
     #[getter]
@@ -69,10 +76,42 @@ impl Communicator {
         self.0.is_inherited()
     }
 
-    /// The label of the latest collective.
     #[getter]
-    fn last_step(&self, py: Python<'_>) -> Option<u64> {
-        py.detach(|| self.0.last_step())
+    fn failure(&self) -> Option<PyErr> {
+        self.1.failure().map(raise)
+    }
+
+    #[getter]
+    fn calls(&self, py: Python<'_>) -> PyResult<u64> {
+        py.detach(|| self.0.calls()).map_err(raise)
+    }
+
+    #[getter]
+    fn fenced_calls(&self, py: Python<'_>) -> PyResult<Vec<Fenced>> {
+        let calls = py.detach(|| self.0.fenced_calls()).map_err(raise)?;
+        Ok(plain(calls.unwrap_or_default()))
+    }
+
+    fn acknowledge(&self, py: Python<'_>) -> PyResult<Vec<Fenced>> {
+        let calls = py.detach(|| self.0.acknowledge()).map_err(raise)?;
+        self.1.note_acknowledgement();
+        Ok(plain(calls))
+    }
+
+    /// Fences this rank, whose caller was interrupted in these calls and cannot tell how they ended. If it
+    /// `counts` them, those that had not started do so now, and are refused.
+    fn interrupt(&self, py: Python<'_>, calls: Vec<Py<Handle>>, counts: bool) {
+        self.abandon(py);
+        if counts {
+            calls.iter().for_each(|call| call.get().start(py, false));
+            // A receive that has only just started may have found its message, and be copying it.
+            self.abandon(py);
+        }
+        let step = py.detach(|| {
+            calls.iter().filter_map(|call| call.get().under_way()).for_each(|it| self.0.fence(it));
+            self.0.last_step()
+        });
+        self.1.note_error(&Error::Fenced { step: step.unwrap_or(0) });
     }
 
     /// Unlike the other requests, a join has started when this returns.
@@ -119,7 +158,7 @@ impl Communicator {
             sum: self.0.sum(),
             step,
         };
-        Ok(self.prepare(Request::Collective(call, buffers), deadline))
+        self.checked(Request::Collective(call, buffers), deadline)
     }
 
     fn send(
@@ -130,7 +169,7 @@ impl Communicator {
         deadline: Option<Duration>,
     ) -> PyResult<Handle> {
         let buffers = PinnedBuffers::new(Some(message), None)?;
-        Ok(self.prepare(Request::Send { to, tag, buffers }, deadline))
+        self.checked(Request::Send { to, tag, buffers }, deadline)
     }
 
     fn receive(
@@ -141,15 +180,15 @@ impl Communicator {
         deadline: Option<Duration>,
     ) -> PyResult<Handle> {
         let buffers = PinnedBuffers::new(None, Some(room))?;
-        Ok(self.prepare(Request::Receive { from, tag, buffers }, deadline))
+        self.checked(Request::Receive { from, tag, buffers }, deadline)
     }
 
     fn open(&self, py: Python<'_>, name: &str, members: Vec<Member>) -> PyResult<Self> {
-        py.detach(|| self.0.open(name, &members)).map(Self).map_err(raise)
+        py.detach(|| self.0.open(name, &members)).map(Self::of).map_err(raise)
     }
 
     fn open_shrunk(&self, py: Python<'_>, servers: Vec<u32>) -> PyResult<Self> {
-        py.detach(|| self.0.open_shrunk(&servers)).map(Self).map_err(raise)
+        py.detach(|| self.0.open_shrunk(&servers)).map(Self::of).map_err(raise)
     }
 
     fn snapshot(&self, py: Python<'_>) -> PyResult<String> {
@@ -167,9 +206,23 @@ impl Communicator {
 }
 
 impl Communicator {
+    fn of(communicator: graywire::Communicator) -> Self {
+        Self(communicator, Arc::default())
+    }
+
+    /// An invalid request raises now, before the caller can make another that would take its place.
+    fn checked(&self, mut request: Request, deadline: Option<Duration>) -> PyResult<Handle> {
+        self.0.check(&mut request).map_err(raise)?;
+        Ok(self.prepare(request, deadline))
+    }
+
     fn prepare(&self, request: Request, deadline: Option<Duration>) -> Handle {
         let communicator =
             deadline.map_or_else(|| self.0.clone(), |deadline| self.0.with_deadline(deadline));
-        Handle::new(communicator, request)
+        Handle::new(communicator, Arc::clone(&self.1), request)
     }
+}
+
+fn plain(calls: Vec<FencedCall>) -> Vec<Fenced> {
+    calls.into_iter().map(|call| (call.place, call.step, call.committed)).collect()
 }

@@ -1,12 +1,13 @@
 //! Waiting, in a way that other threads and Ctrl-C can live with.
 
-use std::sync::{Mutex, OnceLock, PoisonError, mpsc};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
 use graywire::{Done, Request};
 use pyo3::prelude::*;
 
 use crate::error::{GraywireError, raise};
+use crate::standing::Standing;
 
 /// How often a waiting thread lets the interpreter run its signal handlers.
 const SIGNAL_PERIOD: Duration = Duration::from_millis(50);
@@ -36,8 +37,11 @@ pub fn interruptibly<T: Send + 'static>(
 #[pyclass(frozen)]
 pub struct Handle {
     communicator: graywire::Communicator,
+    standing: Arc<Standing>,
     request: Mutex<Request>,
     allowed: Mutex<Option<Duration>>,
+    /// How many recoveries there had been when the request started.
+    recoveries: OnceLock<u64>,
     started: OnceLock<graywire::Handle>,
 }
 
@@ -87,10 +91,25 @@ impl Handle {
         Ok(self.outcome(py)?.err().map(raise))
     }
 
+    /// Like `error`, for when the caller is being told, so that it becomes the communicator's failure.
+    fn report(&self, py: Python<'_>) -> PyResult<Option<PyErr>> {
+        let error = self.outcome(py)?.err();
+        // An old handle's error says nothing about a communicator that has recovered since.
+        if self.recoveries.get() == Some(&self.standing.recoveries()) {
+            error.iter().for_each(|error| self.standing.note_error(error));
+        }
+        Ok(error.map(raise))
+    }
+
     /// Waits, and gives a receive's sender or a join's count of committed collectives.
     fn result(&self, py: Python<'_>) -> PyResult<Option<u64>> {
         Ok(match self.outcome(py)?.map_err(raise)? {
-            Done::Joined { committed, .. } => Some(committed),
+            Done::Joined { committed, .. } => {
+                let fenced = py.detach(|| self.communicator.fenced_calls()).map_err(raise)?;
+                let step = fenced.map(|calls| calls.first().map_or(0, |call| call.step));
+                self.standing.note_recovery(step);
+                Some(committed)
+            }
             Done::Received(sender) => Some(sender.into()),
             Done::Finished => None,
         })
@@ -98,13 +117,18 @@ impl Handle {
 }
 
 impl Handle {
-    pub fn new(communicator: graywire::Communicator, request: Request) -> Self {
-        Self {
-            communicator,
-            request: Mutex::new(request),
-            allowed: Mutex::new(None),
-            started: OnceLock::new(),
-        }
+    pub fn new(
+        communicator: graywire::Communicator,
+        standing: Arc<Standing>,
+        request: Request,
+    ) -> Self {
+        let (allowed, recoveries, started) = Default::default();
+        Self { communicator, standing, request: Mutex::new(request), allowed, recoveries, started }
+    }
+
+    /// The request, if it has started.
+    pub fn under_way(&self) -> Option<&graywire::Handle> {
+        self.started.get()
     }
 
     /// If the caller is about to wait, it does the engine's work itself for a while, which saves waking
@@ -121,6 +145,7 @@ impl Handle {
                 None => self.communicator.submit(request),
             }
         };
+        self.recoveries.get_or_init(|| self.standing.recoveries());
         self.started.get().unwrap_or_else(|| py.detach(|| self.started.get_or_init(start)))
     }
 

@@ -8,6 +8,7 @@ mod error;
 mod handle;
 mod keys;
 mod memory;
+mod standing;
 
 use pyo3::prelude::*;
 

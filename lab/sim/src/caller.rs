@@ -113,12 +113,20 @@ impl Caller {
         }
     }
 
-    pub fn handle_completion(&mut self, now: Time, completion: Completion) -> Option<Ending> {
+    pub fn handle_completion(
+        &mut self,
+        now: Time,
+        completion: Completion,
+        engine: &mut Engine,
+    ) -> Option<Ending> {
         let Completion { ticket, result, buffers } = completion;
         self.wake = if self.wake == Time::NEVER { now + self.pause() } else { self.wake };
         let Some(place) = self.in_flight.iter().position(|&(own, _)| own == ticket) else {
             self.joins.retain(|&own| own != ticket);
             self.has_joined |= result.is_ok();
+            if result.is_ok() {
+                let _ = engine.acknowledge(self.group);
+            }
             // As in Python, a recovery that timed out may be followed by a call.
             self.has_failed = result.is_err() && (!self.has_joined || self.rng.bool());
             return None;

@@ -259,7 +259,7 @@ impl Process {
             };
             has_completed = true;
             if let Some(caller) = self.caller.as_mut().filter(|it| it.owns(completion.ticket)) {
-                output.endings.extend(caller.handle_completion(now, completion));
+                output.endings.extend(caller.handle_completion(now, completion, context.engine));
                 continue;
             }
             let owner = self.workers.iter_mut().find(|(_, worker)| worker.owns(completion.ticket));

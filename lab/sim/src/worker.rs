@@ -201,6 +201,8 @@ impl Worker {
         match (self.phase, completion.result) {
             (Phase::Joining(_), Ok(Done::Joined { epoch, .. })) => {
                 self.attempt = epoch;
+                // It agrees on the step next, and so need not know how its fenced calls ended.
+                let _ = context.engine.acknowledge(self.group);
                 self.catch_up(context);
             }
             (Phase::CatchingUp(_), Ok(_)) => {

@@ -217,7 +217,7 @@ class Stream:
             for operation in operations:
                 operation.finish_or_fail()
 
-        return self._communicator._guard(action, settle)
+        return self._communicator._guard(action, [it.handle._native for it in operations], settle)
 
 
 def have_finished(operations: Sequence[Operation]) -> bool:

@@ -103,7 +103,7 @@ fn as_a_rank() {
         let mut ones = [1_i32; 5000];
         match world.at_step(step).all_reduce(&mut ones, Op::Sum) {
             Ok(()) => assert_eq!(ones, [world.size() as i32; 5000]),
-            Err(_) => _ = world.recover().unwrap(),
+            Err(_) => _ = world.recover().and_then(|_| world.acknowledge()).unwrap(),
         }
     }
 }

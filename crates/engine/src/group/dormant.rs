@@ -28,10 +28,11 @@ pub(crate) struct Counters {
 impl Dormant {
     /// `group` must have no request under way.
     pub fn new(mut group: Box<Group>) -> Self {
-        let Group { epoch, participant, point_to_point, premature, .. } = &mut *group;
+        let Group { epoch, participant, point_to_point, premature, fence, .. } = &mut *group;
         let is_plain = !participant.ledger().is_troubled()
             && participant.ledger().floor() == 0
             && premature.is_empty()
+            && !fence.is_up()
             && point_to_point.is_unused()
             && epoch.diagnosis.is_unused()
             && epoch.replan.is_unused()

@@ -9,6 +9,7 @@
 //! | [`crate::outcome`] | Whether it committed |
 //! | [`termination`], [`timing`] | When to end an epoch |
 //! | [`diagnosis`], [`causes`] | Whose fault that was, and which calls it failed |
+//! | [`requests`], [`fence`] | Counting calls, and those whose end the caller has not been told |
 //! | [`results`], [`copy_out`] | Holding results, and handing them over |
 //! | [`point_to_point`], [`stream`] | Send and receive |
 //! | [`dormant`] | What is left of it once it is dropped |
@@ -20,6 +21,7 @@ mod diagnosis;
 mod directory;
 mod dormant;
 mod executor;
+mod fence;
 mod membership;
 mod offer;
 mod point_to_point;
@@ -49,6 +51,7 @@ pub(crate) use self::diagnosis::{SelfTest, tick};
 pub(crate) use self::dormant::Dormant;
 pub(crate) use self::executor::Budget;
 use self::executor::{CallProgress, Executor};
+use self::fence::Fence;
 pub(crate) use self::membership::Membership;
 use self::membership::SendContext;
 use self::point_to_point::PointToPoint;
@@ -106,6 +109,7 @@ pub(crate) struct Group {
     point_to_point: PointToPoint,
     joiners: Vec<Joiner>,
     causes: Causes,
+    fence: Fence,
     last_step: Option<u64>,
     /// What the root wants the plan to allow for.
     degraded: Vec<DegradedServer>,
@@ -145,6 +149,7 @@ impl Group {
             copy_out: CopyOut::default(),
             joiners: Vec::new(),
             causes: Causes::default(),
+            fence: Fence::default(),
             last_step: None,
             degraded: Vec::new(),
         }
@@ -431,6 +436,7 @@ impl Group {
         next.termination.deadline = self.epoch.termination.deadline;
         let Epoch { diagnosis, executor, .. } = std::mem::replace(&mut self.epoch, next);
         executor.discard(&mut effects.garbage);
+        self.fence.settle(record.committed);
         let cause = diagnosis.cause(&self.membership);
         let (group, committed) = (self.membership.id, self.epoch.first_seq);
         effects.report(Event::Failed { group, epoch: record.epoch, committed, cause });

@@ -6,12 +6,13 @@ use graywire_wire::Time;
 
 use super::Group;
 use super::executor::PendingCall;
+use super::fence::Fence;
 use super::membership::SendContext;
 use super::point_to_point::Transfer;
 use crate::effects::Effects;
 use crate::entry::FaultReport;
 use crate::outcome::{Admission, MemberState};
-use crate::{Buffers, Call, Done, Error, Event, GroupSnapshot, Request, Ticket};
+use crate::{Buffers, Call, Done, Error, Event, FencedCall, GroupSnapshot, Request, Ticket};
 
 /// A join that has not been answered.
 pub(super) struct Joiner {
@@ -99,6 +100,23 @@ impl Group {
         self.answer_joiners(Err(Error::Fenced { step: self.participant.calls() }), effects);
     }
 
+    pub fn calls(&self) -> u64 {
+        self.participant.calls()
+    }
+
+    pub fn fenced_calls(&self) -> Option<Vec<FencedCall>> {
+        self.fence.is_up().then(|| self.fence.calls())
+    }
+
+    pub fn acknowledge(&mut self) -> Result<Vec<FencedCall>, Error> {
+        let step = self.last_step.unwrap_or(0);
+        self.fence.acknowledge().ok_or(Error::Fenced { step })
+    }
+
+    pub fn fence(&mut self, call: FencedCall) {
+        self.fence.add(call);
+    }
+
     pub(super) fn finish_joining(&mut self, effects: &mut Effects) {
         self.epoch.diagnosis.probe.free_since = Some(effects.now);
         let context =
@@ -129,13 +147,17 @@ impl Group {
         if member_state == MemberState::Fenced {
             effects.report(Event::Fenced { group: self.membership.id, epoch: self.epoch.number });
         }
-        while let Some((_, PendingCall { ticket, call, place, run, buffers, .. })) =
+        while let Some((number, PendingCall { ticket, call, place, run, buffers, .. })) =
             self.epoch.executor.pop_below(u64::MAX)
         {
             if let Some(pieces) = run.map(|run| run.end(&mut effects.garbage)) {
                 effects.garbage.add(pieces);
             }
-            effects.complete(ticket, Err(self.refusal(place, call.step)), Some(buffers));
+            let error = self.refusal(place, call.step);
+            if let Error::Fenced { step } = error {
+                self.fence.add_undecided(place, step, number);
+            }
+            effects.complete(ticket, Err(error), Some(buffers));
         }
         let error = self.refusal(self.participant.calls(), None);
         self.point_to_point.fail(&error, effects);
@@ -149,32 +171,28 @@ impl Group {
     fn call(
         &mut self,
         ticket: Ticket,
-        call: Call,
+        mut call: Call,
         mut buffers: Box<dyn Buffers>,
         called_at: Time,
         deadline: Duration,
         effects: &mut Effects,
     ) {
-        if let Err(problem) = call.check(&mut *buffers, &self.membership) {
-            return effects.complete(ticket, Err(Error::Invalid(problem)), Some(buffers));
-        }
         let place = self.participant.calls();
         let step = call.step.unwrap_or(place);
         self.last_step = Some(step);
-        let refusal = match self.participant.call() {
-            Admission::Admitted => None,
-            Admission::Refused => Some(self.refusal(place, call.step)),
-            Admission::OutOfStep => {
-                // One that has quit is ending the epoch already, for an earlier reason.
-                if !self.participant.has_quit() {
-                    self.freeze(FaultReport::OutOfStep, effects);
-                }
-                self.admit().err().map(|_| Error::Fenced { step })
+        if let Err(error) = self.count_call(place, call.step, effects) {
+            if let Error::Fenced { step } = error {
+                // Nothing commits unless every member has run it.
+                self.fence.add(FencedCall { place, step, committed: Some(false) });
             }
-        };
-        if let Some(error) = refusal {
             self.point_to_point.fail(&error, effects);
             return effects.complete(ticket, Err(error), Some(buffers));
+        }
+        if let Err(problem) = call.check(&mut *buffers, self.membership.me, self.membership.size())
+        {
+            // A member that has quit plans nothing more, so this only holds the call's place until the record.
+            self.freeze(FaultReport::Invalid(problem), effects);
+            call = Call { step: call.step, ..Call::RENDEZVOUS };
         }
         let (seq, bytes) =
             (self.epoch.seq(self.epoch.executor.next_number()), buffers.lengths()[0] as u64);
@@ -190,6 +208,37 @@ impl Group {
             deadline,
             run: None,
         });
+    }
+
+    /// Counts a collective, and says whether it takes the epoch's next number.
+    fn count_call(
+        &mut self,
+        place: u64,
+        label: Option<u64>,
+        effects: &mut Effects,
+    ) -> Result<(), Error> {
+        let fenced = Error::Fenced { step: label.unwrap_or(place) };
+        match self.participant.call() {
+            Admission::Refused => Err(match self.refusal(place, label) {
+                Error::Failed { .. } if self.fence.is_up() => fenced,
+                error => error,
+            }),
+            // The others may be running this call, and must not wait for it.
+            _ if self.fence.is_up() => {
+                self.freeze(FaultReport::Unacknowledged, effects);
+                self.participant.fence();
+                self.follow_outcome(effects);
+                Err(fenced)
+            }
+            Admission::Admitted => Ok(()),
+            Admission::OutOfStep => {
+                // One that has quit is ending the epoch already, for an earlier reason.
+                if !self.participant.has_quit() {
+                    self.freeze(FaultReport::OutOfStep, effects);
+                }
+                self.admit().map_err(|_| fenced)
+            }
+        }
     }
 
     fn admit(&self) -> Result<(), Error> {
@@ -218,6 +267,7 @@ impl Group {
     fn welcome_joiners(&mut self, effects: &mut Effects) {
         if self.joiners.iter().any(|joiner| joiner.resyncs) {
             self.participant.resync();
+            self.fence = Fence::default();
         }
         let GroupSnapshot { epoch, committed, .. } = self.snapshot();
         self.answer_joiners(Ok(Done::Joined { epoch, committed }), effects);

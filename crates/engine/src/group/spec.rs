@@ -10,16 +10,13 @@ use crate::outcome::CallDigest;
 use crate::{Buffers, Call};
 
 impl Call {
-    /// Refuses a call that does not fit its buffers or its communicator.
-    pub(super) fn check(
-        &self,
-        buffers: &mut dyn Buffers,
-        membership: &Membership,
-    ) -> Result<(), String> {
-        if self.reduces() && !self.reduction(membership).is_defined() {
+    /// Refuses a call that does not fit its buffers, or member `me` of a communicator of `size`.
+    pub fn check(&self, buffers: &mut dyn Buffers, me: Member, size: u32) -> Result<(), String> {
+        let reduction = Reduction { dtype: self.dtype, op: self.op, mode: self.sum, ranks: size };
+        if self.reduces() && !reduction.is_defined() {
             return Err(format!("{:?} is not defined for {:?}", self.op, self.dtype).to_lowercase());
         }
-        let (input, output) = self.elements_at(membership)?;
+        let (input, output) = self.elements_at(me, size as usize)?;
         let [input_bytes, output_bytes] = buffers.lengths();
         let sides = [("input", input, input_bytes), ("output", output, output_bytes)];
         for (side, elements, bytes) in sides {
@@ -132,13 +129,13 @@ impl Call {
     /// How many elements this member puts in and gets out, unless it has no input, or no output.
     fn elements_at(
         &self,
-        membership: &Membership,
+        me: Member,
+        size: usize,
     ) -> Result<(Option<usize>, Option<usize>), String> {
-        let (me, size) = (membership.me, membership.size() as usize);
         let (one, all) = (Some(self.elements), Some(self.elements.saturating_mul(size)));
         let by_root = |root: Member, at_root, elsewhere| match root {
             _ if root == me => Ok(at_root),
-            _ if root < membership.size() => Ok(elsewhere),
+            _ if (root as usize) < size => Ok(elsewhere),
             _ => Err(format!("the root is {root}, but there are {size} members")),
         };
         let total = |counts: &[usize]| {

@@ -155,14 +155,8 @@ fn messages_match_by_tag_and_keep_their_order() {
 
 #[test]
 fn a_call_that_does_not_fit_its_buffers_is_refused() {
-    let mut job = Job::new(1, 2);
     for collective in [Collective::AllGather, Collective::Broadcast(2)] {
-        let ticket = job.submit(
-            0,
-            GroupId::WORLD,
-            Request::Collective(call(collective, 1), buffers(&[1], 1)),
-        );
-        assert!(matches!(job.wait(ticket).result, Err(Error::Invalid(_))));
+        assert!(call(collective, 1).check(&mut *buffers(&[1], 1), 0, 2).is_err());
     }
 }
 

@@ -8,16 +8,16 @@ use graywire_wire::Rank;
 
 use crate::harness::{DEADLINE, Job, buffers, call};
 
-const WORLD: GroupId = GroupId::WORLD;
-const MOMENT: Duration = Duration::from_millis(50);
+pub const WORLD: GroupId = GroupId::WORLD;
+pub const MOMENT: Duration = Duration::from_millis(50);
 
-fn add(job: &mut Job, rank: Rank, group: GroupId, value: i32) -> (Rank, Ticket) {
+pub fn add(job: &mut Job, rank: Rank, group: GroupId, value: i32) -> (Rank, Ticket) {
     let request = Request::Collective(call(Collective::AllReduce, 1), buffers(&[value], 1));
     job.submit(rank, group, request)
 }
 
 #[track_caller]
-fn assert_fails(job: &mut Job, rank: Rank, group: GroupId) -> Cause {
+pub fn assert_fails(job: &mut Job, rank: Rank, group: GroupId) -> Cause {
     let ticket = add(job, rank, group, 1);
     match job.wait(ticket).result {
         Err(Error::Failed { cause, .. }) => cause,
@@ -26,7 +26,7 @@ fn assert_fails(job: &mut Job, rank: Rank, group: GroupId) -> Cause {
 }
 
 #[track_caller]
-fn assert_in_step(job: &mut Job, group: GroupId) {
+pub fn assert_in_step(job: &mut Job, group: GroupId) {
     for ticket in [0, 1].map(|rank| add(job, rank, group, 10)) {
         assert_eq!(job.wait(ticket).output, [20]);
     }
@@ -141,6 +141,7 @@ fn a_call_after_a_join_that_timed_out_counts() {
     assert!(matches!(job.wait(refused).result, Err(Error::Fenced { .. })));
     job.run_for(MOMENT);
     job.join(WORLD, &[0, 1]);
+    job.engine(1).acknowledge(WORLD).unwrap();
     assert_fails(&mut job, 0, WORLD);
     job.join(WORLD, &[0]);
     assert_in_step(&mut job, WORLD);

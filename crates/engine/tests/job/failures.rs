@@ -26,6 +26,9 @@ pub fn assert_all_fail(job: &mut Job, tickets: Vec<(Rank, Ticket)>, message: &st
 fn assert_recovers(job: &mut Job) {
     let ranks = job.ranks();
     job.join(GroupId::WORLD, &ranks);
+    for &rank in &ranks {
+        job.engine(rank).acknowledge(GroupId::WORLD).unwrap();
+    }
     for ticket in start_all_but(job, &[]) {
         assert!(job.wait(ticket).output == vec![ranks.iter().sum::<u32>() as i32; N]);
     }

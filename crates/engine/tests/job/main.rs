@@ -4,6 +4,7 @@ mod calls;
 mod costs;
 mod counting;
 mod failures;
+mod fencing;
 mod harness;
 mod nics;
 mod probes;

@@ -20,6 +20,8 @@ type DeferredCall = Box<dyn FnOnce() + Send>;
 #[derive(Default)]
 pub struct CompletionSlot {
     outcome: OnceLock<(Result<Done, Error>, Time)>,
+    /// A collective's place in the count of calls, and its step, once the engine has it.
+    place: OnceLock<(u64, u64)>,
     held: Mutex<SlotState>,
     ended: Condvar,
 }
@@ -67,6 +69,10 @@ impl CompletionSlot {
         self.outcome.get().map(|&(_, at)| at)
     }
 
+    pub fn place(&self) -> Option<(u64, u64)> {
+        self.place.get().copied()
+    }
+
     pub fn take_buffers(&self) -> Option<Box<dyn Buffers>> {
         self.outcome.get().and_then(|_| self.held.lock().buffers.take())
     }
@@ -85,6 +91,12 @@ impl CompletionSlot {
 }
 
 impl Promise {
+    pub fn set_place(&self, place: u64, label: Option<u64>) {
+        if let Some(slot) = &self.slot {
+            let _ = slot.place.set((place, label.unwrap_or(place)));
+        }
+    }
+
     /// Sets the result that the request will end with.
     pub fn set_result(&self, result: Result<Done, Error>) {
         let _ = self.result.set(result);

@@ -56,10 +56,14 @@ impl Diagnosis {
             LogEntry::LogRecord { by, ref log_record, .. } => (by, log_record),
         };
         match *record {
-            LogRecord::Freeze { report, .. } => match report {
+            LogRecord::Freeze { ref report, .. } => match report.clone() {
                 None => self.reports.note_freeze(),
                 Some(FaultReport::Abandoned) => self.conclude(Cause::Abandoned(name(by))),
                 Some(FaultReport::OutOfStep) => self.conclude(Cause::OutOfStep(name(by))),
+                Some(FaultReport::Unacknowledged) => self.conclude(Cause::Unacknowledged(name(by))),
+                Some(FaultReport::Invalid(problem)) => {
+                    self.conclude(Cause::Invalid(name(by), problem))
+                }
                 Some(FaultReport::Disagrees { number, with }) => {
                     let (parties, calls) = ([by, with], Default::default());
                     self.mismatch.get_or_insert(Mismatch { number, parties, calls });

@@ -1,0 +1,61 @@
+//! The collectives whose end the caller has not been told.
+//!
+//! A caller that got `Fenced` cannot know whether the others will repeat that call or go on to the next, and either
+//! guess may add up different steps. So the fence stays up, and refuses every collective, until the caller has taken
+//! this list or resynced.
+
+use crate::FencedCall;
+
+/// A caller that ignores its errors must not fill the memory.
+const MOST_CALLS: usize = 1 << 16;
+
+#[derive(Clone, Default)]
+pub(super) struct Fence {
+    is_up: bool,
+    /// Whether the list leaves out something that the caller would need in order to go on from where it is.
+    needs_resync: bool,
+    /// In the order of their places. Those that await the present epoch's record come with their number in it.
+    calls: Vec<(FencedCall, Option<u64>)>,
+}
+
+impl Fence {
+    pub fn is_up(&self) -> bool {
+        self.is_up
+    }
+
+    pub fn calls(&self) -> Vec<FencedCall> {
+        self.calls.iter().map(|&(call, _)| call).collect()
+    }
+
+    /// Lists a call whose end is known.
+    pub fn add(&mut self, call: FencedCall) {
+        self.insert(call, None);
+    }
+
+    /// Lists the present epoch's call of this `number`.
+    pub fn add_undecided(&mut self, place: u64, step: u64, number: u64) {
+        self.insert(FencedCall { place, step, committed: None }, Some(number));
+    }
+
+    /// Takes the record of the present epoch, which has ended with the numbers below `committed` committed.
+    pub fn settle(&mut self, committed: u64) {
+        for (call, number) in &mut self.calls {
+            call.committed = number.take().map(|it| it < committed).or(call.committed);
+        }
+    }
+
+    /// Hands over the list and comes down, if the end of every call is known.
+    pub fn acknowledge(&mut self) -> Option<Vec<FencedCall>> {
+        let is_known = self.calls.iter().all(|(call, _)| call.committed.is_some());
+        (is_known && !self.needs_resync).then(|| std::mem::take(self).calls())
+    }
+
+    fn insert(&mut self, call: FencedCall, number: Option<u64>) {
+        self.is_up = true;
+        match self.calls.binary_search_by_key(&call.place, |(it, _)| it.place) {
+            Ok(_) => {}
+            Err(_) if self.calls.len() >= MOST_CALLS => self.needs_resync = true,
+            Err(index) => self.calls.insert(index, (call, number)),
+        }
+    }
+}
