@@ -59,6 +59,23 @@ def test_calls_give_the_bits_that_they_give_on_the_cpu(job):
     job.run(main)
 
 
+def test_conjugate_and_negative_views_are_sent_with_their_sign(job):
+    def main():
+        init()
+        # From PyTorch 2.16 the dispatcher resolves such views, but not for torchft.
+        backend = dist.group.WORLD._get_backend(torch.device("cpu"))
+        options = torch._C._distributed_c10d.AllgatherOptions()
+        for _ in range(3):
+            plain = torch.full((1000,), 1 + 2j, device="cuda")
+            for view, value in [(plain.conj(), 1 - 2j), (torch._neg_view(plain), -1 - 2j)]:
+                gathered = plain.new_zeros(4000)
+                keep_busy()
+                backend.all_gather_single(gathered, view, options).wait()
+                assert (gathered == value).all()
+
+    job.run(main)
+
+
 def test_a_call_follows_its_stream_and_does_not_hold_up_its_caller(job):
     def main():
         init()

@@ -1,6 +1,7 @@
 """A group as one device's backend in a process group of PyTorch's own, from PyTorch 2.16 on."""
 
 from collections.abc import Callable
+from datetime import timedelta
 from typing import Any
 
 import torch
@@ -9,15 +10,19 @@ from torch._C._distributed_c10d import Backend
 
 from graywire._plugin import NAME
 from graywire.torch._group import Group
+from graywire.torch._untraced import untraced
 
 
+@untraced
 class GraywireBackend(Backend):
     """PyTorch finds the methods by name. Those of ``FORWARDED`` are the group's own."""
 
     supports_splitting = supports_shrinking = True
 
-    def __init__(self, group: Group, derive: Callable[[Group, str, list[int]], Group]) -> None:
-        """``derive`` makes a group, with this name, of some members of another."""
+    def __init__(
+        self, group: Group, derive: Callable[[Group, str, list[int], timedelta], Group]
+    ) -> None:
+        """``derive`` makes a group, with this name and timeout, of some members of another."""
         super().__init__(group.communicator.rank, group.communicator.size)
         self.group, self.communicator, self._derive = group, group.communicator, derive
         for name in FORWARDED:
@@ -33,8 +38,7 @@ class GraywireBackend(Backend):
     def split(self, _store: dist.Store, ranks: list[int], opts: Any) -> "GraywireBackend | None":
         if self.rank() not in ranks:
             return None
-        part = self._derive(self.group, opts.group_name, ranks)
-        part.set_default_timeout(opts._timeout)
+        part = self._derive(self.group, opts.group_name, ranks, opts._timeout)
         return GraywireBackend(part, self._derive)
 
     def shrink(
@@ -42,10 +46,10 @@ class GraywireBackend(Backend):
     ) -> "GraywireBackend":
         """The excluded ranks take no part, and may be dead. PyTorch then destroys this group."""
         if shrink_flags & dist.distributed_c10d.SHRINK_ABORT:
-            self.group.communicator.abandon()
+            self.group.stream.abandon()
         self.group.stream.drain()
         ranks = [rank for rank in range(self.size()) if rank not in ranks_to_exclude]
-        rest = self._derive(self.group, f"without {ranks_to_exclude}", ranks)
+        rest = self._derive(self.group, f"without {ranks_to_exclude}", ranks, self.group.timeout)
         rest.succeed(self.group)
         return GraywireBackend(rest, self._derive)
 

@@ -1,14 +1,32 @@
 """Threads that see a group's calls to their end, whether or not the caller waits."""
 
 import _thread
+import contextlib
 import os
 import queue
 import threading
+import time
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
+from typing import Any
 
-#: How many futures' callbacks this thread is, in effect, inside.
-_nesting = threading.local()
+_Jobs = queue.SimpleQueue[Callable[[], None] | None]
+
+#: A callback that uses no processor time for this long is taken to be waiting.
+_LOOK_S = 0.05
+#: So is one that is busy for this long, since it may be polling.
+_MOST_BUSY_S = 2.0
+
+
+class _Current(threading.local):
+    worker: "_Worker | None" = None
+
+
+_current = _Current()
+
+#: The workers that are waiting for a call to end.
+_awaiting: set["_Worker"] = set()
+os.register_at_fork(after_in_child=_awaiting.clear)
 
 
 class _Thread:
@@ -31,55 +49,128 @@ class _Thread:
             self._running.release()
 
 
-#: The threads of `run_apart` that are still running, and so hold themselves.
+#: The threads of `run_apart`, and those that are stuck, that are still running, and so hold themselves.
 _apart: weakref.WeakSet[_Thread] = weakref.WeakSet()
 os.register_at_fork(after_in_child=_apart.clear)
+
+
+class _Worker:
+    """A thread that takes a lane's jobs, until another takes its place."""
+
+    def __init__(self, depth: int, jobs: _Jobs) -> None:
+        self.depth, self.is_replaced = depth, False
+        #: Counts up as each job begins and as it ends.
+        self._turn = 0
+        self._clock = time.CLOCK_MONOTONIC
+        self.thread = _Thread(lambda: self._run(jobs))
+
+    def is_stuck(self) -> bool:
+        """Watches the present job until it ends, or seems to wait for something that has no deadline."""
+        turn, busy_for = self._turn, 0.0
+        # The thread's clock goes when the thread does.
+        with contextlib.suppress(OSError):
+            while True:
+                used = time.clock_gettime(self._clock)
+                time.sleep(_LOOK_S)
+                if self._turn != turn or turn % 2 == 0:
+                    break
+                # A future that is made inside a callback is awaited by a deeper thread.
+                if any(it is self or it.depth > self.depth for it in list(_awaiting)):
+                    busy_for = 0
+                elif time.clock_gettime(self._clock) == used or busy_for > _MOST_BUSY_S:
+                    return True
+                busy_for += _LOOK_S
+        return False
+
+    def _run(self, jobs: _Jobs) -> None:
+        _current.worker, self._clock = self, time.pthread_getcpuclockid(threading.get_ident())
+        while not self.is_replaced and (job := jobs.get()):
+            self._turn += 1
+            job()
+            del job  # It holds tensors, and the next may be long in coming.
+            self._turn += 1
+
+
+class _Lane:
+    """Jobs that run in order. If it is watched, one that is stuck is left to a thread of its own."""
+
+    def __init__(self, depth: int, is_watched: bool) -> None:
+        self._jobs: _Jobs = queue.SimpleQueue()
+        self._arrivals: queue.SimpleQueue[bool] = queue.SimpleQueue()
+        self._worker = _Worker(depth, self._jobs)
+        self._watcher = _Thread(self._watch) if is_watched else None
+        self._is_stopping = False
+
+    def add(self, job: Callable[[], None]) -> None:
+        self._jobs.put(job)
+        if self._watcher:
+            self._arrivals.put(True)
+
+    def stop(self) -> None:
+        self._is_stopping = True
+        self._jobs.put(None)
+        self._arrivals.put(False)
+        if self._watcher:
+            self._watcher.join()
+        self._worker.thread.join()
+
+    def _watch(self) -> None:
+        while self._arrivals.get():
+            while self._jobs.qsize() > self._is_stopping:
+                if (stuck := self._worker).is_stuck():
+                    stuck.is_replaced = True
+                    _apart.add(stuck.thread)
+                    self._worker = _Worker(stuck.depth, self._jobs)
 
 
 class Completer:
     """Runs jobs in order, such as completing a group's futures, which runs their callbacks.
 
     A callback may make a call and wait for its future, as some of DDP's hooks do. That future cannot
-    be left to the thread that is waiting for it, so there is a thread for each depth of nesting.
+    be left to the thread that is waiting for it, so there is a lane for each depth of nesting. A
+    callback may also wait for a later future of its own lane. Nothing says so, but its thread falls idle.
+    Only then do callbacks overlap, since the calls that they make may depend on their order.
     """
 
-    def __init__(self) -> None:
-        self._lock = threading.Lock()
-        self._queues: dict[int, queue.SimpleQueue[Callable[[], None] | None]] = {}
-        self._threads: list[_Thread] = []
+    def __init__(self, *, runs_callbacks: bool = False) -> None:
+        self._runs_callbacks = runs_callbacks
+        # A signal handler may make a call while its thread holds this.
+        self._lock = threading.RLock()
+        self._lanes: dict[int, _Lane] = {}
 
     def add(self, complete: Callable[[], None]) -> None:
-        depth = getattr(_nesting, "depth", 0) + 1
+        depth = _current.worker.depth + 1 if _current.worker else 1
         with self._lock:
-            if depth not in self._queues:
-                jobs: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
-                self._threads.append(_Thread(lambda: _run(depth, iter(jobs.get, None))))
-                self._queues[depth] = jobs
-            self._queues[depth].put(complete)
+            if depth not in self._lanes:
+                self._lanes[depth] = _Lane(depth, self._runs_callbacks)
+            self._lanes[depth].add(complete)
 
     def stop(self) -> None:
         """Ends the threads. One that is inside PyTorch when the interpreter exits aborts the process."""
         with self._lock:
-            queues, threads, self._queues, self._threads = self._queues, self._threads, {}, []
-        for jobs in queues.values():
-            jobs.put(None)
-        for thread in threads:
-            thread.join()
+            lanes, self._lanes = self._lanes, {}
+        for lane in lanes.values():
+            lane.stop()
 
 
-def run_apart(job: Callable[[], None]) -> None:
+def await_calls(wait: Callable[..., bool], *args: Any) -> bool:
+    """Runs a wait that has a deadline, and so does not count as being stuck."""
+    if (worker := _current.worker) is None:
+        return wait(*args)
+    _awaiting.add(worker)
+    try:
+        return wait(*args)
+    finally:
+        _awaiting.discard(worker)
+
+
+def run_apart(job: Callable[[], None]) -> _Thread:
     """Gives a thread of its own to a job that may end at any time, as the wait for a receive may."""
-    _apart.add(_Thread(job))
+    _apart.add(thread := _Thread(job))
+    return thread
 
 
 def join_apart() -> None:
     """For the interpreter's exit, once the engines have closed and so ended those jobs' waits."""
     for thread in list(_apart):
         thread.join()
-
-
-def _run(depth: int, jobs: Iterable[Callable[[], None]]) -> None:
-    _nesting.depth = depth
-    for complete in jobs:
-        complete()
-        del complete  # It holds tensors, and the next may be long in coming.

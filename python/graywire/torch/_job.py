@@ -60,13 +60,18 @@ def recover() -> None:
     """
     groups = list(_live())
     if has_failed():
-        for group in groups:
-            group.communicator.abandon()
+        abandon()
     # A call that was held back must not start after the recovery, in the place of its retry.
     for group in groups:
         group.stream.drain()
     with _waiting():
         recover_all([group.communicator for group in groups])
+
+
+def abandon() -> None:
+    """Ends the calls of every group, so that all the ranks come to :func:`recover`."""
+    for group in _live():
+        group.stream.abandon()
 
 
 def label(step: int | None) -> None:
@@ -98,8 +103,7 @@ def _leave() -> None:
     """Lets the collectives that have been called end, unless the program has ended in an exception."""
     groups = list(_live())
     if hasattr(sys, "last_value") and not hasattr(sys, "ps1"):
-        for group in groups:
-            group.communicator.abandon()
+        abandon()
     try:
         for group in groups:
             group.stream.drain()
@@ -127,8 +131,7 @@ def create(options: Any) -> GraywireBackend | GraywireProcessGroup:
     ranks = options.global_ranks_in_group
     world = next((group for group in _live() if group.is_default), None)
     if ranks and world:
-        group = _derive(world, options.group_id, ranks)
-        group.set_default_timeout(options.timeout)
+        group = _derive(world, options.group_id, ranks, options.timeout)
     else:
         rank, size = options.group_rank, options.group_size
         scope = Scope(f"{options.group_id} {ranks}", is_launchers=True)
@@ -139,10 +142,12 @@ def create(options: Any) -> GraywireBackend | GraywireProcessGroup:
     return GraywireProcessGroup(group, options.store)
 
 
-def _derive(parent: Group, name: str, members: list[int]) -> Group:
+def _derive(parent: Group, name: str, members: list[int], timeout: timedelta) -> Group:
     unused = [group.communicator for group in _live() if not group.collectives]
+    patience = None if os.environ.get("GRAYWIRE_JOIN_TIMEOUT") else timeout
     with _waiting():
-        group = Group(open_subgroup(parent.communicator, name, members, unused), parent.timeout)
+        group = Group(open_subgroup(parent.communicator, name, members, unused, patience), timeout)
+    group.share_engine_of(parent)
     _groups.append(group)
     return group
 

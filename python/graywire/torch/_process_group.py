@@ -16,7 +16,8 @@ from torch._C import _distributed_c10d as c10d
 
 from graywire._plugin import NAME, devices
 from graywire.torch._group import Group
-from graywire.torch._work import Work
+from graywire.torch._untraced import untraced
+from graywire.torch._work import Work, let_reducer_hold_works
 
 #: The options' fields, by the names that the short forms give them.
 _FIELDS = {"op": "reduceOp", "root": "rootRank", "timeout": "timeout"}
@@ -50,6 +51,7 @@ def _nest(operand: Any, depth: int | None) -> Any:
     return operand
 
 
+@untraced
 class GraywireProcessGroup(dist.ProcessGroup):
     """Where PyTorch has renamed a method, it is here under both names."""
 
@@ -57,6 +59,7 @@ class GraywireProcessGroup(dist.ProcessGroup):
         super().__init__(group.communicator.rank, group.communicator.size)
         self.group, self._store = group, store
         self._name = self._description = ""
+        let_reducer_hold_works()
 
     barrier = _collective("barrier", c10d.BarrierOptions, ())
     broadcast = _collective("broadcast", c10d.BroadcastOptions, (1,), "root")
@@ -100,7 +103,9 @@ class GraywireProcessGroup(dist.ProcessGroup):
     def monitored_barrier(
         self, timeout: timedelta | None = None, wait_all_ranks: bool = False
     ) -> None:
-        self.barrier(timeout=timeout).wait()
+        opts = c10d.BarrierOptions()
+        opts.timeout = timeout or opts.timeout
+        self.group.monitored_barrier(opts)
 
     def abort(self) -> None:
         self.group.abort()

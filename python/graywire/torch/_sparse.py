@@ -10,7 +10,7 @@ from torch import Tensor
 
 from graywire import Handle
 from graywire._communicator import Starter
-from graywire.torch._stream import Deferred, Operation
+from graywire.torch._operation import Deferred, Operation
 from graywire.torch._tensors import Flat
 
 

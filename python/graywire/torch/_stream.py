@@ -2,121 +2,24 @@
 
 The engine overlaps calls, and knows only flat buffers. So two things are left to do here: to hold back
 a call that shares memory with an earlier one, and to copy a result into tensors that are not flat. A
-thread does both if the caller does not wait. Any thread may do any step, and do it again, so it does no
-harm to be interrupted by a signal handler half-way.
+thread does both if the caller does not wait. There is no lock, which a signal handler could find held.
 
-A call that reads a CUDA tensor can start only once the GPU has computed it. A second thread waits for
-that and copies it, while the caller runs ahead and earlier calls are being exchanged.
+A call on CUDA tensors can start only once the GPU has reached it. A second thread waits for that and
+copies the input, while the caller runs ahead and earlier calls are being exchanged.
 """
 
 import contextlib
 import itertools
-import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Sequence
-from datetime import timedelta
+from collections.abc import Callable, Sequence
 from typing import TypeVar
 
-from graywire import Communicator, Handle
-from graywire.torch._completer import Completer, run_apart
-from graywire.torch._tensors import Flat
+from graywire import Communicator
+from graywire.torch._completer import Completer, await_calls, run_apart
+from graywire.torch._operation import AT_ONCE, NEVER, Operation
 
 T = TypeVar("T")
-
-
-class Operation:
-    """One call, from before it starts until its result is in its tensors."""
-
-    def __init__(self, handle: Handle, source: Flat | None, target: Flat | None) -> None:
-        """The ``handle`` is lazy. The call reads ``source`` and writes ``target``."""
-        self.handle, self.source, self.target = handle, source, target
-        self.has_started = self.has_finished = False
-        self.waits_for_gpu = source is not None and source.staging is not None
-        self.on_finish: Callable[[], None] | None = None
-        self._copy_error: Exception | None = None
-        self._lock = threading.Lock()
-
-    def must_follow(self, earlier: "Operation") -> bool:
-        return (
-            not earlier.has_started
-            or _overlap(self.source, earlier.target)
-            or _overlap(self.target, earlier.source)
-            or _overlap(self.target, earlier.target)
-        )
-
-    def start(self, *, is_awaited: bool = False) -> None:
-        with self._lock:
-            if not self.has_started:
-                if self.source:
-                    self.source.read()
-                self.handle._native.start(is_awaited)
-                self.has_started = True
-
-    def finish(self, timeout: float | None) -> bool:
-        """Whether the call ends in time. If it has succeeded, its result is then in its tensors."""
-        if not self.has_started:
-            if self.waits_for_gpu and timeout == 0:
-                return False
-            self.start(is_awaited=timeout is None)
-        if not self.handle._native.wait(None if timeout is None else timedelta(seconds=timeout)):
-            return False
-        with self._lock:
-            if self.target and self.target.is_copy and self.handle._native.error() is None:
-                self.target.write_back()
-            on_finish, self.on_finish = self.on_finish, None
-            if on_finish:
-                on_finish()
-            self.source, self.target, self.has_finished = None, None, True
-        return True
-
-    def finish_or_fail(self) -> None:
-        """For when there is no caller to raise to. A tensor may have been resized, for example."""
-        try:
-            self.finish(None)
-        except Exception as error:
-            # The call may not have started, and then the next must not take its place.
-            self.handle._communicator.abandon()
-            with self._lock:
-                self._copy_error, self.source, self.target = error, None, None
-            self.finish(None)
-
-    def error(self) -> Exception | None:
-        """Of a call that has finished."""
-        return self.handle._outcome() or self._copy_error
-
-    def has_failed(self) -> bool:
-        return self._copy_error is not None or self.handle._native.error() is not None
-
-    def check(self) -> None:
-        if self._copy_error:
-            raise self._copy_error
-        self.handle.wait()
-
-
-class Deferred(Operation):
-    """A call that can be described only when all before it have finished."""
-
-    def __init__(
-        self, communicator: Communicator, describe: Callable[[], tuple[Handle, Flat, Flat]]
-    ) -> None:
-        # If `describe` raises, the communicator is abandoned, and it refuses and counts this instead.
-        super().__init__(communicator._lazy.barrier(), None, None)
-        self._describe: Callable[[], tuple[Handle, Flat, Flat]] | None = describe
-
-    def must_follow(self, earlier: Operation) -> bool:
-        return True
-
-    def start(self, *, is_awaited: bool = False) -> None:
-        with self._lock:
-            describe, self._describe = self._describe, None
-            if describe:
-                self.handle, self.source, self.target = describe()
-        super().start(is_awaited=is_awaited)
-
-
-def _overlap(one: Flat | None, other: Flat | None) -> bool:
-    return one is not None and other is not None and one.overlaps(other)
 
 
 class Stream:
@@ -125,30 +28,39 @@ class Stream:
     def __init__(self, communicator: Communicator) -> None:
         self._communicator = communicator
         self._unfinished: deque[Operation] = deque()
-        self._lock = threading.RLock()
         self._completer, self._stager = Completer(), Completer()
 
-    def run(self, operations: Sequence[Operation], *, blocking: bool) -> None:
-        """A blocking call waits here, as no guard covers PyTorch's code between the call and its wait."""
+    def run(
+        self,
+        operations: Sequence[Operation],
+        *,
+        blocking: bool,
+        then: Callable[[], None] = lambda: None,
+    ) -> None:
+        """A blocking call waits here, as no guard covers PyTorch's code between the call and its wait.
+
+        For the same reason, whatever else belongs to making the call is done by ``then``.
+        """
 
         def run() -> None:
-            with self._lock:
-                # Forgets the calls that have ended, though nobody has waited for them.
-                while (oldest := self._oldest()) and oldest.finish(0):
-                    pass
-                # Such a call is quicker if it is started by its wait.
-                is_alone = blocking and len(operations) == 1 and not self._unfinished
-                for operation in operations:
-                    is_held = any(map(operation.must_follow, self._unfinished))
-                    self._unfinished.append(operation)
-                    if operation.waits_for_gpu and not blocking:
-                        self._stage(operation)
-                    elif not is_held and not is_alone:
-                        operation.start()
-            if blocking:
-                self._finish(operations, None)
+            waits = blocking or self._is_interrupted()
+            # Forgets the calls that have ended, though nobody has waited for them.
+            while not self._is_interrupted() and (it := self._oldest()) and it.finish(AT_ONCE):
+                pass
+            # Such a call is quicker if it is started by its wait.
+            is_alone = waits and len(operations) == 1 and not self._unfinished
+            self._unfinished.extend(operations)
+            for operation in operations:
+                self._time(operation)
+                if operation.waits_for_gpu and not waits:
+                    self._stage(operation)
+                elif not is_alone and not self._is_held(operation):
+                    operation.start()
+            if waits:
+                self._finish(operations, NEVER, Operation.finish)
             elif any(map(_needs_attention, operations)):
                 self._attend(operations)
+            then()
 
         self._guard(run, operations)
 
@@ -157,64 +69,106 @@ class Stream:
         # A forked child may find the locks held. The engine refuses it, and `check` says so.
         if have_finished(operations) or self._communicator._native.is_inherited:
             return True
-        return self._guard(lambda: self._finish(operations, timeout), operations)
+        if timeout is None or self._is_interrupted():
+            until = NEVER
+        else:
+            until = time.monotonic() + timeout if timeout > 0 else AT_ONCE
+        return self._guard(lambda: self._finish(operations, until, Operation.finish), operations)
 
     def see_through(self, operations: Sequence[Operation]) -> None:
         """Waits for these calls, on a thread that runs no signal handlers and has nobody to raise to."""
-        while (oldest := self._oldest()) and not have_finished(operations):
-            oldest.finish_or_fail()
+        self._finish(operations, NEVER, Operation.finish_or_fail)
+
+    def abandon(self) -> None:
+        """Ends the communicator's calls, those that are waiting for the GPU included."""
+        self._communicator.abandon()
+        self._release()
 
     def abort(self) -> None:
         """Ends the calls that are under way. If there is none, no failure is caused or logged."""
-        with self._lock:
-            operations = list(self._unfinished)
-        if not self.wait(operations, 0):
-            self._communicator.abandon()
+        if not self.wait(list(self._unfinished), 0):
+            self.abandon()
             self.drain()
 
     def drain(self) -> None:
         """Waits for every call that has been made, and raises none of their errors."""
-        with self._lock:
-            operations = list(self._unfinished)
-        self.wait(operations, None)
+        self.wait(list(self._unfinished), None)
 
     def stop(self) -> None:
         self._stager.stop()
         self._completer.stop()
 
-    def _stage(self, operation: Operation) -> None:
-        self._stager.add(lambda: self._start_unless_held(operation))
+    def _release(self) -> None:
+        for operation in list(self._unfinished):
+            operation.is_abandoned = True
 
-    def _start_unless_held(self, operation: Operation) -> None:
-        with self._lock:
-            earlier = itertools.takewhile(lambda it: it is not operation, self._unfinished)
-            if any(map(operation.must_follow, earlier)):
+    def _is_interrupted(self) -> bool:
+        """A signal handler must then see its calls to their end, since no other thread can."""
+        return any(map(Operation.is_interrupted, list(self._unfinished)))
+
+    def _before(self, operation: Operation) -> list[Operation]:
+        return list(itertools.takewhile(lambda it: it is not operation, list(self._unfinished)))
+
+    def _is_held(self, operation: Operation) -> bool:
+        earlier = self._before(operation)
+        return any(not it.has_started or operation.shares_memory_with(it) for it in earlier)
+
+    def _time(self, operation: Operation) -> None:
+        """A deadline runs from the call, unless the call must wait for an earlier one to end."""
+        for it in self._before(operation):
+            if operation.shares_memory_with(it) or (not it.has_started and it.due == NEVER):
                 return
-        # Whoever finishes the call meets any error again.
-        with contextlib.suppress(Exception):
-            operation.start()
+        operation.begin_deadline()
+
+    def _stage(self, operation: Operation) -> None:
+        def start() -> None:
+            # Whoever finishes the call meets any error again.
+            with contextlib.suppress(Exception):
+                if not self._is_held(operation):
+                    operation.start()
+
+        self._stager.add(start)
 
     def _attend(self, operations: Sequence[Operation]) -> None:
         self._completer.add(lambda: self.see_through(operations))
 
-    def _finish(self, operations: Sequence[Operation], timeout: float | None) -> bool:
+    def _finish(
+        self,
+        operations: Sequence[Operation],
+        until: float,
+        finish: Callable[[Operation, float], bool],
+    ) -> bool:
         """Finishes calls from the oldest on, up to the last of ``operations``."""
-        end = None if timeout is None else time.monotonic() + timeout
         while (oldest := self._oldest()) and not have_finished(operations):
-            if not oldest.finish(None if end is None else max(end - time.monotonic(), 0)):
-                return False
+            # The engine cannot keep the deadline of a call that it has not been given.
+            held = [it for it in operations if not (it is oldest or it.has_started)]
+            due = min((it.due for it in held if not it.is_abandoned), default=NEVER)
+            if not await_calls(finish, oldest, min(until, due)):
+                if until <= due:
+                    return False
+                if any(it.due == due and not it.has_started for it in held):
+                    self.abandon()
         return True
 
     def _oldest(self) -> Operation | None:
-        with self._lock:
-            while self._unfinished and self._unfinished[0].has_finished:
-                self._unfinished.popleft()
-            return self._unfinished[0] if self._unfinished else None
+        while True:
+            try:
+                oldest = self._unfinished[0]
+                if not oldest.has_finished:
+                    return oldest
+                self._unfinished.remove(oldest)
+            except IndexError:
+                return None
+            except ValueError:
+                pass  # Another thread has removed it.
 
-    def _guard(self, action: Callable[[], T], operations: Iterable[Operation]) -> T:
+    def _guard(self, action: Callable[[], T], operations: Sequence[Operation]) -> T:
         def settle() -> None:
             # The engine has ended these calls. One that had committed lands now, and not later.
+            self._release()
+            self.see_through(operations)
             for operation in operations:
+                operation.is_abandoned = True
                 operation.finish_or_fail()
 
         return self._communicator._guard(action, [it.handle._native for it in operations], settle)
@@ -232,6 +186,10 @@ def _needs_attention(operation: Operation) -> bool:
 
 class MessageStream(Stream):
     """Holds one send or receive. These end in any order, so they are in no stream with other calls."""
+
+    def _time(self, operation: Operation) -> None:
+        """The engine times a message. A receive is posted at once, and waits for the GPU afterwards."""
+        operation.waits_for_gpu &= operation.source is not None
 
     def _stage(self, operation: Operation) -> None:
         """Messages to one peer must start in order, and they share no thread."""

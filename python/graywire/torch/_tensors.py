@@ -71,8 +71,13 @@ def in_blocks(tensors: Sequence[Tensor]) -> str:
 class Flat:
     """Tensors of one type, end to end in one buffer."""
 
-    def __init__(self, tensors: Sequence[Tensor], meaning: str = "") -> None:
-        """All ranks must give the same ``meaning``, and the same for a call's input and its output."""
+    def __init__(
+        self, tensors: Sequence[Tensor], meaning: str = "", *, copies: bool = False
+    ) -> None:
+        """All ranks must give the same ``meaning``, and the same for a call's input and its output.
+
+        With ``copies``, even a flat tensor goes through a copy.
+        """
         if not tensors:
             raise ValueError("the list of tensors is empty")
         first = tensors[0]
@@ -92,9 +97,10 @@ class Flat:
         self._tensors: list[Tensor] = []
         self._spans = sorted([_span(tensor) for tensor in tensors if tensor.numel()])
         self._copy = None
-        self.staging = Staging(first.device) if first.is_cuda else None
+        self._staging = _staging_for(first)
+        self.is_on_gpu = self._staging is not None
         is_flat = first.is_contiguous() and not first.is_conj() and not first.is_neg()
-        if len(tensors) > 1 or not is_flat or self.staging:
+        if len(tensors) > 1 or not is_flat or self.is_on_gpu or copies:
             self._tensors = [tensor.detach() for tensor in tensors]
             count = sum(tensor.numel() for tensor in tensors)
             self._copy = torch.empty(
@@ -124,6 +130,17 @@ class Flat:
                 return True
         return False
 
+    def check_writable(self) -> None:
+        """What would fail once the call has committed must be refused before it is made."""
+        for tensor in self._tensors:
+            steps = zip(tensor.shape, tensor.stride(), strict=True)
+            if tensor.numel() and any(size > 1 and step == 0 for size, step in steps):
+                raise ValueError("a result cannot be written to an expanded tensor")
+
+    def is_settled(self) -> bool:
+        """Whether the GPU has done with the tensors, and with any copy of them that ``read`` began."""
+        return self._staging is None or self._staging.is_settled()
+
     def read(self) -> None:
         """Puts the tensors' values in the buffer, if they are not there already."""
         if self._copy is not None:
@@ -137,8 +154,8 @@ class Flat:
     def _move(self, *, to_buffer: bool) -> None:
         with _any_thread():
             pairs = [(run, it) if to_buffer else (it, run) for it, run in self._runs()]
-            if self.staging:
-                self.staging.copy(pairs, to_host=to_buffer)
+            if self._staging:
+                self._staging.copy(pairs, to_host=to_buffer)
             else:
                 for target, source in pairs:
                     target.copy_(source)
@@ -147,6 +164,29 @@ class Flat:
         assert self._copy is not None
         runs = self._copy.split([tensor.numel() for tensor in self._tensors])
         return [(t, run.view(t.shape)) for t, run in zip(self._tensors, runs, strict=True)]
+
+
+class Results(Flat):
+    """The outputs of several calls. Each goes through a copy, and they are written all or none."""
+
+    is_copy = True
+
+    def __init__(self, parts: Sequence[Flat]) -> None:
+        self._parts = parts
+        self._tensors = [tensor for part in parts for tensor in part._tensors]
+        self._spans = sorted(span for part in parts for span in part._spans)
+        self.is_on_gpu = any(part.is_on_gpu for part in parts)
+
+    def is_settled(self) -> bool:
+        return all(part.is_settled() for part in self._parts)
+
+    def write_back(self) -> None:
+        for part in self._parts:
+            part.write_back()
+
+
+def _staging_for(tensor: Tensor) -> Staging | None:
+    return Staging(tensor.device) if tensor.is_cuda else None
 
 
 def _any_thread() -> Any:

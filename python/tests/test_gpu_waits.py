@@ -1,0 +1,127 @@
+"""Waiting for a GPU, with a stand-in for its streams and events. CPU tensors take the place of its own."""
+
+import contextlib
+import threading
+import time
+from datetime import timedelta
+from types import SimpleNamespace
+
+import pytest
+import torch
+import torch.distributed as dist
+from conftest import PATIENCE_S, fork
+from test_torch_extras import init
+
+import graywire.torch
+from graywire.torch import _cuda, _tensors
+
+
+class Stream:
+    """It holds kernels, each of which runs until its flag is set."""
+
+    def __init__(self, *_, kernels=(), **__):
+        self.kernels = list(kernels)
+
+    def record_event(self):
+        return Stream(kernels=self.kernels)
+
+    def wait_event(self, event):
+        self.kernels += event.kernels
+
+    def query(self):
+        return all(kernel.is_set() for kernel in self.kernels)
+
+    def synchronize(self):
+        for kernel in self.kernels:
+            kernel.wait()
+
+
+class Gpu:
+    Stream = Stream
+
+    def __init__(self):
+        self.current = Stream()
+        _cuda.torch = SimpleNamespace(cuda=self)
+        _tensors._staging_for = lambda tensor: _cuda.Staging(tensor.device)
+
+    def current_stream(self, _):
+        return self.current
+
+    def device(self, _):
+        return contextlib.nullcontext()
+
+    stream = device
+
+    def launch(self):
+        self.current.kernels.append(kernel := threading.Event())
+        return kernel
+
+
+@pytest.mark.parametrize("kind", ["input", "output", "receive"])
+def test_a_call_that_waits_for_the_gpu_keeps_its_deadline_and_its_callers_timeout(job, kind):
+    job.size, job.variables["GRAYWIRE_DEADLINE"] = 2, "3"
+
+    def main():
+        rank, gpu = init(), Gpu()
+        value = torch.full((2,), 1.0 + rank)
+        kernel = gpu.launch() if rank else threading.Event()
+        work = {
+            "input": lambda: dist.all_reduce(value, async_op=True),
+            "output": lambda: dist.broadcast(value, 0, async_op=True),
+            "receive": lambda: dist.irecv(value, 0) if rank else dist.isend(value, 1),
+        }[kind]()
+        if rank == 0 and kind != "input":
+            return
+        if rank == 1:
+            with pytest.raises(graywire.GraywireError):
+                work.wait(timedelta(seconds=0.1))
+        with pytest.raises(graywire.GraywireError):
+            work.wait()
+        kernel.set()
+        time.sleep(0.1)
+        assert (value == 1 + rank).all()
+
+    job.run(main)
+
+
+@pytest.mark.parametrize("way", ["abort", "recover"])
+def test_giving_up_does_not_wait_for_the_gpu(job, way):
+    job.size, job.variables["GRAYWIRE_DEADLINE"] = 1, "600"
+
+    def main():
+        init()
+        other, gpu = dist.new_group(), Gpu()
+        kernel = gpu.launch()
+        work = dist.all_reduce(torch.ones(1), async_op=True)
+        if way == "abort":
+            dist.group.WORLD._get_backend(torch.device("cpu")).abort()
+        else:
+            graywire.torch.communicator(other).abandon()
+            with pytest.raises(graywire.Fenced):
+                dist.barrier(other)
+            graywire.torch.recover()
+            kernel.set()
+            dist.all_reduce(torch.ones(1))
+        with pytest.raises(graywire.GraywireError):
+            work.wait()
+
+    job.run(main)
+
+
+def test_one_groups_wait_for_the_gpu_holds_up_no_other_group(job):
+    job.size, has_ended = 2, fork.Barrier(2, timeout=PATIENCE_S)
+
+    def main():
+        init()
+        slow, quick, gpu = dist.new_group(), dist.new_group(), Gpu()
+        kernel = gpu.launch()
+        work = dist.all_reduce(first := torch.zeros(1), group=slow, async_op=True)
+        time.sleep(0.2)
+        gpu.current = Stream()
+        dist.all_reduce(second := torch.ones(1), group=quick)
+        has_ended.wait()
+        first += 3
+        kernel.set()
+        assert work.wait() and (first, second) == (6, 2)
+
+    job.run(main)
