@@ -1,27 +1,19 @@
 """Data-parallel training that outlives lost ranks, with no checkpoint."""
 
-import io
 import logging
 from collections.abc import Callable, Sequence
-from typing import Any, Protocol
 
-import torch
 import torch.distributed as dist
 from torch.nn import Module
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
 
-from graywire.torch._job import communicator, has_failed, label, recover
+from graywire import TimedOut
+from graywire.torch._job import abandon, has_failed, label, recover
+from graywire.torch._replica import Replica
+from graywire.torch._state import Stateful
 
 _log = logging.getLogger("graywire")
-
-#: The progress of a replacement, which has no state worth taking.
-_EMPTY = -1
-
-
-class Stateful(Protocol):
-    def state_dict(self) -> Any: ...
-    def load_state_dict(self, state: Any, /) -> Any: ...
 
 
 def train(
@@ -40,6 +32,7 @@ def train(
 
     When a step fails, the survivors wait for the job to be whole. A replacement runs the same script,
     and here takes its state from a peer, as does a rank that was fenced. Then the step is retried.
+    If the ranks' weights or optimizers differ after that, every rank raises ``GraywireError``.
 
     Args:
         model: Not wrapped in DDP. Every rank must hold all of it.
@@ -47,72 +40,57 @@ def train(
         backward: Given the wrapped model and the step, computes the gradients. It may make collective
             calls, and may be run again. If its data and its random numbers depend only on the step and
             the rank, faults change no bit of the weights.
-        after_step: Runs after the optimizer has stepped, say to step a scheduler. It must make no
-            collective call, since the step can no longer be undone.
+        after_step: Runs after the optimizer has stepped, say to step a scheduler. The step can no longer
+            be undone, so a rank whose collective call fails here or in the optimizer must take a peer's
+            state. If that befalls them all, they raise.
         also: Any other state to hand over, such as that scheduler.
         wrap: Wraps the model, afresh after each failure: DDP changes its buckets as it runs, and a
             newcomer's would not match.
         most_retries: How often one step may fail before its error is raised.
     """
-    done = _EMPTY if communicator().is_replacement else start
-    retries = 0
+    replica, retries = Replica(model, optimizer, also, start, steps), 0
     while True:
-        label(start)
-        recover()
+        # Ranks come here from different steps, and calls with different labels do not pair.
+        label(0)
         wrapped = None
-        buffers = _copy_buffers(model)
+        recover()
         try:
-            done = _catch_up(done, start, [model, optimizer, *also])
-            buffers = _copy_buffers(model)
+            if (next_move := replica.catch_up()) == "again":
+                continue
+            if next_move == "leave":
+                break
+            label(replica.done)
             wrapped = wrap(model)
-            while done < steps:
-                label(done)
+            replica.note_wrapped(wrapped)
+            while (step := replica.done) < steps:
+                label(step)
                 optimizer.zero_grad()
-                backward(wrapped, done)
+                backward(wrapped, step)
+                # The next forward pass would do this, and by then rank 0's buffers may have died with it.
+                if wrapped.broadcast_buffers and wrapped.modules_buffers:
+                    wrapped._sync_buffers()
+                replica.begin_update()
                 optimizer.step()
-                after_step(done)
-                done, retries, buffers = done + 1, 0, _copy_buffers(model)
+                after_step(step)
+                replica.end_update()
+                retries = 0
             # Nobody may leave while another rank could still need its state.
+            label(steps)
             dist.barrier()
-            return
+            break
         except RuntimeError as error:
+            if isinstance(error, TimedOut):
+                # A message is late. That fails no collective, so the other ranks must be told.
+                abandon()
             # From inside DDP's backward, an error comes as a plain RuntimeError.
-            retries += 1
-            if not has_failed() or retries > most_retries:
+            elif not has_failed():
                 raise
-            _log.warning("recovering, after %d steps: %s", done, str(error).splitlines()[0])
+            if (retries := retries + 1) > most_retries:
+                raise
+            _log.warning("recovering, after %d steps: %s", replica.done, str(error).splitlines()[0])
         finally:
             label(None)
             if wrapped is not None:
                 wrapped._remove_autograd_hooks()
-        # The forward pass that is to be run again has already moved the running statistics.
-        for name, value in buffers.items():
-            model.get_buffer(name).detach().copy_(value)
-
-
-def _copy_buffers(model: Module) -> dict[str, torch.Tensor]:
-    return {name: buffer.detach().clone() for name, buffer in model.named_buffers()}
-
-
-def _catch_up(done: int, start: int, holders: Sequence[Stateful]) -> int:
-    """Gives all ranks the state of the one that has done most steps, and returns how many that is."""
-    progress = torch.empty(dist.get_world_size(), dtype=torch.int64)
-    dist.all_gather(list(progress.split(1)), torch.tensor([done]))
-    furthest, source = int(progress.max()), int(progress.argmax())
-    if furthest == _EMPTY:
-        _log.warning("every rank was replaced, so training begins again at step %d", start)
-        return start
-    if progress.min() < furthest:
-        saved = io.BytesIO()
-        if dist.get_rank() == source:
-            torch.save([holder.state_dict() for holder in holders], saved)
-        length = torch.tensor([saved.tell()])
-        dist.broadcast(length, source)
-        state = saved.getvalue() if dist.get_rank() == source else bytearray(int(length))
-        communicator().start.broadcast(state, source).wait()
-        if done < furthest:
-            _log.warning("taking the state after %d steps from rank %d", furthest, source)
-            values = torch.load(io.BytesIO(state), weights_only=True)
-            for holder, value in zip(holders, values, strict=True):
-                holder.load_state_dict(value)
-    return furthest
+        replica.roll_back()
+    replica.leave()

@@ -1,0 +1,97 @@
+"""Decides, from how far each rank has come, who takes whose state. Every rank decides alike."""
+
+from collections.abc import Sequence
+from enum import IntEnum
+from typing import NamedTuple
+
+from graywire import GraywireError
+
+
+class Standing(IntEnum):
+    """What a rank's state is worth."""
+
+    #: A replacement's, as its script made it.
+    NEWCOMER = 0
+    #: A first process's, before DDP has given it rank 0's weights.
+    INITIAL = 1
+    #: The job's, after a whole number of steps.
+    WHOLE = 2
+    #: That with part of a step applied.
+    TORN = 3
+
+
+class Progress(NamedTuple):
+    """What a rank tells the others."""
+
+    standing: int
+    #: How many calls of ``train`` came before this one.
+    call: int
+    done: int
+    steps: int
+    #: Whether ``steps`` has grown with each call, and so tells the calls apart.
+    is_numbered: int
+    has_one_model: int
+    #: A digest of the weights that the first call was given.
+    origin: int
+    #: Whether it has seen a failure, or has taken a state, since the ranks last compared theirs.
+    has_failed: int
+    has_taken: int
+
+
+class Decision(NamedTuple):
+    #: The rank that has come furthest.
+    source: int
+    #: The ranks that take its state.
+    takers: list[int]
+    #: Those that are in a call of ``train`` that the job has left. The others wait for them.
+    late: list[int]
+
+
+def decide(ranks: Sequence[Progress]) -> Decision:
+    everyone = range(len(ranks))
+    whole = [rank for rank in everyone if ranks[rank].standing == Standing.WHOLE]
+    if not whole and any(it.standing == Standing.TORN or it.call for it in ranks):
+        raise GraywireError(
+            "no rank holds the state after a whole step: those that are left failed in "
+            "optimizer.step() or after_step, which cannot be undone, or had yet to catch up"
+        )
+    # Until training has begun, a replacement's script gives it the state that its predecessor had.
+    source = max(whole or everyone, key=lambda rank: (ranks[rank].call, ranks[rank].done))
+    origins = {ranks[rank].origin for rank in whole}
+    late = [rank for rank in everyone if _is_late(rank, ranks[rank], ranks[source], origins)]
+    if late:
+        return Decision(
+            source, [it for it in late if ranks[it].standing == Standing.NEWCOMER], late
+        )
+    worthless = (Standing.NEWCOMER, Standing.TORN) if whole else ()
+    takers = [
+        rank
+        for rank in everyone
+        if ranks[rank].standing in worthless or ranks[rank].done != ranks[source].done
+    ]
+    return Decision(source, takers, [])
+
+
+def _is_late(rank: int, own: Progress, job: Progress, origins: set[int]) -> bool:
+    """Raises unless the rank is surely in the job's call of ``train``, or in one that it may skip."""
+    if own.standing != Standing.NEWCOMER:
+        is_late = own.call < job.call and own.done >= own.steps
+        is_level = own.call == job.call
+    elif job.is_numbered:
+        is_late, is_level = job.call > 0 and own.steps < job.steps, True
+    elif own.origin in origins:
+        is_late, is_level = own.call < job.call, own.call == job.call
+    else:
+        # It may have begun at a checkpoint, and so its count of calls says nothing.
+        raise GraywireError(
+            f"rank {rank} began with other weights than the job did, so it is unknown which call of "
+            "train() it is in; number the steps through all the calls, with start="
+        )
+    if is_late and own.standing == Standing.NEWCOMER and not job.has_one_model:
+        raise GraywireError(f"rank {rank} has missed a call of train() with another model")
+    if not is_late and not (is_level and own.steps == job.steps):
+        raise GraywireError(
+            f"rank {rank} is in a call of train() for {own.steps} steps, after {own.call} others, "
+            f"but the job is in one for {job.steps}, after {job.call}"
+        )
+    return is_late

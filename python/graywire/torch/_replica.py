@@ -1,0 +1,225 @@
+"""One rank's copy of the training state, and how it catches up with the others'."""
+
+import logging
+import weakref
+from collections.abc import Sequence
+from typing import Literal
+
+import torch
+import torch.distributed as dist
+from torch.nn import Module
+from torch.nn.parallel import DistributedDataParallel
+from torch.optim import Optimizer
+
+from graywire import Buffer, Communicator, GraywireError
+from graywire.torch import _state
+from graywire.torch._job import communicator
+from graywire.torch._progress import Progress, Standing, decide
+from graywire.torch._state import Snapshot, Stateful, digest
+
+_log = logging.getLogger("graywire")
+
+
+class _History:
+    """What a rank remembers from one call of ``train`` to the next."""
+
+    def __init__(self, model: Module) -> None:
+        self.model = weakref.ref(model)
+        self.has_trained = False
+        self.calls, self.steps = 0, -1
+        self.is_numbered = self.has_one_model = True
+        self.origin = digest(list(model.parameters()))
+        self.first_buffers = {name: digest(it) for name, it in _state.buffers_of(model).items()}
+        #: The buffers that DDP gives every rank.
+        self.shared_buffers: set[str] = set()
+
+
+_histories: weakref.WeakKeyDictionary[Communicator, _History] = weakref.WeakKeyDictionary()
+
+
+class Replica:
+    """For one call of ``train``."""
+
+    def __init__(
+        self, model: Module, optimizer: Optimizer, also: Sequence[Stateful], start: int, steps: int
+    ) -> None:
+        self._model = model
+        self._holders: list[Stateful] = [model, optimizer, *also]
+        self._check_loadable()
+        self._world = communicator()
+        if self._world not in _histories:
+            _histories[self._world] = _History(model)
+        self._history = history = _histories[self._world]
+        history.has_one_model &= history.model() is model
+        self._is_numbered = history.is_numbered and steps > history.steps
+        self.done, self._steps = start, steps
+        first = Standing.NEWCOMER if self._world.is_replacement else Standing.INITIAL
+        self._standing = Standing.WHOLE if history.has_trained else first
+        self._first_also = [digest(holder.state_dict()) for holder in also]
+        self._has_failed = self._has_taken = self._has_wrapped = False
+        #: For each holder, whether its state differs from that which it was last given to load.
+        self._inexact = [False] * len(self._holders)
+        self._snapshot = Snapshot(model)
+
+    def catch_up(self) -> Literal["train", "leave", "again"]:
+        """Gives all ranks the state of the one that has come furthest, and says what this one does next.
+
+        A rank leaves a call that the job has left, and the others meet it again in its next.
+        """
+        ranks = [Progress(*row) for row in _gather(self._progress(), "of train's progress")]
+        (source, takers, late), rank = decide(ranks), self._world.rank
+        job = ranks[source]
+        if all(it.standing == Standing.NEWCOMER for it in ranks):
+            _log.warning("every rank was replaced, so training begins again at step %d", job.done)
+        # A rank that skips a call takes the model, lest its script save one that is untrained.
+        holders = self._holders[:1] if late else self._holders
+        saved = (
+            _broadcast(self._save(holders) if rank == source else b"", source) if takers else b""
+        )
+        if rank in takers:
+            _log.warning("taking the state after %d steps from rank %d", job.done, source)
+            self._load(saved, holders)
+        if late:
+            return "leave" if rank in late else "again"
+        if rank in takers:
+            self._follow(job)
+        has_taken = bool(takers) or any(it.has_taken for it in ranks)
+        if has_taken or any(it.has_failed for it in ranks):
+            trained = [at for at, it in enumerate(ranks) if it.standing == Standing.WHOLE]
+            self._compare(source, [at for at in trained if at not in takers], takers, has_taken)
+        return "train"
+
+    def note_wrapped(self, wrapped: DistributedDataParallel) -> None:
+        if self._has_wrapped:
+            # DDP may begin by handing out rank 0's buffers, which a run with no fault has once only.
+            self._snapshot.restore()
+        else:
+            self._snapshot = Snapshot(self._model)
+        names = set(_state.buffers_of(self._model)) - set(wrapped.parameters_to_ignore)
+        self._history.shared_buffers = names if wrapped.broadcast_buffers else set()
+        self._standing = Standing.WHOLE
+        self._has_wrapped = self._history.has_trained = True
+
+    def begin_update(self) -> None:
+        """From here the step cannot be undone, and so must never be run again on this state."""
+        self._standing = Standing.TORN
+
+    def end_update(self) -> None:
+        self._snapshot = Snapshot(self._model)
+        self.done, self._standing = self.done + 1, Standing.WHOLE
+
+    def roll_back(self) -> None:
+        """The forward pass that is to be run again has already moved the running statistics."""
+        self._has_failed = True
+        self._snapshot.restore()
+
+    def leave(self) -> None:
+        history = self._history
+        history.calls += 1
+        history.steps, history.is_numbered = self._steps, self._is_numbered
+
+    def _progress(self) -> Progress:
+        history = self._history
+        return Progress(
+            standing=self._standing,
+            call=history.calls,
+            done=self.done,
+            steps=self._steps,
+            is_numbered=self._is_numbered,
+            has_one_model=history.has_one_model,
+            origin=history.origin,
+            has_failed=self._has_failed,
+            has_taken=self._has_taken,
+        )
+
+    def _follow(self, job: Progress) -> None:
+        history = self._history
+        self.done, self._is_numbered, self._has_taken = job.done, bool(job.is_numbered), True
+        history.calls, history.has_one_model = job.call, bool(job.has_one_model)
+        if job.standing == Standing.WHOLE:
+            self._standing, history.has_trained = Standing.WHOLE, True
+
+    def _check_loadable(self) -> None:
+        """What no replacement could load must be refused now, and not at the first fault."""
+        for holder in self._holders:
+            try:
+                _state.try_handing_over(holder.state_dict())
+            except Exception as error:
+                raise TypeError(
+                    f"the state of {type(holder).__name__} could not be handed to another rank"
+                ) from error
+
+    def _save(self, holders: Sequence[Stateful]) -> bytes:
+        history, states = self._history, [holder.state_dict() for holder in holders]
+        # A constant that is in no checkpoint, and that DDP leaves alone, may be each rank's own.
+        buffers = {
+            name: it
+            for name, it in _state.buffers_of(self._model).items()
+            if it[1]
+            or name in history.shared_buffers
+            or digest(it) != history.first_buffers.get(name)
+        }
+        return _state.save((states, buffers, self._has_wrapped))
+
+    def _load(self, saved: bytes | bytearray, holders: Sequence[Stateful]) -> None:
+        """An error is kept for the comparison, in which every rank raises."""
+        self._inexact = [True] * len(self._holders)
+        try:
+            states, buffers, self._has_wrapped = _state.load(saved)
+            self._has_wrapped &= len(holders) > 1
+            _state.load_buffers(self._model, buffers)
+            for index, (holder, state) in enumerate(zip(holders, states, strict=True)):
+                expected = digest(state)
+                _state.load_exactly(holder, state)
+                self._inexact[index] = digest(holder.state_dict()) != expected
+        except Exception:
+            if len(holders) == 1:
+                raise
+            _log.exception("this rank could not load its peer's state")
+        self._snapshot = Snapshot(self._model)
+
+    def _compare(self, source: int, keepers: list[int], takers: list[int], has_taken: bool) -> None:
+        """Raises on every rank if they would now train different models."""
+        model, optimizer, *also = self._holders
+        # What DDP is told to ignore may be each rank's own, so long as no rank has had to take it.
+        own = () if has_taken else getattr(model, "_ddp_params_and_buffers_to_ignore", ())
+        parameters = {name: it for name, it in self._model.named_parameters() if name not in own}
+        present = [parameters, None if own else optimizer.state_dict()]
+        present += [holder.state_dict() for holder in also]
+        told = zip(map(digest, present), [0, 0, *self._first_also], self._inexact, strict=True)
+        rows = _gather([number for it in told for number in it], "of train's digests")
+        for index, holder in enumerate(self._holders):
+            now, first, inexact = ([row[3 * index + at] for row in rows] for at in range(3))
+            odd = [rank for rank, it in enumerate(inexact) if it]
+            if index < 2:
+                odd += [rank for rank in keepers + takers if now[rank] != now[source]]
+            elif _is_own(now, first, keepers):
+                continue
+            if odd:
+                raise GraywireError(
+                    f"after a recovery, the state of {type(holder).__name__} on rank {odd[0]} is not "
+                    f"that on rank {source}: it must be alike on all ranks, and must load exactly"
+                )
+        self._has_failed = self._has_taken = False
+        self._inexact = [False] * len(self._holders)
+
+
+def _is_own(now: list[int], first: list[int], keepers: list[int]) -> bool:
+    """Whether a state differs among the ranks that kept theirs or, if only one did, differed at first."""
+    return len({now[rank] for rank in keepers} if len(keepers) > 1 else set(first)) > 1
+
+
+def _gather(numbers: Sequence[int], meaning: str) -> list[list[int]]:
+    own = torch.tensor([int(it) for it in numbers], dtype=torch.int64, device="cpu")
+    rows = own.new_empty(dist.get_world_size(), len(own))
+    buffers = (Buffer.of(it.numpy())._replace(meaning=meaning) for it in (own, rows))
+    communicator().start.all_gather(*buffers).wait()
+    return rows.tolist()
+
+
+def _broadcast(saved: bytes, source: int) -> bytes | bytearray:
+    length = torch.tensor([len(saved)], device="cpu")
+    dist.broadcast(length, source)
+    state = saved if dist.get_rank() == source else bytearray(int(length))
+    communicator().start.broadcast(state, source).wait()
+    return state

@@ -1,0 +1,159 @@
+"""Training state: how it is rolled back, handed from one rank to another, and compared."""
+
+import copy
+import hashlib
+import io
+from collections.abc import Iterator, Mapping
+from typing import Any, Protocol
+
+import numpy as np
+import torch
+from torch import Tensor
+from torch.nn import Module
+
+
+class Stateful(Protocol):
+    def state_dict(self) -> Any: ...
+    def load_state_dict(self, state: Any, /) -> Any: ...
+
+
+class Snapshot:
+    """What a forward pass may change in a model: its buffers, and its modules' extra state."""
+
+    def __init__(self, model: Module) -> None:
+        modules = list(model.modules())
+        self._values = [(buffer, buffer.detach().clone()) for buffer in model.buffers()]
+        self._modules = [(it, dict(it._buffers), dict(vars(it))) for it in modules]
+        self._extra = [
+            (it, copy.deepcopy(it.get_extra_state()))
+            for it in modules
+            if type(it).get_extra_state is not Module.get_extra_state
+        ]
+
+    def restore(self) -> None:
+        for buffer, value in self._values:
+            _overwrite(buffer, value)
+        for module, buffers, attributes in self._modules:
+            if _identities(module._buffers) != _identities(buffers):
+                # A table that has been replaced often has its length in a plain attribute.
+                vars(module).update(attributes)
+                module._buffers.clear()
+                module._buffers.update(buffers)
+        for module, extra in self._extra:
+            module.set_extra_state(copy.deepcopy(extra))
+
+
+def _identities(buffers: Mapping[str, Tensor | None]) -> dict[str, int]:
+    return {name: id(buffer) for name, buffer in buffers.items()}
+
+
+def _overwrite(tensor: Tensor, value: Tensor) -> None:
+    """The tensor stays the same object, since others may hold it, and takes any shape and type."""
+    if (tensor.shape, tensor.dtype) == (value.shape, value.dtype) and 0 not in _strides(tensor):
+        tensor.detach().copy_(value)
+    else:
+        tensor.data = value.to(tensor.device, copy=True)
+
+
+def _strides(tensor: Tensor) -> tuple[int, ...]:
+    return tensor.stride() if tensor.layout == torch.strided else ()
+
+
+def buffers_of(model: Module) -> dict[str, tuple[Tensor | None, bool]]:
+    """Every buffer, even one that is ``None``, with whether it is persistent."""
+    return {
+        f"{path}.{name}".lstrip("."): (buffer, name not in module._non_persistent_buffers_set)
+        for path, module in model.named_modules()
+        for name, buffer in module._buffers.items()
+    }
+
+
+def load_buffers(model: Module, buffers: Mapping[str, tuple[Tensor | None, bool]]) -> None:
+    """``load_state_dict`` leaves out those that are not persistent, and cannot make or resize one."""
+    for key, (value, is_persistent) in buffers.items():
+        path, _, name = key.rpartition(".")
+        module = model.get_submodule(path)
+        if value is not None and (buffer := module._buffers.get(name)) is not None:
+            _overwrite(buffer, value)
+        else:
+            vars(module).pop(name, None)
+            module.register_buffer(name, value, is_persistent)
+
+
+def load_exactly(holder: Stateful, state: Any) -> None:
+    """An optimizer's ``load_state_dict`` casts its state to the parameters' types. This undoes that."""
+    given = dict(_leaves(state))
+    holder.load_state_dict(state)
+    for path, held in _leaves(holder.state_dict()):
+        value = given.get(path)
+        if isinstance(held, Tensor) and isinstance(value, Tensor) and held.dtype != value.dtype:
+            _overwrite(held, value)
+
+
+def save(state: Any) -> bytes:
+    torch.save(state, saved := io.BytesIO())
+    return saved.getvalue()
+
+
+def load(saved: bytes | bytearray) -> Any:
+    """Takes tensors, NumPy's numbers, plain data, and classes that the caller has told PyTorch are safe."""
+    numbers = [
+        np.dtype(code) for code in np.typecodes["AllInteger"] + np.typecodes["AllFloat"] + "?"
+    ]
+    makers = [np.float64().__reduce__()[0], np.empty(0).__reduce__()[0]]
+    allowed: set[Any] = {np.ndarray, np.dtype, *makers, *map(type, numbers)}
+    # PyTorch forgets all of these afterwards, even one that the caller had allowed.
+    allowed -= set(torch.serialization.get_safe_globals())
+    with torch.serialization.safe_globals(list(allowed)):
+        return torch.load(io.BytesIO(saved), _place, weights_only=True)
+
+
+def try_handing_over(state: Any) -> None:
+    """Raises if :func:`load` would. Tensors always load, and are too large to try."""
+    tensors = {id(leaf): None for _, leaf in _leaves(state) if isinstance(leaf, Tensor)}
+    load(save(copy.deepcopy(state, tensors)))
+
+
+def _place(storage: Any, location: str) -> Any:
+    """What was on a peer's GPU goes to this rank's."""
+    return storage.cuda() if location.startswith("cuda") else storage
+
+
+def digest(state: Any) -> int:
+    """Of every value, type and shape, but not of where tensors lie or of the order of a dictionary."""
+    total = hashlib.sha256()
+    for path, leaf in _leaves(state):
+        if isinstance(leaf, Tensor):
+            total.update(f"{path} {leaf.dtype} {leaf.shape}".encode())
+            total.update(_bytes(leaf))
+        elif isinstance(leaf, np.ndarray):
+            total.update(f"{path} {leaf.dtype} {leaf.shape}".encode() + leaf.tobytes())
+        else:
+            total.update(f"{path} {leaf!r}".encode())
+    return int.from_bytes(total.digest()[:8], "little", signed=True)
+
+
+def _bytes(tensor: Tensor) -> Any:
+    if torch.nn.parameter.is_lazy(tensor):
+        return b""
+    dense = tensor.int_repr() if tensor.is_quantized else tensor.detach().to_dense()
+    # It must be a copy, as a tensor that NumPy has seen can never be resized again.
+    flat = torch.empty(dense.numel(), dtype=dense.dtype, device="cpu")
+    flat.view(dense.shape).copy_(dense.resolve_conj().resolve_neg())
+    return flat.view(torch.uint8).numpy()
+
+
+def _leaves(state: Any, path: str = "") -> Iterator[tuple[str, Any]]:
+    if isinstance(state, Mapping):
+        for key in sorted(state, key=repr):
+            yield from _leaves(state[key], f"{path}/{key!r}")
+    elif isinstance(state, list | tuple):
+        for index, item in enumerate(state):
+            yield from _leaves(item, f"{path}/{index}")
+    elif isinstance(state, set | frozenset):
+        yield from _leaves(sorted(state, key=repr), path)
+    elif repr(state) == object.__repr__(state):
+        # That shows its address.
+        yield from _leaves(getattr(state, "__dict__", {}), f"{path}/{type(state).__name__}")
+    else:
+        yield path, state

@@ -1,0 +1,268 @@
+"""What `graywire.torch.train` hands over, rolls back and refuses."""
+
+import os
+import signal
+import time
+
+import numpy as np
+import pytest
+import torch
+import torch._dynamo  # Optimizers import it, which is slow: this way it is done once, before the forks.
+import torch.distributed as dist
+from conftest import Job, fork
+from torch import nn
+from torch.nn.parallel import DistributedDataParallel
+
+import graywire.torch
+from graywire.torch import train
+
+
+def run(script, fault=None, *, victim=0, size=3, **variables):
+    """Runs ``script(rank, stumble)``. The victim's first ``stumble()`` is the ``fault``, if there is one.
+
+    Gives what each rank returned, or the message of its ``GraywireError``.
+    """
+    job, has_struck = Job(), fork.RawValue("b", fault is None)
+    job.size = size
+    job.variables |= variables
+
+    def main():
+        torch.set_num_threads(1)
+        graywire.torch.init_process_group()
+        torch.manual_seed(0)
+
+        def stumble(is_time=True):
+            if is_time and dist.get_rank() == victim and not has_struck.value:
+                has_struck.value = True
+                fault()
+
+        try:
+            return script(dist.get_rank(), stumble)
+        except graywire.GraywireError as error:
+            return str(error)
+
+    try:
+        job.start(main)
+        if fault is die:
+            job.await_death(victim)
+            job.start(main, victim)
+        return job.results()
+    finally:
+        job.end()
+
+
+def die():
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
+def give_up():
+    """The step fails on every rank, and none is lost."""
+    graywire.torch.communicator().abandon()
+
+
+def fitting(rank, stumble, at, dtype=torch.float32):
+    """A ``backward`` that stumbles between the two passes of step ``at``."""
+
+    def backward(wrapped, step):
+        chance = torch.Generator().manual_seed(10 * step + rank)
+        loss = (wrapped(torch.randn(4, 8, generator=chance).to(dtype)) - 1).square().mean()
+        stumble(step == at)
+        loss.backward()
+
+    return backward
+
+
+def weights(model):
+    return [it.tolist() for it in model.parameters()]
+
+
+def changes_nothing(script, fault=die, **options):
+    calm = run(script, **options)
+    assert not isinstance(calm[0], str), calm[0]
+    assert run(script, fault, **options) == calm
+
+
+def plain_script(make_model, at=3, **options):
+    def script(rank, stumble):
+        model = make_model()
+        optimizer = torch.optim.SGD(model.parameters(), 0.01)
+        train(model, optimizer, fitting(rank, stumble, at), 6, **options)
+        return weights(model), [it.tolist() for it in model.buffers()]
+
+    return script
+
+
+def test_an_optimizers_state_keeps_its_types_and_may_hold_numpys_numbers():
+    def script(rank, stumble):
+        model = nn.Linear(8, 1).double()
+        optimizer = torch.optim.NAdam(model.parameters())
+        schedule = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: np.cos(step / 10))
+        backward = fitting(rank, stumble, 2, torch.float64)
+        train(model, optimizer, backward, 9, after_step=lambda _: schedule.step(), also=[schedule])
+        return weights(model)
+
+    changes_nothing(script, victim=2)
+
+
+class Counter:
+    """It loses a little whenever it is loaded."""
+
+    def __init__(self, count):
+        self.count = count
+
+    def state_dict(self):
+        return {"count": self.count}
+
+    def load_state_dict(self, state):
+        self.count = state["count"] - 0.5
+
+
+@pytest.mark.parametrize("is_own", [False, True])
+def test_state_that_differs_after_a_catch_up_raises_everywhere_unless_it_is_each_ranks_own(is_own):
+    def script(rank, stumble):
+        return plain_script(lambda: nn.Linear(8, 1), also=[Counter(rank * is_own)])(rank, stumble)
+
+    results = run(script, die, victim=1)
+    assert all(("Counter on rank 1" in it) != is_own for it in results), results
+
+
+def test_weights_that_have_parted_raise_everywhere_after_a_failure():
+    def script(rank, stumble):
+        model = nn.Linear(8, 1)
+        optimizer = torch.optim.SGD(model.parameters(), 0.01 * (1 + (rank == 2)))
+        train(model, optimizer, fitting(rank, stumble, 3), 6)
+
+    assert all("Linear on rank 2" in str(it) for it in run(script, give_up))
+
+
+def test_state_that_could_not_be_handed_over_is_refused_at_once():
+    def script(rank, stumble):
+        with pytest.raises(TypeError, match="Counter"):
+            plain_script(lambda: nn.Linear(8, 1), also=[Counter(Counter(0))])(rank, stumble)
+
+    run(script, size=1)
+
+
+class Adaptive(nn.Linear):
+    """Its forward pass uses and changes buffers of every kind, and its extra state."""
+
+    def __init__(self):
+        super().__init__(8, 1)
+        self.calls = 0
+        self.register_buffer("mean", torch.zeros(8))
+        self.register_buffer("seen", torch.zeros(()), persistent=False)
+        self.register_buffer("table", torch.ones(1), persistent=False)
+        self.register_buffer("first", None)
+
+    def forward(self, x):
+        self.calls += 1
+        self.seen += 1
+        self.mean += x.mean(0) / 10
+        self.table = torch.cat([self.table, self.seen.view(1)])
+        if self.first is None and self.calls == 4:
+            self.first = self.mean.clone()
+        gain = self.table.sum() / self.calls + (0 if self.first is None else self.first.sum())
+        return super().forward((x - self.mean) * gain / 10)
+
+    def get_extra_state(self):
+        return self.calls
+
+    def set_extra_state(self, calls):
+        self.calls = calls
+
+
+@pytest.mark.parametrize(("fault", "at"), [(die, 4), (give_up, 0), (give_up, 3)])
+def test_buffers_are_handed_over_and_rolled_back_whatever_becomes_of_them(fault, at):
+    changes_nothing(plain_script(Adaptive, at), fault)
+
+
+def test_a_constant_of_each_ranks_own_stays_so():
+    class Masked(nn.Linear):
+        def __init__(self):
+            super().__init__(8, 1)
+            self.register_buffer("mask", torch.arange(8) > dist.get_rank(), persistent=False)
+
+        def forward(self, x):
+            return super().forward(x * self.mask)
+
+    def wrap(model):
+        return DistributedDataParallel(model, broadcast_buffers=False)
+
+    changes_nothing(plain_script(Masked, wrap=wrap))
+
+
+def test_rank_0s_weights_are_the_first_even_if_it_dies_before_it_has_shared_them():
+    def script(rank, stumble):
+        torch.manual_seed(rank)
+        stumble()
+        return plain_script(lambda: nn.Linear(8, 1))(rank, stumble)
+
+    changes_nothing(script)
+
+
+def test_a_step_that_fails_after_the_weights_have_moved_is_not_applied_again():
+    def script(rank, stumble):
+        def after_step(step):
+            stumble(step == 2)
+            dist.barrier()
+
+        return plain_script(lambda: nn.Linear(8, 1), None, after_step=after_step)(rank, stumble)
+
+    assert all("no rank holds the state" in it for it in run(script, give_up))
+
+
+def epochs(is_numbered, is_seeded=True):
+    def script(rank, stumble):
+        if not is_seeded:
+            torch.seed()
+        model = nn.Linear(8, 1)
+        optimizer = torch.optim.SGD(model.parameters(), 0.1, momentum=0.9)
+        for epoch in range(4):
+            start = 3 * epoch * is_numbered
+            backward = fitting(rank + 100 * epoch, stumble, start + 1 if epoch == 2 else None)
+            train(model, optimizer, backward, start + 3, start=start)
+        return weights(model)
+
+    return script
+
+
+@pytest.mark.parametrize("is_numbered", [False, True])
+def test_a_replacement_skips_the_calls_that_the_job_has_left(is_numbered):
+    changes_nothing(epochs(is_numbered))
+
+
+def test_all_raise_if_it_is_unknown_which_call_a_replacement_is_in():
+    assert all("which call" in it for it in run(epochs(False, is_seeded=False), die))
+
+
+def test_a_replacement_may_start_from_a_later_checkpoint():
+    def script(rank, stumble):
+        start = 2 * graywire.torch.communicator().is_replacement
+        return plain_script(lambda: nn.Linear(8, 1), start=start)(rank, stumble)
+
+    changes_nothing(script)
+
+
+def test_a_message_that_is_late_fails_the_step_and_not_the_job():
+    timed_out = fork.Event()
+
+    def script(rank, stumble):
+        model, pair = nn.Linear(8, 1), dist.new_group([0, 1])
+        hasty = graywire.torch.communicator(pair).start.within(0.2)
+
+        def backward(wrapped, step):
+            stumble(step == 1)
+            if rank == 1 and step == 1 and not timed_out.is_set():
+                try:
+                    hasty.receive(np.zeros(1), 0, tag=7).wait()
+                finally:
+                    timed_out.set()
+            dist.send(torch.full((8,), 1.0 + rank + step), 1 - rank)
+            dist.recv(batch := torch.zeros(8), 1 - rank)
+            wrapped(batch).sum().backward()
+
+        train(model, torch.optim.SGD(model.parameters(), 0.1), backward, 3)
+        return weights(model)
+
+    late = run(script, lambda: timed_out.wait() and time.sleep(0.1), size=2)
+    assert late == run(script, size=2)
