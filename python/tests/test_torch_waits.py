@@ -1,10 +1,12 @@
 """Programs that must end, and end whole, as they do on Gloo."""
 
+import gc
 import itertools
 import random
 import signal
 import sys
 import time
+import weakref
 from datetime import timedelta
 
 import pytest
@@ -267,5 +269,24 @@ def test_nor_is_one_that_comes_while_pytorch_runs_no_python(job):
                 work.wait()
             except Interruption:
                 graywire.torch.recover()
+
+    job.run(main)
+
+
+def test_a_group_that_is_destroyed_after_a_failure_holds_nothing_of_its_callers(job):
+    def main():
+        rank = init()
+
+        def attempt():
+            model = torch.ones(1)
+            try:
+                dist.all_reduce(torch.ones(1 + rank))
+            except graywire.StepFailed:
+                return weakref.ref(model)
+
+        model = attempt()
+        dist.destroy_process_group()
+        gc.collect()
+        assert model() is None
 
     job.run(main)

@@ -266,3 +266,25 @@ def test_a_message_that_is_late_fails_the_step_and_not_the_job():
 
     late = run(script, lambda: timed_out.wait() and time.sleep(0.1), size=2)
     assert late == run(script, size=2)
+
+
+def test_a_rank_that_is_fenced_in_the_last_barrier_ends_though_the_others_have_left(job):
+    job.size, job.variables["GRAYWIRE_JOIN_TIMEOUT"] = 3, "30"
+
+    def main():
+        graywire.torch.init_process_group()
+        world, barrier = graywire.torch.communicator(), dist.barrier
+
+        def interrupted():
+            """It commits, but this rank's caller is not told."""
+            (call := world.start.barrier()).wait()
+            world._native.interrupt([call._native], False)
+            raise world.failure
+
+        dist.barrier = interrupted if world.rank == 1 else barrier
+        result = plain_script(lambda: nn.Linear(8, 1))(world.rank, lambda _: None)
+        dist.destroy_process_group()
+        return result
+
+    first, *others = job.run(main)
+    assert others == [first] * 2

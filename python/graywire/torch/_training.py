@@ -1,6 +1,7 @@
 """Data-parallel training that outlives lost ranks, with no checkpoint."""
 
 import logging
+import time
 from collections.abc import Callable, Sequence
 
 import torch.distributed as dist
@@ -8,12 +9,15 @@ from torch.nn import Module
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
 
-from graywire import TimedOut
-from graywire.torch._job import abandon, has_failed, label, recover
+from graywire import Fenced, TimedOut
+from graywire.torch._job import abandon, communicator, has_failed, label, recover
 from graywire.torch._replica import Replica
 from graywire.torch._state import Stateful
 
 _log = logging.getLogger("graywire")
+
+#: How long, in seconds, a rank that has been fenced may take to read how its call ended.
+_READING_S = 5
 
 
 def train(
@@ -74,9 +78,8 @@ def train(
                 after_step(step)
                 replica.end_update()
                 retries = 0
-            # Nobody may leave while another rank could still need its state.
             label(steps)
-            dist.barrier()
+            _await_the_others()
             break
         except RuntimeError as error:
             if isinstance(error, TimedOut):
@@ -94,3 +97,18 @@ def train(
                 wrapped._remove_autograd_hooks()
         replica.roll_back()
     replica.leave()
+
+
+def _await_the_others() -> None:
+    """Nobody may leave while another rank could still need its state."""
+    world = communicator()
+    try:
+        dist.barrier()
+    except Fenced:
+        # If it committed, the others have left, and will come to no recovery.
+        give_up = time.monotonic() + _READING_S
+        place = world.calls - 1
+        while (ends := [it.committed for it in world.fenced_calls if it.place == place]) != [True]:
+            if ends != [None] or time.monotonic() > give_up:
+                raise
+            time.sleep(0.01)
