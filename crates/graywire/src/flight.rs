@@ -8,13 +8,13 @@ use std::fs::{self, DirBuilder};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
-use std::thread::JoinHandle;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use graywire_engine::{Cause, Event, GroupId, NicId, NicMap};
 use graywire_wire::{Key, Rank, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::background::Background;
 use crate::control::EventCounts;
 use crate::join::{Process, runtime_dir};
 use crate::{Settings, now};
@@ -44,7 +44,7 @@ pub struct FlightRecord {
 
 impl FlightRecord {
     /// Replaces this process's file, and returns its path.
-    pub(crate) fn write(&self) -> io::Result<PathBuf> {
+    fn write(&self) -> io::Result<PathBuf> {
         let directory = match std::env::var_os(DIRECTORY_VARIABLE) {
             Some(given) => PathBuf::from(given),
             None => runtime_dir::private_root()?.join(format!("flights-{:08x}", self.job)),
@@ -67,7 +67,7 @@ pub(crate) struct Recorder {
     /// The links that it owns.
     links: Vec<NicId>,
     writes_on_failure: bool,
-    writer: Option<JoinHandle<()>>,
+    writer: Background,
 }
 
 impl Recorder {
@@ -95,7 +95,7 @@ impl Recorder {
                 .filter(|&nic| map.rank_of(nic) == own.rank)
                 .collect(),
             writes_on_failure: directory.map_or(by_default, |given| given != "off"),
-            writer: None,
+            writer: Background::new("graywire-flight", 1),
         }
     }
 
@@ -111,7 +111,7 @@ impl Recorder {
         }
     }
 
-    pub fn flight(&self) -> FlightRecord {
+    fn flight(&self) -> FlightRecord {
         let (wall, taken) = (SystemTime::now().duration_since(UNIX_EPOCH), now());
         let clock_offset = wall.unwrap_or_default().saturating_sub(taken - Time::ZERO);
         FlightRecord { clock_offset, taken, ..self.flight.clone() }
@@ -119,10 +119,21 @@ impl Recorder {
 
     /// Writes on another thread, since a slow disk must not make the engine miss a deadline.
     pub fn save(&mut self) {
-        if self.writes_on_failure && self.writer.as_ref().is_none_or(JoinHandle::is_finished) {
-            let (flight, thread) = (self.flight(), std::thread::Builder::new());
-            self.writer = thread.spawn(move || drop(flight.write())).ok();
+        if self.writes_on_failure {
+            self.write_then(drop);
         }
+    }
+
+    /// Writes the record in the background, and gives `report` its path. It is dropped if too many writes are waiting.
+    pub fn write_then(&self, report: impl FnOnce(io::Result<PathBuf>) + Send + 'static) {
+        self.writer.add(|| {
+            let flight = self.flight();
+            move || report(flight.write())
+        });
+    }
+
+    pub fn writer(&self) -> &Background {
+        &self.writer
     }
 
     fn count(&mut self, at: Time, event: &Event) {
@@ -153,12 +164,6 @@ impl Recorder {
             }
             _ => {}
         }
-    }
-}
-
-impl Drop for Recorder {
-    fn drop(&mut self) {
-        let _ = self.writer.take().map(JoinHandle::join);
     }
 }
 

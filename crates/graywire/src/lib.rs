@@ -19,6 +19,7 @@
 //! socket, shared memory and the store, and runs it on a thread of its own. `docs/library.md` lists the
 //! environment variables and the footguns.
 
+mod background;
 mod borrowed;
 mod buffers;
 mod clock;

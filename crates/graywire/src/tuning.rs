@@ -31,5 +31,11 @@ pub const QUEUE_BYTES: usize = 4 << 20;
 pub const UNSENT_BYTES: usize = 256 << 10;
 /// How many times a socket is read in one turn, so that a flood cannot keep a thread from its other work.
 pub const MAX_READS: usize = 256;
+/// For how long one turn reads all its sockets, however much they hold and however little of a core it has.
+pub const READ_TIME: Duration = Duration::from_millis(20);
+/// The same once a request is in its settling margin. It is also how long any turn spends on ending requests.
+pub const HURRIED_TIME: Duration = Duration::from_millis(1);
+/// About how much a turn sends by each NIC once a request is in its settling margin.
+pub const HURRIED_BYTES: usize = 16 << 10;
 /// What every IPv4 host must accept (RFC 791).
 pub const LEAST_MTU: usize = 576;

@@ -203,6 +203,18 @@ fn strangers_are_counted_and_change_nothing() {
     });
 }
 
+#[test]
+fn a_datagram_of_junk_is_read_no_further_than_its_first_frame() {
+    Job::of(&[1, 1]).run(|world| {
+        let stranger = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let junk = [vec![0; 16], [1, 0, 8].repeat(20_000)].concat();
+        let targets = own_addresses(stranger.as_raw_fd());
+        targets.iter().for_each(|target| _ = stranger.send_to(&junk, target).unwrap());
+        step(&world, 0, ELEMENTS).unwrap();
+        assert!((1..1000).contains(&world.snapshot().unwrap().frames_invalid));
+    });
+}
+
 /// Rank 1 keeps to ordinary memory. Rank 3 sleeps through the deadline of one step, and later reads what it was lent.
 #[test]
 fn a_shared_buffer_gets_the_sum_or_stays_as_it_was() {

@@ -55,3 +55,17 @@ fn locking_all_memory_does_not_fill_the_heaps() {
         assert!(status_of("RssShmem:", 10) < 100 << 10);
     });
 }
+
+#[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
+#[test]
+#[allow(unsafe_code)]
+fn floating_point_traps_are_the_callers_alone() {
+    unsafe extern "C" {
+        safe fn feenableexcept(exceptions: i32) -> i32;
+    }
+    const INVALID_AND_DIVISION_BY_ZERO: i32 = 5;
+    if is_rank() {
+        feenableexcept(INVALID_AND_DIVISION_BY_ZERO);
+    }
+    Job::of(&[1, 1]).run(|world| (0..5).for_each(|number| step(&world, number, 1 << 20).unwrap()));
+}

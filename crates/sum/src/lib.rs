@@ -46,7 +46,7 @@ mod stream;
 mod types;
 mod wide;
 
-pub use cpu::Isa;
+pub use cpu::{Isa, with_default_floats};
 pub use reduction::Reduction;
 pub use stream::{copy_into_cache, copy_past_cache};
 pub use types::{Dtype, Malformed, Op, Operand, Packing, SumMode};

@@ -25,7 +25,9 @@ impl Runnable {
     }
 
     pub fn forget_below(&mut self, limit: u64) {
-        self.0.iter_mut().for_each(|calls| calls.retain(|&mut (number, _)| number >= limit));
+        for calls in &mut self.0 {
+            calls.drain(..calls.partition_point(|&(number, _)| number < limit));
+        }
     }
 
     /// The oldest call with a task of this pace.

@@ -24,6 +24,15 @@ fn assert_turns_do_not_grow(shape: (u32, u32), elements: usize, work: impl Fn(&m
     assert!(large < small * 3 / 2, "the busiest turn grew from {small} to {large}");
 }
 
+/// It takes under a second. If ending each call looked at all the others, it would take minutes.
+#[test]
+fn ending_many_open_calls_takes_time_in_proportion() {
+    let (mut job, began) = (Job::new(2, 1), std::time::Instant::now());
+    let tickets = Vec::from_iter((0..250_000).map(|_| job.all_reduce(0, 1)));
+    assert!(tickets.into_iter().all(|ticket| job.wait(ticket).result.is_err()));
+    assert!(began.elapsed() < Duration::from_secs(60));
+}
+
 #[test]
 fn a_turn_does_not_grow_with_a_message() {
     for shape in [(1, 2), (2, 1)] {

@@ -1,6 +1,7 @@
 //! What a rank answers an operator.
 
-use std::sync::{Arc, OnceLock, Weak};
+use std::io;
+use std::sync::{Arc, OnceLock, Weak, mpsc};
 
 use graywire_engine::{Detour, Snapshot};
 
@@ -11,6 +12,7 @@ use crate::control::{
 };
 use crate::error::During;
 use crate::join::bootstrap::Bootstrap;
+use crate::tuning::LINGER;
 use crate::{Error, Settings, now};
 
 /// The driver, once there is one. A rank answers before that, so that a job which never gathers
@@ -63,7 +65,12 @@ impl Driver {
                 Some(Vec::new())
             }
             Question::Record => {
-                let path = self.flight().ok()?.write().map_err(|error| error.to_string());
+                let (report, written) = mpsc::channel();
+                self.with_core(|core| core.recorder().write_then(move |it| drop(report.send(it))))
+                    .ok()?;
+                let stalled = |_| Err(io::Error::other("the directory does not answer"));
+                let path = written.recv_timeout(LINGER).unwrap_or_else(stalled);
+                let path = path.map_err(|error| error.to_string());
                 postcard::to_allocvec(&path.map(|path| path.display().to_string())).ok()
             }
             Question::Switches => None,

@@ -80,8 +80,12 @@ impl DriverInbox {
         self.queue.lock().as_mut()?.pop_front()
     }
 
+    pub fn len(&self) -> usize {
+        self.queue.lock().as_ref().map_or(0, VecDeque::len)
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.queue.lock().as_ref().is_none_or(VecDeque::is_empty)
+        self.len() == 0
     }
 
     /// Drops all input, present and future, and wakes the driver to find that it has stopped.

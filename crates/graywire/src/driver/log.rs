@@ -3,9 +3,11 @@
 //! A verdict is told by a rank of the link's own server, and a communicator's news by its lowest
 //! member that is not to blame. Lines go to `tracing` if the program has a subscriber, and otherwise
 //! to standard error. `GRAYWIRE_LOG` may be `text` (logfmt), `json` or `off`.
+//!
+//! Either may block, so a thread of its own writes them. If it falls far behind, lines are dropped, and the next says how many.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::io::Write;
 use std::sync::Arc;
 
 use graywire_engine::{Cause, Engine, Event, GroupId, NicMap};
@@ -13,14 +15,26 @@ use graywire_wire::{Rank, Time, Verdict};
 use serde_json::{Value, json};
 use tracing::Level;
 
+use super::panics::Panic;
+use crate::background::Background;
 use crate::tuning::SWEEP_INTERVAL;
 
+/// How many lines may wait to be written.
+const MAX_LINES: usize = 1024;
+
 type Fields = Vec<(&'static str, Value)>;
+
+/// Where lines go.
+struct Sink {
+    style: String,
+    writer: Background,
+    dropped: Cell<u64>,
+}
 
 pub struct Log {
     rank: Rank,
     map: Arc<NicMap>,
-    style: String,
+    sink: Sink,
     /// The first epoch to end since each join, until it fails a call here. When a job ends, the first exit ends
     /// its last epoch, and that is no failure.
     unfelt: BTreeMap<GroupId, (u32, Cause)>,
@@ -30,8 +44,17 @@ pub struct Log {
 
 impl Log {
     pub fn new(rank: Rank, map: Arc<NicMap>) -> Self {
-        let style = std::env::var("GRAYWIRE_LOG").unwrap_or_default();
-        Self { rank, map, style, unfelt: BTreeMap::new(), heap_warning_at: Time::ZERO }
+        Self {
+            rank,
+            map,
+            sink: Sink::from_env(),
+            unfelt: BTreeMap::new(),
+            heap_warning_at: Time::ZERO,
+        }
+    }
+
+    pub fn writer(&self) -> &Background {
+        &self.sink.writer
     }
 
     pub fn write(&mut self, event: &Event, engine: &Engine) {
@@ -109,13 +132,15 @@ impl Log {
         self.say(Level::WARN, "unreachable", vec![("cause", json!(evidence))]);
     }
 
-    pub fn breakdown(&self, reason: &str) {
-        self.say(Level::ERROR, "breakdown", vec![("cause", json!(reason))]);
+    pub fn breakdown(&self, reason: &str, panic: &Panic) {
+        let mut fields = vec![("cause", json!(reason))];
+        fields.extend(panic.origin.as_ref().map(|origin| ("at", json!(origin))));
+        self.say(Level::ERROR, "breakdown", fields);
     }
 
     fn say(&self, level: Level, event: &str, mut fields: Fields) {
         fields.push(("rank", json!(self.rank)));
-        say(&self.style, level, event, fields);
+        self.sink.say(level, event, fields);
     }
 }
 
@@ -123,7 +148,8 @@ impl Log {
 pub fn write_verdict(interface: &str, peer: &str, verdict: Verdict) {
     let fields = [describe(interface, verdict), vec![("peer", json!(peer))]].concat();
     let level = verdict.fault.map_or(Level::INFO, |_| Level::WARN);
-    say(&std::env::var("GRAYWIRE_LOG").unwrap_or_default(), level, "verdict", fields);
+    thread_local!(static SINK: Sink = Sink::from_env());
+    SINK.with(|sink| sink.say(level, "verdict", fields));
 }
 
 fn describe(name: &str, Verdict { judge, fault, .. }: Verdict) -> Fields {
@@ -140,24 +166,54 @@ fn describe(name: &str, Verdict { judge, fault, .. }: Verdict) -> Fields {
     fields
 }
 
-fn say(style: &str, level: Level, event: &str, mut fields: Fields) {
-    fields.insert(0, ("event", json!(event)));
-    if style.is_empty() && tracing::dispatcher::has_been_set() {
-        return match level {
-            Level::ERROR => tracing::error!("{}", logfmt(&fields)),
-            Level::WARN => tracing::warn!("{}", logfmt(&fields)),
-            _ => tracing::info!("{}", logfmt(&fields)),
-        };
+impl Sink {
+    fn from_env() -> Self {
+        let style = std::env::var("GRAYWIRE_LOG").unwrap_or_default();
+        Self { style, writer: Background::new("graywire-log", MAX_LINES), dropped: Cell::new(0) }
     }
-    let (time, level) = (format!("{:.3}", jiff::Timestamp::now()), level.as_str().to_lowercase());
-    fields.splice(..0, [("time", json!(time)), ("level", json!(level))]);
-    let line = match style {
-        "off" => return,
-        "json" => format!("{}\n", Value::from_iter(fields)),
-        _ => format!("graywire {}\n", logfmt(&fields)),
-    };
-    // One write, so that ranks which share a terminal do not mix their lines.
-    let _ = std::io::stderr().write_all(line.as_bytes());
+
+    fn say(&self, level: Level, event: &str, mut fields: Fields) {
+        let dropped = self.dropped.get();
+        fields.insert(0, ("event", json!(event)));
+        fields.extend((dropped > 0).then(|| ("lines_dropped", json!(dropped))));
+        let is_taken = match self.style.as_str() {
+            "off" => true,
+            "" if tracing::dispatcher::has_been_set() => {
+                let subscriber = tracing::dispatcher::get_default(Clone::clone);
+                self.writer.add(|| move || trace(&subscriber, level, &logfmt(&fields)))
+            }
+            style => {
+                let (time, level) =
+                    (format!("{:.3}", jiff::Timestamp::now()), level.as_str().to_lowercase());
+                fields.splice(..0, [("time", json!(time)), ("level", json!(level))]);
+                let line = match style {
+                    "json" => format!("{}\n", Value::from_iter(fields)),
+                    _ => format!("graywire {}\n", logfmt(&fields)),
+                };
+                self.writer.add(|| move || print(line.as_bytes()))
+            }
+        };
+        self.dropped.set(if is_taken { 0 } else { dropped + 1 });
+    }
+}
+
+fn trace(subscriber: &tracing::Dispatch, level: Level, line: &str) {
+    tracing::dispatcher::with_default(subscriber, || match level {
+        Level::ERROR => tracing::error!("{line}"),
+        Level::WARN => tracing::warn!("{line}"),
+        _ => tracing::info!("{line}"),
+    });
+}
+
+/// One write, so that ranks which share a terminal do not mix their lines. It takes no lock that the program may want.
+fn print(mut line: &[u8]) {
+    while !line.is_empty() {
+        match nix::unistd::write(std::io::stderr(), line) {
+            Ok(count @ 1..) => line = &line[count..],
+            Err(nix::errno::Errno::EINTR) => {}
+            _ => return,
+        }
+    }
 }
 
 fn logfmt(fields: &Fields) -> String {

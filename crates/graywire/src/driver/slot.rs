@@ -46,11 +46,10 @@ struct LentBuffers {
 }
 
 /// What all of a driver's requests share.
-#[derive(Default)]
 pub struct Completions {
     why_closed: OnceLock<String>,
-    /// To the thread that runs the caller's code, which is started when first needed.
-    deferred_calls: OnceLock<mpsc::Sender<DeferredCall>>,
+    /// To the thread that runs the caller's code. It is started at once, since later there may be no thread to be had.
+    deferred_calls: mpsc::Sender<DeferredCall>,
 }
 
 impl CompletionSlot {
@@ -146,6 +145,13 @@ impl Drop for LentBuffers {
 }
 
 impl Completions {
+    pub fn start() -> std::io::Result<Self> {
+        let (deferred_calls, queue) = mpsc::channel::<DeferredCall>();
+        let work = || queue.into_iter().for_each(|call| drop(catch_unwind(AssertUnwindSafe(call))));
+        std::thread::Builder::new().name("graywire-calls".into()).spawn(work)?;
+        Ok(Self { why_closed: OnceLock::new(), deferred_calls })
+    }
+
     /// Makes the two ends of a request, and the request as the engine must be given it.
     pub fn accept(
         self: &Arc<Self>,
@@ -186,21 +192,7 @@ impl Completions {
     }
 
     fn defer(&self, deferred_call: DeferredCall) {
-        let deferred_calls = self.deferred_calls.get_or_init(|| {
-            let (deferred_calls, queue) = mpsc::channel::<DeferredCall>();
-            let work = move || {
-                queue
-                    .into_iter()
-                    .for_each(|deferred_call| drop(catch_unwind(AssertUnwindSafe(deferred_call))))
-            };
-            if let Err(error) =
-                std::thread::Builder::new().name("graywire-calls".into()).spawn(work)
-            {
-                tracing::error!(%error, "there is no thread to run callbacks on");
-            }
-            deferred_calls
-        });
-        let _ = deferred_calls.send(deferred_call);
+        let _ = self.deferred_calls.send(deferred_call);
     }
 }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use graywire_engine::{Config, Detection, Engine, Network, NicMap};
 use graywire_plan::Layout;
 use graywire_store::Client;
+use graywire_sum::with_default_floats;
 use graywire_wire::{Key, Rank};
 use parking_lot::Mutex;
 
@@ -14,7 +15,8 @@ use super::answers::{self, DriverCell};
 use super::core::{Core, CoreParts};
 use super::first_join::FirstJoin;
 use super::log::Log;
-use super::{Driver, DriverInbox, DriverInput, Identity, sleep};
+use super::slot::Completions;
+use super::{Driver, DriverInbox, DriverInput, Identity, panics, sleep};
 use crate::control::{ControlEndpoint, ControlSocket};
 use crate::error::During;
 use crate::flight::Recorder;
@@ -65,7 +67,13 @@ struct Registration {
 }
 
 impl Driver {
-    pub fn start(mut settings: Settings) -> Result<Arc<Self>, Error> {
+    /// The library's threads inherit the default floating-point mode, and not the caller's traps.
+    pub fn start(settings: Settings) -> Result<Arc<Self>, Error> {
+        panics::install_hook();
+        with_default_floats(|| Self::join_job(settings))
+    }
+
+    fn join_job(mut settings: Settings) -> Result<Arc<Self>, Error> {
         if settings.fabric.is_none() && settings.policy.detection == Detection::Switch {
             settings.policy.detection = Detection::Host;
         }
@@ -285,6 +293,7 @@ impl Registration {
                 heap.clone(),
                 heap_file,
                 inbox.eventfd.clone(),
+                settings.fabric.is_some(),
             ),
             liveness_connections: LivenessConnections::new(
                 key,
@@ -322,6 +331,8 @@ impl Registration {
         let engine = Engine::new(config, Arc::new(heap.clone()), peers.peer_view(), now());
         let (log, size) = (Log::new(rank, nics.clone()), settings.size);
         let recorder = Recorder::new(&settings, key, own, &nics);
+        let writers = ProcessLocal::new([log.writer().clone(), recorder.writer().clone()]);
+        let completions = Completions::start().during("starting the callbacks' thread")?;
         let uses_udp = settings.fabric.is_none() && layout.servers() > 1;
         let parts = CoreParts {
             first_join: (uses_udp && incarnation == 0).then(|| FirstJoin::new(now())),
@@ -345,7 +356,8 @@ impl Registration {
             driver_lock: ProcessLocal::new(Mutex::new(poller)),
             outer_poller: ProcessLocal::new(outer_poller),
             inbox: ProcessLocal::new(inbox),
-            completions: ProcessLocal::new(Arc::default()),
+            completions: ProcessLocal::new(Arc::new(completions)),
+            writers,
             spin,
         })
     }

@@ -4,6 +4,7 @@
 //! emulator's doing. In direct mode datagrams go straight to their peers, and a gap may be the very
 //! loss that the detectors look for, so only the kernel's own count of overflows excuses one.
 
+mod allowance;
 mod batch;
 pub mod interface;
 mod ofi;
@@ -15,12 +16,12 @@ use std::net::SocketAddr;
 
 use graywire_engine::{EndpointId, Engine, FrameCarrier, Outbound};
 use graywire_wire::datagram::{self, Addressee, CarrierStalls, Envelope, Gaps};
-use graywire_wire::frame::MAX_OVERHEAD_BYTES;
+use graywire_wire::frame::{KEEPALIVE_BYTES, MAX_OVERHEAD_BYTES};
 use graywire_wire::{Key, Rank, Time};
 
 use crate::now;
 use crate::shm::heap::SharedHeap;
-use crate::tuning::MAX_READS;
+use allowance::ReadAllowance;
 use batch::{Batch, DatagramPath};
 use socket::{DatagramSocket, RecvBatch};
 pub use sockets::SocketSet;
@@ -114,14 +115,19 @@ impl UdpNic {
         }
     }
 
-    /// Gives the carrier all that the socket holds, and says whether there was anything.
+    /// Gives the carrier all that the socket holds, or that there is time for, and says whether there was anything.
     ///
     /// Also returns a time before which everything that arrived has been read. Timers must run by
     /// that, or a process that lost the CPU would take its own absence for its peers' silence.
-    fn receive(&mut self, route: &Destination, carrier: &mut FrameCarrier) -> (Time, bool) {
-        let (mut time, mut any) = (Time::ZERO, false);
-        for _ in 0..MAX_READS {
-            time = now();
+    fn receive(
+        &mut self,
+        route: &Destination,
+        carrier: &mut FrameCarrier,
+        allowance: ReadAllowance,
+    ) -> (Time, bool) {
+        let began = now();
+        let (mut time, mut any) = (began, false);
+        loop {
             let is_drained = self.socket.receive(&mut self.recv_batch);
             self.recv_batch.drain(|arrival| {
                 any = true;
@@ -144,8 +150,9 @@ impl UdpNic {
                     }
                 }
             });
-            if is_drained {
-                break;
+            match (!is_drained).then(now) {
+                Some(later) if allowance.lasts(began, later) => time = later,
+                _ => break,
             }
         }
         if matches!(route, Destination::Leaf(..)) && self.cable.pulse.is_stalled(time) {
@@ -161,12 +168,15 @@ impl UdpNic {
         engine: &mut impl Carriers,
         index: usize,
         now: Time,
+        most_bytes: usize,
     ) -> bool {
-        let mut more = false;
+        let (mut more, mut bytes) = (false, 0);
         if !self.is_blocked() {
             self.batch.set_receipt(self.cable.gaps.receipt());
             more = self.batch.fill(|out| {
-                let frame = engine.poll_outbound(now, index, out)?;
+                let frame =
+                    (bytes < most_bytes).then(|| engine.poll_outbound(now, index, out))??;
+                bytes += frame.length;
                 let payload_bytes = engine.carrier(index).path_frame_bytes(frame.to);
                 let path = route.address_of(frame.to).map(|to| DatagramPath {
                     to,
@@ -176,7 +186,7 @@ impl UdpNic {
             });
         }
         self.batch.send(&self.socket);
-        more
+        more || bytes >= most_bytes
     }
 
     /// Whether frames are waiting for room in the kernel.
@@ -232,12 +242,17 @@ impl Cable {
     }
 }
 
-/// Anyone can forge an envelope, so nothing in one is believed.
+/// Anyone can forge an envelope, so nothing in one is believed. Nor is anything after a frame that is invalid, of which
+/// one datagram could hold thousands.
 fn from_peer(carrier: &mut FrameCarrier, now: Time, datagram: &[u8]) {
     let mut frames = Envelope::open(datagram).into_iter().flat_map(|(_, frames)| frames).peekable();
     if frames.peek().is_none() {
         // So that it is counted as invalid.
         carrier.handle_frame(now, &[]);
     }
-    frames.for_each(|frame| carrier.handle_frame(now, frame));
+    let invalid = carrier.frames_invalid;
+    while let Some(frame) = frames.next_if(|_| carrier.frames_invalid == invalid) {
+        // Only a switch sends a frame with no header.
+        carrier.handle_frame(now, if frame.len() < KEEPALIVE_BYTES { &[] } else { frame });
+    }
 }

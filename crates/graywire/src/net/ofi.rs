@@ -8,10 +8,9 @@ use graywire_wire::frame::MAX_OVERHEAD_BYTES;
 use rustc_hash::FxHashMap;
 
 use super::socket::LEAST_KEPT_BYTES;
-use super::{Carriers, Destination, NicConfig, from_peer};
+use super::{Carriers, Destination, NicConfig, ReadAllowance, from_peer};
 use crate::now;
 use crate::shm::heap::SharedHeap;
-use crate::tuning::MAX_READS;
 
 /// As much as one batch of UDP datagrams holds.
 const BATCH_BYTES: usize = 256 << 10;
@@ -33,9 +32,8 @@ impl OfiNic {
     }
 
     /// Gives the carrier what has arrived, and says whether anything has happened.
-    pub fn receive(&mut self, carrier: &mut FrameCarrier) -> bool {
-        let read = |_: &_| {
-            let time = now();
+    pub fn receive(&mut self, carrier: &mut FrameCarrier, allowance: ReadAllowance) -> bool {
+        let mut read = |time| {
             self.endpoint.receive(&self.heap, |mut block, bytes| {
                 carrier.handle_arrival(time);
                 let mut take = |datagram: &[u8]| from_peer(carrier, time, datagram);
@@ -45,7 +43,10 @@ impl OfiNic {
                 }
             })
         };
-        (0..MAX_READS).take_while(read).count() > 0
+        let began = now();
+        let any = read(began);
+        while any && allowance.lasts(began, now()) && read(now()) {}
+        any
     }
 
     /// Sends one batch of frames, with each peer's in as few datagrams as can be, and says whether there are more.
@@ -55,9 +56,11 @@ impl OfiNic {
         engine: &mut impl Carriers,
         index: usize,
         now: Time,
+        most_bytes: usize,
     ) -> bool {
+        let most_bytes = most_bytes.min(BATCH_BYTES);
         let (mut open, mut bytes) = (FxHashMap::<_, Vec<u8>>::default(), 0);
-        while bytes < BATCH_BYTES
+        while bytes < most_bytes
             && let Some(frame) = engine.poll_outbound(now, index, &mut self.frame)
         {
             bytes += frame.length;
@@ -79,6 +82,6 @@ impl OfiNic {
         }
         open.into_iter().for_each(|(to, datagram)| self.endpoint.send(to, datagram));
         self.endpoint.flush();
-        bytes >= BATCH_BYTES
+        bytes >= most_bytes
     }
 }

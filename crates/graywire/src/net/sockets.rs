@@ -11,10 +11,13 @@ use graywire_engine::NicMap;
 use graywire_wire::{Rank, Time};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 
+use super::allowance::ReadAllowance;
 use super::ofi::OfiNic;
 use super::socket::DatagramSocket;
 use super::{Carriers, Destination, NicConfig, UdpNic};
+use crate::now;
 use crate::shm::heap::SharedHeap;
+use crate::tuning::HURRIED_BYTES;
 
 pub struct SocketSet {
     map: Arc<NicMap>,
@@ -94,33 +97,44 @@ impl SocketSet {
         }
     }
 
-    /// Gives the engine all that the sockets hold, and says whether there was anything. Also returns a time by
+    /// Gives the engine what the sockets hold, and says whether there was anything. Also returns a time by
     /// which timers may run, as [`UdpNic::receive`] does.
-    pub fn receive(&mut self, engine: &mut impl Carriers) -> (Time, bool) {
-        let mut read = |index: usize| self.nics[index].receive(&self.route, engine.carrier(index));
-        let (time, mut any) = read(self.preferred);
+    ///
+    /// Each socket has its share of the time, so that a flood on one leaves the others heard. From `hurry_at` on there
+    /// is little.
+    pub fn receive(&mut self, engine: &mut impl Carriers, hurry_at: Time) -> (Time, bool) {
+        let allowance = |shares: usize| ReadAllowance { shares: shares as u32, hurry_at };
+        let mut read = |index: usize, shares| {
+            self.nics[index].receive(&self.route, engine.carrier(index), allowance(shares))
+        };
+        let (time, mut any) = read(self.preferred, 1 + usize::from(!self.ready.is_empty()));
         if !self.ready.is_empty() {
             let count = self.others.wait(&mut self.ready, EpollTimeout::ZERO).unwrap_or(0);
             for event in &self.ready[..count] {
-                any |= read(event.data() as usize).1;
+                any |= read(event.data() as usize, 2 * count).1;
             }
         }
+        let allowance = allowance(self.ofi_nics.len());
         for (index, nic) in self.ofi_nics.iter_mut().enumerate() {
-            any |= nic.receive(engine.carrier(index));
+            any |= nic.receive(engine.carrier(index), allowance);
         }
         (time, any)
     }
 
-    /// Sends one batch of frames by each socket, and says whether the engine has more.
-    pub fn transmit(&mut self, engine: &mut impl Carriers, now: Time) -> bool {
+    /// Sends one batch of frames by each socket, and says whether the engine has more. From `hurry_at` on the batches
+    /// are small.
+    pub fn transmit(&mut self, engine: &mut impl Carriers, at: Time, hurry_at: Time) -> bool {
+        let most_bytes = || if now() < hurry_at { usize::MAX } else { HURRIED_BYTES };
         if !self.ofi_nics.is_empty() {
             let each = self.ofi_nics.iter_mut().enumerate();
             return each.fold(false, |more, (index, nic)| {
-                nic.transmit(&self.route, engine, index, now) | more
+                nic.transmit(&self.route, engine, index, at, most_bytes()) | more
             });
         }
         let each = self.nics.iter_mut().enumerate();
-        each.fold(false, |more, (index, nic)| nic.transmit(&self.route, engine, index, now) | more)
+        each.fold(false, |more, (index, nic)| {
+            nic.transmit(&self.route, engine, index, at, most_bytes()) | more
+        })
     }
 
     /// Whether frames are waiting for room in the kernel.

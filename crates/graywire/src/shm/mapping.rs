@@ -160,6 +160,18 @@ impl Mapping {
     }
 }
 
+/// Whether `byte`'s page, of any mapping, is in memory. It does not touch it.
+pub fn is_resident(byte: &u8) -> bool {
+    let mut state = 0;
+    // SAFETY: the kernel reads no memory, and writes one byte for the one page.
+    let result = unsafe {
+        let page_bytes = libc::sysconf(libc::_SC_PAGESIZE) as usize;
+        let page = std::ptr::from_ref(byte).map_addr(|address| address - address % page_bytes);
+        libc::mincore(page.cast_mut().cast(), 1, &raw mut state)
+    };
+    result == 0 && state & 1 == 1
+}
+
 impl Drop for Mapping {
     fn drop(&mut self) {
         // The kernel keeps other threads from mapping memory for as long as each call takes.

@@ -24,6 +24,7 @@ use super::heap::SharedHeap;
 use super::mapping::Mapping;
 use super::reach::CmaHandle;
 use super::ring_pair::{Descriptor, RingPair, WORDS};
+use crate::background::{Background, DroppedApart};
 use crate::join::Process;
 
 /// The words at the start of every rank's file, each on a cache line of its own.
@@ -60,7 +61,8 @@ pub struct Link {
 
 /// The part of a neighbour that lives as long as anything borrowed from it.
 struct Lender {
-    mapping: Mapping,
+    /// Whoever unmaps a dead process's file last has to free all its pages.
+    mapping: DroppedApart<Mapping>,
     reach: Option<CmaHandle>,
     returned: Mutex<Vec<u64>>,
 }
@@ -143,6 +145,14 @@ impl Neighbours for PeerView {
         CmaHandle::is_readable(memory)
     }
 
+    fn page_in(&self, memory: &[u8]) {
+        memory
+            .iter()
+            .step_by(4096)
+            .chain(memory.last())
+            .for_each(|&byte| _ = std::hint::black_box(byte));
+    }
+
     fn read(&self, peer: Rank, address: u64, out: &mut [u8], guard: u64, secret: u64) -> bool {
         self.reach(peer).and_then(|it| it.read(address, out, guard)) == Some(secret)
     }
@@ -160,12 +170,20 @@ pub struct Peers {
     peer_view: Arc<PeerView>,
     peer_slots: FxHashMap<Rank, PeerSlot>,
     neighbours: Vec<Neighbour>,
+    unmapping: Background,
 }
 
 impl Peers {
     pub fn new(rank: Rank, heap: SharedHeap) -> Self {
         let peer_view = Arc::new(PeerView { rank, heap: heap.clone(), lenders: Mutex::default() });
-        Self { heap, peer_view, peer_slots: FxHashMap::default(), neighbours: Vec::new() }
+        let unmapping = Background::new("graywire-unmap", usize::MAX);
+        Self {
+            heap,
+            peer_view,
+            peer_slots: FxHashMap::default(),
+            neighbours: Vec::new(),
+            unmapping,
+        }
     }
 
     pub fn peer_view(&self) -> Arc<PeerView> {
@@ -184,6 +202,7 @@ impl Peers {
     pub fn connect(&mut self, link: Link) {
         let Link { process, mapping, eventfd, ring_pair, reach } = link;
         self.expect(process);
+        let mapping = DroppedApart::new(mapping, self.unmapping.clone());
         let lender = Arc::new(Lender { mapping, reach, returned: Mutex::default() });
         let mut neighbour = Neighbour {
             process,

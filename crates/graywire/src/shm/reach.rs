@@ -1,5 +1,8 @@
 //! Cross-memory attach (CMA): reads another process's private memory with `process_vm_readv`, where the
 //! kernel allows it.
+//!
+//! A read waits for the other process's page faults and for the lock on its address space, and nothing can interrupt it.
+//! So only the emulated fabric uses this, where ranks outnumber cores and cannot wait for each other to stage.
 
 use std::io::IoSliceMut;
 

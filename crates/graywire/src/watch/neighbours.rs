@@ -46,6 +46,8 @@ pub struct LocalPeers {
     heap: SharedHeap,
     heap_file: Unshared<OwnedFd>,
     eventfd: Arc<File>,
+    /// Whether ranks may [`reach`] into each other's private memory.
+    reads_in_place: bool,
     /// The socket by which each was greeted, whose closing it takes for this rank's exit, and the
     /// offset of this rank's half of their ring pair.
     greeted: BTreeMap<Process, (Unshared<UnixStream>, usize)>,
@@ -77,6 +79,7 @@ impl LocalPeers {
         heap: SharedHeap,
         heap_file: OwnedFd,
         eventfd: Arc<File>,
+        reads_in_place: bool,
     ) -> Self {
         Self {
             ranks: ranks.iter().copied().filter(|&rank| rank != listener.own.rank).collect(),
@@ -84,6 +87,7 @@ impl LocalPeers {
             heap,
             heap_file: Unshared::new(heap_file),
             eventfd,
+            reads_in_place,
             greeted: BTreeMap::new(),
             callers: Vec::new(),
         }
@@ -127,7 +131,7 @@ impl LocalPeers {
             own.incarnation.into(),
             half as u64,
             proof(key, *own, to),
-            reach::admit_siblings(),
+            if self.reads_in_place { reach::admit_siblings() } else { 0 },
         ];
         let files = [self.heap_file.as_raw_fd(), self.eventfd.as_raw_fd()];
         let (body, rights) =
@@ -185,7 +189,7 @@ impl LocalPeers {
             return None;
         }
         let caller = socket::getsockopt(socket, sockopt::PeerCredentials).ok()?;
-        let reach = CmaHandle::probe(caller.pid(), offer[4]);
+        let reach = self.reads_in_place.then(|| CmaHandle::probe(caller.pid(), offer[4])).flatten();
         match self.link(process, offer[2] as usize, files, reach) {
             Ok(Some(link)) => inbox.post(DriverInput::Neighbour(link)),
             // It has exited already, as its socket is about to say.

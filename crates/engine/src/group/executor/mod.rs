@@ -69,8 +69,8 @@ pub(super) struct Executor {
     /// The number of the first of `pending`.
     first: u64,
     pending: VecDeque<PendingCall>,
-    /// The place there of the call whose deadline comes first.
-    pressing: usize,
+    /// The numbers of the calls that expire no later than any after them: a monotonic queue, as for a sliding minimum.
+    pressing: VecDeque<u64>,
     /// The numbers below this have been planned.
     planned: u64,
     /// Where the plan of that number goes on, if it has begun.
@@ -105,7 +105,7 @@ impl Executor {
             runnable: Runnable::default(),
             first: 1,
             pending: VecDeque::new(),
-            pressing: 0,
+            pressing: VecDeque::new(),
             planned: 1,
             cursor: Cursor::default(),
             early: BTreeMap::new(),
@@ -119,6 +119,7 @@ impl Executor {
     pub fn shed(&mut self) {
         self.scratch = Vec::new();
         self.pending.shrink_to_fit();
+        self.pressing.shrink_to_fit();
     }
 
     /// Whether it has no call and no piece.
@@ -157,13 +158,14 @@ impl Executor {
 
     /// The call whose deadline comes first.
     pub fn pressing(&self) -> Option<&PendingCall> {
-        self.pending.get(self.pressing)
+        self.get(*self.pressing.front()?)
     }
 
     pub fn push(&mut self, pending: PendingCall) {
-        if self.pressing().is_some_and(|it| pending.expires_at() < it.expires_at()) {
-            self.pressing = self.pending.len();
+        let expires_at = |number: u64| self.pending[(number - self.first) as usize].expires_at();
+        while self.pressing.pop_back_if(|last| pending.expires_at() < expires_at(*last)).is_some() {
         }
+        self.pressing.push_back(self.next_number());
         self.pending.push_back(pending);
     }
 
@@ -172,10 +174,7 @@ impl Executor {
         let pending = (self.first < limit).then(|| self.pending.pop_front())??;
         self.first += 1;
         self.runnable.forget_below(self.first);
-        self.pressing = self.pressing.checked_sub(1).unwrap_or_else(|| {
-            let places = 0..self.pending.len();
-            places.min_by_key(|&place| self.pending[place].expires_at()).unwrap_or(0)
-        });
+        self.pressing.pop_front_if(|number| *number < self.first);
         self.planned = self.planned.max(self.first);
         Some((self.first - 1, pending))
     }

@@ -86,7 +86,8 @@ impl Executor {
         });
         if let Some(lease) = pending.run.as_ref().map_or(&lease, |run| &run.lease) {
             let takes = |peer, bytes| bytes >= least_bytes && self.readers.contains(&peer);
-            for (peer, offer) in lease.offer(&mut tasks, input, call.dtype.bytes(), takes) {
+            let (element_bytes, neighbours) = (call.dtype.bytes(), &*self.resources.neighbours);
+            for (peer, offer) in lease.offer(&mut tasks, input, element_bytes, neighbours, takes) {
                 context.send(peer, MessageKind::Offer { number, signature }, encode(&offer).into());
             }
         }

@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use graywire_sum::with_default_floats;
 use graywire_wire::{Key, LinkFault, Time};
 use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
@@ -109,7 +110,7 @@ pub(super) fn start(
     let control = status::serve(settings, &driver.interfaces, commands.clone()).ok();
     let state = commands.shared.clone();
     let run = move || {
-        let _ = catch_unwind(AssertUnwindSafe(|| driver.run(&inbox)));
+        let _ = catch_unwind(AssertUnwindSafe(|| with_default_floats(|| driver.run(&inbox))));
         state.has_stopped.store(true, Relaxed);
         drop(control);
     };
@@ -180,9 +181,9 @@ impl Driver {
         self.peers.retain(|_, peer| {
             let Peer { session, sockets, .. } = peer;
             if peer.wake <= start {
-                let (at, _) = sockets.receive(session);
+                let (at, _) = sockets.receive(session, Time::NEVER);
                 session.advance(at, &self.state.listeners);
-                peer.wake = match sockets.transmit(session, at) {
+                peer.wake = match sockets.transmit(session, at, Time::NEVER) {
                     true => at,
                     false if sockets.is_blocked() => at + SEND_RETRY,
                     false => session.next_wake(),

@@ -92,3 +92,16 @@ fn a_replaced_process_keeps_its_loans_until_it_exits() {
     assert!(matches!(&collect(&mut new)[..], [two, three] if holds(two, 2) && holds(three, 3)));
     assert!(holds(&held[0], 1));
 }
+
+#[test]
+fn a_dead_neighbours_heap_is_unmapped_in_the_background() {
+    let (mut a, mut b) = (end(0, 0), end(1, 0));
+    connect(&mut a, &mut b);
+    let start = Header::Sleep.of(&b.peers.neighbours[0].lender.mapping).as_ptr().addr();
+    let (release, released) = std::sync::mpsc::channel::<()>();
+    b.peers.unmapping.add(|| move || _ = released.recv());
+    b.peers.disconnect(a.process, |_, _| {});
+    let maps = std::fs::read_to_string("/proc/self/maps").unwrap();
+    assert!(maps.contains(&format!("{start:x}-")));
+    drop(release);
+}

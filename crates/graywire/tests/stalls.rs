@@ -1,0 +1,176 @@
+//! What a rank writes to or reads from may stop answering, and its calls must end all the same.
+
+#![allow(unsafe_code)]
+
+mod job;
+
+use std::fs::File;
+use std::io::Write;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::mpsc;
+use std::thread::{ThreadId, sleep};
+use std::time::Duration;
+
+use graywire::{Buffers, Call, Collective, Communicator, Dtype, Error, Event, Op, Request};
+use job::{Job, die, is_rank, step};
+use nix::fcntl::{FcntlArg, fcntl};
+
+/// Runs `body` while standard error is a pipe that is full.
+fn with_full_stderr<T>(body: impl FnOnce() -> T) -> T {
+    let (_outlet, inlet) = nix::unistd::pipe().unwrap();
+    let room = fcntl(&inlet, FcntlArg::F_GETPIPE_SZ).unwrap() as usize;
+    let (mut inlet, before) = (File::from(inlet), nix::unistd::dup(std::io::stderr()).unwrap());
+    inlet.write_all(&vec![0; room]).unwrap();
+    nix::unistd::dup2_stderr(&inlet).unwrap();
+    let result = body();
+    nix::unistd::dup2_stderr(before).unwrap();
+    result
+}
+
+fn lose_rank_one(world: &Communicator) -> Result<(), Error> {
+    if world.rank() == 1 {
+        sleep(Duration::from_millis(300));
+        die();
+    }
+    step(world, 0, 10)
+}
+
+#[test]
+fn a_full_standard_error_holds_up_neither_a_failure_nor_the_close() {
+    Job { replaces: false, ..Job::of(&[2]) }.run(|world| {
+        let result = with_full_stderr(move || lose_rank_one(&world));
+        assert!(matches!(result, Err(Error::Failed { .. })), "{result:?}");
+    });
+}
+
+#[test]
+fn a_full_standard_error_holds_up_no_breakdown() {
+    Job::of(&[1]).run(|world| {
+        world.observe(|_, event| assert!(!matches!(event, Event::Called { .. }), "planted"));
+        let result = with_full_stderr(|| world.barrier().and_then(|()| world.barrier()));
+        assert!(matches!(result, Err(Error::Stopped(_))));
+    });
+}
+
+/// Memory whose pages never come, as those of a file on a lost server. `None` if the kernel has no `userfaultfd` for us.
+fn stalled_memory(bytes: usize) -> Option<(&'static mut [u8], OwnedFd)> {
+    const API: u64 = 0xc018_aa3f;
+    const REGISTER: u64 = 0xc020_aa00;
+    let (protection, flags) =
+        (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
+    // SAFETY: the memory is new and is never unmapped, and each request is as long as the kernel takes it to be.
+    unsafe {
+        let number = libc::syscall(libc::SYS_userfaultfd, libc::O_CLOEXEC) as i32;
+        let faults = (number >= 0).then(|| OwnedFd::from_raw_fd(number))?;
+        let start = libc::mmap(std::ptr::null_mut(), bytes, protection, flags, -1, 0);
+        let second_half = [start as u64 + bytes as u64 / 2, bytes as u64 / 2, 1, 0];
+        for (request, mut words) in [(API, [0xaa, 0, 0, 0]), (REGISTER, second_half)] {
+            (libc::ioctl(faults.as_raw_fd(), request as _, &mut words) == 0).then_some(())?;
+        }
+        Some((std::slice::from_raw_parts_mut(start.cast(), bytes), faults))
+    }
+}
+
+#[test]
+fn a_neighbours_stalled_input_holds_up_only_its_owner() {
+    let Some((stalled, _faults)) = stalled_memory(8 << 20) else {
+        return eprintln!("skipped: there is no userfaultfd");
+    };
+    Job { replaces: false, ..Job::of(&[2, 1]) }.run(|world| {
+        step(&world, 0, 1000).unwrap();
+        let hurried = world.with_deadline(Duration::from_secs(2));
+        if world.rank() == 1 {
+            std::thread::spawn(|| (sleep(Duration::from_secs(8)), die()));
+            hurried.all_reduce(stalled, Op::Sum).unwrap();
+        }
+        hurried.all_reduce(&mut vec![0_u8; stalled.len()], Op::Sum).unwrap_err();
+        assert!(!world.snapshot().unwrap().exited.contains(&1), "it waited for its neighbour");
+    });
+}
+
+#[test]
+fn a_stalled_flight_directory_holds_up_no_close() {
+    let folder = (!is_rank()).then(|| tempfile::tempdir().unwrap());
+    let env = folder.iter().map(|it| ("GRAYWIRE_FLIGHTS", it.path().display().to_string()));
+    Job { replaces: false, env: env.collect(), ..Job::of(&[2]) }.run(|world| {
+        intercept(RENAMES, libc::SECCOMP_RET_USER_NOTIF);
+        lose_rank_one(&world).unwrap_err();
+    });
+}
+
+#[test]
+fn callbacks_run_when_no_thread_can_be_started() {
+    Job::of(&[1]).run(|world| {
+        intercept(
+            &[libc::SYS_clone, libc::SYS_clone3],
+            libc::SECCOMP_RET_ERRNO | libc::EAGAIN as u32,
+        );
+        let (done, heard) = mpsc::channel();
+        world.start_all_reduce(vec![1], Op::Sum).on_done(move |it| done.send(it).unwrap());
+        heard.recv_timeout(Duration::from_secs(30)).unwrap().unwrap();
+    });
+}
+
+static HAS_RETURNED: AtomicBool = AtomicBool::new(false);
+
+/// Buffers that keep the engine busy for many turns, of which `caller` may take none once its own call has returned.
+struct Laborious {
+    data: Vec<u8>,
+    caller: ThreadId,
+}
+
+impl Buffers for Laborious {
+    fn input(&self) -> &[u8] {
+        assert!(!HAS_RETURNED.load(SeqCst) || std::thread::current().id() != self.caller);
+        &self.data
+    }
+
+    fn output(&mut self) -> &mut [u8] {
+        self.input();
+        &mut self.data
+    }
+}
+
+#[test]
+fn a_caller_whose_call_has_ended_does_no_more_work() {
+    Job::of(&[1]).run(|world| {
+        let (side, ours) = (world.subgroup("side", &[0]).unwrap(), world.group());
+        world.observe(move |_, event| {
+            let is_ours = matches!(*event, Event::Returned { group, .. } if group == ours);
+            HAS_RETURNED.fetch_or(is_ours, SeqCst);
+        });
+        let (elements, collective, sum) = (128 << 20, Collective::AllReduce, world.sum());
+        let call = Call { collective, elements, dtype: Dtype::U8, op: Op::Sum, sum, step: None };
+        let buffers = Laborious { data: vec![1; elements], caller: std::thread::current().id() };
+        let long = side.submit(Request::Collective(call, Box::new(buffers)));
+        world.barrier().unwrap();
+        while !long.is_done() {
+            sleep(Duration::from_millis(10));
+        }
+        long.wait().unwrap();
+    });
+}
+
+const RENAMES: &[i64] = &[
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_rename,
+    libc::SYS_renameat,
+];
+
+/// Has the kernel take this `action` in place of these system calls, on every thread. No supervisor ever answers.
+fn intercept(numbers: &[i64], action: u32) {
+    let step = |code: u32, jt, k| libc::sock_filter { code: code as u16, jt, jf: 0, k };
+    let is = |number: i64, skip| step(libc::BPF_JMP | libc::BPF_JEQ, skip, number as u32);
+    let mut steps = vec![step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0)];
+    steps.extend((1..=numbers.len() as u8).rev().zip(numbers).map(|(skip, &it)| is(it, skip)));
+    let ends = [libc::SECCOMP_RET_ALLOW, action];
+    steps.extend(ends.map(|end| step(libc::BPF_RET, 0, end)));
+    let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+    nix::sys::prctl::set_no_new_privs().unwrap();
+    let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER
+        | libc::SECCOMP_FILTER_FLAG_TSYNC
+        | libc::SECCOMP_FILTER_FLAG_TSYNC_ESRCH;
+    // SAFETY: the program outlives the call. The descriptor that it returns is left open.
+    unsafe { libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &program) };
+}
