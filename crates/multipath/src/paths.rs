@@ -94,7 +94,7 @@ impl Paths {
         for turn in round * EACH_ROUND..(round + 1) * EACH_ROUND {
             paths.push(nth_pair(server, ours.len() + turn));
             if let Some(third) = thirds.clone().nth(turn / ours.len() % count.max(1)) {
-                let distance = if self.cross_rail { turn / ours.len() / count } else { 0 };
+                let distance = turn / ours.len() / count;
                 paths.push(nth_pair(third, distance * ours.len() + turn % ours.len()));
             }
         }

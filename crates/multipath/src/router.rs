@@ -2,7 +2,7 @@
 //!
 //! A message may be on several paths at once, as with reinjection in multipath TCP. The first copy to be
 //! acknowledged settles it. The others run on, since that is how their paths are measured, unless a link
-//! leaves service or the layer above cancels them. Its body is its own, so no copy reads a caller's buffer.
+//! leaves service, the layer above cancels them, or they pile up. Its body is its own, so no copy reads a caller's buffer.
 //!
 //! A *relay* is a rank that sends or receives for another of its server. It judges nothing, and says only
 //! that a copy has arrived. A *forwarder* is a rank of a third server, which routes the message onward as if
@@ -10,7 +10,7 @@
 
 mod search;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,6 +36,9 @@ use search::Search;
 const FORWARDED: u64 = u64::MAX - 1;
 /// A forwarder that has sent no receipt in this time may have stopped.
 const RECEIPT_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// A path that still holds copies of messages this long after their sending is measured well enough by one.
+const STALE_AFTER: Duration = Duration::from_secs(2);
 
 /// A message that this rank is responsible for.
 struct Outstanding {
@@ -382,8 +385,8 @@ impl<C: Carrier> Router<C> {
 
     fn note_sent(&mut self, now: Time, path: Path, bytes: usize) {
         self.scheduler.handle_sent(now, path, bytes);
-        // With one NIC a server there is no other path to try.
-        if self.map.nics().size() > self.map.nics().servers() {
+        // Two servers of one NIC each have no other path to try.
+        if self.map.nics().size() > 2 {
             self.review_at = self.review_at.min(now + self.granularity);
         }
     }
@@ -568,7 +571,18 @@ impl<C: Carrier> Router<C> {
                 self.add_copy(now, id, path);
             }
         }
+        self.drop_stale_copies(now);
         self.search(now, health);
+    }
+
+    /// Leaves each path only the oldest of its stale copies of delivered messages.
+    fn drop_stale_copies(&mut self, now: Time) {
+        let mut measured = BTreeSet::new();
+        for id in self.sorted(|entry| entry.is_delivered && now - entry.since > STALE_AFTER) {
+            let paths = self.outstanding[&id].copies.iter().map(|it| it.0);
+            let spare: SmallVec<[_; 2]> = paths.filter(|&path| !measured.insert(path)).collect();
+            self.withdraw(id, |path| spare.contains(&path));
+        }
     }
 
     /// The messages that `pick` selects, with each peer's in the order in which they were sent.

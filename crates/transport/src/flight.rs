@@ -70,12 +70,24 @@ pub(crate) struct Scoreboard {
     /// Places to send again. Some may have been acknowledged since, but never the first.
     repairs: VecDeque<u64>,
     flying_bytes: usize,
+    /// How often the oldest unacknowledged segment has been lost.
+    setbacks: u32,
 }
 
 impl Scoreboard {
     /// The weight of what is presumed to be in the network.
     pub fn flying_bytes(&self) -> usize {
         self.flying_bytes
+    }
+
+    /// How often the oldest unacknowledged segment has been lost, though later frames arrived to say so.
+    pub fn setbacks(&self) -> u32 {
+        self.setbacks
+    }
+
+    /// Whether that segment is the first of its message.
+    pub fn awaits_opening(&self) -> bool {
+        self.entries.front().is_some_and(|entry| entry.cut.offset == 0)
     }
 
     /// The place of the oldest unacknowledged segment, and that of the next new one.
@@ -137,7 +149,7 @@ impl Scoreboard {
         while self.first_place < expected {
             self.set_state(0, State::Held);
             news.delivered += self.entries.take_next().map_or(0, |entry| entry.cut.last.into());
-            self.first_place += 1;
+            (self.first_place, self.setbacks) = (self.first_place + 1, 0);
         }
         let count = self.entries.len();
         for index in ack.held_offsets().take_while(|&index| index < count) {
@@ -169,6 +181,7 @@ impl Scoreboard {
             return None;
         }
         let (first, end) = self.places();
+        self.setbacks = self.setbacks.saturating_add(u32::from(place == first));
         let again = match recovery {
             Recovery::Selective => place..place + 1,
             Recovery::GoBackN => {

@@ -11,7 +11,7 @@ use graywire_wire::Time;
 use crate::TransportConfig;
 
 /// RFC 8899's `MAX_PROBES`. Twice as many losses in a row, with nothing as large arriving, are a black hole.
-const MAX_PROBES: u32 = 3;
+pub(crate) const MAX_PROBES: u32 = 3;
 /// RFC 8899's `PMTU_RAISE_TIMER`. It is shorter here, because a search costs only a few dozen frames.
 const RAISE_INTERVAL: Duration = Duration::from_secs(30);
 

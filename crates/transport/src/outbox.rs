@@ -28,7 +28,7 @@ pub(crate) struct QueuedMessage {
 pub(crate) struct SegmentRef {
     /// Counts the flow's messages.
     message: u64,
-    offset: u32,
+    pub offset: u32,
     pub bytes: u32,
     /// Whether it ends its message.
     pub last: bool,

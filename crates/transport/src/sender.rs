@@ -8,6 +8,7 @@ use graywire_wire::{Direction, FrameKind, Rank, Time};
 use crate::ack::{Ack, span_segments};
 use crate::context::FlowContext;
 use crate::flight::Scoreboard;
+use crate::mtu::MAX_PROBES;
 use crate::outbox::{BULK, Outbox, QueuedMessage, SegmentRef, UNCOUPLED};
 use crate::path::PathSelector;
 use crate::rtt::RttEstimator;
@@ -15,6 +16,10 @@ use crate::segment::{MessageHeader, Segment};
 use crate::signer::StreamId;
 use crate::window::CongestionWindow;
 use crate::{FlowId, HEAD_BYTES, Outbound, Recovery, TransportConfig, TransportEvent};
+
+/// A flow whose oldest segment has been lost this often is getting nowhere, whatever else arrives. That is long after
+/// the search for the path's MTU would have made it smaller.
+const HOPELESS_SETBACKS: u32 = 5 * MAX_PROBES;
 
 /// What a sender knows that dies with its stream.
 struct StreamState {
@@ -104,10 +109,15 @@ impl Sender {
         if counts { flight.flying_bytes().saturating_sub(*unasked_bytes) } else { 0 }
     }
 
-    /// If a timeout has passed with no answer, since when one has been owed.
+    /// If a timeout has passed with no answer, or the answers bring no progress, since when one has been owed.
     pub fn silent_since(&self) -> Option<Time> {
         let StreamState { flight, unanswered_probes, .. } = &self.progress;
-        (*unanswered_probes > 0 && flight.flying_bytes() > 0).then_some(self.awaited_since)
+        let is_unanswered = *unanswered_probes > 0 && flight.flying_bytes() > 0;
+        (is_unanswered || self.is_hopeless()).then_some(self.awaited_since)
+    }
+
+    fn is_hopeless(&self) -> bool {
+        self.progress.flight.setbacks() >= HOPELESS_SETBACKS
     }
 
     pub fn push(&mut self, now: Time, config: &TransportConfig, message: QueuedMessage) {
@@ -205,7 +215,7 @@ impl Sender {
             return Some(probe);
         }
         let config = &context.config;
-        if self.progress.flight.flying_bytes() == 0 {
+        if self.progress.flight.flying_bytes() == 0 && !self.is_hopeless() {
             self.awaited_since = now;
         }
         let coupled_bytes =
@@ -360,10 +370,16 @@ impl Sender {
                 context.waiting = (7 * context.waiting + waited) / 8;
             }
         }
-        context.note_sizes(self.id.peer, ack.largest_bytes.into(), news.lost_bytes);
+        // A message's first frame has a longer header, so the same payload in another frame does not clear its size.
+        let is_set_back = flight.setbacks() > MAX_PROBES && flight.awaits_opening();
+        let arrived_bytes = if is_set_back { 0 } else { ack.largest_bytes.into() };
+        context.note_sizes(self.id.peer, arrived_bytes, news.lost_bytes);
         let Some(sent) = news.echoed else { return };
         self.rtt.sample(now - sent);
-        (self.active_at, self.awaited_since, self.probe_due) = (now, now, false);
+        (self.active_at, self.probe_due) = (now, false);
+        if !self.is_hopeless() {
+            self.awaited_since = now;
+        }
         self.progress.unanswered_probes = 0;
         let target = context.queue_target.update(now, &context.config, &news);
         let feedback =

@@ -35,6 +35,33 @@ fn its_mtu_is_found_and_the_link_is_filled() {
     }
 }
 
+/// Only a message's first frame is too long, by its header, and only if the message's last has no room to spare.
+#[test]
+fn an_mtu_just_under_the_hosts_is_found() {
+    for recovery in BOTH {
+        let mut star = Star::of(JUMBO, 2, recovery, 1);
+        star.faults[0].mtu_bytes = Some(JUMBO.frame_bytes + MAX_SEGMENT_OVERHEAD_BYTES - 20);
+        star.send(1, 0, 0, 3 * JUMBO.frame_bytes, false);
+        star.run(Duration::from_secs(2));
+        assert_eq!(star.hosts[0].received, [0], "{recovery:?}");
+    }
+}
+
+#[test]
+fn a_path_that_passes_only_probes_counts_as_silent_until_it_is_mended() {
+    for recovery in BOTH {
+        let mut star = Star::of(JUMBO, 2, recovery, 1);
+        star.faults[0].mtu_bytes = Some(900);
+        star.send(1, 0, 0, 1200, false);
+        star.run(Duration::from_secs(3));
+        let since = star.hosts[1].endpoint.silent_since(0).unwrap();
+        assert!(star.now - since > Duration::from_secs(1), "{recovery:?}");
+        star.faults[0].mtu_bytes = None;
+        star.drain();
+        assert_eq!(star.hosts[1].endpoint.silent_since(0), None);
+    }
+}
+
 #[test]
 fn full_frames_return_once_it_is_mended() {
     let mut star = Star::of(JUMBO, 2, Recovery::Selective, 1);

@@ -52,7 +52,10 @@ fn an_exit_fails_the_step_at_once_and_a_replacement_resumes_it() {
 fn a_cut_between_servers_that_exchange_no_votes_names_both() {
     for (a, b) in [(1, 2), (1, 3), (2, 3)] {
         let mut job = Job::new(4, 1);
-        job.cut.extend([(a, b), (b, a)]);
+        // Nor does any one server reach both, and so forward for them.
+        let fourth = 6 - a - b;
+        job.cut
+            .extend([(a, b), (a, fourth), (b, 0)].into_iter().flat_map(|(x, y)| [(x, y), (y, x)]));
         let tickets = Vec::from_iter((0..4).map(|rank| job.all_reduce(rank, 100 * N)));
         for ticket in tickets {
             let error = job.wait(ticket).result.unwrap_err();

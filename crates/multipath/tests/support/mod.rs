@@ -20,6 +20,11 @@ pub struct QueueCarrier {
 }
 
 impl QueueCarrier {
+    /// How many packets it holds.
+    pub fn held(&self) -> usize {
+        self.waiting.len()
+    }
+
     /// Acknowledges all that is waiting.
     pub fn acknowledge(&mut self) {
         self.events.extend(self.waiting.drain(..).map(|it| CarrierEvent::Delivered(it.2)));
@@ -82,6 +87,8 @@ pub struct Network {
     pub now: Time,
     /// Whether a packet can cross from one rail to another.
     pub cross_rail: bool,
+    /// How long a packet of some length takes between two NICs to be acknowledged. `None` is for ever.
+    pub round_trip: fn([u32; 2], usize) -> Option<Duration>,
     /// How many times each rank has received each number.
     pub received: BTreeMap<(Rank, u64), u32>,
 }
@@ -121,7 +128,8 @@ impl Network {
             Multipath::new(&config, carriers.collect(), board(rank))
         };
         let ranks = (0..map.ranks().size()).map(start).collect();
-        Self { map, ranks, now: Time(1), cross_rail, received: BTreeMap::new() }
+        let round_trip = |_, _| Some(Duration::ZERO);
+        Self { map, ranks, now: Time(1), cross_rail, round_trip, received: BTreeMap::new() }
     }
 
     /// A link that is `stuck` delivers nothing, and a lost acknowledgement makes a carrier repeat itself.
@@ -136,16 +144,19 @@ impl Network {
             let own = &mut self.ranks[rank as usize];
             own.service(self.now);
             while let Some(message) = own.poll_received(self.now) {
-                let number = u64::from_le_bytes(message.body[..].try_into().unwrap());
+                let number = u64::from_le_bytes(message.body[..8].try_into().unwrap());
                 *self.received.entry((rank, number)).or_default() += 1;
             }
             let local = Vec::from_iter(std::iter::from_fn(|| own.poll_local()));
             let mut sent = Vec::new();
             for (carrier, &near) in own.carriers_mut().iter_mut().zip(self.map.endpoints_of(rank)) {
-                carrier.waiting.retain(|(_, far, token, packet)| {
+                carrier.waiting.retain(|(at, far, token, packet)| {
                     let nics = [near, *far].map(|it| self.map.nic_of(it));
                     let [from, to] = nics.map(|nic| self.map.nics().place_of(nic));
-                    let works = passes(nics[0], nics[1]) && (self.cross_rail || from == to);
+                    let is_due = (self.round_trip)(nics, packet.body.len())
+                        .is_some_and(|it| self.now - *at >= it);
+                    let works =
+                        is_due && passes(nics[0], nics[1]) && (self.cross_rail || from == to);
                     sent.extend(works.then(|| (*far, packet.clone())));
                     let is_acknowledged = works && passes(nics[1], nics[0]) && rng.u8(..4) > 0;
                     carrier

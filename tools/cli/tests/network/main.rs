@@ -146,8 +146,11 @@ fn a_cut_between_two_machines_names_both() {
     }
     let site = Site::new(4, 1);
     let job = site.step(1, "GRAYWIRE_DEADLINE=4");
-    // No vote passes between these two.
-    site.filter("ip saddr { 10.1.0.2, 10.1.0.3 } ip daddr { 10.1.0.2, 10.1.0.3 } drop");
+    // No vote passes between hosts 1 and 2. No host reaches them both, so every other pair has a forwarder but they have none.
+    let cut = |(a, b)| {
+        format!("ip saddr {{ 10.1.0.{a}, 10.1.0.{b} }} ip daddr {{ 10.1.0.{a}, 10.1.0.{b} }} drop")
+    };
+    site.filter(&[(2, 3), (2, 4), (1, 3)].map(cut).join("; "));
     for (_, text) in ends(job) {
         ["rank 1 (server 1)", "lost touch with", "rank 2 (server 2)"]
             .iter()
