@@ -2,12 +2,17 @@
 
 mod job;
 
-use std::time::Duration;
+use std::fs::File;
+use std::net::{IpAddr, TcpListener, TcpStream};
+use std::path::PathBuf;
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
 
 use graywire::{Cause, Communicator, Error, Settings};
+use graywire_store::{Client, Options, Server};
 use job::{Job, die, die_in_turn, pause, step, store_daemons};
 use nix::sys::signal::{Signal, kill};
-use nix::unistd::getsid;
+use nix::unistd::{Pid, getsid};
 
 const ELEMENTS: usize = 1000;
 
@@ -73,9 +78,25 @@ fn with_no_command_to_run_ranks_serve_the_store_in_turn() {
     });
 }
 
-/// Every sync takes a second, as on a disk that a checkpoint is being written to.
 #[test]
 fn a_busy_disk_fences_no_rank_of_a_job_on_one_machine() {
+    pause_rank_2_beside_a_busy_disk(Job::of(&[2, 2]));
+}
+
+#[test]
+fn a_busy_disk_fences_no_rank_of_a_job_that_spans_machines() {
+    static PORT: LazyLock<u16> =
+        LazyLock::new(|| TcpListener::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port());
+    let adjust = |settings: &mut Settings| {
+        // This address is not the loopback's, but it leads there.
+        (settings.master, settings.master_port) = ("0.0.0.0".into(), *PORT - 1);
+        settings.key = settings.job.as_deref().map(graywire::derive_key);
+    };
+    pause_rank_2_beside_a_busy_disk(Job { adjust, ..Job::of(&[2, 2]) });
+}
+
+/// Every sync takes a second, as on a disk that a checkpoint is being written to.
+fn pause_rank_2_beside_a_busy_disk(job: Job) {
     let directory = tempfile::tempdir().unwrap();
     let source = "#include <unistd.h>\nint fdatasync(int fd) { return sleep(1); }";
     std::fs::write(directory.path().join("slow.c"), source).unwrap();
@@ -83,13 +104,13 @@ fn a_busy_disk_fences_no_rank_of_a_job_on_one_machine() {
     cc.args(["-shared", "-fPIC", "-o", "slow.so", "slow.c"]).current_dir(&directory);
     assert!(cc.status().unwrap().success());
     let env = vec![("LD_PRELOAD", directory.path().join("slow.so").display().to_string())];
-    pause_rank_2(Job { env, ..Job::of(&[2, 2]) });
+    pause_rank_2(Job { env, ..job });
 }
 
 /// Every rank has closed at some time, but rank 1 has been replaced, so the job is not over.
 #[test]
 fn the_store_outlasts_the_masters_last_rank_while_a_replacement_runs_elsewhere() {
-    let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
     let key = Some(graywire::fresh_key().unwrap());
     // This address is not the loopback's, so the job counts as spanning machines, but it leads there.
     let on_master = |rank| Settings {
@@ -116,5 +137,99 @@ fn the_store_outlasts_the_masters_last_rank_while_a_replacement_runs_elsewhere()
     std::thread::scope(|scope| {
         let recovered = scope.spawn(|| one.recover());
         assert_eq!((zero.recover(), recovered.join().unwrap()), (Ok(0), Ok(0)));
+    });
+}
+
+/// The one store daemon of `world`'s job, and its log.
+fn daemon_of(world: &Communicator) -> (Pid, PathBuf) {
+    let began = Instant::now();
+    loop {
+        for daemon in store_daemons(world.settings()) {
+            let files = std::fs::read_dir(format!("/proc/{daemon}/fd")).into_iter().flatten();
+            let mut paths = files.flatten().filter_map(|it| std::fs::read_link(it.path()).ok());
+            if let Some(log) = paths.find(|it| it.ends_with("log")) {
+                return (daemon, log);
+            }
+        }
+        assert!(began.elapsed() < Duration::from_secs(60), "the job has no store");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn a_store_that_comes_back_with_a_damaged_file_is_refilled() {
+    Job::of(&[1, 1, 1]).run(|world| {
+        die_in_turn(&world, ELEMENTS, || {
+            let (daemon, log) = daemon_of(&world);
+            let mut bytes = std::fs::read(&log).unwrap();
+            bytes[40] ^= 1;
+            std::fs::write(log, bytes).unwrap();
+            kill(daemon, Signal::SIGKILL).unwrap();
+        });
+    });
+}
+
+#[test]
+fn a_job_whose_files_are_removed_makes_them_again() {
+    Job::of(&[1, 1, 1]).run(|world| {
+        die_in_turn(&world, ELEMENTS, || {
+            let (_, log) = daemon_of(&world);
+            let (directory, away) =
+                (log.parent().unwrap(), log.parent().unwrap().with_extension("old"));
+            std::fs::rename(directory, &away).unwrap();
+            let _ = std::fs::remove_dir_all(away);
+            daemon_of(&world);
+        });
+    });
+}
+
+/// Each new rank 0 claims its rank in an empty store, before the survivor has found that.
+#[test]
+fn a_first_host_that_returns_with_nothing_joins_the_old_job() {
+    let (key, patience) = (graywire::fresh_key().unwrap(), Duration::from_secs(60));
+    let [near, far] = [1, 2].map(|host| IpAddr::from([127, 77, std::process::id() as u8, host]));
+    let serve = |port, file: &File, rails| {
+        let options = Options { rails, ..Options::default() };
+        Server::start_with((near, port).into(), key, file.try_clone().unwrap(), options).unwrap()
+    };
+    // A child that another test is starting holds a copy of each listener until it has exec'd.
+    let stop = |server: Server| {
+        let port = server.address().port();
+        drop(server);
+        while [near, far].iter().any(|&host| TcpStream::connect((host, port)).is_ok()) {}
+    };
+    let mut server = serve(0, &tempfile::tempfile().unwrap(), vec![far]);
+    let port = server.address().port();
+    let join = |rank, host| {
+        let (store, server) = (Some(format!("{host}:{port}")), Some(format!("{rank}")));
+        let settings = Settings {
+            key: Some(key),
+            store,
+            server,
+            join_timeout: patience,
+            ..Settings::new(rank, 2)
+        };
+        let world = Communicator::connect(settings).unwrap();
+        world.recover().unwrap();
+        world
+    };
+    std::thread::scope(|scope| {
+        let first = scope.spawn(|| join(0, near));
+        let (survivor, mut zero) = (join(1, far), first.join().unwrap());
+        for incarnation in 1..=2 {
+            drop(zero);
+            assert!(survivor.barrier().is_err());
+            stop(server);
+            let file = tempfile::tempfile().unwrap();
+            server = serve(port, &file, Vec::new());
+            let replacement = scope.spawn(|| join(0, near));
+            let observer = Client::connect(&format!("{near}:{port}"), key, Box::new(drop)).unwrap();
+            observer.wait("member/0/0", patience).unwrap();
+            stop(server);
+            server = serve(port, &file, vec![far]);
+            survivor.recover().unwrap();
+            zero = replacement.join().unwrap();
+            assert_eq!(zero.incarnation(), incarnation);
+        }
     });
 }

@@ -1,19 +1,22 @@
 //! The blocking interface, and the thread behind it.
 
-use std::cell::RefCell;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::ops::ControlFlow::{Break, Continue};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::{join_all, select_all};
 use graywire_wire::Key;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::spawn_local;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
-use crate::backend::{Backend, StoreEntry};
+use crate::backend::{Backend, Cursor, Purpose, StoreEntry};
 use crate::dial::Dialer;
+use crate::history::{History, Notice, Role};
+use crate::replica::{OnEntry, OnNotice, Replica};
+use crate::resolver::Resolver;
 use crate::seal::Keyspace;
 use crate::session::Session;
 use crate::silence::IdleTimer;
@@ -22,22 +25,26 @@ use crate::{Address, Credentials, Error, embedded, etcd};
 
 /// How long a client that is dropped goes on trying to deliver its appends.
 const LINGER: Duration = Duration::from_millis(250);
-/// The most appends that are sent without waiting for an answer.
-const BATCH: usize = 64;
+/// How long an append goes unread before it is sent by the second connection too.
+const HEDGE: Duration = Duration::from_millis(20);
+/// How much longer than its patience a call waits for the client's thread, which may be stuck.
+const SLACK: Duration = Duration::from_secs(1);
 
-type OnEntry = Box<dyn FnMut(Vec<u8>) + Send>;
-type Answer = Result<Vec<(String, Vec<u8>)>, Error>;
+type Entries = Vec<(String, Vec<u8>)>;
+type Answer = std::sync::mpsc::Sender<Result<Entries, Error>>;
 
-enum Operation {
-    Claim(StoreEntry),
-    Wait { key_prefix: String, count: usize },
+enum Command {
+    Append(StoreEntry),
+    Ask { name: String, question: Question, patience: Duration, answer: Answer },
+    Keep { charter: Vec<StoreEntry>, on_notice: OnNotice, answer: Answer },
+    Check(Answer),
+    Retire,
 }
 
-struct PendingOperation {
-    name: String,
-    question: Operation,
-    patience: Duration,
-    answer: std::sync::mpsc::Sender<Answer>,
+enum Question {
+    Claim(StoreEntry),
+    /// Answered by the first of these prefixes to have its count of entries.
+    Wait(Keyspace, Vec<(String, usize)>),
 }
 
 /// One process's connection to one job's part of the store. It reconnects by itself.
@@ -46,10 +53,10 @@ struct PendingOperation {
 /// that are not authentic are never returned.
 pub struct Client {
     key: Key,
-    appends: UnboundedSender<StoreEntry>,
-    calls: UnboundedSender<PendingOperation>,
-    silence: Arc<IdleTimer>,
-    /// Last, so that the channels are closed by the time that it is waited for.
+    commands: UnboundedSender<Command>,
+    /// One for each connection.
+    silences: Vec<Arc<IdleTimer>>,
+    /// Last, so that the channel is closed by the time that it is waited for.
     _worker: Worker,
 }
 
@@ -78,45 +85,65 @@ impl Client {
         }
     }
 
-    fn start<B: Backend>(
+    /// A store of several servers is followed at two, so that one may fall silent at no cost.
+    fn start<B: Backend<Context: Send>>(
         endpoints: Vec<String>,
         key: Key,
-        context: impl Into<B::Context> + Send + 'static,
+        context: B::Context,
         on_entry: OnEntry,
     ) -> Result<Self, Error> {
-        let (appends, queued) = unbounded_channel();
-        let (calls, called) = unbounded_channel();
-        let silence = Arc::new(IdleTimer::new());
-        let noted = silence.clone();
-        let worker = Worker::start("graywire-store", async move |stop| {
-            let session = Rc::new(Session::<B>::new(Dialer::new(endpoints, context.into()), noted));
-            let logged = RefCell::default();
-            let deadline = async {
-                let _ = stop.await;
-                tokio::time::sleep(LINGER).await;
+        let (commands, queued) = unbounded_channel();
+        let silences = Vec::from_iter(endpoints.iter().take(2).map(|_| Arc::new(IdleTimer::new())));
+        let (noted, resolver) = (silences.clone(), Resolver::start(&endpoints)?);
+        let worker = Worker::start("graywire-store", async move |_| {
+            let replica = Rc::new(Replica::new(key, on_entry));
+            let _epitaph = Epitaph(&replica);
+            let dialer = Dialer::<B>::new(endpoints, resolver, Rc::new(context));
+            let backup = noted.get(1).map(|silence| {
+                silence.begin(Instant::now());
+                Session::new(dialer.backup(), silence.clone())
+            });
+            let primary = Rc::new(Session::new(dialer, noted[0].clone()));
+            let run = async |(session, hedge): (&Session<B>, _)| {
+                let on_trouble = |it| replica.update(|history| history.tell(Notice::Impaired(it)));
+                tokio::join!(biased; session.maintain(on_trouble), replica.follow(session, hedge))
             };
-            let reading = async {
-                let error = read_log(&session, Keyspace::log(key), &logged, on_entry).await;
-                tracing::error!(%error, "the log can be followed no further");
-                std::future::pending().await
-            };
+            let sessions = [(&*primary, Duration::ZERO)].into_iter();
             tokio::select! {
-                never = session.maintain() => match never {},
-                () = reading => {}
-                () = serve_calls(&session, Keyspace::directory(key), called) => {}
-                () = write_log(&session, &logged, queued) => {}
-                () = deadline => {}
+                _ = join_all(sessions.chain(backup.iter().map(|it| (it, HEDGE))).map(run)) => {}
+                () = obey(&primary, &replica, Keyspace::directory(key), queued) => {}
             }
         })?;
-        Ok(Self { key, appends, calls, silence, _worker: worker })
+        Ok(Self { key, commands, silences, _worker: worker })
     }
 
-    /// Adds an entry to the log unless one has this name. Returns at once, and retries until the
-    /// store has it; one client's entries keep their order. One that exceeds
+    /// From now on, gives a store that has lost them the log, this client's claims, and the `charter`: the
+    /// directory entries that tell this job from another with the same key. `on_notice` is called as `on_entry` is.
+    ///
+    /// Until then the client may have met the last job's store, and must not revive that job in the next one's.
+    /// So a loss fails its later calls, and this one, with [`Error::Lapsed`].
+    pub fn keep(&self, charter: &[(&str, &[u8])], on_notice: OnNotice) -> Result<(), Error> {
+        let seal = |&(name, value): &(_, _)| Keyspace::directory(self.key).seal(name, value);
+        let charter = charter.iter().map(seal).collect::<Result<_, _>>()?;
+        self.call(|answer| Command::Keep { charter, on_notice, answer }, Duration::MAX).map(drop)
+    }
+
+    /// Whether it is too late to [`keep`](Self::keep).
+    pub fn has_lapsed(&self) -> bool {
+        matches!(self.call(Command::Check, Duration::MAX), Err(Error::Lapsed))
+    }
+
+    /// From now on, stays away from a store that has lost anything, since it may be the next job's.
+    pub fn retire(&self) {
+        let _ = self.commands.send(Command::Retire);
+    }
+
+    /// Adds an entry to the log unless one has this name. Returns at once, and retries until it has
+    /// read it there; one client's entries keep their order. One that exceeds
     /// [`MAX_ENTRY_BYTES`](crate::MAX_ENTRY_BYTES) is reported and left out.
     pub fn append(&self, name: String, value: Vec<u8>) {
         match Keyspace::log(self.key).seal(&name, &value) {
-            Ok(entry) => drop(self.appends.send(entry)),
+            Ok(entry) => drop(self.commands.send(Command::Append(entry))),
             Err(error) => tracing::error!(%error, "an entry was left out of the log"),
         }
     }
@@ -124,19 +151,20 @@ impl Client {
     /// How long this client has been waiting for a sign of life from the store, if it is. Even an idle
     /// one asks for that every second.
     pub fn silent_for(&self) -> Option<Duration> {
-        self.silence.length()
+        self.silences.iter().map(|silence| silence.length()).min().flatten()
     }
 
     /// Writes a directory entry unless there is one, and returns the value that stands.
     pub fn claim(&self, name: &str, value: &[u8], timeout: Duration) -> Result<Vec<u8>, Error> {
         let entry = Keyspace::directory(self.key).seal(name, value)?;
-        self.call(name, Operation::Claim(entry), timeout).map(only_value)
+        self.ask(name, Question::Claim(entry), timeout).map(only_value)
     }
 
     /// Waits until a directory entry exists.
     pub fn wait(&self, name: &str, timeout: Duration) -> Result<Vec<u8>, Error> {
-        let key_prefix = Keyspace::directory(self.key).key(name);
-        self.call(name, Operation::Wait { key_prefix, count: 1 }, timeout).map(only_value)
+        let keyspace = Keyspace::directory(self.key);
+        self.ask(name, Question::Wait(keyspace, vec![(keyspace.key(name), 1)]), timeout)
+            .map(only_value)
     }
 
     /// Waits until `count` directory entries begin with `prefix`, and returns all that do, by name.
@@ -147,119 +175,158 @@ impl Client {
         prefix: &str,
         count: usize,
         timeout: Duration,
-    ) -> Result<Vec<(String, Vec<u8>)>, Error> {
-        let key_prefix = Keyspace::directory(self.key).prefix(prefix);
-        self.call(prefix, Operation::Wait { key_prefix, count }, timeout)
+    ) -> Result<Entries, Error> {
+        let keyspace = Keyspace::directory(self.key);
+        self.ask(prefix, Question::Wait(keyspace, vec![(keyspace.prefix(prefix), count)]), timeout)
     }
 
-    fn call(&self, name: &str, question: Operation, patience: Duration) -> Answer {
+    /// Like [`wait_all`](Self::wait_all), but returns only the entry `name` if that comes first.
+    pub fn wait_all_or(
+        &self,
+        prefix: &str,
+        count: usize,
+        name: &str,
+        timeout: Duration,
+    ) -> Result<Entries, Error> {
+        let keyspace = Keyspace::directory(self.key);
+        let wanted = vec![(keyspace.prefix(prefix), count), (keyspace.key(name), 1)];
+        self.ask(prefix, Question::Wait(keyspace, wanted), timeout)
+    }
+
+    /// The log's entries whose names begin with `prefix`, by name.
+    pub fn logged(&self, prefix: &str, timeout: Duration) -> Result<Entries, Error> {
+        let keyspace = Keyspace::log(self.key);
+        self.ask(prefix, Question::Wait(keyspace, vec![(keyspace.prefix(prefix), 0)]), timeout)
+    }
+
+    /// The thread times the question, since it can say what went wrong.
+    fn ask(&self, name: &str, question: Question, patience: Duration) -> Result<Entries, Error> {
+        self.call(|answer| Command::Ask { name: name.into(), question, patience, answer }, patience)
+    }
+
+    fn call(
+        &self,
+        command: impl FnOnce(Answer) -> Command,
+        patience: Duration,
+    ) -> Result<Entries, Error> {
         let (answer, answered) = std::sync::mpsc::channel();
-        let _ = self.calls.send(PendingOperation { name: name.into(), question, patience, answer });
-        // The thread times the call, since it can say what went wrong. This covers its being stuck.
-        let answer = answered.recv_timeout(patience.saturating_add(Duration::from_secs(1)));
+        let _ = self.commands.send(command(answer));
+        let answer = answered.recv_timeout(patience.saturating_add(SLACK));
         answer.map_err(|_| Error::Unreachable("the client's thread is not running".into()))?
     }
 }
 
-fn only_value(mut entries: Vec<(String, Vec<u8>)>) -> Vec<u8> {
+fn only_value(mut entries: Entries) -> Vec<u8> {
     entries.pop().unwrap_or_default().1
 }
 
-/// Follows the log until an entry has been tampered with. To skip that one would leave this client
-/// with a different log from those who read it in time.
-async fn read_log<B: Backend>(
-    session: &Session<B>,
-    keyspace: Keyspace,
-    logged: &RefCell<HashSet<String>>,
-    mut on_entry: OnEntry,
-) -> Error {
-    let sink = |batch: Vec<StoreEntry>| {
-        for entry in batch {
-            if let Some(name) = keyspace.name(&entry.key)
-                && logged.borrow_mut().insert(entry.key.clone())
-            {
-                match keyspace.open(name, &entry.value) {
-                    Ok(value) => on_entry(value),
-                    Err(error) => return Break(error),
-                }
+/// Tells of a panic on the client's thread, after which the log would merely seem to be quiet.
+struct Epitaph<'a>(&'a Replica);
+
+impl Drop for Epitaph<'_> {
+    fn drop(&mut self) {
+        if std::thread::panicking()
+            && let Ok(mut on_notice) = self.0.on_notice.try_borrow_mut()
+        {
+            on_notice(Notice::Died);
+        }
+    }
+}
+
+/// Carries out commands until the client is dropped, and then lingers over the last appends.
+async fn obey<B: Backend>(
+    session: &Rc<Session<B>>,
+    replica: &Rc<Replica>,
+    directory: Keyspace,
+    mut queued: UnboundedReceiver<Command>,
+) {
+    let check = |it: &History| if it.has_lapsed { Err(Error::Lapsed) } else { Ok(Vec::new()) };
+    while let Some(command) = queued.recv().await {
+        match command {
+            Command::Append(entry) => replica.update(|history| history.append(entry)),
+            Command::Retire => replica.update(|history| history.role = Role::Retired),
+            Command::Keep { charter, on_notice, answer } => {
+                let _ = replica.on_notice.replace(on_notice);
+                let _ = answer.send(replica.update(|history| {
+                    check(history)
+                        .inspect(|_| (history.role, history.charter) = (Role::Keeper, charter))
+                }));
+            }
+            Command::Check(answer) => drop(answer.send(replica.update(|history| check(history)))),
+            Command::Ask { name, question, patience, answer } => {
+                let (session, replica) = (session.clone(), replica.clone());
+                spawn_local(async move {
+                    // One that has claimed nothing is only looking, and can go on doing so.
+                    let has_lapsed = |it: &History| it.has_lapsed && !it.claims.is_empty();
+                    let _ = answer.send(tokio::select! {
+                        biased;
+                        () = replica.until(has_lapsed) => Err(Error::Lapsed),
+                        it = ask(&session, &replica, directory, &name, question, patience) => it,
+                    });
+                });
             }
         }
-        Continue(())
-    };
-    session.follow(&keyspace.prefix(""), sink).await
-}
-
-/// Delivers appends until the client is dropped and none is left.
-async fn write_log<B: Backend>(
-    session: &Session<B>,
-    logged: &RefCell<HashSet<String>>,
-    mut queued: UnboundedReceiver<StoreEntry>,
-) {
-    let mut batch = Vec::new();
-    while queued.recv_many(&mut batch, BATCH).await > 0 {
-        let deliver = async |backend: &B| loop {
-            // When thousands of ranks report the same thing, most see it logged before they send it.
-            batch.retain(|entry| !logged.borrow().contains(&entry.key));
-            if batch.is_empty() {
-                return Ok(());
-            }
-            let done = backend.put_some(&batch).await?;
-            batch.drain(..done);
-        };
-        session.retry(deliver).await;
     }
-}
-
-async fn serve_calls<B: Backend>(
-    session: &Rc<Session<B>>,
-    keyspace: Keyspace,
-    mut called: UnboundedReceiver<PendingOperation>,
-) {
-    while let Some(PendingOperation { name, question, patience, answer }) = called.recv().await {
-        let session = session.clone();
-        spawn_local(async move {
-            let mut found = BTreeMap::new();
-            let asked =
-                timeout(patience, ask(&session, keyspace, &name, &question, &mut found)).await;
-            let _ = answer.send(match (asked, session.trouble(), question) {
-                (Ok(result), ..) => result.map(|()| found.into_iter().collect()),
-                (_, Some(trouble), _) => Err(Error::Unreachable(format!("{name:?}: {trouble}"))),
-                (.., Operation::Claim(_)) => Err(Error::Unreachable(format!("claiming {name:?}"))),
-                (.., Operation::Wait { count, .. }) => Err(Error::Unreachable(format!(
-                    "{name:?}: {} of {count} entries have been written",
-                    found.len()
-                ))),
-            });
-        });
-    }
-    std::future::pending().await
+    let _ = timeout(LINGER, replica.until(|history| history.outbox().next().is_none())).await;
 }
 
 async fn ask<B: Backend>(
     session: &Session<B>,
-    keyspace: Keyspace,
+    replica: &Replica,
+    directory: Keyspace,
     name: &str,
-    question: &Operation,
+    question: Question,
+    patience: Duration,
+) -> Result<Entries, Error> {
+    let otherwise = match question {
+        Question::Claim(entry) => {
+            let put = session.retry(async |backend| backend.put(&entry, Purpose::New).await);
+            if let Ok(value) = timeout(patience, put).await {
+                let standing = directory.open(name, &value)?;
+                replica.update(|history| history.claims.push(StoreEntry { value, ..entry }));
+                return Ok(vec![(name.into(), standing)]);
+            }
+            format!("claiming {name:?}")
+        }
+        Question::Wait(keyspace, wanted) => {
+            let mut found = vec![BTreeMap::new(); wanted.len()];
+            let waits = wanted.iter().zip(&mut found).map(|((prefix, count), found)| {
+                Box::pin(gather(session, keyspace, prefix, *count, found))
+            });
+            let first =
+                timeout(patience, select_all(waits)).await.map(|(it, index, _)| (it, index));
+            if let Ok((gathered, index)) = first {
+                return gathered.map(|()| found.swap_remove(index).into_iter().collect());
+            }
+            format!("{name:?}: {} of {} entries have been written", found[0].len(), wanted[0].1)
+        }
+    };
+    Err(Error::Unreachable(session.trouble().map_or(otherwise, |it| format!("{name:?}: {it}"))))
+}
+
+/// Collects the entries under `prefix` until there are `count`.
+async fn gather<B: Backend>(
+    session: &Session<B>,
+    keyspace: Keyspace,
+    prefix: &str,
+    count: usize,
     found: &mut BTreeMap<String, Vec<u8>>,
 ) -> Result<(), Error> {
-    let (key_prefix, count) = match question {
-        Operation::Wait { key_prefix, count } => (key_prefix, *count),
-        Operation::Claim(entry) => {
-            let stored = session.retry(async |backend| backend.put(entry).await).await;
-            found.insert(name.into(), keyspace.open(name, &stored)?);
-            return Ok(());
-        }
-    };
-    let sink = |batch: Vec<StoreEntry>| {
-        for entry in batch {
-            if let Some(name) = keyspace.name(&entry.key) {
-                match keyspace.open(name, &entry.value) {
-                    Ok(value) => found.insert(name.into(), value),
-                    Err(error) => return Break(Err(error)),
-                };
+    let attempt = async |backend: &B| {
+        let mut result = Ok(());
+        let watch = backend.watch(prefix, Cursor::default(), |batch| {
+            if batch.is_from_start {
+                found.clear();
             }
-        }
-        if found.len() < count { Continue(()) } else { Break(Ok(())) }
+            result = batch.entries.iter().try_for_each(|entry| {
+                if let Some(name) = keyspace.name(&entry.key) {
+                    found.insert(name.into(), keyspace.open(name, &entry.value)?);
+                }
+                Ok(())
+            });
+            if result.is_ok() && found.len() < count { Continue(()) } else { Break(()) }
+        });
+        watch.await.map(|()| result)
     };
-    session.follow(key_prefix, sink).await
+    session.retry(attempt).await
 }

@@ -19,6 +19,12 @@ pub enum Error {
     /// Someone without the job's key has overwritten the entry.
     #[error("the store entry {0:?} has been tampered with")]
     Tampered(String),
+    /// The store lost what this client had claimed or read, before the client began to keep it.
+    #[error("the store has lost part of its history")]
+    Lapsed,
+    /// The store's file is another job's, or is damaged other than by a crash.
+    #[error("the store's file {0}")]
+    BadFile(&'static str),
     /// The operating system refused.
     #[error(transparent)]
     Io(#[from] std::io::Error),

@@ -3,7 +3,10 @@
 //! Both are one thing underneath, a map whose keys are written once and which remembers the order
 //! they were written in. The *log* is the part that every client follows in that order, and the
 //! *directory* is the part that is looked up by name. Since nothing is ever overwritten, every request
-//! can simply be repeated, and that is all that a [`Client`] does about failures.
+//! can simply be repeated, and that is what a [`Client`] does when a connection fails.
+//!
+//! The store is not trusted to remember. Every client holds the whole log, and those that
+//! [keep](Client::keep) it give it back to a store that returns with an old or empty disk.
 //!
 //! ```
 //! use std::time::Duration;
@@ -25,6 +28,9 @@ mod dial;
 mod embedded;
 mod error;
 mod etcd;
+mod history;
+mod replica;
+mod resolver;
 mod seal;
 mod session;
 mod silence;
@@ -32,6 +38,7 @@ mod worker;
 
 pub use address::Address;
 pub use client::Client;
-pub use embedded::Server;
+pub use embedded::{Census, Options, Server};
 pub use error::{Error, MAX_ENTRY_BYTES};
 pub use etcd::Credentials;
+pub use history::Notice;

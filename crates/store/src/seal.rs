@@ -13,6 +13,11 @@ use graywire_wire::Key;
 use crate::backend::StoreEntry;
 use crate::{Error, MAX_ENTRY_BYTES};
 
+/// The tag with which a sealed value ends, and which stands for all of it.
+pub fn tag_of(sealed: &[u8]) -> u64 {
+    sealed.last_chunk().copied().map_or(0, u64::from_le_bytes)
+}
+
 /// The log, or the directory, of one job.
 #[derive(Clone, Copy)]
 pub struct Keyspace {

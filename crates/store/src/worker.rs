@@ -25,8 +25,6 @@ impl Worker {
         let (stop, stopped) = oneshot::channel();
         let thread = thread::Builder::new().name(name.into()).spawn(move || {
             LocalSet::new().block_on(&runtime, async { main(stopped).await });
-            // A name lookup cannot be cancelled, and is not worth waiting for.
-            runtime.shutdown_background();
         })?;
         Ok(Self { running: Some((stop, thread)), process: std::process::id() })
     }

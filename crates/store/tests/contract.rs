@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use common::{FOREVER, Member, Relay, Store};
-use graywire_store::{Client, Error, MAX_ENTRY_BYTES};
+use graywire_store::{Client, Error, MAX_ENTRY_BYTES, Notice};
 
 macro_rules! on_both_backends {
     ($($test:ident),* $(,)?) => {
@@ -28,6 +28,9 @@ macro_rules! on_both_backends {
 on_both_backends!(
     one_claim_wins_and_waiters_see_it,
     all_read_one_log_though_the_store_crashes,
+    a_store_with_an_old_disk_is_refilled,
+    branches_of_a_fork_are_merged,
+    another_runs_store_is_left_alone,
     a_black_hole_is_noticed,
     entries_may_be_large_but_not_too_large,
 );
@@ -82,6 +85,68 @@ fn all_read_one_log_though_the_store_crashes(store: &mut dyn Store) {
         assert!(own.map(|count| count.parse::<usize>().unwrap()).eq(0..ROUNDS * BURST));
     }
     assert_eq!(Member::join(&store.address()).read(TOTAL), log);
+}
+
+fn a_store_with_an_old_disk_is_refilled(store: &mut dyn Store) {
+    let members = [(); 3].map(|()| Member::keep(&store.address(), "first"));
+    let mut names = Vec::from_iter((0..150).rev().map(|count| count.to_string()));
+    names[..20].iter().for_each(|name| members[0].say(name));
+    members[0].read(20);
+    store.back_up();
+    members[1].client.claim("name", b"first", FOREVER).unwrap();
+    names[20..].iter().for_each(|name| members[0].say(name));
+    members.iter().for_each(|member| assert_eq!(member.read(150), names));
+    store.forget();
+    members[2].say("after");
+    names.push("after".into());
+    members.iter().for_each(|member| assert_eq!(member.read(151), names));
+    members[1].await_notice(|it| matches!(it, Notice::Refilled(_)));
+    let newcomer = Member::join(&store.address());
+    assert_eq!(newcomer.read(151), names);
+    assert_eq!(newcomer.client.claim("name", b"second", FOREVER).unwrap(), b"first");
+}
+
+/// The only reader of two entries is away while the store loses them, and while another takes the name of one.
+fn branches_of_a_fork_are_merged(store: &mut dyn Store) {
+    let relays = [(); 2].map(|()| Relay::to(store.members()[0]));
+    let [reader, laggard] =
+        relays.each_ref().map(|it| Member::keep(&store.address_of(&[it.address]), "first"));
+    relays[1].cut();
+    reader.say("vote");
+    reader.client.append("close".into(), "reader's close".into());
+    reader.read(2);
+    relays[0].cut();
+    store.forget();
+    relays[1].reopen();
+    laggard.client.append("close".into(), "laggard's close".into());
+    laggard.read(1);
+    relays[0].reopen();
+    laggard.read(3);
+    laggard.say("end");
+    assert_eq!(reader.read(4), ["vote", "reader's close", "laggard's close", "end"]);
+    assert_eq!(laggard.read(4), ["laggard's close", "vote", "reader's close", "end"]);
+}
+
+/// Neither by one that outlives its run, nor by one that is leaving as the next begins.
+fn another_runs_store_is_left_alone(store: &mut dyn Store) {
+    let relay = Relay::to(store.members()[0]);
+    let zombie = Member::keep(&store.address_of(&[relay.address]), "first");
+    let leaver = Member::keep(&store.address(), "first");
+    zombie.say("old");
+    zombie.read(1);
+    leaver.read(1);
+    leaver.client.retire();
+    relay.cut();
+    store.forget();
+    assert!(leaver.client.claim("left", b"", Duration::from_millis(500)).is_err());
+    let fresh = Member::keep(&store.address(), "second");
+    zombie.say("stale");
+    relay.reopen();
+    zombie.await_notice(|it| matches!(it, Notice::Impaired(why) if why.contains("another run")));
+    fresh.say("new");
+    assert_eq!(fresh.read(1), ["new"]);
+    assert_eq!(zombie.read(1), ["old"]);
+    assert_eq!(fresh.client.wait_all("", 0, FOREVER).unwrap(), [("run".into(), b"second".into())]);
 }
 
 fn a_black_hole_is_noticed(store: &mut dyn Store) {

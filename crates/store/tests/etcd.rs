@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::{Etcd, FOREVER, Member, Store};
+use common::{Etcd, FOREVER, Member, Relay, Store, eventually};
 use graywire_store::{Client, Error};
 use graywire_wire::Key;
 
@@ -36,6 +36,64 @@ fn the_leader_goes_silent() {
 #[test]
 fn a_follower_goes_silent() {
     survive(|etcd| etcd.pause((etcd.leader() + 1) % 3));
+}
+
+/// Either of a client's connections is enough, with no need to notice anything or to dial again.
+#[test]
+fn a_client_follows_two_members() {
+    let Some(etcd) = Etcd::start() else { return };
+    for silent in 0..2 {
+        let relays = [0, 1].map(|member| Relay::to(etcd.members()[member]));
+        let member = Member::join(&etcd.address_of(&relays.each_ref().map(|it| it.address)));
+        let is_watched =
+            |relay: &Relay| relay.heard.lock().unwrap().windows(5).any(|it| it == b"/log/");
+        eventually(|| relays.iter().all(is_watched).then_some(()));
+        relays[silent].cut();
+        member.say(&format!("{silent} is silent"));
+        member.read(silent + 1);
+    }
+}
+
+#[test]
+fn a_burst_of_appends_takes_few_writes_and_keeps_its_order() {
+    let Some(etcd) = Etcd::start() else { return };
+    let relay = Relay::to(etcd.members()[0]);
+    relay.cut();
+    let member = Member::join(&etcd.address_of(&[relay.address]));
+    let names = Vec::from_iter((0..200).rev().map(|count| count.to_string()));
+    names.iter().flat_map(|name| [name; 2]).for_each(|name| member.say(name));
+    relay.reopen();
+    assert_eq!(member.read(200), names);
+    let fields = etcd.control(0, &["get", "nothing", "--write-out=fields"]);
+    let revision = fields.lines().find_map(|it| it.strip_prefix("\"Revision\" : ")).unwrap();
+    assert!(revision.parse::<u32>().unwrap() < 20, "{revision} writes");
+}
+
+/// With gaps that doubled, the tenth attempt would come after minutes.
+#[test]
+fn a_write_that_is_swallowed_is_repeated_at_a_fixed_pace() {
+    let Some(etcd) = Etcd::start() else { return };
+    let relay = Relay::to(etcd.members()[0]);
+    let member = Member::join(&etcd.address_of(&[relay.address]));
+    member.say("before");
+    member.read(1);
+    relay.cut();
+    member.client.append("after".into(), b"swallowed".into());
+    let attempts =
+        || relay.heard.lock().unwrap().windows(9).filter(|it| it == b"swallowed").count();
+    eventually(|| (attempts() >= 10).then_some(()));
+}
+
+#[test]
+fn keys_that_are_deleted_are_put_back() {
+    let Some(etcd) = Etcd::start() else { return };
+    let member = Member::keep(&etcd.address(), "first");
+    member.say("a");
+    member.read(1);
+    assert_eq!(etcd.control(0, &["del", "--prefix", "graywire/"]).trim(), "2");
+    let newcomer = Member::join(&etcd.address());
+    assert_eq!(newcomer.read(1), ["a"]);
+    assert_eq!(newcomer.client.wait("run", FOREVER).unwrap(), b"first");
 }
 
 #[test]

@@ -35,10 +35,10 @@ fn record(tape: &mut Tape<'_>, key: Key, purpose: &str, number: u64) -> Vec<u8> 
 
 /// A connection, and the key of what is sent on it.
 fn greet(server: &Server) -> io::Result<(TcpStream, Key)> {
-    let (mut stream, mut transcript) = (TcpStream::connect(server.address())?, [0; 56]);
+    let (mut stream, mut transcript) = (TcpStream::connect(server.address())?, [0; 40]);
     stream.write_all(&transcript[..16])?;
     stream.read_exact(&mut transcript[16..])?;
-    let half = |index| u128::from(KEY.tag("store channel", &[&[index], &transcript[..48]]));
+    let half = |index| u128::from(KEY.tag("store channel", &[&[index], &transcript[..32]]));
     Ok((stream, Key((half(0) << 64 | half(1)).to_le_bytes())))
 }
 

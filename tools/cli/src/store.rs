@@ -1,12 +1,16 @@
 //! `graywire store`.
 
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
-use graywire_store::Server;
+use graywire_store::{Error, Server};
 
 use crate::failure::Failure;
+
+/// How often the server is asked whether anything is wrong.
+const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Store {
@@ -23,7 +27,7 @@ pub struct Store {
 
 impl Store {
     pub fn execute(self) -> Result<u8, Failure> {
-        let Some((address, log)) = self.listen.zip(self.log) else {
+        let Some((address, path)) = self.listen.zip(self.log) else {
             return Ok(graywire::serve_store(&self.job.unwrap_or_default()).map(|()| 0)?);
         };
         let key = std::env::var("GRAYWIRE_KEY").ok().filter(|key| !key.is_empty());
@@ -33,13 +37,30 @@ impl Store {
             .write(true)
             .create(true)
             .truncate(false)
-            .open(&log)
-            .map_err(Failure::file(&log))?;
-        let server = Server::start(address, graywire::derive_key(&key), log);
-        let server = server.map_err(Failure::broken)?;
+            .open(&path)
+            .map_err(Failure::file(&path))?;
+        match log.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                Err(Failure::file(&path)("another store is serving it"))
+            }
+            locked => locked.map_err(Failure::file(&path)),
+        }?;
+        let server = Server::start(address, graywire::derive_key(&key), log.try_clone()?).map_err(|error| match error {
+            Error::BadFile(_) => Failure::broken(format_args!(
+                "{error}; start with another than {}, and ranks that are running will refill it",
+                path.display()
+            )),
+            _ => Failure::broken(error),
+        })?;
         crate::say(format_args!("serving on {}", server.address()));
-        loop {
-            std::thread::park();
+        let mut told = None;
+        while let Some(census) = server.census() {
+            if let Some(trouble) = census.trouble.as_ref().filter(|_| census.trouble != told) {
+                crate::remark(format_args!("graywire: the store is impaired: {trouble}"));
+            }
+            told = census.trouble;
+            std::thread::sleep(CHECK_INTERVAL);
         }
+        Err(Failure::broken("the store has stopped"))
     }
 }

@@ -18,7 +18,7 @@ use super::session::Session;
 use crate::control::{ControlEndpoint, ControlSocket, NicPlace, Overview, Question, Vitals};
 use crate::fork::Unshared;
 use crate::join::membership;
-use crate::join::runtime_dir::{Gate, private_root};
+use crate::join::runtime_dir::Gate;
 use crate::net::interface::Interface;
 use crate::{Settings, fresh_key, now};
 
@@ -135,8 +135,8 @@ fn enrol(settings: &Settings) -> io::Result<(Key, Rank, [Unshared<File>; 2])> {
         settings.master_port,
         membership::network_namespace()
     );
-    let gate = Gate::enter(&private_root()?)?;
-    let directory = gate.runtime_dir(membership::digest(job.as_bytes()), false)?;
+    let gate = Gate::enter(membership::digest(job.as_bytes()), false, settings.join_timeout)?;
+    let directory = gate.runtime_dir();
     let (file, mut key) =
         (Unshared::new(directory.open("key")?), fresh_key().map_err(io::Error::other)?);
     if (&*file).read_exact(&mut key.0).is_err() {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use graywire_engine::{GroupId, Request};
+use graywire_store::Notice;
 use graywire_wire::{LinkFault, Time};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use parking_lot::Mutex;
@@ -29,6 +30,7 @@ pub enum DriverInput {
     /// An entry of the log that is the engine's.
     Entry(Vec<u8>),
     Arrival(Process, Contact),
+    Store(Notice),
     Neighbour(Link),
     NeighbourExit(Process),
     /// A liveness connection closed, and whether after a goodbye.

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use graywire_engine::{Cause, Engine, Event, GroupId, NicMap};
+use graywire_store::Notice;
 use graywire_wire::{Rank, Time, Verdict};
 use serde_json::{Value, json};
 use tracing::Level;
@@ -136,6 +137,24 @@ impl Log {
         let mut fields = vec![("cause", json!(reason))];
         fields.extend(panic.origin.as_ref().map(|origin| ("at", json!(origin))));
         self.say(Level::ERROR, "breakdown", fields);
+    }
+
+    pub fn follow_store(&self, notice: &Notice, engine: &Engine) {
+        match notice {
+            Notice::Refilled(count) => {
+                let cause =
+                    "the store came back with an old or empty disk, and was given what it had lost";
+                self.say(
+                    Level::WARN,
+                    "store-refilled",
+                    vec![("entries", json!(count)), ("cause", json!(cause))],
+                );
+            }
+            Notice::Impaired(cause) if engine.speaks_for(GroupId::WORLD, None) => {
+                self.say(Level::ERROR, "store-impaired", vec![("cause", json!(cause))]);
+            }
+            _ => {}
+        }
     }
 
     fn say(&self, level: Level, event: &str, mut fields: Fields) {

@@ -23,6 +23,7 @@ use crate::flight::Recorder;
 use crate::fork::{ProcessLocal, Unshared};
 use crate::join::bootstrap::Bootstrap;
 use crate::join::membership::{self, JobMembership, RankInfo};
+use crate::join::place::{self, Place};
 use crate::join::{self, Contact, Process};
 use crate::net::interface::{self, Interface};
 use crate::net::socket::DatagramSocket;
@@ -79,30 +80,22 @@ impl Driver {
         }
         let (ports, control_socket) = Ports::open(&settings)?;
         settings.policy = ports.rank_info.policy;
-        let (member, driver_cell) =
-            (Registration::claim(settings, &ports.rank_info)?, DriverCell::default());
+        let (bootstrap, driver_cell) = (Bootstrap::find(&settings)?, DriverCell::default());
+        (settings.key, settings.store) = (Some(bootstrap.key), Some(bootstrap.store.clone()));
         let interfaces = ports.interfaces.iter().map(|own| own.name.clone()).collect();
-        let control = answers::open(
-            control_socket,
-            &member.settings,
-            &member.bootstrap,
-            interfaces,
-            driver_cell.clone(),
-        )?;
-        let (store, Settings { rank, join_timeout, fabric, .. }) =
-            (member.store.clone(), member.settings.clone());
-        let (map, membership) = match fabric {
-            Some(attachment) => {
-                join::check_build(&store, rank, join_timeout)?;
-                (Map::of_fabric(attachment, &ports.rank_info, rank)?, None)
+        let control =
+            answers::open(control_socket, &settings, &bootstrap, interfaces, driver_cell.clone())?;
+        let Place { own, membership, store, inbox } =
+            Place::take(&settings, &bootstrap, &ports.rank_info)?;
+        let Settings { rank, join_timeout, fabric, .. } = settings;
+        let map = match (&membership, fabric) {
+            (Some(membership), _) => {
+                ports.pin(membership, rank);
+                Map::of_membership(membership, rank)
             }
-            None => {
-                let membership =
-                    JobMembership::agree(&store, rank, &ports.rank_info, join_timeout)?;
-                ports.pin(&membership, rank);
-                (Map::of_membership(&membership, rank), Some(membership))
-            }
+            (None, attachment) => Map::of_fabric(attachment, &ports.rank_info, rank)?,
         };
+        let member = Registration { settings, own, inbox, store: store.clone(), bootstrap };
         let monitor_peer = monitor_peer_of(rank, map.nics.ranks());
         // The fabric's launcher has made a key for this run already, and its switches hold it.
         let secret = member.bootstrap.key;
@@ -223,10 +216,13 @@ impl Ports {
 }
 
 impl Map {
-    fn of_fabric(attachment: Attachment, rank_info: &RankInfo, rank: Rank) -> Result<Self, Error> {
-        let fabric = attachment
-            .network
-            .fabric
+    fn of_fabric(
+        attachment: Option<Attachment>,
+        rank_info: &RankInfo,
+        rank: Rank,
+    ) -> Result<Self, Error> {
+        let (attachment, fabric) = attachment
+            .and_then(|it| Some((it, it.network.fabric?)))
             .ok_or(Error::Settings("the fabric has no topology".into()))?;
         let layout = Layout::uniform(fabric.servers, fabric.nics, fabric.servers_per_leaf);
         Ok(Self {
@@ -259,17 +255,6 @@ impl Map {
 }
 
 impl Registration {
-    fn claim(mut settings: Settings, rank_info: &RankInfo) -> Result<Self, Error> {
-        let bootstrap = Bootstrap::find(&settings)?;
-        (settings.key, settings.store) = (Some(bootstrap.key), Some(bootstrap.store.clone()));
-        let inbox = Arc::new(DriverInbox::new().during("making an eventfd")?);
-        let store = Arc::new(follow_log(&bootstrap.store, bootstrap.key, inbox.clone())?);
-        let own = join::identity::check_launch(&store, &settings)
-            .and_then(|()| join::claim(&store, settings.rank, rank_info, settings.join_timeout));
-        let own = own.map_err(|error| bootstrap.explain(error))?;
-        Ok(Self { settings, own, inbox, store, bootstrap })
-    }
-
     fn assemble(
         self,
         ports: Ports,
@@ -307,7 +292,7 @@ impl Registration {
         let watch = Monitor::start(watched, inbox.clone()).during("starting the watch's thread")?;
         // Not before now, so that a process that is refused has ended no epoch.
         if incarnation > 0 {
-            join::announce(&store, own, ports.rank_info.contact)?;
+            place::announce(&store, own, ports.rank_info)?;
         }
 
         let frame_bytes = network.frame_bytes;
@@ -361,15 +346,6 @@ impl Registration {
             spin,
         })
     }
-}
-
-fn follow_log(address: &str, key: Key, inbox: Arc<DriverInbox>) -> Result<Client, Error> {
-    let on_entry = move |value: Vec<u8>| match join::arrival(&value) {
-        Some((process, contact)) => inbox.post(DriverInput::Arrival(process, contact)),
-        None => inbox.post(DriverInput::Entry(value)),
-    };
-    Client::connect(address, key, Box::new(on_entry))
-        .map_err(|error| Error::Settings(error.to_string()))
 }
 
 /// The rank in the same place of the next server, to which `rank` keeps a liveness connection.

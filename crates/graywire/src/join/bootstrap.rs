@@ -1,29 +1,24 @@
 //! The key and the store of a job that was given none.
 //!
-//! The ranks on the master's machine share a [`RuntimeDir`] that is private to the user. The first of a
+//! The ranks on the master's machine share a [directory](super::runtime_dir) that is private to the user. The first of a
 //! new job leaves the key there and starts the [store daemon](super::store_daemon). Any of them
 //! starts another if that one dies, so no rank is special.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
-use std::os::unix::fs::FileExt;
-use std::sync::Arc;
 use std::time::Instant;
 
 use graywire_store::Client;
 use graywire_wire::{Key, Rank};
 
 use super::Process;
-use super::identity::{hold_rank, job_name};
-use super::runtime_dir::{Gate, RuntimeDir, patiently, private_root};
-use super::store_daemon::DaemonArgs;
+use super::identity::job_name;
+use super::lease::Lease;
 use crate::error::During;
-use crate::fork::Unshared;
 use crate::net::interface::resolve;
 use crate::tuning::{LINGER, PATIENCE, POLL_INTERVAL};
-use crate::{Error, Settings, fresh_key};
+use crate::{Error, Settings};
 
 /// A job's key and store, however they came about.
 pub struct Bootstrap {
@@ -31,23 +26,13 @@ pub struct Bootstrap {
     pub store: String,
     /// Whether ranks on other machines rely on a store on the master.
     is_spread: bool,
-    dir_lease: Option<DirLease>,
-}
-
-/// This rank's share in the job's directory.
-struct DirLease {
-    runtime_dir: RuntimeDir,
-    /// This rank restarts the store daemon only while it has this, which must thus go before the lease.
-    _duty: Arc<()>,
-    _rank: Option<Unshared<File>>,
-    presence: Unshared<File>,
-    _lease: Unshared<File>,
+    lease: Option<Lease>,
 }
 
 impl Bootstrap {
     pub fn find(settings: &Settings) -> Result<Self, Error> {
         if let (Some(key), Some(store)) = (settings.key, settings.store.clone()) {
-            return Ok(Self { key, store, is_spread: false, dir_lease: None });
+            return Ok(Self { key, store, is_spread: false, lease: None });
         }
         let mut address = resolve((settings.master.as_str(), 0))?;
         let is_spread = !address.ip().is_loopback();
@@ -58,7 +43,7 @@ impl Bootstrap {
             let is_master = TcpListener::bind(address).is_ok();
             address.set_port(settings.master_port.wrapping_add(1));
             if !is_master {
-                return Ok(Self { key, store: address.to_string(), is_spread, dir_lease: None });
+                return Ok(Self { key, store: address.to_string(), is_spread, lease: None });
             }
         }
         let (name, began) = (job_name(settings), Instant::now());
@@ -79,55 +64,29 @@ impl Bootstrap {
     fn take_lease(
         settings: &Settings,
         name: u64,
-        mut address: SocketAddr,
+        address: SocketAddr,
         is_spread: bool,
     ) -> io::Result<Self> {
-        let gate = Gate::enter(&private_root()?)?;
-        let runtime_dir = gate.runtime_dir(name, is_spread)?;
-        let presence = Unshared::new(runtime_dir.open("key")?);
-        let lease = Unshared::new(runtime_dir.open("lease")?);
-        patiently(|| lease.lock_shared())?;
-        let daemon_args = |address| DaemonArgs { runtime_dir: runtime_dir.clone(), address };
-        let is_first = presence.try_lock().is_ok();
-        let rank = hold_rank(&runtime_dir, settings, is_first)?;
-        // A job that spans machines may live on at the others, and finds its log as it left it.
-        if is_first {
-            let key = settings.key.map_or_else(fresh_key, Ok).map_err(io::Error::other)?;
-            presence.write_all_at(&key.0, 0)?;
-            if settings.store.is_none() {
-                address = daemon_args(address).start()?;
-            }
-            presence.write_all_at(&address.port().to_le_bytes(), 16)?;
-        }
-        presence.lock_shared()?;
-        let (mut key, mut port, duty) = (Key([0; 16]), [0; 2], Arc::new(()));
-        presence.read_exact_at(&mut key.0, 0)?;
-        presence.read_exact_at(&mut port, 16)?;
-        address.set_port(u16::from_le_bytes(port));
-        if settings.store.is_none() {
-            daemon_args(address).stand_by(Arc::downgrade(&duty))?;
-        }
-        let store = settings.store.clone().unwrap_or_else(|| address.to_string());
-        let dir_lease = DirLease { runtime_dir, _duty: duty, _rank: rank, presence, _lease: lease };
-        Ok(Self { key, store, is_spread, dir_lease: Some(dir_lease) })
+        let lease = Lease::take(settings, name, address, is_spread)?;
+        let store = settings.store.clone().unwrap_or_else(|| lease.address.to_string());
+        Ok(Self { key: lease.key, store, is_spread, lease: Some(lease) })
     }
 
     /// Adds to a failure to reach the store what it takes to reach this one.
     pub fn explain(&self, error: Error) -> Error {
         match error {
-            Error::Start(what) if self.is_spread && self.dir_lease.is_none() => {
-                Error::Start(format!(
-                    "{what}; the ranks on MASTER_ADDR serve the store, so either rank 0 has not started, \
+            Error::Start(what) if self.is_spread && self.lease.is_none() => Error::Start(format!(
+                "{what}; the ranks on MASTER_ADDR serve the store, so either rank 0 has not started, \
                  or TCP to {} is blocked",
-                    self.store
-                ))
-            }
+                self.store
+            )),
             error => error,
         }
     }
 
     /// Leaves as a process that has held a rank, and may be replaced.
     pub fn close(&mut self, store: &Client, process: Process, size: u32) {
+        store.retire();
         if self.is_spread {
             let _ = store.claim(&format!("closed/{}", process.entry()), &[], LINGER);
         }
@@ -139,16 +98,9 @@ impl Bootstrap {
         if self.is_spread {
             let _ = store.claim(&format!("left/{rank}"), &[], LINGER);
         }
-        let Some(dir_lease) = &self.dir_lease else { return };
-        let as_last = || {
-            let gate = dir_lease.runtime_dir.gate().ok()?;
-            // A failed attempt gives up the shared lock too, so that one of several leavers succeeds.
-            dir_lease.presence.try_lock().is_ok().then_some(gate)
-        };
+        let Some(lease) = &self.lease else { return };
         if self.is_spread {
-            // Every job of this user's starts by the gate, so it is not held while others are awaited.
-            let is_last = as_last().is_some_and(|_gate| dir_lease.presence.lock_shared().is_ok());
-            if !is_last || store.wait_all("left/", size as usize, LINGER).is_err() {
+            if !lease.is_last() || store.wait_all("left/", size as usize, LINGER).is_err() {
                 return;
             }
             // Every rank has left at some time, but may have been replaced since.
@@ -156,9 +108,7 @@ impl Bootstrap {
                 return;
             }
         }
-        if let Some(gate) = as_last() {
-            dir_lease.runtime_dir.remove(&gate);
-        }
+        lease.remove_if_last();
     }
 }
 
@@ -185,7 +135,9 @@ fn wait_for_latest_processes(store: &Client) -> Option<()> {
 
 #[cfg(test)]
 mod tests {
+    use super::super::runtime_dir::Gate;
     use super::*;
+    use crate::fresh_key;
 
     /// With the gate held, the other rank would leave only after this one had given up on it.
     #[test]
@@ -194,7 +146,8 @@ mod tests {
         let mut here =
             Bootstrap::take_lease(&settings, job_name(&settings), ([127, 0, 0, 1], 0).into(), true)
                 .unwrap();
-        let runtime_dir = here.dir_lease.as_ref().unwrap().runtime_dir.clone();
+        let runtime_dir =
+            Gate::enter(job_name(&settings), true, PATIENCE).unwrap().runtime_dir().clone();
         let [ours, theirs] =
             [(); 2].map(|()| Client::connect(&here.store, here.key, Box::new(drop)).unwrap());
         let patience = std::time::Duration::from_secs(60);
@@ -202,7 +155,7 @@ mod tests {
             scope.spawn(|| here.leave(&ours, 0, 2));
             theirs.wait("left/0", patience).unwrap();
             std::thread::sleep(LINGER / 20);
-            let _gate = runtime_dir.gate().unwrap();
+            let _gate = runtime_dir.gate(patience).unwrap();
             theirs.claim("left/1", &[], patience).unwrap();
         });
         assert!(runtime_dir.open("key").is_err(), "the job's files are still there");

@@ -22,6 +22,9 @@ use crate::fork::Unshared;
 use crate::settings::{DEFAULT_PORT, RANK_NAMES};
 use crate::{Error, Settings};
 
+/// The directory entry that names the launch.
+pub const LAUNCH: &str = "launch";
+
 /// How many times this process has joined a job of each name, as each rank, with no key. To join
 /// again is to start a new job, even while the last one's other ranks are still leaving.
 static JOINS: Mutex<BTreeMap<(String, Rank), u32>> = Mutex::new(BTreeMap::new());
@@ -45,7 +48,7 @@ pub fn job_name(settings: &Settings) -> u64 {
 /// Refuses a job that has this process's key, but came of another launch.
 pub fn check_launch(store: &Client, settings: &Settings) -> Result<(), Error> {
     let Some(own) = &settings.launch else { return Ok(()) };
-    let first = store.claim("launch", own.as_bytes(), settings.join_timeout);
+    let first = store.claim(LAUNCH, own.as_bytes(), settings.join_timeout);
     match String::from_utf8_lossy(&first.during("claiming a rank")?) {
         first if first == *own => Ok(()),
         first => Err(Error::Settings(format!(

@@ -26,6 +26,7 @@ pub const LINK_DELAY: Duration = Duration::from_micros(25);
 /// A socket must hold this many full frames, so that several senders can have some in flight.
 pub const MIN_QUEUE_FRAMES: usize = 16;
 
+pub const ROSTER: &str = "roster";
 /// Rank 0's word on who did not arrive. It begins as the membership's name does, so that one wait covers both.
 const ABSENCE: &str = "roster-absence";
 
@@ -48,6 +49,12 @@ pub struct RankInfo {
     pub policy: Policy,
 }
 
+impl RankInfo {
+    fn mark(&self) -> u32 {
+        digest(&self.nonce) as u32
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct JobMembership {
     /// Rank 0's nonce, which no other run has had.
@@ -62,6 +69,8 @@ pub struct JobMembership {
 
 #[derive(Serialize, Deserialize)]
 struct RankSlot {
+    /// Of its first process's nonce.
+    mark: u32,
     contact: Contact,
     machine: u32,
     server: u32,
@@ -91,56 +100,61 @@ pub fn digest(bytes: &[u8]) -> u64 {
 }
 
 impl JobMembership {
-    /// Waits for the job's membership, making it if need be, and checks that `rank_info` fits in.
+    /// Waits for the job's entry, making it if need be.
     pub fn agree(
         store: &Client,
         rank: Rank,
-        rank_info: &RankInfo,
+        size: u32,
         timeout: Duration,
-    ) -> Result<Self, Error> {
-        let value = if rank == 0 {
-            let entries = store.wait_all("member/0/", rank_info.size as usize, timeout);
-            if entries.is_err()
-                && let Some(absence) =
-                    absence::describe(store, "member/0/", rank_info.size, timeout)
-            {
-                // The store may end with this process, and the others could then name nobody.
-                let _ = store.claim(ABSENCE, absence.as_bytes(), PATIENCE);
-                return Err(Error::Start(absence));
+    ) -> Result<Vec<u8>, Error> {
+        if rank != 0 {
+            return Self::wait(store, size, timeout);
+        }
+        // A store that has been refilled has the entry, but not the claims of processes that are gone.
+        let entries = store.wait_all_or("member/0/", size as usize, ROSTER, timeout);
+        if entries.is_err()
+            && let Some(absence) = absence::describe(store, "member/0/", size, timeout)
+        {
+            // The store may end with this process, and the others could then name nobody.
+            let _ = store.claim(ABSENCE, absence.as_bytes(), PATIENCE);
+            return Err(Error::Start(absence));
+        }
+        let mut rank_infos = BTreeMap::new();
+        for (name, value) in entries.during("waiting for the other ranks")? {
+            if name == ROSTER {
+                return Ok(value);
             }
-            let mut rank_infos = BTreeMap::new();
-            for (name, value) in entries.during("waiting for the other ranks")? {
-                let rank = name.rsplit('/').next().unwrap_or_default().parse::<Rank>();
-                let rank = rank.during("reading the directory")?;
-                rank_infos
-                    .insert(rank, decode::<RankInfo>(&value, &format!("rank {rank}"), "rank 0"));
-            }
-            let rank_infos: Result<Vec<_>, _> = rank_infos.into_values().collect();
-            store
-                .claim(
-                    "roster",
-                    &encode(&rank_infos.and_then(|rank_infos| Self::of(&rank_infos)))?,
-                    timeout,
-                )
-                .during("waiting for the other ranks")?
-        } else {
-            Self::wait(store, rank_info.size, timeout)?
-        };
-        let membership = decode::<Result<Self, String>>(&value, "the job", &format!("rank {rank}"));
+            let rank = name.rsplit('/').next().unwrap_or_default().parse::<Rank>();
+            let rank = rank.during("reading the directory")?;
+            rank_infos.insert(rank, decode::<RankInfo>(&value, &format!("rank {rank}"), "rank 0"));
+        }
+        let rank_infos: Result<Vec<_>, _> = rank_infos.into_values().collect();
+        let roster = encode(&rank_infos.and_then(|rank_infos| Self::of(&rank_infos)))?;
+        store.claim(ROSTER, &roster, timeout).during("waiting for the other ranks")
+    }
+
+    /// Reads the job's entry, and checks that `rank_info` fits in.
+    pub fn read(roster: &[u8], rank: Rank, rank_info: &RankInfo) -> Result<Self, Error> {
+        let membership = decode::<Result<Self, String>>(roster, "the job", &format!("rank {rank}"));
         membership
             .and_then(|membership| membership?.admit(rank, rank_info))
             .map_err(Error::Settings)
     }
 
+    /// Whether the job began with this very process as `rank`.
+    pub fn lists(&self, rank: Rank, rank_info: &RankInfo) -> bool {
+        self.slots[rank as usize].mark == rank_info.mark()
+    }
+
     /// Waits for rank 0's entry. It goes on waiting if rank 0 gives up, since that may be started again.
     fn wait(store: &Client, size: u32, timeout: Duration) -> Result<Vec<u8>, Error> {
         let began = Instant::now();
-        let (entries, mut told) = (store.wait_all("roster", 1, timeout), None);
+        let (entries, mut told) = (store.wait_all(ROSTER, 1, timeout), None);
         let roster = entries.and_then(|entries| {
             let mut entries = BTreeMap::from_iter(entries);
             told = entries.remove(ABSENCE).map(|it| String::from_utf8_lossy(&it).into_owned());
             let rest = timeout.saturating_sub(began.elapsed());
-            entries.remove("roster").map_or_else(|| store.wait("roster", rest), Ok)
+            entries.remove(ROSTER).map_or_else(|| store.wait(ROSTER, rest), Ok)
         });
         roster.or_else(|error| {
             match told.or_else(|| absence::describe(store, "member/0/", size, timeout)) {
@@ -163,6 +177,7 @@ impl JobMembership {
         }
         let (mut machines, mut servers) = (BTreeMap::new(), BTreeMap::new());
         let slots = rank_infos.iter().map(|rank_info| RankSlot {
+            mark: rank_info.mark(),
             contact: rank_info.contact.clone(),
             machine: number(&mut machines, rank_info.machine),
             server: number(&mut servers, rank_info.server),

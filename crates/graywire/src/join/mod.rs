@@ -10,7 +10,9 @@ pub mod absence;
 pub mod bootstrap;
 mod build;
 pub mod identity;
+mod lease;
 pub mod membership;
+pub mod place;
 pub mod runtime_dir;
 pub mod spawn;
 pub mod store_daemon;
@@ -28,9 +30,6 @@ use crate::error::During;
 pub use build::{OWN as BUILD, decode, encode};
 pub use membership::Contact;
 use membership::RankInfo;
-
-/// Sets the driver's entries apart from the engine's.
-const ARRIVAL: &[u8] = b"graywire arrival";
 
 /// One of the processes that have held a rank.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -59,22 +58,8 @@ impl Process {
     }
 }
 
-/// Becomes the next process to hold `rank`.
-pub fn claim(
-    store: &Client,
-    rank: Rank,
-    rank_info: &RankInfo,
-    timeout: Duration,
-) -> Result<Process, Error> {
-    let (value, mut process) = (encode(rank_info)?, Process { rank, incarnation: 0 });
-    while store.claim(&process.entry(), &value, timeout).during("claiming a rank")? != value {
-        process.incarnation += 1;
-    }
-    Ok(process)
-}
-
 /// Refuses a job of another build on the emulated fabric, which has no membership to do that.
-pub fn check_build(store: &Client, rank: Rank, timeout: Duration) -> Result<(), Error> {
+fn check_build(store: &Client, rank: Rank, timeout: Duration) -> Result<(), Error> {
     let first = store.claim("build", &encode(&())?, timeout).during("comparing builds")?;
     decode(&first, "the job", &format!("rank {rank}")).map_err(Error::Settings)
 }
@@ -102,17 +87,4 @@ pub fn control_addresses(
     };
     let processes: BTreeMap<_, _> = entries.iter().filter_map(read).collect();
     Ok(processes.into_iter().map(|(process, address)| (process.rank, address)).collect())
-}
-
-/// Tells the job where a replacement is.
-pub fn announce(store: &Client, process: Process, contact: Contact) -> Result<(), Error> {
-    let name = format!("arrival/{}/{}", process.rank, process.incarnation);
-    let body = postcard::to_allocvec(&(process, contact)).during("writing to the store")?;
-    store.append(name, [ARRIVAL, &body].concat());
-    Ok(())
-}
-
-/// What [`announce`] wrote, if that is what this entry of the log is.
-pub fn arrival(entry: &[u8]) -> Option<(Process, Contact)> {
-    postcard::from_bytes(entry.strip_prefix(ARRIVAL)?).ok()
 }

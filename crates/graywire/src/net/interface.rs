@@ -61,6 +61,11 @@ pub fn choose(settings: &Settings) -> Result<(Vec<Interface>, usize), Error> {
     Ok((interfaces, names.iter().position(|name| *name == own).unwrap_or(0)))
 }
 
+/// The addresses of all the interfaces in the settings' list.
+pub fn rails(settings: &Settings) -> Vec<IpAddr> {
+    settings.interfaces.iter().filter_map(|name| Some(find(name).ok()?.address)).collect()
+}
+
 fn find(wanted: &str) -> Result<Interface, Error> {
     let address = wanted.parse::<IpAddr>().ok();
     let found = all().into_iter().find_map(|interface| match address {

@@ -3,8 +3,8 @@
 //!
 //! ```text
 //! client:  its nonce
-//! server:  its nonce | the store's identity | tag of all three
-//! client:  another tag of all three
+//! server:  its nonce | tag of both nonces
+//! client:  another tag of both
 //! either:  length: u32 | message | tag of its direction, its number and itself      (repeated)
 //! ```
 //!
@@ -21,7 +21,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
-use super::{Identity, invalid, random};
+use super::{invalid, random};
 use crate::MAX_ENTRY_BYTES;
 
 /// Entries are added to a message until it holds this much.
@@ -29,35 +29,26 @@ pub const FULL_BYTES: usize = 64 << 10;
 const MAX_MESSAGE_BYTES: usize = MAX_ENTRY_BYTES + 2 * FULL_BYTES;
 
 /// Proves the key to a server, which must prove it first.
-pub async fn greet(
-    mut stream: TcpStream,
-    key: Key,
-) -> io::Result<(ChannelReader, ChannelWriter, Identity)> {
-    let (ours, mut theirs, mut identity) = (random()?, [0; 16], [0; 16]);
+pub async fn greet(mut stream: TcpStream, key: Key) -> io::Result<(ChannelReader, ChannelWriter)> {
+    let (ours, mut theirs) = (random()?, [0; 16]);
     stream.write_all(&ours).await?;
     stream.read_exact(&mut theirs).await?;
-    stream.read_exact(&mut identity).await?;
-    let transcript = [ours, theirs, identity].concat();
+    let transcript = [ours, theirs].concat();
     let [up, down] = CipherState::both(key, &transcript);
     if stream.read_u64_le().await? != down.proof() {
         return Err(invalid("it is not this job's store: the keys differ"));
     }
     stream.write_u64_le(up.proof()).await?;
-    let (reader, writer) = split(stream, down, up);
-    Ok((reader, writer, identity))
+    Ok(split(stream, down, up))
 }
 
 /// Answers [`greet`].
-pub async fn admit(
-    mut stream: TcpStream,
-    key: Key,
-    identity: Identity,
-) -> io::Result<(ChannelReader, ChannelWriter)> {
+pub async fn admit(mut stream: TcpStream, key: Key) -> io::Result<(ChannelReader, ChannelWriter)> {
     let (ours, mut theirs) = (random()?, [0; 16]);
     stream.read_exact(&mut theirs).await?;
-    let transcript = [theirs, ours, identity].concat();
+    let transcript = [theirs, ours].concat();
     let [up, down] = CipherState::both(key, &transcript);
-    stream.write_all(&[&ours[..], &identity, &down.proof().to_le_bytes()].concat()).await?;
+    stream.write_all(&[&ours[..], &down.proof().to_le_bytes()].concat()).await?;
     if stream.read_u64_le().await? != up.proof() {
         return Err(invalid("the client does not hold the job's key"));
     }

@@ -1,6 +1,6 @@
 //! The client's end of a connection to the embedded store.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
@@ -14,21 +14,8 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::{JoinHandle, spawn_local};
 
 use super::channel::{self, ChannelReader, ChannelWriter};
-use super::{Identity, WireReply, WireRequest, invalid};
-use crate::backend::{Backend, StoreEntry};
-
-pub struct ClientContext {
-    key: Key,
-    /// The first store met. One that has lost its file could decide differently what that one had
-    /// decided already, so no other is accepted.
-    identity: OnceCell<Identity>,
-}
-
-impl From<Key> for ClientContext {
-    fn from(key: Key) -> Self {
-        Self { key, identity: OnceCell::new() }
-    }
-}
+use super::{WireReply, WireRequest, invalid};
+use crate::backend::{Backend, Batch, Cursor, Purpose, Status, StoreEntry};
 
 /// Where the replies to each open request go. It is emptied when the connection fails.
 type Waiting = RefCell<BTreeMap<u64, UnboundedSender<WireReply>>>;
@@ -85,13 +72,10 @@ impl EmbeddedConnection {
 }
 
 impl Backend for EmbeddedConnection {
-    type Context = ClientContext;
+    type Context = Key;
 
-    async fn open(stream: TcpStream, _: &str, context: Rc<ClientContext>) -> io::Result<Self> {
-        let (reader, writer, identity) = channel::greet(stream, context.key).await?;
-        if *context.identity.get_or_init(|| identity) != identity {
-            return Err(invalid("the store has lost its file, and with it the job's history"));
-        }
+    async fn open(stream: TcpStream, _: &str, key: Rc<Key>) -> io::Result<Self> {
+        let (reader, writer) = channel::greet(stream, *key).await?;
         let (requests, queued) = unbounded_channel();
         let waiting = Rc::<Waiting>::default();
         let shared = waiting.clone();
@@ -103,19 +87,29 @@ impl Backend for EmbeddedConnection {
         Ok(Self { requests, requests_made: Cell::new(0), waiting, pump })
     }
 
-    async fn ping(&self) -> io::Result<()> {
-        self.send(WireRequest::Ping)?.reply().await.map(drop)
+    async fn ping(&self) -> io::Result<Status> {
+        match self.send(WireRequest::Ping)?.reply().await? {
+            WireReply::Pong(status) => Ok(status),
+            _ => Err(invalid("a ping was answered as something else")),
+        }
     }
 
-    async fn put(&self, entry: &StoreEntry) -> io::Result<Bytes> {
-        match self.send(WireRequest::Put(entry.clone()))?.reply().await? {
+    async fn tag_of(&self, key: &str) -> io::Result<Option<u64>> {
+        match self.send(WireRequest::TagOf(key.into()))?.reply().await? {
+            WireReply::Tag(tag) => Ok(tag),
+            _ => Err(invalid("a lookup was answered as something else")),
+        }
+    }
+
+    async fn put(&self, entry: &StoreEntry, purpose: Purpose) -> io::Result<Bytes> {
+        match self.send(WireRequest::Put(entry.clone(), purpose))?.reply().await? {
             WireReply::Stored(value) => Ok(value),
             _ => Err(invalid("a put was answered as something else")),
         }
     }
 
-    async fn put_some(&self, entries: &[StoreEntry]) -> io::Result<usize> {
-        let sent = entries.iter().map(|entry| self.send(WireRequest::Put(entry.clone())));
+    async fn put_some(&self, entries: &[StoreEntry], purpose: Purpose) -> io::Result<usize> {
+        let sent = entries.iter().map(|entry| self.send(WireRequest::Put(entry.clone(), purpose)));
         for mut exchange in sent.collect::<io::Result<Vec<_>>>()? {
             exchange.reply().await?;
         }
@@ -125,14 +119,16 @@ impl Backend for EmbeddedConnection {
     async fn watch(
         &self,
         prefix: &str,
-        after: u64,
-        mut sink: impl FnMut(u64, Vec<StoreEntry>) -> ControlFlow<()>,
+        after: Cursor,
+        mut sink: impl FnMut(Batch) -> ControlFlow<()>,
     ) -> io::Result<()> {
         let mut exchange = self.send(WireRequest::Watch { prefix: prefix.into(), after })?;
         let mut batch = Vec::new();
-        while let WireReply::Entries { entries, reached } = exchange.reply().await? {
+        while let WireReply::Entries { entries, end } = exchange.reply().await? {
             batch.extend(entries);
-            if reached.is_some_and(|reached| sink(reached, std::mem::take(&mut batch)).is_break()) {
+            let Some((is_from_start, reached)) = end else { continue };
+            let entries = std::mem::take(&mut batch);
+            if sink(Batch { entries, is_from_start, reached }).is_break() {
                 return Ok(());
             }
         }

@@ -1,28 +1,34 @@
-//! The embedded store's write-ahead log, which is its only file: its identity, then its entries in order.
+//! The embedded store's write-ahead log, which is its only file: a title, then its entries in order.
 //!
 //! ```text
 //! record:  length: u32 | body | tag of the record's offset and body
 //! ```
 //!
-//! A crash can leave the last batch in any state. Nobody has heard of that batch, so recovery keeps
-//! the records up to the first bad one and cuts off the rest.
+//! A crash can leave the last batch in any state, so recovery keeps the records up to the first bad one and
+//! cuts off the rest. But a good record after a bad one is taken for damage, and the file is refused.
 
 use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::io::{self, Read, Seek};
+use std::os::unix::fs::FileExt;
 
 use graywire_wire::Key;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 
-use super::{Identity, invalid, random};
 use crate::backend::StoreEntry;
+use crate::{Error, MAX_ENTRY_BYTES};
 
-const FIRST_RECORD_BYTES: usize = 4 + size_of::<Identity>() + 8;
+/// Its tag shows whose file it is.
+const TITLE: &str = "a graywire store";
+/// A record's length and tag.
+const FRAME_BYTES: usize = 4 + 8;
 
 pub struct Journal {
     file: File,
     key: Key,
+    /// How much of the file is known to be good.
     length: u64,
+    /// The records that are to follow that.
+    unwritten: Vec<u8>,
     syncs: bool,
 }
 
@@ -32,49 +38,60 @@ impl Journal {
         mut file: File,
         key: Key,
         syncs: bool,
-    ) -> io::Result<(Self, Identity, Vec<StoreEntry>)> {
+    ) -> Result<(Self, Vec<StoreEntry>), Error> {
         let mut bytes = Vec::new();
         if file.metadata()?.len() > 0 {
             file.rewind()?;
             file.read_to_end(&mut bytes)?;
         }
-        let mut journal = Self { file, key, length: 0, syncs };
-        let identity = journal.read(&bytes);
-        if identity.is_none() && bytes.len() > FIRST_RECORD_BYTES {
-            return Err(invalid("the store's file belongs to another job, or is not a store's"));
+        let (mut length, mut entries) = (0, Vec::new());
+        while let Some(body) = record_at(key, &bytes, length) {
+            if length > 0 {
+                entries.push(postcard::from_bytes(body).map_err(|_| Error::BadFile("is damaged"))?);
+            }
+            length += FRAME_BYTES + body.len();
         }
-        let entries = std::iter::from_fn(|| journal.read(&bytes)).collect();
-        journal.file.set_len(journal.length)?;
-        journal.file.seek(SeekFrom::Start(journal.length))?;
-        let fresh = [random()?];
-        // Even with nothing to add this syncs, which the last process may have died before doing.
-        journal.append(if identity.is_some() { &[] } else { &fresh[..] })?;
-        Ok((journal, identity.unwrap_or(fresh[0]), entries))
-    }
-
-    /// Writes `records`, and if it syncs, waits until they would survive a loss of power.
-    pub fn append(&mut self, records: &[impl Serialize]) -> io::Result<()> {
-        let mut bytes = Vec::new();
-        for record in records {
-            let body = postcard::to_stdvec(record).map_err(io::Error::other)?;
-            let tag = self.tag(self.length + bytes.len() as u64, &body);
-            bytes.extend([&(body.len() as u32).to_le_bytes()[..], &body, &tag].concat());
+        if (length..bytes.len()).any(|offset| record_at(key, &bytes, offset).is_some()) {
+            return Err(Error::BadFile("is damaged: it has a good record after a bad one"));
+        } else if length == 0 && bytes.len() > FRAME_BYTES + 1 + TITLE.len() {
+            return Err(Error::BadFile("belongs to another job, or is not a store's"));
         }
-        self.file.write_all(&bytes)?;
-        self.length += bytes.len() as u64;
-        if self.syncs { self.file.sync_data() } else { Ok(()) }
+        file.set_len(length as u64)?;
+        let mut journal = Self { file, key, length: length as u64, unwritten: Vec::new(), syncs };
+        if length == 0 {
+            journal.push(&TITLE)?;
+        }
+        Ok((journal, entries))
     }
 
-    fn read<T: DeserializeOwned>(&mut self, file: &[u8]) -> Option<T> {
-        let (length, rest) = file.get(self.length as usize..)?.split_first_chunk()?;
-        let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-        rest.first_chunk().filter(|&tag| *tag == self.tag(self.length, body))?;
-        let record = postcard::from_bytes(body).ok()?;
-        self.length += (4 + body.len() + 8) as u64;
-        Some(record)
+    /// Adds a record to those that the next [`flush`](Self::flush) writes.
+    pub fn push(&mut self, record: &impl Serialize) -> io::Result<()> {
+        let body = postcard::to_stdvec(record).map_err(io::Error::other)?;
+        let tag = tag(self.key, self.length + self.unwritten.len() as u64, &body);
+        self.unwritten.extend([&(body.len() as u32).to_le_bytes()[..], &body, &tag].concat());
+        Ok(())
     }
 
-    fn tag(&self, offset: u64, body: &[u8]) -> [u8; 8] {
-        self.key.tag("store record", &[&offset.to_le_bytes(), body]).to_le_bytes()
+    /// Writes the new records, and if it syncs, waits until they would survive a loss of power. After a
+    /// failure, the next call writes them all again.
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.file.write_all_at(&self.unwritten, self.length)?;
+        if self.syncs {
+            self.file.sync_data()?;
+        }
+        self.length += std::mem::take(&mut self.unwritten).len() as u64;
+        Ok(())
     }
+}
+
+/// The body of the record at `offset`, if there is a good one.
+fn record_at(key: Key, file: &[u8], offset: usize) -> Option<&[u8]> {
+    let (length, rest) = file.get(offset..)?.split_first_chunk()?;
+    let length = Some(u32::from_le_bytes(*length) as usize).filter(|&it| it < 2 * MAX_ENTRY_BYTES);
+    let (body, rest) = rest.split_at_checked(length?)?;
+    (*rest.first_chunk()? == tag(key, offset as u64, body)).then_some(body)
+}
+
+fn tag(key: Key, offset: u64, body: &[u8]) -> [u8; 8] {
+    key.tag("store record", &[&offset.to_le_bytes(), body]).to_le_bytes()
 }

@@ -2,28 +2,31 @@
 
 mod channel;
 mod connection;
+mod disk;
 mod journal;
+mod listener;
 mod server;
+mod service;
+mod table;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use connection::EmbeddedConnection;
-pub use server::Server;
+pub use server::{Options, Server};
+pub use service::Census;
 
-use crate::backend::StoreEntry;
-
-/// Tells one history from another. It is drawn when a store's file is begun.
-type Identity = [u8; 16];
+use crate::backend::{Cursor, Purpose, Status, StoreEntry};
 
 /// Every request travels with a number of the client's choosing, which its replies repeat.
 #[derive(Serialize, Deserialize)]
 enum WireRequest {
     Ping,
-    Put(StoreEntry),
+    TagOf(String),
+    Put(StoreEntry, Purpose),
     Watch {
         prefix: String,
-        after: u64,
+        after: Cursor,
     },
     /// Ends the watch that has this number.
     Cancel,
@@ -31,12 +34,13 @@ enum WireRequest {
 
 #[derive(Serialize, Deserialize)]
 enum WireReply {
-    Pong,
+    Pong(Status),
+    Tag(Option<u64>),
     Stored(Bytes),
-    /// Part of a watch's batch. The last part says what position the batch reaches.
+    /// Part of a watch's batch. The last part says whether it is from the start, and where it reaches.
     Entries {
         entries: Vec<StoreEntry>,
-        reached: Option<u64>,
+        end: Option<(bool, Cursor)>,
     },
 }
 

@@ -22,12 +22,18 @@ pub struct RangeRequest {
     pub key: Bytes,
     #[prost(bytes = "bytes", tag = "2")]
     pub range_end: Bytes,
-    #[prost(uint64, tag = "12")]
-    pub min_create_revision: u64,
+}
+
+#[derive(Clone, Message)]
+pub struct ResponseHeader {
+    #[prost(uint64, tag = "1")]
+    pub cluster_id: u64,
 }
 
 #[derive(Clone, Message)]
 pub struct RangeResponse {
+    #[prost(message, optional, tag = "1")]
+    pub header: Option<ResponseHeader>,
     #[prost(message, repeated, tag = "2")]
     pub kvs: Vec<KeyValue>,
 }
@@ -55,6 +61,8 @@ pub struct RequestOp {
     pub range: Option<RangeRequest>,
     #[prost(message, optional, tag = "2")]
     pub put: Option<PutRequest>,
+    #[prost(message, optional, tag = "4")]
+    pub txn: Option<TxnRequest>,
 }
 
 #[derive(Clone, Message)]

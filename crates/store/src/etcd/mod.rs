@@ -1,49 +1,63 @@
 //! The store as one prefix of an etcd cluster. A write is a transaction that puts a key if it is absent.
 //!
-//! A job's keys lie under `graywire/ID/`, where the ID is derived from the job's key. An entry's
-//! position is the revision that created it. Nothing is read from etcd's history, so compaction does
-//! no harm; and nothing is deleted, which is left to whoever ends the job.
+//! A job's keys lie under `graywire/ID/`, where the ID is derived from the job's key. Entries are ordered by
+//! the revision that created them, and then by the first byte of the value, which is their place in their
+//! transaction. Nothing is read from etcd's history, so compaction does no harm; and nothing is deleted, which
+//! is left to whoever ends the job.
 
 mod channel;
 mod messages;
 
+use std::cell::RefCell;
+use std::collections::HashSet;
 use std::io;
 use std::ops::ControlFlow;
 use std::rc::Rc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use graywire_wire::Key;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::backend::{Backend, StoreEntry};
+use crate::MAX_ENTRY_BYTES;
+use crate::backend::{Backend, Batch, Cursor, Purpose, Status, StoreEntry};
+use crate::seal::tag_of;
 pub use channel::Credentials;
 use channel::{Channel, explain};
 use messages::*;
 
 /// A member forwards a write to its leader, and if that has just died says nothing for seven seconds.
-/// So a write is repeated after this long, and then after twice as long.
-const PUT_PATIENCE: Duration = Duration::from_millis(500);
+/// So a write is repeated this often, and the first answer counts.
+const PUT_INTERVAL: Duration = Duration::from_millis(250);
+/// The most entries in one transaction. By default etcd takes 128 operations, nested ones included.
+const MOST_PUTS: usize = 64;
 
 /// What a job's connections have in common.
 pub struct Root {
     /// What all of the job's keys begin with.
     prefix: String,
     credentials: Credentials,
+    /// The cluster to which connections are open.
+    cluster: RefCell<Weak<u64>>,
 }
 
 impl Root {
     /// Fails at once for credentials that cannot be read.
     pub fn new(key: Key, credentials: Credentials) -> io::Result<Self> {
         credentials.tls()?;
-        Ok(Self { prefix: format!("graywire/{:016x}/", key.tag("store root", &[])), credentials })
+        let prefix = format!("graywire/{:016x}/", key.tag("store root", &[]));
+        Ok(Self { prefix, credentials, cluster: RefCell::default() })
     }
 }
 
 pub struct EtcdConnection {
     channel: Channel,
     root: Rc<Root>,
+    cluster: Arc<u64>,
 }
 
 impl EtcdConnection {
@@ -51,73 +65,110 @@ impl EtcdConnection {
         format!("{}{key}", self.root.prefix).into()
     }
 
-    /// The entries among `pairs` that were created beyond `cursor`, in order. Moves `cursor` past them.
-    fn fresh(&self, mut pairs: Vec<KeyValue>, cursor: &mut u64) -> Vec<StoreEntry> {
-        pairs.retain(|pair| pair.create_revision > *cursor);
-        pairs.sort_by_key(|pair| pair.create_revision);
-        *cursor = pairs.last().map_or(*cursor, |pair| pair.create_revision);
+    /// The entries among `pairs` that were created beyond `revision`, in order. Moves `revision` past them.
+    fn fresh(&self, mut pairs: Vec<KeyValue>, revision: &mut u64) -> Vec<StoreEntry> {
+        pairs.retain(|pair| pair.create_revision > *revision);
+        pairs.sort_by_key(|pair| (pair.create_revision, pair.value.first().copied()));
+        *revision = pairs.last().map_or(*revision, |pair| pair.create_revision);
         let entry = |pair: KeyValue| {
             let key = str::from_utf8(&pair.key).ok()?.strip_prefix(&self.root.prefix)?.into();
-            Some(StoreEntry { key, value: pair.value })
+            Some(StoreEntry { key, value: value_of(pair) })
         };
         pairs.into_iter().filter_map(entry).collect()
     }
+
+    /// A read is linearizable, so a member that is cut off from its peers cannot answer it.
+    async fn get(&self, key: &str) -> io::Result<RangeResponse> {
+        let request = RangeRequest { key: self.path(key), ..Default::default() };
+        self.channel.call("KV/Range", request).await
+    }
+
+    fn put_if_absent(&self, entry: &StoreEntry, place: u8) -> TxnRequest {
+        let key = self.path(&entry.key);
+        let put = PutRequest { key: key.clone(), value: [&[place], &*entry.value].concat().into() };
+        TxnRequest {
+            compare: vec![Compare { key, version: Some(0) }],
+            success: vec![RequestOp { put: Some(put), ..Default::default() }],
+            failure: Vec::new(),
+        }
+    }
+
+    async fn commit(&self, request: TxnRequest) -> io::Result<TxnResponse> {
+        let mut attempts = FuturesUnordered::new();
+        loop {
+            attempts.push(self.channel.call("KV/Txn", request.clone()));
+            if let Ok(Some(response)) = timeout(PUT_INTERVAL, attempts.next()).await {
+                return response;
+            }
+        }
+    }
+}
+
+fn value_of(pair: KeyValue) -> Bytes {
+    pair.value.slice(pair.value.len().min(1)..)
 }
 
 impl Backend for EtcdConnection {
     type Context = Root;
 
     async fn open(stream: TcpStream, member: &str, root: Rc<Root>) -> io::Result<Self> {
-        let connection =
-            Self { channel: Channel::open(stream, member, &root.credentials).await?, root };
-        connection.ping().await?;
+        let channel = Channel::open(stream, member, &root.credentials).await?;
+        let mut connection = Self { channel, root: root.clone(), cluster: Arc::default() };
+        let id = connection.get("").await?.header.map_or(0, |header| header.cluster_id);
+        connection.cluster = root.cluster.borrow().upgrade().unwrap_or_else(|| Arc::new(id));
+        if *connection.cluster != id {
+            return Err(io::Error::other("it is of another cluster than the other members given"));
+        }
+        root.cluster.replace(Arc::downgrade(&connection.cluster));
         Ok(connection)
     }
 
-    /// A read is linearizable, so a member that is cut off from its peers cannot answer it.
-    async fn ping(&self) -> io::Result<()> {
-        let request = RangeRequest { key: self.path(""), ..Default::default() };
-        self.channel.call::<RangeResponse>("KV/Range", request).await.map(drop)
+    async fn ping(&self) -> io::Result<Status> {
+        self.get("").await.map(|_| Status::default())
     }
 
-    async fn put(&self, entry: &StoreEntry) -> io::Result<Bytes> {
-        let key = self.path(&entry.key);
-        let put = PutRequest { key: key.clone(), value: entry.value.clone() };
-        let get = RangeRequest { key: key.clone(), ..Default::default() };
-        let request = TxnRequest {
-            compare: vec![Compare { key, version: Some(0) }],
-            success: vec![RequestOp { put: Some(put), range: None }],
-            failure: vec![RequestOp { put: None, range: Some(get) }],
-        };
-        let mut patience = PUT_PATIENCE;
-        let mut response: TxnResponse = loop {
-            match timeout(patience, self.channel.call("KV/Txn", request.clone())).await {
-                Ok(response) => break response?,
-                Err(_) => patience *= 2,
-            }
-        };
+    async fn tag_of(&self, key: &str) -> io::Result<Option<u64>> {
+        Ok(self.get(key).await?.kvs.first().map(|pair| tag_of(&pair.value)))
+    }
+
+    async fn put(&self, entry: &StoreEntry, _: Purpose) -> io::Result<Bytes> {
+        let get = RangeRequest { key: self.path(&entry.key), ..Default::default() };
+        let failure = vec![RequestOp { range: Some(get), ..Default::default() }];
+        let mut response =
+            self.commit(TxnRequest { failure, ..self.put_if_absent(entry, 0) }).await?;
         if response.succeeded {
             return Ok(entry.value.clone());
         }
         let stored = response.responses.pop().and_then(|op| op.range?.kvs.pop());
-        Ok(stored.ok_or_else(|| io::Error::other("a key is taken, yet has no value"))?.value)
+        stored.map(value_of).ok_or_else(|| io::Error::other("a key is taken, yet has no value"))
     }
 
-    /// One at a time, since keys that are written together share a revision and so have no order.
-    async fn put_some(&self, entries: &[StoreEntry]) -> io::Result<usize> {
-        let Some(first) = entries.first() else {
-            return Ok(0);
-        };
-        self.put(first).await.map(|_| 1)
+    /// One transaction, with another inside it for each entry. It may not name a key twice.
+    async fn put_some(&self, entries: &[StoreEntry], _: Purpose) -> io::Result<usize> {
+        let (mut success, mut keys, mut bytes, mut count) = (Vec::new(), HashSet::new(), 0, 0);
+        for entry in entries.iter().take(MOST_PUTS) {
+            bytes += 2 * entry.key.len() + entry.value.len();
+            if count > 0 && bytes > MAX_ENTRY_BYTES {
+                break;
+            }
+            if keys.insert(&entry.key) {
+                let txn = Some(self.put_if_absent(entry, count));
+                success.push(RequestOp { txn, ..Default::default() });
+            }
+            count += 1;
+        }
+        self.commit(TxnRequest { success, ..Default::default() }).await.map(|_| count.into())
     }
 
-    /// Watches from the present, and only then reads the past. A watch that starts in the past would
+    /// Always from the start, since a revision says nothing of the history that led to it.
+    ///
+    /// It watches from the present, and only then reads the past. A watch that starts in the past would
     /// wait for etcd's catch-up loop, which takes 512 watchers every 100 ms.
     async fn watch(
         &self,
         prefix: &str,
-        mut after: u64,
-        mut sink: impl FnMut(u64, Vec<StoreEntry>) -> ControlFlow<()>,
+        _: Cursor,
+        mut sink: impl FnMut(Batch) -> ControlFlow<()>,
     ) -> io::Result<()> {
         let key = self.path(prefix);
         // No UTF-8 contains this byte.
@@ -131,14 +182,18 @@ impl Backend for EtcdConnection {
             _ => Err(io::Error::other("etcd ended the watch")),
         };
         let _created = next_events().await?;
-        let past = RangeRequest { key, range_end, min_create_revision: after.saturating_add(1) };
+        let past = RangeRequest { key, range_end };
         let mut pairs = self.channel.call::<RangeResponse>("KV/Range", past).await?.kvs;
+        let (mut revision, mut is_from_start) = (0, true);
         loop {
-            let batch = self.fresh(pairs, &mut after);
-            if sink(after, batch).is_break() {
+            let entries = self.fresh(pairs, &mut revision);
+            if sink(Batch { entries, is_from_start, reached: Cursor::default() }).is_break() {
                 return Ok(());
             }
-            pairs = next_events().await?.collect();
+            (pairs, is_from_start) = (next_events().await?.collect(), false);
+            if pairs.iter().any(|pair| pair.create_revision == 0) {
+                return Err(io::Error::other("some of the job's keys have been deleted"));
+            }
         }
     }
 }

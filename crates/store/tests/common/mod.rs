@@ -3,15 +3,15 @@
 #![allow(dead_code, reason = "each test program uses its own part")]
 
 use std::fs::File;
-use std::io::{Read, Write};
+use std::io::{Read, Seek, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::process::{Child, Command, Stdio};
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Condvar, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use graywire_store::{Client, Server};
+use graywire_store::{Client, Notice, Options, Server};
 use graywire_wire::Key;
 use tempfile::TempDir;
 
@@ -36,6 +36,10 @@ pub trait Store {
     fn address_of(&self, members: &[SocketAddr]) -> String;
     /// Ends the process that orders writes, and starts it again.
     fn crash(&mut self);
+    /// Restarts the store, and keeps a copy of its disk.
+    fn back_up(&mut self);
+    /// Ends the store, and starts it again from the last copy, or with nothing if there is none.
+    fn forget(&mut self);
 
     fn address(&self) -> String {
         self.address_of(&self.members())
@@ -46,14 +50,36 @@ pub struct Embedded {
     pub address: SocketAddr,
     pub file: File,
     pub server: Option<Server>,
+    pub options: Options,
+    backup: Vec<u8>,
 }
 
 impl Embedded {
     pub fn start() -> Option<Self> {
         let file = tempfile::tempfile().unwrap();
-        let mut store = Self { address: free_address(), file, server: None };
+        // What has been read is then in the file, however busy the machine.
+        let options =
+            Options { disk_patience: FOREVER, grace: Duration::ZERO, ..Options::default() };
+        let mut store =
+            Self { address: free_address(), file, server: None, options, backup: Vec::new() };
         store.crash();
         Some(store)
+    }
+
+    /// Ends the server, and reads its file.
+    pub fn contents(&mut self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.server = None;
+        self.file.rewind().unwrap();
+        self.file.read_to_end(&mut bytes).unwrap();
+        bytes
+    }
+
+    pub fn restart_from(&mut self, bytes: &[u8]) {
+        self.server = None;
+        self.file = tempfile::tempfile().unwrap();
+        self.file.write_all(bytes).unwrap();
+        self.crash();
     }
 }
 
@@ -69,8 +95,20 @@ impl Store for Embedded {
     fn crash(&mut self) {
         self.server = None;
         // A child that another test is starting holds a copy of the listener until it has exec'd.
-        let start = || Server::start(self.address, KEY, self.file.try_clone().unwrap()).ok();
+        let start = || {
+            let (file, options) = (self.file.try_clone().unwrap(), self.options.clone());
+            Server::start_with(self.address, KEY, file, options).ok()
+        };
         self.server = Some(eventually(start));
+    }
+
+    fn back_up(&mut self) {
+        self.backup = self.contents();
+        self.crash();
+    }
+
+    fn forget(&mut self) {
+        self.restart_from(&self.backup.clone());
     }
 }
 
@@ -148,6 +186,16 @@ impl Etcd {
         self.processes[member].wait().unwrap();
     }
 
+    fn restart_after(&mut self, script: &str) {
+        (0..3).for_each(|member| self.kill(member));
+        let mut shell = Command::new("sh");
+        assert!(
+            shell.args(["-c", script]).current_dir(&self.directory).status().unwrap().success()
+        );
+        self.processes = (0..3).map(|member| self.spawn(member)).collect();
+        self.leader();
+    }
+
     pub fn pause(&self, member: usize) {
         use rustix::process::{Pid, Signal, kill_process};
         kill_process(Pid::from_child(&self.processes[member]), Signal::STOP).unwrap();
@@ -169,6 +217,16 @@ impl Store for Etcd {
         self.kill(leader);
         self.processes[leader] = self.spawn(leader);
     }
+
+    fn back_up(&mut self) {
+        self.restart_after("mkdir -p backup && cp -a --sparse=always m?.etcd backup");
+    }
+
+    fn forget(&mut self) {
+        self.restart_after(
+            "rm -r m?.etcd && if [ -d backup ]; then cp -a --sparse=always backup/* .; fi",
+        );
+    }
 }
 
 impl Drop for Etcd {
@@ -183,6 +241,7 @@ type Log = Vec<(Vec<u8>, Instant)>;
 pub struct Member {
     pub client: Client,
     log: Arc<(Mutex<Log>, Condvar)>,
+    pub notices: Arc<Mutex<Vec<Notice>>>,
 }
 
 impl Member {
@@ -193,7 +252,25 @@ impl Member {
             shared.0.lock().unwrap().push((entry, Instant::now()));
             shared.1.notify_all();
         };
-        Self { client: Client::connect(address, KEY, Box::new(on_entry)).unwrap(), log }
+        Self {
+            client: Client::connect(address, KEY, Box::new(on_entry)).unwrap(),
+            log,
+            notices: Arc::default(),
+        }
+    }
+
+    /// Joins the run of this name, and keeps its history.
+    pub fn keep(address: &str, run: &str) -> Self {
+        let member = Self::join(address);
+        let (charter, notices) =
+            (member.client.claim("run", run.as_bytes(), FOREVER).unwrap(), member.notices.clone());
+        let on_notice = move |notice| notices.lock().unwrap().push(notice);
+        member.client.keep(&[("run", &charter)], Box::new(on_notice)).unwrap();
+        member
+    }
+
+    pub fn await_notice(&self, is_wanted: impl Fn(&Notice) -> bool) {
+        eventually(|| self.notices.lock().unwrap().iter().any(&is_wanted).then_some(()));
     }
 
     /// Appends an entry whose value is its name.
@@ -225,16 +302,18 @@ pub struct Relay {
     pub address: SocketAddr,
     pub heard: Arc<Mutex<Vec<u8>>>,
     era: Arc<AtomicUsize>,
+    /// While this is set, new connections are closed at once.
+    is_shut: Arc<AtomicBool>,
 }
 
 impl Relay {
     pub fn to(member: SocketAddr) -> Self {
         let listener = listener();
-        let (heard, era) = Default::default();
-        let relay = Self { address: listener.local_addr().unwrap(), heard, era };
-        let (heard, era) = (relay.heard.clone(), relay.era.clone());
+        let (heard, era, is_shut) = Default::default();
+        let relay = Self { address: listener.local_addr().unwrap(), heard, era, is_shut };
+        let (heard, era, is_shut) = (relay.heard.clone(), relay.era.clone(), relay.is_shut.clone());
         thread::spawn(move || {
-            for client in listener.incoming().flatten() {
+            for client in listener.incoming().flatten().filter(|_| !is_shut.load(SeqCst)) {
                 let Ok(store) = TcpStream::connect(member) else {
                     continue;
                 };
@@ -243,6 +322,16 @@ impl Relay {
             }
         });
         relay
+    }
+
+    /// Keeps clients away until [`reopen`](Self::reopen).
+    pub fn cut(&self) {
+        self.is_shut.store(true, SeqCst);
+        self.black_hole();
+    }
+
+    pub fn reopen(&self) {
+        self.is_shut.store(false, SeqCst);
     }
 
     /// Makes every present connection swallow its bytes for good, without closing.

@@ -1,0 +1,177 @@
+//! A rank's share in its job's [`RuntimeDir`], and with it the duty to keep the job's store running.
+
+use std::fs::File;
+use std::io;
+use std::net::SocketAddr;
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use graywire_wire::Key;
+use parking_lot::Mutex;
+
+use super::identity::hold_rank;
+use super::runtime_dir::{Gate, RuntimeDir, is_removed, lock_within, patiently};
+use super::spawn;
+use super::store_daemon::DaemonArgs;
+use crate::fork::Unshared;
+use crate::net::interface;
+use crate::tuning::{LINGER, PATIENCE, POLL_INTERVAL};
+use crate::{Settings, fresh_key};
+
+/// How long a store daemon may take to start again, on a machine that is busy and must first load Python.
+const RESTART_PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Lease {
+    pub key: Key,
+    /// Where the store listens.
+    pub address: SocketAddr,
+    /// This rank restarts the store daemon only while it has this.
+    locks: Arc<Mutex<Locks>>,
+}
+
+struct Locks {
+    runtime_dir: RuntimeDir,
+    rank: Option<Unshared<File>>,
+    presence: Unshared<File>,
+    lease: Unshared<File>,
+    has_left: bool,
+}
+
+/// What it takes to make the job's directory.
+struct Terms {
+    settings: Settings,
+    name: u64,
+    is_spread: bool,
+    address: SocketAddr,
+}
+
+impl Lease {
+    /// The first rank to do this on its machine chooses the key, and starts the store at `address`.
+    pub fn take(
+        settings: &Settings,
+        name: u64,
+        address: SocketAddr,
+        is_spread: bool,
+    ) -> io::Result<Self> {
+        spawn::refuse_recursion()?;
+        let terms = Terms { settings: settings.clone(), name, is_spread, address };
+        let (locks, key, address) = terms.take(settings.key)?;
+        let locks = Arc::new(Mutex::new(locks));
+        if settings.store.is_none() {
+            let (terms, duty) = (Terms { address, ..terms }, Arc::downgrade(&locks));
+            let thread = std::thread::Builder::new().name("graywire-heir".into());
+            thread.spawn(move || terms.stand_by(key, &duty))?;
+        }
+        Ok(Self { key, address, locks })
+    }
+
+    /// Gives up the duty, and says whether no other rank is left on this machine.
+    pub fn is_last(&self) -> bool {
+        let mut locks = self.locks.lock();
+        locks.leave().is_some_and(|_gate| locks.presence.try_lock_shared().is_ok())
+    }
+
+    /// Gives up the duty, and removes the job's files unless another rank is left on this machine.
+    pub fn remove_if_last(&self) {
+        if let Some(gate) = self.locks.lock().leave() {
+            gate.remove();
+        }
+    }
+}
+
+impl Locks {
+    /// Returns the gate if this rank is the last.
+    fn leave(&mut self) -> Option<Gate> {
+        self.has_left = true;
+        let gate = self.runtime_dir.gate(LINGER).ok().filter(|_| !is_removed(&self.presence))?;
+        // A failed attempt gives up the shared lock too, so that one of several leavers succeeds.
+        self.presence.try_lock().is_ok().then_some(gate)
+    }
+}
+
+impl Terms {
+    fn take(&self, key: Option<Key>) -> io::Result<(Locks, Key, SocketAddr)> {
+        let (Self { settings, name, is_spread, .. }, mut address) = (self, self.address);
+        let gate = Gate::enter(*name, *is_spread, settings.join_timeout)?;
+        let runtime_dir = gate.runtime_dir().clone();
+        let lease = Unshared::new(runtime_dir.open("lease")?);
+        lock_within(settings.join_timeout, || lease.try_lock_shared())?;
+        let presence = Unshared::new(runtime_dir.open("key")?);
+        let is_first = presence.try_lock().is_ok();
+        let rank = hold_rank(&runtime_dir, settings, is_first)?;
+        // A job that spans machines may live on at the others, and finds its log as it left it.
+        if is_first {
+            let key = key.map_or_else(fresh_key, Ok).map_err(io::Error::other)?;
+            presence.write_all_at(&key.0, 0)?;
+            if settings.store.is_none() {
+                let args = DaemonArgs { is_back: true, ..self.daemon_args(&runtime_dir) };
+                address = args.start(settings.join_timeout)?;
+            }
+            presence.write_all_at(&address.port().to_le_bytes(), 16)?;
+        }
+        presence.try_lock_shared()?;
+        let (mut key, mut port) = (Key([0; 16]), [0; 2]);
+        presence.read_exact_at(&mut key.0, 0)?;
+        presence.read_exact_at(&mut port, 16)?;
+        address.set_port(u16::from_le_bytes(port));
+        Ok((Locks { runtime_dir, rank, presence, lease, has_left: false }, key, address))
+    }
+
+    fn daemon_args(&self, runtime_dir: &RuntimeDir) -> DaemonArgs {
+        let rails = if self.is_spread { interface::rails(&self.settings) } else { Vec::new() };
+        let (address, size) = (self.address, self.settings.size);
+        DaemonArgs { runtime_dir: runtime_dir.clone(), address, rails, size, is_back: false }
+    }
+
+    /// Starts another store daemon whenever there is none, for as long as `duty` lives. Every rank of the
+    /// machine does so, since any of them may be paused. A wait for a lock cannot be called off, so
+    /// the thread may outlast the rank's membership, until the store daemon ends.
+    fn stand_by(&self, key: Key, duty: &Weak<Mutex<Locks>>) {
+        let mut pause = POLL_INTERVAL;
+        while let Some((runtime_dir, _)) = look(duty) {
+            let began = Instant::now();
+            if let Ok(log) = runtime_dir.find("log").map(Unshared::new) {
+                let _ = patiently(|| log.lock_shared());
+            }
+            // A store that fails as soon as it is started is started ever less often.
+            pause =
+                if began.elapsed() > PATIENCE { POLL_INTERVAL } else { PATIENCE.min(2 * pause) };
+            if let Err(error) = self.restart(key, duty) {
+                tracing::warn!(%error, "the job's store could not be started again");
+            }
+            std::thread::sleep(pause);
+        }
+    }
+
+    /// If the job's files have been removed, as by a cleaner of `/tmp`, it makes them again first. The ranks
+    /// then give the store back its log.
+    fn restart(&self, key: Key, duty: &Weak<Mutex<Locks>>) -> io::Result<()> {
+        let Some((runtime_dir, is_swept)) = look(duty) else {
+            return Ok(());
+        };
+        if !is_swept {
+            return self.daemon_args(&runtime_dir).start(RESTART_PATIENCE).map(drop);
+        }
+        if let Some(locks) = duty.upgrade() {
+            locks.lock().rank = None;
+        }
+        let (fresh, found, address) = self.take(Some(key))?;
+        if (found, address) != (key, self.address) {
+            return Err(io::Error::other("another job has taken the name of its directory"));
+        }
+        if let Some(locks) = duty.upgrade() {
+            let mut locks = locks.lock();
+            *locks = Locks { has_left: locks.has_left, ..fresh };
+        }
+        Ok(())
+    }
+}
+
+/// While the rank is on duty, its job's directory, and whether the rank's files have been removed from it.
+fn look(duty: &Weak<Mutex<Locks>>) -> Option<(RuntimeDir, bool)> {
+    let locks = duty.upgrade()?;
+    let locks = locks.lock();
+    let is_swept = is_removed(&locks.presence) || is_removed(&locks.lease);
+    (!locks.has_left).then(|| (locks.runtime_dir.clone(), is_swept))
+}

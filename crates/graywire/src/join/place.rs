@@ -1,0 +1,138 @@
+//! Takes a rank, and an incarnation that no other process has had, even from a store that has lost its past.
+//!
+//! A free claim is not enough, since the claims of dead processes are not given back to such a store. The
+//! membership names each rank's first process, and the log announces the others, and those are given back.
+
+use std::sync::{Arc, OnceLock};
+
+use graywire_store::{Client, Notice};
+use graywire_wire::Rank;
+
+use super::bootstrap::Bootstrap;
+use super::identity::{LAUNCH, check_launch};
+use super::membership::{JobMembership, ROSTER, RankInfo};
+use super::{Contact, Process, check_build, encode};
+use crate::driver::{DriverInbox, DriverInput};
+use crate::error::During;
+use crate::{Error, Settings};
+
+/// Sets the driver's entries apart from the engine's.
+const ARRIVAL: &[u8] = b"graywire arrival";
+
+/// A process's place in its job.
+pub struct Place {
+    pub own: Process,
+    /// `None` on the emulated fabric.
+    pub membership: Option<JobMembership>,
+    pub store: Arc<Client>,
+    /// Where the log's entries arrive.
+    pub inbox: Arc<DriverInbox>,
+}
+
+impl Place {
+    /// If the store loses anything meanwhile, it may have been the last job's, so this begins again.
+    pub fn take(
+        settings: &Settings,
+        bootstrap: &Bootstrap,
+        rank_info: &RankInfo,
+    ) -> Result<Self, Error> {
+        loop {
+            let inbox = Arc::new(DriverInbox::new().during("making an eventfd")?);
+            let identity = Arc::new(OnceLock::new());
+            let on_entry = sorter(inbox.clone(), identity.clone(), rank_info.nonce);
+            let store = Client::connect(&bootstrap.store, bootstrap.key, Box::new(on_entry));
+            let store = Arc::new(store.map_err(|error| Error::Settings(error.to_string()))?);
+            match enter(&store, settings, bootstrap, rank_info, inbox.clone()) {
+                Ok((own, membership)) => {
+                    identity.get_or_init(|| own);
+                    return Ok(Self { own, membership, store, inbox });
+                }
+                Err(_) if store.has_lapsed() => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
+fn enter(
+    store: &Client,
+    settings: &Settings,
+    bootstrap: &Bootstrap,
+    rank_info: &RankInfo,
+    inbox: Arc<DriverInbox>,
+) -> Result<(Process, Option<JobMembership>), Error> {
+    let Settings { rank, size, join_timeout, .. } = *settings;
+    let claim = |incarnation| claim(store, settings, Process { rank, incarnation }, rank_info);
+    let own = check_launch(store, settings).and_then(|()| claim(0));
+    let mut own = own.map_err(|error| bootstrap.explain(error))?;
+    let roster = match settings.fabric {
+        Some(_) => check_build(store, rank, join_timeout).map(|()| None)?,
+        None => Some(JobMembership::agree(store, rank, size, join_timeout)?),
+    };
+    let membership =
+        roster.as_ref().map(|it| JobMembership::read(it, rank, rank_info)).transpose()?;
+    if own.incarnation > 0 || membership.as_ref().is_some_and(|it| !it.lists(rank, rank_info)) {
+        let entries = store.logged(&arrivals(rank), join_timeout).during("claiming a rank")?;
+        let announced = entries.iter().filter_map(|(_, entry)| Some(arrival(entry)?.0.incarnation));
+        let taken = Vec::from_iter(announced.chain([0]));
+        if taken.contains(&own.incarnation) {
+            own = claim(taken.into_iter().max().unwrap_or(0).saturating_add(1))?;
+        }
+    }
+    let launch = settings.launch.as_ref().map(|it| (LAUNCH, it.as_bytes()));
+    let charter =
+        Vec::from_iter(launch.into_iter().chain(roster.as_deref().map(|it| (ROSTER, it))));
+    let on_notice = move |notice: Notice| inbox.post(DriverInput::Store(notice));
+    store.keep(&charter, Box::new(on_notice)).during("claiming a rank")?;
+    Ok((own, membership))
+}
+
+/// Claims the first incarnation from that of `process` on that is free.
+fn claim(
+    store: &Client,
+    settings: &Settings,
+    mut process: Process,
+    rank_info: &RankInfo,
+) -> Result<Process, Error> {
+    let (value, timeout) = (encode(rank_info)?, settings.join_timeout);
+    while store.claim(&process.entry(), &value, timeout).during("claiming a rank")? != value {
+        process.incarnation += 1;
+    }
+    Ok(process)
+}
+
+/// Posts the log's entries for the process `own`, which has `nonce`.
+fn sorter(
+    inbox: Arc<DriverInbox>,
+    own: Arc<OnceLock<Process>>,
+    nonce: [u8; 16],
+) -> impl FnMut(Vec<u8>) {
+    move |entry| {
+        inbox.post(match arrival(&entry) {
+            // The store had lost that process, and all who knew of it were away until now.
+            Some((process, _, theirs)) if own.get() == Some(&process) && theirs != nonce => {
+                DriverInput::Broken("another process has had this rank and incarnation".into())
+            }
+            Some((process, contact, _)) => DriverInput::Arrival(process, contact),
+            None => DriverInput::Entry(entry),
+        })
+    }
+}
+
+/// What the names of a rank's announcements begin with.
+fn arrivals(rank: Rank) -> String {
+    format!("arrival/{rank}/")
+}
+
+/// Tells the job where a replacement is.
+pub fn announce(store: &Client, process: Process, rank_info: RankInfo) -> Result<(), Error> {
+    let name = format!("{}{}", arrivals(process.rank), process.incarnation);
+    let body = postcard::to_allocvec(&(process, rank_info.contact, rank_info.nonce));
+    store.append(name, [ARRIVAL, &body.during("writing to the store")?].concat());
+    Ok(())
+}
+
+/// What [`announce`] wrote, if that is what this entry of the log is.
+fn arrival(entry: &[u8]) -> Option<(Process, Contact, [u8; 16])> {
+    postcard::from_bytes(entry.strip_prefix(ARRIVAL)?).ok()
+}
