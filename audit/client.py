@@ -266,14 +266,14 @@ class Client:
             self.log.write("send", began=began, **about, **end)
             body.fill(SCRIBBLE)  # A send that has returned has copied it.
             if end["outcome"] != "ok":
-                return end["outcome"] == "timed out"
+                return False
         for tag in [*reversed(range(len(messages.SIZES)))] * 2:
             out, began = np.full(messages.SIZES[tag], SCRIBBLE, np.int64), now()
             end = outcome_of(partial(self.comm.receive, out, source, tag), graywire.TimedOut)
             end |= {"began": began, "at": now(), "intact": bool((out == SCRIBBLE).all())}
             self.log.write("receive", source=source, tag=tag, digest=workload.digest((out,)), **end)
             if end["outcome"] != "ok":
-                return end["outcome"] == "timed out"
+                return False
         return True
 
     def overlap(

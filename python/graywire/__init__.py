@@ -18,7 +18,15 @@ from graywire import _native
 from graywire._buffer import Buffer
 from graywire._calls import Op
 from graywire._communicator import Communicator, Handle, init
-from graywire._errors import Fenced, FencedCall, GraywireError, StepFailed, Superseded, TimedOut
+from graywire._errors import (
+    Fenced,
+    FencedCall,
+    GraywireError,
+    StepFailed,
+    StreamBroken,
+    Superseded,
+    TimedOut,
+)
 
 __version__ = _native.VERSION
 
@@ -46,6 +54,7 @@ __all__ = [
     "Handle",
     "Op",
     "StepFailed",
+    "StreamBroken",
     "Superseded",
     "TimedOut",
     "init",

@@ -70,4 +70,15 @@ class Superseded(GraywireError):
 
 
 class TimedOut(GraywireError):
-    """A recovery or a receive found no partner in time, or a wait reached its timeout."""
+    """A recovery, a send or a receive found no partner in time, or a wait reached its timeout.
+
+    A send or a receive that times out breaks its stream: see :class:`StreamBroken`.
+    """
+
+
+class StreamBroken(TimedOut):
+    """An earlier send or receive of this tag between these members timed out.
+
+    This one would take its place, so all such fail until every member has called
+    :meth:`Communicator.resync`, which discards the messages from before.
+    """

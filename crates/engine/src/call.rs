@@ -110,6 +110,8 @@ pub enum Request {
     Join,
     /// Joins, and counts this member as having made as many collectives as any other. It is for callers
     /// that go on from one place whatever each had reached, as by agreeing on the step.
+    ///
+    /// It discards the messages that were sent before it.
     Resync,
     /// A collective, with one outcome for all members. One that does not pass [`Call::check`] is counted
     /// like any other, and fails on them all.
@@ -124,7 +126,17 @@ pub enum Request {
         /// The message.
         buffers: Box<dyn Buffers>,
     },
-    /// Fills the output with the oldest message that matches.
+    /// Like `Send`, but it completes only once the message is whole in the receiver's process, or the communicator
+    /// has failed. So this process may then end in any way. If it times out, its message may still be received.
+    Deliver {
+        /// The receiver.
+        to: Member,
+        /// Matched against the receiver's.
+        tag: u32,
+        /// The message.
+        buffers: Box<dyn Buffers>,
+    },
+    /// Fills the output with the oldest message that matches. One of another size is left for the next receive.
     Receive {
         /// The sender, or `None` for anyone.
         from: Option<Member>,
@@ -141,6 +153,7 @@ impl Request {
             Self::Join | Self::Resync => None,
             Self::Collective(_, buffers)
             | Self::Send { buffers, .. }
+            | Self::Deliver { buffers, .. }
             | Self::Receive { buffers, .. } => Some(buffers),
         }
     }
@@ -184,9 +197,20 @@ pub struct FencedCall {
     pub committed: Option<bool>,
 }
 
+/// How far a rank's messages have got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    /// Each that was sent OK has reached its receiver's process, or a resync has discarded it.
+    Complete,
+    /// A send has not ended, or a message still has time to arrive.
+    UnderWay,
+    /// This rank had not confirmed one when its deadline passed or its process ended.
+    Failed(Rank),
+}
+
 /// Why a request did not succeed. Whatever the error, the caller's buffers are as they were.
 ///
-/// The last three come from a driver, and never from the engine.
+/// The last five come from a driver, and never from the engine.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum Error {
     /// The step failed, and succeeded on no rank. The communicator must recover, by joining again.
@@ -216,6 +240,12 @@ pub enum Error {
     /// A join, a send or a receive found no partner in time.
     #[error("timed out after {0:?}")]
     TimedOut(Duration),
+    /// An earlier send or receive of this tag between these members timed out, and this one would take its place.
+    #[error("a send or a receive with tag {tag} has timed out, and later ones fail until a resync")]
+    StreamBroken {
+        /// The tag.
+        tag: u32,
+    },
     /// The request made no sense, and was not started.
     #[error("invalid request: {0}")]
     Invalid(String),
@@ -232,6 +262,11 @@ pub enum Error {
     /// A process's first join timed out though every rank had started, so the network is the likely cause.
     #[error("{0}")]
     NotJoined(String),
+    /// The communicator has been closed, but this rank had not confirmed a message that was sent OK.
+    #[error(
+        "a message to rank {0} was not confirmed by its deadline or that rank's exit, and may be lost"
+    )]
+    Undelivered(Rank),
 }
 
 /// A rank, as an error names it.

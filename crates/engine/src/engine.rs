@@ -18,8 +18,8 @@ use crate::links::Links;
 use crate::message::{Message, MessageKind};
 use crate::processes::{ProcessStage, Processes};
 use crate::{
-    Append, Completion, Config, Detour, Error, Event, FailedRank, FencedCall, GroupId, Neighbours,
-    Request, Snapshot, Ticket,
+    Append, Completion, Config, Delivery, Detour, Error, Event, FailedRank, FencedCall, GroupId,
+    Neighbours, Request, Snapshot, Ticket,
 };
 
 /// One rank's whole protocol, as a state machine that opens no socket and reads no clock.
@@ -194,6 +194,31 @@ impl Engine {
         if let Some(group) = self.groups.get_mut(group) {
             group.fence(call);
         }
+    }
+
+    /// Lets a send or a receive last until `until` at most. With no `ticket`, that goes for all the communicator's,
+    /// and for its messages that have yet to arrive.
+    pub fn limit(&mut self, group: GroupId, ticket: Option<Ticket>, until: Time) {
+        self.groups.get_mut(group).into_iter().for_each(|it| it.limit(ticket, until));
+    }
+
+    /// Whether this send or receive would fail for want of a recovery. One whose message is here does not, nor does
+    /// one that members' orderly exits do not concern.
+    pub fn needs_recovery(&self, group: GroupId, request: &Request) -> bool {
+        self.groups.get(group).is_some_and(|it| it.needs_recovery(request))
+    }
+
+    /// How far the messages that this rank has sent have got. One that has no deadline has until `latest`.
+    pub fn delivery(&self, now: Time, latest: Time) -> Delivery {
+        let mut delivery = Delivery::Complete;
+        for (rank, deadline) in self.groups.active.values().flat_map(|it| it.undelivered()) {
+            let has_time = now < if deadline == Time::NEVER { latest } else { deadline };
+            if has_time && !self.has_exited(rank) && !self.is_superseded() {
+                return Delivery::UnderWay;
+            }
+            delivery = Delivery::Failed(rank);
+        }
+        delivery
     }
 
     /// Whether a result or a message is only partly in its caller's buffer.
@@ -491,7 +516,7 @@ impl Engine {
     /// Follows an exit or a replacement. `false` if the entry is out of date, and must be ignored.
     fn track_process(&mut self, entry: &LogEntry) -> bool {
         let (rank, incarnation, has_exited) = match *entry {
-            LogEntry::Exited { rank, incarnation } => (rank, incarnation, true),
+            LogEntry::Exited { rank, incarnation, .. } => (rank, incarnation, true),
             LogEntry::Replaced { rank, incarnation } => (rank, incarnation, false),
             LogEntry::LogRecord { .. } => return true,
         };

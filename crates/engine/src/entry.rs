@@ -23,7 +23,7 @@ pub struct Append {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum LogEntry {
-    Exited { rank: Rank, incarnation: u32 },
+    Exited { rank: Rank, incarnation: u32, orderly: bool },
     Replaced { rank: Rank, incarnation: u32 },
     LogRecord { group: GroupId, epoch: u32, floor: u64, by: Rank, log_record: LogRecord },
 }
@@ -124,7 +124,7 @@ impl LogEntry {
 
     fn name(&self) -> String {
         match self {
-            Self::Exited { rank, incarnation } => format!("exited/{rank}/{incarnation}"),
+            Self::Exited { rank, incarnation, .. } => format!("exited/{rank}/{incarnation}"),
             Self::Replaced { rank, incarnation } => format!("replaced/{rank}/{incarnation}"),
             Self::LogRecord { group: GroupId(group), epoch, floor, by, log_record } => {
                 format!("{group:x}/{epoch}/{floor}/{}", log_record.name(*by))

@@ -7,8 +7,6 @@
 
 use std::collections::BTreeMap;
 
-use graywire_wire::Time;
-
 use crate::GroupId;
 use crate::effects::Effects;
 use crate::entry::LogEntry;
@@ -74,9 +72,8 @@ impl Groups {
 
     /// Sets aside those that have nothing under way.
     pub fn compact(&mut self) {
-        let is_spare = |id: &GroupId, group: &mut Box<Group>| {
-            *id != GroupId::WORLD && group.next_wake() == Time::NEVER && group.has_sent_all()
-        };
+        let is_spare =
+            |id: &GroupId, group: &mut Box<Group>| *id != GroupId::WORLD && group.is_idle();
         for (id, group) in self.active.extract_if(.., is_spare) {
             if self.holders.contains_key(&id) {
                 self.idle.insert(id, group);

@@ -57,12 +57,8 @@ pub(crate) enum MessageKind {
         idle: Duration,
     },
     Replan(ReplanPhase),
-    /// The body is part of a message from one member to another.
-    Fragment(Fragment),
-    /// The sender's caller has received this many bytes of the receiver's messages, in all.
-    Taken(u64),
-    /// So many have reached the sender, whether or not its caller has received them.
-    Arrived(u64),
+    /// It is about sends and receives. Its epoch is the last that its sender had joined, and may have ended.
+    Stream(StreamMessage),
     /// Asks for a `Pong`, for the sake of a call with this deadline. It belongs to no communicator.
     Ping(Duration),
     /// The sender's NIC has been unreachable for so much of the last deadline.
@@ -93,12 +89,77 @@ pub(crate) enum ReplanPhase {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum StreamMessage {
+    /// The body is part of a message from one member to another.
+    Fragment(Fragment),
+    /// The sender's caller has received this many bytes of the receiver's messages, in all.
+    Taken(u64),
+    /// So many have reached the sender, and so many messages are whole, whether or not its caller has received them.
+    Arrived { bytes: u64, messages: u64 },
+    /// A receive waits for the send that made this request.
+    Clear { tag: u32, request: u32 },
+    /// A send of member `origin` waits for the receiver, directly or through other members' sends.
+    Probe { origin: u32, number: u64 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Fragment {
     /// Counts the sender's messages to this receiver.
     pub message: u32,
     pub index: u32,
     pub tag: u32,
-    pub total_bytes: u64,
+    pub content: Content,
+}
+
+/// What takes a place in the order of one member's messages to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Content {
+    /// A caller's message of so many bytes.
+    Data(u64),
+    /// A send of this tag has timed out.
+    Gap,
+    /// A send of this tag waits for room.
+    Request,
+}
+
+impl Content {
+    pub fn bytes(self) -> u64 {
+        if let Self::Data(bytes) = self { bytes } else { 0 }
+    }
+}
+
+impl StreamMessage {
+    fn pack(self) -> (u8, u32, u64, u64) {
+        match self {
+            Self::Fragment(Fragment { message, index, tag, content }) => {
+                let code = match content {
+                    Content::Data(_) => 8,
+                    Content::Gap => 0x60,
+                    Content::Request => 0x61,
+                };
+                (code, tag, u64::from(message) << 32 | u64::from(index), content.bytes())
+            }
+            Self::Taken(bytes) => (10, 0, bytes, 0),
+            Self::Arrived { bytes, messages } => (0x48, 0, bytes, messages),
+            Self::Clear { tag, request } => (0x62, tag, request.into(), 0),
+            Self::Probe { origin, number } => (0x63, origin, number, 0),
+        }
+    }
+
+    fn unpack(code: u8, small: u32, first: u64, second: u64) -> Option<Self> {
+        let (message, index) = ((first >> 32) as u32, first as u32);
+        let fragment = |content| Self::Fragment(Fragment { message, index, tag: small, content });
+        Some(match code {
+            8 => fragment(Content::Data(second)),
+            0x60 => fragment(Content::Gap),
+            0x61 => fragment(Content::Request),
+            10 => Self::Taken(first),
+            0x48 => Self::Arrived { bytes: first, messages: second },
+            0x62 => Self::Clear { tag: small, request: first as u32 },
+            0x63 => Self::Probe { origin: small, number: first },
+            _ => return None,
+        })
+    }
 }
 
 #[derive(FromBytes, IntoBytes, Immutable)]
@@ -139,13 +200,9 @@ impl MessageKind {
             Self::Replan(ReplanPhase::Hold { version }) => (5, version, 0, 0),
             Self::Replan(ReplanPhase::Holding { version, next }) => (6, version, next, 0),
             Self::Replan(ReplanPhase::Adopt { version, first }) => (7, version, first, 0),
-            Self::Fragment(Fragment { message, index, tag, total_bytes }) => {
-                (8, tag, u64::from(message) << 32 | u64::from(index), total_bytes)
-            }
-            Self::Taken(bytes) => (10, 0, bytes, 0),
+            Self::Stream(message) => message.pack(),
             Self::Ping(deadline) => (0x20, ms(deadline), 0, 0),
             Self::Pong(unreachable) => (0x21, ms(unreachable), 0, 0),
-            Self::Arrived(bytes) => (0x48, 0, bytes, 0),
             Self::Unreadable { number } => (0x49, 0, number, 0),
             Self::Reader => (13, 0, 0, 0),
             Self::Offer { number, signature } => (14, 0, number, signature),
@@ -170,20 +227,12 @@ impl MessageKind {
             5 => Self::Replan(ReplanPhase::Hold { version: small }),
             6 => Self::Replan(ReplanPhase::Holding { version: small, next: first }),
             7 => Self::Replan(ReplanPhase::Adopt { version: small, first }),
-            8 => Self::Fragment(Fragment {
-                message: (first >> 32) as u32,
-                index: first as u32,
-                tag: small,
-                total_bytes: second,
-            }),
-            10 => Self::Taken(first),
             11 => Self::CommitMessage(CommitMessage::VotePoll { floor: second }),
             12 => Self::CommitMessage(CommitMessage::Last { floor: second, count: first }),
             0x30 => Self::CommitMessage(CommitMessage::Join(first)),
             0x31 => Self::CommitMessage(CommitMessage::Start(first)),
             0x20 => Self::Ping(time()),
             0x21 => Self::Pong(time()),
-            0x48 => Self::Arrived(first),
             0x49 => Self::Unreadable { number: first },
             13 => Self::Reader,
             14 => Self::Offer { number: first, signature: second },
@@ -194,7 +243,7 @@ impl MessageKind {
                 partial: code & PARTIAL != 0,
                 staged: code & STAGED != 0,
             }),
-            _ => return None,
+            _ => Self::Stream(StreamMessage::unpack(code, small, first, second)?),
         })
     }
 }
@@ -203,10 +252,11 @@ impl Message {
     pub fn class(&self) -> Class {
         match self.kind {
             MessageKind::Piece(_) => (self.piece_class)(self.group.0),
-            MessageKind::Fragment(it) if it.total_bytes <= SMALL_SEND_BYTES => {
-                Class::Small(self.group.0)
+            MessageKind::Stream(StreamMessage::Fragment(it)) => {
+                let class =
+                    if it.content.bytes() <= SMALL_SEND_BYTES { Class::Small } else { Class::Bulk };
+                class(self.group.0)
             }
-            MessageKind::Fragment(_) => Class::Bulk(self.group.0),
             MessageKind::Ping(_) | MessageKind::Pong(_) => Class::Probe,
             _ => Class::Urgent(self.group.0),
         }
@@ -244,8 +294,9 @@ impl Message {
         })
     }
 
-    pub fn epoch_of(header: &[u8; HEADER_BYTES]) -> u32 {
+    /// Whether it is of no use once `epoch` has begun.
+    pub fn ends_before(header: &[u8; HEADER_BYTES], epoch: u32) -> bool {
         let head: Head = zerocopy::transmute!(*header);
-        head.epoch.get()
+        head.epoch.get() < epoch && StreamMessage::unpack(head.kind, 0, 0, 0).is_none()
     }
 }

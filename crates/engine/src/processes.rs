@@ -23,8 +23,8 @@ pub(crate) struct ProcessStage {
 pub(crate) struct Processes {
     /// Only the ranks that the log has spoken of.
     stages: BTreeMap<Rank, ProcessStage>,
-    /// Exits seen here, each with when to put it in the log.
-    unreported: BTreeMap<(Rank, ProcessStage), Time>,
+    /// Exits seen here, each with when to put it in the log and whether it was orderly.
+    unreported: BTreeMap<(Rank, ProcessStage), (Time, bool)>,
 }
 
 impl Processes {
@@ -37,7 +37,8 @@ impl Processes {
         let stage = ProcessStage { incarnation, has_exited: true };
         let is_news = stage > self.stage_of(rank);
         if is_news {
-            self.unreported.insert((rank, stage), if is_clean { now + GOODBYE_GRACE } else { now });
+            let at = if is_clean { now + GOODBYE_GRACE } else { now };
+            self.unreported.insert((rank, stage), (at, is_clean));
         }
         is_news
     }
@@ -54,13 +55,16 @@ impl Processes {
 
     /// Puts the exits that are due in the log.
     pub fn report(&mut self, effects: &mut Effects) {
-        let due = self.unreported.extract_if(.., |_, at| *at <= effects.now);
-        let entry =
-            |((rank, ProcessStage { incarnation, .. }), _)| LogEntry::Exited { rank, incarnation };
+        let due = self.unreported.extract_if(.., |_, (at, _)| *at <= effects.now);
+        let entry = |((rank, ProcessStage { incarnation, .. }), (_, orderly))| LogEntry::Exited {
+            rank,
+            incarnation,
+            orderly,
+        };
         effects.entries.extend(due.map(entry));
     }
 
     pub fn next_wake(&self) -> Time {
-        self.unreported.values().copied().min().unwrap_or(Time::NEVER)
+        self.unreported.values().map(|&(at, _)| at).min().unwrap_or(Time::NEVER)
     }
 }

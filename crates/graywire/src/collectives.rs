@@ -112,12 +112,13 @@ impl Communicator {
     }
 
     /// Sends `data` to one member. It returns once `data` is copied, without waiting for the receiver.
+    /// If it times out, later sends with this `tag` to that member fail until a resync.
     pub fn send<T: Element>(&self, data: &[T], to: Member, tag: u32) -> Result<(), Error> {
         block_on(self, Some(data), &mut [], |buffers| Request::Send { to, tag, buffers }).map(drop)
     }
 
     /// Fills `data` with the oldest message of this `tag` that came `from` a member, or from anyone,
-    /// and returns its sender.
+    /// and returns its sender. If it times out, later receives that could take its message fail until a resync.
     pub fn receive<T: Element>(
         &self,
         data: &mut [T],

@@ -37,6 +37,12 @@ struct DriverGuard(Arc<Driver>);
 
 impl Drop for DriverGuard {
     fn drop(&mut self) {
+        let latest = now() + self.0.identity().settings.deadline;
+        if !std::thread::panicking()
+            && let Some(Err(error)) = self.0.flush(latest, Time::NEVER)
+        {
+            tracing::error!(%error, "the last communicator was dropped");
+        }
         self.0.close();
     }
 }
@@ -163,7 +169,9 @@ impl Communicator {
             Request::Collective(ref call, ref mut buffers) => {
                 call.check(&mut **buffers, self.member, self.size()).map_err(Error::Invalid)
             }
-            Request::Send { to: peer, .. } | Request::Receive { from: Some(peer), .. }
+            Request::Send { to: peer, .. }
+            | Request::Deliver { to: peer, .. }
+            | Request::Receive { from: Some(peer), .. }
                 if peer >= self.size() =>
             {
                 Err(Error::Invalid(format!("there is no member {peer} among {}", self.size())))
@@ -350,10 +358,49 @@ impl Communicator {
         self.driver().observe(Box::new(observer));
     }
 
-    /// Leaves the job, with all of this process's communicators. It lingers briefly so that what the
+    /// Waits until every message that this process has sent has reached its receiver's process, its deadline has
+    /// passed or its receiver has exited. One that was sent with no deadline is given this communicator's.
+    ///
+    /// It fails if one that was sent OK may not have arrived, unless a [`resync`](Self::resync) has discarded it.
+    pub fn flush(&self) -> Result<(), Error> {
+        self.flush_for(now(), Duration::MAX).unwrap_or(Ok(()))
+    }
+
+    /// Goes on with a [`flush`](Self::flush) that `began` then, but gives `None` after `patience`, so that the
+    /// caller can look for signals.
+    pub fn flush_for(&self, began: Time, patience: Duration) -> Option<Result<(), Error>> {
+        self.driver().flush(began + self.deadline, now() + patience)
+    }
+
+    /// Leaves the job, with all of this process's communicators, after a [`flush`](Self::flush), whose error it returns.
+    pub fn close(&self) -> Result<(), Error> {
+        let flushed = self.flush();
+        self.abort();
+        flushed
+    }
+
+    /// Leaves the job without waiting for its messages. It lingers briefly so that what the
     /// other ranks still need from this one gets out. Unfinished calls end with an error.
-    pub fn close(&self) {
+    pub fn abort(&self) {
         self.driver().close();
+    }
+
+    /// Lets the send or the receive that this communicator has started as `handle` last `time` more at most. It then
+    /// times out as at its deadline.
+    pub fn limit(&self, handle: &Handle, time: Duration) {
+        self.driver().limit(self.group, &handle.slot, time);
+    }
+
+    /// The same for all this communicator's sends and receives, and for its messages that have yet to arrive.
+    pub fn limit_all(&self, time: Duration) {
+        // A stopped engine has none.
+        let _ = self.driver().command(|engine, now| engine.limit(self.group, None, now + time));
+    }
+
+    /// Whether this send or receive would fail for want of a [`recover`](Self::recover). One whose message is here
+    /// does not, nor does one that members' orderly exits do not concern.
+    pub fn needs_recovery(&self, request: &Request) -> bool {
+        self.driver().command(|engine, _| engine.needs_recovery(self.group, request)) != Ok(false)
     }
 
     fn join(&self, request: Request) -> Result<u64, Error> {

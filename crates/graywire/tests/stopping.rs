@@ -54,7 +54,7 @@ fn a_close_leaves_no_half_of_a_result() {
         let call = Call { collective, elements, dtype, op: Op::Sum, sum, step: None };
         let handle = world.submit(Request::Collective(call, Box::new(slow)));
         begun.recv().unwrap();
-        world.close();
+        world.close().unwrap();
         handle.wait().unwrap();
         assert!(handle.take_buffers().unwrap().output().iter().all(|&byte| byte == 1));
     });
@@ -67,7 +67,7 @@ fn a_message_outlasts_its_senders_close_and_allocations() {
         if world.rank() == 0 {
             let _keeps_the_heap = world.allocate::<i32>(1);
             world.send(&data, 1, 0).unwrap();
-            world.close();
+            world.close().unwrap();
             let sizes = (4..64).map(|n| n << 10).chain([data.len() * 3 / 4]);
             return drop(Vec::from_iter(sizes.map(|it| world.allocate::<i32>(it))));
         }
@@ -89,7 +89,7 @@ fn heaps() -> Vec<usize> {
 fn a_closed_communicator_keeps_no_heap() {
     Job::of(&[2]).run(|world| {
         world.barrier().unwrap();
-        world.close();
+        world.close().unwrap();
         let closed_at = graywire::now();
         while !heaps().is_empty() {
             assert!(graywire::now() - closed_at < Duration::from_secs(20));
@@ -122,7 +122,7 @@ fn a_child_that_drops_a_closed_communicator_keeps_what_is_its_own() {
     Job::of(&[2]).run(|world| {
         world.barrier().unwrap();
         let (vector, heaps) = (world.allocate(1), heaps());
-        world.close();
+        world.close().unwrap();
         // Until the engine's thread has ended.
         sleep(Duration::from_millis(300));
         // SAFETY: no other thread holds a lock that the child needs.

@@ -125,11 +125,11 @@ fn the_store_outlasts_the_masters_last_rank_while_a_replacement_runs_elsewhere()
         let one = scope.spawn(|| join(on_master(1)));
         (join(on_master(0)), one.join().unwrap())
     });
-    one.close();
+    one.close().unwrap();
     // Like a rank on another machine, one that is told where the store is has no share in its files.
     let one = join(Settings { store: Some(format!("127.0.0.1:{port}")), ..on_master(1) });
     assert!(one.is_replacement());
-    zero.close();
+    zero.close().unwrap();
     // Long enough for a store whose files are gone to have stopped.
     std::thread::sleep(Duration::from_millis(300));
     let zero = join(Settings { join_timeout: Duration::from_secs(10), ..on_master(0) });

@@ -9,7 +9,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
 use crate::error::{parse, raise};
-use crate::handle::{Handle, interruptibly};
+use crate::handle::{Handle, SIGNAL_PERIOD, interruptibly};
 use crate::memory::{Memory, PinnedBuffers};
 use crate::standing::Standing;
 
@@ -161,15 +161,22 @@ impl Communicator {
         self.checked(Request::Collective(call, buffers), deadline)
     }
 
+    /// One that `confirms` ends only once its message has reached the other process.
+    #[pyo3(signature = (message, to, tag, deadline, confirms = false))]
     fn send(
         &self,
         message: Py<Memory>,
         to: Member,
         tag: u32,
         deadline: Option<Duration>,
+        confirms: bool,
     ) -> PyResult<Handle> {
         let buffers = PinnedBuffers::new(Some(message), None)?;
-        self.checked(Request::Send { to, tag, buffers }, deadline)
+        let request = match confirms {
+            true => Request::Deliver { to, tag, buffers },
+            false => Request::Send { to, tag, buffers },
+        };
+        self.checked(request, deadline)
     }
 
     fn receive(
@@ -200,8 +207,23 @@ impl Communicator {
         py.detach(|| self.0.abandon());
     }
 
+    fn limit_all(&self, py: Python<'_>, time: Option<Duration>) {
+        py.detach(|| self.0.limit_all(time.unwrap_or(self.0.deadline())));
+    }
+
+    fn flush(&self, py: Python<'_>) -> PyResult<()> {
+        let began = graywire::now();
+        loop {
+            match py.detach(|| self.0.flush_for(began, SIGNAL_PERIOD)) {
+                Some(flushed) => return flushed.map_err(raise),
+                None => py.check_signals()?,
+            }
+        }
+    }
+
+    /// It does not wait for messages.
     fn close(&self, py: Python<'_>) {
-        py.detach(|| self.0.close());
+        py.detach(|| self.0.abort());
     }
 }
 

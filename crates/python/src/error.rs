@@ -10,6 +10,7 @@ import_exception!(graywire._errors, StepFailed);
 import_exception!(graywire._errors, Fenced);
 import_exception!(graywire._errors, Superseded);
 import_exception!(graywire._errors, TimedOut);
+import_exception!(graywire._errors, StreamBroken);
 
 pub fn raise(error: Error) -> PyErr {
     let message = error.to_string();
@@ -22,8 +23,11 @@ pub fn raise(error: Error) -> PyErr {
         Error::Fenced { step } => Fenced::new_err((message, step)),
         Error::Superseded => Superseded::new_err(message),
         Error::TimedOut(_) | Error::NotJoined(_) => TimedOut::new_err(message),
+        Error::StreamBroken { .. } => StreamBroken::new_err(message),
         Error::Invalid(_) | Error::Settings(_) => PyValueError::new_err(message),
-        Error::Start(_) | Error::Stopped(_) => GraywireError::new_err(message),
+        Error::Start(_) | Error::Stopped(_) | Error::Undelivered(_) => {
+            GraywireError::new_err(message)
+        }
     }
 }
 

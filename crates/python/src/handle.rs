@@ -10,7 +10,7 @@ use crate::error::{GraywireError, raise};
 use crate::standing::Standing;
 
 /// How often a waiting thread lets the interpreter run its signal handlers.
-const SIGNAL_PERIOD: Duration = Duration::from_millis(50);
+pub const SIGNAL_PERIOD: Duration = Duration::from_millis(50);
 
 /// Runs `work`, which knows nothing of signals, on a thread that is left to finish alone if one comes.
 pub fn interruptibly<T: Send + 'static>(
@@ -62,6 +62,21 @@ impl Handle {
     /// Gives the request this long to end in, in place of its usual time, unless it has started.
     pub fn allow(&self, time: Duration) {
         *self.allowed.lock().unwrap_or_else(PoisonError::into_inner) = Some(time);
+    }
+
+    /// Lets a send or a receive that has started last `time` more at most.
+    fn limit(&self, py: Python<'_>, time: Duration) {
+        if let Some(handle) = self.started.get().filter(|it| !it.is_done()) {
+            py.detach(|| self.communicator.limit(handle, time));
+        }
+    }
+
+    /// Whether a send or a receive that has not started would fail for want of a recovery.
+    fn needs_recovery(&self, py: Python<'_>) -> bool {
+        py.detach(|| {
+            let request = self.request.lock().unwrap_or_else(PoisonError::into_inner);
+            self.communicator.needs_recovery(&request)
+        })
     }
 
     /// Whether the request ends within `timeout`. If a signal handler raises, the communicator's calls

@@ -3,6 +3,9 @@
 //! It passes messages around a ring, joins in a call on which the members disagree, and drains links.
 //! A result that cannot be right is a panic, which the campaign reports. A message that is lost leaves
 //! the job stuck, which it reports too.
+//!
+//! A step's messages are sent once, however often the step is tried, so they must come through every recovery in their
+//! order. Only a replacement, which has none of its predecessor's, has them sent again.
 
 use graywire_engine::{Call, Completion, Done, Error, Request};
 use graywire_plan::{Collective, Member};
@@ -52,12 +55,14 @@ pub(crate) struct Place {
     pub size: u32,
     pub step: u64,
     pub attempt: u32,
+    /// The attempt in which the latest replacement first took part.
+    pub era: u32,
 }
 
 impl Prelude {
     /// The sends, then the receives, then the mismatch; `None` when `turn` is past them all.
     pub fn request(&self, place: Place, turn: usize) -> Option<Request> {
-        let (count, tag) = (self.message_bytes.len(), place.step as u32);
+        let (count, tag) = (self.message_bytes.len(), place.era << 16 | place.step as u32);
         if turn < count {
             let buffers = Box::new(self.message(place, place.member, turn));
             Some(Request::Send { to: (place.member + 1) % place.size, tag, buffers })
@@ -72,6 +77,11 @@ impl Prelude {
         }
     }
 
+    /// How many turns are sends and receives.
+    pub fn transfers(&self) -> usize {
+        2 * self.message_bytes.len()
+    }
+
     /// The turn that follows `turn`, or `None` if the member has to join again.
     pub fn after(&self, place: Place, turn: usize, completion: Completion) -> Option<usize> {
         let count = self.message_bytes.len();
@@ -82,7 +92,6 @@ impl Prelude {
                 assert!(from == place.sender() && is_right, "a message arrived wrong");
                 Some(turn + 1)
             }
-            (Err(Error::TimedOut(_)), _) => Some(turn),
             (Err(Error::Failed { .. } | Error::Fenced { .. }), _) => None,
             (Ok(_), _) => panic!("a call on which members disagree was OK"),
             (Err(error), _) => panic!("a message or a mismatch ended as: {error}"),
@@ -91,7 +100,7 @@ impl Prelude {
 
     fn message(&self, place: Place, from: Member, index: usize) -> Vec<u8> {
         let mut bytes = vec![0; self.message_bytes[index]];
-        let names = [place.attempt.into(), from.into(), index as u64];
+        let names = [place.era.into(), from.into(), index as u64];
         rng::stream(place.step, "message", &names).fill(&mut bytes);
         bytes
     }

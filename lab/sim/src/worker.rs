@@ -53,6 +53,10 @@ pub(crate) struct Worker {
     step: u64,
     /// The communicator's epoch, which is the same on all members and never repeats.
     attempt: u32,
+    /// See [`Place::era`].
+    era: u32,
+    /// How many of this step's sends and receives have succeeded in this era.
+    transferred: usize,
     /// A mark on each of the `operands` that a call has handed back.
     returned: Vec<Option<Returned>>,
     pub memory: Option<Arc<Memory>>,
@@ -86,6 +90,8 @@ impl Worker {
             phase: Phase::Finished,
             step: 0,
             attempt: 0,
+            era: 0,
+            transferred: 0,
             in_flight: Vec::new(),
             unchecked: Vec::new(),
             is_filled: false,
@@ -174,13 +180,18 @@ impl Worker {
         for drain in drains.filter(|it| (it.step, it.through) == (self.step, self.member)) {
             context.engine.drain(context.now, drain.link, drain.drained, context.now.0);
         }
-        self.play(0, context);
+        self.play(self.transferred, context);
     }
 
     /// Takes this turn of the prelude, or makes the step's first calls if there is none left.
     fn play(&mut self, turn: usize, context: &mut Context<'_>) {
+        let transfers = self.workload.prelude.transfers();
+        self.transferred = turn.min(transfers);
         if let Some(request) = self.workload.prelude.request(self.place(), turn) {
-            self.phase = Phase::Prelude { turn, ticket: self.submit(request, context) };
+            // A transfer that timed out would break its stream, so it waits for as long as it takes.
+            let deadline = if turn < transfers { Duration::MAX } else { context.job.deadline };
+            let ticket = context.engine.submit(context.now, self.group, request, deadline);
+            self.phase = Phase::Prelude { turn, ticket };
             return;
         }
         self.pass(Milestone::Step(self.step as u32), context);
@@ -193,6 +204,7 @@ impl Worker {
         if let Phase::Prelude { turn, .. } = self.phase {
             return match self.workload.prelude.after(self.place(), turn, completion) {
                 Some(turn) => self.play(turn, context),
+                None if self.may_retry(turn, context) => self.play(turn, context),
                 None => self.join(context),
             };
         }
@@ -203,11 +215,19 @@ impl Worker {
                 self.attempt = epoch;
                 // It agrees on the step next, and so need not know how its fenced calls ended.
                 let _ = context.engine.acknowledge(self.group);
+                if self.incarnation > 0 && self.era == 0 {
+                    self.era = epoch;
+                }
                 self.catch_up(context);
             }
             (Phase::CatchingUp(_), Ok(_)) => {
-                let furthest = operands.and_then(|operands| operands.input.try_into().ok());
-                self.step = furthest.map_or(self.step, u64::from_le_bytes);
+                let (before, agreed) = ((self.step, self.era), operands.unwrap_or_default().input);
+                let mut words = agreed.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+                self.step = words.next().unwrap_or(self.step);
+                self.era = words.next().map_or(self.era, |era| era as u32);
+                if (self.step, self.era) != before {
+                    self.transferred = 0;
+                }
                 self.pass(Milestone::Start, context);
                 self.compute(context);
             }
@@ -253,7 +273,7 @@ impl Worker {
             self.call(made, context);
             self.phase = Phase::Calling { made: made + 1, failed: false };
         } else {
-            self.step += 1;
+            (self.step, self.transferred) = (self.step + 1, 0);
             self.compute(context);
         }
     }
@@ -262,17 +282,24 @@ impl Worker {
         self.phase = Phase::Joining(self.submit(Request::Join, context));
     }
 
+    /// A receive fails once where a replacement's messages begin, though the communicator is whole.
+    fn may_retry(&self, turn: usize, context: &Context<'_>) -> bool {
+        let request = self.workload.prelude.request(self.place(), turn);
+        matches!(&request, Some(it @ Request::Receive { .. }) if !context.engine.needs_recovery(self.group, it))
+    }
+
     /// A step that was OK on any rank is done, so all go on from the furthest.
     fn catch_up(&mut self, context: &mut Context<'_>) {
+        let era = (self.workload.prelude.transfers() > 0).then_some(self.era.into());
+        let input = Vec::from_iter([self.step].into_iter().chain(era).flat_map(u64::to_le_bytes));
         let call = Call {
             collective: Collective::AllReduce,
-            elements: 1,
+            elements: input.len() / 8,
             dtype: Dtype::I64,
             op: Op::Max,
             sum: SumMode::Exact,
             step: None,
         };
-        let input = self.step.to_le_bytes().to_vec();
         let operands = Box::new(Operands { input, output: None });
         self.phase = Phase::CatchingUp(self.submit(Request::Collective(call, operands), context));
     }
@@ -309,7 +336,7 @@ impl Worker {
 
     fn place(&self) -> Place {
         let size = self.workload.members.len() as u32;
-        Place { member: self.member, size, step: self.step, attempt: self.attempt }
+        Place { member: self.member, size, step: self.step, attempt: self.attempt, era: self.era }
     }
 
     fn id(&self, index: usize) -> CallId {

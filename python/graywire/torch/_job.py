@@ -109,9 +109,10 @@ def _leave() -> None:
             group.stream.drain()
     finally:
         # The oldest goes first: it closes the engine, which ends the waits of the others' threads.
-        for group in groups:
-            group.shutdown()
-        join_apart()
+        with contextlib.ExitStack() as stack:
+            stack.callback(join_apart)
+            for group in reversed(groups):
+                stack.callback(group.shutdown)
 
 
 def _leave_at_exit() -> None:

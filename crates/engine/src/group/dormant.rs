@@ -5,12 +5,12 @@ use std::time::Duration;
 use graywire_plan::Member;
 use graywire_wire::Time;
 
-use super::{Causes, Group, Membership};
+use super::{Causes, Group, Membership, PointToPoint};
 use crate::outcome::Participant;
 
 pub(crate) enum Dormant {
     Counters(Box<Counters>),
-    /// Its epoch is or has been troubled, or has seen messages or a re-plan.
+    /// Its epoch is or has been troubled, or has seen a re-plan.
     Whole(Box<Group>),
 }
 
@@ -23,17 +23,17 @@ pub(crate) struct Counters {
     deadline: Option<Duration>,
     free_since: Option<Time>,
     causes: Causes,
+    point_to_point: Option<Box<PointToPoint>>,
 }
 
 impl Dormant {
     /// `group` must have no request under way.
     pub fn new(mut group: Box<Group>) -> Self {
-        let Group { epoch, participant, point_to_point, premature, fence, .. } = &mut *group;
+        let Group { epoch, participant, premature, fence, .. } = &mut *group;
         let is_plain = !participant.ledger().is_troubled()
             && participant.ledger().floor() == 0
             && premature.is_empty()
             && !fence.is_up()
-            && point_to_point.is_unused()
             && epoch.diagnosis.is_unused()
             && epoch.replan.is_unused()
             && epoch.executor.is_empty();
@@ -42,7 +42,8 @@ impl Dormant {
             epoch.replan.shed();
             return Self::Whole(group);
         }
-        let Group { membership, participant, epoch, causes, last_step, .. } = *group;
+        let Group { membership, participant, epoch, causes, last_step, point_to_point, .. } =
+            *group;
         Self::Counters(Box::new(Counters {
             membership,
             // A copy has none of the room that the original's collections have grown.
@@ -53,6 +54,7 @@ impl Dormant {
             deadline: epoch.termination.deadline,
             free_since: epoch.diagnosis.probe.free_since,
             causes,
+            point_to_point: (!point_to_point.is_unused()).then(|| Box::new(point_to_point)),
         }))
     }
 
@@ -72,6 +74,9 @@ impl Dormant {
         group.epoch.termination.deadline = results.deadline;
         group.epoch.diagnosis.probe.free_since = results.free_since;
         (group.causes, group.last_step) = (results.causes, results.last_step);
+        if let Some(point_to_point) = results.point_to_point {
+            group.point_to_point = *point_to_point;
+        }
         group
     }
 }

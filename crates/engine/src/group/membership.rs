@@ -110,6 +110,11 @@ impl SendContext<'_> {
         });
     }
 
+    /// The same, for messages of another epoch.
+    pub fn in_epoch(&mut self, epoch: u32) -> SendContext<'_> {
+        SendContext { membership: self.membership, epoch, effects: self.effects }
+    }
+
     pub fn say(&mut self, to: Member, kind: MessageKind) {
         self.send(to, kind, Bytes::new());
     }

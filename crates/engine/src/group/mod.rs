@@ -11,7 +11,7 @@
 //! | [`diagnosis`], [`causes`] | Whose fault that was, and which calls it failed |
 //! | [`requests`], [`fence`] | Counting calls, and those whose end the caller has not been told |
 //! | [`results`], [`copy_out`] | Holding results, and handing them over |
-//! | [`point_to_point`], [`stream`] | Send and receive |
+//! | [`point_to_point`] | Send and receive |
 //! | [`dormant`] | What is left of it once it is dropped |
 
 mod causes;
@@ -33,7 +33,6 @@ mod results;
 mod run;
 mod runnable;
 mod spec;
-mod stream;
 mod termination;
 mod timing;
 
@@ -182,6 +181,9 @@ impl Group {
         if message.epoch > self.epoch.number {
             return self.premature.push(message);
         }
+        if let MessageKind::Stream(_) = message.kind {
+            return self.handle_stream(message, effects);
+        }
         let is_current = message.epoch == self.epoch.number && self.participant.is_in_epoch();
         let Some(from) = self.membership.member_of(message.from).filter(|_| is_current) else {
             effects.stale_messages += 1;
@@ -209,11 +211,6 @@ impl Group {
                 idle,
                 &message.body,
             ),
-            MessageKind::Fragment(fragment) => {
-                self.point_to_point.handle_fragment(from, fragment, message.body, context)
-            }
-            MessageKind::Taken(bytes) => self.point_to_point.handle_taken(from, bytes),
-            MessageKind::Arrived(bytes) => self.point_to_point.handle_arrived(from, bytes),
             MessageKind::Replan(round) => {
                 let (next, tree) = (executor.next_unplanned(), self.participant.tree());
                 replan.handle(from, round, message.body, next, tree, context);
@@ -225,7 +222,7 @@ impl Group {
                     self.dispute(number, from, effects);
                 }
             }
-            MessageKind::Ping(_) | MessageKind::Pong(_) => {}
+            MessageKind::Ping(_) | MessageKind::Pong(_) | MessageKind::Stream(_) => {}
         }
         self.follow_outcome(effects);
     }
@@ -242,6 +239,7 @@ impl Group {
         if !is_ours {
             return;
         }
+        self.read_for_streams(entry, effects);
         self.epoch.diagnosis.read(effects.now, entry, &self.membership);
         if let LogEntry::LogRecord { log_record: LogRecord::Freeze { earlier_calls, .. }, .. } =
             *entry
@@ -304,17 +302,14 @@ impl Group {
         termination.advance(&mut self.participant, executor, diagnosis, context);
         self.follow_outcome(effects);
         self.expire_joiners(effects);
-        self.point_to_point.work(
-            turn_bytes,
-            &mut SendContext { membership: &self.membership, epoch: self.epoch.number, effects },
-        );
+        self.advance_transfers(turn_bytes, effects);
         self.copy_to_callers(turn_bytes, effects);
     }
 
     /// Results and messages have a queue each, so that a long message delays no collective.
     pub fn copy_to_callers(&mut self, bytes: usize, effects: &mut Effects) {
         self.copy_out.work(bytes, self.membership.id, effects);
-        self.point_to_point.copy_out.work(bytes, self.membership.id, effects);
+        self.point_to_point.copy_to_callers(bytes, self.membership.id, effects);
     }
 
     pub fn next_wake(&self) -> Time {
@@ -343,6 +338,14 @@ impl Group {
 
     pub fn has_sent_all(&self) -> bool {
         self.point_to_point.has_sent_all()
+    }
+
+    /// Whether nothing is under way, even with no deadline.
+    pub fn is_idle(&self) -> bool {
+        self.next_wake() == Time::NEVER
+            && self.joiners.is_empty()
+            && self.epoch.executor.pending().next().is_none()
+            && self.point_to_point.is_idle()
     }
 
     pub fn ranks(&self) -> impl Iterator<Item = Rank> {
@@ -440,7 +443,6 @@ impl Group {
         let cause = diagnosis.cause(&self.membership);
         let (group, committed) = (self.membership.id, self.epoch.first_seq);
         effects.report(Event::Failed { group, epoch: record.epoch, committed, cause });
-        self.point_to_point.end_epoch(&mut effects.garbage);
         self.resume_joiners();
         for message in std::mem::take(&mut self.premature) {
             self.handle_message(message, effects);

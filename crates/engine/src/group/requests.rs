@@ -8,7 +8,6 @@ use super::Group;
 use super::executor::PendingCall;
 use super::fence::Fence;
 use super::membership::SendContext;
-use super::point_to_point::Transfer;
 use crate::effects::Effects;
 use crate::entry::FaultReport;
 use crate::outcome::{Admission, MemberState};
@@ -39,7 +38,6 @@ impl Group {
         deadline: Duration,
         effects: &mut Effects,
     ) {
-        let size = self.membership.size();
         match request {
             Request::Join | Request::Resync => {
                 // A communicator that was dropped learns of an exit only when it is opened again.
@@ -62,31 +60,8 @@ impl Group {
             Request::Collective(call, buffers) => {
                 self.call(ticket, call, buffers, called_at, deadline, effects)
             }
-            Request::Send { to: peer, buffers, .. }
-            | Request::Receive { from: Some(peer), buffers, .. }
-                if peer >= size =>
-            {
-                let error = Error::Invalid(format!("there is no member {peer} among {size}"));
-                effects.complete(ticket, Err(error), Some(buffers));
-            }
-            Request::Send { to: peer, tag, buffers } => {
-                let sender = Transfer { ticket, peer, tag, buffers, called_at, deadline };
-                match self.admit() {
-                    Ok(()) => self.point_to_point.send(sender),
-                    Err(error) => sender.fail(error, effects),
-                }
-            }
-            Request::Receive { from: peer, tag, buffers } => {
-                let context = &mut SendContext {
-                    membership: &self.membership,
-                    epoch: self.epoch.number,
-                    effects,
-                };
-                self.point_to_point
-                    .receive(Transfer { ticket, peer, tag, buffers, called_at, deadline }, context);
-                if let Err(error) = self.admit() {
-                    self.point_to_point.fail(&error, effects);
-                }
+            Request::Send { .. } | Request::Deliver { .. } | Request::Receive { .. } => {
+                self.transfer(ticket, request, called_at, deadline, effects)
             }
         }
     }
@@ -95,6 +70,7 @@ impl Group {
         self.freeze(FaultReport::Abandoned, effects);
         self.participant.fence();
         self.follow_outcome(effects);
+        self.abandon_transfers(effects);
         // A call that has committed must still end OK, and before its caller looks at the buffer.
         self.copy_to_callers(usize::MAX, effects);
         self.answer_joiners(Err(Error::Fenced { step: self.participant.calls() }), effects);
@@ -122,7 +98,7 @@ impl Group {
         let context =
             &mut SendContext { membership: &self.membership, epoch: self.epoch.number, effects };
         self.epoch.executor.announce_reading(context);
-        self.point_to_point.join_epoch(self.epoch.number, &mut effects.garbage);
+        self.follow_state(effects);
         effects.report(Event::Joined { group: self.membership.id, epoch: self.epoch.number });
         self.welcome_joiners(effects);
     }
@@ -153,6 +129,7 @@ impl Group {
             if let Some(pieces) = run.map(|run| run.end(&mut effects.garbage)) {
                 effects.garbage.add(pieces);
             }
+            self.point_to_point.note_failed_call();
             let error = self.refusal(place, call.step);
             if let Error::Fenced { step } = error {
                 self.fence.add_undecided(place, step, number);
@@ -160,7 +137,6 @@ impl Group {
             effects.complete(ticket, Err(error), Some(buffers));
         }
         let error = self.refusal(self.participant.calls(), None);
-        self.point_to_point.fail(&error, effects);
         let ends =
             |joiner: &mut Joiner| !joiner.is_deferred || member_state == MemberState::Superseded;
         for joiner in self.joiners.extract_if(.., ends) {
@@ -185,7 +161,7 @@ impl Group {
                 // Nothing commits unless every member has run it.
                 self.fence.add(FencedCall { place, step, committed: Some(false) });
             }
-            self.point_to_point.fail(&error, effects);
+            self.point_to_point.note_failed_call();
             return effects.complete(ticket, Err(error), Some(buffers));
         }
         if let Err(problem) = call.check(&mut *buffers, self.membership.me, self.membership.size())
@@ -249,7 +225,7 @@ impl Group {
     }
 
     /// The error for a request that finds this member not joined, after `place` calls.
-    fn refusal(&self, place: u64, label: Option<u64>) -> Error {
+    pub(super) fn refusal(&self, place: u64, label: Option<u64>) -> Error {
         let step = label.unwrap_or(place);
         match self.participant.member_state() {
             MemberState::New | MemberState::Joined => {
@@ -268,6 +244,7 @@ impl Group {
         if self.joiners.iter().any(|joiner| joiner.resyncs) {
             self.participant.resync();
             self.fence = Fence::default();
+            self.resync_streams(self.epoch.number, effects);
         }
         let GroupSnapshot { epoch, committed, .. } = self.snapshot();
         self.answer_joiners(Ok(Done::Joined { epoch, committed }), effects);

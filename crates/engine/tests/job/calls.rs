@@ -164,18 +164,19 @@ fn a_call_that_does_not_fit_its_buffers_is_refused() {
 fn a_sender_waits_for_a_receiver_that_is_far_behind() {
     const ELEMENTS: usize = 8 << 20;
     let mut job = Job::new(1, 2);
-    let send = |job: &mut Job| {
+    let send = |job: &mut Job, tag| {
         let buffers = buffers(&vec![7; ELEMENTS], 0);
-        job.submit(0, GroupId::WORLD, Request::Send { to: 1, tag: 0, buffers })
+        job.submit(0, GroupId::WORLD, Request::Send { to: 1, tag, buffers })
     };
     for _ in 0..8 {
-        let ticket = send(&mut job);
+        let ticket = send(&mut job, 0);
         assert_eq!(job.wait(ticket).result, Ok(Done::Finished));
     }
-    let ticket = send(&mut job);
+    // This breaks its stream, so it has one of its own.
+    let ticket = send(&mut job, 1);
     assert_eq!(job.wait(ticket).result, Err(Error::TimedOut(crate::harness::DEADLINE)));
 
-    let waiting = send(&mut job);
+    let waiting = send(&mut job, 0);
     for _ in 0..9 {
         let receive = Request::Receive { from: None, tag: 0, buffers: buffers(&[], ELEMENTS) };
         let ticket = job.submit(1, GroupId::WORLD, receive);

@@ -102,7 +102,8 @@ fn a_paused_receiver_holds_up_no_other_and_a_send_that_timed_out_sent_nothing() 
     let receive = || Request::Receive { from: None, tag: 0, buffers: buffers(&[], data.len()) };
     job.set_paused(1, true);
     let now = job.now;
-    let hasty = job.engine(0).submit(now, WORLD, send(2, &vec![7; data.len()]), Duration::ZERO);
+    let hasty = Request::Send { to: 2, tag: 1, buffers: buffers(&vec![7; data.len()], 0) };
+    let hasty = job.engine(0).submit(now, WORLD, hasty, Duration::ZERO);
     assert_eq!(job.wait((0, hasty)).result, Err(Error::TimedOut(Duration::ZERO)));
     for to in [1, 2] {
         let ticket = job.submit(0, WORLD, send(to, &data));
@@ -114,6 +115,9 @@ fn a_paused_receiver_holds_up_no_other_and_a_send_that_timed_out_sent_nothing() 
         let ticket = job.submit(rank, WORLD, receive());
         assert!(job.wait(ticket).output == data);
     }
+    let nothing = Request::Receive { from: None, tag: 1, buffers: buffers(&[], data.len()) };
+    let nothing = job.submit(2, WORLD, nothing);
+    assert_eq!(job.wait(nothing).result, Err(Error::StreamBroken { tag: 1 }));
 }
 
 #[test]

@@ -171,6 +171,15 @@ impl Job {
 
     /// Ends a process, as seen by its server and by one rank of the next.
     pub fn kill(&mut self, rank: Rank) {
+        self.end(rank, false);
+    }
+
+    /// The same for one that says goodbye.
+    pub fn close(&mut self, rank: Rank) {
+        self.end(rank, true);
+    }
+
+    fn end(&mut self, rank: Rank, is_orderly: bool) {
         self.processes[rank as usize] = None;
         let (layout, now) = (Arc::clone(self.config.layout()), self.now);
         let server = layout.server_of(rank);
@@ -178,7 +187,7 @@ impl Job {
         let incarnation = self.incarnations[rank as usize] - 1;
         for &target in layout.members_of(server).iter().chain([&monitor_peer]) {
             if self.processes[target as usize].is_some() {
-                self.engine(target).handle_exit(now, rank, incarnation, false);
+                self.engine(target).handle_exit(now, rank, incarnation, is_orderly);
             }
         }
     }

@@ -6,6 +6,7 @@ mod counting;
 mod failures;
 mod fencing;
 mod harness;
+mod messages;
 mod nics;
 mod probes;
 mod rails;

@@ -96,6 +96,10 @@ impl Promise {
         }
     }
 
+    pub fn is_for(&self, slot: &CompletionSlot) -> bool {
+        self.slot.as_deref().is_some_and(|own| std::ptr::eq(own, slot))
+    }
+
     /// Sets the result that the request will end with.
     pub fn set_result(&self, result: Result<Done, Error>) {
         let _ = self.result.set(result);
@@ -201,6 +205,7 @@ fn buffers_of(request: &mut Request) -> Option<&mut Box<dyn Buffers>> {
         Request::Join | Request::Resync => None,
         Request::Collective(_, buffers)
         | Request::Send { buffers, .. }
+        | Request::Deliver { buffers, .. }
         | Request::Receive { buffers, .. } => Some(buffers),
     }
 }

@@ -84,6 +84,8 @@ impl SelfTest {
 
     /// Watches this rank's clock closely enough for a request with this deadline.
     pub fn keep_time(&mut self, now: Time, deadline: Duration) {
+        // A request with no deadline says nothing of the job's pace.
+        let deadline = if now + deadline < Time::NEVER { deadline } else { self.deadline };
         (self.deadline, self.called_at) = (deadline, now);
         self.next_tick = self.next_tick.min(now + tick(deadline));
     }

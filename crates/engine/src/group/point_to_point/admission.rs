@@ -1,0 +1,199 @@
+//! What the communicator's state, and its log, mean for sends and receives.
+
+use std::time::Duration;
+
+use graywire_plan::Member;
+use graywire_wire::{Rank, Time};
+
+use super::PointToPoint;
+use super::transfer::{Departure, Transfer};
+use crate::effects::Effects;
+use crate::entry::{LogEntry, LogRecord};
+use crate::group::Group;
+use crate::group::membership::SendContext;
+use crate::message::{Message, MessageKind};
+use crate::outcome::MemberState;
+use crate::{Cause, Error, Request, Ticket};
+
+impl Group {
+    /// Starts a send or a receive.
+    pub(in crate::group) fn transfer(
+        &mut self,
+        ticket: Ticket,
+        request: Request,
+        called_at: Time,
+        deadline: Duration,
+        effects: &mut Effects,
+    ) {
+        let size = self.membership.size();
+        if let Some(peer) = peer_of(&request).filter(|&peer| peer >= size) {
+            let error = Error::Invalid(format!("there is no member {peer} among {size}"));
+            return effects.complete(ticket, Err(error), request.into_buffers());
+        }
+        self.follow_state(effects);
+        let (failure, confirms) = (self.failure(), matches!(request, Request::Deliver { .. }));
+        let PointToPoint { outbox, streams, mailbox, .. } = &mut self.point_to_point;
+        match request {
+            Request::Send { to: peer, tag, buffers }
+            | Request::Deliver { to: peer, tag, buffers } => {
+                let sender = Transfer { ticket, peer, tag, buffers, called_at, deadline };
+                outbox.send(sender, confirms, effects);
+            }
+            Request::Receive { from: peer, tag, buffers } => {
+                let membership = &self.membership;
+                mailbox.receive(
+                    Transfer { ticket, peer, tag, buffers, called_at, deadline },
+                    |from| failure(Cause::Restarted(membership.culprit(membership.rank_of(from)))),
+                    streams,
+                    &mut SendContext { membership, epoch: self.epoch.number, effects },
+                );
+            }
+            _ => {}
+        }
+        self.follow_state(effects);
+    }
+
+    /// Whether a send or a receive would fail for want of a recovery.
+    pub fn needs_recovery(&self, request: &Request) -> bool {
+        let mailbox = &self.point_to_point.mailbox;
+        let has_message = matches!(*request, Request::Receive { from, tag, .. } if mailbox.has_message(from, tag));
+        !has_message && self.refusals()(peer_of(request)).is_some()
+    }
+
+    /// The ranks that may lack a message from this one, each with that message's deadline.
+    pub fn undelivered(&self) -> impl Iterator<Item = (Rank, Time)> {
+        let PointToPoint { outbox, streams, .. } = &self.point_to_point;
+        let members = outbox.receivers().chain(streams.undelivered());
+        members.map(|(member, deadline)| (self.membership.rank_of(member), deadline))
+    }
+
+    /// Lets the transfer of this `ticket`, or else every transfer and undelivered message, last until `until` at most.
+    pub fn limit(&mut self, ticket: Option<Ticket>, until: Time) {
+        let PointToPoint { outbox, streams, mailbox, .. } = &mut self.point_to_point;
+        outbox.limit(ticket, until);
+        mailbox.limit(ticket, until);
+        if ticket.is_none() {
+            streams.limit(until);
+        }
+    }
+
+    /// Takes a message of any epoch that the log has reached here.
+    pub(in crate::group) fn handle_stream(&mut self, message: Message, effects: &mut Effects) {
+        if self.participant.member_state() == MemberState::Superseded {
+            effects.stale_messages += 1;
+        } else if !self.participant.is_in_epoch() {
+            // Until the log has announced this process, it cannot tell which are its predecessor's.
+            self.premature.push(message);
+        } else if let Message { from, epoch, kind: MessageKind::Stream(kind), body, .. } = message
+            && let Some(from) = self.membership.member_of(from)
+        {
+            let context = &mut SendContext { membership: &self.membership, epoch, effects };
+            self.point_to_point.handle(from, kind, body, context);
+        }
+    }
+
+    /// Takes an entry about this epoch, before that can end it.
+    pub(in crate::group) fn read_for_streams(&mut self, entry: &LogEntry, effects: &mut Effects) {
+        let name = |rank| self.membership.culprit(rank);
+        let (rank, cause, is_orderly, successor_from) = match *entry {
+            LogEntry::Exited { rank, orderly, .. } => {
+                (rank, Cause::Exited(name(rank)), orderly, None)
+            }
+            LogEntry::Replaced { rank, .. } => {
+                (rank, Cause::Restarted(name(rank)), false, Some(self.epoch.number + 1))
+            }
+            LogEntry::LogRecord {
+                log_record: LogRecord::Freeze { report: Some(_), .. }, ..
+            } => {
+                return self.point_to_point.is_disturbed = true;
+            }
+            LogEntry::LogRecord { .. } => return,
+        };
+        if let Some(member) = self.membership.member_of(rank) {
+            let departure = Departure { cause, is_orderly, successor_from, is_known: false };
+            let has_joined = self.participant.member_state() != MemberState::New;
+            self.point_to_point.depart(member, departure, has_joined, &mut effects.garbage);
+        }
+    }
+
+    /// Copies and posts about `bytes` of sends, and ends the transfers that cannot succeed. The messages that came in
+    /// this turn have been matched first, since one may be read together with the news of its sender's exit.
+    pub(in crate::group) fn advance_transfers(&mut self, bytes: usize, effects: &mut Effects) {
+        if self.point_to_point.has_transfers() {
+            self.follow_state(effects);
+        }
+        let context =
+            &mut SendContext { membership: &self.membership, epoch: self.epoch.number, effects };
+        let PointToPoint { outbox, streams, mailbox, departures, .. } = &mut self.point_to_point;
+        outbox.work(bytes, streams, departures, context);
+        streams.post(bytes, context);
+        mailbox.expire(context.effects);
+    }
+
+    /// Ends every transfer. This member must no longer be joined.
+    pub(in crate::group) fn abandon_transfers(&mut self, effects: &mut Effects) {
+        self.point_to_point.is_disturbed = true;
+        self.follow_state(effects);
+    }
+
+    /// Discards the messages from before `epoch`, in which the members have resynced.
+    pub(in crate::group) fn resync_streams(&mut self, epoch: u32, effects: &mut Effects) {
+        if epoch <= self.point_to_point.mailbox.resynced_in {
+            return;
+        }
+        let me = self.membership.culprit(self.membership.rank_of(self.membership.me));
+        let error = self.failure()(Cause::Abandoned(me));
+        self.point_to_point.refuse(|_| Some(error.clone()), effects);
+        let context = &mut SendContext { membership: &self.membership, epoch, effects };
+        let PointToPoint { outbox, streams, mailbox, .. } = &mut self.point_to_point;
+        outbox.resync();
+        streams.resync(epoch);
+        mailbox.resync(epoch, streams, context);
+    }
+
+    /// Refuses the transfers that this member's state does not allow, or else notes that it is joined.
+    pub(in crate::group) fn follow_state(&mut self, effects: &mut Effects) {
+        if self.participant.member_state() == MemberState::Joined {
+            let is_calm = !self.participant.ledger().is_troubled();
+            return self.point_to_point.join(self.epoch.number, is_calm, self.failure(), effects);
+        }
+        let refusals = self.refusals();
+        if self.point_to_point.refuse(refusals, effects) && !self.point_to_point.goes_on() {
+            self.point_to_point.is_disturbed = true;
+        }
+    }
+
+    /// The error, if any, for a transfer with a member or with anyone.
+    fn refusals(&self) -> impl Fn(Option<Member>) -> Option<Error> + use<> {
+        let (state, failure) = (self.participant.member_state(), self.failure());
+        let PointToPoint { departures, .. } = &self.point_to_point;
+        let departures = if state == MemberState::Failed { departures.clone() } else { [].into() };
+        let is_alone = departures.len() + 1 >= self.membership.size() as usize;
+        let goes_on = state == MemberState::Failed && self.point_to_point.goes_on();
+        let refusal = (state != MemberState::Joined).then(|| {
+            let abrupt = departures.values().find(|it| !it.is_orderly);
+            match abrupt.filter(|_| departures.values().any(|it| it.is_orderly)) {
+                Some(departure) => failure(departure.cause.clone()),
+                None => self.refusal(self.participant.calls(), None),
+            }
+        });
+        move |peer| match peer.and_then(|peer| departures.get(&peer)) {
+            Some(departure) if departure.is_orderly => Some(failure(departure.cause.clone())),
+            _ => refusal.clone().filter(|_| !goes_on || peer.is_none() && is_alone),
+        }
+    }
+
+    /// Makes the error for a transfer that a member's exit or the like has failed.
+    fn failure(&self) -> impl Fn(Cause) -> Error + use<> {
+        let (step, committed) = (self.participant.calls(), self.snapshot().committed);
+        move |cause| Error::Failed { step, committed, cause }
+    }
+}
+
+fn peer_of(request: &Request) -> Option<Member> {
+    match *request {
+        Request::Send { to, .. } | Request::Deliver { to, .. } => Some(to),
+        Request::Receive { from, .. } => from,
+        _ => None,
+    }
+}

@@ -1,0 +1,301 @@
+//! Sends that have not ended.
+//!
+//! A send does not wait for its receive, unless a whole window of messages is waiting already: it is MPI's eager
+//! protocol. It is copied a little in each turn, and none of it leaves until all has been.
+//!
+//! A full window must deadlock nobody, and so there are two ways past it. As in MPI's rendezvous protocol, a send that
+//! waits sends a *request*, which its receiver *clears* once a receive waits for that very message. And it sends a
+//! *probe*, which each member passes to those whose windows it waits for (Chandy, Misra and Haas, 1983). If the probe
+//! comes back, the members of a cycle are all sending first, and the one that it came back to goes on.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use graywire_plan::Member;
+use graywire_transport::Heap;
+use graywire_wire::Time;
+
+use super::stream::{ENVELOPE_BYTES, PeerStream};
+use super::streams::Streams;
+use super::transfer::{Departure, Transfer, extract};
+use crate::effects::Effects;
+use crate::group::Resources;
+use crate::group::membership::SendContext;
+use crate::group::product::share;
+use crate::message::{Content, StreamMessage};
+use crate::{Done, Error, Ticket};
+
+pub(super) type Sender = Transfer<Member>;
+type Departures = BTreeMap<Member, Departure>;
+/// A receiver and a tag.
+type StreamId = (Member, u32);
+
+/// A send that is being copied, or waits for room.
+struct Copying {
+    sender: Sender,
+    /// Whether it ends only once its message is whole at the receiver.
+    confirms: bool,
+    bodies: VecDeque<Bytes>,
+}
+
+/// How far a stream's oldest send has got past a full window.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Rendezvous {
+    /// The request has this number.
+    Requested(u32),
+    Cleared,
+}
+
+pub(super) struct Outbox {
+    heap: Arc<dyn Heap>,
+    piece_bytes: usize,
+    copying: VecDeque<Copying>,
+    /// The sends that wait to be confirmed, each with its message's number.
+    confirming: VecDeque<(Sender, u64)>,
+    broken: BTreeSet<StreamId>,
+    rendezvous: BTreeMap<StreamId, Rendezvous>,
+    /// The number of each member's latest probe, this one's included.
+    probes: BTreeMap<Member, u64>,
+}
+
+impl Outbox {
+    pub fn new(resources: &Resources) -> Self {
+        let (heap, piece_bytes) = (Arc::clone(&resources.heap), resources.options.piece_bytes);
+        let (copying, confirming, broken, rendezvous, probes) = Default::default();
+        Self { heap, piece_bytes, copying, confirming, broken, rendezvous, probes }
+    }
+
+    pub fn send(&mut self, sender: Sender, confirms: bool, effects: &mut Effects) {
+        let (peer, tag) = sender.stream();
+        match self.broken.contains(&(peer, tag)) {
+            true => sender.fail(Error::StreamBroken { tag }, effects),
+            false => self.copying.push_back(Copying { sender, confirms, bodies: VecDeque::new() }),
+        }
+    }
+
+    /// Copies about `bytes`, and ends the sends that are overdue.
+    pub fn work(
+        &mut self,
+        bytes: usize,
+        streams: &mut Streams,
+        departures: &Departures,
+        context: &mut SendContext<'_>,
+    ) {
+        self.copy(bytes, streams, departures, context.effects);
+        self.expire(streams, departures, context.effects);
+        self.request(streams, departures, context);
+    }
+
+    /// Ends the sends whose messages have been confirmed.
+    pub fn confirm(&mut self, streams: &Streams, effects: &mut Effects) {
+        let is_confirmed = |(sender, number): &(Sender, u64)| {
+            streams.get(sender.peer).is_some_and(|it| it.is_confirmed(*number))
+        };
+        for (sender, _) in extract(&mut self.confirming, is_confirmed) {
+            sender.succeed(effects);
+        }
+    }
+
+    pub fn handle_clear(&mut self, from: Member, tag: u32, request: u32) {
+        if self.rendezvous.get(&(from, tag)) == Some(&Rendezvous::Requested(request)) {
+            self.rendezvous.insert((from, tag), Rendezvous::Cleared);
+        }
+    }
+
+    pub fn handle_probe(
+        &mut self,
+        origin: Member,
+        number: u64,
+        streams: &mut Streams,
+        context: &mut SendContext<'_>,
+    ) {
+        let (latest, awaited) = (self.probes.get(&origin).copied(), self.awaited(streams));
+        if origin == context.membership.me {
+            awaited.into_iter().for_each(|peer| streams.with(peer).overdraw());
+        } else if origin < context.membership.size() && latest < Some(number) {
+            self.probes.insert(origin, number);
+            let probe = StreamMessage::Probe { origin, number };
+            awaited.into_iter().for_each(|peer| streams.say(peer, probe, context));
+        }
+    }
+
+    /// Fails the sends to the members for which there is an `error`, and says whether there were any.
+    ///
+    /// One whose message is on its way cannot be taken back. It ends OK, unless its receiver has gone.
+    pub fn refuse(
+        &mut self,
+        error: impl Fn(Member) -> Option<Error>,
+        streams: &mut Streams,
+        departures: &Departures,
+        effects: &mut Effects,
+    ) -> bool {
+        let mut any = false;
+        for (sender, number) in extract(&mut self.confirming, |it| error(it.0.peer).is_some()) {
+            let is_lost =
+                |it: &Error| departures.contains_key(&sender.peer) || *it == Error::Superseded;
+            match error(sender.peer).filter(is_lost) {
+                Some(error) => {
+                    any = true;
+                    sender.fail(error, effects);
+                }
+                None => sender.hand_over(number, streams, effects),
+            }
+        }
+        let refused = extract(&mut self.copying, |it| error(it.sender.peer).is_some());
+        any |= !refused.is_empty();
+        for Copying { sender, bodies, .. } in refused {
+            effects.garbage.add(bodies);
+            self.rendezvous.remove(&sender.stream());
+            if let Some(error) = error(sender.peer) {
+                sender.fail(error, effects);
+            }
+        }
+        any
+    }
+
+    /// The new process numbers its probes afresh, and its streams are whole.
+    pub fn handle_replacement(&mut self, member: Member) {
+        self.probes.remove(&member);
+        self.broken.retain(|&(peer, _)| peer != member);
+    }
+
+    pub fn resync(&mut self) {
+        self.broken.clear();
+    }
+
+    pub fn limit(&mut self, ticket: Option<Ticket>, until: Time) {
+        self.copying.iter_mut().for_each(|it| it.sender.limit(ticket, until));
+        self.confirming.iter_mut().for_each(|it| it.0.limit(ticket, until));
+    }
+
+    pub fn next_wake(&self, streams: &Streams, departures: &Departures) -> Time {
+        match self.next_to_copy(streams, departures) {
+            Some(_) => Time::ZERO,
+            None => self.senders().map(Sender::expires_at).min().unwrap_or(Time::NEVER),
+        }
+    }
+
+    /// The members to which a send has not ended, each with its deadline.
+    pub fn receivers(&self) -> impl Iterator<Item = (Member, Time)> {
+        self.senders().map(|it| (it.peer, it.expires_at()))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.copying.is_empty() && self.confirming.is_empty()
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.is_empty() && self.broken.is_empty() && self.probes.is_empty()
+    }
+
+    fn senders(&self) -> impl Iterator<Item = &Sender> {
+        self.copying.iter().map(|it| &it.sender).chain(self.confirming.iter().map(|it| &it.0))
+    }
+
+    /// The members whose windows hold up a send.
+    fn awaited(&self, streams: &Streams) -> BTreeSet<Member> {
+        let peers = self.rendezvous.keys().map(|&(peer, _)| peer);
+        peers.filter(|&peer| !has_room(streams, peer)).collect()
+    }
+
+    /// The place of the oldest send that may go. One to a process that has ended waits for the epoch's end.
+    fn next_to_copy(&self, streams: &Streams, departures: &Departures) -> Option<usize> {
+        self.copying.iter().position(|Copying { sender, .. }| {
+            let is_cleared = || self.rendezvous.get(&sender.stream()) == Some(&Rendezvous::Cleared);
+            !departures.contains_key(&sender.peer)
+                && (has_room(streams, sender.peer) || is_cleared())
+        })
+    }
+
+    fn copy(
+        &mut self,
+        mut bytes: usize,
+        streams: &mut Streams,
+        departures: &Departures,
+        effects: &mut Effects,
+    ) {
+        while bytes > 0
+            && let Some(index) = self.next_to_copy(streams, departures)
+        {
+            let Copying { sender, bodies, .. } = &mut self.copying[index];
+            let data = sender.buffers.input();
+            let mut chunks = data.chunks(self.piece_bytes);
+            let chunk = chunks.nth(bodies.len());
+            bodies.extend(chunk.map(|chunk| share(chunk, &*self.heap)));
+            bytes = bytes.saturating_sub(chunk.map_or(0, <[u8]>::len) + ENVELOPE_BYTES);
+            let content = Content::Data(data.len() as u64);
+            if chunks.len() == 0
+                && let Some(Copying { sender, confirms, bodies }) = self.copying.remove(index)
+            {
+                self.rendezvous.remove(&sender.stream());
+                let number = streams.send(sender.peer, sender.tag, content, bodies);
+                match confirms {
+                    true => self.confirming.push_back((sender, number)),
+                    false => sender.hand_over(number, streams, effects),
+                }
+            }
+        }
+    }
+
+    /// Breaks the streams of the sends that are overdue. A gap tells each receiver where.
+    fn expire(&mut self, streams: &mut Streams, departures: &Departures, effects: &mut Effects) {
+        let overdue = self.senders().filter(|it| it.expires_at() <= effects.now);
+        let broken: BTreeSet<_> = overdue.map(Sender::stream).collect();
+        for (sender, _) in extract(&mut self.confirming, |it| broken.contains(&it.0.stream())) {
+            sender.fail_as_broken(effects);
+        }
+        for it in extract(&mut self.copying, |it| broken.contains(&it.sender.stream())) {
+            effects.garbage.add(it.bodies);
+            it.sender.fail_as_broken(effects);
+        }
+        for (peer, tag) in broken {
+            self.rendezvous.remove(&(peer, tag));
+            if !departures.contains_key(&peer) {
+                self.broken.insert((peer, tag));
+                streams.send(peer, tag, Content::Gap, VecDeque::new());
+            }
+        }
+    }
+
+    /// Sends a request and a probe for each stream that has begun to wait for its window.
+    fn request(
+        &mut self,
+        streams: &mut Streams,
+        departures: &Departures,
+        context: &mut SendContext<'_>,
+    ) {
+        for Copying { sender, .. } in &self.copying {
+            let ((peer, tag), origin) = (sender.stream(), context.membership.me);
+            if !has_room(streams, peer)
+                && !departures.contains_key(&peer)
+                && !self.rendezvous.contains_key(&(peer, tag))
+            {
+                let request = streams.send(peer, tag, Content::Request, VecDeque::new());
+                self.rendezvous.insert((peer, tag), Rendezvous::Requested(request as u32));
+                let number = *self.probes.entry(origin).and_modify(|it| *it += 1).or_default();
+                streams.say(peer, StreamMessage::Probe { origin, number }, context);
+            }
+        }
+    }
+}
+
+fn has_room(streams: &Streams, peer: Member) -> bool {
+    streams.get(peer).is_none_or(PeerStream::has_room)
+}
+
+impl Sender {
+    fn stream(&self) -> StreamId {
+        (self.peer, self.tag)
+    }
+
+    fn succeed(self, effects: &mut Effects) {
+        effects.complete(self.ticket, Ok(Done::Finished), Some(self.buffers));
+    }
+
+    /// Ends OK a send whose message has yet to arrive, and leaves its deadline to that message.
+    fn hand_over(self, number: u64, streams: &mut Streams, effects: &mut Effects) {
+        streams.with(self.peer).owed.insert(number, self.expires_at());
+        self.succeed(effects);
+    }
+}

@@ -1,0 +1,65 @@
+//! What sends and receives have in common.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use graywire_wire::Time;
+
+use crate::effects::Effects;
+use crate::{Buffers, Cause, Error, Ticket};
+
+/// A send or a receive that has not ended.
+pub(super) struct Transfer<Peer> {
+    pub ticket: Ticket,
+    pub peer: Peer,
+    pub tag: u32,
+    pub buffers: Box<dyn Buffers>,
+    pub called_at: Time,
+    pub deadline: Duration,
+}
+
+/// How a member's process ended. It is kept until this member has joined an epoch with the next.
+#[derive(Clone)]
+pub(super) struct Departure {
+    pub cause: Cause,
+    pub is_orderly: bool,
+    /// The first epoch of the next, once there is one.
+    pub successor_from: Option<u32>,
+    /// Whether the caller has had an error since.
+    pub is_known: bool,
+}
+
+impl<Peer> Transfer<Peer> {
+    pub fn expires_at(&self) -> Time {
+        self.called_at + self.deadline
+    }
+
+    pub fn limit(&mut self, ticket: Option<Ticket>, until: Time) {
+        if ticket.is_none_or(|it| it == self.ticket) && until < self.expires_at() {
+            self.deadline = until - self.called_at;
+        }
+    }
+
+    pub fn fail(self, error: Error, effects: &mut Effects) {
+        effects.complete(self.ticket, Err(error), Some(self.buffers));
+    }
+
+    /// Ends a transfer whose stream is broken, whether by its own deadline or another's.
+    pub fn fail_as_broken(self, effects: &mut Effects) {
+        let error = match self.expires_at() <= effects.now {
+            true => Error::TimedOut(self.deadline),
+            false => Error::StreamBroken { tag: self.tag },
+        };
+        self.fail(error, effects);
+    }
+}
+
+/// Takes out the items that `pick` selects, in order.
+pub(super) fn extract<T>(queue: &mut VecDeque<T>, pick: impl Fn(&T) -> bool) -> Vec<T> {
+    if !queue.iter().any(&pick) {
+        return Vec::new();
+    }
+    let (picked, rest): (Vec<_>, _) = queue.drain(..).partition(pick);
+    queue.extend(rest);
+    picked
+}

@@ -1,0 +1,312 @@
+//! A receiver never gets a message out of its place without an error first.
+
+use std::time::Duration;
+
+use graywire_engine::*;
+use graywire_wire::{Rank, Time};
+
+use crate::harness::{DEADLINE, Job, buffers, zeros};
+
+const WORLD: GroupId = GroupId::WORLD;
+const MOMENT: Duration = Duration::from_millis(50);
+const WINDOW_BYTES: usize = 256 << 20;
+
+type Posted = (Rank, Ticket);
+
+impl Job {
+    fn send(&mut self, from: Rank, to: Rank, tag: u32, value: i32) -> Result<Done, Error> {
+        let send =
+            self.submit(from, WORLD, Request::Send { to, tag, buffers: buffers(&[value], 0) });
+        self.wait(send).result
+    }
+
+    fn send_all(&mut self, from: Rank, to: Rank, values: impl IntoIterator<Item = i32>) {
+        values.into_iter().for_each(|value| _ = self.send(from, to, 0, value).unwrap());
+    }
+
+    fn post(&mut self, at: Rank, from: Option<Rank>, tag: u32) -> Posted {
+        self.submit(at, WORLD, Request::Receive { from, tag, buffers: buffers(&[], 1) })
+    }
+
+    fn value(&mut self, receive: Posted) -> Result<i32, Error> {
+        let ended = self.wait(receive);
+        ended.result.map(|_| ended.output[0])
+    }
+
+    fn receive(&mut self, at: Rank, from: Rank, tag: u32) -> Result<i32, Error> {
+        let receive = self.post(at, Some(from), tag);
+        self.value(receive)
+    }
+
+    fn fill_window(&mut self, from: Rank, to: Rank, tag: u32) {
+        let send =
+            self.submit(from, WORLD, Request::Send { to, tag, buffers: zeros(WINDOW_BYTES) });
+        self.wait(send).result.unwrap();
+    }
+
+    /// Fails a collective that only `rank` makes.
+    fn fail_a_step(&mut self, rank: Rank) {
+        let call = self.all_reduce(rank, 1);
+        assert!(self.wait(call).result.is_err());
+    }
+
+    fn recover(&mut self) {
+        self.run_for(MOMENT);
+        self.join(WORLD, &self.ranks());
+    }
+
+    fn resync_all(&mut self) {
+        let now = self.now;
+        self.engine(0).abandon(now, WORLD);
+        self.run_for(MOMENT);
+        let resync = |rank| self.submit(rank, WORLD, Request::Resync);
+        for ticket in Vec::from_iter((0..3).map(resync)) {
+            self.wait(ticket).result.unwrap();
+        }
+    }
+
+    fn delivery(&mut self, rank: Rank) -> Delivery {
+        let now = self.now;
+        self.engine(rank).delivery(now, Time::NEVER)
+    }
+}
+
+fn has_failed_for(result: Result<i32, Error>, rank: Rank) -> bool {
+    matches!(result, Err(Error::Failed { cause, .. }) if cause.culprit().unwrap().rank == rank)
+}
+
+#[test]
+fn messages_come_through_a_failed_collective_whether_or_not_they_had_arrived() {
+    let mut job = Job::new(3, 1);
+    job.send_all(0, 1, 0..2);
+    job.run_for(MOMENT);
+    job.deaf.insert(1);
+    job.send_all(0, 1, 2..4);
+    job.fail_a_step(2);
+    job.deaf.clear();
+    job.recover();
+    job.send_all(0, 1, 4..6);
+    (0..6).for_each(|value| assert_eq!(job.receive(1, 0, 0), Ok(value)));
+}
+
+#[test]
+fn a_receive_that_a_failure_has_ended_leaves_its_message_to_the_retry() {
+    let mut job = Job::new(3, 1);
+    job.deaf.insert(1);
+    job.send_all(0, 1, 0..2);
+    let (first, now) = (job.post(1, Some(0), 0), job.now);
+    job.engine(2).abandon(now, WORLD);
+    assert!(has_failed_for(job.value(first), 2));
+    job.deaf.clear();
+    job.run_for(DEADLINE);
+    assert!(has_failed_for(job.receive(1, 0, 0), 2));
+    job.recover();
+    (0..2).for_each(|value| assert_eq!(job.receive(1, 0, 0), Ok(value)));
+}
+
+#[test]
+fn a_receive_that_times_out_breaks_its_stream_until_a_resync_discards_the_old_messages() {
+    let mut job = Job::new(3, 1);
+    let first = job.post(1, Some(0), 0);
+    job.run_for(DEADLINE / 2);
+    let behind = [job.post(1, Some(0), 0), job.post(1, None, 0)];
+    assert_eq!(job.value(first), Err(Error::TimedOut(DEADLINE)));
+    job.send_all(0, 1, 0..2);
+    behind
+        .into_iter()
+        .for_each(|it| assert_eq!(job.value(it), Err(Error::StreamBroken { tag: 0 })));
+
+    job.send(0, 1, 1, 7).unwrap();
+    assert_eq!(job.receive(1, 0, 1), Ok(7));
+    job.fail_a_step(2);
+    job.recover();
+    assert_eq!(job.receive(1, 0, 0), Err(Error::StreamBroken { tag: 0 }));
+
+    // This one is still on its way when the resync ends, since the votes overtake it.
+    job.submit(0, WORLD, Request::Send { to: 1, tag: 0, buffers: zeros(32 << 20) });
+    job.run_for(Duration::from_millis(1));
+    job.resync_all();
+    job.send_all(0, 1, [10]);
+    assert_eq!(job.receive(1, 0, 0), Ok(10));
+}
+
+#[test]
+fn a_send_that_times_out_breaks_its_stream_at_both_ends() {
+    let mut job = Job::new(1, 3);
+    job.send_all(0, 1, [0]);
+    job.fill_window(0, 1, 9);
+    assert_eq!(job.send(0, 1, 0, 1), Err(Error::TimedOut(DEADLINE)));
+    assert_eq!(job.send(0, 1, 0, 2), Err(Error::StreamBroken { tag: 0 }));
+    assert_eq!(job.receive(1, 0, 0), Ok(0));
+    assert_eq!(job.receive(1, 0, 0), Err(Error::StreamBroken { tag: 0 }));
+    job.resync_all();
+    job.send_all(0, 1, [3, 4]);
+    assert_eq!(job.receive(1, 0, 0), Ok(3));
+}
+
+#[test]
+fn a_receive_that_is_cut_short_takes_nothing() {
+    let mut job = Job::new(2, 1);
+    let (receive, until) = (job.post(1, Some(0), 0), job.now + MOMENT);
+    job.engine(1).limit(WORLD, Some(receive.1), until);
+    assert_eq!(job.value(receive), Err(Error::TimedOut(MOMENT)));
+    job.send_all(0, 1, 0..2);
+    assert_eq!(job.receive(1, 0, 0), Err(Error::StreamBroken { tag: 0 }));
+}
+
+#[test]
+fn a_receive_of_the_wrong_size_leaves_its_message() {
+    let mut job = Job::new(2, 1);
+    let wrong = || Request::Receive { from: Some(0), tag: 0, buffers: buffers(&[], 2) };
+    let (early, behind) = (job.submit(1, WORLD, wrong()), job.post(1, Some(0), 0));
+    job.send_all(0, 1, 0..2);
+    job.run_for(MOMENT);
+    for refused in [early, behind, job.submit(1, WORLD, wrong())] {
+        assert!(matches!(job.value(refused), Err(Error::Invalid(_))));
+    }
+    (0..2).for_each(|value| assert_eq!(job.receive(1, 0, 0), Ok(value)));
+}
+
+#[test]
+fn whole_messages_outlive_their_sender_and_its_replacements_come_after_an_error() {
+    for is_read_before_recovery in [false, true] {
+        let mut job = Job::new(3, 1);
+        job.send_all(0, 1, 0..2);
+        job.send(0, 1, 1, 50).unwrap();
+        job.send_all(1, 0, [-1]);
+        job.run_for(MOMENT);
+        job.kill(0);
+        job.fail_a_step(1);
+        let read = |job: &mut Job| {
+            (0..2).for_each(|value| assert_eq!(job.receive(1, 0, 0), Ok(value)));
+            assert!(has_failed_for(job.receive(1, 0, 0), 0));
+        };
+        if is_read_before_recovery {
+            read(&mut job);
+        }
+        job.start(0);
+        job.recover();
+        job.send_all(0, 1, [10]);
+        job.send(0, 1, 1, 60).unwrap();
+        if !is_read_before_recovery {
+            read(&mut job);
+        }
+        assert_eq!(job.receive(1, 0, 0), Ok(10));
+        assert_eq!(job.receive(1, 0, 1), Ok(50));
+        assert!(has_failed_for(job.receive(1, 0, 1), 0));
+        assert_eq!(job.receive(1, 0, 1), Ok(60));
+        job.send_all(1, 0, [11]);
+        assert_eq!(job.receive(0, 1, 0), Ok(11));
+    }
+}
+
+#[test]
+fn a_replacement_is_an_error_even_if_nothing_had_come_unless_a_call_has_said_so() {
+    for has_called in [false, true] {
+        let mut job = Job::new(3, 1);
+        job.deaf.extend([1, 2]);
+        job.send_all(0, 1, [0]);
+        job.kill(0);
+        job.run_for(MOMENT);
+        job.deaf.clear();
+        if has_called {
+            job.fail_a_step(1);
+        }
+        job.start(0);
+        job.recover();
+        job.send_all(0, 1, [10]);
+        assert!(has_called || has_failed_for(job.receive(1, 0, 0), 0));
+        assert_eq!(job.receive(1, 0, 0), Ok(10));
+    }
+}
+
+#[test]
+fn an_orderly_exit_fails_only_the_transfers_with_that_member() {
+    let mut job = Job::new(4, 1);
+    let waiting = [job.post(2, Some(1), 0), job.post(2, None, 1), job.post(2, Some(0), 2)];
+    job.close(0);
+    assert!(has_failed_for(job.value(waiting[2]), 0));
+    job.fail_a_step(1);
+    assert!(has_failed_for(job.send(1, 0, 0, 0).map(|_| 0), 0));
+    job.send(1, 2, 0, 5).unwrap();
+    job.send(3, 2, 1, 6).unwrap();
+    assert_eq!([job.value(waiting[0]), job.value(waiting[1])], [Ok(5), Ok(6)]);
+
+    let waiting = job.post(2, Some(1), 0);
+    job.close(1);
+    assert!(has_failed_for(job.value(waiting), 1));
+}
+
+#[test]
+fn a_crash_after_an_orderly_exit_fails_every_transfer() {
+    let mut job = Job::new(4, 1);
+    job.close(0);
+    job.run_for(DEADLINE);
+    let waiting = job.post(3, Some(2), 0);
+    job.kill(1);
+    assert!(has_failed_for(job.value(waiting), 1));
+}
+
+#[test]
+fn a_message_is_under_way_until_it_arrives_or_its_deadline_passes_or_its_receiver_exits() {
+    let mut job = Job::new(3, 1);
+    job.set_paused(1, true);
+    job.send_all(0, 1, [0]);
+    let confirmed = job.submit(2, WORLD, Request::Deliver { to: 1, tag: 0, buffers: zeros(4) });
+    job.run_for(DEADLINE / 2);
+    assert_eq!(job.delivery(0), Delivery::UnderWay);
+    job.set_paused(1, false);
+    let resumed_at = job.now;
+    assert!(job.wait(confirmed).at > resumed_at);
+    job.run_for(MOMENT);
+    assert_eq!(job.delivery(0), Delivery::Complete);
+
+    job.set_paused(1, true);
+    job.send_all(0, 1, [1]);
+    job.run_for(DEADLINE);
+    assert_eq!(job.delivery(0), Delivery::Failed(1));
+    job.send_all(2, 1, [2]);
+    job.kill(1);
+    assert_eq!(job.delivery(2), Delivery::Failed(1));
+}
+
+#[test]
+fn a_message_that_is_awaited_passes_a_full_window() {
+    let mut job = Job::new(1, 2);
+    job.fill_window(0, 1, 1);
+    let send = |tag, value| Request::Send { to: 1, tag, buffers: buffers(&[value], 0) };
+    let sends = [send(2, 0), send(2, 1), send(2, 2)].map(|it| job.submit(0, WORLD, it));
+    job.run_for(MOMENT);
+    (0..2).for_each(|value| assert_eq!(job.receive(1, 0, 2), Ok(value)));
+    assert_eq!(sends.map(|it| job.wait(it).result.is_ok()), [true, true, false]);
+}
+
+#[test]
+fn members_that_all_send_first_do_not_wait_for_each_others_windows() {
+    for size in [1, 2, 3] {
+        let mut job = Job::new(1, size);
+        let next = |rank| (rank + 1) % size;
+        (0..size).for_each(|rank| job.fill_window(rank, next(rank), 1));
+        let send = |rank| Request::Send { to: next(rank), tag: 0, buffers: buffers(&[7], 0) };
+        let sends = Vec::from_iter((0..size).map(|rank| job.submit(rank, WORLD, send(rank))));
+        for (rank, ticket) in sends {
+            job.wait((rank, ticket)).result.unwrap();
+            assert_eq!(job.receive(next(rank), rank, 0), Ok(7));
+        }
+    }
+}
+
+#[test]
+fn a_receive_with_no_deadline_goes_on_when_its_subgroup_is_dropped() {
+    let mut job = Job::new(2, 1);
+    let now = job.now;
+    let [pair, _] = [0, 1].map(|rank| job.engine(rank).open(now, "pair", &[0, 1]).unwrap());
+    job.join(pair, &[0, 1]);
+    let (receive, now) =
+        (Request::Receive { from: Some(1), tag: 0, buffers: buffers(&[], 1) }, job.now);
+    let receive = job.engine(0).submit(now, pair, receive, Duration::MAX);
+    job.engine(0).release(pair);
+    job.run_for(MOMENT);
+    job.submit(1, pair, Request::Send { to: 0, tag: 0, buffers: buffers(&[7], 0) });
+    assert_eq!(job.value((0, receive)), Ok(7));
+}

@@ -1,0 +1,55 @@
+//! Waiting for the messages that were sent OK to arrive, and cutting short the transfers that are under way.
+
+use std::time::Duration;
+
+use graywire_engine::{Delivery, GroupId};
+use graywire_wire::Time;
+
+use super::core::Core;
+use super::{CompletionSlot, Driver, DriverInput};
+use crate::{Error, now};
+
+const POLL_PERIOD: Duration = Duration::from_millis(1);
+
+impl Driver {
+    /// Waits until every message has arrived, its deadline has passed or its receiver has exited, or gives `None` at
+    /// `until`. One that has no deadline has until `latest`.
+    pub fn flush(&self, latest: Time, until: Time) -> Option<Result<(), Error>> {
+        let look = |core: &mut Core| {
+            core.read_inbox(&self.inbox);
+            core.engine().delivery(now(), latest)
+        };
+        let mut has_failed = false;
+        loop {
+            match self.with_core(look) {
+                // A stopped engine has said what it had to.
+                Ok(Delivery::Complete) | Err(_) => return Some(Ok(())),
+                Ok(Delivery::UnderWay) if now() >= until => return None,
+                Ok(Delivery::UnderWay) => self.inbox.post(DriverInput::Nudge),
+                Ok(Delivery::Failed(rank)) if has_failed => {
+                    return Some(Err(Error::Undelivered(rank)));
+                }
+                // A receiver's last acknowledgement may be waiting behind the news of its exit.
+                Ok(Delivery::Failed(_)) => {
+                    has_failed = true;
+                    let _ = self.with_core(|core| core.turn(&self.inbox, false));
+                    self.inbox.post(DriverInput::Nudge);
+                }
+            }
+            std::thread::sleep(POLL_PERIOD);
+        }
+    }
+
+    /// Lets a send or a receive last `time` more at most.
+    pub fn limit(&self, group: GroupId, slot: &CompletionSlot, time: Duration) {
+        let limit = |core: &mut Core| {
+            core.read_inbox(&self.inbox);
+            if let Some(ticket) = core.ticket_of(slot) {
+                core.engine().limit(group, Some(ticket), now() + time);
+            }
+        };
+        if !slot.is_done() && self.with_core(limit).is_ok() {
+            self.inbox.post(DriverInput::Nudge);
+        }
+    }
+}

@@ -1,0 +1,36 @@
+"""The work of a send or a receive. As on Gloo, its timeout runs from when it is first waited for."""
+
+from datetime import timedelta
+from typing import Any
+
+from torch import Tensor
+from torch.futures import Future
+
+from graywire.torch._operation import Operation
+from graywire.torch._stream import MessageStream
+from graywire.torch._untraced import untraced
+from graywire.torch._work import Work
+
+
+@untraced
+class MessageWork(Work):
+    def __init__(self, stream: MessageStream, operation: Operation, tensors: list[Tensor]) -> None:
+        super().__init__(stream, [operation], tensors, None)
+        self._native = operation.handle._native
+
+    def post_ahead(self) -> None:
+        """Takes the deadline off a call that has not started, since its wait may be a long way off."""
+        self._native.allow(timedelta.max)
+
+    def wait(self, timeout: timedelta | None = None) -> bool:
+        """The call itself times out. If it went on, it would take the message of the next try."""
+        self._native.limit(timeout or self._native.deadline)
+        return super().wait()
+
+    def is_completed(self) -> bool:
+        self._native.limit(self._native.deadline)
+        return super().is_completed()
+
+    def get_future(self) -> Future[Any]:
+        self._native.limit(self._native.deadline)
+        return super().get_future()
