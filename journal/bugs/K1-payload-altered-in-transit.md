@@ -14,5 +14,6 @@ decides.
 `payload_that_is_altered_on_its_way_is_not_delivered`.
 
 **Cost.** About 25% of the throughput where the processor is the limit: 1.52 fell to 1.15 GB/s for 32 MiB between two ranks on loopback,
-measured before the fix with the setting on. Eight more bytes a frame. Figures taken over real or virtual NICs before this change were
+measured before the fix with the setting on. Since then, 1.08 against 0.90.
+Eight more bytes a frame. Figures taken over real or virtual NICs before this change were
 without it.

@@ -2,10 +2,9 @@
 
 use std::fmt::Write;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
 use std::sync::mpsc;
-
-use tiny_http::{Header, Response, Server};
+use std::time::Duration;
 
 use crate::watched::Watched;
 use crate::{STATE_BYTES, log};
@@ -39,22 +38,29 @@ const COUNTS: [&str; 4] = ["probes", "colours", "counters", "nic-errors"];
 /// Scrapes wait here for the detector's thread, which answers each with the text.
 pub type Scrapes = mpsc::Receiver<mpsc::Sender<String>>;
 
+/// Anyone may have taken the port, so it waits for that to be free.
 pub fn serve(address: SocketAddr) -> io::Result<Scrapes> {
-    let server = Server::http(address).map_err(io::Error::other)?;
-    log(format_args!("serving http://{}/metrics", server.server_addr()));
+    let mut listener = match TcpListener::bind(address) {
+        Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
+            log(format_args!("no metrics until {address} is free"));
+            None
+        }
+        listener => Some(listener?),
+    };
     let (scrapes, waiting) = mpsc::channel();
     let serve = move || {
-        for request in server.incoming_requests() {
-            let (answer, text) = mpsc::channel();
-            let Some(text) = scrapes.send(answer).ok().and_then(|()| text.recv().ok()) else {
-                return;
-            };
-            let mut response = Response::from_string(text);
-            if let Ok(header) = Header::from_bytes("Content-Type", "text/plain; version=0.0.4") {
-                response.add_header(header);
+        let listener = loop {
+            match listener.take().or_else(|| TcpListener::bind(address).ok()) {
+                Some(listener) => break listener,
+                None => std::thread::sleep(Duration::from_secs(1)),
             }
-            let _ = request.respond(response);
-        }
+        };
+        log(format_args!("serving http://{}/metrics", listener.local_addr().unwrap_or(address)));
+        graywire_exporter::serve(&listener, || {
+            let (answer, text) = mpsc::channel();
+            let _ = scrapes.send(answer);
+            text.recv().unwrap_or_default()
+        })
     };
     std::thread::Builder::new().name("metrics".into()).spawn(serve)?;
     Ok(waiting)

@@ -4,33 +4,82 @@
 //! packet is the whole state: a JSON object from the names of the faulty interfaces to what is wrong with
 //! them. It is sent on connecting and at each change, and is repeated while any link is faulty, so that a
 //! subscriber can let the verdicts of a stopped agent lapse.
+//!
+//! Any user can take the socket's name while no agent runs. The agent then adds a slash and a random word to it.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::time::{Duration, Instant};
 
 use graywire_wire::{AGENT_SOCKET, LinkFault};
+use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
+use nix::unistd::geteuid;
 use socket2::{Domain, SockAddr, Socket, Type};
+
+use crate::{fresh, log};
 
 /// A quarter of the shortest time for which a subscriber should believe a packet.
 const REPEAT: Duration = Duration::from_millis(250);
 /// Any user may subscribe, and must not be able to use up the agent's descriptors.
 const MAX_SUBSCRIBERS: usize = 512;
+/// In one turn, and for the same reason.
+const MAX_NEWCOMERS: usize = 64;
 
 pub struct Subscribers {
-    listener: Socket,
-    sockets: Vec<Socket>,
+    listeners: Vec<Socket>,
+    /// Whether another user has the usual name, so that it listens only under a spare one.
+    is_displaced: bool,
+    /// Each with its user, the oldest first.
+    sockets: Vec<(Socket, u32)>,
+    has_evicted: bool,
     faulty: BTreeMap<String, LinkFault>,
     told_at: Instant,
 }
 
+fn address(name: &str) -> io::Result<SockAddr> {
+    SockAddr::unix(format!("\0{name}"))
+}
+
+fn open() -> io::Result<Socket> {
+    Socket::new(Domain::UNIX, Type::SEQPACKET.nonblocking(), None)
+}
+
+fn listen(name: &str) -> io::Result<Socket> {
+    let listener = open()?;
+    listener.bind(&address(name)?)?;
+    listener.listen(MAX_SUBSCRIBERS as i32).map(|()| listener)
+}
+
+fn user_of(socket: &Socket) -> Option<u32> {
+    getsockopt(socket, PeerCredentials).ok().map(|it| it.uid())
+}
+
+/// Whether one that jobs would believe has the usual name.
+fn is_another_agent_running() -> bool {
+    let connect = || open().and_then(|it| it.connect(&address(AGENT_SOCKET)?).map(|()| it));
+    connect().ok().and_then(|it| user_of(&it)).is_some_and(|it| it == 0 || it == geteuid().as_raw())
+}
+
 impl Subscribers {
     pub fn listen() -> io::Result<Self> {
-        let listener = Socket::new(Domain::UNIX, Type::SEQPACKET, None)?;
-        listener.bind(&SockAddr::unix(format!("\0{AGENT_SOCKET}"))?)?;
-        listener.listen(MAX_SUBSCRIBERS as i32)?;
-        listener.set_nonblocking(true)?;
-        Ok(Self { listener, sockets: Vec::new(), faulty: BTreeMap::new(), told_at: Instant::now() })
+        let (listener, is_displaced) = match listen(AGENT_SOCKET) {
+            Err(error)
+                if error.kind() == io::ErrorKind::AddrInUse && !is_another_agent_running() =>
+            {
+                let spare = format!("{AGENT_SOCKET}/{:016x}", fresh()?);
+                log(format_args!("another user has @{AGENT_SOCKET}, so this listens on @{spare}"));
+                (listen(&spare)?, true)
+            }
+            listener => (listener?, false),
+        };
+        Ok(Self {
+            listeners: vec![listener],
+            is_displaced,
+            sockets: Vec::new(),
+            has_evicted: false,
+            faulty: BTreeMap::new(),
+            told_at: Instant::now(),
+        })
     }
 
     pub fn count(&self) -> usize {
@@ -47,13 +96,40 @@ impl Subscribers {
 
     /// Admits newcomers, and repeats the state if that is due.
     pub fn serve(&mut self) {
-        let newcomers = std::iter::from_fn(|| self.listener.accept().ok()).take(MAX_SUBSCRIBERS);
+        if self.is_displaced
+            && let Ok(listener) = listen(AGENT_SOCKET)
+        {
+            self.listeners.push(listener);
+            self.is_displaced = false;
+        }
         let known = self.sockets.len();
-        self.sockets.extend(newcomers.map(|(socket, _)| socket).take(MAX_SUBSCRIBERS + 1 - known));
+        let newcomers = self
+            .listeners
+            .iter()
+            .flat_map(|listener| std::iter::from_fn(|| listener.accept().ok()).take(MAX_NEWCOMERS));
+        self.sockets.extend(newcomers.filter_map(|(it, _)| user_of(&it).map(|user| (it, user))));
         let is_due = !self.faulty.is_empty() && self.told_at.elapsed() >= REPEAT;
         if self.sockets.len() > known || is_due {
             self.tell();
-            self.sockets.truncate(MAX_SUBSCRIBERS);
+            self.evict();
+        }
+    }
+
+    /// While there are too many, hangs up on the oldest of the user who has most.
+    fn evict(&mut self) {
+        let mut counts = BTreeMap::<u32, usize>::new();
+        self.sockets.iter().for_each(|(_, user)| *counts.entry(*user).or_default() += 1);
+        while self.sockets.len() > MAX_SUBSCRIBERS
+            && let Some((user, count)) = counts.iter_mut().max_by_key(|(_, count)| **count)
+            && let Some(oldest) = self.sockets.iter().position(|it| it.1 == *user)
+        {
+            if !std::mem::replace(&mut self.has_evicted, true) {
+                log(format_args!(
+                    "too many subscribers; hanging up on some of user {user}'s {count}"
+                ));
+            }
+            self.sockets.remove(oldest);
+            *count -= 1;
         }
     }
 
@@ -61,7 +137,7 @@ impl Subscribers {
     fn tell(&mut self) {
         let packet = serde_json::to_vec(&self.faulty).unwrap_or_default();
         let flags = libc::MSG_DONTWAIT | libc::MSG_NOSIGNAL;
-        self.sockets.retain(|socket| socket.send_with_flags(&packet, flags).is_ok());
+        self.sockets.retain(|(socket, _)| socket.send_with_flags(&packet, flags).is_ok());
         self.told_at = Instant::now();
     }
 }

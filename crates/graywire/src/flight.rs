@@ -4,9 +4,9 @@
 //! A process has one file, which each failure replaces, so both memory and disk are bounded.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::fs::{self, DirBuilder};
-use std::io;
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -52,7 +52,9 @@ impl FlightRecord {
         DirBuilder::new().mode(0o700).recursive(true).create(&directory)?;
         let path = directory.join(format!("rank{}.{}.json", self.rank, self.incarnation));
         let draft = path.with_extension(format!("{}.draft", self.taken.0));
-        fs::write(&draft, serde_json::to_vec(self)?)?;
+        // The directory may be one that others can read, and plant links in.
+        let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
+        file.write_all(&serde_json::to_vec(self)?)?;
         fs::rename(draft, &path).map(|()| path)
     }
 }

@@ -234,10 +234,10 @@ impl Settings {
         set.collect()
     }
 
-    /// The policy of a rank whose payload may, or may not, cross a real network.
-    pub(crate) fn policy_for(&self, leaves_loopback: bool) -> Policy {
-        let is_exposed = leaves_loopback && !self.trusts_network;
-        Policy { authenticate_data: self.policy.authenticate_data || is_exposed, ..self.policy }
+    /// The policy of a rank whose payload is, or is not, within a stranger's reach.
+    pub(crate) fn policy_for(&self, is_exposed: bool) -> Policy {
+        let is_needed = is_exposed && !self.trusts_network;
+        Policy { authenticate_data: self.policy.authenticate_data || is_needed, ..self.policy }
     }
 
     pub(crate) fn check(&self) -> Result<(), Error> {

@@ -10,6 +10,7 @@
 
 mod abi;
 mod raw;
+mod signing;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
@@ -19,6 +20,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use graywire_transport::{Block, Heap};
 use raw::RawEndpoint;
 use rustc_hash::FxHashMap;
+use signing::Signer;
 
 /// The largest datagram.
 pub const MAX_BYTES: usize = 64 << 10;
@@ -36,6 +38,7 @@ const RXM_HEADER_BYTES: usize = 128;
 pub struct Endpoint {
     /// It is dropped first, and only then the buffers that it may be using.
     raw: RawEndpoint,
+    signer: Option<Signer>,
     peers: FxHashMap<SocketAddr, Peer>,
     /// The peers that have datagrams waiting.
     backlogged: BTreeSet<SocketAddr>,
@@ -64,12 +67,23 @@ impl Endpoint {
     pub fn open(provider: &str, address: SocketAddr) -> io::Result<Self> {
         Ok(Self {
             raw: RawEndpoint::open(provider, address)?,
+            signer: None,
             peers: FxHashMap::default(),
             backlogged: BTreeSet::new(),
             posted: FxHashMap::default(),
             receives: 0,
             next_context: 1,
         })
+    }
+
+    /// From now on, talks only to endpoints that have been given the same `secret`. Call it before anything else, and
+    /// again to change the secret. `false` if the provider does not use TCP, and so cannot be closed to strangers.
+    pub fn require(&mut self, secret: [u8; 16]) -> io::Result<bool> {
+        match &mut self.signer {
+            Some(signer) => signer.set_secret(secret)?,
+            None => self.signer = Signer::guard(self.address()?, secret)?,
+        }
+        Ok(self.signer.is_some())
     }
 
     /// Where it listens.
@@ -123,6 +137,11 @@ impl Endpoint {
             }
             !peer.waiting.is_empty()
         });
+        if let Some(signer) = &mut self.signer {
+            let is_refused =
+                |to: &SocketAddr| peers.get(to).is_some_and(|it| it.posted < POSTED_SENDS);
+            signer.sign_attempts(backlogged.iter().copied().filter(is_refused).collect());
+        }
     }
 
     /// Gives `take` a few of the datagrams that have arrived, each at the start of its own block of `heap`, and says

@@ -134,3 +134,23 @@ fn datagrams_that_never_end_hold_up_no_other() {
     from.send(to.address().unwrap(), vec![3]);
     until(&mut from, &mut to, &[3]);
 }
+
+#[test]
+fn an_endpoint_that_requires_a_secret_takes_connections_only_from_its_holders() {
+    let Some([mut from, mut to, mut other]) = open() else { return };
+    for (endpoint, secret) in [(&mut from, 1), (&mut to, 2), (&mut other, 2)] {
+        assert!(endpoint.require([secret; 16]).unwrap());
+    }
+    to.require([1; 16]).unwrap();
+    let address = to.address().unwrap();
+    let refusal = TcpStream::connect_timeout(&address, Duration::from_millis(200)).unwrap_err();
+    assert_eq!(refusal.kind(), ErrorKind::TimedOut);
+    from.send(address, vec![1]);
+    until(&mut from, &mut to, &[1]);
+    other.send(address, vec![0]);
+    for number in 0..1000_u16 {
+        turn(&mut other);
+        from.send(address, number.to_le_bytes().into());
+        assert_eq!(until(&mut from, &mut to, &number.to_le_bytes()), [number.to_le_bytes()]);
+    }
+}

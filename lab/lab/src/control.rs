@@ -11,7 +11,7 @@ use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use graywire::control::local::{is_in_this_directory, is_same_user, names_after};
+use graywire::control::local::{connect_to_own, is_in_this_directory, is_same_user, names_after};
 use nix::unistd::geteuid;
 use serde::{Deserialize, Serialize};
 
@@ -90,10 +90,7 @@ fn answer(stream: UnixStream, handle: impl Fn(Request, mpsc::Sender<Answer>)) ->
 pub fn ask(job: Option<&str>, request: Request) -> Result<String, Error> {
     let job = job.map(str::to_owned).or(std::env::var(JOB_VARIABLE).ok());
     let name = choose(job.as_deref())?;
-    let stream = UnixStream::connect_addr(&SocketAddr::from_abstract_name(name)?)?;
-    if !is_same_user(&stream) {
-        return Err(Error::Input("that fabric is another user's".into()));
-    }
+    let stream = connect_to_own(&name)?;
     Writer::new(stream.try_clone()?).send(request)?;
     let answer: io::Result<Answer> = Reader::new(stream).receive();
     let answer = answer.map_err(|_| Error::Broken("the fabric did not answer".into()))?;

@@ -6,12 +6,11 @@
 use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
 
 use graywire::Snapshot;
 use graywire::control::Vitals;
 use graywire_scenario::Link;
-use tiny_http::{Header, Response, Server};
 
 use crate::{Status, Survey};
 
@@ -241,26 +240,14 @@ pub fn expose(survey: Option<&Survey>) -> String {
     families.0.into_values().collect()
 }
 
-/// Answers scrapes for ever, one at a time, each with a new survey.
+/// Answers scrapes for ever, from a new survey each time.
 pub fn serve(
     address: SocketAddr,
     announce: impl FnOnce(String),
     survey: impl Fn() -> Option<Survey>,
 ) -> io::Result<()> {
-    let server =
-        Server::http(address).map_err(|error| io::Error::other(format!("{address}: {error}")))?;
-    announce(server.server_addr().to_string());
-    let format: Header =
-        "Content-Type: text/plain; version=0.0.4".parse().map_err(|()| io::ErrorKind::Other)?;
-    for request in server.incoming_requests() {
-        let response = match request.url().split('?').next() {
-            Some("/metrics") => {
-                Response::from_string(expose(survey().as_ref())).with_header(format.clone())
-            }
-            _ => Response::from_string("see /metrics\n").with_status_code(404),
-        };
-        // A scraper that has given up will come again.
-        let _ = request.respond(response);
-    }
-    Ok(())
+    let listener = TcpListener::bind(address)
+        .map_err(|error| io::Error::other(format!("{address}: {error}")))?;
+    announce(listener.local_addr()?.to_string());
+    graywire_exporter::serve(&listener, || expose(survey().as_ref()))
 }

@@ -125,13 +125,24 @@ fn during(what: String) -> impl FnOnce(io::Error) -> io::Error {
     move |error| io::Error::new(error.kind(), format!("{what}: {error}"))
 }
 
+fn listen(address: SocketAddr) -> io::Result<UdpSocket> {
+    let udp = UdpSocket::bind(address)?;
+    udp.set_nonblocking(true).map(|()| udp)
+}
+
 impl Daemon {
     fn start(config: Config) -> io::Result<Self> {
         let subscribers = Subscribers::listen()
             .map_err(during("listening for jobs (is another agent running?)".into()))?;
-        let udp = UdpSocket::bind(config.listen)
-            .map_err(during(format!("listening on {}", config.listen)))?;
-        udp.set_nonblocking(true)?;
+        let udp = match listen(config.listen) {
+            // Any user may have taken it. Neighbours learn of another from the card.
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
+                log(format_args!("no verdict can be submitted until {} is free", config.listen));
+                listen((config.listen.ip(), 0).into())
+            }
+            udp => udp,
+        };
+        let udp = udp.map_err(during(format!("listening on {}", config.listen)))?;
         let inbox = Inbox::open()
             .inspect_err(|error| {
                 log(format_args!("no neighbour can be reached without CAP_NET_RAW: {error}"));
@@ -200,10 +211,22 @@ impl Daemon {
         }
         if self.ticks.is_multiple_of(LOG_TICKS) {
             self.ports.iter_mut().for_each(Watched::describe);
+            self.reclaim_port();
         }
         if self.ticks.is_multiple_of(CARD_TICKS) {
             self.review_card();
             self.ports.iter_mut().for_each(|it| it.handles.wants_card = true);
+        }
+    }
+
+    fn reclaim_port(&mut self) {
+        let (wanted, bound) = (self.config.listen, self.machine.udp.local_addr());
+        if bound.is_ok_and(|it| ![0, it.port()].contains(&wanted.port()))
+            && let Ok(udp) = listen(wanted)
+        {
+            log(format_args!("listening on {wanted}"));
+            self.machine.udp = udp;
+            self.review_card();
         }
     }
 

@@ -96,6 +96,7 @@ impl ControlSocket {
             pid: std::process::id(),
             rank,
             address,
+            salt: hex::encode(&fresh_key().map_err(io::Error::other)?.0[..8]),
         };
         let (presence, owner) = UnixStream::pair()?;
         let (listener, owner) = (Unshared::new(listener.listen()?), Unshared::new(owner));
@@ -118,7 +119,8 @@ impl<F: FnMut(Question) -> Option<Vec<u8>>> ControlServer<F> {
         if sources[0].any() == Some(true) {
             return false;
         }
-        let _ = ControlListener::admit(&self.listener, self.key, &self.store);
+        let admit = |_| ControlListener::admit(&self.listener, self.key, &self.store);
+        let _ = (0..MAX_READS).try_for_each(admit);
         (0..self.sockets.len()).for_each(|index| _ = self.reply(index));
         std::thread::sleep(PAUSE);
         true

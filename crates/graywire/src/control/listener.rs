@@ -10,12 +10,13 @@ use std::os::unix::net::{self as unix, UnixListener, UnixStream};
 use std::time::Duration;
 
 use graywire_wire::{Key, Rank};
-use nix::sys::socket::{self, AddressFamily, SockFlag, SockType, UnixAddr};
+use nix::sys::socket::{self};
 use nix::unistd::geteuid;
 
-use super::local::{is_same_user, names_after};
+use super::local::{connect_to_own, is_same_user, names_after};
 
-/// A socket's name has room for 107 bytes.
+const MAX_SOCKET_NAME_BYTES: usize = 107;
+/// So that all the rest fits in that.
 const MAX_NAME_LETTERS: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,6 +28,8 @@ pub struct ControlListener {
     /// `None` for a monitor of switches.
     pub rank: Option<Rank>,
     pub address: SocketAddr,
+    /// Random, so that no other user can take the socket's name first.
+    pub salt: String,
 }
 
 /// What a job is called: by its launcher's name for it, if that is short and plain.
@@ -54,18 +57,19 @@ impl ControlListener {
                 pid: fields.next()?.parse().ok()?,
                 rank: fields.next()?.parse().ok(),
                 address: fields.next()?.parse().ok()?,
+                salt: fields.next()?.into(),
             })
         };
         let mut listeners: Vec<_> = names_after(&prefix())?.iter().filter_map(parse).collect();
         listeners.sort();
-        listeners.dedup();
         Ok(listeners)
     }
 
     fn name(&self) -> String {
-        let Self { job, mark, pid, address, .. } = self;
+        let Self { job, mark, pid, address, salt, .. } = self;
         let rank = self.rank.map_or("-".into(), |rank| rank.to_string());
-        format!("{}{job}/{mark}/{pid}/{rank}/{address}", prefix())
+        let name = format!("{}{job}/{mark}/{pid}/{rank}/{address}/{salt}", prefix());
+        name.chars().take(MAX_SOCKET_NAME_BYTES).collect()
     }
 
     pub fn listen(&self) -> io::Result<UnixListener> {
@@ -87,12 +91,7 @@ impl ControlListener {
 
     /// Never blocks, even if the process has been stopped for long and its queue is full.
     pub fn connect(&self) -> io::Result<UnixStream> {
-        let flags = SockFlag::SOCK_NONBLOCK | SockFlag::SOCK_CLOEXEC;
-        let stream = socket::socket(AddressFamily::Unix, SockType::Stream, flags, None)?;
-        socket::connect(stream.as_raw_fd(), &UnixAddr::new_abstract(self.name().as_bytes())?)?;
-        let stream = UnixStream::from(stream);
-        stream.set_nonblocking(false)?;
-        is_same_user(&stream).then_some(stream).ok_or(io::ErrorKind::PermissionDenied.into())
+        connect_to_own(&self.name())
     }
 }
 

@@ -39,6 +39,9 @@ use crate::{Attachment, Error, Settings, fresh_key, now, ports, settings};
 /// wake a sleeper costs the sender time, which lengthens the gaps, so that more ranks fall asleep.
 const SPIN: Duration = Duration::from_millis(2);
 
+const SIGNING: &str =
+    "signing libfabric's connections, which GRAYWIRE_AUTHENTICATE_DATA=false would do without";
+
 /// A rank's sockets, and what it tells the job about them.
 struct Ports {
     sockets: Vec<DatagramSocket>,
@@ -78,10 +81,11 @@ impl Driver {
         if settings.fabric.is_none() && settings.policy.detection == Detection::Switch {
             settings.policy.detection = Detection::Host;
         }
-        let (ports, control_socket) = Ports::open(&settings)?;
+        let (mut ports, control_socket) = Ports::open(&settings)?;
         settings.policy = ports.rank_info.policy;
         let (bootstrap, driver_cell) = (Bootstrap::find(&settings)?, DriverCell::default());
         (settings.key, settings.store) = (Some(bootstrap.key), Some(bootstrap.store.clone()));
+        ports.admit(bootstrap.key)?;
         let interfaces = ports.interfaces.iter().map(|own| own.name.clone()).collect();
         let control =
             answers::open(control_socket, &settings, &bootstrap, interfaces, driver_cell.clone())?;
@@ -149,13 +153,23 @@ impl Ports {
             datagram_bytes = datagram_bytes.min(net::datagram_bytes(mtu, nics[index]));
             queue_bytes = queue_bytes.min(socket.queue_bytes().during("sizing the NIC's socket")?);
         }
-        let mut ofi = Vec::new();
+        // Any user of the machine could reach a provider's listener.
+        let is_exposed =
+            interfaces.iter().any(|it| !it.address.is_loopback() || settings.libfabric.is_some());
+        let (mut ofi, policy) = (Vec::new(), settings.policy_for(is_exposed));
         if let Some(provider) = settings.libfabric.as_deref().filter(|_| settings.fabric.is_none())
         {
             for nic in &mut nics {
                 let open = |at| graywire_ofi::Endpoint::open(provider, at);
-                let endpoint =
+                let mut endpoint =
                     ports::bind_one(nic.ip(), range, open).during("opening libfabric")?;
+                // Until the job's key is known, nobody may connect.
+                if policy.authenticate_data && !endpoint.require(fresh_key()?.0).during(SIGNING)? {
+                    tracing::warn!(
+                        provider,
+                        "anyone who can reach this provider's endpoint is trusted"
+                    );
+                }
                 *nic = endpoint.address().during("opening libfabric")?;
                 ofi.push(endpoint);
             }
@@ -177,7 +191,6 @@ impl Ports {
         let control_socket = ControlSocket::bind_all(address, &addresses, range)
             .during("listening for an operator")?;
         let prefix_bits = interfaces.iter().map(|interface| interface.prefix_bits).max();
-        let leaves_loopback = interfaces.iter().any(|it| !it.address.is_loopback());
         let rank_info = RankInfo {
             nonce: fresh_key()?.0,
             contact: Contact { nics, liveness_connection: (address, port).into() },
@@ -189,9 +202,18 @@ impl Ports {
             queue_bytes,
             size: settings.size,
             libfabric: settings.libfabric.clone(),
-            policy: settings.policy_for(leaves_loopback),
+            policy,
         };
         Ok((Self { sockets, ofi, liveness_connections, interfaces, rank_info }, control_socket))
+    }
+
+    /// Lets the holders of `key` connect to libfabric's endpoints.
+    fn admit(&mut self, key: Key) -> Result<(), Error> {
+        let half = |index| u128::from(key.tag("libfabric", &[&[index]]));
+        for endpoint in self.ofi.iter_mut().filter(|_| self.rank_info.policy.authenticate_data) {
+            endpoint.require((half(0) << 64 | half(1)).to_le_bytes()).during(SIGNING)?;
+        }
+        Ok(())
     }
 
     /// Keeps a rail's traffic on its own interface, unless this host poses as several servers, whose

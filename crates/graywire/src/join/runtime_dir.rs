@@ -39,12 +39,38 @@ pub struct Gate {
     _lock: Unshared<File>,
 }
 
-/// The user's directory, which is checked to be private.
+/// The user's directory, which is checked to be private. If another user has taken its name, a number is added.
 pub fn private_root() -> io::Result<PathBuf> {
+    private_root_in(&std::path::absolute(std::env::temp_dir())?)
+}
+
+fn private_root_in(parent: &Path) -> io::Result<PathBuf> {
     let user = nix::unistd::geteuid().as_raw();
-    let root = std::path::absolute(std::env::temp_dir().join(format!("graywire-{user}")))?;
-    DirBuilder::new().mode(0o700).recursive(true).create(&root)?;
-    open_private(&root).map(|_| root)
+    let usual = format!("graywire-{user}");
+    let path = |number: u64| match number {
+        0 => parent.join(&usual),
+        _ => parent.join(format!("{usual}.{number}")),
+    };
+    let is_own = |number: &u64| path(*number).symlink_metadata().is_ok_and(|it| it.uid() == user);
+    // One that is in use stays so, even if the other user has given an earlier name back.
+    let existing = || {
+        let entries = fs::read_dir(parent).into_iter().flatten().flatten();
+        let names = entries.filter_map(|it| it.file_name().into_string().ok());
+        let numbers =
+            names.filter_map(|it| it.strip_prefix(&usual)?.strip_prefix('.')?.parse().ok());
+        numbers.filter(is_own).min()
+    };
+    let mut number = Some(0).filter(is_own).or_else(existing).unwrap_or(0);
+    DirBuilder::new().mode(0o700).recursive(true).create(parent)?;
+    while !is_own(&number) {
+        match DirBuilder::new().mode(0o700).create(path(number)) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                number += u64::from(!is_own(&number));
+            }
+            made => return made.and_then(|()| open_private(&path(number))).map(|_| path(number)),
+        }
+    }
+    open_private(&path(number)).map(|_| path(number))
 }
 
 fn open_private(root: &Path) -> io::Result<Unshared<File>> {

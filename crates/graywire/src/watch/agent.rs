@@ -10,16 +10,18 @@ use std::time::{Duration, Instant};
 use graywire_wire::{AGENT_SOCKET, LinkFault};
 use nix::errno::Errno;
 use nix::sys::socket::sockopt::PeerCredentials;
-use nix::sys::socket::{self, AddressFamily, MsgFlags, SockFlag, SockType, UnixAddr};
+use nix::sys::socket::{self, MsgFlags, SockType};
 use nix::unistd::geteuid;
 
-use crate::control::drain_version;
+use crate::control::{drain_version, local};
 use crate::driver::{DriverInbox, DriverInput};
 use crate::fork::Unshared;
 use crate::tuning::PATIENCE;
 
 /// How often to look for an agent while there is none.
 const RETRY: Duration = Duration::from_secs(1);
+/// The list of a machine's sockets may be long, so reading it gets one part in this many of the time.
+const SEARCH_SHARE: u32 = 1000;
 /// Enough for 128 faulty interfaces.
 const MAX_BYTES: usize = 32 << 10;
 
@@ -31,6 +33,8 @@ pub struct Agent {
     socket: Option<Unshared<OwnedFd>>,
     /// When to connect, or when the verdicts lapse.
     due: Option<Instant>,
+    /// When it may next look for an agent under a spare name.
+    search_at: Instant,
     version: u64,
 }
 
@@ -40,7 +44,13 @@ impl Agent {
     pub fn of<'a>(names: impl Iterator<Item = &'a str>) -> Option<Self> {
         let device = |name: &str| (name.split(':').next().unwrap_or(name).into(), None);
         let (interfaces, due): (Vec<_>, _) = (names.map(device).collect(), Some(Instant::now()));
-        (!interfaces.is_empty()).then_some(Self { interfaces, socket: None, due, version: 0 })
+        (!interfaces.is_empty()).then_some(Self {
+            interfaces,
+            socket: None,
+            due,
+            search_at: Instant::now(),
+            version: 0,
+        })
     }
 
     pub fn socket(&self) -> Option<BorrowedFd<'_>> {
@@ -63,7 +73,8 @@ impl Agent {
             }
             Ok(None) if self.due.is_none_or(|due| now < due) => return,
             Ok(None) => {
-                self.socket = self.socket.take().or_else(connect);
+                self.socket =
+                    self.socket.take().or_else(|| connect(AGENT_SOCKET)).or_else(|| self.search());
                 self.due = self.socket.is_none().then_some(now + RETRY);
                 Faults::new()
             }
@@ -79,6 +90,14 @@ impl Agent {
                 inbox.post(DriverInput::Agent(index, fault, self.version));
             }
         }
+    }
+
+    /// Finds an agent whose usual name another user has taken.
+    fn search(&mut self) -> Option<Unshared<OwnedFd>> {
+        let began = Some(Instant::now()).filter(|&now| now >= self.search_at)?;
+        let names = local::listeners(&format!("{AGENT_SOCKET}/")).ok()?;
+        self.search_at = began + (began.elapsed() * SEARCH_SHARE).min(10 * RETRY);
+        names.keys().find_map(|name| connect(name))
     }
 
     /// The last packet of all that have come since the last call, if any has.
@@ -97,11 +116,8 @@ impl Agent {
 }
 
 /// Anyone may bind an abstract socket, so only root's is believed, or this user's own.
-fn connect() -> Option<Unshared<OwnedFd>> {
-    let flags = SockFlag::SOCK_NONBLOCK | SockFlag::SOCK_CLOEXEC;
-    let to =
-        Unshared::new(socket::socket(AddressFamily::Unix, SockType::SeqPacket, flags, None).ok()?);
-    socket::connect(to.as_raw_fd(), &UnixAddr::new_abstract(AGENT_SOCKET.as_bytes()).ok()?).ok()?;
-    let user = socket::getsockopt(&to, PeerCredentials).ok()?.uid();
+fn connect(name: &str) -> Option<Unshared<OwnedFd>> {
+    let to = Unshared::new(local::connect(name, SockType::SeqPacket).ok()?);
+    let user = socket::getsockopt(&*to, PeerCredentials).ok()?.uid();
     (user == 0 || user == geteuid().as_raw()).then_some(to)
 }

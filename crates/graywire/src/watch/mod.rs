@@ -126,8 +126,11 @@ impl Monitored {
             others.chain(self.neighbours.sockets()).chain(self.liveness_connections.sockets());
         let mut polled: Vec<_> =
             sockets.map(|socket| PollFd::new(socket, PollFlags::POLLIN)).collect();
-        let spans =
-            [self.liveness_connections.patience(), self.agent.as_ref().and_then(Agent::patience)];
+        let spans = [
+            self.neighbours.patience(),
+            self.liveness_connections.patience(),
+            self.agent.as_ref().and_then(Agent::patience),
+        ];
         let timeout = spans.into_iter().flatten().min().and_then(|span| span.try_into().ok());
         // An interrupted poll finds nothing ready, and is repeated.
         let _ = poll(&mut polled, timeout.unwrap_or(PollTimeout::NONE));

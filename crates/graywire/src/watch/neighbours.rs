@@ -14,12 +14,13 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::sync::Arc;
+use std::time::Duration;
 
 use graywire_wire::{Key, Rank};
 use nix::errno::Errno;
 use nix::sys::socket::{self, ControlMessage, ControlMessageOwned, MsgFlags, sockopt};
 
-use crate::control::local::is_same_user;
+use crate::control::local::{connect_to_own, is_same_user};
 use crate::driver::{DriverInbox, DriverInput};
 use crate::fork::Unshared;
 use crate::join::Process;
@@ -28,6 +29,7 @@ use crate::shm::mapping::Mapping;
 use crate::shm::peers::Link;
 use crate::shm::reach::{self, CmaHandle};
 use crate::shm::ring_pair::{HALF_BYTES, RingPair};
+use crate::tuning::{MAX_READS, POLL_INTERVAL};
 
 /// Rank, incarnation, the offset of the sender's half of the ring pair, proof of the key, and the address of
 /// its landmark.
@@ -51,6 +53,8 @@ pub struct LocalPeers {
     /// The socket by which each was greeted, whose closing it takes for this rank's exit, and the
     /// offset of this rank's half of their ring pair.
     greeted: BTreeMap<Process, (Unshared<UnixStream>, usize)>,
+    /// Those whose queues were full, as any user can make them, each with the half that is kept for it.
+    postponed: BTreeMap<Process, usize>,
     /// The sockets by which others greeted this rank, and who, once their offers have been read.
     callers: Vec<(Unshared<UnixStream>, Option<Process>)>,
 }
@@ -89,6 +93,7 @@ impl LocalPeers {
             eventfd,
             reads_in_place,
             greeted: BTreeMap::new(),
+            postponed: BTreeMap::new(),
             callers: Vec::new(),
         }
     }
@@ -111,21 +116,30 @@ impl LocalPeers {
     /// Returns the offset of this rank's half of their ring pair.
     pub fn greet(&mut self, process: Process) -> Option<usize> {
         if self.ranks.contains(&process.rank) && !self.greeted.contains_key(&process) {
-            let greeting = self.offer(process).ok()?;
-            self.greeted.insert(process, greeting);
+            let postponed = self.postponed.remove(&process);
+            let half = || postponed.or_else(|| self.heap.reserve(HALF_BYTES));
+            match connect_to_own(&name(&self.listener.key, process)).map(Unshared::new) {
+                Ok(socket) => {
+                    let half = half()?;
+                    self.offer(&socket, process, half).ok()?;
+                    self.greeted.insert(process, (socket, half));
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    return Some(*self.postponed.entry(process).or_insert(half()?));
+                }
+                Err(_) => return None,
+            }
         }
         self.greeted.get(&process).map(|&(_, half)| half)
     }
 
-    fn offer(&self, to: Process) -> io::Result<(Unshared<UnixStream>, usize)> {
+    /// How long until [`serve`](Self::serve) must be called, if the sockets stay quiet.
+    pub fn patience(&self) -> Option<Duration> {
+        (!self.postponed.is_empty()).then_some(POLL_INTERVAL)
+    }
+
+    fn offer(&self, socket: &UnixStream, to: Process, half: usize) -> io::Result<()> {
         let PeerListener { key, own, .. } = &self.listener;
-        let socket = Unshared::new(UnixStream::connect_addr(&SocketAddr::from_abstract_name(
-            name(key, to),
-        )?)?);
-        if !is_same_user(&socket) {
-            return Err(io::ErrorKind::PermissionDenied.into());
-        }
-        let half = self.heap.reserve(HALF_BYTES).ok_or(io::ErrorKind::OutOfMemory)?;
         let offer: Offer = [
             own.rank.into(),
             own.incarnation.into(),
@@ -137,7 +151,7 @@ impl LocalPeers {
         let (body, rights) =
             ([IoSlice::new(bytemuck::bytes_of(&offer))], [ControlMessage::ScmRights(&files)]);
         socket::sendmsg::<()>(socket.as_raw_fd(), &body, &rights, MsgFlags::MSG_NOSIGNAL, None)?;
-        Ok((socket, half))
+        Ok(())
     }
 
     pub fn serve(&mut self, is_ready: &dyn Fn(&dyn AsFd) -> bool, inbox: &DriverInbox) {
@@ -146,7 +160,10 @@ impl LocalPeers {
                 self.callers.push((socket, caller));
             }
         }
-        while let Ok((socket, _)) = self.listener.listener.accept() {
+        for process in Vec::from_iter(self.postponed.keys().copied()) {
+            self.greet(process);
+        }
+        for socket in self.listener.listener.incoming().take(MAX_READS).map_while(Result::ok) {
             if is_same_user(&socket) {
                 self.callers.push((Unshared::new(socket), None));
             }

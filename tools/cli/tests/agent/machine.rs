@@ -74,6 +74,16 @@ impl Machine {
         std::thread::scope(|scope| scope.spawn(enter).join().unwrap())
     }
 
+    /// As [`within`](Self::within), but as another user.
+    pub fn as_nobody<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
+        self.within(|| {
+            // Unlike the C library's call, this changes only the calling thread.
+            let nobody = rustix::process::Uid::from_raw(65_534);
+            rustix::thread::set_thread_uid(nobody).unwrap();
+            work()
+        })
+    }
+
     fn command(&self, script: &str) -> Command {
         let mut command = Command::new("sh");
         command

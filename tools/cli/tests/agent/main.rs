@@ -1,7 +1,9 @@
 //! `graywire agent` as real processes, in network namespaces. These need root, and skip themselves without it.
 
+mod job;
 mod machine;
 mod slurm;
+mod strangers;
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
@@ -11,6 +13,7 @@ use aya::programs::{SchedClassifier, TcAttachType};
 use graywire::{Communicator, Event, Settings};
 use graywire_agent::{Message, Submission, read_key};
 use graywire_wire::{Direction, LinkFault, Symptom};
+use job::Job;
 use machine::{Machine, Process, can_run, eventually};
 use nix::sys::signal::Signal;
 
