@@ -12,6 +12,9 @@ What is left is in pybind11, which runs pending handlers while it looks for the 
 No code of ours is on the stack there. The only way out that was found is to have no such method, and the recorder would then never show a
 call as completed.
 
+One that lands in PyTorch's own `_extract_tensors`, with which DDP's reducer reads any future that was made in Python, is not lost, but
+comes out of `backward` as a `RuntimeError` that names it. The call has ended by then.
+
 **Test.** `python/tests/test_torch_waits.py`, `test_no_exception_from_a_signal_handler_is_swallowed`.
 `test_nor_is_one_that_comes_while_pytorch_runs_no_python` is expected to fail.
 

@@ -49,6 +49,13 @@ def test_a_coalesced_call_that_fails_in_its_last_part_writes_nothing(job, kind):
                 parts, wholes, ReduceScatterOptions()
             )
 
+        def start_slowly(operation, **named):
+            """So that the first part commits before the last is seen to differ."""
+            time.sleep(0.3 * (rank == 3 and next(starts) == 1))
+            start(operation, **named)
+
+        operation = graywire.torch._stream.Operation
+        start, starts, operation.start = operation.start, itertools.count(), start_slowly
         (first, _), work = call(1 + (rank == 3))
         with pytest.raises(graywire.StepFailed):
             work.wait()
@@ -120,12 +127,14 @@ def test_the_compiler_does_not_trace_the_backend(job, is_called_directly):
 
         @torch.compile(backend="eager")
         def scatter(x):
-            dist.scatter(y := torch.empty_like(x), [x, x * 2] if rank == 0 else None, 0)
+            y = torch.empty_like(x)
+            dist.scatter(y, [x, x * 2] if rank == 0 else None, 0)
             return y + 1
 
-        for rows in range(2, 5):
-            compiled(torch.randn(2, 4)).square().sum().backward()
+        for rows in range(2, 6):
             assert (scatter(torch.ones(rows, 4)) == 2 + rank).all()
+        for _ in range(4):
+            compiled(torch.randn(2, 4)).square().sum().backward()
 
     job.run(main)
 

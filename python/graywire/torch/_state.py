@@ -50,7 +50,8 @@ def _identities(buffers: Mapping[str, Tensor | None]) -> dict[str, int]:
 def _overwrite(tensor: Tensor, value: Tensor) -> None:
     """The tensor stays the same object, since others may hold it, and takes any shape and type."""
     if (tensor.shape, tensor.dtype) == (value.shape, value.dtype) and 0 not in _strides(tensor):
-        tensor.detach().copy_(value)
+        with torch.inference_mode(tensor.is_inference()):
+            tensor.detach().copy_(value)
     else:
         tensor.data = value.to(tensor.device, copy=True)
 
