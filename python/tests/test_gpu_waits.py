@@ -125,3 +125,16 @@ def test_one_groups_wait_for_the_gpu_holds_up_no_other_group(job):
         assert work.wait() and (first, second) == (6, 2)
 
     job.run(main)
+
+
+def test_a_receive_that_waits_for_the_gpu_keeps_its_callers_timeout(job):
+    job.size, job.variables["GRAYWIRE_DEADLINE"] = 2, "600"
+
+    def main():
+        if init() == 0:
+            return dist.send(torch.ones(1), 1)
+        Gpu().launch()
+        with pytest.raises(graywire.TimedOut):
+            dist.irecv(torch.zeros(1), 0).wait(timedelta(seconds=1))
+
+    job.run(main)

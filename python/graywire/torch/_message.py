@@ -21,10 +21,12 @@ class MessageWork(Work):
     def post_ahead(self) -> None:
         """Takes the deadline off a call that has not started, since its wait may be a long way off."""
         self._native.allow(timedelta.max)
+        self._operations[0].is_posted_ahead = True
 
     def wait(self, timeout: timedelta | None = None) -> bool:
         """The call itself times out. If it went on, it would take the message of the next try."""
         self._native.limit(timeout or self._native.deadline)
+        self._operations[0].begin_deadline(timeout)
         return super().wait()
 
     def is_completed(self) -> bool:

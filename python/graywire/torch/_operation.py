@@ -38,6 +38,8 @@ class Operation:
         self.due = NEVER
         #: Whether its communicator has been abandoned, so that it need not wait for the GPU.
         self.is_abandoned = False
+        #: Whether it is a message that the engine times from when it is waited for.
+        self.is_posted_ahead = False
         self.on_finish: Callable[[], None] | None = None
         self._is_read = False
         self._copy_error: Exception | None = None
@@ -57,8 +59,9 @@ class Operation:
         """Whether this thread is in a signal handler that came in the middle of one of these steps."""
         return bool(self._lock._is_owned())
 
-    def begin_deadline(self) -> None:
-        self.due = min(self.due, time.monotonic() + self.handle._native.deadline.total_seconds())
+    def begin_deadline(self, timeout: timedelta | None = None) -> None:
+        seconds = (timeout or self.handle._native.deadline).total_seconds()
+        self.due = min(self.due, time.monotonic() + seconds)
 
     def start(self, *, is_awaited: bool = False, until: float = NEVER) -> None:
         """Does nothing if the GPU is still busy at ``until``."""
@@ -71,7 +74,7 @@ class Operation:
         if self.waits_for_gpu and not self._await_gpu(until):
             return
         native, left = self.handle._native, self.due - time.monotonic()
-        if left < native.deadline.total_seconds() - _TICK:
+        if not self.is_posted_ahead and left < native.deadline.total_seconds() - _TICK:
             native.allow(timedelta(seconds=max(left, _TICK)))
         native.start(is_awaited)
         self.has_started = True
@@ -158,7 +161,7 @@ class Deferred(Operation):
     def shares_memory_with(self, earlier: Operation) -> bool:
         return not earlier.has_finished
 
-    def begin_deadline(self) -> None:
+    def begin_deadline(self, timeout: timedelta | None = None) -> None:
         """It runs from the start."""
 
     def _read(self) -> None:
