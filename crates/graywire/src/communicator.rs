@@ -9,6 +9,7 @@ use graywire_sum::SumMode;
 use graywire_wire::{Rank, Time};
 
 use crate::driver::{CompletionSlot, Driver, Identity};
+use crate::tuning::SHORT_PATIENCE;
 use crate::{Error, Handle, Settings, now};
 
 /// How many events a subscriber may fall behind before it misses some.
@@ -416,6 +417,7 @@ impl Communicator {
             Error::Invalid(format!("this rank, the job's {own}, is not among the members"))
         })? as Member;
         let group = self.driver().command(|engine, now| engine.open(now, name, &members))??;
+        self.driver().watch(&members, SHORT_PATIENCE);
         let _group_guard = Some(Arc::new(GroupGuard(self.driver().clone(), group)));
         Ok(Self { group, origin: group, _group_guard, members, member, ..self.clone() })
     }

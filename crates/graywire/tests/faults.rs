@@ -249,3 +249,31 @@ fn a_shared_buffer_gets_the_sum_or_stays_as_it_was() {
         world.all_reduce_shared(&mut world.allocate::<f64>(0), Op::Sum).unwrap();
     });
 }
+
+/// The deadline is far off, so the cause shows that the exit was seen.
+fn assert_exit_is_seen(group: &Communicator, rank: u32) {
+    let error = step(&group.with_deadline(Duration::from_secs(20)), 1, ELEMENTS).unwrap_err();
+    assert!(
+        matches!(error, Error::Failed { cause: Cause::Exited(who), .. } if who.rank == rank),
+        "{error:?}"
+    );
+}
+
+#[test]
+fn an_exit_is_seen_when_the_servers_on_both_sides_have_been_left_out() {
+    Job { replaces: false, ..Job::of(&[1; 5]) }.run(|world| {
+        step(&world, 0, ELEMENTS).unwrap();
+        if world.rank() % 2 == 1 {
+            std::thread::sleep(Duration::from_millis(300));
+            die();
+        }
+        world.barrier().unwrap_err();
+        let shrunk = world.shrink(&[1, 3]).unwrap();
+        step(&shrunk, 0, ELEMENTS).unwrap();
+        if world.rank() == 2 {
+            std::thread::sleep(Duration::from_millis(300));
+            die();
+        }
+        assert_exit_is_seen(&shrunk, 2);
+    });
+}

@@ -69,3 +69,39 @@ fn floating_point_traps_are_the_callers_alone() {
     }
     Job::of(&[1, 1]).run(|world| (0..5).for_each(|number| step(&world, number, 1 << 20).unwrap()));
 }
+
+/// Rank 0 has `spare` descriptors while its neighbour's replacement greets it.
+fn lack_descriptors(spare: usize) {
+    Job::of(&[2]).run(|world| {
+        if !world.is_replacement() {
+            step(&world, 0, 10).unwrap();
+            let mut files = Vec::new();
+            if world.rank() == 1 {
+                std::thread::sleep(Duration::from_secs(1));
+                job::die();
+            }
+            setrlimit(Resource::RLIMIT_NOFILE, 200, 200).unwrap();
+            let mut hoard = || {
+                files.extend(std::iter::from_fn(|| nix::unistd::dup(std::io::stderr()).ok()));
+                files.truncate(files.len() - spare);
+            };
+            hoard();
+            step(&world, 1, 10).unwrap_err();
+            hoard();
+            std::thread::sleep(Duration::from_secs(1));
+            drop(files);
+            world.resync().unwrap();
+        }
+        step(&world, 1, 10).unwrap();
+    });
+}
+
+#[test]
+fn a_neighbour_is_met_after_there_was_room_only_for_its_socket() {
+    lack_descriptors(1);
+}
+
+#[test]
+fn a_neighbour_is_met_after_there_was_room_for_half_of_its_offer() {
+    lack_descriptors(2);
+}

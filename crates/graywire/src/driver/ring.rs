@@ -44,11 +44,19 @@ impl Ring {
     }
 
     /// Takes a communicator's members. If it had none with just those, it returns whom it watches for them.
-    pub fn add(&mut self, members: &Arc<[Rank]>, has_exited: impl Fn(Rank) -> bool) -> Option<Rank> {
+    pub fn add(
+        &mut self,
+        members: &Arc<[Rank]>,
+        has_exited: impl Fn(Rank) -> bool,
+    ) -> Option<Rank> {
         if self.successors.contains_key(members) {
             return None;
         }
-        let next = successor(self.own, &self.layout, members.iter().copied().filter(|&it| !has_exited(it)));
+        let next = successor(
+            self.own,
+            &self.layout,
+            members.iter().copied().filter(|&it| !has_exited(it)),
+        );
         self.successors.insert(members.clone(), next);
         self.due.extend(next.filter(|&rank| self.watched.insert(rank)));
         next
@@ -56,8 +64,13 @@ impl Ring {
 
     /// Finds other successors for those that have exited.
     pub fn repair(&mut self, has_exited: impl Fn(Rank) -> bool) {
-        for (members, next) in self.successors.iter_mut().filter(|it| it.1.is_none_or(&has_exited)) {
-            *next = successor(self.own, &self.layout, members.iter().copied().filter(|&it| !has_exited(it)));
+        for (members, next) in self.successors.iter_mut().filter(|it| it.1.is_none_or(&has_exited))
+        {
+            *next = successor(
+                self.own,
+                &self.layout,
+                members.iter().copied().filter(|&it| !has_exited(it)),
+            );
             self.due.extend(next.filter(|&rank| self.watched.insert(rank)));
         }
     }

@@ -15,8 +15,10 @@ use super::answers::{self, DriverCell};
 use super::core::{Core, CoreParts};
 use super::first_join::FirstJoin;
 use super::log::Log;
+use super::ring::{self, Ring};
 use super::slot::Completions;
 use super::{Driver, DriverInbox, DriverInput, Identity, panics, sleep};
+use crate::background::Background;
 use crate::control::{ControlEndpoint, ControlSocket};
 use crate::error::During;
 use crate::flight::Recorder;
@@ -30,6 +32,7 @@ use crate::net::socket::DatagramSocket;
 use crate::net::{self, Destination, NicConfig, SocketSet};
 use crate::shm::heap::SharedHeap;
 use crate::shm::peers::Peers;
+use crate::tuning::PATIENCE;
 use crate::watch::liveness_connection::{self, LivenessConnections};
 use crate::watch::neighbours::{LocalPeers, PeerListener};
 use crate::watch::{Agent, CarrierMonitor, Monitor, Monitored};
@@ -100,26 +103,32 @@ impl Driver {
             (None, attachment) => Map::of_fabric(attachment, &ports.rank_info, rank)?,
         };
         let member = Registration { settings, own, inbox, store: store.clone(), bootstrap };
-        let monitor_peer = monitor_peer_of(rank, map.nics.ranks());
+        let layout = map.nics.ranks().clone();
+        let mut ring = Ring::new(rank, layout.clone());
+        for (rank, contact) in (0..).zip(membership.iter().flat_map(|it| it.contacts())) {
+            ring.meet(Process { rank, incarnation: 0 }, contact.liveness_addresses());
+        }
         // The fabric's launcher has made a key for this run already, and its switches hold it.
         let secret = member.bootstrap.key;
         let run_key = membership.as_ref().map_or(secret, |it| it.run_key(secret));
-        let driver = Arc::new(member.assemble(ports, map, control, run_key)?);
+        let driver = Arc::new(member.assemble(ports, map, ring, control, run_key)?);
         driver_cell.get_or_init(|| Arc::downgrade(&driver));
         let serving = driver.clone();
         let thread = std::thread::Builder::new().name("graywire".into());
         thread.spawn(move || serving.serve()).during("starting the engine's thread")?;
 
         // The engine is running by now, so that on the fabric its leaf hears from it meanwhile.
-        if let Some(rank) = monitor_peer {
+        if let Some(rank) =
+            ring::successor(rank, &layout, 0..layout.size()).filter(|_| membership.is_none())
+        {
             let first = Process { rank, incarnation: 0 };
-            let listed =
-                membership.and_then(|membership| membership.contacts().nth(rank as usize).cloned());
-            let contact = listed.map_or_else(|| join::contact_of(&store, first, join_timeout), Ok);
-            driver
-                .inbox
-                .post(DriverInput::Arrival(first, contact.inspect_err(|_| driver.close())?));
+            let contact =
+                join::contact_of(&store, first, join_timeout).inspect_err(|_| driver.close())?;
+            driver.inbox.post(DriverInput::Arrival(first, contact));
         }
+        // This has the arrivals so far read first.
+        let _ = driver.command(|_, _| ());
+        driver.watch(&(0..layout.size()).collect(), PATIENCE);
         Ok(driver)
     }
 }
@@ -281,6 +290,7 @@ impl Registration {
         self,
         ports: Ports,
         map: Map,
+        ring: Ring,
         control: ControlEndpoint,
         run_key: Key,
     ) -> Result<Driver, Error> {
@@ -302,12 +312,7 @@ impl Registration {
                 inbox.eventfd.clone(),
                 settings.fabric.is_some(),
             ),
-            liveness_connections: LivenessConnections::new(
-                key,
-                own,
-                ports.liveness_connections,
-                monitor_peer_of(rank, &layout),
-            ),
+            liveness_connections: LivenessConnections::new(key, own, ports.liveness_connections),
             agent: Agent::of(ports.interfaces.iter().map(|own| own.name.as_str())),
             carrier: CarrierMonitor::of(ports.interfaces.iter().map(|own| own.address)),
         };
@@ -349,6 +354,8 @@ impl Registration {
             peers,
             heap,
             watch,
+            ring,
+            look_up: look_up_in(&store, inbox.clone(), settings.join_timeout),
             store,
             bootstrap,
             log,
@@ -370,8 +377,25 @@ impl Registration {
     }
 }
 
-/// The rank in the same place of the next server, to which `rank` keeps a liveness connection.
-fn monitor_peer_of(rank: Rank, layout: &Layout) -> Option<Rank> {
-    let next = layout.members_of((layout.server_of(rank) + 1) % layout.servers());
-    (layout.servers() > 1).then(|| next[layout.place_of(rank) % next.len()])
+/// The emulated fabric has no list of the job's first processes, so there each is looked up when it is to be watched.
+fn look_up_in(
+    store: &Arc<Client>,
+    inbox: Arc<DriverInbox>,
+    timeout: Duration,
+) -> Box<dyn Fn(Rank) + Send> {
+    let (store, background) =
+        (Arc::downgrade(store), Background::new("graywire-lookup", usize::MAX));
+    Box::new(move |rank| {
+        let (store, inbox) = (store.clone(), inbox.clone());
+        let first = Process { rank, incarnation: 0 };
+        background.add(|| {
+            move || {
+                if let Some(Ok(contact)) =
+                    store.upgrade().map(|it| join::contact_of(&it, first, timeout))
+                {
+                    inbox.post(DriverInput::Arrival(first, contact));
+                }
+            }
+        });
+    })
 }

@@ -8,20 +8,24 @@
 
 mod agent;
 mod carrier;
+mod handshake;
 pub mod liveness_connection;
 pub mod neighbours;
+mod shortage;
 mod signing;
 
 use std::fs::File;
 use std::io::{self, Read};
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, RawFd};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
+use graywire_wire::Rank;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
-use crate::driver::{DriverInbox, new_eventfd};
+use crate::driver::{DriverInbox, DriverInput, new_eventfd};
 use crate::join::Process;
 use crate::shm::peers::ring;
 pub use agent::Agent;
@@ -30,7 +34,9 @@ use liveness_connection::LivenessConnections;
 use neighbours::LocalPeers;
 
 enum MonitorCommand {
-    Meet(Process, Vec<SocketAddr>),
+    Greet(Process),
+    Watch(Process, Vec<SocketAddr>),
+    Notify(Rank, mpsc::Sender<()>),
     Stop { goodbye: bool },
 }
 
@@ -51,18 +57,36 @@ pub struct Monitored {
 }
 
 impl Monitor {
-    pub fn start(watched: Monitored, inbox: Arc<DriverInbox>) -> io::Result<Self> {
+    pub fn start(mut watched: Monitored, inbox: Arc<DriverInbox>) -> io::Result<Self> {
         let (orders, received) = mpsc::channel();
         let eventfd = Arc::new(new_eventfd()?);
         let heard = eventfd.clone();
         let thread = std::thread::Builder::new().name("graywire-watch".into());
-        let thread = thread.spawn(move || watched.run(&received, &heard, &inbox))?;
+        let thread = thread.spawn(move || {
+            if catch_unwind(AssertUnwindSafe(|| watched.run(&received, &heard, &inbox))).is_err() {
+                // The sockets must stay open for as long as the engine may read what neighbours have lent it.
+                inbox.post(DriverInput::Broken("its watch on other processes panicked".into()));
+                received.iter().find(|order| matches!(order, MonitorCommand::Stop { .. }));
+            }
+        })?;
         Ok(Self { orders, eventfd, thread: Some(thread), goodbye: false })
     }
 
-    /// Tells the thread of a process, and where that takes liveness connections.
-    pub fn meet(&self, process: Process, addresses: Vec<SocketAddr>) {
-        self.order(MonitorCommand::Meet(process, addresses));
+    /// Tells the thread of a process, in case it is a neighbour.
+    pub fn greet(&self, process: Process) {
+        self.order(MonitorCommand::Greet(process));
+    }
+
+    /// Keeps liveness connections to a process, which takes them at these addresses.
+    pub fn watch(&self, process: Process, addresses: Vec<SocketAddr>) {
+        self.order(MonitorCommand::Watch(process, addresses));
+    }
+
+    /// A channel that closes once the exit of `rank`, which is to be watched, would be seen; or once it has refused.
+    pub fn when_watching(&self, rank: Rank) -> mpsc::Receiver<()> {
+        let (waiter, closed) = mpsc::channel();
+        self.order(MonitorCommand::Notify(rank, waiter));
+        closed
     }
 
     /// Makes this rank's exit a clean one.
@@ -86,7 +110,7 @@ impl Drop for Monitor {
 
 impl Monitored {
     fn run(
-        mut self,
+        &mut self,
         orders: &mpsc::Receiver<MonitorCommand>,
         mut eventfd: &File,
         inbox: &DriverInbox,
@@ -106,9 +130,12 @@ impl Monitored {
             let _ = eventfd.read(&mut [0; 8]);
             for order in orders.try_iter() {
                 match order {
-                    MonitorCommand::Meet(process, addresses) => {
-                        self.neighbours.greet(process);
-                        self.liveness_connections.meet(process, &addresses);
+                    MonitorCommand::Greet(process) => self.neighbours.meet(process),
+                    MonitorCommand::Watch(process, addresses) => {
+                        self.liveness_connections.watch(process, &addresses)
+                    }
+                    MonitorCommand::Notify(rank, waiter) => {
+                        self.liveness_connections.notify(rank, waiter)
                     }
                     MonitorCommand::Stop { goodbye: true } => {
                         return self.liveness_connections.say_goodbye();

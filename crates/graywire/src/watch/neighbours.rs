@@ -5,12 +5,11 @@
 //! heap, its eventfd and its half of a ring pair. It greets all whom it knows of when it starts, and
 //! anyone who greets it, so whichever of two starts later brings them together with no polling.
 
-#![allow(unsafe_code)]
-
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::sync::Arc;
@@ -18,8 +17,10 @@ use std::time::Duration;
 
 use graywire_wire::{Key, Rank};
 use nix::errno::Errno;
-use nix::sys::socket::{self, ControlMessage, ControlMessageOwned, MsgFlags, sockopt};
+use nix::sys::socket::{self, ControlMessage, MsgFlags, sockopt};
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recv, recvmsg};
 
+use super::shortage::Shortage;
 use crate::control::local::{connect_to_own, is_same_user};
 use crate::driver::{DriverInbox, DriverInput};
 use crate::fork::Unshared;
@@ -53,10 +54,11 @@ pub struct LocalPeers {
     /// The socket by which each was greeted, whose closing it takes for this rank's exit, and the
     /// offset of this rank's half of their ring pair.
     greeted: BTreeMap<Process, (Unshared<UnixStream>, usize)>,
-    /// Those whose queues were full, as any user can make them, each with the half that is kept for it.
+    /// Those that met a shortage or a full queue, as any user can make it, each with the half that is kept for it.
     postponed: BTreeMap<Process, usize>,
     /// The sockets by which others greeted this rank, and who, once their offers have been read.
     callers: Vec<(Unshared<UnixStream>, Option<Process>)>,
+    shortage: Shortage,
 }
 
 fn name(key: &Key, process: Process) -> String {
@@ -95,47 +97,57 @@ impl LocalPeers {
             greeted: BTreeMap::new(),
             postponed: BTreeMap::new(),
             callers: Vec::new(),
+            shortage: Shortage::default(),
         }
     }
 
     pub fn sockets(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
-        self.callers
-            .iter()
+        let has_room = !self.shortage.lasts();
+        let callers = self.callers.iter().filter(move |(_, caller)| caller.is_some() || has_room);
+        callers
             .map(|(socket, _)| socket.as_fd())
-            .chain([self.listener.listener.as_fd()])
+            .chain(has_room.then(|| self.listener.listener.as_fd()))
     }
 
     /// Greets each neighbour's first process. The log names the later ones.
     pub fn greet_all(&mut self) {
         for rank in self.ranks.clone() {
-            self.greet(Process { rank, incarnation: 0 });
+            self.meet(Process { rank, incarnation: 0 });
         }
     }
 
+    /// Greets `process`. If the heap has no room for that, it is tried again when `process` greets this rank.
+    pub fn meet(&mut self, process: Process) {
+        let _ = self.greet(process);
+    }
+
     /// Makes this rank's offer to `process` if it is a neighbour and is listening, but only once.
-    /// Returns the offset of this rank's half of their ring pair.
-    pub fn greet(&mut self, process: Process) -> Option<usize> {
+    /// Returns the offset of this rank's half of their ring pair. An error is a shortage.
+    fn greet(&mut self, process: Process) -> io::Result<Option<usize>> {
         if self.ranks.contains(&process.rank) && !self.greeted.contains_key(&process) {
             let postponed = self.postponed.remove(&process);
-            let half = || postponed.or_else(|| self.heap.reserve(HALF_BYTES));
-            match connect_to_own(&name(&self.listener.key, process)).map(Unshared::new) {
-                Ok(socket) => {
-                    let half = half()?;
-                    self.offer(&socket, process, half).ok()?;
-                    self.greeted.insert(process, (socket, half));
+            let socket = connect_to_own(&name(&self.listener.key, process)).map(Unshared::new);
+            let may_pass = |it: &io::Error| {
+                it.kind() == io::ErrorKind::WouldBlock || Shortage::is_cause_of(it)
+            };
+            if socket.as_ref().is_err_and(|error| !may_pass(error)) {
+                return Ok(None);
+            }
+            let half = postponed.or_else(|| self.heap.reserve(HALF_BYTES)).ok_or(Errno::ENOMEM)?;
+            match socket.and_then(|socket| self.offer(&socket, process, half).map(|()| socket)) {
+                Ok(socket) => drop(self.greeted.insert(process, (socket, half))),
+                Err(error) if may_pass(&error) => {
+                    return Ok(Some(*self.postponed.entry(process).or_insert(half)));
                 }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                    return Some(*self.postponed.entry(process).or_insert(half()?));
-                }
-                Err(_) => return None,
+                Err(_) => {}
             }
         }
-        self.greeted.get(&process).map(|&(_, half)| half)
+        Ok(self.greeted.get(&process).map(|&(_, half)| half))
     }
 
     /// How long until [`serve`](Self::serve) must be called, if the sockets stay quiet.
     pub fn patience(&self) -> Option<Duration> {
-        (!self.postponed.is_empty()).then_some(POLL_INTERVAL)
+        (!self.postponed.is_empty()).then_some(POLL_INTERVAL).or(self.shortage.patience())
     }
 
     fn offer(&self, socket: &UnixStream, to: Process, half: usize) -> io::Result<()> {
@@ -155,15 +167,17 @@ impl LocalPeers {
     }
 
     pub fn serve(&mut self, is_ready: &dyn Fn(&dyn AsFd) -> bool, inbox: &DriverInbox) {
+        let is_retry = std::mem::take(&mut self.shortage).lasts();
         for (socket, mut caller) in std::mem::take(&mut self.callers) {
-            if !is_ready(&socket) || self.hear(&socket, &mut caller, inbox) {
+            if !(is_retry || is_ready(&socket)) || self.hear(&socket, &mut caller, inbox) {
                 self.callers.push((socket, caller));
             }
         }
         for process in Vec::from_iter(self.postponed.keys().copied()) {
-            self.greet(process);
+            self.meet(process);
         }
-        for socket in self.listener.listener.incoming().take(MAX_READS).map_while(Result::ok) {
+        let accepted = self.listener.listener.incoming().take(MAX_READS);
+        for socket in accepted.map_while(|it| self.shortage.check(it)) {
             if is_same_user(&socket) {
                 self.callers.push((Unshared::new(socket), None));
             }
@@ -177,9 +191,12 @@ impl LocalPeers {
         caller: &mut Option<Process>,
         inbox: &DriverInbox,
     ) -> bool {
-        match (read_offer(socket), *caller) {
+        match (peek_offer(socket), *caller) {
             (Ok(Some((offer, files))), None) => {
-                *caller = self.admit(socket, offer, files, inbox);
+                let admitted = self.admit(socket, offer, files, inbox);
+                let Some(admitted) = self.shortage.check(admitted) else { return true };
+                *caller = admitted;
+                let _ = recv(socket, &mut [0; size_of::<Offer>()], RecvFlags::DONTWAIT);
                 caller.is_some()
             }
             (Ok(None) | Err(Errno::ECONNRESET), Some(process)) => {
@@ -192,69 +209,65 @@ impl LocalPeers {
         }
     }
 
+    /// Who made the offer, if it is genuine. An error is a shortage.
     fn admit(
         &mut self,
         socket: &UnixStream,
         offer: Offer,
         files: Vec<OwnedFd>,
         inbox: &DriverInbox,
-    ) -> Option<Process> {
+    ) -> io::Result<Option<Process>> {
         let process = Process { rank: offer[0] as Rank, incarnation: offer[1] as u32 };
         if offer[3] != proof(&self.listener.key, process, self.listener.own)
             || !self.ranks.contains(&process.rank)
         {
-            return None;
+            return Ok(None);
         }
-        let caller = socket::getsockopt(socket, sockopt::PeerCredentials).ok()?;
-        let reach = self.reads_in_place.then(|| CmaHandle::probe(caller.pid(), offer[4])).flatten();
-        match self.link(process, offer[2] as usize, files, reach) {
-            Ok(Some(link)) => inbox.post(DriverInput::Neighbour(link)),
-            // It has exited already, as its socket is about to say.
-            Ok(None) => {}
-            Err(error) => inbox.post(DriverInput::Broken(format!(
-                "mapping rank {}'s memory: {error}",
-                process.rank
-            ))),
-        }
-        Some(process)
-    }
-
-    fn link(
-        &mut self,
-        process: Process,
-        theirs: usize,
-        files: Vec<OwnedFd>,
-        reach: Option<CmaHandle>,
-    ) -> io::Result<Option<Link>> {
+        // The kernel leaves out those that there is no room for.
         let [heap, eventfd] = files.try_into().map_err(|_| Errno::EMFILE)?;
-        let mapping = Mapping::open(heap)?;
-        if theirs < HEADER_BYTES || !theirs.is_multiple_of(8) || !mapping.covers(theirs, HALF_BYTES)
-        {
-            return Err(io::ErrorKind::InvalidData.into());
+        // Otherwise it has exited already, as its socket is about to say.
+        if let Some(ours) = self.greet(process)? {
+            let caller = socket::getsockopt(socket, sockopt::PeerCredentials).ok();
+            let reach = caller
+                .filter(|_| self.reads_in_place)
+                .and_then(|it| CmaHandle::probe(it.pid(), offer[4]));
+            let (eventfd, theirs) = (eventfd.into(), offer[2] as usize);
+            let ring_pair = RingPair::new(ours, theirs);
+            inbox.post(match map_heap(heap, theirs) {
+                Ok(mapping) => {
+                    DriverInput::Neighbour(Link { process, mapping, eventfd, ring_pair, reach })
+                }
+                Err(error) => {
+                    DriverInput::Broken(format!("mapping rank {}'s memory: {error}", process.rank))
+                }
+            });
         }
-        let ours = self.greet(process);
-        Ok(ours.map(|ours| Link {
-            process,
-            mapping,
-            eventfd: eventfd.into(),
-            ring_pair: RingPair::new(ours, theirs),
-            reach,
-        }))
+        Ok(Some(process))
     }
 }
 
-/// `None` at the end of the stream. An offer is sent in one piece, and so arrives in one.
-fn read_offer(socket: &UnixStream) -> nix::Result<Option<(Offer, Vec<OwnedFd>)>> {
-    let mut offer = Offer::default();
+/// Maps a neighbour's heap, in which its half of the ring pair is said to begin at `half`.
+fn map_heap(file: OwnedFd, half: usize) -> io::Result<Mapping> {
+    let mapping = Mapping::open(file)?;
+    let is_sound =
+        half >= HEADER_BYTES && half.is_multiple_of(8) && mapping.covers(half, HALF_BYTES);
+    is_sound.then_some(mapping).ok_or(io::ErrorKind::InvalidData.into())
+}
+
+/// `None` at the end of the stream. An offer is sent in one piece, and so arrives in one. It is left in the socket, in case
+/// there is no room for its files yet.
+fn peek_offer(socket: &UnixStream) -> nix::Result<Option<(Offer, Vec<OwnedFd>)>> {
+    let (mut offer, mut space) =
+        (Offer::default(), [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))]);
     let mut body = [IoSliceMut::new(bytemuck::bytes_of_mut(&mut offer))];
-    let mut space = nix::cmsg_space!([RawFd; 2]);
-    let flags = MsgFlags::MSG_DONTWAIT | MsgFlags::MSG_CMSG_CLOEXEC;
-    let message = socket::recvmsg::<()>(socket.as_raw_fd(), &mut body, Some(&mut space), flags)?;
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
+    let message = recvmsg(socket, &mut body, &mut control, flags)
+        .map_err(|it| Errno::from_raw(it.raw_os_error()))?;
     let mut files = Vec::new();
-    for control in message.cmsgs().into_iter().flatten() {
-        if let ControlMessageOwned::ScmRights(numbers) = control {
-            // SAFETY: the kernel has just made these descriptors, and nothing else knows of them.
-            files.extend(numbers.into_iter().map(|number| unsafe { OwnedFd::from_raw_fd(number) }));
+    for rights in control.drain() {
+        if let RecvAncillaryMessage::ScmRights(rights) = rights {
+            files.extend(rights);
         }
     }
     Ok((message.bytes > 0).then_some((offer, files)))

@@ -33,6 +33,25 @@ pub fn can_sign(socket: &TcpStream) -> bool {
     answer.is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
 }
 
+/// Whether any segment has come out of order. The kernel would keep such a one, unsigned or not, until the gap was filled.
+pub fn has_had_gaps(socket: &TcpStream) -> bool {
+    /// The place of `tcpi_rcv_ooopack` in the kernel's `tcp_info`. Before Linux 5.4 it stays zero.
+    const OUT_OF_ORDER: usize = 56;
+    let mut info = [0_u32; OUT_OF_ORDER + 1];
+    let (fd, mut length) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
+    // SAFETY: the kernel writes at most `length` bytes.
+    unsafe {
+        libc::getsockopt(
+            fd,
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            info.as_mut_ptr().cast(),
+            &raw mut length,
+        )
+    };
+    info[OUT_OF_ORDER] > 0
+}
+
 fn set(socket: &TcpStream, peer: SocketAddr, secret: &[u8]) -> io::Result<()> {
     let mut request = TcpMd5Sig {
         peer: [0; 128],

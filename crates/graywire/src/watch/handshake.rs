@@ -1,0 +1,186 @@
+//! One liveness connection. It opens with a mutual challenge and response under the job's key.
+//!
+//! ```text
+//! listener -> dialler   nonce
+//! dialler -> listener   nonce, rank, incarnation, proof
+//! listener -> dialler   proof                              now the dialler counts it as established
+//! dialler -> listener   one byte, as a confirmation        and now the listener does
+//! either way            one byte, as a goodbye
+//! ```
+//!
+//! Each proof covers both nonces and both processes, so it can be neither replayed nor relayed. Once the other end may
+//! count the connection, neither hangs up of its own accord, however long the other is paused, since that would be taken
+//! for its death. And only a FIN or a reset counts: never silence.
+//!
+//! A nonce's last bit says whether that end's kernel can [sign](super::signing) segments. If both can,
+//! the dialler has it begin just after its proof, and the listener just before its own. Each then makes sure that
+//! nothing unsigned is waiting to be read, such as a forged FIN.
+
+use std::io::{self, ErrorKind, Read};
+use std::net::TcpStream;
+use std::os::fd::AsRawFd;
+
+use graywire_wire::Key;
+use nix::sys::socket::{self, MsgFlags, sockopt};
+
+use super::signing::{can_sign, has_had_gaps, sign};
+use crate::fork::Unshared;
+use crate::fresh_key;
+use crate::join::Process;
+use crate::tuning::PATIENCE;
+
+const NONCE_BYTES: usize = 16;
+const PROOF_BYTES: usize = 8;
+const HELLO_BYTES: usize = NONCE_BYTES + 8 + PROOF_BYTES;
+
+type Nonce = [u8; NONCE_BYTES];
+
+#[derive(Clone, Copy)]
+pub enum ConnectionStage {
+    Dialling(Process),
+    Proving { peer: Process, expected: [u8; PROOF_BYTES] },
+    Challenging(Nonce),
+    Confirming(Process),
+    Established { peer: Process, goodbye: bool },
+}
+
+pub struct Connection {
+    pub socket: Unshared<TcpStream>,
+    pub stage: ConnectionStage,
+    heard: Vec<u8>,
+    /// Whom this end dialled, if it did, and on which rail.
+    pub target: Option<(Process, usize)>,
+}
+
+/// Who this end is.
+#[derive(Clone, Copy)]
+pub struct Credentials {
+    pub key: Key,
+    pub own: Process,
+}
+
+impl Connection {
+    pub fn dialled(socket: TcpStream, peer: Process, rail: usize) -> Self {
+        let (socket, stage) = (Unshared::new(socket), ConnectionStage::Dialling(peer));
+        Self { socket, stage, heard: Vec::new(), target: Some((peer, rail)) }
+    }
+
+    pub fn accepted(socket: TcpStream) -> io::Result<Self> {
+        socket.set_nonblocking(true)?;
+        let nonce = nonce(&socket)?;
+        let (socket, stage) = (Unshared::new(socket), ConnectionStage::Challenging(nonce));
+        let connection = Self { socket, stage, heard: Vec::new(), target: None };
+        connection.say(&nonce).map(|()| connection)
+    }
+
+    pub fn say_goodbye(&self) {
+        if let ConnectionStage::Confirming(_) | ConnectionStage::Established { .. } = self.stage {
+            let _ = self.say(&[0]);
+        }
+    }
+
+    fn say(&self, bytes: &[u8]) -> io::Result<()> {
+        socket::send(self.socket.as_raw_fd(), bytes, MsgFlags::MSG_NOSIGNAL)?;
+        Ok(())
+    }
+
+    /// Reads towards the next thing that the other end should say. An error ends the connection.
+    pub fn hear(&mut self, credentials: Credentials) -> io::Result<()> {
+        let wanted = match self.stage {
+            ConnectionStage::Dialling(_) => NONCE_BYTES,
+            ConnectionStage::Proving { .. } => PROOF_BYTES,
+            ConnectionStage::Challenging(_) => HELLO_BYTES,
+            ConnectionStage::Confirming(_) | ConnectionStage::Established { .. } => 1,
+        };
+        let mut bytes = [0; HELLO_BYTES];
+        match (&*self.socket).read(&mut bytes[..wanted - self.heard.len()]) {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Ok(count) => self.heard.extend(&bytes[..count]),
+            Err(error)
+                if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
+            Err(error) => return Err(error),
+        }
+        if self.heard.len() == wanted {
+            let heard = std::mem::take(&mut self.heard);
+            self.stage = self.answer(credentials, &heard)?;
+        }
+        Ok(())
+    }
+
+    fn answer(
+        &self,
+        Credentials { key, own }: Credentials,
+        heard: &[u8],
+    ) -> io::Result<ConnectionStage> {
+        let proofs = |nonces: [&[u8]; 2], dialler: Process, listener: Process| {
+            let parts = [nonces[0], nonces[1], &dialler.to_bytes(), &listener.to_bytes()];
+            ["liveness connection dialler", "liveness connection listener"]
+                .map(|role| key.tag(role, &parts).to_le_bytes())
+        };
+        let protect = |nonces: [&[u8]; 2]| {
+            let halves = ["liveness connection secret", "liveness connection secret 2"]
+                .map(|role| key.tag(role, &nonces));
+            let can_both = nonces.iter().all(|nonce| nonce[NONCE_BYTES - 1] & 1 == 1);
+            if can_both {
+                sign(&self.socket, bytemuck::cast(halves.map(u64::to_le_bytes)))?;
+            }
+            // Each end speaks only in answer to the other, so no genuine segment can have come out of order.
+            if has_had_gaps(&self.socket) {
+                Err(io::Error::from(ErrorKind::InvalidData))
+            } else {
+                Ok(())
+            }
+        };
+        match self.stage {
+            ConnectionStage::Dialling(peer) => {
+                let nonce = nonce(&self.socket)?;
+                // A proof that was lost would be repeated signed, which the listener cannot read yet. So the
+                // kernel is to give the connection up without telling the other end, and another is dialled.
+                socket::setsockopt(
+                    &self.socket,
+                    sockopt::TcpUserTimeout,
+                    &(PATIENCE.as_millis() as u32),
+                )?;
+                let [proof, expected] = proofs([heard, &nonce], own, peer);
+                self.say(&[&nonce[..], &own.to_bytes(), &proof].concat())?;
+                protect([heard, &nonce])?;
+                Ok(ConnectionStage::Proving { peer, expected })
+            }
+            ConnectionStage::Challenging(challenge) => {
+                let (nonce, rest) = heard.split_at(NONCE_BYTES);
+                let (name, proof) = rest.split_first_chunk().ok_or(ErrorKind::InvalidData)?;
+                let peer = Process::from_bytes(*name);
+                let [expected, reply] = proofs([&challenge, nonce], peer, own);
+                if proof != expected {
+                    return Err(ErrorKind::PermissionDenied.into());
+                }
+                // A reset from before the signing fails one of these, and so counts for nothing.
+                protect([&challenge, nonce])?;
+                if !self.socket.peek(&mut [0]).is_err_and(|it| it.kind() == ErrorKind::WouldBlock) {
+                    return Err(ErrorKind::InvalidData.into());
+                }
+                self.say(&reply)?;
+                Ok(ConnectionStage::Confirming(peer))
+            }
+            ConnectionStage::Confirming(peer) => {
+                Ok(ConnectionStage::Established { peer, goodbye: false })
+            }
+            ConnectionStage::Proving { peer, expected } if heard == expected => {
+                let _ = socket::setsockopt(&self.socket, sockopt::TcpUserTimeout, &0);
+                // If this fails the peer has gone, as the next read will say.
+                let _ = self.say(&[0]);
+                Ok(ConnectionStage::Established { peer, goodbye: false })
+            }
+            ConnectionStage::Proving { .. } => Err(ErrorKind::PermissionDenied.into()),
+            ConnectionStage::Established { peer, .. } => {
+                Ok(ConnectionStage::Established { peer, goodbye: true })
+            }
+        }
+    }
+}
+
+fn nonce(socket: &TcpStream) -> io::Result<Nonce> {
+    let mut nonce = fresh_key().map_err(io::Error::other)?.0;
+    nonce[NONCE_BYTES - 1] = nonce[NONCE_BYTES - 1] & !1 | u8::from(can_sign(socket));
+    Ok(nonce)
+}

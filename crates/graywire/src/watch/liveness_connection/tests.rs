@@ -1,0 +1,113 @@
+use std::io::{Read, Write};
+use std::net::Ipv4Addr;
+
+use super::*;
+
+const KEY: Key = Key([3; 16]);
+const DIALLER: Process = Process { rank: 0, incarnation: 0 };
+const LISTENER: Process = Process { rank: 1, incarnation: 0 };
+
+/// A listener, which the test drives step by step, and a dialler of it.
+struct Pair {
+    listener: LivenessConnections,
+    inbox: DriverInbox,
+    dialler: Connection,
+}
+
+impl Pair {
+    /// The dialler has sent its proof, and the listener has yet to read it.
+    fn proving() -> Self {
+        let (sockets, port) = listen(&[Ipv4Addr::LOCALHOST.into()], None).unwrap();
+        let socket = TcpStream::connect((Ipv4Addr::LOCALHOST, port)).unwrap();
+        let mut pair = Self {
+            listener: LivenessConnections::new(KEY, LISTENER, sockets),
+            inbox: DriverInbox::new().unwrap(),
+            dialler: Connection::dialled(socket, LISTENER, 0),
+        };
+        pair.serve_until(|it| it.connections.len() == 1);
+        pair.hear();
+        pair
+    }
+
+    fn hear(&mut self) {
+        self.dialler.hear(Credentials { key: KEY, own: DIALLER }).unwrap();
+    }
+
+    fn serve_until(&mut self, is_done: impl Fn(&LivenessConnections) -> bool) {
+        let began = now();
+        while !is_done(&self.listener) {
+            assert!(now() - began < Duration::from_secs(30));
+            self.listener.serve(&|_| true, &self.inbox);
+        }
+    }
+
+    fn serve_the_proof(&mut self) {
+        let is_unread = |it: &Connection| matches!(it.stage, ConnectionStage::Challenging(_));
+        self.serve_until(|it| !it.connections.iter().any(is_unread));
+    }
+
+    /// Whether the listener takes the end of the dialler's stream for an exit.
+    fn hang_up(mut self) -> bool {
+        self.dialler.socket.shutdown(std::net::Shutdown::Write).unwrap();
+        self.serve_until(|it| it.connections.is_empty());
+        matches!(self.inbox.pop(), Some(DriverInput::Exit(DIALLER, false)))
+    }
+}
+
+#[test]
+fn the_end_of_a_confirmed_connection_is_an_exit() {
+    let mut pair = Pair::proving();
+    pair.serve_the_proof();
+    pair.hear();
+    assert!(pair.hang_up());
+}
+
+#[test]
+fn a_dialler_that_gives_up_in_the_handshake_has_not_exited() {
+    let mut pair = Pair::proving();
+    pair.serve_the_proof();
+    assert!(!pair.hang_up());
+}
+
+/// A stranger's segments are accepted until the listener has begun signing. Here they come by way of a relay.
+#[test]
+fn what_came_before_the_signing_confirms_nothing() {
+    let mut pair = Pair::proving();
+    let socket = TcpStream::connect(pair.dialler.socket.peer_addr().unwrap()).unwrap();
+    pair.serve_until(|it| it.connections.len() == 2);
+    let relay = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let near = TcpStream::connect(relay.local_addr().unwrap()).unwrap();
+    let (mut far, _) = relay.accept().unwrap();
+    let (mut nonce, mut hello) = ([0; 16], [0; 33]);
+    (&socket).read_exact(&mut nonce).unwrap();
+    far.write_all(&nonce).unwrap();
+    let mut dialler = Connection::dialled(near, LISTENER, 0);
+    dialler.hear(Credentials { key: KEY, own: DIALLER }).unwrap();
+    far.read_exact(&mut hello[..32]).unwrap();
+    (&socket).write_all(&hello).unwrap();
+    socket.shutdown(std::net::Shutdown::Write).unwrap();
+    pair.serve_until(|it| it.connections.len() == 1);
+    assert!(pair.inbox.is_empty());
+}
+
+#[test]
+fn a_join_waits_until_its_successors_exit_would_be_seen() {
+    let end = |own| {
+        let (sockets, port) = listen(&[Ipv4Addr::LOCALHOST.into()], None).unwrap();
+        (LivenessConnections::new(KEY, own, sockets), (Ipv4Addr::LOCALHOST, port).into())
+    };
+    let ((mut dialler, _), (mut listener, address)) = (end(DIALLER), end(LISTENER));
+    let (inbox, (waiter, closed), began) = (DriverInbox::new().unwrap(), mpsc::channel(), now());
+    dialler.watch(LISTENER, &[address]);
+    dialler.notify(LISTENER.rank, waiter);
+    while closed.try_recv() == Err(mpsc::TryRecvError::Empty) {
+        assert!(now() - began < Duration::from_secs(30));
+        listener.serve(&|_| true, &inbox);
+        dialler.serve(&|_| true, &inbox);
+    }
+    drop(listener);
+    while !matches!(inbox.pop(), Some(DriverInput::Exit(LISTENER, false))) {
+        assert!(now() - began < Duration::from_secs(30));
+        dialler.serve(&|_| true, &inbox);
+    }
+}

@@ -1,0 +1,18 @@
+# K27, and the handshake of H11: A liveness connection that never opened tells of an exit
+
+**State:** partly mended. Where a kernel cannot sign, someone who reads the traffic can still fake an exit.
+
+**How it showed.** On a kernel that cannot sign, 3 s of loss during the handshake had a live rank logged as exited. By reading, a FIN that was forged
+before the signing began did the same on any kernel.
+
+**Cause.** The listener counted a connection once it had sent its proof, though the dialler's kernel could still give it up. And what a kernel has
+queued before it signs is read afterwards as if it were signed.
+
+**Fix.** The dialler confirms the listener's proof, and only then does the listener count the connection. Once it has begun signing, each end gives
+the connection up if any segment has come out of order, and the listener also if anything follows the proof. Without signatures nothing can tell a
+forged close from a real one, since the process that would vouch for it has gone.
+
+**Test.** `crates/graywire/src/watch/liveness_connection/tests.rs`, `a_dialler_that_gives_up_in_the_handshake_has_not_exited` and
+`what_came_before_the_signing_confirms_nothing`. The segment out of order has no test.
+
+**Cost.** Protocol: one more byte in the handshake.
