@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::io::{Error, ErrorKind, Result};
-use std::time::{Duration, Instant};
 
 use graywire::Settings;
 use graywire::connections::{HANDLE_BYTES, Node, Receiver, Sender};
@@ -16,14 +15,12 @@ pub type Handle = [u8; HANDLE_BYTES];
 pub struct Plugin {
     pub node: Node,
     pub interfaces: Vec<String>,
-    deadline: Duration,
     /// NCCL calls again with the same handle until it is given a connection.
     connecting: Mutex<BTreeMap<Handle, Sender>>,
 }
 
 pub struct Listener {
     receiver: Option<Receiver>,
-    asked_at: Option<Instant>,
 }
 
 impl Plugin {
@@ -42,9 +39,12 @@ impl Plugin {
         if settings.interfaces.is_empty() {
             return Err(Error::other("NCCL_SOCKET_IFNAME names no interface that is up"));
         }
+        Self::with(settings)
+    }
+
+    fn with(settings: Settings) -> Result<Self> {
         let node = Node::start(&settings).map_err(Error::other)?;
-        let Settings { interfaces, deadline, .. } = settings;
-        Ok(Self { node, interfaces, deadline, connecting: Mutex::default() })
+        Ok(Self { node, interfaces: settings.interfaces, connecting: Mutex::default() })
     }
 
     /// The speed of all the interfaces together, from which NCCL decides how many channels to use.
@@ -61,7 +61,7 @@ impl Plugin {
 
     pub fn listen(&self) -> Result<(Listener, Handle)> {
         let (receiver, handle) = self.node.listen().map_err(Error::other)?;
-        Ok((Listener { receiver: Some(receiver), asked_at: None }, handle))
+        Ok((Listener { receiver: Some(receiver) }, handle))
     }
 
     pub fn connect(&self, handle: &Handle) -> Result<Option<Sender>> {
@@ -74,17 +74,11 @@ impl Plugin {
         Ok(None)
     }
 
-    /// NCCL first asks once the peer has the handle, so the deadline runs from then.
+    /// It has no deadline, as in NCCL's own transports: the peer may hold the handle while it waits for a third rank.
+    /// A peer that cannot be reached finds that out itself.
     pub fn accept(&self, listener: &mut Listener) -> Result<Option<Receiver>> {
-        let receiver = listener.receiver.as_ref().ok_or(ErrorKind::InvalidInput)?;
-        let waited = listener.asked_at.get_or_insert_with(Instant::now).elapsed();
-        match receiver.is_open()? {
-            true => Ok(listener.receiver.take()),
-            false if waited < self.deadline => Ok(None),
-            false => {
-                Err(Error::new(ErrorKind::TimedOut, "no peer has connected within the deadline"))
-            }
-        }
+        let is_open = listener.receiver.as_ref().ok_or(ErrorKind::InvalidInput)?.is_open()?;
+        Ok(listener.receiver.take_if(|_| is_open))
     }
 }
 
@@ -108,6 +102,22 @@ fn choose(filter: Option<String>, mut names: Vec<String>) -> Vec<String> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use super::{Plugin, Settings};
+
+    #[test]
+    fn a_peer_that_is_late_to_connect_is_no_failure() {
+        let (interfaces, deadline) = (vec!["lo".into()], Duration::from_millis(10));
+        let plugin =
+            Plugin::with(Settings { interfaces, deadline, ..Settings::new(0, 1) }).unwrap();
+        let (mut listener, _) = plugin.listen().unwrap();
+        for _ in 0..3 {
+            assert!(plugin.accept(&mut listener).unwrap().is_none());
+            std::thread::sleep(2 * deadline);
+        }
+    }
+
     #[test]
     fn chooses_interfaces_as_nccl_does() {
         let choose = |filter: Option<&str>, names: &str| {

@@ -16,6 +16,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::time::{Duration, Instant};
 
 use graywire_transport::{Block, Heap};
 use raw::RawEndpoint;
@@ -33,6 +34,8 @@ const POSTED_RECEIVES: usize = 16;
 /// `ofi_rxm`'s default, and room for the header that its older versions count in that.
 const RXM_BUFFER_BYTES: usize = 16 << 10;
 const RXM_HEADER_BYTES: usize = 128;
+/// Datagrams that have waited this long are dropped. Each try dials their peer again, which may have gone for good.
+const MOST_WAIT: Duration = Duration::from_secs(1);
 
 /// One NIC's endpoint.
 pub struct Endpoint {
@@ -57,6 +60,8 @@ enum Posted {
 struct Peer {
     number: Option<u64>,
     waiting: VecDeque<Vec<u8>>,
+    /// Since when the provider has taken none of them.
+    refused_since: Option<Instant>,
     posted: usize,
     /// The size of all those that are waiting or posted.
     bytes: usize,
@@ -104,6 +109,7 @@ impl Endpoint {
         let peer = self.peers.entry(to).or_insert_with(|| Peer {
             number: self.raw.insert(to),
             waiting: VecDeque::new(),
+            refused_since: None,
             posted: 0,
             bytes: 0,
         });
@@ -125,11 +131,18 @@ impl Endpoint {
                 // SAFETY: if the provider takes it, it is kept in `posted`, untouched, until it completes.
                 match peer.number.map(|to| unsafe { raw.send(&datagram, to, *next_context) }) {
                     Some(0) => {
+                        peer.refused_since = None;
                         posted.insert(*next_context, Posted::Send(*to, datagram));
                         (*next_context, peer.posted) = (*next_context + 1, peer.posted + 1);
                     }
                     Some(abi::AGAIN) => {
                         peer.waiting.push_front(datagram);
+                        if peer.refused_since.get_or_insert_with(Instant::now).elapsed() > MOST_WAIT
+                        {
+                            peer.bytes -=
+                                peer.waiting.drain(..).map(|it| it.capacity()).sum::<usize>();
+                            peer.refused_since = None;
+                        }
                         break;
                     }
                     _ => peer.bytes -= datagram.capacity(),
@@ -199,4 +212,18 @@ fn an_error_of_no_operation_frees_no_buffer() {
     let Ok(mut endpoint) = Endpoint::open("tcp", ([127, 0, 0, 1], 0).into()) else { return };
     endpoint.receive(&graywire_transport::PrivateHeap, |_, _| {});
     assert!(!endpoint.posted.contains_key(&abi::Failure::default().completion.context));
+}
+
+#[test]
+fn a_peer_that_has_gone_is_not_dialled_for_ever() {
+    let open = || Endpoint::open("tcp", ([127, 0, 0, 1], 0).into());
+    let (Ok(mut endpoint), Ok(gone)) = (open(), open().and_then(|it| it.address())) else { return };
+    endpoint.send(gone, vec![0; 100]);
+    let began = Instant::now();
+    while !endpoint.backlogged.is_empty() {
+        assert!(began.elapsed() < 20 * MOST_WAIT);
+        endpoint.flush();
+        endpoint.receive(&graywire_transport::PrivateHeap, |_, _| {});
+        std::thread::sleep(Duration::from_millis(10));
+    }
 }

@@ -141,7 +141,9 @@ impl Endpoint {
 
     /// The same for an urgent message that only tests the path, and whose frames say so.
     pub fn send_check(&mut self, now: Time, to: Rank, token: u64, message: TransportMessage) {
-        self.queue(now, FlowId { peer: to, urgent: true }, token, message, FrameKind::PathCheck);
+        // One that is padded may never pass, and must not hold up the urgent messages that would.
+        let urgent = message.body.len() <= message.head.len();
+        self.queue(now, FlowId { peer: to, urgent }, token, message, FrameKind::PathCheck);
     }
 
     fn queue(

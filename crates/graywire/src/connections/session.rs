@@ -43,7 +43,8 @@ pub(super) struct Session {
     sent_bytes: u64,
     /// How many of those had been delivered when that last grew, or none were waiting.
     progress: (u64, Time),
-    pub is_leaving: bool,
+    /// If this process is leaving, when it says goodbye whatever is undelivered.
+    leaves_by: Time,
     /// Set by a goodbye, from either side.
     ends_at: Time,
 }
@@ -86,7 +87,7 @@ impl Session {
             asked_at: now,
             sent_bytes: 0,
             progress: (0, now),
-            is_leaving: false,
+            leaves_by: Time::NEVER,
             ends_at: Time::NEVER,
         }
     }
@@ -163,7 +164,8 @@ impl Session {
         // Only the sender knows that no other connection is on its way.
         let is_unused =
             self.connections.is_empty() && (self.peer != SENDER || self.is_unreachable());
-        if (is_unused || self.is_leaving) && self.ends_at == Time::NEVER && self.is_flushed() {
+        let is_done = (is_unused || self.leaves_by < Time::NEVER) && self.is_flushed();
+        if self.ends_at == Time::NEVER && (is_done || now >= self.leaves_by) {
             self.send(now, 0, Message::Goodbye, Bytes::new());
         }
     }
@@ -234,6 +236,11 @@ impl Session {
         }
     }
 
+    /// Says goodbye once the peer has all that it was told, or else at `latest`.
+    pub fn leave(&mut self, latest: Time) {
+        self.leaves_by = self.leaves_by.min(latest);
+    }
+
     pub fn close_all(&self) {
         self.connections.values().for_each(|it| it.is_closed.store(true, Release));
     }
@@ -263,7 +270,11 @@ impl Session {
     pub fn next_wake(&self) -> Time {
         match self.multipath.has_output() {
             true => Time::ZERO,
-            false => self.multipath.next_wake().min(self.review_at).min(self.ends_at),
+            false => {
+                let ending =
+                    if self.ends_at == Time::NEVER { self.leaves_by } else { self.ends_at };
+                self.multipath.next_wake().min(self.review_at).min(ending)
+            }
         }
     }
 }

@@ -72,7 +72,7 @@ impl Rail {
         let here = interface::all();
         let is_here = |it: &Nic| here.iter().any(|own| own.address == it.udp.ip());
         if self.is_one_of_several && !self.nic.udp.ip().is_loopback() && !peers.any(is_here) {
-            self.socket.leave_by(nix::net::if_::if_nametoindex(self.nic.name.as_str())?);
+            self.socket.leave_by(Some(&self.nic.name));
         }
         self.socket.for_probing()
     }

@@ -239,9 +239,7 @@ impl Ports {
             return;
         }
         for (socket, interface) in self.sockets.iter().zip(&self.interfaces) {
-            if let Ok(index) = nix::net::if_::if_nametoindex(interface.name.as_str()) {
-                socket.leave_by(index);
-            }
+            socket.leave_by(Some(&interface.name));
         }
     }
 }

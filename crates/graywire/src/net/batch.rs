@@ -205,7 +205,10 @@ impl Batch {
                     self.blocked_since = blocked_since.or_else(|| Some(now()));
                     return;
                 }
-                Sent::Refused => self.sent += 1,
+                Sent::Refused => {
+                    socket.pin_again();
+                    self.sent += 1;
+                }
                 Sent::CannotSegment => {
                     self.max_segments = 1;
                     self.sent += 1;

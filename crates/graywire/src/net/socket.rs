@@ -14,7 +14,11 @@ use std::time::{Duration, SystemTime};
 use graywire_engine::{Block, Heap};
 use graywire_wire::Time;
 use nix::errno::Errno;
-use nix::sys::socket::{SockaddrLike, SockaddrStorage, getsockopt, setsockopt, sockopt};
+use nix::sys::socket::{
+    AddressFamily, SockFlag, SockType, SockaddrLike, SockaddrStorage, bind, getsockopt, setsockopt,
+    socket, sockopt,
+};
+use parking_lot::Mutex;
 
 use crate::fork::Unshared;
 use crate::now;
@@ -33,7 +37,14 @@ pub(super) const LEAST_KEPT_BYTES: usize = SLOT_BYTES / 4 * 3;
 /// Room for two control messages of one integer each and one of a time, suitably aligned.
 type Control = [u64; 10];
 
-pub struct DatagramSocket(Unshared<UdpSocket>);
+/// How often a socket whose datagrams are refused looks for its interface again.
+const PIN_INTERVAL: Duration = Duration::from_millis(50);
+
+pub struct DatagramSocket {
+    udp: Unshared<UdpSocket>,
+    /// The interface that it leaves by, and when that was last looked up.
+    pin: Mutex<Option<(String, Time)>>,
+}
 
 /// One message: datagrams of `segment_bytes` each, or a single one if that is zero.
 pub struct Outgoing<Spans> {
@@ -86,6 +97,16 @@ impl DatagramSocket {
         Self::new(UdpSocket::bind(address)?)
     }
 
+    /// The same for an address that was this machine's, and may have gone with its interface's carrier.
+    pub fn bind_freely(address: SocketAddr) -> io::Result<Self> {
+        let family = if address.is_ipv4() { AddressFamily::Inet } else { AddressFamily::Inet6 };
+        let udp = socket(family, SockType::Datagram, SockFlag::SOCK_CLOEXEC, None)?;
+        // Without it, only an address that has gone cannot be bound.
+        let _ = setsockopt(&udp, sockopt::IpFreebind, &true);
+        bind(udp.as_raw_fd(), &SockaddrStorage::from(address))?;
+        Self::new(udp.into())
+    }
+
     /// Duplicates a socket that the launcher left open.
     pub fn inherit(number: RawFd) -> io::Result<Self> {
         // SAFETY: a bad number only makes the call fail, and a new descriptor has no other owner.
@@ -100,7 +121,7 @@ impl DatagramSocket {
             setsockopt(&socket, sockopt::RcvBuf, &BUFFER_BYTES)?;
         }
         setsockopt(&socket, sockopt::SndBuf, &BUFFER_BYTES)?;
-        let socket = Self(Unshared::new(socket));
+        let socket = Self { udp: Unshared::new(socket), pin: Mutex::default() };
         // All is well without these, only slower or less well informed.
         socket.set(libc::SOL_UDP, libc::UDP_GRO, 1);
         socket.set(libc::SOL_SOCKET, libc::SO_RXQ_OVFL, 1);
@@ -112,7 +133,7 @@ impl DatagramSocket {
     fn set(&self, level: i32, option: i32, value: i32) -> bool {
         let (value, length) = (ptr::from_ref(&value).cast(), size_of::<i32>() as _);
         // SAFETY: the value outlives the call, and is as long as it is said to be.
-        unsafe { libc::setsockopt(self.0.as_raw_fd(), level, option, value, length) == 0 }
+        unsafe { libc::setsockopt(self.udp.as_raw_fd(), level, option, value, length) == 0 }
     }
 
     /// Has the kernel say when it received each arrival, which no wait for a core can delay.
@@ -122,14 +143,25 @@ impl DatagramSocket {
 
     /// Refuses to send while about this much has yet to leave the host, counting the kernel's overhead.
     pub fn limit_unsent(&self, bytes: usize) -> io::Result<()> {
-        Ok(setsockopt(&self.0, sockopt::SndBuf, &(bytes / 2))?)
+        Ok(setsockopt(&self.udp, sockopt::SndBuf, &(bytes / 2))?)
     }
 
-    /// Makes datagrams leave by this interface, even if the routing table prefers another.
-    pub fn leave_by(&self, interface_index: u32) {
+    /// Makes datagrams leave by the interface of this name, even if the routing table prefers another. `None` ends that.
+    pub fn leave_by(&self, interface: Option<&str>) {
         const IP_UNICAST_IF: i32 = 50;
-        self.set(libc::IPPROTO_IP, IP_UNICAST_IF, interface_index.to_be() as i32);
-        self.set(libc::IPPROTO_IPV6, libc::IPV6_UNICAST_IF, interface_index.to_be() as i32);
+        *self.pin.lock() = interface.map(|name| (name.into(), now()));
+        if let Ok(index) = interface.map_or(Ok(0), nix::net::if_::if_nametoindex) {
+            self.set(libc::IPPROTO_IP, IP_UNICAST_IF, index.to_be() as i32);
+            self.set(libc::IPPROTO_IPV6, libc::IPV6_UNICAST_IF, index.to_be() as i32);
+        }
+    }
+
+    /// For when a datagram was refused. The kernel knows an interface by an index, which changes if it is made again.
+    pub fn pin_again(&self) {
+        let due = self.pin.lock().take_if(|(_, at)| now() - *at > PIN_INTERVAL);
+        if let Some((name, _)) = due {
+            self.leave_by(Some(&name));
+        }
     }
 
     /// A plain, blocking duplicate, whose datagrams are never fragmented or merged.
@@ -137,17 +169,17 @@ impl DatagramSocket {
         self.set(libc::SOL_UDP, libc::UDP_GRO, 0);
         self.set(libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE);
         self.set(libc::IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, libc::IPV6_PMTUDISC_PROBE);
-        self.0.set_nonblocking(false)?;
-        self.0.try_clone()
+        self.udp.set_nonblocking(false)?;
+        self.udp.try_clone()
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {
-        self.0.local_addr()
+        self.udp.local_addr()
     }
 
     /// How much payload the socket holds. The kernel reports double, to allow for its own overhead.
     pub fn queue_bytes(&self) -> io::Result<usize> {
-        Ok(getsockopt(&self.0, sockopt::RcvBuf)? / 2)
+        Ok(getsockopt(&self.udp, sockopt::RcvBuf)? / 2)
     }
 
     /// How many datagrams one message may be cut into.
@@ -165,7 +197,7 @@ impl DatagramSocket {
             {
                 *to = from as _;
             }
-            Errno::result(libc::ioctl(self.0.as_raw_fd(), libc::SIOCGIFMTU as _, &mut request))?;
+            Errno::result(libc::ioctl(self.udp.as_raw_fd(), libc::SIOCGIFMTU as _, &mut request))?;
             Ok(request.ifr_ifru.ifru_mtu as usize)
         }
     }
@@ -204,7 +236,7 @@ impl DatagramSocket {
             .collect();
         // SAFETY: the headers point into `parts`, `pieces` and the spans, which outlive the call.
         let result = unsafe {
-            libc::sendmmsg(self.0.as_raw_fd(), headers.as_mut_ptr(), headers.len() as _, 0)
+            libc::sendmmsg(self.udp.as_raw_fd(), headers.as_mut_ptr(), headers.len() as _, 0)
         };
         match Errno::result(result) {
             Ok(count) => Sent::Taken(count as usize),
@@ -238,7 +270,7 @@ impl DatagramSocket {
         // SAFETY: the headers point at distinct buffers of the stated sizes, which outlive the call.
         let result = unsafe {
             libc::recvmmsg(
-                self.0.as_raw_fd(),
+                self.udp.as_raw_fd(),
                 headers.as_mut_ptr(),
                 RECV_BATCH_SLOTS as _,
                 0,
@@ -260,7 +292,7 @@ impl DatagramSocket {
 
 impl AsFd for DatagramSocket {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
+        self.udp.as_fd()
     }
 }
 

@@ -6,6 +6,7 @@ mod doctor;
 #[path = "../agent/machine.rs"]
 mod machine;
 mod nccl;
+mod nics;
 mod site;
 mod strangers;
 

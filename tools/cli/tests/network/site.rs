@@ -15,21 +15,27 @@ impl Site {
     /// Host `h`'s interface `nicR` is 10.(R+1).0.(h+1), and is cabled to the switch's `hH-nicR`.
     pub fn new(hosts: usize, rails: usize) -> Self {
         let (switch, hosts) = (Machine::new(), Vec::from_iter((0..hosts).map(|_| Machine::new())));
+        let key = graywire::fresh_key().unwrap().0.map(|byte| format!("{byte:02x}")).concat();
+        let site = Self { switch, hosts, rails, key };
         let names = (0..rails).map(|rail| format!("nic{rail}"));
         for (subnet, name) in ["manage".into()].into_iter().chain(names).enumerate() {
-            switch.shell(&format!("ip link add name {name}-rail up type bridge"));
-            for (index, host) in hosts.iter().enumerate() {
-                switch.connect(&format!("h{index}-{name}"), host, &name);
-                switch.shell(&format!("ip link set dev h{index}-{name} master {name}-rail"));
-                // Unless the sender cuts its bursts into frames, they would be dropped only whole.
-                host.shell(&format!(
-                    "ip address add 10.{subnet}.0.{}/24 dev {name}; ip link set dev {name} gso_max_segs 1",
-                    index + 1
-                ));
-            }
+            site.switch.shell(&format!("ip link add name {name}-rail up type bridge"));
+            (0..site.hosts.len()).for_each(|index| site.plug(index, subnet, &name));
         }
-        let key = graywire::fresh_key().unwrap().0.map(|byte| format!("{byte:02x}")).concat();
-        Self { switch, hosts, rails, key }
+        site
+    }
+
+    /// Gives a host the interface of this name.
+    pub fn plug(&self, index: usize, subnet: usize, name: &str) {
+        let (switch, host) = (&self.switch, &self.hosts[index]);
+        switch.connect(&format!("h{index}-{name}"), host, name);
+        switch.shell(&format!("ip link set dev h{index}-{name} master {name}-rail"));
+        // Unless the sender cuts its bursts into frames, they would be dropped only whole. A NIC keeps its MAC address.
+        host.shell(&format!(
+            "ip link set dev {name} gso_max_segs 1 address 2:0:0:0:{subnet:x}:{index:x}
+             ip address add 10.{subnet}.0.{}/24 dev {name}",
+            index + 1
+        ));
     }
 
     /// Has the switch apply these rules of nftables to all that it forwards.

@@ -12,14 +12,13 @@ use super::{Driver, Peer};
 use crate::connections::connection::Connections;
 use crate::connections::handshake::{Greeting, Handle, RECEIVER, SENDER, Terms};
 use crate::connections::session::Session;
-use crate::error::During;
-use crate::net::interface::Interface;
+use crate::net::interface::{self, Interface};
 use crate::net::socket::DatagramSocket;
 use crate::net::{self, Destination, NicConfig, SocketSet};
 use crate::tuning::UNSENT_BYTES;
-use crate::{Error, fresh_key, now, ports};
+use crate::{fresh_key, now, ports};
 
-const GREETING_INTERVAL: Duration = Duration::from_millis(50);
+pub(super) const GREETING_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A session that has been proposed and not yet answered.
 pub(super) struct Proposal {
@@ -32,22 +31,16 @@ pub(super) struct Proposal {
     greetings: u32,
 }
 
-/// Keeps a rail's traffic on its own interface, whatever the routing table prefers.
-pub(super) fn pin(socket: &DatagramSocket, interface: &Interface) {
-    if let Ok(index) = nix::net::if_::if_nametoindex(interface.name.as_str()) {
-        socket.leave_by(index);
-    }
-}
-
 impl Driver {
     /// The proposal to the process with this handle, which is made if there is none.
-    pub(super) fn propose(&mut self, handle: Handle) -> Result<&mut Proposal, Error> {
+    pub(super) fn propose(&mut self, handle: Handle) -> io::Result<&mut Proposal> {
         let known = self.proposals.iter().find(|(_, it)| it.handle.secret == handle.secret);
         let token = match known {
             Some((&token, _)) => token,
             None => {
-                let token = fresh_key()?.tag("token", &[]) << 1 | u64::from(SENDER);
-                let (sockets, greeting) = self.open_sockets(token).during("opening sockets")?;
+                let token = fresh_key().map_err(io::Error::other)?.tag("token", &[]) << 1
+                    | u64::from(SENDER);
+                let (sockets, greeting) = self.open_sockets(token)?;
                 let (connections, greet_at) = (Connections::default(), now());
                 let proposal =
                     Proposal { handle, greeting, sockets, connections, greet_at, greetings: 0 };
@@ -55,7 +48,7 @@ impl Driver {
                 token
             }
         };
-        self.proposals.get_mut(&token).ok_or("it has gone").during("proposing a session")
+        self.proposals.get_mut(&token).ok_or(io::ErrorKind::NotFound.into())
     }
 
     /// Repeats the proposals, by every NIC, and returns when that is next due.
@@ -69,12 +62,12 @@ impl Driver {
                 );
                 connections.drain().for_each(|(_, it)| drop(it.refusal.set(refusal.clone())));
             } else if now() >= proposal.greet_at {
-                let datagram = greeting.seal(handle.key(self.settings.key));
+                let (datagram, here) = (greeting.seal(handle.key(self.settings.key)), interface::all());
                 for (rail, greeter) in self.greeters.iter().enumerate() {
                     // Every other round keeps to the rails, and the rest try each way across them in turn.
                     let round = proposal.greetings as usize;
                     let to = handle.addresses[(rail + round % 2 * (round / 2)) % handle.addresses.len()];
-                    let _ = greeter.send_to(&datagram, (to, handle.port));
+                    greeter.send(&datagram, (to, handle.port).into(), &here);
                 }
                 (proposal.greet_at, proposal.greetings) = (now() + GREETING_INTERVAL, proposal.greetings + 1);
             }
@@ -86,7 +79,7 @@ impl Driver {
     pub(super) fn read_greetings(&mut self) {
         let mut datagram = [0; 2048];
         for index in 0..self.greeters.len() {
-            if let Ok((length, from)) = self.greeters[index].recv_from(&mut datagram) {
+            if let Ok((length, from)) = self.greeters[index].socket.recv_from(&mut datagram) {
                 self.handle_greeting(index, from, &datagram[..length]);
             }
         }
@@ -116,7 +109,11 @@ impl Driver {
         if !self.peers.contains_key(&token) {
             let added = (self.open_sockets(token))
                 .and_then(|(sockets, own)| self.add_peer(sockets, own, &other, key).map(drop));
-            if let Err(error) = added {
+            // The peer greets again, and by then a port may be free.
+            let may_wait = |error: &io::Error| {
+                error.kind() == io::ErrorKind::AddrInUse && self.may_free_ports()
+            };
+            if let Some(error) = added.err().filter(|error| !may_wait(error)) {
                 // Nobody knows which listener the peer wants, and none of them can be served.
                 let refusal = format!("opening sockets: {error}");
                 self.state
@@ -126,20 +123,29 @@ impl Driver {
                     .for_each(|(_, it)| drop(it.refusal.set(refusal.clone())));
             }
         }
-        self.greeters[index]
-            .send_to(&self.peers.get(&token)?.greeting.seal(key), from)
-            .ok()
-            .map(drop)
+        let answer = self.peers.get(&token)?.greeting.seal(key);
+        self.greeters[index].send(&answer, from, &interface::all());
+        Some(())
     }
 
     fn open_sockets(&self, token: u64) -> io::Result<(Vec<DatagramSocket>, Greeting)> {
         let (mut sockets, mut nics) = (Vec::new(), Vec::new());
         let (mut datagram_bytes, mut queue_bytes) = (usize::MAX, u32::MAX as usize);
         for Interface { name, address, .. } in &self.interfaces {
-            let socket =
-                ports::bind_one(*address, self.settings.ports.as_ref(), DatagramSocket::bind)?;
+            let socket = ports::bind_one(
+                *address,
+                self.settings.ports.as_ref(),
+                DatagramSocket::bind_freely,
+            )?;
             socket.limit_unsent(UNSENT_BYTES)?;
-            let mtu = socket.mtu_of(name)?.min(self.settings.mtu.unwrap_or(usize::MAX));
+            // An interface that has gone is a dead rail, and keeps its place.
+            let mtu = socket
+                .mtu_of(name)
+                .ok()
+                .into_iter()
+                .chain(self.settings.mtu)
+                .min()
+                .unwrap_or(usize::MAX);
             datagram_bytes = datagram_bytes.min(net::datagram_bytes(mtu, socket.address()?));
             queue_bytes = queue_bytes.min(socket.queue_bytes()?);
             nics.push(socket.address()?);
@@ -165,11 +171,15 @@ impl Driver {
     ) -> io::Result<&mut Peer> {
         let (token, terms) = (greeting.token, Terms::agree(&greeting, other, key));
         // Traffic to this machine must be free to loop back.
-        if sockets.len() > 1 && self.interfaces.iter().all(|it| it.address != other.nics[0].ip()) {
+        if sockets.len() > 1
+            && !interface::all()
+                .iter()
+                .any(|it| other.nics.iter().any(|nic| nic.ip() == it.address))
+        {
             sockets
                 .iter()
                 .zip(&self.interfaces)
-                .for_each(|(socket, interface)| pin(socket, interface));
+                .for_each(|(socket, interface)| socket.leave_by(Some(&interface.name)));
         }
         let (names, heap) =
             (self.interfaces.iter().map(|it| it.name.clone()), Arc::new(self.heap.clone()));

@@ -1,9 +1,9 @@
 //! The thread that gives the sessions their sockets and a clock.
 
+mod greeter;
 mod greetings;
 
 use std::io;
-use std::net::UdpSocket;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -17,21 +17,20 @@ use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTime
 use rustc_hash::FxHashMap;
 
 use super::commands::{Command, Commands, DriverState};
-use super::connection::Message;
+use super::connection::{Connection, LINGER, Message};
 use super::handshake::{Greeting, Handle};
 use super::session::Session;
 use super::status;
 use crate::driver::{DriverInbox, DriverInput};
 use crate::error::During;
-use crate::fork::Unshared;
 use crate::net::SocketSet;
 use crate::net::interface::Interface;
-use crate::net::socket::DatagramSocket;
 use crate::shm::heap::SharedHeap;
 use crate::tuning::{SEND_RETRY, SWEEP_INTERVAL};
 use crate::watch::Agent;
 use crate::{Error, Settings, fresh_key, now, ports};
-use greetings::{Proposal, pin};
+use greeter::Greeter;
+use greetings::{GREETING_INTERVAL, Proposal};
 
 /// How long the thread polls after its last input, which spares the next small message a wake-up.
 const SPIN: Duration = Duration::from_micros(200);
@@ -56,7 +55,11 @@ struct Driver {
     heap: SharedHeap,
     state: Arc<DriverState>,
     poller: Epoll,
-    greeters: Vec<Unshared<UdpSocket>>,
+    greeters: Vec<Greeter>,
+    /// Connections that wait for a session to end and free its ports.
+    deferred: Vec<(Handle, Arc<Connection>)>,
+    /// When a session last ended.
+    ended_at: Time,
     proposals: FxHashMap<u64, Proposal>,
     peers: FxHashMap<u64, Peer>,
     agent: Option<Agent>,
@@ -76,15 +79,9 @@ pub(super) fn start(
     inbox: mpsc::Receiver<Command>,
 ) -> Result<Handle, Error> {
     let addresses = Vec::from_iter(interfaces.iter().map(|it| it.address));
-    let (greeters, port) = ports::bind_all(&addresses, settings.ports.as_ref(), |address| {
-        let socket = DatagramSocket::bind(address)?;
-        let own = interfaces.iter().find(|it| it.address == address.ip() && interfaces.len() > 1);
-        own.into_iter().for_each(|interface| pin(&socket, interface));
-        let plain = Unshared::new(socket.for_probing()?);
-        plain.set_nonblocking(true)?;
-        Ok((plain, socket.address()?.port()))
-    })
-    .during("listening for peers")?;
+    let bind = |address| Greeter::bind(address, &interfaces);
+    let (greeters, port) =
+        ports::bind_all(&addresses, settings.ports.as_ref(), bind).during("listening for peers")?;
     let handle = Handle::new(fresh_key()?, port, addresses);
     let driver = Driver {
         settings: settings.clone(),
@@ -93,6 +90,8 @@ pub(super) fn start(
         state: commands.shared.clone(),
         poller: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC).during("setting up epoll")?,
         greeters,
+        deferred: Vec::new(),
+        ended_at: Time::ZERO,
         proposals: FxHashMap::default(),
         peers: FxHashMap::default(),
         agent: Agent::of(interfaces.iter().map(|it| it.name.as_str())),
@@ -101,7 +100,7 @@ pub(super) fn start(
         flushes: Vec::new(),
         interfaces,
     };
-    let sources = (driver.greeters.iter().map(|it| (it.as_fd(), GREETINGS)))
+    let sources = (driver.greeters.iter().map(|it| (it.socket.as_fd(), GREETINGS)))
         .chain([(driver.state.eventfd.as_fd(), COMMANDS)]);
     for (source, token) in sources {
         driver.watch(source, token).during("setting up epoll")?;
@@ -140,7 +139,7 @@ impl Driver {
             if inbox.try_iter().map(|command| self.obey(command)).count() > 0 {
                 busy_at = now();
             }
-            let wake = self.advance().min(self.greet()).min(sweep_at);
+            let wake = self.advance().min(self.retry_deferred()).min(self.greet()).min(sweep_at);
             if now() >= sweep_at && self.heap.sweep() {
                 sweep_at = now() + SWEEP_INTERVAL;
             }
@@ -192,6 +191,7 @@ impl Driver {
                     // A forked child may hold the sockets open, and they would then stay in the poller.
                     let _ = [sockets.as_fd(), sockets.others()].map(|it| self.poller.delete(it));
                     session.close_all();
+                    self.ended_at = at;
                     return false;
                 }
             }
@@ -202,6 +202,23 @@ impl Driver {
             self.flushes.clear();
         }
         wake
+    }
+
+    /// Whether some session is of no more use, and so will end by itself, or has just ended. A child that is being
+    /// spawned holds its ports for a moment longer.
+    fn may_free_ports(&self) -> bool {
+        now() < self.ended_at + LINGER || self.peers.values().any(|it| !it.session.is_in_use())
+    }
+
+    /// Returns when that is next due.
+    fn retry_deferred(&mut self) -> Time {
+        if self.deferred.is_empty() {
+            return Time::NEVER;
+        }
+        for (handle, connection) in std::mem::take(&mut self.deferred) {
+            self.obey(Command::Connect(handle, connection));
+        }
+        now() + GREETING_INTERVAL
     }
 
     fn read_news(&mut self) {
@@ -223,9 +240,13 @@ impl Driver {
                     peer.session.open(now(), connection);
                     return peer.hasten();
                 }
-                match self.propose(handle) {
+                let may_wait = self.may_free_ports();
+                match self.propose(handle.clone()) {
                     Ok(proposal) => drop(proposal.connections.insert(connection.id, connection)),
-                    Err(error) => drop(connection.refusal.set(error.to_string())),
+                    Err(error) if may_wait && error.kind() == io::ErrorKind::AddrInUse => {
+                        self.deferred.push((handle, connection))
+                    }
+                    Err(error) => drop(connection.refusal.set(format!("opening sockets: {error}"))),
                 }
             }
             Command::Send(connection, message, body) => match connection.route.get() {
@@ -236,6 +257,7 @@ impl Driver {
                     }
                 }
                 None if matches!(message, Message::Close(_)) => {
+                    self.deferred.retain(|(_, it)| !Arc::ptr_eq(it, &connection));
                     let proposed = self.proposals.values_mut().map(|it| &mut it.connections);
                     for waiting in proposed.chain([&mut *self.state.listeners.lock()]) {
                         waiting.retain(|_, it| !Arc::ptr_eq(it, &connection));
@@ -245,7 +267,10 @@ impl Driver {
             },
             Command::Flush(is_leaving, done) => {
                 for peer in self.peers.values_mut() {
-                    peer.session.is_leaving |= is_leaving;
+                    if is_leaving {
+                        // The caller waits no longer than `LINGER`, and the goodbye must be out by then.
+                        peer.session.leave(now() + LINGER * 3 / 4);
+                    }
                     peer.hasten();
                 }
                 self.flushes.push(done);

@@ -1,0 +1,118 @@
+//! NICs that lose their addresses, or are made again, under a job and under the plugin's connections.
+
+use std::io::{ErrorKind, Result};
+use std::time::Duration;
+
+use graywire::Settings;
+use graywire::connections::{Node, Receiver, Sender};
+
+use crate::kill_link;
+use crate::machine::{can_run, eventually};
+use crate::site::Site;
+
+fn node(site: &Site, host: usize, nics: &str, change: fn(Settings) -> Settings) -> Node {
+    let interfaces = nics.split(',').map(Into::into).collect();
+    let settings =
+        Settings { interfaces, deadline: Duration::from_secs(600), ..Settings::new(0, 1) };
+    site.hosts[host].within(|| Node::start(&change(settings)).unwrap())
+}
+
+fn nodes(site: &Site, change: fn(Settings) -> Settings) -> [Node; 2] {
+    [0, 1].map(|host| node(site, host, "nic0,nic1", change))
+}
+
+fn connect([from, to]: &[Node; 2]) -> (Sender, Receiver) {
+    let (receiver, handle) = to.listen().unwrap();
+    let sender = from.connect(&handle).unwrap();
+    eventually("they connect", || sender.is_open().unwrap() && receiver.is_open().unwrap());
+    (sender, receiver)
+}
+
+fn pass((sender, receiver): &mut (Sender, Receiver)) {
+    sender.write(b"word", &mut 0).unwrap().unwrap();
+    eventually("a message arrives", || receiver.read(&mut [0; 4], &mut 0).unwrap());
+}
+
+/// As a driver's reload does.
+fn remake_first_nic(site: &Site) {
+    site.hosts[1].shell("ip link delete nic0");
+    site.plug(1, 1, "nic0");
+}
+
+#[test]
+fn a_job_uses_a_nic_that_was_made_again() {
+    if !can_run(&["nft"]) {
+        return;
+    }
+    let site = Site::new(3, 2);
+    let _job = site.step(1, "");
+    remake_first_nic(&site);
+    let sent = || site.hosts[1].shell("awk '/nic0/ { print $10 }' /proc/net/dev");
+    eventually("it carries payload", || sent().trim().parse::<u64>().unwrap() > 1 << 20);
+}
+
+#[test]
+fn connections_use_a_nic_that_was_made_again() {
+    if !can_run(&["nft"]) {
+        return;
+    }
+    let site = Site::new(2, 2);
+    let nodes = nodes(&site, |it| it);
+    let mut old = connect(&nodes);
+    remake_first_nic(&site);
+    site.filter(&kill_link("h1-nic1"));
+    pass(&mut old);
+    let [first, second] = nodes;
+    pass(&mut connect(&[second, first]));
+}
+
+#[test]
+fn a_nic_without_its_address_stops_no_connection() {
+    if !can_run(&[]) {
+        return;
+    }
+    let site = Site::new(2, 2);
+    let nodes = nodes(&site, |it| it);
+    site.hosts[1].shell("ip link delete nic0");
+    pass(&mut connect(&nodes));
+    let [first, second] = nodes;
+    pass(&mut connect(&[second, first]));
+}
+
+#[test]
+fn processes_of_one_machine_connect_by_different_nics() {
+    if !can_run(&[]) {
+        return;
+    }
+    let site = Site::new(1, 4);
+    pass(&mut connect(&["nic0,nic1", "nic2,nic3"].map(|nics| node(&site, 0, nics, |it| it))));
+}
+
+#[test]
+fn a_connection_waits_for_the_ports_of_one_that_has_ended() {
+    if !can_run(&[]) {
+        return;
+    }
+    let site = Site::new(2, 2);
+    let nodes = nodes(&site, |it| Settings { ports: Some(20_000..=20_001), ..it });
+    for _ in 0..3 {
+        pass(&mut connect(&nodes));
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn a_departure_is_told_though_much_is_undelivered() {
+    if !can_run(&["nft"]) {
+        return;
+    }
+    let site = Site::new(2, 2);
+    let nodes = nodes(&site, |it| it);
+    let (mut sender, mut receiver) = connect(&nodes);
+    site.filter("meta length gt 500 drop");
+    let mut message = vec![0; 1 << 20];
+    sender.write(&message, &mut 0).unwrap();
+    nodes[0].leave();
+    let is_reset = |it: Result<bool>| it.is_err_and(|it| it.kind() == ErrorKind::ConnectionReset);
+    eventually("it is noticed", || is_reset(receiver.read(&mut message, &mut 0)));
+}
