@@ -109,7 +109,7 @@ impl<C: Carrier> Multipath<C> {
     /// Learns that a rank's process has ended.
     pub fn handle_exit(&mut self, now: Time, rank: Rank) {
         self.health.set_exited(rank, true);
-        self.router.forget(rank);
+        self.router.forget(now, rank, &self.health);
         self.review(now, self.nics_of(rank));
     }
 
@@ -174,8 +174,11 @@ impl<C: Carrier> Multipath<C> {
                     }
                     self.unread[usize::from(!self.router.is_local(id.from))].extend(updates);
                 }
-                Some(Control::Receipt { to, sequence }) => {
-                    self.router.handle_receipt(now, to, sequence)
+                Some(Control::Receipt { to, sequence, at }) => {
+                    self.router.handle_receipt(now, to, sequence, at, &self.health)
+                }
+                Some(Control::Received(sequences)) => {
+                    self.router.handle_received(id.from, sequences)
                 }
                 None => {}
             }

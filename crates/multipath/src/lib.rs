@@ -169,8 +169,10 @@ pub struct RouterCounters {
 enum Control {
     /// Verdicts, and whether they are all that the sender knows of, for a restarted rank to catch up by.
     Verdicts(Vec<health::HealthUpdate>, bool),
-    /// A forwarder has delivered the receiver's message of this number to this rank's server.
-    Receipt { to: Rank, sequence: u64 },
+    /// A forwarder has delivered the receiver's message of this number for rank `to`, to rank `at` of that one's server.
+    Receipt { to: Rank, sequence: u64, at: Rank },
+    /// Relays have passed the sender the receiver's messages of these numbers.
+    Received(Vec<u64>),
 }
 
 impl Control {

@@ -5,9 +5,10 @@
 //! leaves service, the layer above cancels them, or they pile up. Its body is its own, so no copy reads a caller's buffer.
 //!
 //! A *relay* is a rank that sends or receives for another of its server. It judges nothing, and says only
-//! that a copy has arrived. A *forwarder* is a rank of a third server, which routes the message onward as if
+//! that a copy has arrived, so what a far one has is [kept](relayed) a while longer. A *forwarder* is a rank of a third server, which routes the message onward as if
 //! it were its own, and then sends its origin a receipt. Forwarders and all other last resorts are found by a [`search`].
 
+mod relayed;
 mod search;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -30,6 +31,7 @@ use crate::usage::{Usage, Way};
 use crate::{
     Carrier, CarrierEvent, Class, Control, MultipathConfig, Packet, RouterCounters, Striping,
 };
+use relayed::Relayed;
 use search::Search;
 
 /// The stream that a forwarder counts other ranks' messages under, and its receipts for them.
@@ -51,12 +53,23 @@ struct Outstanding {
     /// The path by which a forwarder last received it, and when.
     forwarded: Option<(Path, Time)>,
     is_delivered: bool,
+    /// The rank of the far server that had it first, for a forwarder's receipt.
+    delivered_at: Rank,
 }
 
 impl Outstanding {
     fn new(now: Time, message: Routed, class: Class) -> Self {
         let copies = SmallVec::new();
-        Self { message, class, copies, since: now, forwarded: None, is_delivered: false }
+        let delivered_at = message.id.to;
+        Self {
+            message,
+            class,
+            copies,
+            since: now,
+            forwarded: None,
+            is_delivered: false,
+            delivered_at,
+        }
     }
 
     /// Whether it is waited for, and no forwarder is still expected to send a receipt for it.
@@ -103,6 +116,7 @@ pub(crate) struct Router<C> {
     next_sequences: FxHashMap<Rank, u64>,
     pub duplicates: DuplicateFilter,
     outstanding: FxHashMap<MessageId, Outstanding>,
+    relayed: Relayed,
     undelivered_bytes: FxHashMap<u64, usize>,
     next_token: u64,
     transfers: FxHashMap<u64, Transfer>,
@@ -131,6 +145,7 @@ impl<C: Carrier> Router<C> {
             next_sequences: FxHashMap::default(),
             duplicates: DuplicateFilter::default(),
             outstanding: FxHashMap::default(),
+            relayed: Relayed::default(),
             undelivered_bytes: FxHashMap::default(),
             next_token: 0,
             transfers: FxHashMap::default(),
@@ -188,6 +203,9 @@ impl<C: Carrier> Router<C> {
     pub fn handle_op(&mut self, now: Time, peer: Rank, op: RelayOp, health: &Health) {
         match op {
             RelayOp::Deliver(message) if message.id.to == self.rank => {
+                if !message.is_control && !self.is_local(message.id.from) {
+                    self.relayed.note_arrival(now, message.id);
+                }
                 self.deliver(message, None, health)
             }
             RelayOp::Relay(message, path) => {
@@ -216,6 +234,7 @@ impl<C: Carrier> Router<C> {
                 }
             }
         }
+        self.send_received(now, health);
         self.flush_cancellations();
         if self.scheduler.is_idle() && self.outstanding.is_empty() {
             self.review_at = Time::NEVER;
@@ -225,11 +244,20 @@ impl<C: Carrier> Router<C> {
         self.scheduler.publish_load();
     }
 
-    /// Takes a forwarder's receipt, which says that the message has reached its server.
-    pub fn handle_receipt(&mut self, now: Time, to: Rank, sequence: u64) {
+    /// Takes a forwarder's receipt, which says that the message has reached rank `at` of its server.
+    pub fn handle_receipt(
+        &mut self,
+        now: Time,
+        to: Rank,
+        sequence: u64,
+        at: Rank,
+        health: &Health,
+    ) {
         let id = MessageId { from: self.rank, to, sequence };
         self.note_answer(now, id);
-        self.settle(id);
+        if !health.exited().contains(&at) {
+            self.settle_at(id, at);
+        }
     }
 
     /// Takes every message off the paths that are no longer usable, and finds another for each that needs one.
@@ -253,6 +281,7 @@ impl<C: Carrier> Router<C> {
 
     /// Gives up the messages that `pick` selects, and returns those that had not been delivered.
     pub fn cancel(&mut self, pick: impl Fn(Class, &Routed) -> bool) -> Vec<Routed> {
+        self.relayed.cancel(&pick);
         let mut undelivered = Vec::new();
         for id in self.sorted(|entry| pick(entry.class, &entry.message)) {
             let entry = &self.outstanding[&id];
@@ -264,10 +293,11 @@ impl<C: Carrier> Router<C> {
     }
 
     /// Drops all that was being sent to a process that has ended, or for it. [`Self::reroute`] must follow.
-    pub fn forget(&mut self, rank: Rank) {
+    pub fn forget(&mut self, now: Time, rank: Rank, health: &Health) {
         self.drop_transfers(|transfer| transfer.client == rank);
         self.cancel(|_, message| message.id.to == rank);
         self.searches.remove(&rank);
+        self.resend_relayed(now, rank, health);
     }
 
     pub fn undelivered_bytes(&self, stream: u64) -> usize {
@@ -299,7 +329,10 @@ impl<C: Carrier> Router<C> {
     }
 
     pub fn next_wake(&self) -> Time {
-        self.carriers.iter().map(C::next_wake).fold(self.review_at, Time::min)
+        self.carriers
+            .iter()
+            .map(C::next_wake)
+            .fold(self.review_at.min(self.relayed.next_wake()), Time::min)
     }
 
     fn next_id(&mut self, to: Rank) -> MessageId {
@@ -405,7 +438,7 @@ impl<C: Carrier> Router<C> {
             self.deliver(message, Some(by), health);
         } else if let Some(entry) = self.outstanding.get(&message.id) {
             if entry.is_delivered {
-                self.send_receipt(now, message.id, health);
+                self.send_receipt(now, message.id, entry.delivered_at, health);
             }
         } else if !health.exited().contains(&to) {
             self.counters.bytes_relayed += message.body.len() as u64;
@@ -468,14 +501,18 @@ impl<C: Carrier> Router<C> {
             entry.forwarded = Some((path, now));
             return;
         }
+        let at = self.map.rank_of(path.far);
+        if !entry.is_delivered {
+            entry.delivered_at = at;
+        }
         self.note_answer(now, id);
-        if self.settle(id) && id.from != self.rank {
-            self.send_receipt(now, id, health);
+        if self.settle_at(id, at) && id.from != self.rank {
+            self.send_receipt(now, id, at, health);
         }
     }
 
-    fn send_receipt(&mut self, now: Time, id: MessageId, health: &Health) {
-        let receipt = Control::Receipt { to: id.to, sequence: id.sequence }.encode();
+    fn send_receipt(&mut self, now: Time, id: MessageId, at: Rank, health: &Health) {
+        let receipt = Control::Receipt { to: id.to, sequence: id.sequence, at }.encode();
         self.send(now, id.from, Class::Urgent(FORWARDED), (CHECK_HEADER, receipt), health);
     }
 

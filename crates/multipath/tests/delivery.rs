@@ -206,3 +206,36 @@ fn a_lone_rank_spreads_a_stalled_nics_load_over_the_rest() {
         Vec::from_iter(network.ranks[0].loads(network.now).iter().map(|it| it.recent_bytes / 8));
     assert!([0, 1, 3].iter().all(|&rail| (100..105).contains(&loads[rail])), "{loads:?}");
 }
+
+/// The addressee is paused, so its own link answers nothing, and its neighbour's ring to it is full.
+#[test]
+fn what_a_relay_has_acknowledged_outlives_it() {
+    for servers in [2, 3] {
+        let layout = Arc::new(Layout::uniform(servers, RANKS, 8));
+        let (mut network, mut rng) =
+            (Network::sharing(NicMap::one_each(layout), true), Rng::with_seed(1));
+        let body = Arc::<[u8]>::from(0_u64.to_le_bytes());
+        let send = |network: &mut Network, body| {
+            let message = PeerMessage { peer: 2, header: [0; HEADER_BYTES], body };
+            network.ranks[0].send(network.now, Class::Bulk(1), message);
+        };
+        // With a third server, the first reaches the second only through that.
+        let passes =
+            |from: u32, to: u32| from != 2 && to != 2 && (servers == 2 || from.max(to) >= 4);
+        send(&mut network, bytes::Bytes::from_owner(Arc::clone(&body)));
+        (0..3000).for_each(|_| network.tick_with(passes, &mut rng));
+        assert_eq!(network.received.len(), 1);
+
+        network.unread = Some(2);
+        send(&mut network, 1_u64.to_le_bytes().to_vec().into());
+        (0..3000).for_each(|_| network.tick_with(passes, &mut rng));
+        assert!(network.received.len() == 1 && network.ranks[0].undelivered_bytes(1) == 0);
+
+        network.unread = None;
+        let now = network.now;
+        network.ranks.iter_mut().for_each(|it| it.handle_exit(now, 3));
+        (0..3000).for_each(|_| network.tick(&[3], &mut rng));
+        assert_eq!(network.received, BTreeMap::from([((2, 0), 1), ((2, 1), 1)]));
+        assert_eq!(Arc::strong_count(&body), 1, "a message is kept after its receipt");
+    }
+}

@@ -91,6 +91,8 @@ pub struct Network {
     pub round_trip: fn([u32; 2], usize) -> Option<Duration>,
     /// How many times each rank has received each number.
     pub received: BTreeMap<(Rank, u64), u32>,
+    /// Loses what a rank passes to this one of its server, as if it waited in the sender's memory for good.
+    pub unread: Option<Rank>,
 }
 
 impl Network {
@@ -129,7 +131,15 @@ impl Network {
         };
         let ranks = (0..map.ranks().size()).map(start).collect();
         let round_trip = |_, _| Some(Duration::ZERO);
-        Self { map, ranks, now: Time(1), cross_rail, round_trip, received: BTreeMap::new() }
+        Self {
+            map,
+            ranks,
+            now: Time(1),
+            cross_rail,
+            round_trip,
+            received: BTreeMap::new(),
+            unread: None,
+        }
     }
 
     /// A link that is `stuck` delivers nothing, and a lost acknowledgement makes a carrier repeat itself.
@@ -165,7 +175,7 @@ impl Network {
                     !is_acknowledged
                 });
             }
-            for (to, packet) in local {
+            for (to, packet) in local.into_iter().filter(|it| Some(it.0) != self.unread) {
                 self.ranks[to as usize].handle_local(self.now, rank, packet);
             }
             for (far, packet) in sent {
