@@ -73,6 +73,7 @@ pub struct ProcessLocal<T> {
 }
 
 impl<T> ProcessLocal<T> {
+    /// Makes `value` this process's.
     pub fn new(value: T) -> Self {
         Self { value: ManuallyDrop::new(value), depth: depth() }
     }

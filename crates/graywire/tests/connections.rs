@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 
 use graywire::connections::{HANDLE_BYTES, Node, Receiver, Sender};
 use graywire::{Key, Settings};
+use nix::sys::wait::{WaitStatus, waitpid};
+use nix::unistd::{ForkResult, fork};
 
 fn node(deadline_ms: u64, key: Option<Key>) -> Node {
     let interfaces = vec!["127.0.0.1".into(), "127.0.0.2".into()];
@@ -94,4 +96,47 @@ fn another_key_and_another_build_are_refused() {
     for handle in [handle, [0; HANDLE_BYTES]] {
         assert!(a.connect(&handle).is_err_and(|it| it.to_string().contains("this build")));
     }
+}
+
+#[test]
+fn a_handle_that_is_used_again_is_refused_and_the_first_connection_is_unharmed() {
+    let [a, b] = [(); 2].map(|()| node(60_000, None));
+    let (receiver, handle) = b.listen().unwrap();
+    let mut first = (a.connect(&handle).unwrap(), receiver);
+    pass(&mut first, 10);
+    let (mut second, mut mark) = (a.connect(&handle).unwrap(), None);
+    let refusal = until(|| {
+        if mark.is_none() {
+            mark = second.write(&[7; 300_000], &mut 0)?;
+        }
+        assert!(!first.1.read(&mut [0; 300_000], &mut 0)?, "it got the second sender's message");
+        mark.map_or(Ok(false), |mark| second.has_arrived(mark))
+    });
+    assert_eq!(refusal.unwrap_err().kind(), ErrorKind::ConnectionReset);
+    drop(second);
+    pass(&mut first, 300_000);
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn a_forked_child_is_refused_and_harms_nothing() {
+    let [a, b] = [(); 2].map(|()| node(60_000, None));
+    let (mut ends, (_listener, handle)) = (connect(&a, &b), b.listen().unwrap());
+    pass(&mut ends, 100_000);
+    // SAFETY: the child takes no lock but the allocator's, which a fork leaves free.
+    match unsafe { fork() }.unwrap() {
+        ForkResult::Parent { child } => {
+            assert_eq!(waitpid(child, None), Ok(WaitStatus::Exited(child, 0)))
+        }
+        ForkResult::Child => {
+            let is_refused = ends.0.write(&[7; 100_000], &mut 0).is_err()
+                && ends.1.read(&mut [0; 8], &mut 0).is_err()
+                && a.connect(&handle).is_err()
+                && a.listen().is_err();
+            drop((ends, a, b));
+            // SAFETY: it only ends the process.
+            unsafe { libc::_exit((!is_refused).into()) }
+        }
+    }
+    pass(&mut ends, 100_000);
 }

@@ -14,7 +14,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::comm::{Comm, End, Ticket};
+use crate::comm::{Comm, End, MOST_BYTES, Ticket};
 use crate::plugin::{Handle, Listener, Plugin};
 
 // The values of `ncclResult_t`.
@@ -29,14 +29,15 @@ const LOG_INFO: c_int = 3;
 const SUBSYSTEMS_INIT_AND_NET: c_ulong = 1 | 16;
 const POINTER_HOST: c_int = 1;
 const NAME: &CStr = c"graywire";
-/// `test` gives a size as an `int`.
-const MOST_BYTES: usize = 1 << 30;
 
 type Logger = unsafe extern "C" fn(c_int, c_ulong, *const c_char, c_int, *const c_char, ...);
 type Out<'a, T> = &'a mut MaybeUninit<T>;
 type Unused = *mut c_void;
 
-static PLUGIN: OnceLock<Result<Plugin>> = OnceLock::new();
+/// A process's plugin, once it has started. A forked child finds its ancestors', and starts its own behind them.
+struct Slot(OnceLock<(Result<Plugin>, Box<Slot>)>);
+
+static PLUGIN: Slot = Slot(OnceLock::new());
 static LOGGER: OnceLock<Logger> = OnceLock::new();
 static OPEN_COMMS: AtomicUsize = AtomicUsize::new(0);
 
@@ -152,8 +153,18 @@ fn guard(call: impl FnOnce() -> Result<()>) -> c_int {
         .unwrap_or(INTERNAL_ERROR)
 }
 
+fn own_slot() -> &'static Slot {
+    let mut slot = &PLUGIN;
+    while let Some((Ok(plugin), next)) = slot.0.get()
+        && plugin.node.is_inherited()
+    {
+        slot = next;
+    }
+    slot
+}
+
 fn plugin() -> Result<&'static Plugin> {
-    let started = PLUGIN.get().ok_or(ErrorKind::InvalidInput)?;
+    let (started, _) = own_slot().0.get().ok_or(ErrorKind::InvalidInput)?;
     started.as_ref().map_err(|error| Error::other(error.to_string()))
 }
 
@@ -163,6 +174,8 @@ fn start() -> Result<Plugin> {
         let _ = writeln!(std::io::stderr(), "graywire: the NCCL plugin cannot start: {error}");
     })?;
     log(LOG_INFO, &format!("Using {}", plugin.interfaces.join(", ")));
+    // Any that are counted are an ancestor's.
+    OPEN_COMMS.store(0, Relaxed);
     // SAFETY: the library is never unloaded.
     unsafe { libc::atexit(leave) };
     Ok(plugin)
@@ -175,7 +188,7 @@ extern "C" fn leave() {
 extern "C" fn init_v10(logger: Option<Logger>, _profiler: Unused) -> c_int {
     guard(|| {
         logger.map(|logger| LOGGER.set(logger));
-        PLUGIN.get_or_init(start);
+        own_slot().0.get_or_init(|| (start(), Box::new(Slot(OnceLock::new()))));
         plugin().map(drop)
     })
 }
@@ -315,7 +328,7 @@ unsafe extern "C" fn isend(
 ) -> c_int {
     guard(|| {
         // SAFETY: NCCL lends the buffer until the request is done.
-        out.write(unsafe { comm.post(data, bytes) });
+        out.write(unsafe { comm.post(data, bytes) }?);
         Ok(())
     })
 }
@@ -362,7 +375,7 @@ unsafe extern "C" fn test(
 /// A process may end at once after its last close, and without running its exit handlers.
 extern "C" fn close(comm: Option<Box<Comm>>) -> c_int {
     guard(|| {
-        if comm.map(drop).is_some() && OPEN_COMMS.fetch_sub(1, Relaxed) == 1 {
+        if comm.is_some_and(|it| !it.is_inherited()) && OPEN_COMMS.fetch_sub(1, Relaxed) == 1 {
             plugin()?.node.flush();
         }
         Ok(())
@@ -386,5 +399,19 @@ mod tests {
         assert_eq!(size_of::<Properties<4, ()>>(), 104);
         assert_eq!(size_of::<Properties<4, TailV11>>(), 112);
         assert_eq!(size_of::<Properties<8, TailV12>>(), 128);
+    }
+
+    #[test]
+    fn a_message_that_is_longer_than_the_properties_allow_is_refused() {
+        let settings =
+            graywire::Settings { interfaces: vec!["lo".into()], ..graywire::Settings::new(0, 1) };
+        let node = graywire::connections::Node::start(&settings).unwrap();
+        let comm = Comm::new(End::Sender(node.connect(&node.listen().unwrap().1).unwrap()));
+        let (mut message, none) = (vec![0; MOST_BYTES + 1], ptr::null_mut());
+        // SAFETY: the message outlives every use of the connection.
+        let mut send = |bytes| unsafe {
+            isend(&comm, message.as_mut_ptr(), bytes, 0, none, none, &mut MaybeUninit::uninit())
+        };
+        assert_eq!([MOST_BYTES + 1, MOST_BYTES].map(&mut send), [INVALID_USAGE, SUCCESS]);
     }
 }

@@ -3,11 +3,14 @@
 #![allow(unsafe_code)]
 
 use std::collections::VecDeque;
-use std::io::{ErrorKind, Result};
+use std::io::{Error, ErrorKind, Result};
 use std::sync::{Arc, Weak};
 
-use graywire::connections::{Receiver, Sender};
-use parking_lot::Mutex;
+use graywire::connections::{ProcessLocal, Receiver, Sender};
+use parking_lot::{Mutex, MutexGuard};
+
+/// The longest message, since `test` gives a size as an `int`.
+pub const MOST_BYTES: usize = 1 << 30;
 
 pub enum End {
     Sender(Sender),
@@ -15,10 +18,10 @@ pub enum End {
 }
 
 /// What NCCL calls a `sendComm` or a `recvComm`.
-pub struct Comm(Arc<Mutex<Queue>>);
+pub struct Comm(Arc<ProcessLocal<Mutex<Queue>>>);
 
 /// What NCCL calls a request. Its address is its name, and it lives until it is seen to be done, or its `Comm` is closed.
-pub struct Ticket(Weak<Mutex<Queue>>);
+pub struct Ticket(Weak<ProcessLocal<Mutex<Queue>>>);
 
 struct Queue {
     end: End,
@@ -36,24 +39,33 @@ struct Request {
 
 impl Comm {
     pub fn new(end: End) -> Self {
-        Self(Arc::new(Mutex::new(Queue { end, requests: VecDeque::new() })))
+        Self(Arc::new(ProcessLocal::new(Mutex::new(Queue { end, requests: VecDeque::new() }))))
+    }
+
+    /// Whether this is a forked child's copy.
+    pub fn is_inherited(&self) -> bool {
+        self.0.is_inherited()
     }
 
     /// # Safety
     /// The `bytes` at `data` must be this connection's to read or to write until the request is done, or it is closed.
-    pub unsafe fn post(&self, data: *mut u8, bytes: usize) -> *const Ticket {
+    pub unsafe fn post(&self, data: *mut u8, bytes: usize) -> Result<*const Ticket> {
         let ticket = Arc::new(Ticket(Arc::downgrade(&self.0)));
-        let (name, mut queue) = (Arc::as_ptr(&ticket), self.0.lock());
-        let address = data.expose_provenance();
+        let (name, mut queue) = (Arc::as_ptr(&ticket), self.queue()?);
+        if bytes > MOST_BYTES && matches!(queue.end, End::Sender(_)) {
+            let problem = format!("a message of {bytes} bytes is longer than {MOST_BYTES}");
+            return Err(Error::new(ErrorKind::InvalidInput, problem));
+        }
+        let (address, bytes) = (data.expose_provenance(), bytes.min(MOST_BYTES));
         queue.requests.push_back(Request { ticket, address, bytes, copied_bytes: 0, mark: None });
         // An error is met again by the test of the request that it holds up.
         let _ = queue.copy();
-        name
+        Ok(name)
     }
 
     /// The message's size, if the request is done, which frees its ticket.
     pub fn test(&self, ticket: *const Ticket) -> Result<Option<usize>> {
-        let mut queue = self.0.lock();
+        let mut queue = self.queue()?;
         let copied = queue.copy();
         let index = queue.requests.iter().position(|it| Arc::as_ptr(&it.ticket) == ticket);
         let index = index.ok_or(ErrorKind::InvalidInput)?;
@@ -63,6 +75,17 @@ impl Comm {
             (Some(_), End::Receiver(_)) => true,
         };
         Ok(is_done.then(|| queue.requests.remove(index)).flatten().map(|it| it.copied_bytes))
+    }
+
+    /// A forked child may find the lock held for good.
+    fn queue(&self) -> Result<MutexGuard<'_, Queue>> {
+        match self.is_inherited() {
+            true => Err(Error::new(
+                ErrorKind::InvalidInput,
+                "a forked child cannot use its parent's connections",
+            )),
+            false => Ok(self.0.lock()),
+        }
     }
 }
 

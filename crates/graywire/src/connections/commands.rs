@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 
 use super::connection::{Connection, Connections, Message};
 use super::handshake::Handle;
+use crate::fork::ProcessLocal;
 use crate::shm::peers::ring;
 
 pub enum Command {
@@ -24,7 +25,7 @@ pub enum Command {
 #[derive(Clone)]
 pub struct Commands {
     pub queue: mpsc::Sender<Command>,
-    pub shared: Arc<DriverState>,
+    pub shared: Arc<ProcessLocal<DriverState>>,
 }
 
 pub struct DriverState {
@@ -37,11 +38,19 @@ pub struct DriverState {
 
 impl Commands {
     pub fn post(&self, command: Command) {
+        if self.is_inherited() {
+            return;
+        }
         // If the thread has stopped, `has_stopped` fails every connection.
         let _ = self.queue.send(command);
         if self.shared.is_asleep.swap(false, SeqCst) {
             ring(&self.shared.eventfd);
         }
+    }
+
+    /// Whether this is a forked child's copy. It has no thread, and the heap is not mapped there.
+    pub fn is_inherited(&self) -> bool {
+        self.shared.is_inherited()
     }
 
     pub fn has_stopped(&self) -> bool {

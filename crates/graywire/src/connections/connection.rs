@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -13,10 +13,11 @@ use serde::{Deserialize, Serialize};
 
 /// How long a process that is leaving waits for its last messages to be acknowledged, and goes on acknowledging.
 pub const LINGER: Duration = Duration::from_secs(1);
+pub const INHERITED: &str = "it belongs to the process that this one was forked from";
 /// How many pieces may be unread: about 7 MiB, where NCCL has 4 MiB in flight by default.
 pub const WINDOW_PIECES: u64 = 128;
 
-/// A message's header, which follows its connection's number.
+/// A message's header, which follows its connection's name.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) enum Message {
     KeepAlive,
@@ -33,12 +34,15 @@ pub(super) enum Message {
     Goodbye,
 }
 
-/// Connections by their numbers.
-pub(super) type Connections = FxHashMap<u64, Arc<Connection>>;
+/// A listener's number, and its sender's. A handle may be used twice, and only the first sender to be heard gets the
+/// listener. One that has no sender yet has 0.
+pub(super) type Name = (u64, u32);
+pub(super) type Connections = FxHashMap<Name, Arc<Connection>>;
 
 #[derive(Default)]
 pub(super) struct Connection {
-    pub id: u64,
+    listener: u64,
+    pub sender: AtomicU32,
     /// Set once the other end has been found.
     pub route: OnceLock<Route>,
     /// Why it never will be.
@@ -62,8 +66,12 @@ pub(super) struct Route {
 }
 
 impl Connection {
-    pub fn new(id: u64) -> Arc<Self> {
-        Arc::new(Self { id, ..Self::default() })
+    pub fn new((listener, sender): Name) -> Arc<Self> {
+        Arc::new(Self { listener, sender: sender.into(), ..Self::default() })
+    }
+
+    pub fn name(&self) -> Name {
+        (self.listener, self.sender.load(Relaxed))
     }
 
     pub fn handle_piece(&self, number: u64, body: Bytes, is_last: bool) {

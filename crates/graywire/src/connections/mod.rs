@@ -25,17 +25,21 @@ mod session;
 mod status;
 mod stream;
 
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 
 use parking_lot::Mutex;
 
 use crate::driver::new_eventfd;
 use crate::error::During;
+#[doc(hidden)]
+pub use crate::fork::ProcessLocal;
 use crate::net::interface;
 use crate::shm::heap::SharedHeap;
-use crate::{Error, Settings, fork, fresh_key};
+use crate::{Error, Settings, fresh_key};
 use commands::{Command, Commands, DriverState};
-use connection::{Connection, LINGER};
+use connection::{Connection, INHERITED, LINGER};
 pub use handshake::HANDLE_BYTES;
 use handshake::Handle;
 #[doc(hidden)]
@@ -45,10 +49,11 @@ pub use stream::{Receiver, Sender};
 /// One process's end of all its connections. Its thread runs until the process ends.
 pub struct Node {
     commands: Commands,
-    heap: SharedHeap,
+    heap: ProcessLocal<SharedHeap>,
     /// Every handle is this one, with another connection's number.
     handle: Handle,
-    fork_depth: u32,
+    /// How many senders it has made.
+    senders: AtomicU32,
 }
 
 impl Node {
@@ -61,15 +66,15 @@ impl Node {
             (new_eventfd().during("making an eventfd")?, false.into(), false.into());
         let commands = Commands {
             queue,
-            shared: Arc::new(DriverState {
+            shared: Arc::new(ProcessLocal::new(DriverState {
                 listeners: Mutex::default(),
                 eventfd,
                 is_asleep,
                 has_stopped,
-            }),
+            })),
         };
         let handle = driver::start(settings, interfaces, heap.clone(), &commands, inbox)?;
-        Ok(Self { commands, heap, handle, fork_depth: fork::depth() })
+        Ok(Self { commands, heap: ProcessLocal::new(heap), handle, senders: 0.into() })
     }
 
     /// The names of the interfaces that have an address and a carrier signal.
@@ -85,18 +90,22 @@ impl Node {
 
     /// A connection's receiving end, and a handle by which one process can make the other.
     pub fn listen(&self) -> Result<(Receiver, [u8; HANDLE_BYTES]), Error> {
-        let connection = Connection::new(fresh_key()?.tag("connection", &[]));
-        let handle = Handle { connection: connection.id, ..self.handle.clone() };
-        self.commands.shared.listeners.lock().insert(connection.id, connection.clone());
+        self.check_process()?;
+        let number = fresh_key()?.tag("connection", &[]);
+        let connection = Connection::new((number, 0));
+        let handle = Handle { connection: number, ..self.handle.clone() };
+        self.commands.shared.listeners.lock().insert(connection.name(), connection.clone());
         Ok((Receiver::new(connection, self.commands.clone()), handle.encode()))
     }
 
-    /// Starts to connect, and does not wait.
+    /// Starts to connect, and does not wait. If the handle has been used before, the connection is closed at once.
     pub fn connect(&self, handle: &[u8; HANDLE_BYTES]) -> Result<Sender, Error> {
+        self.check_process()?;
         let handle = Handle::decode(handle)?;
-        let connection = Connection::new(handle.connection);
+        let sender = self.senders.fetch_add(1, Relaxed).wrapping_add(1);
+        let connection = Connection::new((handle.connection, sender));
         self.commands.post(Command::Connect(handle, connection.clone()));
-        Ok(Sender::new(connection, self.commands.clone(), self.heap.clone()))
+        Ok(Sender::new(connection, self.commands.clone(), (*self.heap).clone()))
     }
 
     /// Waits, for a second at most, until peers have all that they were told. No kernel sends it after an exit.
@@ -109,8 +118,17 @@ impl Node {
         self.wait_for_delivery(true);
     }
 
+    /// Whether this is a forked child's copy. Its calls and its connections' fail, and the child may start its own.
+    pub fn is_inherited(&self) -> bool {
+        self.commands.is_inherited()
+    }
+
+    fn check_process(&self) -> Result<(), Error> {
+        if self.is_inherited() { Err(Error::Stopped(INHERITED.into())) } else { Ok(()) }
+    }
+
     fn wait_for_delivery(&self, is_leaving: bool) {
-        if self.fork_depth == fork::depth() {
+        if !self.is_inherited() {
             let (done, wait) = mpsc::channel();
             self.commands.post(Command::Flush(is_leaving, done));
             let _ = wait.recv_timeout(LINGER);

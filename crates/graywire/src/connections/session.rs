@@ -15,7 +15,7 @@ use graywire_multipath::{Class, HEADER_BYTES, LinkEvent, Multipath, PeerMessage}
 use graywire_wire::{Key, LinkFault, Rank, Time, Verdict, VerdictSource};
 use parking_lot::Mutex;
 
-use super::connection::{Connection, Connections, LINGER, Message, Route};
+use super::connection::{Connection, Connections, LINGER, Message, Name, Route};
 use super::handshake::{Greeting, Handle, SENDER, Terms};
 use super::rails::Rail;
 use crate::driver::log;
@@ -94,18 +94,18 @@ impl Session {
 
     /// Takes a connection from this process.
     pub fn open(&mut self, now: Time, connection: Arc<Connection>) {
-        self.send(now, connection.id, Message::Open, Bytes::new());
+        self.send(now, connection.name(), Message::Open, Bytes::new());
         self.attach(connection);
     }
 
     fn attach(&mut self, connection: Arc<Connection>) {
         connection.route.get_or_init(|| self.route.clone());
-        self.connections.insert(connection.id, connection);
+        self.connections.insert(connection.name(), connection);
     }
 
-    pub fn send(&mut self, now: Time, id: u64, message: Message, body: Bytes) {
+    pub fn send(&mut self, now: Time, id: Name, message: Message, body: Bytes) {
         let mut header = [0; HEADER_BYTES];
-        // The longest is 22 bytes.
+        // The longest is 27 bytes.
         let _ = postcard::to_slice(&(id, message), &mut header);
         let packed = PeerMessage { peer: self.peer, header, body };
         match message {
@@ -166,18 +166,19 @@ impl Session {
             self.connections.is_empty() && (self.peer != SENDER || self.is_unreachable());
         let is_done = (is_unused || self.leaves_by < Time::NEVER) && self.is_flushed();
         if self.ends_at == Time::NEVER && (is_done || now >= self.leaves_by) {
-            self.send(now, 0, Message::Goodbye, Bytes::new());
+            self.send(now, (0, 0), Message::Goodbye, Bytes::new());
         }
     }
 
     fn handle(&mut self, now: Time, packed: PeerMessage, listeners: &Mutex<Connections>) {
-        let Ok((id, message)) = postcard::from_bytes::<(u64, Message)>(&packed.header) else {
+        let Ok((id, message)) = postcard::from_bytes::<(Name, Message)>(&packed.header) else {
             return;
         };
         // Any message may overtake the one that opens its connection.
         if let Some(listener) =
-            (self.peer == SENDER).then(|| listeners.lock().remove(&id)).flatten()
+            (self.peer == SENDER).then(|| listeners.lock().remove(&(id.0, 0))).flatten()
         {
+            listener.sender.store(id.1, Relaxed);
             self.attach(listener);
         }
         match (message, self.connections.get(&id)) {
@@ -215,7 +216,7 @@ impl Session {
                 }
             }
             self.asked_at = now;
-            self.send(now, 0, Message::KeepAlive, Bytes::from_static(&[0]));
+            self.send(now, (0, 0), Message::KeepAlive, Bytes::from_static(&[0]));
         }
         // A path may carry small frames and lose every large one.
         let waiting_bytes = self.multipath.undelivered_bytes(PIECES) as u64;
@@ -314,8 +315,8 @@ pub fn exercise(input: &[u8]) {
         Terms::agree(&Greeting { token: other.token ^ 1, nics, ..other.clone() }, &other, key);
     let (mut now, mut out) = (Time::ZERO, vec![0; 1 << 17]);
     let mut session = Session::new((0, &terms), [].into_iter(), LINGER, Arc::new(PrivateHeap), now);
-    let listeners = Mutex::new(Connections::from_iter([(1, Connection::new(1))]));
-    session.open(now, Connection::new(2));
+    let listeners = Mutex::new(Connections::from_iter([((1, 0), Connection::new((1, 0)))]));
+    session.open(now, Connection::new((2, 1)));
     assert!(session.route.piece_bytes > 0);
     for bytes in headers.chunks(12) {
         let header = std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0));

@@ -11,13 +11,15 @@ use bytes::Bytes;
 use graywire_engine::Heap;
 
 use super::commands::{Command, Commands};
-use super::connection::{Connection, Message, Route, WINDOW_PIECES};
+use super::connection::{Connection, INHERITED, Message, Route, WINDOW_PIECES};
+use crate::fork::ProcessLocal;
 use crate::shm::heap::SharedHeap;
 
 impl Connection {
     /// Why it is no use to wait. Callers ask this before they look for progress, which may have come just before.
     fn trouble(&self, commands: &Commands) -> Result<()> {
         let (kind, text) = match (self.route.get(), self.refusal.get()) {
+            _ if commands.is_inherited() => (ErrorKind::InvalidInput, INHERITED.into()),
             _ if commands.has_stopped() => {
                 (ErrorKind::Other, "the network thread has stopped".into())
             }
@@ -36,21 +38,30 @@ impl Connection {
 
     fn is_open(&self, commands: &Commands) -> Result<bool> {
         let trouble = self.trouble(commands);
-        if self.route.get().is_some() { Ok(true) } else { trouble.map(|()| false) }
+        if self.route.get().is_some() && !commands.is_inherited() {
+            Ok(true)
+        } else {
+            trouble.map(|()| false)
+        }
     }
 }
 
 /// The sending end. No method blocks.
 pub struct Sender {
-    connection: Arc<Connection>,
+    connection: ProcessLocal<Arc<Connection>>,
     commands: Commands,
-    heap: SharedHeap,
+    heap: ProcessLocal<SharedHeap>,
     written: u64,
 }
 
 impl Sender {
     pub(super) fn new(connection: Arc<Connection>, commands: Commands, heap: SharedHeap) -> Self {
-        Self { connection, commands, heap, written: 0 }
+        Self {
+            connection: ProcessLocal::new(connection),
+            commands,
+            heap: ProcessLocal::new(heap),
+            written: 0,
+        }
     }
 
     /// Whether the other process has answered yet.
@@ -70,7 +81,7 @@ impl Sender {
             (*block).as_mut().copy_from_slice(piece);
             let header = Message::Piece { number: self.written, is_last: rest.is_empty() };
             let body = block.freeze(piece.len());
-            self.commands.post(Command::Send(self.connection.clone(), header, body));
+            self.commands.post(Command::Send(Arc::clone(&self.connection), header, body));
             (self.written, *offset) = (self.written + 1, *offset + piece.len());
             if rest.is_empty() {
                 return Ok(Some(self.written));
@@ -88,7 +99,7 @@ impl Sender {
 
 /// The receiving end. No method blocks.
 pub struct Receiver {
-    connection: Arc<Connection>,
+    connection: ProcessLocal<Arc<Connection>>,
     commands: Commands,
     /// How many pieces the sender has been told were read.
     reported: u64,
@@ -96,7 +107,7 @@ pub struct Receiver {
 
 impl Receiver {
     pub(super) fn new(connection: Arc<Connection>, commands: Commands) -> Self {
-        Self { connection, commands, reported: 0 }
+        Self { connection: ProcessLocal::new(connection), commands, reported: 0 }
     }
 
     /// Whether another process has connected yet.
@@ -109,6 +120,9 @@ impl Receiver {
     pub fn read(&mut self, buffer: &mut [u8], filled: &mut usize) -> Result<bool> {
         let (connection, room) = (&self.connection, buffer.len());
         let trouble = connection.trouble(&self.commands);
+        if self.commands.is_inherited() {
+            return trouble.map(|()| false);
+        }
         loop {
             let number = connection.read.load(Relaxed);
             let piece = connection.arrived.lock().remove(&number);
@@ -125,7 +139,7 @@ impl Receiver {
             if is_last || read - self.reported >= WINDOW_PIECES / 4 {
                 self.reported = read;
                 let message = Message::Read(read);
-                self.commands.post(Command::Send(connection.clone(), message, Bytes::new()));
+                self.commands.post(Command::Send(Arc::clone(connection), message, Bytes::new()));
             }
             if is_last {
                 return Ok(true);
@@ -136,13 +150,17 @@ impl Receiver {
 
 impl Drop for Sender {
     fn drop(&mut self) {
-        self.commands.post(Command::Send(self.connection.clone(), Message::Close(0), Bytes::new()));
+        self.commands.post(Command::Send(
+            Arc::clone(&self.connection),
+            Message::Close(0),
+            Bytes::new(),
+        ));
     }
 }
 
 impl Drop for Receiver {
     fn drop(&mut self) {
         let close = Message::Close(self.reported);
-        self.commands.post(Command::Send(self.connection.clone(), close, Bytes::new()));
+        self.commands.post(Command::Send(Arc::clone(&self.connection), close, Bytes::new()));
     }
 }

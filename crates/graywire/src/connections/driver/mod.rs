@@ -23,6 +23,7 @@ use super::session::Session;
 use super::status;
 use crate::driver::{DriverInbox, DriverInput};
 use crate::error::During;
+use crate::fork::ProcessLocal;
 use crate::net::SocketSet;
 use crate::net::interface::Interface;
 use crate::shm::heap::SharedHeap;
@@ -53,7 +54,7 @@ struct Driver {
     interfaces: Vec<Interface>,
     key: Key,
     heap: SharedHeap,
-    state: Arc<DriverState>,
+    state: Arc<ProcessLocal<DriverState>>,
     poller: Epoll,
     greeters: Vec<Greeter>,
     /// Connections that wait for a session to end and free its ports.
@@ -242,7 +243,9 @@ impl Driver {
                 }
                 let may_wait = self.may_free_ports();
                 match self.propose(handle.clone()) {
-                    Ok(proposal) => drop(proposal.connections.insert(connection.id, connection)),
+                    Ok(proposal) => {
+                        drop(proposal.connections.insert(connection.name(), connection))
+                    }
                     Err(error) if may_wait && error.kind() == io::ErrorKind::AddrInUse => {
                         self.deferred.push((handle, connection))
                     }
@@ -252,7 +255,7 @@ impl Driver {
             Command::Send(connection, message, body) => match connection.route.get() {
                 Some(route) => {
                     if let Some(peer) = self.peers.get_mut(&route.session) {
-                        peer.session.send(now(), connection.id, message, body);
+                        peer.session.send(now(), connection.name(), message, body);
                         peer.hasten();
                     }
                 }
