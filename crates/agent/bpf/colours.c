@@ -14,6 +14,7 @@
 #define DSCP 0x3f
 #define UNMARK 0x80
 #define TX_BUSY 0x10
+#define UNMARK_NS 1500000000 /* How much longer than the lease colours are taken off. */
 
 // Written by the agent. The table is open-addressed by interface index, and 0 ends a search.
 struct port {
@@ -26,18 +27,20 @@ struct port {
 struct counts {
     __u32 sent[2], received[2];
     __u32 uncounted; /* Coloured buffers that arrived holding an unknown number of frames. */
-    __u32 clashes;   /* Frames that had one of the two DSCPs before they were marked. */
+    __u32 clashes;   /* Frames that had one of the two DSCPs before they could be marked. */
 };
 
-#define TABLE(name, kind)                 \
+#define TABLE(name, kind, entries)        \
     struct {                              \
         __uint(type, BPF_MAP_TYPE_ARRAY); \
-        __uint(max_entries, PORTS);       \
+        __uint(max_entries, entries);     \
         __type(key, __u32);               \
         __type(value, kind);              \
     } name SEC(".maps")
-TABLE(ports, struct port);
-TABLE(counts, struct counts);
+TABLE(ports, struct port, PORTS);
+TABLE(counts, struct counts, PORTS);
+// Until when frames may be marked. The agent renews it at each tick, so one that is paused alters none for long.
+TABLE(lease, __u64, 1);
 
 // A tracepoint sees the devices of every network namespace.
 volatile const __u32 namespace = 0;
@@ -47,7 +50,7 @@ struct ns_common { unsigned inum; } RELOCATED;
 struct net { struct ns_common ns; } RELOCATED;
 typedef struct { struct net *net; } RELOCATED possible_net_t;
 struct net_device { int ifindex; possible_net_t nd_net; } RELOCATED;
-struct sk_buff { unsigned char *head, *data; unsigned end; } RELOCATED;
+struct sk_buff { unsigned char *head, *data; unsigned end; __u32 vlan_all; } RELOCATED;
 struct skb_shared_info { unsigned short gso_size, gso_segs; } RELOCATED;
 
 // The EtherType, and the two bytes that hold the DSCP in either version of IP.
@@ -62,6 +65,12 @@ static __always_inline struct port *find(__u32 index, struct counts **count) {
         if (port->index == index) return (*count = bpf_map_lookup_elem(&counts, &slot)) ? port : 0;
     }
     return 0;
+}
+
+static __always_inline int is_leased(__u64 grace_ns) {
+    __u32 only = 0;
+    __u64 *until = bpf_map_lookup_elem(&lease, &only);
+    return until && bpf_ktime_get_coarse_ns() < *until + grace_ns;
 }
 
 static __always_inline int read_frame(struct __sk_buff *skb, struct frame *frame) {
@@ -93,15 +102,15 @@ SEC("classifier") int mark(struct __sk_buff *skb) {
     struct frame frame;
     struct counts *count;
     struct port *port = find(skb->ifindex, &count);
-    if (!port || !(port->flags & DSCP) || skb->vlan_present) return NEXT;
-    if (read_frame(skb, &frame)) return NEXT;
+    if (!port || skb->vlan_present || read_frame(skb, &frame)) return NEXT;
     int dscp = dscp_of(frame.start);
     if (is_colour(dscp)) __sync_fetch_and_add(&count->clashes, 1);
     // A NIC discards flooded and multicast frames that its host does not want, which is not loss.
     __u8 *to = port->only_to;
     int is_wanted = !(to[0] | to[1] | to[2]) ||
                     (to[0] == frame.to[3] && to[1] == frame.to[4] && to[2] == frame.to[5]);
-    if (dscp == 0 && is_wanted) toggle(skb, frame.start, port->flags & DSCP);
+    __u8 colour = port->flags & DSCP;
+    if (colour && dscp == 0 && is_wanted && is_leased(0)) toggle(skb, frame.start, colour);
     return NEXT;
 }
 
@@ -110,7 +119,8 @@ static __always_inline void count_sent(struct sk_buff *skb, struct net_device *d
     struct start start;
     __u16 size, segments = 0;
     if (device->nd_net.net->ns.inum != namespace || !find(device->ifindex, &count)) return;
-    if (bpf_probe_read_kernel(&start, sizeof start, skb->data + 2 * ETH_ALEN)) return;
+    // The receiver counts no frame with a VLAN tag, which may not have been put in it yet.
+    if (skb->vlan_all || bpf_probe_read_kernel(&start, sizeof start, skb->data + 2 * ETH_ALEN)) return;
     int dscp = dscp_of(start);
     if (!is_colour(dscp)) return;
     struct skb_shared_info *shared = (void *)(skb->head + skb->end);
@@ -141,7 +151,7 @@ SEC("classifier") int unmark(struct __sk_buff *skb) {
     __u32 frames = skb->gso_size ? skb->gso_segs : 1;
     if (!frames) __sync_fetch_and_add(&count->uncounted, 1);
     __sync_fetch_and_add(&count->received[dscp == SECOND_DSCP], frames);
-    if (port->flags & UNMARK) toggle(skb, frame.start, dscp);
+    if (port->flags & UNMARK && is_leased(UNMARK_NS)) toggle(skb, frame.start, dscp);
     return NEXT;
 }
 

@@ -22,13 +22,14 @@ mod message;
 mod meter;
 mod metrics;
 mod port;
+mod standing;
 mod submission;
 mod subscribers;
 mod watched;
 
 pub use daemon::{Config, DEFAULT_PORT, run};
 pub use linux::colours::MAX_PORTS;
-pub use message::{Address, Card, Counts, Message, Query, Response, Submission, read_key};
+pub use message::{Address, Card, Counts, Message, Query, Report, Response, Submission, read_key};
 pub use port::{Colouring, Device, Evidence, Liveness, Port, PortConfig, Sent, TICK};
 pub use submission::submit;
 pub use watched::STATE_BYTES;

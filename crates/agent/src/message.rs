@@ -14,7 +14,7 @@ use std::path::Path;
 use graywire_wire::{Key, LinkFault};
 use serde::{Deserialize, Serialize};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const PURPOSE: &str = "agent message";
 /// No packet is longer.
 pub const MAX_BYTES: usize = 512;
@@ -89,6 +89,8 @@ pub struct Card {
     pub host: String,
     /// The interface's name.
     pub interface: String,
+    /// Its MAC address.
+    pub mac: [u8; 6],
     /// Where the agent listens for UDP.
     pub addresses: Vec<SocketAddr>,
 }
@@ -107,6 +109,25 @@ pub enum Message {
     Ticket { nonce: u64, ticket: u64 },
     /// The interface that a submission was applied to, if the agent watches such a one.
     Receipt { nonce: u64, interface: Option<String> },
+    /// Sent by any other way, by a port whose link is silent and whose neighbour has gone.
+    Report(Report),
+    /// The `ticket` with which the port `to` is to report again. Each is good for one report.
+    ReportTicket { to: Address, ticket: u64 },
+}
+
+/// Tells whichever agent now watches the far end of a link that the link is silent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// Who says so.
+    pub from: Address,
+    /// Without one, it only asks for one.
+    pub ticket: Option<u64>,
+    /// The far interface's name, as its [`Card`] had it.
+    pub interface: String,
+    /// Likewise, its MAC address.
+    pub mac: [u8; 6],
+    /// `Up` is the direction in which the reporter sends.
+    pub fault: LinkFault,
 }
 
 impl Message {

@@ -10,6 +10,7 @@ use graywire_topology::NicId;
 use graywire_transport::{Heap, Outbound, Queue};
 use graywire_wire::{Direction, LinkFault, Rank, Symptom, Time, Verdict, VerdictSource};
 
+use crate::agent_verdicts::AgentVerdicts;
 use crate::effects::Effects;
 use crate::entry::{LogEntry, encode};
 use crate::group::{Budget, Group, Membership, SelfTest, tick};
@@ -31,6 +32,7 @@ pub struct Engine {
     heap: Arc<dyn Heap>,
     neighbours: Arc<dyn Neighbours>,
     links: Links,
+    agent: AgentVerdicts,
     self_test: SelfTest,
     groups: Groups,
     /// One for each list of ranks, which communicators of the same members share.
@@ -68,6 +70,7 @@ impl Engine {
             .extend((incarnation > 0).then_some(LogEntry::Replaced { rank, incarnation }));
         Self {
             links: Links::new(&config, Arc::clone(&heap), Arc::clone(&neighbours), now),
+            agent: AgentVerdicts::default(),
             self_test: SelfTest::new(
                 rank,
                 Arc::clone(config.map.ranks()),
@@ -243,15 +246,18 @@ impl Engine {
         self.links.send(&mut self.effects);
     }
 
-    /// Takes a verdict from this machine's agent, if this rank owns the link: one rank speaks for each.
-    /// `version` must grow from one call to the next, across this rank's replacements too.
+    /// The least version, from `wanted` up, that overrides the last order for `link` of which this rank knows.
+    pub fn next_drain_version(&self, link: NicId, wanted: u64) -> u64 {
+        let last = self.links.multipath.health().verdict_of(link, VerdictSource::Operator);
+        last.map_or(0, |it| it.version.saturating_add(1)).max(wanted)
+    }
+
+    /// Takes what this machine's agent says of a link. `version` is the time of day, in any unit.
     pub fn handle_agent(&mut self, now: Time, link: NicId, fault: Option<LinkFault>, version: u64) {
-        if self.config.map.rank_of(link) == self.config.rank {
-            self.effects.now = now;
-            let verdict = Verdict { link, judge: VerdictSource::Agent, version, fault };
-            self.links.multipath.handle_verdict(now, verdict);
-            self.links.send(&mut self.effects);
-        }
+        self.effects.now = now;
+        self.agent.note(link, fault, version);
+        self.agent.pass_on(now, &self.config, &mut self.links.multipath);
+        self.links.send(&mut self.effects);
     }
 
     /// Whom the oldest undelivered message is for, and since when.
@@ -335,6 +341,9 @@ impl Engine {
             }
         }
         let has_changed = links.multipath.take_change();
+        if has_changed {
+            self.agent.pass_on(now, &self.config, &mut links.multipath);
+        }
         let health = links.multipath.health();
         if has_changed {
             groups.activate_held();

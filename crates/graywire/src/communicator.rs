@@ -330,7 +330,9 @@ impl Communicator {
         }
         let link = self.driver().identity().nics.homes_of(link)[0];
         let version = crate::control::drain_version();
-        self.driver().command(|engine, now| engine.drain(now, link, drained, version))
+        self.driver().command(|engine, now| {
+            engine.drain(now, link, drained, engine.next_drain_version(link, version))
+        })
     }
 
     /// The label of the latest collective that has been called, even if it was refused.

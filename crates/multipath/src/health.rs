@@ -271,7 +271,7 @@ impl Health {
     }
 
     /// One source's latest verdict on a link.
-    pub(crate) fn verdict_of(&self, link: NicId, judge: VerdictSource) -> Option<Verdict> {
+    pub fn verdict_of(&self, link: NicId, judge: VerdictSource) -> Option<Verdict> {
         self.verdicts.get(&(link, judge)).map(|it| it.verdict)
     }
 

@@ -1,5 +1,6 @@
 //! The agent's one loop: it waits for a message or the next tick, and gives either to the ports.
 
+mod reports;
 mod roster;
 
 use std::io;
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 use graywire_wire::Key;
 use nix::poll::{PollFd, PollFlags, ppoll};
 
+use self::reports::Route;
 use crate::hook::Hook;
 use crate::linux::colours::Colours;
 use crate::linux::colours::MAX_PORTS;
@@ -20,6 +22,7 @@ use crate::linux::nic_errors::NicErrors;
 use crate::linux::packet::Inbox;
 use crate::message::MAX_BYTES;
 use crate::metrics::{self, Scrapes};
+use crate::standing::Standing;
 use crate::subscribers::Subscribers;
 use crate::watched::STATE_BYTES;
 use crate::watched::{Machine, Watched};
@@ -31,8 +34,9 @@ pub const DEFAULT_PORT: u16 = 7478;
 
 /// So many packets are read from one socket before anything else has a turn.
 const MAX_READS: usize = 4 * MAX_PORTS;
-/// How often, in ticks, new subscribers are admitted, changes are logged, and neighbours' cards are renewed.
+/// How often, in ticks, new subscribers are admitted, silence is reported, changes are logged, and neighbours' cards are renewed.
 const SUBSCRIBER_TICKS: u64 = 4;
+const REPORT_TICKS: u64 = 16;
 const LOG_TICKS: u64 = 64;
 const CARD_TICKS: u64 = 1024;
 
@@ -196,12 +200,17 @@ impl Daemon {
                 watched.totals.count(3, it.frames, it.corrupt);
             }
         }
+        self.renew_colours();
         let ports = self.ports.iter().map(|it| &it.port);
         let each: Vec<_> = ports.clone().map(|it| it.liveness(ports.clone())).collect();
         for (watched, liveness) in self.ports.iter_mut().zip(each) {
             let submitted = watched.submitted();
             let (port, mut device) = watched.split(&mut self.machine);
             port.tick(&mut device, liveness, submitted, &self.port_config);
+            watched.trial.tick(&watched.port);
+        }
+        if self.ticks.is_multiple_of(REPORT_TICKS) {
+            self.send_reports();
         }
         if self.ticks.is_multiple_of(SUBSCRIBER_TICKS) {
             self.subscribers.serve();
@@ -217,6 +226,16 @@ impl Daemon {
             self.review_card();
             self.ports.iter_mut().for_each(|it| it.handles.wants_card = true);
         }
+    }
+
+    fn renew_colours(&mut self) {
+        if self.machine.colours.as_ref().is_some_and(Colours::has_lapsed) {
+            for watched in &mut self.ports {
+                let (port, mut device) = watched.split(&mut self.machine);
+                port.stop_colouring(&mut device);
+            }
+        }
+        self.machine.colours.iter_mut().for_each(Colours::renew);
     }
 
     fn reclaim_port(&mut self) {
@@ -245,8 +264,11 @@ impl Daemon {
                     let Some(mut response) = port.handle_query(&mut device, &query) else {
                         continue;
                     };
-                    let card =
-                        || Card { interface: watched.interface.name.clone(), ..self.card.clone() };
+                    let card = || Card {
+                        interface: watched.interface.name.clone(),
+                        mac: watched.interface.address,
+                        ..self.card.clone()
+                    };
                     response.card = query.wants_card.then(card);
                     watched.send(&Message::Response(response), key);
                 }
@@ -255,10 +277,15 @@ impl Daemon {
                         port.handle_response(&mut device, &response, submitted, &self.port_config);
                     let Some(round) = round else { continue };
                     watched.totals.add(&round);
+                    watched.reported = None;
                     watched.handles.wants_card |= known != Some(response.from);
                     if let Some(card) = response.card {
                         (watched.handles.card, watched.handles.wants_card) = (card, false);
                     }
+                }
+                Some(Message::Report(report)) => self.handle_report(report, Route::Link(index)),
+                Some(Message::ReportTicket { to, ticket }) => {
+                    self.send_report(to, Some(ticket), Route::Link(index));
                 }
                 _ => {
                     watched.totals.rejected += 1;
@@ -291,6 +318,14 @@ impl Daemon {
                 Some(Message::Submit { nonce, .. }) => {
                     Message::Ticket { nonce, ticket: self.ticket }
                 }
+                Some(Message::Report(report)) => {
+                    self.handle_report(report, Route::Udp(from));
+                    continue;
+                }
+                Some(Message::ReportTicket { to, ticket }) => {
+                    self.send_report(to, Some(ticket), Route::Udp(from));
+                    continue;
+                }
                 _ => continue,
             };
             let _ = self.machine.udp.send_to(&reply.seal(key), from);
@@ -314,8 +349,12 @@ impl Daemon {
     /// Tells jobs, then the log and the hook, of each verdict that has changed.
     fn publish(&mut self) {
         for at in 0..self.ports.len() {
-            let verdict = self.ports[at].verdict();
-            self.announce(at, verdict);
+            let watched = &self.ports[at];
+            let verdict = watched.verdict();
+            let standing = verdict.map(|_| Standing::Sick);
+            let standing =
+                standing.or_else(|| watched.trial.standing(&watched.port, watched.standing));
+            self.announce(at, verdict, standing);
         }
     }
 
@@ -323,17 +362,21 @@ impl Daemon {
         &mut self,
         at: usize,
         verdict: Option<(graywire_wire::LinkFault, crate::Evidence)>,
+        standing: Option<Standing>,
     ) {
         let watched = &mut self.ports[at];
-        if verdict == watched.told {
+        if (verdict, standing) == (watched.told, watched.standing) {
             return;
         }
         self.subscribers.set(&watched.interface.name, verdict.map(|(fault, _)| fault));
-        watched.totals.verdicts += u64::from(watched.told.is_none());
-        watched.told = verdict;
+        watched.totals.verdicts += u64::from(watched.told.is_none() && verdict.is_some());
+        (watched.told, watched.standing) = (verdict, standing);
         let fields = watched.fields();
         let pairs: Vec<_> = fields.iter().map(|(name, value)| format!("{name}={value}")).collect();
-        log(format_args!("{}", pairs.join(" ")));
+        // The hook hears of a healthy link too, since an earlier agent may have stopped while it was faulty.
+        if watched.totals.verdicts > 0 {
+            log(format_args!("{}", pairs.join(" ")));
+        }
         if let Some(hook) = &self.hook {
             hook.call(fields);
         }

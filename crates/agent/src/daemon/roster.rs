@@ -7,6 +7,8 @@ use crate::linux::colours::MAX_PORTS;
 use crate::linux::netlink::Interface;
 use crate::linux::nic_errors;
 use crate::linux::packet::PortSocket;
+use crate::linux::strays::Strays;
+use crate::standing::{Standing, Trial};
 use crate::watched::{Handles, Totals, Watched};
 use crate::{Address, Port, fresh, log};
 
@@ -52,7 +54,7 @@ impl Daemon {
         for (at, (index, name)) in before.iter().enumerate().rev() {
             if !wanted.iter().any(|it| it.index == *index && it.name == *name) {
                 log(format_args!("{name}: gone"));
-                self.announce(at, None);
+                self.announce(at, None, Some(Standing::Gone));
                 let attachment = self.ports.remove(at).handles.attachment;
                 if let Some((colours, attachment)) = self.machine.colours.as_mut().zip(attachment) {
                     colours.detach(attachment);
@@ -89,7 +91,8 @@ impl Daemon {
 
     fn add(&mut self, interface: Interface) {
         let Interface { name, index, .. } = &interface;
-        let (true, Ok(port)) = (self.ports.len() < MAX_PORTS, fresh()) else {
+        let (true, Ok(port), Ok(report_ticket)) = (self.ports.len() < MAX_PORTS, fresh(), fresh())
+        else {
             return log(format_args!("{name}: not watched, as {MAX_PORTS} ports are the most"));
         };
         let mut handles = Handles::default();
@@ -98,6 +101,9 @@ impl Daemon {
             let say =
                 |error: &_| log(format_args!("{name}: cannot send or receive probes: {error}"));
             handles.socket = PortSocket::open(*index).inspect_err(say).ok();
+            let say =
+                |error: &_| log(format_args!("{name}: cannot count unwanted frames: {error}"));
+            handles.strays = Strays::open(*index).inspect_err(say).ok();
         }
         if let Some(colours) = &mut self.machine.colours {
             let say =
@@ -109,13 +115,13 @@ impl Daemon {
             interface,
             handles,
             submitted: None,
+            reported: None,
+            report_ticket,
             told: None,
+            standing: None,
+            trial: Trial::default(),
             totals: Totals::default(),
             said: None,
         });
-        // An earlier agent may have stopped while the link was faulty.
-        if let Some((hook, watched)) = self.hook.as_ref().zip(self.ports.last()) {
-            hook.call(watched.fields());
-        }
     }
 }

@@ -5,12 +5,14 @@
 
 use std::error::Error;
 use std::os::unix::fs::MetadataExt;
+use std::time::Duration;
 
 use aya::maps::{Array, MapData};
 use aya::programs::tc::{SchedClassifierLink, TcAttachOptions};
 use aya::programs::{BtfTracePoint, LinkOrder, SchedClassifier, TcAttachType};
 use aya::{Btf, Ebpf, EbpfLoader};
 use bytemuck::{Pod, Zeroable};
+use nix::time::ClockId;
 
 use crate::Colouring;
 
@@ -22,8 +24,11 @@ const UNMARK: u8 = 0x80;
 const DSCPS: [u8; 2] = [5, 7];
 /// A slot that a search must pass over. It is no interface's index.
 const VACATED: u32 = u32::MAX;
+/// How long frames go on being marked without a word from the agent: half as long as the neighbour unmarks them.
+const LEASE: Duration = Duration::from_millis(500);
 /// What the two maps hold for each port.
 pub const BYTES_A_PORT: usize = size_of::<Setting>() + size_of::<Tally>();
+pub const LEASE_BYTES: usize = size_of::<u64>();
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -51,6 +56,8 @@ pub struct Colours {
     programs: Ebpf,
     settings: Array<MapData, [u32; 2]>,
     tallies: Array<MapData, [u32; 6]>,
+    lease: Array<MapData, u64>,
+    leased_until: Duration,
 }
 
 /// One port's place in the maps. Dropping it detaches the programs from the port.
@@ -58,6 +65,10 @@ pub struct Attachment {
     slot: u32,
     index: u32,
     _links: [SchedClassifierLink; 2],
+}
+
+fn kernel_time() -> Duration {
+    ClockId::CLOCK_MONOTONIC.now().map_or(Duration::ZERO, Into::into)
 }
 
 impl Colours {
@@ -76,7 +87,18 @@ impl Colours {
         }
         let mut take = |name| programs.take_map(name).ok_or(name);
         let (settings, tallies) = (take("ports")?.try_into()?, take("counts")?.try_into()?);
-        Ok(Self { programs, settings, tallies })
+        let lease = take("lease")?.try_into()?;
+        Ok(Self { programs, settings, tallies, lease, leased_until: Duration::ZERO })
+    }
+
+    /// Whether the programs have stopped marking, because the agent has not run for long.
+    pub fn has_lapsed(&self) -> bool {
+        kernel_time() > self.leased_until
+    }
+
+    pub fn renew(&mut self) {
+        self.leased_until = kernel_time() + LEASE;
+        let _ = self.lease.set(0, self.leased_until.as_nanos() as u64, 0);
     }
 
     pub fn attach(&mut self, name: &str, index: u32) -> Result<Attachment> {
@@ -94,6 +116,7 @@ impl Colours {
         let is_free = |slot: &u32| matches!(self.settings.get(slot, 0), Ok([0 | VACATED, ..]));
         let mut slots = (0..MAX_PORTS as u32).map(|step| (index + step) % MAX_PORTS as u32);
         let slot = slots.find(is_free).ok_or("too many ports")?;
+        self.tallies.set(slot, [0; 6], 0)?;
         let attachment = Attachment { slot, index, _links };
         self.set(&attachment, Colouring::default());
         Ok(attachment)

@@ -4,4 +4,5 @@ pub mod colours;
 pub mod netlink;
 pub mod nic_errors;
 pub mod packet;
+pub mod strays;
 mod sys;

@@ -21,6 +21,8 @@ pub struct Interface {
     pub mtu: u16,
     pub has_carrier: bool,
     pub is_promiscuous: bool,
+    /// Whether it belongs to a bridge or a bond.
+    pub has_master: bool,
     /// Whether an XDP program or a switch's ASIC may take frames before the kernel's stack sees them.
     pub is_bypassed: bool,
 }
@@ -32,6 +34,8 @@ pub struct Statistics {
     pub sent: u32,
     /// Frames that arrived intact, and found no room or no taker.
     pub discarded_in: u32,
+    /// The part of that which is `rx_dropped`, where those with no taker are.
+    pub dropped_in: u32,
     pub discarded_out: u32,
 }
 
@@ -86,7 +90,13 @@ impl Netlink {
         // rx_dropped, rx_over_errors, rx_fifo_errors and rx_missed_errors.
         let discarded_in =
             [at(6)?, at(11)?, at(14)?, at(15)?].into_iter().fold(0, u32::wrapping_add);
-        Some(Statistics { received: at(0)?, sent: at(1)?, discarded_in, discarded_out: at(7)? })
+        Some(Statistics {
+            received: at(0)?,
+            sent: at(1)?,
+            discarded_in,
+            dropped_in: at(6)?,
+            discarded_out: at(7)?,
+        })
     }
 
     /// The kernel has queued its answer by the time that this returns.
@@ -113,6 +123,7 @@ fn interface(body: &[u8]) -> Option<Interface> {
         mtu: word(find(libc::IFLA_MTU)?)?.try_into().unwrap_or(u16::MAX),
         has_carrier: flags & libc::IFF_LOWER_UP != 0,
         is_promiscuous: find(libc::IFLA_PROMISCUITY).and_then(word) > Some(0),
+        has_master: find(libc::IFLA_MASTER).is_some(),
         is_bypassed: xdp.is_some_and(|it| it != [0]) || find(libc::IFLA_PHYS_SWITCH_ID).is_some(),
     })
 }

@@ -7,29 +7,55 @@ use std::io::{self, IoSliceMut};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use nix::sys::socket::{LinkAddr, MsgFlags, recvmsg, setsockopt, sockopt};
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockFilter, Socket, Type};
 
 use super::netlink::Interface;
 use super::sys;
 
 const NEAREST_BRIDGE: [u8; 6] = [0x01, 0x80, 0xc2, 0, 0, 0x0e];
 /// IEEE 802's two EtherTypes for local use.
-const MESSAGE: u16 = 0x88b5;
-const PROBE: u16 = 0x88b6;
+pub(super) const MESSAGE: u16 = 0x88b5;
+pub(super) const PROBE: u16 = 0x88b6;
 const HEADER_BYTES: usize = 14;
 const LEAST_BYTES: usize = 60;
 /// Room for a boosted round's probes, or for the messages of 128 ports during a long stall.
 const BUFFER_BYTES: usize = 2 << 20;
 
+/// Classic BPF: loads of a word and a half, a jump if equal, and a return of how much to keep.
+pub(super) const LOAD_WORD: u16 = 0x20;
+const LOAD_HALF: u16 = 0x28;
+pub(super) const JUMP_IF: u16 = 0x15;
+pub(super) const KEEP: u16 = 0x06;
+
+/// Takes only frames to the nearest bridge, which cannot have come from beyond the link.
 fn open(kind: Type, ether_type: u16, index: u32) -> io::Result<Socket> {
+    let ([a, b, c, d, e, f], start) = (NEAREST_BRIDGE, libc::SKF_LL_OFF as u32);
+    let filter = [
+        SockFilter::new(LOAD_WORD, 0, 0, start),
+        SockFilter::new(JUMP_IF, 0, 3, u32::from_be_bytes([a, b, c, d])),
+        SockFilter::new(LOAD_HALF, 0, 0, start + 4),
+        SockFilter::new(JUMP_IF, 0, 1, u32::from_be_bytes([0, 0, e, f])),
+        SockFilter::new(KEEP, 0, 0, u32::MAX),
+        SockFilter::new(KEEP, 0, 0, 0),
+    ];
+    open_filtered(kind, ether_type, index, &filter)
+}
+
+pub(super) fn open_filtered(
+    kind: Type,
+    ether_type: u16,
+    index: u32,
+    filter: &[SockFilter],
+) -> io::Result<Socket> {
     let socket = Socket::new(Domain::PACKET, kind, None)?;
     socket.set_nonblocking(true)?;
+    socket.attach_filter(filter)?;
     sys::bind_packet(&socket, ether_type, index)?;
     Ok(socket)
 }
 
 /// How many frames have reached a socket since the last call, and how many of them found it full.
-fn arrivals(socket: &Socket) -> io::Result<[u32; 2]> {
+pub(super) fn arrivals(socket: &Socket) -> io::Result<[u32; 2]> {
     sys::packet_option(socket, sys::PACKET_STATISTICS)
 }
 

@@ -10,6 +10,7 @@ use bytemuck::Pod;
 pub const PACKET_ADD_MEMBERSHIP: i32 = 1;
 pub const PACKET_STATISTICS: i32 = 6;
 pub const PACKET_QDISC_BYPASS: i32 = 20;
+pub const PACKET_IGNORE_OUTGOING: i32 = 23;
 
 fn check(status: i32) -> io::Result<i32> {
     if status < 0 { Err(io::Error::last_os_error()) } else { Ok(status) }

@@ -346,6 +346,45 @@ fn colours_are_given_up_if_other_traffic_uses_their_dscps() {
     assert!(link.ends[1].port.is_colouring());
 }
 
+#[test]
+fn colours_come_back_after_a_clash_but_never_while_it_lasts() {
+    let mut link = settled(16, true, 8);
+    for _ in 0..20 {
+        link.ends[0].nic.sent.clashes += 1;
+        assert_eq!(link.until(20, |it| !it.ends[0].port.is_colouring()).map(drop), Some(()));
+        assert_eq!(link.until(1000, |it| it.ends[0].port.is_colouring()), None);
+    }
+    link.until(5000, |it| it.ends[0].port.is_colouring()).unwrap();
+    link.ends[0].nic.sent.clashes += 1;
+    link.stays_fit(20);
+    assert!(link.until(17_000, |it| it.ends[0].port.is_colouring()).unwrap() > 10_000);
+}
+
+#[test]
+fn nothing_is_erased_for_a_neighbour_that_cannot_colour() {
+    let mut link = Link::new(17, true, GIGABIT);
+    link.ends[0].nic.has_colours = false;
+    assert_eq!(link.until(3000, |it| it.ends[1].nic.colouring.unmark), None);
+}
+
+#[test]
+fn a_dead_link_stays_condemned_while_its_neighbour_is_away() {
+    for restarts in [false, true] {
+        let mut link = settled(18, true, 0);
+        link.ends.iter_mut().for_each(|it| (it.nic.can_route, it.nic.loss) = (true, 1.0));
+        link.until(200, both_know).unwrap();
+        link.ends[1].is_running = false;
+        assert_eq!(link.until(5000, |it| it.verdict(0).is_none()), None);
+        link.ends[1].is_running = true;
+        if restarts {
+            link.restart(1);
+        }
+        assert_eq!(link.until(5000, |it| it.verdict(0).is_none()), None);
+        link.ends.iter_mut().for_each(|it| it.nic.loss = 0.0);
+        link.until(2000, |it| it.verdict(0).or(it.verdict(1)).is_none()).unwrap();
+    }
+}
+
 /// The derivation in `docs/agent.md`.
 #[test]
 fn false_alarms_of_4096_links_are_far_below_one_an_hour() {

@@ -29,8 +29,8 @@ pub use endpoint::{ControlEndpoint, ControlSocket};
 /// Tells a rank the address of its machine's [`Question::Switches`] endpoint.
 pub const MONITOR_VARIABLE: &str = "GRAYWIRE_MONITOR";
 
-/// The version for a [`Question::Drain`] that is ordered now. Orders may be given on different
-/// machines, and only the wall clock ranks those.
+/// The version for a [`Question::Drain`] that is ordered now. A rank raises it above any that it knows of,
+/// so the wall clock ranks only orders that have not heard of each other.
 pub fn drain_version() -> u64 {
     let since_epoch = SystemTime::now().duration_since(UNIX_EPOCH);
     since_epoch.unwrap_or_default().as_micros() as u64

@@ -61,7 +61,10 @@ impl Driver {
             }
             Question::Overview => postcard::to_allocvec(&self.overview()?).ok(),
             Question::Drain { link, drained, version } => {
-                self.command(|engine, now| engine.drain(now, link, drained, version)).ok()?;
+                self.command(|engine, now| {
+                    engine.drain(now, link, drained, engine.next_drain_version(link, version))
+                })
+                .ok()?;
                 Some(Vec::new())
             }
             Question::Record => {

@@ -4,6 +4,7 @@ mod job;
 mod machine;
 mod slurm;
 mod strangers;
+mod verdicts;
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};

@@ -70,3 +70,24 @@ fn a_node_is_drained_while_any_link_is_faulty_unless_someone_else_has_drained_it
     becomes("drained: repairs");
     assert!(!agent.log().contains("the hook"));
 }
+
+#[test]
+fn a_node_is_not_resumed_for_a_link_that_nobody_has_seen_to_work() {
+    if !can_run(&[]) {
+        return;
+    }
+    let node = Machine::new();
+    node.shell(
+        "printf '#!/bin/sh\\necho graywire: any' >sinfo; printf '#!/bin/sh\\necho $3' >scontrol; chmod +x sinfo scontrol",
+    );
+    let tell = |verdict, evidence| {
+        node.shell(&format!(
+            "PATH=$PWD:$PATH RUNTIME_DIRECTORY=$PWD GRAYWIRE_INTERFACE=e0 GRAYWIRE_VERDICT={verdict} \
+             GRAYWIRE_SYMPTOM=silent GRAYWIRE_LOSS_PPM=1 GRAYWIRE_EVIDENCE={evidence} {HOOK}"
+        ))
+    };
+    let states =
+        |evidence| ["sick", "gone", "unknown", "fit"].map(|it| tell(it, evidence)).concat();
+    assert_eq!(states("silence"), "state=drain\n".repeat(3) + "state=resume\n");
+    assert_eq!(states("submitted"), "state=drain\n".repeat(2) + &"state=resume\n".repeat(2));
+}
