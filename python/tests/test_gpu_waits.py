@@ -41,8 +41,12 @@ class Gpu:
 
     def __init__(self):
         self.current = Stream()
+
+    def install(self):
+        """For the rest of the process's life."""
         _cuda.torch = SimpleNamespace(cuda=self)
         _tensors._staging_for = lambda tensor: _cuda.Staging(tensor.device)
+        return self
 
     def current_stream(self, _):
         return self.current
@@ -62,7 +66,7 @@ def test_a_call_that_waits_for_the_gpu_keeps_its_deadline_and_its_callers_timeou
     job.size, job.variables["GRAYWIRE_DEADLINE"] = 2, "3"
 
     def main():
-        rank, gpu = init(), Gpu()
+        rank, gpu = init(), Gpu().install()
         value = torch.full((2,), 1.0 + rank)
         kernel = gpu.launch() if rank else threading.Event()
         work = {
@@ -90,7 +94,7 @@ def test_giving_up_does_not_wait_for_the_gpu(job, way):
 
     def main():
         init()
-        other, gpu = dist.new_group(), Gpu()
+        other, gpu = dist.new_group(), Gpu().install()
         kernel = gpu.launch()
         work = dist.all_reduce(torch.ones(1), async_op=True)
         if way == "abort":
@@ -113,7 +117,7 @@ def test_one_groups_wait_for_the_gpu_holds_up_no_other_group(job):
 
     def main():
         init()
-        slow, quick, gpu = dist.new_group(), dist.new_group(), Gpu()
+        slow, quick, gpu = dist.new_group(), dist.new_group(), Gpu().install()
         kernel = gpu.launch()
         work = dist.all_reduce(first := torch.zeros(1), group=slow, async_op=True)
         time.sleep(0.2)
@@ -133,8 +137,19 @@ def test_a_receive_that_waits_for_the_gpu_keeps_its_callers_timeout(job):
     def main():
         if init() == 0:
             return dist.send(torch.ones(1), 1)
-        Gpu().launch()
+        Gpu().install().launch()
         with pytest.raises(graywire.TimedOut):
             dist.irecv(torch.zeros(1), 0).wait(timedelta(seconds=1))
 
     job.run(main)
+
+
+def test_a_views_sign_is_resolved_before_it_is_copied(monkeypatch):
+    """PyTorch's asynchronous copy to the host loses a sign that the view has only as a flag."""
+    gpu, copied = Gpu(), []
+    monkeypatch.setattr(_cuda, "torch", SimpleNamespace(cuda=gpu))
+    monkeypatch.setattr(_cuda, "_stream", Stream)
+    host, plain = SimpleNamespace(copy_=lambda it, **_: copied.append(it)), torch.tensor(1 + 2j)
+    pairs = [(host, plain.conj()), (host, torch._neg_view(plain))]
+    _cuda.Staging(plain.device).copy(pairs, to_host=True)
+    assert copied == [1 - 2j, -1 - 2j] and not any(it.is_conj() or it.is_neg() for it in copied)
