@@ -1,5 +1,7 @@
 //! The engine's entry points, which pass its input to the links and the communicators.
 
+mod log;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,9 +19,10 @@ use crate::group::{Budget, Group, Membership, SelfTest, tick};
 use crate::groups::Groups;
 use crate::links::Links;
 use crate::message::{Message, MessageKind};
-use crate::processes::{ProcessStage, Processes};
+use crate::processes::Processes;
+use crate::unconfirmed::Unconfirmed;
 use crate::{
-    Append, Completion, Config, Delivery, Detour, Error, Event, FailedRank, FencedCall, GroupId,
+    Completion, Config, Delivery, Detour, Error, Event, FailedRank, FencedCall, GroupId,
     Neighbours, Request, Snapshot, Ticket,
 };
 
@@ -40,6 +43,7 @@ pub struct Engine {
     /// Messages for communicators that other members have opened first.
     unopened: Vec<Message>,
     processes: Processes,
+    unconfirmed: Unconfirmed,
     effects: Effects,
     next_ticket: u64,
     has_work: bool,
@@ -83,6 +87,7 @@ impl Engine {
             memberships: BTreeMap::new(),
             unopened: Vec::new(),
             processes: Processes::default(),
+            unconfirmed: Unconfirmed::default(),
             effects,
             next_ticket: 0,
             has_work: false,
@@ -290,30 +295,6 @@ impl Engine {
         }
     }
 
-    /// Takes the next entry of the job's log. None may be skipped; a forged one is ignored.
-    pub fn handle_entry(&mut self, now: Time, value: &[u8]) {
-        self.effects.now = now;
-        let Some(entry) = LogEntry::open(value, &self.config.key, self.config.layout().size())
-        else {
-            return;
-        };
-        if !self.track_process(&entry) {
-            return;
-        }
-        match entry {
-            LogEntry::LogRecord { group, .. } => _ = self.groups.fetch(group, &mut self.effects),
-            _ => self.groups.activate_held(),
-        }
-        for (&id, group) in &mut self.groups.active {
-            let epoch = group.epoch();
-            group.handle_entry(&entry, &mut self.effects);
-            if group.epoch() != epoch {
-                self.links.cancel(id, group.epoch(), &mut self.effects);
-            }
-        }
-        self.groups.record(entry);
-    }
-
     /// Learns since when the store has not answered, or that it does. A driver need not say, but a
     /// rank that knows itself cut off gives up a little sooner, and so is on time on a busy machine.
     pub fn handle_store_silence(&mut self, since: Option<Time>) {
@@ -328,8 +309,10 @@ impl Engine {
         let health = links.multipath.health();
         self_test.advance(|it| health.has_link(it), |it| health.relies_on_lossy_link(it), effects);
         links.multipath.service(now);
+        let mut told = Vec::new();
         while let Some(message) = links.receive(effects) {
             match message.kind {
+                MessageKind::Entry(purpose) => told.push((message.from, purpose, message.body)),
                 MessageKind::Ping(deadline) => {
                     self_test.handle_ping(message.from, deadline, effects)
                 }
@@ -340,6 +323,8 @@ impl Engine {
                 },
             }
         }
+        self.bypass_store(told);
+        let Self { links, self_test, groups, effects, .. } = self;
         let has_changed = links.multipath.take_change();
         if has_changed {
             self.agent.pass_on(now, &self.config, &mut links.multipath);
@@ -371,7 +356,7 @@ impl Engine {
             0 => 2,
             links => links,
         };
-        let packing = links.packing();
+        let (packing, mut ended) = (links.packing(), Vec::new());
         let window_bytes = windows * self.config.network.window_bytes();
         for (&id, group) in &mut groups.active {
             let network_bytes =
@@ -381,9 +366,13 @@ impl Engine {
                 network_bytes,
                 packing,
             };
+            let epoch = group.epoch();
             group.advance(&mut budget, self_test, effects);
+            ended.extend((group.epoch() != epoch).then_some((id, group.epoch())));
             self.has_work |= budget.work_bytes == 0;
         }
+        ended.into_iter().for_each(|(id, epoch)| links.cancel(id, epoch, effects));
+        let health = links.multipath.health();
         if let Some(deadline) = effects.overdue.take() {
             let oldest = links.multipath.oldest_unacknowledged();
             effects.unacknowledged = oldest.filter(|it| now - it.1 > tick(deadline)).map(|it| it.0);
@@ -419,11 +408,6 @@ impl Engine {
         })
     }
 
-    /// The next entry for the log. The driver must retry it until the store has it.
-    pub fn poll_append(&mut self) -> Option<Append> {
-        self.effects.entries.pop_front().map(|entry| entry.seal(&self.config.key))
-    }
-
     /// The next request that has ended.
     pub fn poll_completion(&mut self) -> Option<Completion> {
         let completion = self.effects.completions.pop_front()?;
@@ -451,7 +435,8 @@ impl Engine {
             false => self.links.multipath.next_wake().min(self.self_test.next_wake()),
         };
         let groups = self.groups.active.values().map(|group| group.next_wake());
-        groups.fold(nic.min(self.processes.next_wake()), Time::min)
+        groups
+            .fold(nic.min(self.processes.next_wake()).min(self.unconfirmed.next_wake()), Time::min)
     }
 
     /// How long input may go unread at no cost, because the link has plenty to send or to receive anyway. A driver
@@ -520,27 +505,5 @@ impl Engine {
 
     fn is_superseded(&self) -> bool {
         self.processes.stage_of(self.config.rank).incarnation > self.config.incarnation
-    }
-
-    /// Follows an exit or a replacement. `false` if the entry is out of date, and must be ignored.
-    fn track_process(&mut self, entry: &LogEntry) -> bool {
-        let (rank, incarnation, has_exited) = match *entry {
-            LogEntry::Exited { rank, incarnation, .. } => (rank, incarnation, true),
-            LogEntry::Replaced { rank, incarnation } => (rank, incarnation, false),
-            LogEntry::LogRecord { .. } => return true,
-        };
-        if !self.processes.read(rank, ProcessStage { incarnation, has_exited }) {
-            return false;
-        }
-        self.self_test.forget(self.effects.now, rank);
-        match (rank == self.config.rank, has_exited) {
-            (true, true) => {}
-            (true, false) => {
-                self.links.multipath.handle_replacement(self.effects.now, rank, incarnation)
-            }
-            (false, true) => self.links.handle_exit(rank, None, &mut self.effects),
-            (false, false) => self.links.handle_exit(rank, Some(incarnation), &mut self.effects),
-        }
-        true
     }
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use graywire_wire::{Key, Rank};
 use serde::{Deserialize, Serialize};
 
-use crate::GroupId;
-use crate::outcome::LastVote;
+use crate::outcome::Evidence;
+use crate::{Cause, GroupId};
 
 const PURPOSE: &str = "log entry";
 /// More collectives than any epoch has, and too few for their total to overflow.
@@ -25,26 +25,37 @@ pub struct Append {
 pub(crate) enum LogEntry {
     Exited { rank: Rank, incarnation: u32, orderly: bool },
     Replaced { rank: Rank, incarnation: u32 },
-    LogRecord { group: GroupId, epoch: u32, floor: u64, by: Rank, log_record: LogRecord },
+    LogRecord { group: GroupId, epoch: u32, by: Rank, log_record: LogRecord },
 }
 
 /// A step toward ending one communicator's epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum LogRecord {
-    Freeze {
-        vote: LastVote,
+    /// What this rank knows of the outcomes, where that is more than the log shows.
+    Known {
+        evidence: Evidence,
         /// How many calls came before the epoch, if this rank has seen its join commit.
         earlier_calls: Option<u64>,
-        report: Option<FaultReport>,
+        /// The first reason for ending the epoch that it knows of, and the rank that gave it or is gone.
+        report: Option<(Rank, FaultReport)>,
     },
     /// The call that this rank made, where ranks disagree.
-    ReportCall { signature: u64, call: String },
+    ReportCall {
+        signature: u64,
+        call: String,
+    },
     /// Evidence of who is stalling a call. It ends nothing.
     Report(Report),
-    Close {
-        /// The lowest last vote that this rank was told directly.
-        polled: Option<u64>,
-    },
+    Close(Close),
+}
+
+/// How an epoch ended. It says all that a member needs, whatever else that one has read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Close {
+    pub evidence: Evidence,
+    /// How many calls came before the epoch, if anyone is known to have seen its join commit.
+    pub earlier_calls: Option<u64>,
+    pub cause: Cause,
 }
 
 /// What a rank knows of why the epoch has to end.
@@ -55,6 +66,8 @@ pub(crate) enum FaultReport {
     OutOfStep,
     Unacknowledged,
     Invalid(String),
+    Exited,
+    Restarted,
 }
 
 /// The worst stalls that a member has seen in the last deadline.
@@ -122,12 +135,13 @@ impl LogEntry {
         }
     }
 
-    fn name(&self) -> String {
+    /// The store keeps only the first entry of each name.
+    pub fn name(&self) -> String {
         match self {
             Self::Exited { rank, incarnation, .. } => format!("exited/{rank}/{incarnation}"),
             Self::Replaced { rank, incarnation } => format!("replaced/{rank}/{incarnation}"),
-            Self::LogRecord { group: GroupId(group), epoch, floor, by, log_record } => {
-                format!("{group:x}/{epoch}/{floor}/{}", log_record.name(*by))
+            Self::LogRecord { group: GroupId(group), epoch, by, log_record } => {
+                format!("{group:x}/{epoch}/{}", log_record.name(*by))
             }
         }
     }
@@ -136,12 +150,13 @@ impl LogEntry {
 impl LogRecord {
     fn name(&self, by: Rank) -> String {
         match self {
-            // The record needs each vote once, whoever cast it. So however many ranks freeze at
-            // the same moment, the store has only a few entries to tell everyone of.
-            LogRecord::Freeze {
-                vote: LastVote { count, committed, due }, report: None, ..
-            } => {
-                format!("vote/{count}/{committed}/{due}")
+            // The log needs each piece of evidence once, whoever has it. So however many ranks freeze
+            // at the same moment, the store has only a few entries to tell everyone of.
+            LogRecord::Known { evidence, report, .. } => {
+                let Evidence { roster, committed, proposed, limit, refused: [a, b], due } =
+                    evidence;
+                let about = report.as_ref().map_or(String::new(), |(rank, _)| format!("/{rank}"));
+                format!("known/{roster:x}/{committed}/{proposed}/{limit:x}/{a}/{b}/{due:x}{about}")
             }
             // Likewise if they have seen nothing, or the whole job was paused: one name is enough.
             LogRecord::Report(Report { round, is_reply: false, local, peer: None })
@@ -153,17 +168,24 @@ impl LogRecord {
                 )
             }
             LogRecord::Report(it) => format!("report/{}/{}/{by}", it.round, it.is_reply),
-            LogRecord::Freeze { .. } => format!("freeze/{by}"),
             LogRecord::ReportCall { .. } => format!("testify/{by}"),
-            LogRecord::Close { .. } => "close".into(),
+            LogRecord::Close(_) => "close".into(),
         }
     }
 
     fn fits(&self, ranks: u32) -> bool {
         let is_known = |stall: Option<Stall>| stall.is_none_or(|it| it.rank < ranks);
         match *self {
-            Self::Freeze { vote, .. } if vote.count >= MAX_VOTE => false,
-            Self::Freeze { report: Some(FaultReport::Disagrees { with, .. }), .. } => with < ranks,
+            Self::Known { evidence, .. } | Self::Close(Close { evidence, .. })
+                if evidence.committed.max(evidence.proposed) >= MAX_VOTE =>
+            {
+                false
+            }
+            Self::Close(ref it) => it.cause.culprit().is_none_or(|it| it.rank < ranks),
+            Self::Known { report: Some((by, FaultReport::Disagrees { with, .. })), .. } => {
+                by.max(with) < ranks
+            }
+            Self::Known { report: Some((rank, _)), .. } => rank < ranks,
             Self::Report(it) => it.round < u32::MAX && is_known(it.local) && is_known(it.peer),
             _ => true,
         }
@@ -184,10 +206,10 @@ mod tests {
     #[test]
     fn ranks_that_freeze_together_make_one_entry_for_each_vote() {
         let name = |by: Rank| {
-            let vote =
-                LastVote { count: 7 + u64::from(by % 2), committed: by.is_multiple_of(3), due: 8 };
-            let log_record = LogRecord::Freeze { vote, earlier_calls: None, report: None };
-            LogEntry::LogRecord { group: GroupId::WORLD, epoch: 0, floor: 0, by, log_record }.name()
+            let (committed, limit) = (6 + u64::from(by.is_multiple_of(3)), 7 + u64::from(by % 2));
+            let evidence = Evidence { committed, limit, ..Evidence::trouble(0) };
+            let log_record = LogRecord::Known { evidence, earlier_calls: None, report: None };
+            LogEntry::LogRecord { group: GroupId::WORLD, epoch: 0, by, log_record }.name()
         };
         assert_eq!((0..4096).map(name).collect::<BTreeSet<_>>().len(), 4);
     }

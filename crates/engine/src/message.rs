@@ -43,6 +43,8 @@ pub(crate) enum MessageKind {
     /// The receiver may stage this many more bytes.
     Credit(u64),
     CommitMessage(CommitMessage),
+    /// The body is an entry for the job's log, which cannot wait for the store. It names its own epoch.
+    Entry(Purpose),
     /// The sender has waited long for this call.
     Ask {
         number: u64,
@@ -63,6 +65,17 @@ pub(crate) enum MessageKind {
     Ping(Duration),
     /// The sender's NIC has been unreachable for so much of the last deadline.
     Pong(Duration),
+}
+
+/// Why an entry is sent straight to a rank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// The receiver is to read it, and answer with what it knows of that epoch.
+    Ask,
+    /// The receiver is to read it.
+    Tell,
+    /// It is a close, which takes effect if the receiver seconds it.
+    Propose,
 }
 
 /// Names a piece.
@@ -189,10 +202,11 @@ impl MessageKind {
                 (1, digest.balance, number, digest.signature)
             }
             Self::CommitMessage(CommitMessage::Commit(count)) => (2, 0, count, 0),
-            Self::CommitMessage(CommitMessage::Join(calls)) => (0x30, 0, calls, 0),
-            Self::CommitMessage(CommitMessage::Start(calls)) => (0x31, 0, calls, 0),
-            Self::CommitMessage(CommitMessage::VotePoll { floor }) => (11, 0, 0, floor),
-            Self::CommitMessage(CommitMessage::Last { floor, count }) => (12, 0, count, floor),
+            Self::CommitMessage(CommitMessage::Join(calls, roster)) => (0x30, 0, calls, roster),
+            Self::CommitMessage(CommitMessage::Start(calls, roster)) => (0x31, 0, calls, roster),
+            Self::CommitMessage(CommitMessage::Propose(count)) => (11, 0, count, 0),
+            Self::CommitMessage(CommitMessage::Made(count)) => (0x3f, 0, count, 0),
+            Self::Entry(purpose) => (12, purpose as u32, 0, 0),
             Self::Ask { number, signature, overdue } => {
                 (3, overdue.map_or(0, ms), number, signature)
             }
@@ -227,10 +241,13 @@ impl MessageKind {
             5 => Self::Replan(ReplanPhase::Hold { version: small }),
             6 => Self::Replan(ReplanPhase::Holding { version: small, next: first }),
             7 => Self::Replan(ReplanPhase::Adopt { version: small, first }),
-            11 => Self::CommitMessage(CommitMessage::VotePoll { floor: second }),
-            12 => Self::CommitMessage(CommitMessage::Last { floor: second, count: first }),
-            0x30 => Self::CommitMessage(CommitMessage::Join(first)),
-            0x31 => Self::CommitMessage(CommitMessage::Start(first)),
+            11 => Self::CommitMessage(CommitMessage::Propose(first)),
+            12 => {
+                Self::Entry(*[Purpose::Ask, Purpose::Tell, Purpose::Propose].get(small as usize)?)
+            }
+            0x30 => Self::CommitMessage(CommitMessage::Join(first, second)),
+            0x31 => Self::CommitMessage(CommitMessage::Start(first, second)),
+            0x3f => Self::CommitMessage(CommitMessage::Made(first)),
             0x20 => Self::Ping(time()),
             0x21 => Self::Pong(time()),
             0x49 => Self::Unreadable { number: first },

@@ -1,5 +1,6 @@
 //! P2: one outcome for each collective, by the deadline, and no error without a cause.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use graywire_engine::settling_margin;
@@ -111,6 +112,7 @@ impl<'a> CheckContext<'a> {
 
     fn bad_error(&self, part: &Part<'_>) -> Option<String> {
         let (at, outcome) = part.returned?;
+        let began = self.ledger.attempt_began(part.problem.id);
         match outcome {
             Outcome::Ok => None,
             Outcome::Other(error) => Some(format!("returned {error:?}")),
@@ -123,11 +125,8 @@ impl<'a> CheckContext<'a> {
                 Some("had its input changed by a call that gave an error".into())
             }
             Outcome::Fenced { .. }
-                if !self.was_isolated(
-                    part.rank,
-                    self.ledger.attempt_began(part.problem.id),
-                    at,
-                ) =>
+                if !self.was_isolated(part.rank, began, at)
+                    && !self.lost_two_deciders(part, began, at) =>
             {
                 Some("was fenced, though neither it nor the store was paused or cut off".into())
             }
@@ -141,6 +140,16 @@ impl<'a> CheckContext<'a> {
             Harm::StoreOut => true,
             Harm::Killed(_) | Harm::Network | Harm::Mismatch => false,
         })
+    }
+
+    /// Whether enough ranks were lost to take an outcome with them: any two, or the first of a pair.
+    fn lost_two_deciders(&self, part: &Part<'_>, from: Time, until: Time) -> bool {
+        let lost = self.during(from - self.slack, until).flat_map(|it| match &it.harm {
+            Harm::Killed(ranks) | Harm::Paused(ranks) | Harm::CutOff(ranks) => &ranks[..],
+            Harm::StoreOut | Harm::Network | Harm::Mismatch => &[],
+        });
+        let lost = BTreeSet::from_iter(lost.filter(|&&rank| rank != part.rank));
+        lost.len() >= 2 || part.problem.ranks == 2 && lost.contains(&0)
     }
 
     /// Whether anything explains the first failed collective of an attempt.
@@ -212,6 +221,9 @@ impl<'a> CheckContext<'a> {
                 Harm::Killed(_) | Harm::StoreOut | Harm::Mismatch => {}
             }
         }
+        // A sender that has backed off through a cut may wait half as long again before it next tries.
+        let cuts = self.during(Time::ZERO, from).filter(|it| matches!(it.harm, Harm::CutOff(_)));
+        stalls.extend(cuts.map(|it| (it.until, it.until + (it.until - it.from) / 2)));
         let stalled = covered(stalls, from, until);
         // Work that is interrupted may have to be done twice.
         self.usual.is_none_or(|usual| stalled + 2 * usual + self.slack >= patience)

@@ -124,8 +124,16 @@ impl Caller {
         let Some(place) = self.in_flight.iter().position(|&(own, _)| own == ticket) else {
             self.joins.retain(|&own| own != ticket);
             self.has_joined |= result.is_ok();
-            if result.is_ok() {
-                let _ = engine.acknowledge(self.group);
+            if result.is_ok() && engine.acknowledge(self.group).is_err() {
+                // A call's end was lost with those who knew it. The resync that must follow skips calls.
+                let counted = engine.calls(self.group);
+                self.joins.push(engine.submit(
+                    now,
+                    self.group,
+                    Request::Resync,
+                    self.script.deadline,
+                ));
+                self.last.nth += (engine.calls(self.group) - counted) as u32;
             }
             // As in Python, a recovery that timed out may be followed by a call.
             self.has_failed = result.is_err() && (!self.has_joined || self.rng.bool());

@@ -214,7 +214,10 @@ impl Worker {
             (Phase::Joining(_), Ok(Done::Joined { epoch, .. })) => {
                 self.attempt = epoch;
                 // It agrees on the step next, and so need not know how its fenced calls ended.
-                let _ = context.engine.acknowledge(self.group);
+                if context.engine.acknowledge(self.group).is_err() {
+                    self.phase = Phase::Joining(self.submit(Request::Resync, context));
+                    return;
+                }
                 if self.incarnation > 0 && self.era == 0 {
                     self.era = epoch;
                 }

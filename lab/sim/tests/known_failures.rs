@@ -22,7 +22,7 @@ fn replay(family: Family, known: &[(u64, &str)]) {
 fn exactly_these_seeds_miss_the_200_ms() {
     let misses = campaign::run(Family::Short, 0..1000, &|_| {}).speed_misses;
     let seeds = Vec::from_iter(misses.iter().map(|&(seed, _)| seed));
-    assert_eq!(seeds, [121, 301, 751], "{misses:#?}");
+    assert_eq!(seeds, [121, 301, 487], "{misses:#?}");
 }
 
 /// All that failed among seeds 0 to 99,999, and one more. In that, the store is down and all other ranks are
@@ -30,10 +30,7 @@ fn exactly_these_seeds_miss_the_200_ms() {
 #[test]
 fn the_rare_failures_of_the_campaign_are_as_listed() {
     let (idle, misnamed) = ("was given no payload", "was wrongly put down to");
-    replay(
-        Family::Short,
-        &[(31_062, idle), (44_637, idle), (96_341, idle), (78_697, misnamed), (112_206, misnamed)],
-    );
+    replay(Family::Short, &[(31_062, idle), (44_637, idle), (96_341, idle), (112_206, misnamed)]);
 }
 
 /// Those that are known to fail among leisurely seeds 0 to 15,999. In the last two, a lone rank is killed and

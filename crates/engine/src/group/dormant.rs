@@ -31,7 +31,7 @@ impl Dormant {
     pub fn new(mut group: Box<Group>) -> Self {
         let Group { epoch, participant, premature, fence, .. } = &mut *group;
         let is_plain = !participant.ledger().is_troubled()
-            && participant.ledger().floor() == 0
+            && participant.evidence().due == 0
             && premature.is_empty()
             && !fence.is_up()
             && epoch.diagnosis.is_unused()

@@ -5,6 +5,7 @@
 //! this list or resynced.
 
 use crate::FencedCall;
+use crate::outcome::Record;
 
 /// A caller that ignores its errors must not fill the memory.
 const MOST_CALLS: usize = 1 << 16;
@@ -37,10 +38,11 @@ impl Fence {
         self.insert(FencedCall { place, step, committed: None }, Some(number));
     }
 
-    /// Takes the record of the present epoch, which has ended with the numbers below `committed` committed.
-    pub fn settle(&mut self, committed: u64) {
+    /// Takes the record of the present epoch. A call that it leaves in doubt stays so.
+    pub fn settle(&mut self, Record { committed, limit, .. }: Record) {
         for (call, number) in &mut self.calls {
-            call.committed = number.take().map(|it| it < committed).or(call.committed);
+            let proved = number.take().filter(|it| !(committed..limit).contains(it));
+            call.committed = proved.map(|it| it < committed).or(call.committed);
         }
     }
 

@@ -86,6 +86,11 @@ impl Membership {
         member.map(|member| self.layout.server_of(member))
     }
 
+    /// This member's entry about an epoch.
+    pub fn entry(&self, epoch: u32, log_record: LogRecord) -> LogEntry {
+        LogEntry::LogRecord { group: self.id, epoch, by: self.rank_of(self.me), log_record }
+    }
+
     pub fn culprit(&self, rank: Rank) -> FailedRank {
         FailedRank { rank, server: self.job.server_of(rank) }
     }
@@ -99,15 +104,8 @@ pub(super) struct SendContext<'a> {
 }
 
 impl SendContext<'_> {
-    pub fn append(&mut self, floor: u64, log_record: LogRecord) {
-        let (group, by) = (self.membership.id, self.membership.rank_of(self.membership.me));
-        self.effects.entries.push_back(LogEntry::LogRecord {
-            group,
-            epoch: self.epoch,
-            floor,
-            by,
-            log_record,
-        });
+    pub fn append(&mut self, log_record: LogRecord) {
+        self.effects.entries.push_back(self.membership.entry(self.epoch, log_record));
     }
 
     /// The same, for messages of another epoch.

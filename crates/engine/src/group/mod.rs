@@ -7,19 +7,21 @@
 //! | [`executor`], [`run`], [`product`], [`directory`], [`runnable`], [`offer`], [`deferred`] | Moving and reducing a collective's pieces |
 //! | [`replan`] | Which plan a collective runs |
 //! | [`crate::outcome`] | Whether it committed |
-//! | [`termination`], [`timing`] | When to end an epoch |
+//! | [`entries`], [`termination`], [`bypass`], [`timing`] | Settling it after a fault, through the log or past it |
 //! | [`diagnosis`], [`causes`] | Whose fault that was, and which calls it failed |
 //! | [`requests`], [`fence`] | Counting calls, and those whose end the caller has not been told |
 //! | [`results`], [`copy_out`] | Holding results, and handing them over |
 //! | [`point_to_point`] | Send and receive |
 //! | [`dormant`] | What is left of it once it is dropped |
 
+mod bypass;
 mod causes;
 mod copy_out;
 mod deferred;
 mod diagnosis;
 mod directory;
 mod dormant;
+mod entries;
 mod executor;
 mod fence;
 mod membership;
@@ -43,6 +45,7 @@ use graywire_plan::{DegradedServer, Member, Options};
 use graywire_transport::Heap;
 use graywire_wire::{Rank, Time};
 
+use self::bypass::Bypass;
 use self::causes::Causes;
 use self::copy_out::CopyOut;
 use self::diagnosis::Diagnosis;
@@ -58,11 +61,12 @@ use self::replan::Replan;
 use self::requests::Joiner;
 use self::termination::Termination;
 pub use self::timing::settling_margin;
+pub(crate) use self::timing::store_patience;
 use crate::effects::Effects;
-use crate::entry::{FaultReport, LogEntry, LogRecord};
+use crate::entry::{FaultReport, LogEntry};
 use crate::message::{Message, MessageKind};
-use crate::outcome::{MemberState, Output, Participant, Record, Tree};
-use crate::{Config, Event, GroupSnapshot, Neighbours};
+use crate::outcome::{CallDigest, MemberState, Output, Participant, Record, Tree};
+use crate::{Cause, Config, Event, GroupSnapshot, Neighbours};
 use resources::Resources;
 
 /// Everything that is thrown away when an epoch ends.
@@ -75,6 +79,7 @@ struct Epoch {
     executor: Executor,
     replan: Replan,
     termination: Termination,
+    bypass: Bypass,
     diagnosis: Diagnosis,
 }
 
@@ -87,6 +92,7 @@ impl Epoch {
             executor: Executor::new(resources.clone()),
             replan: Replan::new(Arc::clone(&membership.layout), resources.options),
             termination: Termination::default(),
+            bypass: Bypass::default(),
             diagnosis: Diagnosis::default(),
         }
     }
@@ -104,6 +110,8 @@ pub(crate) struct Group {
     epoch: Epoch,
     /// Messages of epochs that the log has not reached here.
     premature: Vec<Message>,
+    /// Likewise entries, each with whether it came from the store.
+    premature_entries: Vec<(LogEntry, bool)>,
     copy_out: CopyOut,
     point_to_point: PointToPoint,
     joiners: Vec<Joiner>,
@@ -145,6 +153,7 @@ impl Group {
             membership,
             participant,
             premature: Vec::new(),
+            premature_entries: Vec::new(),
             copy_out: CopyOut::default(),
             joiners: Vec::new(),
             causes: Causes::default(),
@@ -222,40 +231,12 @@ impl Group {
                     self.dispute(number, from, effects);
                 }
             }
-            MessageKind::Ping(_) | MessageKind::Pong(_) | MessageKind::Stream(_) => {}
+            MessageKind::Entry(_)
+            | MessageKind::Ping(_)
+            | MessageKind::Pong(_)
+            | MessageKind::Stream(_) => {}
         }
         self.follow_outcome(effects);
-    }
-
-    pub fn handle_entry(&mut self, entry: &LogEntry, effects: &mut Effects) {
-        let is_ours = match *entry {
-            LogEntry::Exited { rank, .. } | LogEntry::Replaced { rank, .. } => {
-                self.membership.member_of(rank).is_some()
-            }
-            LogEntry::LogRecord { group, epoch, .. } => {
-                (group, epoch) == (self.membership.id, self.epoch.number)
-            }
-        };
-        if !is_ours {
-            return;
-        }
-        self.read_for_streams(entry, effects);
-        self.epoch.diagnosis.read(effects.now, entry, &self.membership);
-        if let LogEntry::LogRecord { log_record: LogRecord::Freeze { earlier_calls, .. }, .. } =
-            *entry
-        {
-            self.epoch.earlier_calls = self.epoch.earlier_calls.or(earlier_calls);
-        }
-        let floor = self.participant.ledger().floor();
-        if let Some(fact) = self.epoch.termination.read(entry, floor, &self.membership) {
-            self.participant.handle_fact(fact);
-            if self.participant.ledger().epoch() != self.epoch.number {
-                let cause = self.epoch.diagnosis.cause(&self.membership);
-                self.causes.add(self.epoch.earlier_calls, cause);
-            }
-            self.follow_outcome(effects);
-            self.epoch.termination.observe(effects.now, &self.participant);
-        }
     }
 
     pub fn advance(&mut self, budget: &mut Budget, self_test: &SelfTest, effects: &mut Effects) {
@@ -280,27 +261,24 @@ impl Group {
                         group: self.membership.id,
                         seq: self.epoch.seq(number),
                     });
-                    self.participant.hold(number, digest);
+                    self.hold(number, digest);
                 }
             }
         }
         self.follow_outcome(effects);
 
+        let Epoch { executor, termination, .. } = &mut self.epoch;
+        termination.deadline = executor.pressing().map(|it| it.deadline).or(termination.deadline);
+        let (deadline, slots) =
+            (termination.deadline.unwrap_or(self_test.deadline()), self.slots());
         let context =
             &mut SendContext { membership: &self.membership, epoch: self.epoch.number, effects };
-        let Epoch { executor, termination, diagnosis, .. } = &mut self.epoch;
-        termination.deadline = executor.pressing().map(|it| it.deadline).or(termination.deadline);
-        let deadline = termination.deadline.unwrap_or(self_test.deadline());
-        diagnosis.advance(
-            deadline,
-            termination.slots(context.membership),
-            executor,
-            self_test,
-            context,
-        );
+        let Epoch { executor, diagnosis, .. } = &mut self.epoch;
+        diagnosis.advance(deadline, slots, executor, self_test, context);
         diagnosis.probe.advance(executor, self.participant.tree(), context);
-        termination.advance(&mut self.participant, executor, diagnosis, context);
+        self.terminate(effects);
         self.follow_outcome(effects);
+        self.bypass(effects);
         self.expire_joiners(effects);
         self.advance_transfers(turn_bytes, effects);
         self.copy_to_callers(turn_bytes, effects);
@@ -316,11 +294,9 @@ impl Group {
         if self.is_copying_out() {
             return Time::ZERO;
         }
-        let Epoch { termination, diagnosis, executor, .. } = &self.epoch;
-        let diagnose =
-            diagnosis.next_wake(executor, termination.slots(&self.membership), &self.membership);
-        let settle =
-            termination.next_wake(&self.participant, executor, &self.membership).min(diagnose);
+        let Epoch { diagnosis, executor, .. } = &self.epoch;
+        let diagnose = diagnosis.next_wake(executor, self.slots(), &self.membership);
+        let settle = self.terminate_at().min(self.bypass_at()).min(diagnose);
         self.joiners
             .iter()
             .map(Joiner::expires_at)
@@ -397,6 +373,13 @@ impl Group {
         has_planned
     }
 
+    fn hold(&mut self, number: u64, digest: CallDigest) {
+        match self.epoch.executor.get(number).is_some_and(|it| it.call.needs_every_input()) {
+            true => self.participant.hold(number, digest),
+            false => self.participant.hold_once_made(number, digest),
+        }
+    }
+
     fn dispute(&mut self, number: u64, with: Member, effects: &mut Effects) {
         if !self.epoch.diagnosis.has_mismatch() {
             self.freeze(
@@ -404,12 +387,6 @@ impl Group {
                 effects,
             );
         }
-    }
-
-    fn freeze(&mut self, report: FaultReport, effects: &mut Effects) {
-        let context =
-            &mut SendContext { membership: &self.membership, epoch: self.epoch.number, effects };
-        termination::freeze(&mut self.participant, u64::MAX, Some(report), context);
     }
 
     fn follow_outcome(&mut self, effects: &mut Effects) {
@@ -428,7 +405,6 @@ impl Group {
                 Output::Joined => self.finish_joining(effects),
                 Output::Disagrees(number, with) => self.dispute(number, with, effects),
                 Output::Dropped(member_state) => self.fail_requests(member_state, effects),
-                Output::Resumed => self.epoch.termination.resume(effects.now),
                 Output::Ended(record) => self.begin_next_epoch(record, effects),
             }
         }
@@ -437,15 +413,17 @@ impl Group {
     fn begin_next_epoch(&mut self, record: Record, effects: &mut Effects) {
         let mut next = Epoch::new(&self.resources, &self.membership, &self.participant);
         next.termination.deadline = self.epoch.termination.deadline;
-        let Epoch { diagnosis, executor, .. } = std::mem::replace(&mut self.epoch, next);
+        let Epoch { executor, .. } = std::mem::replace(&mut self.epoch, next);
         executor.discard(&mut effects.garbage);
-        self.fence.settle(record.committed);
-        let cause = diagnosis.cause(&self.membership);
+        self.fence.settle(record);
+        let cause =
+            self.causes.close_of(record.epoch).map_or(Cause::Deadline, |it| it.cause.clone());
         let (group, committed) = (self.membership.id, self.epoch.first_seq);
         effects.report(Event::Failed { group, epoch: record.epoch, committed, cause });
         self.resume_joiners();
         for message in std::mem::take(&mut self.premature) {
             self.handle_message(message, effects);
         }
+        self.read_premature(effects);
     }
 }

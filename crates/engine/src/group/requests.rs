@@ -173,6 +173,9 @@ impl Group {
         let (seq, bytes) =
             (self.epoch.seq(self.epoch.executor.next_number()), buffers.lengths()[0] as u64);
         effects.report(Event::Called { group: self.membership.id, seq, step, bytes });
+        if !call.needs_every_input() {
+            self.participant.announce(self.epoch.executor.next_number());
+        }
         let digest = call.digest(buffers.meaning(), self.membership.me, &self.resources.key);
         self.epoch.executor.push(PendingCall {
             ticket,

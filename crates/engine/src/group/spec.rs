@@ -32,10 +32,12 @@ impl Call {
         Ok(())
     }
 
-    /// Whether the call has no data, and yet must not succeed before every member has made it.
-    ///
-    /// Votes cannot show that: when an epoch ends without its root, the record rests on the votes of
-    /// some members only. So such a call runs [`Self::RENDEZVOUS`], which nobody can hold early.
+    /// Whether no member can have its result before every member has made the call.
+    pub(super) fn needs_every_input(&self) -> bool {
+        matches!(self.collective, Collective::Barrier | Collective::AllReduce)
+    }
+
+    /// Whether it is such a call, but has no data. It then runs [`Self::RENDEZVOUS`].
     pub(super) fn is_rendezvous(&self) -> bool {
         self.collective == Collective::Barrier
             || self.collective == Collective::AllReduce && self.elements == 0

@@ -1,270 +1,287 @@
-//! Two-phase commit's termination protocol: this member's part in ending an epoch that cannot go on. It
-//! says what the member reads in the log, what it writes there, and when.
+//! Two-phase commit's termination protocol: this member's part in settling a call that is overdue, and in
+//! ending an epoch that cannot go on. It says what the member writes in the log, and when.
+//!
+//! What it does if the store is slow or lost is in [`bypass`](super::bypass).
 
 use std::time::Duration;
 
 use graywire_plan::Member;
 use graywire_wire::Time;
 
-use super::diagnosis::Diagnosis;
-use super::executor::{Executor, PendingCall};
-use super::membership::{Membership, SendContext};
+use super::Group;
+use super::membership::SendContext;
 use super::timing::{CROWD, LATE_VOTES, Slots};
-use crate::entry::{FaultReport, LogEntry, LogRecord};
-use crate::outcome::{Fact, Participant};
+use crate::effects::Effects;
+use crate::entry::{Close, FaultReport, LogRecord};
+use crate::message::Purpose;
+use crate::outcome::Evidence;
 
 #[derive(Default)]
 pub(super) struct Termination {
     /// That of the most pressing call, or of the last one. An idle member has to keep the others' pace.
     pub deadline: Option<Duration>,
-    resumed_at: Time,
-    /// When this member first read that the epoch has to end.
-    troubled_at: Option<Time>,
-    /// When it first read a frozen vote.
-    first_vote_at: Option<Time>,
-    /// Whose vote that was. It was running and could write a moment ago, so turns to close begin with it.
-    first_voter: Option<Member>,
+    /// The evidence that this member has read in the log, or has written there.
+    logged: Option<Evidence>,
+    /// Since when something has been left to settle or to write, as far as this member knows.
+    pub unsettled_at: Option<Time>,
+    /// When it first knew that the epoch has to end.
+    pub troubled_at: Option<Time>,
+    /// When the store first showed it evidence of the present trouble, and whose that was. That member was
+    /// running and could write a moment ago, so turns to close begin with it.
+    first_read: Option<(Time, Member)>,
+    /// Whether it has written of the present trouble.
+    pub has_written: bool,
     store_silent_since: Option<Time>,
-    /// When to widen the vote poll, once it has begun.
-    next_wave_at: Option<Time>,
-    /// Whether the epoch ends for an exit or the like, and so need not wait for any deadline.
-    is_fast: bool,
-    /// From when to wait for members to describe calls that differ, while some have not.
-    awaits_calls_from: Option<Time>,
-    closed: bool,
+    /// The close that it has written.
+    pub close: Option<Close>,
 }
 
 /// When each step is due.
 struct Deadlines {
     freeze: Time,
-    vote_poll: Time,
+    refuse: Time,
+    write: Time,
     close: Time,
     fence: Time,
 }
 
 impl Termination {
-    /// Starts afresh after a close that let the epoch go on.
-    pub fn resume(&mut self, now: Time) {
-        *self = Self { deadline: self.deadline, resumed_at: now, ..Self::default() };
+    /// Takes evidence from the store.
+    pub fn read(&mut self, now: Time, by: Member, roster: u64, evidence: Evidence) {
+        self.logged = Some(self.logged(roster).merge(evidence));
+        self.first_read.get_or_insert((now, by));
     }
 
-    /// What an entry about this epoch means for its outcomes.
-    pub fn read(
-        &mut self,
-        entry: &LogEntry,
-        current_floor: u64,
-        membership: &Membership,
-    ) -> Option<Fact> {
-        match *entry {
-            LogEntry::Exited { rank, .. } => membership.member_of(rank).map(Fact::Exited),
-            LogEntry::Replaced { rank, incarnation } => {
-                Some(Fact::Replaced { member: membership.member_of(rank)?, incarnation })
+    fn logged(&self, roster: u64) -> Evidence {
+        self.logged.unwrap_or(Evidence::none(roster))
+    }
+}
+
+impl Group {
+    /// Takes whichever steps are due.
+    pub(super) fn terminate(&mut self, effects: &mut Effects) {
+        let now = effects.now;
+        self.epoch.termination.store_silent_since = effects.store_silent_since;
+        self.observe(now);
+        let Deadlines { freeze, refuse, write, close, fence } = self.deadlines();
+        if freeze.min(refuse).min(write).min(close).min(fence) > now {
+            return;
+        }
+        if freeze.min(fence) <= now {
+            let due = if fence <= now { u64::MAX } else { self.due(now) };
+            if self.participant.freeze(due).is_some() {
+                self.write_evidence(effects);
             }
-            LogEntry::LogRecord { floor, .. } if floor != current_floor => None,
-            LogEntry::LogRecord { epoch, floor, by, ref log_record, .. } => match *log_record {
-                LogRecord::Freeze { vote, .. } => {
-                    self.first_voter = self.first_voter.or(membership.member_of(by));
-                    Some(Fact::Frozen { epoch, floor, vote })
-                }
-                LogRecord::Close { polled } => Some(Fact::Closed { epoch, floor, polled }),
-                LogRecord::ReportCall { .. } | LogRecord::Report(_) => None,
-            },
+        }
+        if refuse <= now && self.participant.may_refuse() {
+            self.participant.refuse();
+        }
+        self.observe(now);
+        if self.write_at() <= now {
+            self.write_evidence(effects);
+        }
+        if close <= now {
+            let close = self.closing();
+            self.context(effects).append(LogRecord::Close(close.clone()));
+            self.epoch.termination.close = Some(close);
+        }
+        if fence <= now {
+            self.participant.fence();
         }
     }
 
-    /// Follows every fact, once the ledger has it.
-    pub fn observe(&mut self, now: Time, participant: &Participant) {
-        if participant.ledger().is_troubled() {
-            self.troubled_at.get_or_insert(now);
-        }
-        if participant.ledger().lowest_vote().is_some() {
-            self.first_vote_at.get_or_insert(now);
-        }
+    /// When [`terminate`](Self::terminate) next has something to do.
+    pub(super) fn terminate_at(&self) -> Time {
+        let Deadlines { freeze, refuse, write, close, fence } = self.deadlines();
+        freeze.min(refuse).min(write).min(close).min(fence)
     }
 
-    pub fn next_wake(
-        &self,
-        participant: &Participant,
-        calls: &Executor,
-        membership: &Membership,
-    ) -> Time {
-        let Deadlines { freeze, vote_poll, close, fence } =
-            self.deadlines(participant, calls, membership);
-        freeze.min(vote_poll).min(close).min(fence)
+    /// Ends the epoch for this reason, unless it is ending already.
+    pub(super) fn freeze(&mut self, report: FaultReport, effects: &mut Effects) {
+        if self.participant.freeze(u64::MAX).is_some() {
+            let me = self.membership.rank_of(self.membership.me);
+            self.epoch.diagnosis.note(me, report, &self.membership);
+            self.write_evidence(effects);
+        }
+        self.observe(effects.now);
     }
 
-    pub fn advance(
-        &mut self,
-        participant: &mut Participant,
-        calls: &Executor,
-        diagnosis: &Diagnosis,
-        context: &mut SendContext<'_>,
-    ) {
-        let now = context.effects.now;
-        self.store_silent_since = context.effects.store_silent_since;
-        self.is_fast = diagnosis.is_certain(context.membership);
-        self.awaits_calls_from = diagnosis.awaits_calls_from().filter(|_| !self.is_fast);
-        let deadlines = self.deadlines(participant, calls, context.membership);
-        if deadlines.freeze.min(deadlines.fence) <= now {
-            let due = if deadlines.fence <= now {
-                u64::MAX
-            } else {
-                self.due(participant, calls, context)
-            };
-            freeze(participant, due, None, context);
+    /// Starts the clocks for whatever the evidence now shows, or stops them if the epoch goes on.
+    pub(super) fn observe(&mut self, now: Time) {
+        let (known, termination) = (self.participant.evidence(), &mut self.epoch.termination);
+        if known.is_troubled() {
+            termination.troubled_at.get_or_insert(now);
+        } else if known.is_settled() && termination.logged(known.roster).is_settled() {
+            (termination.unsettled_at, termination.first_read) = (None, None);
+            termination.has_written = false;
+            return self.epoch.bypass.rest();
         }
-        if deadlines.vote_poll <= now {
-            let has_asked = participant.vote_poll(&context.membership.layout);
-            let wave = self.slots(context.membership).wave();
-            self.next_wave_at = Some(if has_asked { now + wave } else { Time::NEVER });
-        } else if deadlines.close <= now {
-            self.closed = true;
-            let polled = participant.polled();
-            context.append(participant.ledger().floor(), LogRecord::Close { polled });
-        }
-        if deadlines.fence <= now {
-            participant.fence();
+        termination.unsettled_at.get_or_insert(now);
+    }
+
+    pub(super) fn slots(&self) -> Slots {
+        let slots = Slots::new(self.epoch.termination.deadline, self.membership.size());
+        if self.epoch.diagnosis.is_certain(&self.membership) { slots.fast() } else { slots }
+    }
+
+    /// What this member knows, as it tells others.
+    pub(super) fn knowledge(&self) -> LogRecord {
+        let (evidence, report) =
+            (self.participant.evidence(), self.epoch.diagnosis.first_report.clone());
+        LogRecord::Known { evidence, earlier_calls: self.earlier_calls(), report }
+    }
+
+    /// The close that this member would make now.
+    pub(super) fn closing(&self) -> Close {
+        Close {
+            evidence: self.participant.evidence(),
+            earlier_calls: self.earlier_calls(),
+            cause: self.epoch.diagnosis.cause(&self.membership),
         }
     }
 
-    pub fn slots(&self, membership: &Membership) -> Slots {
-        let slots = Slots::new(self.deadline, membership.size());
-        if self.is_fast { slots.fast() } else { slots }
-    }
-
-    /// The number after the last call whose alarm has come. While a commit is in doubt the close takes a
-    /// grace, which would leave a call too little time for a second one, so the alarms until then count too.
-    fn due(&self, participant: &Participant, calls: &Executor, context: &SendContext<'_>) -> u64 {
-        let grace = self.slots(context.membership).grace(context.membership.size(), false);
-        let until = context.effects.now + grace * u32::from(participant.awaits_commit());
-        let last = calls.pending().filter(|(_, call)| call.alarm_at() <= until).last();
-        last.map_or(0, |(number, _)| number + 1)
-    }
-
-    /// Those before the first voter have let one turn go by already, and so come last.
-    fn turn_to_close(&self, participant: &Participant, membership: &Membership) -> u32 {
-        let before = |member| participant.ledger().survivors_before(member);
-        let first = self.first_voter.unwrap_or(0);
-        let lap = if membership.me < first { before(membership.size()) } else { 0 };
-        before(membership.me) + lap - before(first)
-    }
-
-    fn deadlines(
-        &self,
-        participant: &Participant,
-        calls: &Executor,
-        membership: &Membership,
-    ) -> Deadlines {
-        let close = self.close_at(participant, calls, membership);
-        let vote_poll = self.vote_poll_at(close, participant, membership);
-        Deadlines {
-            freeze: self.freeze_at(participant, calls, membership),
-            vote_poll,
-            // However late this member has woken, those whom it asks get time to answer.
-            close: if vote_poll == Time::NEVER { close } else { close.max(vote_poll) },
-            fence: calls.pressing().map_or(Time::NEVER, |call| match self.store_silent_since {
-                Some(since) => call.cut_off_fence_at(since),
-                None => call.fence_at(),
-            }),
-        }
-    }
-
-    fn freeze_at(
-        &self,
-        participant: &Participant,
-        calls: &Executor,
-        membership: &Membership,
-    ) -> Time {
-        if participant.is_frozen() || !participant.is_in_epoch() {
+    /// When the epoch is ripe for a close, if this member first had word `at` that it must end. It waits
+    /// for members to describe calls that differ, and for whoever might still settle a call that is in doubt.
+    pub(super) fn ripe_at(&self, at: Time) -> Time {
+        let known = self.participant.evidence();
+        if !known.is_troubled() || !self.participant.is_in_epoch() {
             return Time::NEVER;
         }
-        let (slots, ledger) = (self.slots(membership), participant.ledger());
-        let turn = ledger.survivors_before(membership.me);
-        let own = if participant.has_quit() { self.resumed_at } else { alarm_at(calls) };
-        let own = own + slots.reserve(turn);
-        let Some(at) = self.troubled_at else { return own };
-        let is_lower = participant.has_lower_vote() && !ledger.is_decided();
-        // Whoever closes may have a shorter deadline than this member, and so shorter slots.
-        let is_urgent = is_lower && ledger.may_fence();
-        // The root's vote is the lowest, so it decides the matter.
-        if membership.me == 0 || is_urgent && membership.size() <= CROWD {
-            at
-        } else if is_urgent || is_lower {
-            at + slots.stagger(turn)
-        } else if ledger.lowest_vote().is_some_and(|it| ledger.would_resume(it)) {
-            own
-        } else {
-            Time::NEVER
+        if !known.is_settled() {
+            return if self.participant.is_stalemate() { at + LATE_VOTES } else { Time::NEVER };
         }
-    }
-
-    /// The root is given a moment to decide the matter first. Most of a crowd need never ask, since
-    /// others close before their turn.
-    fn vote_poll_at(
-        &self,
-        close: Time,
-        participant: &Participant,
-        membership: &Membership,
-    ) -> Time {
-        let is_wanted = close != Time::NEVER && participant.may_leave_behind(&membership.layout);
-        let Some(at) = self.first_vote_at.filter(|_| is_wanted) else {
-            return Time::NEVER;
+        let diagnosis = &self.epoch.diagnosis;
+        let awaits_calls_from = diagnosis.awaits_calls_from();
+        let Some(from) = awaits_calls_from.filter(|_| !diagnosis.is_certain(&self.membership))
+        else {
+            return at;
         };
-        let (slots, turn) = (self.slots(membership), self.turn_to_close(participant, membership));
-        self.next_wave_at.unwrap_or(match turn < CROWD {
-            true => at + slots.wave() + slots.stagger(turn),
-            false => close - slots.vote_poll(),
-        })
+        let (slots, size) = (self.slots(), self.membership.size());
+        let end = (at + slots.grace(size, true)).min(self.alarm_at());
+        // What holds up this member's description holds up the others' too.
+        let end = end.max(at + slots.grace(size, false)).max(from + slots.least_grace());
+        // The store may be slow, and describing a mismatch is not worth fencing anyone.
+        let last = self.epoch.executor.pressing().map_or(Time::NEVER, |it| it.last_write_at(at));
+        end.min(if size > CROWD { last } else { last.max(at + slots.least_grace()) })
     }
 
-    fn close_at(
-        &self,
-        participant: &Participant,
-        calls: &Executor,
-        membership: &Membership,
-    ) -> Time {
-        let Some(at) = self.first_vote_at.filter(|_| !self.closed && participant.is_in_epoch())
+    /// When the store first showed this member that the epoch has to end.
+    pub(super) fn first_read_at(&self) -> Option<Time> {
+        let Termination { first_read, troubled_at, .. } = self.epoch.termination;
+        Some(first_read?.0.max(troubled_at?))
+    }
+
+    pub(super) fn alarm_at(&self) -> Time {
+        self.epoch.executor.pressing().map_or(Time::NEVER, |call| call.alarm_at())
+    }
+
+    pub(super) fn is_decider(&self) -> bool {
+        self.participant.tree().deciders().any(|member| member == self.membership.me)
+    }
+
+    pub(super) fn context<'a>(&'a self, effects: &'a mut Effects) -> SendContext<'a> {
+        SendContext { membership: &self.membership, epoch: self.epoch.number, effects }
+    }
+
+    fn earlier_calls(&self) -> Option<u64> {
+        self.epoch.earlier_calls.or(self.participant.earlier_calls())
+    }
+
+    fn write_evidence(&mut self, effects: &mut Effects) {
+        let (known, record) = (self.participant.evidence(), self.knowledge());
+        let termination = &mut self.epoch.termination;
+        termination.logged = Some(termination.logged(known.roster).merge(known));
+        termination.has_written = true;
+        // The deciders can answer sooner than the store, which is all that a join needs.
+        if known.limit > 0 && self.participant.is_in_epoch() {
+            self.tell_deciders(Purpose::Ask, record.clone(), effects);
+        }
+        self.context(effects).append(record);
+    }
+
+    /// The number after the last call whose alarm has come.
+    fn due(&self, now: Time) -> u64 {
+        let calls = self.epoch.executor.pending();
+        calls.filter(|(_, call)| call.alarm_at() <= now).last().map_or(0, |(number, _)| number + 1)
+    }
+
+    fn turn(&self) -> u32 {
+        self.participant.ledger().survivors_before(self.membership.me)
+    }
+
+    fn deadlines(&self) -> Deadlines {
+        let refuse = self.epoch.termination.unsettled_at.filter(|_| self.participant.may_refuse());
+        Deadlines {
+            freeze: self.freeze_at(),
+            // The root is given a moment to settle the matter first.
+            refuse: refuse.map_or(Time::NEVER, |at| match self.participant.ledger().is_gone(0) {
+                true => at,
+                false => at + self.slots().least_grace(),
+            }),
+            write: self.write_at(),
+            close: self.close_at(),
+            fence: self.fence_at(),
+        }
+    }
+
+    /// When to ask for the outcome of a call that nobody has asked about.
+    fn freeze_at(&self) -> Time {
+        let (known, calls) = (self.participant.evidence(), &self.epoch.executor);
+        if known.is_troubled() || !self.participant.is_in_epoch() || calls.pressing().is_none() {
+            return Time::NEVER;
+        }
+        let alarm = if known.is_settled() {
+            self.alarm_at()
+        } else {
+            let later = calls.pending().filter(|&(number, _)| number >= known.due);
+            later.map(|(_, call)| call.alarm_at()).min().unwrap_or(Time::NEVER)
+        };
+        alarm + self.slots().reserve(self.turn())
+    }
+
+    /// When to write what the log lacks.
+    fn write_at(&self) -> Time {
+        let Some(at) = self.epoch.termination.unsettled_at else { return Time::NEVER };
+        let known = self.participant.evidence();
+        let logged = self.epoch.termination.logged(known.roster);
+        let is_news = match logged.is_settled() {
+            true => known.due > logged.due && (known.is_troubled() || !known.is_settled()),
+            false => logged.merge(known) != logged,
+        };
+        if !self.participant.is_in_epoch() {
+            // The others may have read of this process before the last close, and be waiting for it.
+            let sits_out = self.participant.ledger().is_newcomer(self.membership.me);
+            return if sits_out && !logged.is_troubled() { at + LATE_VOTES } else { Time::NEVER };
+        }
+        match is_news {
+            false => Time::NEVER,
+            true if self.is_decider() => at,
+            true => at + self.slots().stagger(self.turn()),
+        }
+    }
+
+    fn close_at(&self) -> Time {
+        let termination = &self.epoch.termination;
+        let (Some(at), Some((_, first)), None) =
+            (self.first_read_at(), termination.first_read, &termination.close)
         else {
             return Time::NEVER;
         };
-        let (slots, turn) = (self.slots(membership), self.turn_to_close(participant, membership));
-        let (grace, reserve) = (slots.grace(membership.size(), false), slots.reserve(turn));
-        let may_fence = participant.may_leave_behind(&membership.layout);
-        let at_most = |wait: Duration| (at + wait).min(alarm_at(calls)).max(at + grace);
-        let end = match self.awaits_calls_from {
-            // What holds up this member's description holds up the others' too.
-            Some(from) => {
-                at_most(slots.grace(membership.size(), true)).max(from + slots.least_grace())
-            }
-            None if !may_fence => at,
-            None if self.is_fast => at_most(LATE_VOTES).min(at + LATE_VOTES),
-            None => at_most(LATE_VOTES),
-        };
-        // The store may be slow, and describing a mismatch is not worth fencing anyone.
-        let hurried = calls.pressing().filter(|_| !may_fence);
-        let last = hurried.map_or(Time::NEVER, |call| call.last_write_at(at));
-        if membership.size() > CROWD {
-            end.min(last) + reserve
-        } else {
-            let end = end.min(last.max(at + slots.least_grace()));
-            if participant.is_frozen() { end } else { end + reserve }
+        let size = self.membership.size();
+        if size <= CROWD && termination.has_written {
+            return self.ripe_at(at);
         }
+        // Those before the first writer have let one turn go by already, and so come last.
+        let before = |member| self.participant.ledger().survivors_before(member);
+        let lap = if self.membership.me < first { before(size) } else { 0 };
+        self.ripe_at(at) + self.slots().reserve(self.turn() + lap - before(first))
     }
-}
 
-fn alarm_at(calls: &Executor) -> Time {
-    calls.pressing().map_or(Time::NEVER, PendingCall::alarm_at)
-}
-
-/// Freezes this member's vote, if it is not frozen, and puts it in the log.
-pub(super) fn freeze(
-    participant: &mut Participant,
-    due: u64,
-    report: Option<FaultReport>,
-    context: &mut SendContext<'_>,
-) {
-    if let Some(vote) = participant.freeze(due) {
-        let (floor, earlier_calls) = (participant.ledger().floor(), participant.earlier_calls());
-        context.append(floor, LogRecord::Freeze { vote, earlier_calls, report });
+    fn fence_at(&self) -> Time {
+        let Some(call) = self.epoch.executor.pressing() else { return Time::NEVER };
+        match self.epoch.termination.store_silent_since {
+            Some(since) => call.cut_off_fence_at(since, self.epoch.bypass.heard_at),
+            None => call.fence_at(),
+        }
     }
 }

@@ -2,12 +2,12 @@
 //! failure is known, and how many ranks write to the store.
 //!
 //! ```text
-//! call                       alarm       first vote in the log     close        fence   deadline
+//! call                       alarm       evidence in the log       close        fence   deadline
 //!  |---------------------------|---stagger---|--------grace----------|            |--------|
 //!                              |<------------------------ margin ----------------------->|
 //! ```
 //!
-//! The grace is waited only for lower votes, or for members to describe calls that differ.
+//! The grace is waited only for a call that is in doubt, or for members to describe calls that differ.
 //!
 //! Members take turns in *slots*, twice as many in each as in the last. Each writes only if the log
 //! still needs it when its slot comes, so thousands of ranks make a handful of writes. If the store is too
@@ -28,7 +28,7 @@ const FAST_SLOT: Duration = Duration::from_millis(16);
 pub(super) const CROWD: u32 = 256;
 /// What the grace allows beyond the last slot, for a store or a rank that is slow.
 const SPARE_SLOTS: u32 = 12;
-/// While closing might fence somebody, and no deadline presses, lower votes are waited for this long.
+/// A close that would leave a call in doubt waits this long for a member that has not voted for it.
 /// TCP takes 200 ms to repair one lost segment, and an exit has to be reported within 500.
 pub(super) const LATE_VOTES: Duration = Duration::from_millis(250);
 /// A dispute waits this many times the grace for members that have not made the call yet.
@@ -38,6 +38,13 @@ const DISPUTE_GRACES: u32 = 10;
 pub fn settling_margin(deadline: Duration) -> Duration {
     let usual = part(deadline, 4).min(50 * SLOT);
     usual.max(part(deadline, 25).min(Duration::from_secs(2)))
+}
+
+/// How long the store is given before members go round it. There is time for that four times in the
+/// margin, and after an exit.
+pub(crate) fn store_patience(deadline: Option<Duration>) -> Duration {
+    let longest = 20 * SLOT;
+    deadline.map_or(longest, |deadline| part(settling_margin(deadline), 5).min(longest))
 }
 
 /// Every turn divides deadlines, and `Duration`'s own division is too slow for that.
@@ -64,11 +71,12 @@ impl PendingCall {
         self.called_at + (self.deadline - part(settling_margin(self.deadline), 10))
     }
 
-    /// When to give up if the store has not answered `since`. One that has been silent for two margins
-    /// will hardly take two writes in this one, and the time is better spent on getting the error to
-    /// the caller: on a crowded machine a thread may wait 100 ms and more for a core.
-    pub fn cut_off_fence_at(&self, since: Time) -> Time {
+    /// When to give up if the store has not answered `since`, and a decider was last `heard`. A rank that
+    /// has heard from neither for so long will hardly learn the outcome in this margin, and the time is better
+    /// spent on getting the error to the caller: on a crowded machine a thread may wait 100 ms and more for a core.
+    pub fn cut_off_fence_at(&self, since: Time, heard: Option<Time>) -> Time {
         let margin = settling_margin(self.deadline);
+        let since = since.max(heard.unwrap_or(since));
         (since + 2 * margin).max(self.alarm_at() + margin / 5).min(self.fence_at())
     }
 }
@@ -99,19 +107,9 @@ impl Slots {
         self.stagger(member) + self.stagger(member / CROWD) * 3
     }
 
-    /// For the writes that were held up together with the first, if the store has just come back.
+    /// For an answer from a member that is running, or the writes that were held up together with the first.
     pub fn least_grace(self) -> Duration {
         self.0 * (SPARE_SLOTS / 4)
-    }
-
-    /// How long a vote poll waits for an answer before it asks the silent one's children.
-    pub fn wave(self) -> Duration {
-        self.0 * (SPARE_SLOTS / 4)
-    }
-
-    /// How long before its close a member of a crowd begins a vote poll.
-    pub fn vote_poll(self) -> Duration {
-        self.0 * (SPARE_SLOTS * 2 / 3)
     }
 
     /// How long it takes until all of `size` members have had their say.

@@ -3,11 +3,10 @@
 
 use std::collections::VecDeque;
 
-use graywire_plan::{Layout, Member};
+use graywire_plan::Member;
 
-use super::vote_poll::VotePoll;
 use super::voter::{VoteCount, Voter};
-use super::{CallDigest, CommitMessage, Fact, LastVote, Ledger, Record, Tree};
+use super::{CallDigest, CommitMessage, Evidence, Fact, Ledger, Record, Tree};
 
 /// Whether a member may make calls, and if not, why.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -49,9 +48,7 @@ pub enum Output {
     Disagrees(u64, Member),
     /// The member's state is no longer `Joined`, and every call that is not OK yet ends accordingly.
     Dropped(MemberState),
-    /// A close has committed every call that was due, and the epoch goes on.
-    Resumed,
-    /// The epoch is over, and the next has begun.
+    /// The epoch is over, with all that this member knows of how, and the next has begun.
     Ended(Record),
 }
 
@@ -63,7 +60,7 @@ pub struct Participant {
     tree: Tree,
     ledger: Ledger,
     voter: Voter,
-    vote_poll: VotePoll,
+    evidence: Evidence,
     member_state: MemberState,
     /// Whether the log has announced this process; a rank's first needs no announcement.
     announced: bool,
@@ -71,8 +68,6 @@ pub struct Participant {
     /// How many calls its caller has made. A process that takes over from one which may have made some
     /// has no count until it joins.
     calls: Option<u64>,
-    /// Whether a call that its caller has yet to make may have committed.
-    left_behind: bool,
     outputs: VecDeque<Output>,
 }
 
@@ -85,12 +80,11 @@ impl Participant {
             tree,
             ledger: Ledger::new(size),
             voter: Voter::default(),
-            vote_poll: VotePoll::default(),
+            evidence: Evidence::none(0),
             member_state: MemberState::New,
             announced: incarnation == 0,
             joining: false,
             calls: Some(0),
-            left_behind: false,
             outputs: VecDeque::new(),
         }
     }
@@ -117,51 +111,46 @@ impl Participant {
             && self.member_state != MemberState::Superseded
     }
 
-    /// Whether it has voted for a number that it does not know to have committed.
-    pub fn awaits_commit(&self) -> bool {
-        self.voter.committed < self.voter.voted
+    /// All that it knows of the present epoch's outcomes.
+    pub fn evidence(&self) -> Evidence {
+        self.evidence
     }
 
-    /// Whether it needs the epoch to end, and so has to freeze its vote for every close until one ends it.
+    /// Whether it has frozen its vote, so that the epoch has to end.
     pub fn has_quit(&self) -> bool {
-        self.voter.has_quit
-    }
-
-    /// Whether it has frozen its vote for the next close.
-    pub fn is_frozen(&self) -> bool {
         self.voter.frozen
     }
 
-    /// Whether closing the epoch now would be impossible, or might fence this member or one below it
-    /// in the tree. By freezing it then speaks for any of those that is slow to do so.
-    pub fn has_lower_vote(&self) -> bool {
-        self.ledger.lowest_vote().is_none_or(|lowest| self.voter.voted < lowest)
+    /// Whether neither the root nor a witness is left that could add to the evidence.
+    pub fn is_stalemate(&self) -> bool {
+        let (evidence, open) = (self.evidence, self.evidence.first_open());
+        let mut witnesses = self.tree.witnesses.into_iter().flatten().zip(evidence.refused);
+        (self.ledger.is_gone(0) || evidence.proposed > open)
+            && witnesses.all(|(witness, refused)| self.ledger.is_gone(witness) || refused == open)
     }
 
-    /// Whether a close by this member now could leave a live one without a result that committed.
-    pub fn may_leave_behind(&self, layout: &Layout) -> bool {
-        self.ledger.may_fence() && !self.vote_poll.unheard(layout, &self.ledger).is_empty()
+    /// Whether it is a witness, and its refusal would help to settle what is due. Once the other witness is
+    /// gone it waits for a root that lives, whose proposal it could not accept after refusing.
+    pub fn may_refuse(&self) -> bool {
+        self.witness().zip(self.tree.witnesses).is_some_and(|(me, both)| {
+            !self.evidence.is_settled()
+                && self.evidence.refused[me] != self.evidence.first_open()
+                && (self.ledger.is_gone(0) || !self.ledger.is_gone(both[1 - me]))
+        })
     }
 
-    /// The lowest last vote that a vote poll has found, which this member's close must carry.
-    pub fn polled(&self) -> Option<u64> {
-        self.vote_poll.lowest_vote
-    }
-
-    /// Asks for last votes, one level further down the tree each time. Says whether anyone was left to ask.
-    pub fn vote_poll(&mut self, layout: &Layout) -> bool {
-        debug_assert!(self.is_in_epoch());
-        self.voter.halted = true;
-        self.vote_poll.handle_answer(self.member, self.voter.voted);
-        let (epoch, members) = (self.ledger.epoch(), self.vote_poll.widen(layout, &self.ledger));
-        let commit_message = CommitMessage::VotePoll { floor: self.ledger.floor() };
-        self.outputs.extend(members.iter().map(|&to| Output::Send(to, epoch, commit_message)));
-        !members.is_empty()
+    /// Promises, if it is a witness, not to be the first to commit the next collective.
+    pub fn refuse(&mut self) {
+        if let Some(me) = self.witness() {
+            let mut news = self.evidence;
+            news.refused[me] = news.first_open();
+            self.learn(news);
+        }
     }
 
     /// Votes to join this epoch and, if that ends first, each later one.
     pub fn join(&mut self) {
-        let may_go_on = !self.voter.frozen && !self.voter.has_quit && self.is_in_epoch();
+        let may_go_on = !self.voter.frozen && self.is_in_epoch();
         if self.voter.committed > 0 && may_go_on {
             // It has at most refused calls that came before this epoch, so the others need not know.
             self.member_state = MemberState::Joined;
@@ -178,7 +167,6 @@ impl Participant {
             return Admission::Refused;
         }
         let (is_behind, is_first) = (self.is_behind(), self.earlier_calls() == Some(self.calls()));
-        self.left_behind &= !self.has_caught_up();
         self.calls = self.calls.map(|calls| calls.saturating_add(1));
         match self.member_state {
             MemberState::Joined if !is_behind => Admission::Admitted,
@@ -190,8 +178,7 @@ impl Participant {
             // Its vote for the join has let the others go on from a count that this call outruns.
             _ if self.voter.voted > 0 && !is_behind && self.is_in_epoch() => Admission::OutOfStep,
             MemberState::Joined | MemberState::Failed => {
-                self.member_state =
-                    if self.left_behind { MemberState::Fenced } else { MemberState::Failed };
+                self.member_state = MemberState::Failed;
                 Admission::Refused
             }
             _ => Admission::Refused,
@@ -220,6 +207,24 @@ impl Participant {
         self.vote();
     }
 
+    /// As [`hold`](Self::hold), for a result that does not show that the root has made the call. A witness
+    /// saves its vote until the root says so, and can thus prove that the call failed if the root never does.
+    pub fn hold_once_made(&mut self, number: u64, digest: CallDigest) {
+        let mut seconds = self.tree.seconds(self.ledger.size());
+        if number >= self.voter.made && seconds.any(|it| it == self.member) {
+            self.voter.early.insert(number, digest);
+        } else {
+            self.hold(number, digest);
+        }
+    }
+
+    /// Notes that this member has made such a call.
+    pub fn announce(&mut self, number: u64) {
+        let (epoch, made) = (self.ledger.epoch(), CommitMessage::Made(number + 1));
+        let seconds = self.tree.seconds(self.ledger.size()).filter(|_| self.member == 0);
+        self.outputs.extend(seconds.map(|to| Output::Send(to, epoch, made)));
+    }
+
     /// Takes a commit message. One of a later epoch must be kept back until the log has got there.
     pub fn handle_commit_message(
         &mut self,
@@ -230,27 +235,36 @@ impl Participant {
         if epoch != self.ledger.epoch() || !self.is_in_epoch() {
             return;
         }
+        let Evidence { roster: ours, .. } = self.evidence;
         match commit_message {
-            CommitMessage::Join(calls)
-                if self.tree.children.contains(&from) && self.voter.voted == 0 =>
+            CommitMessage::Join(calls, roster)
+                if roster == ours
+                    && self.tree.children.contains(&from)
+                    && self.voter.voted == 0 =>
             {
                 self.voter.most_calls = self.voter.most_calls.max(calls);
                 self.voter.handle_vote(from, 0, CallDigest::default());
                 self.vote();
             }
-            CommitMessage::Start(calls) if self.voter.voted > 0 => self.start(calls),
+            CommitMessage::Start(calls, roster) if roster == ours && self.voter.voted > 0 => {
+                self.start(calls)
+            }
+            CommitMessage::Made(count) if from == 0 => {
+                self.voter.made = self.voter.made.max(count);
+                while let Some(it) = self.voter.early.first_entry().filter(|it| *it.key() < count) {
+                    let (number, digest) = it.remove_entry();
+                    self.hold(number, digest);
+                }
+            }
             CommitMessage::Vote(number @ 1.., digest) if self.tree.children.contains(&from) => {
                 self.voter.handle_vote(from, number, digest);
                 self.vote();
             }
-            CommitMessage::Commit(count @ 2..) if count <= self.voter.voted => self.commit(count),
-            CommitMessage::VotePoll { floor } if floor == self.ledger.floor() => {
-                self.voter.halted = true;
-                let answer = CommitMessage::Last { floor, count: self.voter.voted };
-                self.outputs.push_back(Output::Send(from, epoch, answer));
+            CommitMessage::Propose(proposed @ 2..) if from == 0 && proposed <= self.voter.voted => {
+                self.learn(Evidence { proposed, ..self.evidence })
             }
-            CommitMessage::Last { floor, count } if floor == self.ledger.floor() => {
-                self.vote_poll.handle_answer(from, count)
+            CommitMessage::Commit(committed @ 2..) if committed <= self.voter.voted => {
+                self.learn(Evidence { committed, ..self.evidence })
             }
             _ => {}
         }
@@ -269,39 +283,42 @@ impl Participant {
             }
         }
         let was_in_epoch = was_announced && self.is_in_epoch();
-        if let Some(record) = self.ledger.apply(fact) {
-            if was_in_epoch {
-                self.obey(record);
-            } else if record.committed > 0 {
-                self.calls = None;
+        let (epoch, roster) = (self.ledger.epoch(), self.ledger.roster());
+        let Some(last) = self.ledger.apply(fact) else {
+            match fact {
+                Fact::Known(about, evidence) if about == epoch => self.learn(evidence),
+                _ if self.ledger.is_troubled() => self.learn(Evidence::trouble(roster)),
+                _ => {}
             }
-            if record.resumes {
-                return self.resume();
-            }
-            (self.voter, self.vote_poll) = Default::default();
-            self.outputs.push_back(Output::Ended(record));
-            if self.joining {
-                self.join();
-            }
+            return;
+        };
+        let Evidence { committed, limit, .. } = self.evidence.merge(last);
+        let mut record = Record { epoch, committed, limit };
+        if was_in_epoch {
+            record.limit = limit.min(self.voter.voted);
+            self.obey(record);
+        } else if limit > 0 {
+            self.calls = None;
+        }
+        (self.voter, self.evidence) = (Voter::default(), Evidence::none(self.ledger.roster()));
+        self.outputs.push_back(Output::Ended(record));
+        if self.joining {
+            self.join();
         }
     }
 
-    /// Stops voting, and returns the vote that must now go in the log, unless that was done already.
-    /// The calls numbered below `due` need their outcome now.
-    pub fn freeze(&mut self, due: u64) -> Option<LastVote> {
-        self.voter.has_quit |= due == u64::MAX;
-        let due = if self.voter.has_quit { u64::MAX } else { due };
-        let first = self.is_in_epoch() && !std::mem::replace(&mut self.voter.frozen, true);
-        self.voter.halted |= first;
-        let Voter { voted, committed, .. } = self.voter;
-        first.then_some(LastVote { count: voted, committed: voted == committed, due })
+    /// Asks for the outcome of the numbers below `due`, and freezes its vote unless it has voted for them all.
+    /// Returns what the others must now be told, unless the epoch was ending already.
+    pub fn freeze(&mut self, due: u64) -> Option<Evidence> {
+        let is_news = self.is_in_epoch() && !self.voter.frozen;
+        self.learn(Evidence { due, ..self.evidence });
+        is_news.then_some(self.evidence)
     }
 
     /// Gives up on every call that is not OK yet. The vote must have been frozen.
     pub fn fence(&mut self) {
         debug_assert!(self.voter.frozen || !self.is_in_epoch());
         self.joining = false;
-        self.voter.has_quit = true;
         if self.member_state == MemberState::Joined {
             self.drop_to(MemberState::Fenced);
         }
@@ -317,8 +334,29 @@ impl Participant {
         self.voter.committed > 0 && self.calls < Some(self.voter.most_calls)
     }
 
-    fn has_caught_up(&self) -> bool {
-        self.voter.committed > 0 && !self.is_behind()
+    /// Which of the two witnesses it is.
+    fn witness(&self) -> Option<usize> {
+        let place = self.tree.witnesses?.iter().position(|&it| it == self.member);
+        place.filter(|_| self.is_in_epoch())
+    }
+
+    /// Adds to the evidence, and does whatever that calls for.
+    fn learn(&mut self, news: Evidence) {
+        let mut known = self.evidence.merge(news);
+        if self.is_in_epoch() && known.due > self.voter.voted {
+            self.voter.frozen = true;
+            known = known.merge(Evidence { limit: self.voter.voted, ..known });
+        }
+        let open = known.first_open();
+        if self.witness().is_some_and(|me| known.proposed > open && known.refused[me] != open) {
+            known = known.merge(Evidence { committed: known.proposed, ..known });
+            let accepted = CommitMessage::Commit(known.committed);
+            self.outputs.push_back(Output::Send(0, self.ledger.epoch(), accepted));
+        }
+        self.evidence = known;
+        if self.voter.committed > 0 {
+            self.commit(known.committed.min(self.voter.voted));
+        }
     }
 
     fn vote(&mut self) {
@@ -331,7 +369,10 @@ impl Participant {
                 VoteCount::Cast(0, _) => {
                     self.voter.most_calls = self.voter.most_calls.max(self.calls.unwrap_or(0));
                     match self.tree.parent {
-                        Some(_) => self.send_up(CommitMessage::Join(self.voter.most_calls)),
+                        Some(_) => self.send_up(CommitMessage::Join(
+                            self.voter.most_calls,
+                            self.ledger.roster(),
+                        )),
                         None => self.start(self.voter.most_calls),
                     }
                 }
@@ -340,9 +381,18 @@ impl Participant {
                 }
             }
         }
-        if self.tree.parent.is_none() {
-            self.commit(self.voter.voted);
+        if self.tree.parent.is_none() && self.voter.voted > self.evidence.proposed {
+            self.propose(self.voter.voted);
         }
+    }
+
+    fn propose(&mut self, proposed: u64) {
+        let Some(witnesses) = self.tree.witnesses else {
+            return self.learn(Evidence { committed: proposed, ..self.evidence });
+        };
+        let (epoch, proposal) = (self.ledger.epoch(), CommitMessage::Propose(proposed));
+        self.outputs.extend(witnesses.map(|to| Output::Send(to, epoch, proposal)));
+        self.learn(Evidence { proposed, ..self.evidence });
     }
 
     fn start(&mut self, most_calls: u64) {
@@ -350,7 +400,8 @@ impl Participant {
             return;
         }
         (self.voter.committed, self.voter.most_calls) = (1, most_calls);
-        self.send_down(CommitMessage::Start(most_calls));
+        self.evidence = self.evidence.merge(Evidence { committed: 1, ..self.evidence });
+        self.send_down(CommitMessage::Start(most_calls, self.ledger.roster()), &[]);
         // A member that has outrun the count is frozen, and joins the next epoch instead.
         if self.joining && *self.calls.get_or_insert(most_calls) <= most_calls {
             (self.member_state, self.joining) = (MemberState::Joined, false);
@@ -363,7 +414,9 @@ impl Participant {
             return;
         }
         self.voter.committed = count;
-        self.send_down(CommitMessage::Commit(count));
+        // The witnesses have had the proposal.
+        let witnesses = self.tree.witnesses.filter(|_| self.tree.parent.is_none());
+        self.send_down(CommitMessage::Commit(count), witnesses.as_slice().as_flattened());
         if self.member_state == MemberState::Joined {
             self.outputs.push_back(Output::Committed(count));
         }
@@ -374,32 +427,18 @@ impl Participant {
         self.outputs.extend(self.tree.parent.map(|to| Output::Send(to, epoch, commit_message)));
     }
 
-    fn send_down(&mut self, commit_message: CommitMessage) {
+    fn send_down(&mut self, commit_message: CommitMessage, except: &[Member]) {
         let epoch = self.ledger.epoch();
-        self.outputs
-            .extend(self.tree.children.iter().map(|&to| Output::Send(to, epoch, commit_message)));
+        let children = self.tree.children.iter().filter(|child| !except.contains(child));
+        self.outputs.extend(children.map(|&to| Output::Send(to, epoch, commit_message)));
     }
 
     fn obey(&mut self, record: Record) {
-        self.left_behind &= !self.has_caught_up();
         if self.member_state == MemberState::Joined {
-            self.outputs.push_back(Output::Committed(record.committed.min(self.voter.held)));
+            self.outputs.push_back(Output::Committed(record.committed.min(self.voter.voted)));
+            let is_in_doubt = record.committed.max(1) < record.limit;
+            self.drop_to(if is_in_doubt { MemberState::Fenced } else { MemberState::Failed });
         }
-        // A member that missed only the join learns at the next one how many calls failed without it.
-        if record.committed > self.voter.held.max(1) {
-            self.left_behind = true;
-            self.drop_to(MemberState::Fenced);
-        } else if self.member_state == MemberState::Joined && !record.resumes {
-            self.drop_to(MemberState::Failed);
-        }
-    }
-
-    fn resume(&mut self) {
-        self.voter.has_quit |= self.member_state != MemberState::Joined;
-        (self.voter.halted, self.voter.frozen) = (self.voter.has_quit, false);
-        self.vote_poll = VotePoll::default();
-        self.outputs.push_back(Output::Resumed);
-        self.vote();
     }
 
     fn drop_to(&mut self, member_state: MemberState) {

@@ -13,6 +13,8 @@ pub struct Tree {
     pub parent: Option<Member>,
     /// Whose votes it waits for.
     pub children: Vec<Member>,
+    /// The two that share the root's decisions, unless there are fewer than three members.
+    pub witnesses: Option<[Member; 2]>,
 }
 
 impl Tree {
@@ -20,25 +22,50 @@ impl Tree {
     pub fn new(layout: &Layout, member: Member) -> Self {
         let speaker = |server: u32| layout.members_of(server)[0];
         let server = layout.server_of(member);
-        if member != speaker(server) {
-            return Self { parent: Some(speaker(server)), children: Vec::new() };
-        }
         // Where two levels are needed, they share the messages evenly.
         let fan_out = match layout.servers() - 1 {
             ..=MOST_FAN_OUT => MOST_FAN_OUT,
             others => (others.isqrt() + 1).min(MOST_FAN_OUT),
         };
+        let witnesses = witnesses(layout, fan_out);
+        if member != speaker(server) {
+            return Self { parent: Some(speaker(server)), children: Vec::new(), witnesses };
+        }
         let first_child = server * fan_out + 1;
         let remote = (first_child..layout.servers().min(first_child + fan_out)).map(speaker);
         Self {
             parent: server.checked_sub(1).map(|before| speaker(before / fan_out)),
             children: remote.chain(layout.members_of(server)[1..].iter().copied()).collect(),
+            witnesses,
         }
+    }
+
+    /// The witnesses, or else the root's only child.
+    pub fn seconds(&self, size: u32) -> impl Iterator<Item = Member> + use<> {
+        self.witnesses.into_iter().flatten().chain((size == 2).then_some(1))
+    }
+
+    /// The root and the witnesses.
+    pub fn deciders(&self) -> impl Iterator<Item = Member> + use<> {
+        [0].into_iter().chain(self.witnesses.into_iter().flatten())
     }
 
     /// The parent and the children.
     pub fn neighbours(&self) -> impl Iterator<Item = Member> {
         self.parent.into_iter().chain(self.children.iter().copied())
+    }
+}
+
+/// As unlikely to be lost together with the root, or with each other, as its children can be.
+fn witnesses(layout: &Layout, fan_out: u32) -> Option<[Member; 2]> {
+    match (layout.servers() - 1).min(fan_out) {
+        _ if layout.size() < 3 => None,
+        0 => Some([1, 2]),
+        1 => {
+            let (near, far) = (layout.members_of(0), layout.members_of(1));
+            Some([far[0], *near[1..].last().or(far.get(1))?])
+        }
+        last => Some([last / 2, last].map(|server| layout.members_of(server)[0])),
     }
 }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use graywire_plan::Member;
 
 /// What a vote says of the call that it is for, so that unlike calls never commit.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallDigest {
     /// A digest of the call, the same on every member.
     pub signature: u64,
@@ -14,29 +14,21 @@ pub struct CallDigest {
     pub balance: u32,
 }
 
-/// A message from one member to another. A healthy epoch has only the first four.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// A message from one member to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum CommitMessage {
-    /// The vote for the join, with the most calls that any caller in the sender's subtree has made.
-    Join(u64),
-    /// The commit of the join, with the most calls that any caller had made.
-    Start(u64),
+    /// The vote for the join, with the most calls that any caller in the sender's subtree has made, and its roster.
+    Join(u64, u64),
+    /// The commit of the join, with the most calls that any caller had made, and the roster.
+    Start(u64, u64),
+    /// From the root to those who decide with it: it has made the calls numbered below this.
+    Made(u64),
     /// The sender's subtree holds this number's result.
     Vote(u64, CallDigest),
+    /// From the root to a witness: every member has voted for the numbers below this.
+    Propose(u64),
     /// The numbers below this have committed.
     Commit(u64),
-    /// Vote no more until the next close, and answer with [`Last`](Self::Last).
-    VotePoll {
-        /// The sender's [`Ledger::floor`](super::Ledger::floor), which says what close is next.
-        floor: u64,
-    },
-    /// The sender will not vote again before that close.
-    Last {
-        /// As in the question.
-        floor: u64,
-        /// How many numbers it has voted for.
-        count: u64,
-    },
 }
 
 /// What [`Voter::tally`] found.
@@ -54,12 +46,12 @@ pub(super) struct Voter {
     pub committed: u64,
     /// The most calls that a caller had made on joining: in the subtree, and in all once the join has committed.
     pub most_calls: u64,
-    /// Whether it has promised to vote no more before the next close.
-    pub halted: bool,
-    /// Whether it has also given its vote for the log.
+    /// Whether it has promised to vote no more.
     pub frozen: bool,
-    /// Whether it cannot go on in this epoch, whatever a close commits.
-    pub has_quit: bool,
+    /// The root is known to have made the calls below this.
+    pub made: u64,
+    /// Results that get no vote until it has.
+    pub early: BTreeMap<u64, CallDigest>,
     own: BTreeMap<u64, CallDigest>,
     children: BTreeMap<u64, BTreeMap<Member, CallDigest>>,
     disputed: bool,
@@ -88,7 +80,7 @@ impl Voter {
             return VoteCount::Waiting;
         };
         let votes = self.children.get(&number);
-        if self.halted || self.disputed || votes.map_or(0, BTreeMap::len) < children {
+        if self.frozen || self.disputed || votes.map_or(0, BTreeMap::len) < children {
             return VoteCount::Waiting;
         }
         let mut dissenter = None;

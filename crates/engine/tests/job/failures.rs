@@ -23,7 +23,7 @@ pub fn assert_all_fail(job: &mut Job, tickets: Vec<(Rank, Ticket)>, message: &st
 }
 
 #[track_caller]
-fn assert_recovers(job: &mut Job) {
+pub fn assert_recovers(job: &mut Job) {
     let ranks = job.ranks();
     job.join(GroupId::WORLD, &ranks);
     for &rank in &ranks {

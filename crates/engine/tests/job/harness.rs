@@ -192,6 +192,21 @@ impl Job {
         }
     }
 
+    /// The store comes back with none of its entries, and returns them.
+    pub fn wipe_store(&mut self) -> Vec<Append> {
+        self.processes.iter_mut().flatten().for_each(|process| process.entries_read = 0);
+        self.log.drain(..).map(|(_, append)| append).collect()
+    }
+
+    /// Appends these entries, but for those whose keys are taken.
+    pub fn write(&mut self, appends: impl IntoIterator<Item = Append>) {
+        for append in appends {
+            if self.log.iter().all(|(_, entry)| entry.key != append.key) {
+                self.log.push((self.now + STORE, append));
+            }
+        }
+    }
+
     pub fn set_paused(&mut self, rank: Rank, paused: bool) {
         self.process(rank).paused = paused;
     }
@@ -310,9 +325,7 @@ impl Job {
         }
         while let Some(append) = engine.poll_append() {
             self.appends += 1;
-            if !self.store_is_down && self.log.iter().all(|(_, entry)| entry.key != append.key) {
-                self.log.push((now + STORE, append));
-            }
+            self.write((!self.store_is_down).then_some(append));
         }
         while let Some(Completion { ticket, result, buffers }) = engine.poll_completion() {
             let pair = buffers.map(|buffers| (buffers as Box<dyn Any>).downcast::<Pair>().unwrap());

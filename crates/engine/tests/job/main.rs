@@ -3,6 +3,7 @@
 mod calls;
 mod costs;
 mod counting;
+mod evidence;
 mod failures;
 mod fencing;
 mod harness;

@@ -10,7 +10,7 @@ use graywire_wire::Rank;
 use crate::failures::{assert_all_fail, start_all_but};
 use crate::harness::{DEADLINE, Ended, Job, buffers, call};
 
-fn silent(rank: Rank) -> String {
+pub fn silent(rank: Rank) -> String {
     format!("step 0 failed: rank {rank} (server {rank}) stopped answering")
 }
 
@@ -78,40 +78,28 @@ fn with_dynamic_striping_the_step_goes_round_that_nic() {
 }
 
 /// It moves nothing, so each member votes for it at once.
-fn empty_broadcast(job: &mut Job, rank: Rank) -> (Rank, Ticket) {
+pub fn empty_broadcast(job: &mut Job, rank: Rank) -> (Rank, Ticket) {
     let request = Request::Collective(call(Collective::Broadcast(0), 0), buffers(&[], 0));
     job.submit(rank, GroupId::WORLD, request)
 }
 
-/// Ranks 1 and 2 vote for a call, and the root is paused before it reads their votes.
-fn commit_without_the_root(root_has_called: bool) -> (Job, Option<(Rank, Ticket)>) {
-    let mut job = Job::new(3, 1);
-    let own = root_has_called.then(|| empty_broadcast(&mut job, 0));
-    job.run_for(Duration::from_millis(1));
-    job.set_paused(0, true);
-    for ticket in [1, 2].map(|rank| empty_broadcast(&mut job, rank)) {
-        job.wait(ticket).result.unwrap();
-    }
-    (job, own)
-}
-
+/// Every rank votes for a call, and rank 3 is paused before it has passed on the commit to rank 4.
 #[test]
 fn a_timeout_that_fails_no_call_does_not_fail_the_next() {
-    let (mut job, own) = commit_without_the_root(true);
-    job.set_paused(0, false);
-    job.wait(own.unwrap()).result.unwrap();
+    let mut job = Job::new(2, 3);
+    let tickets = [0, 1, 3, 4, 5].map(|rank| empty_broadcast(&mut job, rank));
+    job.run_for(Duration::from_millis(1));
+    job.set_paused(3, true);
+    let last = empty_broadcast(&mut job, 2);
+    for ticket in [last, tickets[3]] {
+        job.wait(ticket).result.unwrap();
+    }
+    assert!(job.appends > 0, "rank 4 must have had to ask");
+    job.set_paused(3, false);
+    job.wait(tickets[2]).result.unwrap();
     for ticket in start_all_but(&mut job, &[]) {
         assert_eq!(job.wait(ticket).result, Ok(graywire_engine::Done::Finished));
     }
-}
-
-#[test]
-fn but_a_member_that_it_left_behind_ends_the_epoch_at_once() {
-    let (mut job, _) = commit_without_the_root(false);
-    job.set_paused(0, false);
-    let (woke, tickets) = (job.now, start_all_but(&mut job, &[0]));
-    assert_all_fail(&mut job, tickets, "step 1 failed: rank 0 (server 0) stopped answering");
-    assert!(job.now - woke < DEADLINE / 4);
 }
 
 /// The root dies when all but the `idle` have voted, and the last of those must not be fenced for it.

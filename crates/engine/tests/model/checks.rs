@@ -2,7 +2,7 @@
 
 use graywire_plan::Layout;
 
-use crate::{AGREED, Bug, HEARD, NTH_AGREED, PAIRED, Protocol};
+use crate::{AGREED, Bug, MADE_BY_ALL, NTH_AGREED, PAIRED, Protocol};
 
 fn protocol(servers: &[u32], calls: u64, epochs: u32, freezes: u8, takeover: bool) -> Protocol {
     let layout = Layout::new(servers.iter().map(|&server| (server, 0)));
@@ -12,9 +12,9 @@ fn protocol(servers: &[u32], calls: u64, epochs: u32, freezes: u8, takeover: boo
         unruly: false,
         epochs,
         freezes,
-        waves: 0,
+        forgets: false,
         takeover,
-        resumes: false,
+        asks: false,
         bug: None,
     }
 }
@@ -60,53 +60,47 @@ fn the_check_catches_planted_bugs_in_the_count_of_calls() {
     let planted =
         |bug, freezes| Protocol { bug: Some(bug), ..unruly(&[0, 1], 2, 2, freezes, false) };
     assert_eq!(planted(Bug::JoinForgetsTheCounts, 1).check(), [PAIRED, NTH_AGREED]);
-    assert_eq!(planted(Bug::OutOfStepMeansFailed, 2).check(), [NTH_AGREED]);
+}
+
+fn asking(servers: &[u32], calls: u64, freezes: u8) -> Protocol {
+    Protocol { asks: true, ..protocol(servers, calls, 1, freezes, false) }
 }
 
 #[test]
-fn a_vote_poll_among_the_roots_children() {
-    assert_eq!(Protocol { waves: 2, ..protocol(&[0, 1, 2], 1, 1, 1, false) }.check(), [""; 0]);
-}
-
-fn resuming(freezes: u8, waves: u8) -> Protocol {
-    Protocol { resumes: true, waves, ..protocol(&[0, 1], 2, 1, freezes, false) }
+fn witnesses_that_settle_a_call_without_the_root() {
+    assert_eq!(asking(&[0, 1, 2], 1, 1).check(), [""; 0]);
 }
 
 #[test]
-fn an_epoch_that_goes_on_after_a_close() {
-    assert_eq!(resuming(2, 1).check(), [""; 0]);
-}
-
-#[test]
-#[ignore = "takes minutes"]
-fn an_epoch_that_goes_on_with_more_votes_or_a_restart() {
-    assert_eq!(resuming(3, 1).check(), [""; 0]);
-    assert_eq!(Protocol { takeover: true, ..resuming(2, 0) }.check(), [""; 0]);
+fn an_epoch_that_goes_on_after_a_timeout() {
+    assert_eq!(asking(&[0, 1], 2, 3).check(), [""; 0]);
 }
 
 #[test]
 #[ignore = "takes minutes"]
-fn an_epoch_that_goes_on_under_unruly_callers() {
-    assert_eq!(Protocol { unruly: true, ..resuming(2, 0) }.check(), [""; 0]);
+fn an_epoch_that_goes_on_under_unruly_callers_or_with_a_restart() {
+    assert_eq!(Protocol { unruly: true, ..asking(&[0, 1], 2, 2) }.check(), [""; 0]);
+    assert_eq!(Protocol { takeover: true, ..asking(&[0, 1], 2, 2) }.check(), [""; 0]);
 }
 
 #[test]
-fn the_check_catches_a_promise_that_outlives_its_close() {
-    for (bug, waves) in [(Bug::VoteCountsForALaterClose, 0), (Bug::AnswerCountsForALaterClose, 1)] {
-        assert!(Protocol { bug: Some(bug), ..resuming(2, waves) }.check().contains(&AGREED));
+#[ignore = "takes minutes"]
+fn an_epoch_of_three_that_goes_on() {
+    for servers in [[0, 1, 1], [0, 1, 2]] {
+        assert_eq!(asking(&servers, 2, 1).check(), [""; 0]);
     }
 }
 
 #[test]
-#[ignore = "takes minutes"]
-fn a_vote_poll_past_a_parent_that_is_silent() {
-    assert_eq!(Protocol { waves: 2, ..protocol(&[0, 1, 2, 2], 1, 1, 1, false) }.check(), [""; 0]);
+fn a_store_that_forgets() {
+    assert_eq!(Protocol { forgets: true, ..protocol(&[0, 1, 2], 1, 1, 1, false) }.check(), [""; 0]);
+    assert_eq!(Protocol { forgets: true, ..protocol(&[0, 1], 1, 2, 1, false) }.check(), [""; 0]);
 }
 
 #[test]
 #[ignore = "takes minutes"]
-fn a_vote_poll_past_a_member_that_is_gone() {
-    assert_eq!(Protocol { waves: 1, ..protocol(&[0, 1, 2], 1, 1, 1, true) }.check(), [""; 0]);
+fn a_store_that_forgets_a_restart() {
+    assert_eq!(Protocol { forgets: true, ..protocol(&[0, 1], 1, 2, 1, true) }.check(), [""; 0]);
 }
 
 #[test]
@@ -125,20 +119,10 @@ fn the_check_catches_planted_bugs() {
 }
 
 #[test]
-fn the_check_catches_planted_bugs_in_the_vote_poll() {
-    for (bug, property) in
-        [(Bug::AnswersLessThanItVoted, AGREED), (Bug::CloseForgetsTheVotePoll, HEARD)]
-    {
-        let model = Protocol { bug: Some(bug), waves: 1, ..protocol(&[0, 1, 2], 1, 1, 1, false) };
-        assert!(model.check().contains(&property));
-    }
-}
-
-#[test]
-#[ignore = "takes minutes"]
-fn an_epoch_of_three_that_goes_on() {
-    for servers in [[0, 1, 1], [0, 1, 2]] {
-        let model = Protocol { resumes: true, ..protocol(&servers, 2, 1, 2, false) };
-        assert_eq!(model.check(), [""; 0]);
-    }
+fn the_check_catches_outcomes_that_rest_on_too_little() {
+    let planted = |bug, model| Protocol { bug: Some(bug), ..model }.check();
+    let forgetful = Protocol { forgets: true, ..protocol(&[0, 1], 1, 1, 2, false) };
+    let broken = planted(Bug::CloseCommitsWhatWasVoted, forgetful);
+    assert!(broken.contains(&AGREED) && broken.contains(&MADE_BY_ALL));
+    assert!(planted(Bug::OneRefusalIsEnough, asking(&[0, 1, 2], 1, 1)).contains(&AGREED));
 }

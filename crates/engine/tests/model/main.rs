@@ -1,10 +1,11 @@
 //! A model check of the shipped outcome protocol.
 //!
-//! Every interleaving of these is explored: members finish overlapping collectives in any order, commit
-//! messages are delayed, reordered or never delivered, each process reads the log at its own pace, writes
-//! reach the log late or never, any process freezes, polls, closes or gives up at any moment, members
-//! rejoin and retry, an epoch goes on after a close, and a rank is taken over while its old process runs
-//! on. A crash or a pause is a process that takes no further step, which the interleavings already include.
+//! Every interleaving of these is explored: members finish overlapping collectives in any order, whether or
+//! not others have made them, commit messages are delayed, reordered or never delivered, each process reads the
+//! log at its own pace, writes reach the log late or never, the log loses any suffix and may be given it back,
+//! evidence passes straight from one process to another, any process freezes, refuses, closes or gives up at any
+//! moment, members rejoin and retry, and a rank is taken over while its old process runs on. A crash or a pause
+//! is a process that takes no further step, which the interleavings already include.
 //!
 //! Callers are of two kinds. Some resync and make all their calls on joining. The others call, rejoin and
 //! abandon at any moment, whatever they have been told, and are judged by how many calls each has made.
@@ -15,7 +16,7 @@ mod checks;
 use std::collections::BTreeSet;
 
 use graywire_engine::outcome::{
-    Admission, CallDigest, CommitMessage, Fact, LastVote, MemberState, Output, Participant, Tree,
+    Admission, CallDigest, CommitMessage, Evidence, Fact, MemberState, Output, Participant, Tree,
 };
 use graywire_plan::{Layout, Member};
 use stateright::{Checker, Model, Property};
@@ -31,14 +32,15 @@ struct Protocol {
     unruly: bool,
     /// Epochs in which members join and make calls.
     epochs: u32,
-    /// How many times in all a process may freeze its vote.
+    /// How many times in all a process may freeze its vote, or tell what it knows.
     freezes: u8,
-    /// How many waves of a vote poll there may be in all.
-    waves: u8,
+    /// Whether the log may lose a suffix, once.
+    forgets: bool,
     /// Whether one rank may be taken over.
     takeover: bool,
-    /// Whether a process may freeze for the sake of its oldest call only, so that the epoch may go on.
-    resumes: bool,
+    /// Whether a process may ask for the outcome of its oldest call only, so that the epoch may go on, and
+    /// whether evidence is exchanged to settle a call that is in doubt.
+    asks: bool,
     bug: Option<Bug>,
 }
 
@@ -48,12 +50,9 @@ enum Bug {
     FreezesLessThanItVoted,
     GivingUpMeansFailed,
     NewcomerIsNotAnnounced,
-    AnswersLessThanItVoted,
-    CloseForgetsTheVotePoll,
     JoinForgetsTheCounts,
-    OutOfStepMeansFailed,
-    VoteCountsForALaterClose,
-    AnswerCountsForALaterClose,
+    CloseCommitsWhatWasVoted,
+    OneRefusalIsEnough,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -63,6 +62,10 @@ struct Process {
     read: usize,
     /// A write that the store has not taken yet.
     writing: Option<Fact>,
+    /// Whether it has written or read evidence of the present epoch, as it does before any close.
+    has_evidence: bool,
+    /// Whether it has frozen its vote of its own accord, as it does before giving up.
+    has_frozen: bool,
     /// The epoch that it has joined, and the numbers of its calls that are still open.
     joined: Option<(u32, std::ops::Range<u64>)>,
     held: BTreeSet<(u32, u64)>,
@@ -76,16 +79,15 @@ struct State {
     /// Sender, receiver, epoch and commit message, in one fixed order so that equal states look equal.
     network: Vec<(Member, Member, u32, CommitMessage)>,
     freezes: u8,
-    waves: u8,
-    /// The epochs whose closer gave up waiting for an answer. In a real job that takes a timeout.
-    closed_in_haste: BTreeSet<u32>,
-    /// The epochs whose record has something that a member lacked on reading it.
-    left_behind: BTreeSet<u32>,
+    /// What the log has lost and not been given back, once it has lost anything.
+    forgotten: Option<Vec<Fact>>,
+    /// Each epoch and number, with the members that have had its result.
+    holders: BTreeSet<(u32, u64, Member)>,
     ok: BTreeSet<(u32, u64)>,
     failed: BTreeSet<(u32, u64)>,
     ok_without_result: bool,
+    ok_without_a_member: bool,
     calls: Calls,
-    has_resumed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -97,11 +99,18 @@ enum Step {
     Write,
     /// With the number below which calls are due.
     Freeze(u64),
-    VotePoll,
+    Refuse,
+    /// Writes what it knows.
+    Tell,
+    /// Reads what this process is writing, past the log.
+    Overhear(usize),
     GiveUp,
     Close,
     Rejoin,
     BeTakenOver,
+    /// The log is cut to this length.
+    Forget(usize),
+    Refill,
 }
 
 impl Protocol {
@@ -111,7 +120,17 @@ impl Protocol {
         participant.join();
         let writing = (incarnation > 0).then_some(Fact::Replaced { member, incarnation });
         let (held, caller) = (BTreeSet::new(), Caller::new(member, incarnation));
-        Process { member, participant, read: 0, writing, joined: None, held, caller }
+        Process {
+            member,
+            participant,
+            read: 0,
+            writing,
+            has_evidence: false,
+            has_frozen: false,
+            joined: None,
+            held,
+            caller,
+        }
     }
 
     fn steps(&self, state: &State, process: &Process) -> Vec<Step> {
@@ -119,7 +138,7 @@ impl Protocol {
         let may_write =
             process.writing.is_none() && participant.is_in_epoch() && ledger.epoch() < self.epochs;
         let mut steps = Vec::new();
-        if let Some((epoch, open)) = &process.joined {
+        if let Some((epoch, open)) = process.joined.as_ref().filter(|_| !participant.has_quit()) {
             steps.extend(
                 open.clone()
                     .filter(|&number| !process.held.contains(&(*epoch, number)))
@@ -132,8 +151,20 @@ impl Protocol {
         steps.extend(
             (0..state.network.len()).filter(|&at| is_ours(&state.network[at])).map(Step::Receive),
         );
-        let closes_this_epoch = |fact: &Fact| matches!(*fact, Fact::Closed { epoch, floor, .. } if (epoch, floor) == (ledger.epoch(), ledger.floor()));
-        let may_freeze = may_write && !participant.is_frozen() && state.freezes < self.freezes;
+        let closes_this_epoch =
+            |fact: &Fact| matches!(*fact, Fact::Closed(epoch, _) if epoch == ledger.epoch());
+        let may_act = may_write && state.freezes < self.freezes;
+        let may_freeze = may_act && !(participant.has_quit() && process.has_evidence);
+        let known = participant.evidence();
+        let is_news = |&at: &usize| {
+            matches!(state.processes[at].writing, Some(Fact::Known(epoch, evidence))
+                if self.asks && epoch == ledger.epoch() && !known.is_settled() && known.merge(evidence) != known)
+        };
+        steps.extend((0..state.processes.len()).filter(is_news).map(Step::Overhear));
+        let is_first = std::ptr::eq(process, &state.processes[0]);
+        if is_first && self.forgets && state.forgotten.is_none() {
+            steps.extend((0..state.log.len()).map(Step::Forget));
+        }
         let oldest = process.joined.as_ref().map_or(0, |(_, open)| open.start);
         let has_dropped =
             matches!(participant.member_state(), MemberState::Failed | MemberState::Fenced);
@@ -143,15 +174,24 @@ impl Protocol {
             (Step::Read, process.read < state.log.len()),
             (Step::Write, process.writing.is_some()),
             (Step::Freeze(u64::MAX), may_freeze),
-            (Step::Freeze(oldest + 1), may_freeze && self.resumes),
-            (Step::VotePoll, may_write && ledger.may_fence() && state.waves < self.waves),
-            (Step::GiveUp, participant.is_frozen() && (process.joined.is_some() || may_call)),
+            (Step::Freeze(oldest + 1), may_freeze && self.asks && known.due <= oldest),
+            (Step::Refuse, may_write && self.asks && participant.may_refuse()),
+            (Step::Tell, may_act && self.asks && !known.is_settled()),
+            (
+                Step::GiveUp,
+                participant.has_quit()
+                    && process.has_frozen
+                    && (process.joined.is_some() || may_call),
+            ),
             (
                 Step::Close,
                 may_write
-                    && ledger.lowest_vote().is_some()
+                    && process.has_evidence
+                    && known.is_troubled()
+                    && known.limit > 0
                     && !state.log.iter().any(closes_this_epoch),
             ),
+            (Step::Refill, is_first && state.forgotten.as_ref().is_some_and(|it| !it.is_empty())),
             (Step::Rejoin, has_dropped && ledger.epoch() < self.epochs),
             (
                 Step::BeTakenOver,
@@ -165,66 +205,66 @@ impl Protocol {
     fn take(&self, state: &mut State, index: usize, step: Step) {
         let process = &mut state.processes[index];
         let (member, epoch) = (process.member, process.participant.ledger().epoch());
-        let floor = process.participant.ledger().floor();
         match step {
             Step::Call => self.call(state, index),
             Step::Hold(number) => {
                 process.held.insert((epoch, number));
+                state.holders.insert((epoch, number, member));
                 process.participant.hold(number, CallDigest::default());
             }
             Step::Receive(at) => {
-                let (from, _, epoch, mut commit_message) = state.network.remove(at);
-                match (self.bug, &mut commit_message) {
-                    (Some(Bug::AnswersLessThanItVoted), CommitMessage::Last { count, .. }) => {
-                        *count = count.saturating_sub(1)
-                    }
-                    (
-                        Some(Bug::AnswerCountsForALaterClose),
-                        CommitMessage::Last { floor: old, .. },
-                    ) => *old = floor,
-                    _ => {}
-                }
+                let (from, _, epoch, commit_message) = state.network.remove(at);
                 process.participant.handle_commit_message(from, epoch, commit_message);
             }
             Step::Read => {
-                let is_fenced = |it: &Participant| it.member_state() == MemberState::Fenced;
-                let was_fenced = is_fenced(&process.participant);
                 let mut fact = state.log[process.read];
-                if let (Some(Bug::VoteCountsForALaterClose), Fact::Frozen { floor: old, .. }) =
-                    (self.bug, &mut fact)
-                {
-                    *old = floor;
+                if let Fact::Known(about, it) = fact {
+                    process.has_evidence |= about == epoch;
+                    fact = if it.limit == 0 { Fact::Closed(about, it) } else { fact };
                 }
                 process.participant.handle_fact(fact);
                 process.read += 1;
-                if is_fenced(&process.participant) && !was_fenced {
-                    state.left_behind.insert(epoch);
-                }
+            }
+            Step::Overhear(writer) => {
+                let fact = state.processes[writer].writing.unwrap();
+                state.processes[index].participant.handle_fact(fact);
             }
             Step::Write => state.log.extend(process.writing.take()),
             Step::Freeze(due) => {
                 state.freezes += 1;
                 let shortfall = u64::from(self.bug == Some(Bug::FreezesLessThanItVoted));
-                let vote = process
-                    .participant
-                    .freeze(due)
-                    .map(|vote| LastVote { count: vote.count.saturating_sub(shortfall), ..vote });
-                process.writing = vote.map(|vote| Fact::Frozen { epoch, floor, vote });
+                process.participant.freeze(due);
+                process.has_frozen = true;
+                let mut known = process.participant.evidence();
+                known.limit = known.limit.saturating_sub(shortfall);
+                process.writing = Some(Fact::Known(epoch, known));
             }
-            Step::VotePoll => {
-                state.waves += 1;
-                process.participant.vote_poll(&self.layout);
+            Step::Refuse => {
+                process.participant.refuse();
+                let mut known = process.participant.evidence();
+                if self.bug == Some(Bug::OneRefusalIsEnough) {
+                    known.refused = [known.first_open(); 2];
+                }
+                process.writing = Some(Fact::Known(epoch, known));
+            }
+            Step::Tell => {
+                state.freezes += 1;
+                process.writing = Some(Fact::Known(epoch, process.participant.evidence()));
             }
             Step::GiveUp => process.participant.fence(),
             // A close that is written late is the same as one that is decided late.
             Step::Close => {
-                if process.participant.may_leave_behind(&self.layout) {
-                    state.closed_in_haste.insert(epoch);
+                let mut known = process.participant.evidence();
+                if self.bug == Some(Bug::CloseCommitsWhatWasVoted) {
+                    known.committed = known.limit;
                 }
-                let remembers = self.bug != Some(Bug::CloseForgetsTheVotePoll);
-                let polled = process.participant.polled().filter(|_| remembers);
-                state.log.push(Fact::Closed { epoch, floor, polled });
+                state.log.push(Fact::Closed(epoch, known));
             }
+            Step::Forget(length) => {
+                state.forgotten = Some(state.log.split_off(length));
+                state.processes.iter_mut().for_each(|it| it.read = it.read.min(length));
+            }
+            Step::Refill => state.log.append(state.forgotten.as_mut().unwrap()),
             Step::Rejoin => process.participant.join(),
             Step::BeTakenOver => {
                 let incarnation = u32::from(self.bug != Some(Bug::NewcomerIsNotAnnounced));
@@ -249,18 +289,16 @@ impl Protocol {
             }
             Admission::Admitted | Admission::Refused => {}
             Admission::OutOfStep => {
-                let vote = process.participant.freeze(u64::MAX);
-                let floor = process.participant.ledger().floor();
-                process.writing = vote.map(|vote| Fact::Frozen { epoch, floor, vote });
-                let is_failed = self.bug == Some(Bug::OutOfStepMeansFailed)
-                    && process.participant.member_state() != MemberState::Fenced;
-                state.calls.failed.extend(is_failed.then_some(nth));
+                let known = process.participant.freeze(u64::MAX);
+                process.has_frozen = true;
+                process.writing = known.map(|it| Fact::Known(epoch, it));
             }
         }
     }
 
     fn follow_outputs(&self, state: &mut State) {
         for process in &mut state.processes {
+            process.has_evidence |= matches!(process.writing, Some(Fact::Known(epoch, _)) if epoch == process.participant.ledger().epoch());
             while let Some(output) = process.participant.poll() {
                 match output {
                     Output::Send(to, epoch, commit_message) if epoch < self.epochs => {
@@ -282,6 +320,8 @@ impl Protocol {
                             state.ok.insert((*epoch, open.start));
                             state.ok_without_result |=
                                 !process.held.contains(&(*epoch, open.start));
+                            state.ok_without_a_member |= (0..self.layout.size())
+                                .any(|it| !state.holders.contains(&(*epoch, open.start, it)));
                             open.start += 1;
                         }
                     }
@@ -295,22 +335,51 @@ impl Protocol {
                         }
                         process.held.clear();
                     }
-                    Output::Resumed => state.has_resumed = true,
-                    Output::Send(..)
-                    | Output::Joined
-                    | Output::Disagrees(..)
-                    | Output::Ended(_) => {}
+                    Output::Ended(_) => (process.has_evidence, process.has_frozen) = (false, false),
+                    Output::Send(..) | Output::Joined | Output::Disagrees(..) => {}
                 }
             }
         }
-        state.network.sort_by_key(|&(from, to, epoch, commit_message)| match commit_message {
-            CommitMessage::Vote(number, _) | CommitMessage::Commit(number) => {
-                (from, to, epoch, 0, number)
-            }
-            CommitMessage::Join(calls) | CommitMessage::Start(calls) => (from, to, epoch, 2, calls),
-            CommitMessage::VotePoll { floor } => (from, to, epoch, 1, floor),
-            CommitMessage::Last { floor, count } => (from, to, epoch, 3 + floor, count),
+        state.network.sort();
+    }
+
+    /// Drops what can never matter again, so that states which differ only in that are one.
+    fn prune(&self, state: &mut State) {
+        let State { processes, network, log, .. } = state;
+        let may_restart = self.takeover && processes.len() == self.layout.size() as usize;
+        let epoch_of = |it: &Process| it.participant.ledger().epoch();
+        let oldest = processes.iter().map(epoch_of).min().unwrap_or(0);
+        if self.forgets && (may_restart || state.forgotten.is_none()) {
+            return;
+        }
+        network.retain(|&(_, to, epoch, message)| {
+            let is_news = |it: &Process| match message {
+                CommitMessage::Propose(count) | CommitMessage::Commit(count) => {
+                    count > it.participant.evidence().committed
+                }
+                CommitMessage::Vote(..) | CommitMessage::Join(..) => !it.participant.has_quit(),
+                _ => true,
+            };
+            let needs = |it: &Process| epoch_of(it) < epoch || epoch_of(it) == epoch && is_news(it);
+            processes.iter().any(|it| it.member == to && needs(it))
         });
+        let is_over = |about| {
+            about < oldest
+                || log.iter().any(|it| matches!(*it, Fact::Closed(epoch, _) if epoch == about))
+        };
+        for process in processes.iter_mut().filter(|_| !self.asks) {
+            process
+                .writing
+                .take_if(|fact| matches!(*fact, Fact::Known(epoch, _) if is_over(epoch)));
+        }
+        let read_by_all = processes.iter().map(|it| it.read).min().unwrap_or(0);
+        let is_kept =
+            |fact: &Fact| may_restart && !matches!(fact, Fact::Known(_, it) if it.limit > 0);
+        let dropped = log.extract_if(..read_by_all, |fact| !is_kept(fact)).count();
+        for process in processes {
+            process.read -= dropped;
+        }
+        state.holders.retain(|&(epoch, ..)| epoch >= oldest);
     }
 
     /// The names of the properties that do not hold.
@@ -335,6 +404,11 @@ impl Model for Protocol {
         let processes = (0..self.layout.size()).map(|member| self.process(member, 0)).collect();
         let mut state = State { processes, ..State::default() };
         self.follow_outputs(&mut state);
+        // The join has no part in settling a call.
+        while let Some(&(_, to, ..)) = state.network.first().filter(|_| self.asks) {
+            self.take(&mut state, to as usize, Step::Receive(0));
+            self.follow_outputs(&mut state);
+        }
         vec![state]
     }
 
@@ -348,6 +422,7 @@ impl Model for Protocol {
         let mut state = state.clone();
         self.take(&mut state, index, step);
         self.follow_outputs(&mut state);
+        self.prune(&mut state);
         Some(state)
     }
 
@@ -362,33 +437,24 @@ impl Model for Protocol {
             Property::<Self>::always("OK only with the result", |_, state| {
                 !state.ok_without_result
             }),
-            Property::<Self>::always("closing early fences nobody", |_, state| {
-                let mut participants = state.processes.iter().map(|process| &process.participant);
-                !participants.any(|each| {
-                    each.ledger().is_decided() && each.is_in_epoch() && each.has_lower_vote()
-                })
-            }),
-            Property::<Self>::always(HEARD, |_, state| {
-                state.left_behind.is_subset(&state.closed_in_haste)
-            }),
-            Property::<Self>::sometimes("a vote poll saves a member", |model, state| {
-                let lowest = |fact: &Fact| match *fact {
-                    Fact::Frozen { vote, .. } => Some(vote.count),
-                    _ => None,
-                };
-                let logged = state.log.iter().filter_map(lowest).min();
-                let is_lower = |fact: &Fact| matches!(*fact, Fact::Closed { polled: heard @ Some(_), .. } if heard < logged);
-                model.waves == 0
-                    || state.closed_in_haste.is_empty() && state.log.iter().any(is_lower)
-            }),
+            Property::<Self>::always(MADE_BY_ALL, |_, state| !state.ok_without_a_member),
+            Property::<Self>::sometimes(
+                "the witnesses settle a call between them",
+                |model, state| {
+                    let is_refused = |it: &Process| it.participant.evidence().refused == [1, 1];
+                    !model.asks || model.layout.size() < 3 || state.processes.iter().any(is_refused)
+                },
+            ),
             Property::<Self>::sometimes("the last call commits", |model, state| {
                 let last = if model.unruly { 1 } else { model.calls };
                 state.ok.contains(&(model.epochs - 1, last))
             }),
-            Property::<Self>::sometimes(
-                "a call fails in an epoch that had gone on",
-                |model, state| !model.resumes || state.has_resumed && !state.failed.is_empty(),
-            ),
+            Property::<Self>::sometimes("an epoch goes on after a timeout", |model, state| {
+                let goes_on = |it: Evidence| it.due > 0 && it.committed > it.due;
+                !model.asks
+                    || model.calls < 2
+                    || state.processes.iter().any(|it| goes_on(it.participant.evidence()))
+            }),
             Property::<Self>::sometimes("a call fails", |_, state| !state.failed.is_empty()),
         ]
     }
@@ -397,4 +463,4 @@ impl Model for Protocol {
 const AGREED: &str = "never both OK and failed";
 const PAIRED: &str = "each caller's n-th call runs with the others' n-th";
 const NTH_AGREED: &str = "no caller's n-th call is OK while another's has failed";
-const HEARD: &str = "only a member that did not answer is left behind the record";
+const MADE_BY_ALL: &str = "OK only if every member has made the call, and has its result";

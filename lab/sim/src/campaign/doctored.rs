@@ -4,7 +4,7 @@ use graywire_engine::{Cause, Event as Seen, FailedRank, GroupId};
 use graywire_judge::{Act, Observation, Problem};
 use graywire_scenario::Target;
 
-use super::{Family, SeedRun, Tally, UNEXPLAINED};
+use super::{Family, SeedRun, Tally, UNEXPLAINED, scenario};
 use crate::workload::Workload;
 
 /// In seed 100 this rank is paused, computes for longer than the deadline, and is rightly named as late.
@@ -53,9 +53,17 @@ fn a_rank_with_a_call_in_flight_is_in_no_gap() {
     assert!(run.misnaming().is_some());
 }
 
-/// In seed 2119 the root is fenced in the catch-up of epoch 0, and the first recorded call fails for it.
-fn fenced_root() -> (SeedRun, usize) {
-    let run = SeedRun::run(Family::Leisurely, 2119).unwrap();
+/// A leisurely seed's run, with one passage of its file replaced.
+fn edited(seed: u64, old: &str, new: &str) -> SeedRun {
+    let file = scenario(Family::Leisurely, seed);
+    assert!(file.contains(old));
+    SeedRun::run_file(Family::Leisurely, seed, &file.replace(old, new)).unwrap()
+}
+
+/// A paused server's ranks are fenced in the catch-up of epoch 0, which commits, and the first recorded call fails for it.
+fn fenced_early() -> (SeedRun, usize) {
+    let pause = |at, target| format!("at = \"{at}us\"\nfor = \"311110us\"\ntarget = \"{target}\"");
+    let run = edited(2119, &pause(1290, "rank0"), &pause(2500, "s1"));
     let fence = Seen::Fenced { group: GroupId::WORLD, epoch: 0 };
     let place = run.recording.observations.iter().position(|it| it.event == fence).unwrap();
     (run, place)
@@ -68,7 +76,7 @@ fn assert_unexplained(verdict: Result<(), String>) {
 #[test]
 fn an_early_fence_explains_no_failure_of_a_later_epoch() {
     let judge = |recoveries| {
-        let (mut run, _) = fenced_root();
+        let (mut run, _) = fenced_early();
         for entry in &mut run.recording.entries {
             let (Act::Called { problem: Problem { id, .. }, .. }
             | Act::Returned { id, .. }
@@ -90,7 +98,7 @@ fn an_early_fence_explains_no_failure_of_a_later_epoch() {
 #[test]
 fn an_early_fence_explains_no_failure_of_another_communicator() {
     let judge = |fenced| {
-        let (mut run, place) = fenced_root();
+        let (mut run, place) = fenced_early();
         let copy = Workload { name: Some("copy".into()), ..Workload::of(&run.scenario) };
         run.beside.push((copy, run.recording.entries.clone()));
         run.groups.insert(run.beside.len(), GroupId(3));
@@ -103,11 +111,11 @@ fn an_early_fence_explains_no_failure_of_another_communicator() {
     assert_unexplained(judge(5));
 }
 
-/// In seed 770 rank 0's link makes all the others late, and nobody is named.
+/// Rank 0's link makes all but the witnesses late, and nobody is named.
 #[test]
 fn a_rank_that_its_own_link_made_late_must_be_named() {
-    let mut run = SeedRun::run(Family::Leisurely, 770).unwrap();
+    let mut run = edited(770, "direction = \"both\"", "direction = \"up\"");
     assert_eq!(run.misnaming(), None);
-    run.scenario.events[0].targets = vec![Target::Rank(3)];
+    run.scenario.events[0].targets = vec![Target::Rank(4)];
     assert!(run.misnaming().is_some());
 }

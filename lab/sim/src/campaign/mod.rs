@@ -8,6 +8,7 @@ mod direct;
 mod doctored;
 mod draw;
 mod family;
+mod fencing;
 mod naming;
 mod ordered;
 mod pairing;
@@ -126,7 +127,11 @@ struct SeedRun {
 
 impl SeedRun {
     fn run(family: Family, seed: u64) -> Result<Self, Box<dyn Error>> {
-        let scenario = Scenario::parse(&scenario(family, seed), &Options::default())?;
+        Self::run_file(family, seed, &scenario(family, seed))
+    }
+
+    fn run_file(family: Family, seed: u64, file: &str) -> Result<Self, Box<dyn Error>> {
+        let scenario = Scenario::parse(file, &Options::default())?;
         let is_unruly = family == Family::Unruly;
         let beside = if is_unruly { Vec::new() } else { draw::side_workloads(&scenario) };
         let mut setup = Setup::new(&scenario, &beside);

@@ -1,12 +1,11 @@
-//! Checks that every failure names somebody who was at fault, and names nobody only if nobody was;
-//! and that nobody is fenced for less than a real loss of touch.
+//! Checks that every failure names somebody who was at fault, and names nobody only if nobody was.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use graywire_engine::{Cause, Event as Seen, FailedRank, GroupId, settling_margin};
-use graywire_scenario::{Cut, Effect, Event, Kind, Link, Process, Target};
+use graywire_scenario::{Effect, Event, Kind, Link, Process, Target};
 use graywire_wire::{Rank, Time, Topology};
 
 use super::SeedRun;
@@ -143,7 +142,8 @@ impl SeedRun {
                 && self.own_stall(*rank, then) < job.deadline / 4
         };
         let called = failure.first_sign - job.deadline;
-        let mut meanwhile = self.in_force(called, failure.closed);
+        // What begins once the reports are written has not held the call up, and cannot be named.
+        let mut meanwhile = self.in_force(called, alarm);
         !late.is_empty()
             && late.iter().all(was_held_up)
             && meanwhile.all(|(event, _)| event.targets == [Target::Store])
@@ -212,29 +212,6 @@ impl SeedRun {
             })
     }
 
-    /// The first rank that was fenced, though it and the store were out of touch for no more than a blink.
-    pub(super) fn needless_fencing(&self) -> Option<String> {
-        let (topology, deadline) = (&self.scenario.fabric.topology, self.scenario.job.deadline);
-        self.recording.observations.iter().find_map(|seen| {
-            let Seen::Fenced { group: GroupId(group), epoch } = seen.event else { return None };
-            let isolates = |event: &Event| {
-                let stopped = event.processes(topology);
-                stopped.contains(&Process::Store)
-                    || event.kind == Kind::Pause && stopped.contains(&Process::Rank(seen.rank))
-                    || event.cut(seen.rank, topology) != Cut::default()
-            };
-            let intervals = self.in_force(seen.at - deadline, seen.at);
-            let intervals = intervals.filter(|(event, _)| isolates(event));
-            let isolated: Duration = intervals.map(|(_, it)| it.end.min(seen.at) - it.start).sum();
-            (isolated < settling_margin(deadline) / 10).then(|| {
-                let rank = seen.rank;
-                format!(
-                    "rank {rank} was needlessly fenced in epoch {epoch} of communicator {group:x}"
-                )
-            })
-        })
-    }
-
     /// The rank that makes another call than the rest.
     fn odd_one(&self) -> Option<Rank> {
         let mut workloads = self.beside.iter().map(|(workload, _)| workload);
@@ -260,7 +237,11 @@ impl SeedRun {
     }
 
     /// The events that were in force at some time `from` `until`, each with that whole interval.
-    fn in_force(&self, from: Time, until: Time) -> impl Iterator<Item = (&Event, Range<Time>)> {
+    pub(super) fn in_force(
+        &self,
+        from: Time,
+        until: Time,
+    ) -> impl Iterator<Item = (&Event, Range<Time>)> {
         let changes = &self.recording.changes;
         let onsets = changes.iter().enumerate().filter(move |(_, it)| it.on && it.at <= until);
         onsets.filter_map(move |(index, onset)| {

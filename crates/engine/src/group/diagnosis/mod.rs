@@ -1,8 +1,8 @@
-//! Decides whom a failure's error names. It is a fold of the job's log, so every member names the same rank.
+//! Decides whom a failure's error names. It is a fold of the job's log, and the close carries its writer's to every member.
 //!
 //! While a call is overdue, the [`ProgressProbe`] and the [`SelfTest`] measure who is stalling it. Shortly
 //! *before* its alarm, members write the worst that they have seen in the last deadline to the log, where
-//! [`reports`] weighs it. A report ends nothing, and a close waits for none: it names whom the log then shows.
+//! [`reports`] weighs it. A report ends nothing, and a close waits for none: it names whom its writer has read of.
 
 mod intervals;
 mod mismatch;
@@ -12,7 +12,7 @@ mod self_test;
 
 use std::time::Duration;
 
-use graywire_wire::Time;
+use graywire_wire::{Rank, Time};
 
 use self::intervals::OVERDUE_FRACTION;
 pub(crate) use self::intervals::tick;
@@ -29,6 +29,10 @@ use crate::entry::{FaultReport, LogEntry, LogRecord, Report, Stall, StallKind};
 #[derive(Default)]
 pub(super) struct Diagnosis {
     pub probe: ProgressProbe,
+    /// The first report that this member has made or read. It goes with all evidence that it passes on.
+    pub first_report: Option<(Rank, FaultReport)>,
+    /// When it last heard from the store, or from a decider beyond its server.
+    pub heard_at: Time,
     /// A cause that needs no more evidence.
     certain: Option<Cause>,
     mismatch: Option<Mismatch>,
@@ -39,6 +43,10 @@ pub(super) struct Diagnosis {
     /// When this member read the round's first report.
     round_at: Option<Time>,
     reports: Reports,
+    /// The last round's, if that was for an alarm that is about to come, while this one has hardly begun.
+    earlier: Option<Reports>,
+    /// How long before an alarm a round begins.
+    lead: Duration,
     /// The last rounds in which this member wrote its stalls, and a reply.
     reported: u32,
     replied: u32,
@@ -49,37 +57,35 @@ pub(super) struct Diagnosis {
 impl Diagnosis {
     /// Takes an entry that is about this epoch.
     pub fn read(&mut self, now: Time, entry: &LogEntry, membership: &Membership) {
-        let name = |rank| membership.culprit(rank);
         let (by, record) = match *entry {
-            LogEntry::Exited { rank, .. } => return self.conclude(Cause::Exited(name(rank))),
-            LogEntry::Replaced { rank, .. } => return self.conclude(Cause::Restarted(name(rank))),
+            LogEntry::Exited { rank, .. } => {
+                return self.note(rank, FaultReport::Exited, membership);
+            }
+            LogEntry::Replaced { rank, .. } => {
+                return self.note(rank, FaultReport::Restarted, membership);
+            }
             LogEntry::LogRecord { by, ref log_record, .. } => (by, log_record),
         };
         match *record {
-            LogRecord::Freeze { ref report, .. } => match report.clone() {
-                None => self.reports.note_freeze(),
-                Some(FaultReport::Abandoned) => self.conclude(Cause::Abandoned(name(by))),
-                Some(FaultReport::OutOfStep) => self.conclude(Cause::OutOfStep(name(by))),
-                Some(FaultReport::Unacknowledged) => self.conclude(Cause::Unacknowledged(name(by))),
-                Some(FaultReport::Invalid(problem)) => {
-                    self.conclude(Cause::Invalid(name(by), problem))
-                }
-                Some(FaultReport::Disagrees { number, with }) => {
-                    let (parties, calls) = ([by, with], Default::default());
-                    self.mismatch.get_or_insert(Mismatch { number, parties, calls });
-                }
-            },
+            LogRecord::Known { report: None, .. } => {
+                self.earlier.iter_mut().chain([&mut self.reports]).for_each(Reports::note_freeze)
+            }
+            LogRecord::Known { report: Some((rank, ref report)), .. } => {
+                self.note(rank, report.clone(), membership)
+            }
             LogRecord::ReportCall { signature, ref call } => {
                 self.mismatch
                     .iter_mut()
                     .for_each(|it| _ = it.calls.insert(by, (signature, call.clone())));
                 if by == membership.rank_of(membership.me) {
-                    self.described_at = Some(now);
+                    self.described_at = Some(self.described_at.map_or(now, |at| at.min(now)));
                 }
             }
             LogRecord::Report(report) if report.round >= self.round => {
                 if report.round > self.round {
-                    (self.round, self.reports) = (report.round, Reports::default());
+                    let is_recent = self.round_at.is_some_and(|at| now <= at + 2 * self.lead);
+                    self.earlier = Some(std::mem::take(&mut self.reports)).filter(|_| is_recent);
+                    self.round = report.round;
                     (self.round_at, self.review_at) = (Some(now), Some(now));
                 }
                 self.reports.add(by, report);
@@ -88,7 +94,23 @@ impl Diagnosis {
         }
     }
 
-    fn conclude(&mut self, cause: Cause) {
+    /// Takes a reason for ending the epoch, which `rank` gave or was.
+    pub fn note(&mut self, rank: Rank, report: FaultReport, membership: &Membership) {
+        self.first_report.get_or_insert_with(|| (rank, report.clone()));
+        let who = membership.culprit(rank);
+        let cause = match report {
+            FaultReport::Exited => Cause::Exited(who),
+            FaultReport::Restarted => Cause::Restarted(who),
+            FaultReport::Abandoned => Cause::Abandoned(who),
+            FaultReport::OutOfStep => Cause::OutOfStep(who),
+            FaultReport::Unacknowledged => Cause::Unacknowledged(who),
+            FaultReport::Invalid(problem) => Cause::Invalid(who, problem),
+            FaultReport::Disagrees { number, with } => {
+                let (parties, calls) = ([rank, with], Default::default());
+                self.mismatch.get_or_insert(Mismatch { number, parties, calls });
+                return;
+            }
+        };
         self.certain.get_or_insert(cause);
     }
 
@@ -117,7 +139,7 @@ impl Diagnosis {
         (mismatch.and_then(|it| it.cause(membership)))
             .or_else(|| self.certain.clone())
             .or_else(|| mismatch.map(|it| Cause::SizeMismatch(membership.culprit(it.parties[1]))))
-            .or_else(|| self.reports.cause(membership))
+            .or_else(|| self.earlier.as_ref().unwrap_or(&self.reports).cause(membership))
             .unwrap_or(Cause::Deadline)
     }
 
@@ -138,7 +160,7 @@ impl Diagnosis {
         }
     }
 
-    /// Writes what the log needs of this member. No entry of these depends on the ledger's floor.
+    /// Writes what the log needs of this member.
     pub fn advance(
         &mut self,
         deadline: Duration,
@@ -149,6 +171,8 @@ impl Diagnosis {
     ) {
         let (now, membership) = (context.effects.now, context.membership);
         let (window, me) = (now - deadline..now, membership.rank_of(membership.me));
+        self.lead = settling_margin(deadline) / 2;
+        self.earlier.take_if(|_| self.round_at.is_some_and(|at| at + self.lead / 2 <= now));
         // A communicator within one server uses no NIC.
         let is_alone = membership.layout.servers() == 1;
         let worst = |stalls: &mut dyn Iterator<Item = Stall>, least| {
@@ -169,7 +193,7 @@ impl Diagnosis {
             });
             self.probe.answer(idle, slightest(), calls, context);
         }
-        let mut append = |record| context.append(0, record);
+        let mut append = |record| context.append(record);
         let opens = self.opens_at(calls, slots, membership) <= now;
         let turn = self.review_at.take_if(|at| *at + slots.stagger(membership.me) <= now);
         if opens || turn.is_some() && self.reported < self.round && !self.reports.is_full() {
@@ -181,7 +205,9 @@ impl Diagnosis {
                 append(LogRecord::Report(Report { round, is_reply: false, local, peer }));
             }
         }
-        if self.replied < self.round && self.reports.wants_reply(me) {
+        // A reply shows that its writer can hear, so its own report is not enough to prompt one.
+        let can_hear = self.round_at.is_some_and(|at| at <= self.heard_at);
+        if can_hear && self.replied < self.round && self.reports.wants_reply(me) {
             self.replied = self.round;
             let (round, local) = (self.round, slightest());
             append(LogRecord::Report(Report { round, is_reply: true, local, peer: None }));

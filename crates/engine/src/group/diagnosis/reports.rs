@@ -50,7 +50,12 @@ impl Reports {
         if report.is_reply {
             self.replies.insert(by, report.local);
         } else {
-            self.stalls.extend(report.local.into_iter().chain(report.peer).map(|it| (by, it)));
+            // A report may come both from its writer and from the store.
+            for stall in report.local.into_iter().chain(report.peer).map(|it| (by, it)) {
+                if !self.is_full() && !self.stalls.contains(&stall) {
+                    self.stalls.push(stall);
+                }
+            }
         }
     }
 

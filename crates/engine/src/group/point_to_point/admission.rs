@@ -8,7 +8,7 @@ use graywire_wire::{Rank, Time};
 use super::PointToPoint;
 use super::transfer::{Departure, Transfer};
 use crate::effects::Effects;
-use crate::entry::{LogEntry, LogRecord};
+use crate::entry::{FaultReport, LogEntry, LogRecord};
 use crate::group::Group;
 use crate::group::membership::SendContext;
 use crate::message::{Message, MessageKind};
@@ -103,8 +103,9 @@ impl Group {
                 (rank, Cause::Restarted(name(rank)), false, Some(self.epoch.number + 1))
             }
             LogEntry::LogRecord {
-                log_record: LogRecord::Freeze { report: Some(_), .. }, ..
-            } => {
+                log_record: LogRecord::Known { report: Some((_, ref report)), .. },
+                ..
+            } if !matches!(report, FaultReport::Exited | FaultReport::Restarted) => {
                 return self.point_to_point.is_disturbed = true;
             }
             LogEntry::LogRecord { .. } => return,

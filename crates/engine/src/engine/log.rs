@@ -1,0 +1,124 @@
+//! The engine's side of the job's log: entries come from the store, or from a peer if that is too slow.
+
+use bytes::Bytes;
+use graywire_wire::{Rank, Time};
+
+use super::Engine;
+use crate::entry::{LogEntry, LogRecord};
+use crate::group::store_patience;
+use crate::message::Purpose;
+use crate::processes::ProcessStage;
+use crate::{Append, GroupId};
+
+impl Engine {
+    /// Takes the next entry of the job's log. A forged one is ignored.
+    ///
+    /// No outcome depends on the store's memory: entries may be missing or repeated, and other ranks may have
+    /// them in another order. But the job recovers only once every rank has had every entry that any has read.
+    pub fn handle_entry(&mut self, now: Time, value: &[u8]) {
+        self.effects.now = now;
+        if let Some(entry) = self.open_entry(value) {
+            self.unconfirmed.confirm(&entry);
+            self.apply(entry);
+        }
+    }
+
+    /// The next entry for the log. The driver must retry it until the store has it.
+    pub fn poll_append(&mut self) -> Option<Append> {
+        let entry = self.effects.entries.pop_front()?;
+        let append = entry.seal(&self.config.key);
+        let patience = store_patience(Some(self.self_test.deadline()).filter(|it| !it.is_zero()));
+        // The deciders have had this at once, and may close before they have read what led to it.
+        if let LogEntry::LogRecord { log_record: LogRecord::Known { .. }, .. } = entry {
+            self.unconfirmed.hurry_reports(self.effects.now);
+        }
+        match entry {
+            LogEntry::Exited { .. } => self.unconfirmed.add(self.effects.now, patience, entry),
+            LogEntry::LogRecord { .. } => {
+                self.unconfirmed.add(self.effects.now, patience / 2, entry)
+            }
+            // Nobody would listen to a process that the log has not announced.
+            LogEntry::Replaced { .. } => {}
+        }
+        Some(append)
+    }
+
+    /// Takes the entries that peers have `told`, and passes on those of this rank's that are overdue.
+    pub(super) fn bypass_store(&mut self, told: Vec<(Rank, Purpose, Bytes)>) {
+        for (from, purpose, value) in told {
+            match self.open_entry(&value) {
+                Some(entry @ LogEntry::Exited { .. }) => self.apply(entry),
+                Some(entry @ LogEntry::LogRecord { group: id, .. }) => {
+                    let Some(group) = self.groups.fetch(id, &mut self.effects) else {
+                        // It may be opened before the store is back.
+                        if purpose == Purpose::Tell {
+                            self.groups.record(entry);
+                        }
+                        continue;
+                    };
+                    if group.handle_told(from, purpose, &entry, &mut self.effects) {
+                        self.links.cancel(id, group.epoch(), &mut self.effects);
+                    }
+                }
+                Some(LogEntry::Replaced { .. }) | None => {}
+            }
+        }
+        for entry in self.unconfirmed.take_overdue(self.effects.now) {
+            let is_exit = matches!(entry, LogEntry::Exited { .. });
+            let id =
+                if let LogEntry::LogRecord { group, .. } = entry { group } else { GroupId::WORLD };
+            if is_exit {
+                self.apply(entry.clone());
+            }
+            let Some(group) = self.groups.fetch(id, &mut self.effects) else { continue };
+            match is_exit {
+                true => group.tell_all(&entry, &mut self.effects),
+                false => group.handle_overdue(&entry, &mut self.effects),
+            }
+        }
+    }
+
+    fn open_entry(&self, value: &[u8]) -> Option<LogEntry> {
+        LogEntry::open(value, &self.config.key, self.config.layout().size())
+    }
+
+    fn apply(&mut self, entry: LogEntry) {
+        if !self.track_process(&entry) {
+            return;
+        }
+        match entry {
+            LogEntry::LogRecord { group, .. } => _ = self.groups.fetch(group, &mut self.effects),
+            _ => self.groups.activate_held(),
+        }
+        for (&id, group) in &mut self.groups.active {
+            let epoch = group.epoch();
+            group.handle_entry(&entry, &mut self.effects);
+            if group.epoch() != epoch {
+                self.links.cancel(id, group.epoch(), &mut self.effects);
+            }
+        }
+        self.groups.record(entry);
+    }
+
+    /// Follows an exit or a replacement. `false` if the entry is out of date, and must be ignored.
+    fn track_process(&mut self, entry: &LogEntry) -> bool {
+        let (rank, incarnation, has_exited) = match *entry {
+            LogEntry::Exited { rank, incarnation, .. } => (rank, incarnation, true),
+            LogEntry::Replaced { rank, incarnation } => (rank, incarnation, false),
+            LogEntry::LogRecord { .. } => return true,
+        };
+        if !self.processes.read(rank, ProcessStage { incarnation, has_exited }) {
+            return false;
+        }
+        self.self_test.forget(self.effects.now, rank);
+        match (rank == self.config.rank, has_exited) {
+            (true, true) => {}
+            (true, false) => {
+                self.links.multipath.handle_replacement(self.effects.now, rank, incarnation)
+            }
+            (false, true) => self.links.handle_exit(rank, None, &mut self.effects),
+            (false, false) => self.links.handle_exit(rank, Some(incarnation), &mut self.effects),
+        }
+        true
+    }
+}

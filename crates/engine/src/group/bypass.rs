@@ -1,0 +1,211 @@
+//! Ends an epoch without the store, when that is slow, lost or out of reach.
+//!
+//! Evidence is as good from a peer as from the log, so members send theirs to the three *deciders*, the root
+//! and the witnesses, who answer with what they know. A decider that has left the epoch answers with its close.
+//!
+//! What the store adds is that all take the *same* close, and so give the same cause. If none comes from it in
+//! time, a decider proposes one, which takes effect once a decider on another server seconds it. Each stands by
+//! one cause only, and so two of three never carry two. Whoever learns of a close by this way tells every member.
+
+use bytes::Bytes;
+use graywire_plan::Member;
+use graywire_wire::{Rank, Time};
+
+use super::Group;
+use super::timing::store_patience;
+use crate::Cause;
+use crate::effects::Effects;
+use crate::entry::{Close, LogEntry, LogRecord};
+use crate::message::{MessageKind, Purpose};
+
+/// How often a member asks the deciders again, each time after twice as long.
+const MOST_QUESTIONS: u32 = 6;
+
+#[derive(Default)]
+pub(super) struct Bypass {
+    /// When a decider beyond this member's server last told it anything.
+    pub heard_at: Option<Time>,
+    asked_at: Time,
+    questions: u32,
+    has_proposed: bool,
+    /// The cause that this member has proposed or seconded.
+    cause: Option<Cause>,
+}
+
+impl Bypass {
+    /// Notes that nothing is left to settle.
+    pub fn rest(&mut self) {
+        self.questions = 0;
+    }
+}
+
+impl Group {
+    /// Takes one of this member's own entries, which the store has not shown in time.
+    pub fn handle_overdue(&mut self, entry: &LogEntry, effects: &mut Effects) {
+        if let LogEntry::LogRecord { epoch, log_record, .. } = entry
+            && *epoch == self.epoch.number
+            && !matches!(log_record, LogRecord::Close(_))
+        {
+            self.tell(self.deciders(), Purpose::Ask, entry, effects);
+            self.read(entry, false, effects);
+        }
+    }
+
+    /// Takes an entry that has come straight from a peer. Says whether it ended an epoch.
+    pub fn handle_told(
+        &mut self,
+        from: Rank,
+        purpose: Purpose,
+        entry: &LogEntry,
+        effects: &mut Effects,
+    ) -> bool {
+        let (Some(from), &LogEntry::LogRecord { epoch, ref log_record, .. }) =
+            (self.membership.member_of(from), entry)
+        else {
+            return false;
+        };
+        let is_current = epoch == self.epoch.number;
+        if self.is_apart_from(from) {
+            self.epoch.bypass.heard_at = Some(effects.now);
+            self.epoch.diagnosis.heard_at = effects.now;
+        }
+        match (purpose, log_record) {
+            (Purpose::Propose, LogRecord::Close(close)) if is_current => {
+                if self.is_apart_from(from) && self.stands_by(&close.cause) {
+                    self.spread(close.clone(), effects);
+                }
+                return epoch != self.epoch.number;
+            }
+            (Purpose::Propose, _) => {}
+            (_, LogRecord::Close(close)) if is_current && self.is_decider() => {
+                self.spread(close.clone(), effects)
+            }
+            _ => self.read(entry, false, effects),
+        }
+        if purpose != Purpose::Tell {
+            self.answer(from, epoch, effects);
+        }
+        is_current && epoch != self.epoch.number
+    }
+
+    /// Sends an entry to every member that is not known to be gone.
+    pub fn tell_all(&self, entry: &LogEntry, effects: &mut Effects) {
+        self.tell(self.running(), Purpose::Tell, entry, effects);
+    }
+
+    /// Asks again, or proposes a close, if it is time to.
+    pub(super) fn bypass(&mut self, effects: &mut Effects) {
+        let now = effects.now;
+        if self.ask_at() <= now {
+            self.epoch.bypass.asked_at = now;
+            self.epoch.bypass.questions += 1;
+            self.tell_deciders(Purpose::Ask, self.knowledge(), effects);
+        }
+        if self.propose_at() <= now {
+            self.epoch.bypass.has_proposed = true;
+            let written = self.epoch.termination.close.clone();
+            let close = written.unwrap_or_else(|| self.closing());
+            self.epoch.bypass.cause = Some(close.cause.clone());
+            if self.is_last_decider() {
+                return self.spread(close, effects);
+            }
+            self.tell_deciders(Purpose::Propose, LogRecord::Close(close), effects);
+        }
+    }
+
+    /// When [`bypass`](Self::bypass) next has something to do.
+    pub(super) fn bypass_at(&self) -> Time {
+        self.ask_at().min(self.propose_at())
+    }
+
+    pub(super) fn tell_deciders(&self, purpose: Purpose, record: LogRecord, effects: &mut Effects) {
+        let entry = self.membership.entry(self.epoch.number, record);
+        self.tell(self.deciders(), purpose, &entry, effects);
+    }
+
+    fn tell(
+        &self,
+        members: impl IntoIterator<Item = Member>,
+        purpose: Purpose,
+        entry: &LogEntry,
+        effects: &mut Effects,
+    ) {
+        let body = Bytes::from(entry.seal(&self.resources.key).value);
+        for to in members.into_iter().filter(|&it| it != self.membership.me) {
+            self.context(effects).send(to, MessageKind::Entry(purpose), body.clone());
+        }
+    }
+
+    /// Those that are not known to be gone. Of two members, the second stands in for the witnesses.
+    fn deciders(&self) -> impl Iterator<Item = Member> {
+        let deciders =
+            [0].into_iter().chain(self.participant.tree().seconds(self.membership.size()));
+        deciders.filter(|&member| !self.participant.ledger().is_gone(member))
+    }
+
+    fn is_last_decider(&self) -> bool {
+        self.deciders().all(|member| member == self.membership.me)
+    }
+
+    fn running(&self) -> impl Iterator<Item = Member> {
+        (0..self.membership.size()).filter(|&member| !self.participant.ledger().is_gone(member))
+    }
+
+    fn answer(&self, to: Member, epoch: u32, effects: &mut Effects) {
+        let record = match self.causes.close_of(epoch) {
+            Some(close) => LogRecord::Close(close.clone()),
+            None if epoch == self.epoch.number => self.knowledge(),
+            None => return,
+        };
+        self.tell([to], Purpose::Tell, &self.membership.entry(epoch, record), effects);
+    }
+
+    /// Applies a close that the log may lack, writes it there, and tells every member.
+    fn spread(&mut self, close: Close, effects: &mut Effects) {
+        let members = Vec::from_iter(self.running());
+        let entry = self.membership.entry(self.epoch.number, LogRecord::Close(close));
+        effects.entries.push_back(entry.clone());
+        self.read(&entry, false, effects);
+        // What is sent in an epoch's name is cancelled at its end, so this goes in the next one's.
+        self.tell(members, Purpose::Tell, &entry, effects);
+    }
+
+    fn stands_by(&mut self, cause: &Cause) -> bool {
+        self.epoch.bypass.cause.get_or_insert_with(|| cause.clone()) == cause
+    }
+
+    /// Whether to hear from this member shows that the two are not cut off from the rest together.
+    fn is_apart_from(&self, member: Member) -> bool {
+        !self.membership.is_local(member) || self.membership.layout.servers() == 1
+    }
+
+    /// A member that has written nothing has no need to ask before its own alarm.
+    fn ask_at(&self) -> Time {
+        let (termination, bypass) = (&self.epoch.termination, &self.epoch.bypass);
+        let Some(at) = termination.unsettled_at.filter(|_| bypass.questions < MOST_QUESTIONS)
+        else {
+            return Time::NEVER;
+        };
+        let is_involved = termination.has_written || self.is_decider();
+        let from = if is_involved { at } else { at.max(self.alarm_at()) };
+        from.max(bypass.asked_at)
+            + store_patience(termination.deadline) / 2 * (1 << bypass.questions)
+    }
+
+    /// The deciders take turns, each leaving time for the last one's proposal to come. One that has been
+    /// cut off first hears what the others know.
+    fn propose_at(&self) -> Time {
+        let bypass = &self.epoch.bypass;
+        let Some(troubled_at) = self.epoch.termination.troubled_at else { return Time::NEVER };
+        let turn = self.deciders().position(|member| member == self.membership.me);
+        let is_in_touch = bypass.heard_at >= Some(troubled_at) || self.is_last_decider();
+        let Some(turn) = turn.filter(|_| is_in_touch && !bypass.has_proposed) else {
+            return Time::NEVER;
+        };
+        let patience = store_patience(self.epoch.termination.deadline);
+        let at = self.ripe_at(self.first_read_at().unwrap_or(troubled_at)) + patience;
+        // A store that is slow must not use up the margin.
+        at.min(self.alarm_at().max(troubled_at) + 2 * patience).max(self.ripe_at(troubled_at))
+            + patience / 2 * turn as u32
+    }
+}

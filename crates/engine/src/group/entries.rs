@@ -1,0 +1,81 @@
+//! Reads the entries of the job's log that concern one communicator.
+
+use super::Group;
+use crate::effects::Effects;
+use crate::entry::{Close, LogEntry, LogRecord};
+use crate::outcome::{Evidence, Fact};
+
+impl Group {
+    /// Takes an entry from the store.
+    pub fn handle_entry(&mut self, entry: &LogEntry, effects: &mut Effects) {
+        self.read(entry, true, effects);
+    }
+
+    /// Takes an entry, in whatever order they come, and however often.
+    pub(super) fn read(&mut self, entry: &LogEntry, is_logged: bool, effects: &mut Effects) {
+        let (number, roster) = (self.epoch.number, self.participant.ledger().roster());
+        let member_of = |rank| self.membership.member_of(rank);
+        let mut close = None;
+        let fact = match *entry {
+            LogEntry::Exited { rank, .. } | LogEntry::Replaced { rank, .. }
+                if member_of(rank).is_none() =>
+            {
+                return;
+            }
+            LogEntry::Exited { rank, .. } => member_of(rank).map(Fact::Exited),
+            LogEntry::Replaced { rank, incarnation } => {
+                member_of(rank).map(|member| Fact::Replaced { member, incarnation })
+            }
+            LogEntry::LogRecord { group, epoch, .. }
+                if group != self.membership.id || epoch < number =>
+            {
+                return;
+            }
+            // This epoch's close is late or lost, so it may have to be closed again.
+            LogEntry::LogRecord { epoch, .. } if epoch > number => {
+                self.premature_entries.push((entry.clone(), is_logged));
+                self.participant.handle_fact(Fact::Known(number, Evidence::trouble(roster)));
+                return self.observe(effects.now);
+            }
+            LogEntry::LogRecord { by, ref log_record, .. } => match *log_record {
+                LogRecord::Known { evidence, earlier_calls, .. } => {
+                    self.epoch.earlier_calls = self.epoch.earlier_calls.or(earlier_calls);
+                    if let Some(by) = member_of(by).filter(|_| is_logged) {
+                        self.epoch.termination.read(effects.now, by, roster, evidence);
+                    }
+                    // A join that will never commit leaves nothing for a close to add.
+                    Some(match evidence.limit == 0 && is_logged {
+                        true => Fact::Closed(number, evidence),
+                        false => Fact::Known(number, evidence),
+                    })
+                }
+                LogRecord::Close(ref it) => {
+                    close = Some(it.clone());
+                    Some(Fact::Closed(number, it.evidence))
+                }
+                LogRecord::ReportCall { .. } | LogRecord::Report(_) => None,
+            },
+        };
+        self.read_for_streams(entry, effects);
+        if is_logged {
+            self.epoch.diagnosis.heard_at = effects.now;
+        }
+        self.epoch.diagnosis.read(effects.now, entry, &self.membership);
+        let Some(fact) = fact else { return };
+        let own = self.closing();
+        self.participant.handle_fact(fact);
+        if self.participant.ledger().epoch() != number {
+            let evidence = if let Fact::Closed(_, it) = fact { it } else { own.evidence };
+            self.causes.add(close.unwrap_or(Close { evidence, ..own }));
+        }
+        self.follow_outcome(effects);
+        self.observe(effects.now);
+    }
+
+    /// Reads again the entries that came before their epoch.
+    pub(super) fn read_premature(&mut self, effects: &mut Effects) {
+        for (entry, is_logged) in std::mem::take(&mut self.premature_entries) {
+            self.read(&entry, is_logged, effects);
+        }
+    }
+}

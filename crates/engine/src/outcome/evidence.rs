@@ -1,0 +1,70 @@
+//! What is known of an epoch's outcomes. Every part of it is true for good, so any two members' evidence
+//! can be merged, in any order and as often as it arrives: it is a join-semilattice, as a CRDT's state is.
+
+use serde::{Deserialize, Serialize};
+
+/// What some members have done in one epoch, or have promised never to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Evidence {
+    /// Whose it is: [`Ledger::roster`](super::Ledger::roster).
+    pub roster: u64,
+    /// The numbers below this have committed.
+    pub committed: u64,
+    /// Every member has voted for the numbers below this, so a witness may commit them.
+    pub proposed: u64,
+    /// The numbers from this on will never commit. `u64::MAX` until somebody has promised that.
+    pub limit: u64,
+    /// The last number that each witness has promised not to be the first to commit, or 0.
+    pub refused: [u64; 2],
+    /// The numbers below this need their outcome now. `u64::MAX` if the epoch has to end.
+    pub due: u64,
+}
+
+impl Evidence {
+    /// Says nothing.
+    pub fn none(roster: u64) -> Self {
+        Self { roster, committed: 0, proposed: 0, limit: u64::MAX, refused: [0; 2], due: 0 }
+    }
+
+    /// Says only that the epoch has to end.
+    pub fn trouble(roster: u64) -> Self {
+        Self { due: u64::MAX, ..Self::none(roster) }
+    }
+
+    /// Whether the epoch has to end.
+    pub fn is_troubled(&self) -> bool {
+        self.due == u64::MAX
+    }
+
+    /// The first collective that is not known to have committed. The join needs no outcome.
+    pub fn first_open(&self) -> u64 {
+        self.committed.max(1)
+    }
+
+    /// Whether it gives the outcome of every collective that needs one.
+    pub fn is_settled(&self) -> bool {
+        self.first_open() >= self.due.min(self.limit)
+    }
+
+    /// All that follows from the two together. Another roster's evidence proves nothing about this one's
+    /// votes, and shows only that the members disagree on who they are.
+    #[must_use]
+    pub fn merge(self, other: Self) -> Self {
+        let other = if other.roster == self.roster { other } else { Self::trouble(self.roster) };
+        let committed = self.committed.max(other.committed);
+        let refused = [0, 1].map(|witness| self.refused[witness].max(other.refused[witness]));
+        let refused = refused.map(|number| if number < committed { 0 } else { number });
+        let mut limit = self.limit.min(other.limit);
+        if refused[0] == refused[1] && refused[0] > 0 {
+            limit = limit.min(refused[0]);
+        }
+        Self {
+            roster: self.roster,
+            committed,
+            proposed: self.proposed.max(other.proposed).max(committed),
+            limit,
+            refused,
+            due: if limit == u64::MAX { self.due.max(other.due) } else { u64::MAX },
+        }
+    }
+}
