@@ -29,6 +29,8 @@ mod watched;
 
 pub use daemon::{Config, DEFAULT_PORT, run};
 pub use linux::colours::MAX_PORTS;
+#[doc(hidden)]
+pub use linux::netlink::exercise as exercise_netlink;
 pub use message::{Address, Card, Counts, Message, Query, Report, Response, Submission, read_key};
 pub use port::{Colouring, Device, Evidence, Liveness, Port, PortConfig, Sent, TICK};
 pub use submission::submit;

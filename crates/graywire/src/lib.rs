@@ -62,6 +62,14 @@ pub use graywire_transport::Recovery;
 pub use graywire_wire::{Key, Rank, Time};
 pub use half::{bf16, f16};
 
+/// The ways in, for `lab/fuzz`, to parsers that are private.
+#[doc(hidden)]
+pub mod fuzz {
+    pub use crate::doctor::measure::exercise as doctor;
+    pub use crate::watch::handshake::exercise as liveness;
+    pub use crate::watch::neighbours::exercise as offer;
+}
+
 /// Has the guide's example compiled with the tests.
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/library.md")]

@@ -41,4 +41,6 @@ pub use client::Client;
 pub use embedded::{Census, Options, Server};
 pub use error::{Error, MAX_ENTRY_BYTES};
 pub use etcd::Credentials;
+#[doc(hidden)]
+pub use etcd::exercise as exercise_etcd;
 pub use history::Notice;

@@ -19,6 +19,11 @@ mod tape;
 pub use agent::agent;
 use forge::KEY;
 pub use graywire::connections::exercise as session;
+pub use graywire_agent::exercise_netlink as netlink;
+pub use graywire_store::exercise_etcd as etcd;
 pub use job::{insider, stranger};
-pub use parsers::{control, datagram, history, partial, scenario, settings};
+pub use parsers::{
+    control, datagram, doctor, flight, history, liveness, offer, partial, report, scenario, scrape,
+    settings,
+};
 pub use store::store;

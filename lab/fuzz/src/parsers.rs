@@ -19,7 +19,7 @@ pub fn datagram(input: &[u8]) {
     for (envelope, frames) in input.chunks(64).chain([input]).filter_map(Envelope::open) {
         gaps.admit(&envelope, frames.clone().count() as u32);
         for mut bytes in frames.map(<[u8]>::to_vec) {
-            let is_sound = forge::checksum(&mut bytes).is_some();
+            let is_sound = forge::checksum(&mut bytes).is_some() || bytes == frame::MINI_PROBE;
             let train = frame::train(&bytes);
             frame::mark_congested(&mut bytes);
             assert_eq!(Frame::parse(&bytes).is_some(), is_sound);
@@ -111,5 +111,43 @@ pub fn settings(input: &[u8]) {
     let lookup = |name: &str| Some(pairs().find(|pair| pair.0 == name)?.1.into());
     if let Ok(settings) = Settings::from_lookup(lookup) {
         settings.to_env();
+    }
+}
+
+/// A request to a metrics port. It is judged by its first 8 KB at the latest.
+pub fn scrape(input: &[u8]) {
+    use graywire_exporter::Request;
+    Request::parse(input);
+    let endless = Vec::from_iter(input.iter().chain(b"A").copied().cycle().take(8 << 10));
+    assert_ne!(Request::parse(&endless), Request::Incomplete);
+}
+
+/// A stranger's side of a liveness connection.
+pub fn liveness(input: &[u8]) {
+    let _ = graywire::fuzz::liveness(input);
+}
+
+/// A neighbour's offer of shared memory.
+pub fn offer(input: &[u8]) {
+    let _ = graywire::fuzz::offer(input);
+}
+
+/// Datagrams for `graywire doctor`.
+pub fn doctor(input: &[u8]) {
+    let _ = graywire::fuzz::doctor(input);
+}
+
+/// A report's file, drawn as a page.
+pub fn report(input: &[u8]) {
+    if let Ok(report) = serde_json::from_slice(input) {
+        assert!(!graywire_console::page::html(&report).contains("<hostile"));
+        assert!(!graywire_console::page::svg(&report).contains("<hostile"));
+    }
+}
+
+/// A flight record, made into a trace.
+pub fn flight(input: &[u8]) {
+    if let Ok(record) = serde_json::from_slice(input) {
+        graywire_console::trace::merge(&[record]);
     }
 }

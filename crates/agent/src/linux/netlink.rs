@@ -82,21 +82,7 @@ impl Netlink {
     pub fn statistics(&mut self, index: u32) -> Option<Statistics> {
         self.send(libc::RTM_GETSTATS, 0, &[0, index, 1 << (IFLA_STATS_LINK_64 - 1)]).ok()?;
         let length = (&self.requests).read(&mut self.buffer).ok()?;
-        let (kind, body) = messages(&self.buffer[..length]).next()?;
-        let is_answer = kind == libc::RTM_NEWSTATS && word(body.get(4..)?) == Some(index);
-        let all = attribute(body.get(12..).filter(|_| is_answer)?, IFLA_STATS_LINK_64)?;
-        let at =
-            |place: usize| Some(u64::from_ne_bytes(*all.get(8 * place..)?.first_chunk()?) as u32);
-        // rx_dropped, rx_over_errors, rx_fifo_errors and rx_missed_errors.
-        let discarded_in =
-            [at(6)?, at(11)?, at(14)?, at(15)?].into_iter().fold(0, u32::wrapping_add);
-        Some(Statistics {
-            received: at(0)?,
-            sent: at(1)?,
-            discarded_in,
-            dropped_in: at(6)?,
-            discarded_out: at(7)?,
-        })
+        statistics(&self.buffer[..length], index)
     }
 
     /// The kernel has queued its answer by the time that this returns.
@@ -107,6 +93,22 @@ impl Netlink {
         request.extend([0, 0].iter().chain(body).flat_map(|word| word.to_ne_bytes()));
         self.requests.send(&request).map(drop)
     }
+}
+
+fn statistics(datagram: &[u8], index: u32) -> Option<Statistics> {
+    let (kind, body) = messages(datagram).next()?;
+    let is_answer = kind == libc::RTM_NEWSTATS && word(body.get(4..)?) == Some(index);
+    let all = attribute(body.get(12..).filter(|_| is_answer)?, IFLA_STATS_LINK_64)?;
+    let at = |place: usize| Some(u64::from_ne_bytes(*all.get(8 * place..)?.first_chunk()?) as u32);
+    // rx_dropped, rx_over_errors, rx_fifo_errors and rx_missed_errors.
+    let discarded_in = [at(6)?, at(11)?, at(14)?, at(15)?].into_iter().fold(0, u32::wrapping_add);
+    Some(Statistics {
+        received: at(0)?,
+        sent: at(1)?,
+        discarded_in,
+        dropped_in: at(6)?,
+        discarded_out: at(7)?,
+    })
 }
 
 fn interface(body: &[u8]) -> Option<Interface> {
@@ -155,4 +157,10 @@ fn attribute(mut rest: &[u8], wanted: u16) -> Option<&[u8]> {
         }
         rest = rest.get(length.next_multiple_of(4)..)?;
     }
+}
+
+/// For the fuzzer: takes `input` for each of the kernel's answers, in which others choose the interfaces' names.
+pub fn exercise(input: &[u8]) {
+    statistics(input, 1);
+    messages(input).for_each(|(_, body)| drop(interface(body)));
 }

@@ -172,22 +172,31 @@ impl Link<'_> {
     fn serve(&self, replies: &mpsc::Sender<(u64, Arrivals)>, is_done: &AtomicBool) {
         let mut tallies = vec![Tally::default(); self.hosts.len()];
         while !is_done.load(Ordering::Relaxed) {
-            let Some(([nonce, kind, from, number, count, span_ns], at)) = self.receive() else {
-                continue;
-            };
-            let is_ours = nonce == self.hosts[self.own].nonce;
-            match (kind, tallies.get_mut(from as usize).filter(|_| is_ours)) {
-                (FILLER, Some(tally)) => tally.add(number, at),
-                (QUERY, Some(tally)) => {
-                    let Arrivals { count, span } = tally.arrivals;
-                    self.send(from as usize, [REPLY, number, count, span.as_nanos() as u64], 0, 1);
-                }
-                (REPLY, Some(_)) => {
-                    _ = replies
-                        .send((number, Arrivals { count, span: Duration::from_nanos(span_ns) }))
-                }
-                _ => {}
+            if let Some((header, at)) = self.receive() {
+                self.handle(header, at, &mut tallies, replies);
             }
+        }
+    }
+
+    fn handle(
+        &self,
+        header: Header,
+        at: Duration,
+        tallies: &mut [Tally],
+        replies: &mpsc::Sender<(u64, Arrivals)>,
+    ) {
+        let [nonce, kind, from, number, count, span_ns] = header;
+        let is_ours = nonce == self.hosts[self.own].nonce;
+        match (kind, tallies.get_mut(from as usize).filter(|_| is_ours)) {
+            (FILLER, Some(tally)) => tally.add(number, at),
+            (QUERY, Some(tally)) => {
+                let Arrivals { count, span } = tally.arrivals;
+                self.send(from as usize, [REPLY, number, count, span.as_nanos() as u64], 0, 1);
+            }
+            (REPLY, Some(_)) => {
+                _ = replies.send((number, Arrivals { count, span: Duration::from_nanos(span_ns) }))
+            }
+            _ => {}
         }
     }
 }
@@ -336,4 +345,29 @@ impl Prober<'_> {
         }
         Some(())
     }
+}
+
+/// For the fuzzer: takes `input` for datagrams. Only those with the nonce, which is 0, may count.
+pub fn exercise(input: &[u8]) -> std::io::Result<()> {
+    let hosts = [0, 1].map(|rank| Host {
+        nonce: 0,
+        rank,
+        server: 0,
+        name: String::new(),
+        nics: Vec::new(),
+    });
+    let socket = UdpSocket::bind((std::net::Ipv4Addr::LOCALHOST, 0))?;
+    socket.set_nonblocking(true)?;
+    let link = Link { socket, rail: 0, own: 0, hosts: &hosts };
+    let (mut tallies, (sender, replies)) = ([Tally::default(); 2], mpsc::channel());
+    for datagram in input.chunks(HEADER_BYTES) {
+        link.socket.send_to(datagram, link.socket.local_addr()?)?;
+        let Some((header, at)) = link.receive() else { continue };
+        link.handle(header, at, &mut tallies, &sender);
+        for (_, arrivals) in replies.try_iter() {
+            assert_eq!(header[0], 0);
+            Rate::median(vec![Rate::of_train(LEAST_MTU, LEAST_TRAIN, RETRY, arrivals)]);
+        }
+    }
+    Ok(())
 }

@@ -184,3 +184,28 @@ fn nonce(socket: &TcpStream) -> io::Result<Nonce> {
     nonce[NONCE_BYTES - 1] = nonce[NONCE_BYTES - 1] & !1 | u8::from(can_sign(socket));
     Ok(nonce)
 }
+
+/// For the fuzzer: a stranger says `input` to a listener and to a dialler, and convinces neither.
+pub fn exercise(input: &[u8]) -> io::Result<()> {
+    let own = Process { rank: 0, incarnation: 0 };
+    let listener = std::net::TcpListener::bind((std::net::Ipv4Addr::LOCALHOST, 0))?;
+    for is_listener in [true, false] {
+        let (stranger, (socket, _)) =
+            (TcpStream::connect(listener.local_addr()?)?, listener.accept()?);
+        // Ports would otherwise run out.
+        socket::setsockopt(&stranger, sockopt::Linger, &libc::linger { l_onoff: 1, l_linger: 0 })?;
+        socket.set_nonblocking(true)?;
+        let mut connection = match is_listener {
+            true => Connection::accepted(socket)?,
+            false => Connection::dialled(socket, own, 0),
+        };
+        socket::send(stranger.as_raw_fd(), input, MsgFlags::MSG_DONTWAIT)?;
+        while connection.socket.peek(&mut [0]).is_ok_and(|count| count > 0)
+            && connection.hear(Credentials { key: Key([7; 16]), own }).is_ok()
+        {
+            use ConnectionStage::{Confirming, Established};
+            assert!(!matches!(connection.stage, Confirming(_) | Established { .. }));
+        }
+    }
+    Ok(())
+}

@@ -8,7 +8,7 @@
 
 mod agent;
 mod carrier;
-mod handshake;
+pub mod handshake;
 pub mod liveness_connection;
 pub mod neighbours;
 mod shortage;

@@ -272,3 +272,25 @@ fn peek_offer(socket: &UnixStream) -> nix::Result<Option<(Offer, Vec<OwnedFd>)>>
     }
     Ok((message.bytes > 0).then_some((offer, files)))
 }
+
+/// For the fuzzer: takes `input` for an offer that comes with a heap. What is accepted must lie within that.
+pub fn exercise(input: &[u8]) -> io::Result<()> {
+    let ((sender, receiver), (heap, file)) = (UnixStream::pair()?, SharedHeap::create(2)?);
+    heap.reserve(HALF_BYTES);
+    let files = [file.as_raw_fd(); 4];
+    let rights = [ControlMessage::ScmRights(&files[..=input.len() % 4])];
+    socket::sendmsg::<()>(
+        sender.as_raw_fd(),
+        &[IoSlice::new(input)],
+        &rights,
+        MsgFlags::MSG_DONTWAIT,
+        None,
+    )?;
+    let Some((offer, files)) = peek_offer(&receiver)? else { return Ok(()) };
+    let bytes = File::from(file).metadata()?.len();
+    for file in files {
+        map_heap(file, offer[2] as usize)?;
+        assert!(offer[2] + HALF_BYTES as u64 <= bytes);
+    }
+    Ok(())
+}

@@ -52,6 +52,18 @@ impl Root {
         let prefix = format!("graywire/{:016x}/", key.tag("store root", &[]));
         Ok(Self { prefix, credentials, cluster: RefCell::default() })
     }
+
+    /// The entries among `pairs` that were created beyond `revision`, in order. Moves `revision` past them.
+    fn fresh(&self, mut pairs: Vec<KeyValue>, revision: &mut u64) -> Vec<StoreEntry> {
+        pairs.retain(|pair| pair.create_revision > *revision);
+        pairs.sort_by_key(|pair| (pair.create_revision, pair.value.first().copied()));
+        *revision = pairs.last().map_or(*revision, |pair| pair.create_revision);
+        let entry = |pair: KeyValue| {
+            let key = str::from_utf8(&pair.key).ok()?.strip_prefix(&self.prefix)?.into();
+            Some(StoreEntry { key, value: value_of(pair) })
+        };
+        pairs.into_iter().filter_map(entry).collect()
+    }
 }
 
 pub struct EtcdConnection {
@@ -63,18 +75,6 @@ pub struct EtcdConnection {
 impl EtcdConnection {
     fn path(&self, key: &str) -> Bytes {
         format!("{}{key}", self.root.prefix).into()
-    }
-
-    /// The entries among `pairs` that were created beyond `revision`, in order. Moves `revision` past them.
-    fn fresh(&self, mut pairs: Vec<KeyValue>, revision: &mut u64) -> Vec<StoreEntry> {
-        pairs.retain(|pair| pair.create_revision > *revision);
-        pairs.sort_by_key(|pair| (pair.create_revision, pair.value.first().copied()));
-        *revision = pairs.last().map_or(*revision, |pair| pair.create_revision);
-        let entry = |pair: KeyValue| {
-            let key = str::from_utf8(&pair.key).ok()?.strip_prefix(&self.root.prefix)?.into();
-            Some(StoreEntry { key, value: value_of(pair) })
-        };
-        pairs.into_iter().filter_map(entry).collect()
     }
 
     /// A read is linearizable, so a member that is cut off from its peers cannot answer it.
@@ -186,7 +186,7 @@ impl Backend for EtcdConnection {
         let mut pairs = self.channel.call::<RangeResponse>("KV/Range", past).await?.kvs;
         let (mut revision, mut is_from_start) = (0, true);
         loop {
-            let entries = self.fresh(pairs, &mut revision);
+            let entries = self.root.fresh(pairs, &mut revision);
             if sink(Batch { entries, is_from_start, reached: Cursor::default() }).is_break() {
                 return Ok(());
             }
@@ -195,5 +195,22 @@ impl Backend for EtcdConnection {
                 return Err(io::Error::other("some of the job's keys have been deleted"));
             }
         }
+    }
+}
+
+/// For the fuzzer: takes `input` for each of etcd's replies, which may hold a stranger's keys. None of those is believed.
+pub fn exercise(input: &[u8]) {
+    use prost::Message;
+    let root = Root {
+        prefix: "/".into(),
+        credentials: Credentials::default(),
+        cluster: RefCell::default(),
+    };
+    let _ = (TxnResponse::decode(input), messages::AuthenticateResponse::decode(input));
+    let events = messages::WatchResponse::decode(input).into_iter().flat_map(|it| it.events);
+    let listed = RangeResponse::decode(input).into_iter().flat_map(|it| it.kvs);
+    let log = crate::seal::Keyspace::log(Key([7; 16]));
+    for entry in root.fresh(listed.chain(events.filter_map(|it| it.kv)).collect(), &mut 0) {
+        assert!(log.name(&entry.key).is_none() && log.open(&entry.key, &entry.value).is_err());
     }
 }
