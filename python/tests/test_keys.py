@@ -219,10 +219,11 @@ def test_a_job_refuses_another_launch_that_has_its_key(start):
     assert "every job needs a fresh key" in output
 
 
-def test_a_job_with_no_name_refuses_what_seems_to_be_another(start):
+def test_a_job_with_no_name_refuses_what_seems_to_be_another(start, monkeypatch):
+    monkeypatch.setenv("MASTER_PORT", "9100")
     first = start.first(1, RANK=0, WORLD_SIZE=2)
     twin, cousin = start(1000, RANK=0, WORLD_SIZE=2), start(1000, [*LAUNCHER, "1"], WORLD_SIZE=2)
-    assert "has started a job with port 29500" in cousin.communicate()[0]
+    assert "has started a job with port 9100" in cousin.communicate()[0]
     assert "another process is rank 0" in twin.communicate()[0]
     wrapped = start(1, [*LAUNCHER, "1"], RANK=1, WORLD_SIZE=2)
     assert [first.stdout.readline(), wrapped.stdout.readline()] == ["2\n", "2\n"]

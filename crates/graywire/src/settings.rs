@@ -25,7 +25,6 @@ use crate::error::During;
 use crate::tuning::LEAST_MTU;
 
 pub(crate) const RANK_NAMES: [&str; 3] = ["RANK", "SLURM_PROCID", "OMPI_COMM_WORLD_RANK"];
-pub(crate) const DEFAULT_PORT: u16 = 29_500;
 const JOB_NAMES: [&str; 3] = ["GRAYWIRE_JOB", "SLURM_JOB_ID", "PMIX_NAMESPACE"];
 /// A key of fewer characters, or of fewer different ones, can be guessed from one recorded frame.
 const KEY_CHARACTERS: usize = 16;
@@ -110,7 +109,7 @@ impl Settings {
             size,
             local_rank: None,
             master: "127.0.0.1".into(),
-            master_port: DEFAULT_PORT,
+            master_port: 29_500,
             job: None,
             launch: None,
             key: None,

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | A key | That, and the master's port | A process of another [launch](Settings::launch) |
 //! | No key, but a launch | That, and its name, port and size | |
-//! | Neither | Its name, port and size | A second process for a rank. On the default port, also one that another program started |
+//! | Neither | Its name, port and size | A second process for a rank, and one that another program started |
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -19,7 +19,7 @@ use super::membership::{digest, network_namespace};
 use super::runtime_dir::RuntimeDir;
 use crate::error::During;
 use crate::fork::Unshared;
-use crate::settings::{DEFAULT_PORT, RANK_NAMES};
+use crate::settings::RANK_NAMES;
 use crate::{Error, Settings};
 
 /// The directory entry that names the launch.
@@ -78,7 +78,7 @@ pub fn hold_rank(
     let lock = Unshared::new(runtime_dir.open(&format!("rank-{rank}"))?);
     let problem = if lock.try_lock().is_err() {
         format!("another process is rank {rank} of a job with port {master_port}")
-    } else if first != own && *master_port == DEFAULT_PORT {
+    } else if first != own {
         format!("process {} has started a job with port {master_port}", u32::from_le_bytes(first))
     } else {
         return Ok(Some(lock));
