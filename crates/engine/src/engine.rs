@@ -174,6 +174,11 @@ impl Engine {
         }
     }
 
+    /// Gives each open collective the deadline that `deadline_of` has for it, if that is shorter than its own.
+    pub fn bring_forward(&mut self, deadline_of: impl Fn(Ticket) -> Option<Duration>) {
+        self.groups.active.values_mut().for_each(|group| group.bring_forward(&deadline_of));
+    }
+
     /// Completes every request whose result has committed or whose message is whole, however long the copies take. A
     /// driver must do so, and take the completions, before it drops the engine.
     pub fn finish_copying_out(&mut self) {
@@ -406,6 +411,11 @@ impl Engine {
             self.links.send(&mut self.effects);
             None
         })
+    }
+
+    /// Whether [`poll_completion`](Self::poll_completion) has anything.
+    pub fn has_completions(&self) -> bool {
+        !self.effects.completions.is_empty()
     }
 
     /// The next request that has ended.

@@ -66,6 +66,10 @@ impl Group {
         }
     }
 
+    pub fn bring_forward(&mut self, deadline_of: impl Fn(Ticket) -> Option<Duration>) {
+        self.epoch.executor.bring_forward(deadline_of);
+    }
+
     pub fn abandon(&mut self, effects: &mut Effects) {
         self.freeze(FaultReport::Abandoned, effects);
         self.participant.fence();

@@ -214,6 +214,48 @@ fn a_dropped_subgroup_keeps_little_memory() {
 }
 
 #[test]
+#[should_panic(expected = "bytes for each name")]
+fn known_issue_a_dropped_subgroup_is_never_forgotten() {
+    let mut job = Job::new(3, 1);
+    let before = allocated_bytes();
+    drop_subgroups(&mut job, 1000);
+    job.events = Vec::new();
+    let each = (allocated_bytes() - before) / 3000;
+    assert!(each < 50, "{each} bytes for each name");
+}
+
+#[test]
+fn an_idle_communicator_keeps_only_the_last_of_its_re_plans() {
+    let (mut job, mut version) = (Job::new(3, 3), 0);
+    let [early, late] = [20, 400].map(|changes| {
+        for _ in 0..changes {
+            version += 1;
+            let now = job.now;
+            job.engine(0).drain(now, 4, version % 2 == 1, version);
+            job.run_for(Duration::from_millis(200));
+        }
+        job.events = Vec::new();
+        allocated_bytes()
+    });
+    assert!(late < early + 50_000, "from {early} to {late} bytes");
+    for ticket in Vec::from_iter(job.ranks().into_iter().map(|rank| job.all_reduce(rank, 1000))) {
+        assert_eq!(job.wait(ticket).output, [36; 1000]);
+    }
+}
+
+#[test]
+fn a_call_whose_deadline_is_brought_forward_fails_by_then() {
+    let mut job = Job::new(3, 1);
+    let (began, [first, second]) = (job.now, [(); 2].map(|()| job.all_reduce(0, 1)));
+    job.engine(0).bring_forward(|ticket| (ticket == second.1).then_some(DEADLINE / 2));
+    for ended in [first, second].map(|ticket| job.wait(ticket)) {
+        assert!(
+            matches!(ended.result, Err(Error::Failed { .. })) && ended.at <= began + DEADLINE / 2
+        );
+    }
+}
+
+#[test]
 fn a_subgroup_goes_on_where_it_was_whoever_drops_it_between_calls() {
     const ELEMENTS: usize = 100_000;
     let mut job = Job::new(2, 2);

@@ -1,7 +1,7 @@
 //! What the open requests' deadlines ask of the driver, which unlike the engine knows that work takes time.
 //!
-//! A large result takes a while to copy out, so the engine is given a deadline that is earlier by that much. And once
-//! a request is in its settling margin, turns must be short enough to keep its timers even on a starved machine.
+//! A large result takes a while to copy out, and a starved rank a while to get a core. So the engine is given a deadline that
+//! is earlier by that much. And once a request is in its settling margin, turns must be short enough to keep its timers.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use graywire_plan::Collective;
 use graywire_wire::Time;
 use rustc_hash::FxHashMap;
 
+use super::starvation::Starvation;
 use crate::shm::mapping::is_resident;
 
 /// A smaller result is copied in less than a turn.
@@ -25,14 +26,35 @@ pub struct Deadlines {
     margins: BTreeSet<(Time, Ticket)>,
     /// How long it would take to copy out all the open collectives. They may commit together.
     copy_time: Duration,
+    starvation: Starvation,
 }
 
 pub struct OpenRequest {
     /// The deadline that the engine is to keep.
     pub deadline: Duration,
     given: Duration,
-    margin_at: Time,
+    called_at: Time,
     copy_time: Duration,
+    /// For a collective, the time to copy out its result and those ahead of it.
+    copy_reserve: Option<Duration>,
+}
+
+impl OpenRequest {
+    fn margin_at(&self) -> Time {
+        self.called_at + (self.deadline - settling_margin(self.deadline))
+    }
+
+    /// A collective's deadline if the rank may have to `wait` so long for a core: once to end the call, and once to return.
+    fn deadline_if(&self, wait: Duration) -> Option<Duration> {
+        let reserve = self.copy_reserve? + 2 * wait;
+        // The engine leaves a tenth of the margin unused anyway.
+        Some(less(self.given, reserve.saturating_sub(settling_margin(self.given) / 10)))
+    }
+}
+
+/// A result mostly takes longer to come than to copy, so if it has come in half the time, the rest is enough.
+fn less(deadline: Duration, reserve: Duration) -> Duration {
+    deadline - reserve.min(deadline / 2)
 }
 
 impl Deadlines {
@@ -42,27 +64,27 @@ impl Deadlines {
         called_at: Time,
         given: Duration,
     ) -> OpenRequest {
-        let (copy_time, reserve) = match request {
+        let (copy_time, copy_reserve) = Default::default();
+        let mut open = OpenRequest { deadline: given, given, called_at, copy_time, copy_reserve };
+        match request {
             Request::Collective(call, buffers) => {
-                let is_swapped =
-                    call.collective == Collective::AllReduce && buffers.as_shared().is_some();
-                let copy_time =
-                    if is_swapped { Duration::ZERO } else { time_to_fill(&mut **buffers) };
+                if call.collective != Collective::AllReduce || buffers.as_shared().is_none() {
+                    open.copy_time = time_to_fill(&mut **buffers);
+                }
                 let ahead = if buffers.lengths()[1] == 0 { Duration::ZERO } else { self.copy_time };
-                // The engine leaves a tenth of the margin unused anyway.
-                (copy_time, (ahead + copy_time).saturating_sub(settling_margin(given) / 10))
+                open.copy_reserve = Some(ahead + open.copy_time);
+                open.deadline = open.deadline_if(self.starvation.worst(called_at)).unwrap_or(given);
             }
-            Request::Receive { buffers, .. } => (Duration::ZERO, time_to_fill(&mut **buffers)),
-            _ => (Duration::ZERO, Duration::ZERO),
-        };
-        // A result takes longer to come than to copy, so if it has come in half the time, the rest is enough.
-        let deadline = given - reserve.min(given / 2);
-        let margin_at = called_at + (deadline - settling_margin(deadline));
-        OpenRequest { deadline, given, margin_at, copy_time }
+            Request::Receive { buffers, .. } => {
+                open.deadline = less(given, time_to_fill(&mut **buffers))
+            }
+            _ => {}
+        }
+        open
     }
 
     pub fn add(&mut self, ticket: Ticket, request: OpenRequest) {
-        self.margins.insert((request.margin_at, ticket));
+        self.margins.insert((request.margin_at(), ticket));
         self.copy_time += request.copy_time;
         self.open.insert(ticket, request);
     }
@@ -70,11 +92,43 @@ impl Deadlines {
     /// Forgets a request that has ended. Its error speaks of the deadline that its caller gave.
     pub fn remove(&mut self, ticket: Ticket, result: &mut Result<Done, Error>) {
         let Some(request) = self.open.remove(&ticket) else { return };
-        self.margins.remove(&(request.margin_at, ticket));
+        self.margins.remove(&(request.margin_at(), ticket));
         self.copy_time -= request.copy_time;
         if *result == Err(Error::TimedOut(request.deadline)) {
             *result = Err(Error::TimedOut(request.given));
         }
+    }
+
+    /// Follows a turn, and says whether it has brought forward the [deadlines](Self::of) of collectives that are open.
+    pub fn handle_turn(&mut self, now: Time) -> bool {
+        if self.open.is_empty() {
+            self.starvation.handle_idleness();
+            return false;
+        }
+        self.starvation.handle_turn(now) && self.bring_forward(now, self.starvation.worst(now))
+    }
+
+    /// The deadline that the engine is to keep.
+    pub fn of(&self, ticket: Ticket) -> Option<Duration> {
+        self.open.get(&ticket).map(|request| request.deadline)
+    }
+
+    /// Each call is left its whole margin, or it would be fenced where it might have failed.
+    fn bring_forward(&mut self, now: Time, wait: Duration) -> bool {
+        let mut any = false;
+        for (&ticket, request) in &mut self.open {
+            let least = (now - request.called_at).saturating_add(settling_margin(request.given));
+            if let Some(deadline) = request
+                .deadline_if(wait)
+                .map(|it| it.max(least))
+                .filter(|&it| it < request.deadline)
+            {
+                self.margins.remove(&(request.margin_at(), ticket));
+                (request.deadline, any) = (deadline, true);
+                self.margins.insert((request.margin_at(), ticket));
+            }
+        }
+        any
     }
 
     /// When the first open request's margin begins, or began.
@@ -94,25 +148,65 @@ fn time_to_fill(buffers: &mut dyn Buffers) -> Duration {
     Duration::from_secs_f64(output.len() as f64 / rate)
 }
 
-#[test]
-fn results_that_are_long_to_copy_bring_the_deadline_forward() {
-    use graywire_engine::Call;
-    let (mut deadlines, given) = (Deadlines::default(), Duration::from_secs(6));
-    let mut add = |ticket, output: Vec<u8>| {
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Call, Dtype, Op, SumMode};
+
+    const GIVEN: Duration = Duration::from_secs(6);
+
+    /// Returns the engine's deadline, in milliseconds.
+    fn add(deadlines: &mut Deadlines, ticket: u64, output: Vec<u8>) -> u128 {
         let (collective, elements) = (Collective::Broadcast(0), output.len());
-        let (dtype, op, sum) = (crate::Dtype::U8, crate::Op::Sum, crate::SumMode::Exact);
-        let call = Call { collective, elements, dtype, op, sum, step: None };
-        let mut request = Request::Collective(call, Box::new(output));
-        let open = deadlines.allow_for(&mut request, Time::ZERO, given);
+        let call = Call {
+            collective,
+            elements,
+            dtype: Dtype::U8,
+            op: Op::Sum,
+            sum: SumMode::Exact,
+            step: None,
+        };
+        let open = deadlines.allow_for(
+            &mut Request::Collective(call, Box::new(output)),
+            Time::ZERO,
+            GIVEN,
+        );
         let millis = open.deadline.as_millis();
         deadlines.add(Ticket(ticket), open);
         millis
-    };
-    assert_eq!(add(0, vec![1; 40_000_000]), 6000);
-    assert_eq!(add(1, vec![0; 500_000_000]), 5005);
-    assert_eq!(add(2, vec![1]), 5005);
-    assert_eq!(add(3, vec![0; 2_000_000_000]), 3000);
-    let mut result = Err(Error::TimedOut(given / 2));
-    deadlines.remove(Ticket(3), &mut result);
-    assert_eq!(result, Err(Error::TimedOut(given)));
+    }
+
+    #[test]
+    fn results_that_are_long_to_copy_bring_the_deadline_forward() {
+        let deadlines = &mut Deadlines::default();
+        assert_eq!(add(deadlines, 0, vec![1; 40_000_000]), 6000);
+        assert_eq!(add(deadlines, 1, vec![0; 500_000_000]), 5005);
+        assert_eq!(add(deadlines, 2, vec![1]), 5005);
+        assert_eq!(add(deadlines, 3, vec![0; 2_000_000_000]), 3000);
+        let mut result = Err(Error::TimedOut(GIVEN / 2));
+        deadlines.remove(Ticket(3), &mut result);
+        assert_eq!(result, Err(Error::TimedOut(GIVEN)));
+    }
+
+    #[test]
+    fn waits_for_a_core_bring_it_forward_but_leave_the_margin() {
+        // When a wait is found, how long it was, and the deadline then.
+        for (at, wait, expected) in [
+            (1000, 10, 6000),
+            (1000, 200, 5625),
+            (1000, 5000, 3000),
+            (5500, 200, 5750),
+            (5900, 200, 6000),
+        ] {
+            let deadlines = &mut Deadlines::default();
+            add(deadlines, 0, vec![1]);
+            deadlines
+                .bring_forward(Time::ZERO + Duration::from_millis(at), Duration::from_millis(wait));
+            assert_eq!(deadlines.of(Ticket(0)), Some(Duration::from_millis(expected)));
+            assert_eq!(
+                deadlines.first_margin(),
+                Time::ZERO + Duration::from_millis(expected - 250)
+            );
+        }
+    }
 }

@@ -169,6 +169,15 @@ impl Executor {
         self.pending.push_back(pending);
     }
 
+    pub fn bring_forward(&mut self, deadline_of: impl Fn(Ticket) -> Option<Duration>) {
+        self.pressing.clear();
+        for mut call in std::mem::take(&mut self.pending) {
+            call.deadline =
+                deadline_of(call.ticket).map_or(call.deadline, |it| it.min(call.deadline));
+            self.push(call);
+        }
+    }
+
     /// Removes the oldest call, if its number is below `limit`.
     pub fn pop_below(&mut self, limit: u64) -> Option<(u64, PendingCall)> {
         let pending = (self.first < limit).then(|| self.pending.pop_front())??;

@@ -1,0 +1,22 @@
+# H2 = A7 = K17: A starved rank returns long after its deadline
+
+**State:** partly mended. A rank that is suddenly starved, or that waits for a core for more than a quarter of its deadline at a time, can still be late.
+
+**How it showed.** With 0.5% of a core, a call with a deadline of 5 s took 7.6 to 12.2. On a core shared with 24 busy loops, calls were up to 3 s
+late.
+
+**Cause.** A busy turn takes some milliseconds of processor time, which is seconds there. The caller took up to three more turns after its call had
+ended, and the engine left only a tenth of the margin for all that.
+
+**Fix.** A caller whose call has ended takes no further turn. In a request's margin a turn reads for 1 ms and sends 16 KB by each NIC, and sends
+nothing if it has a result to hand over. That alone left 6.0 s, since a single wait for the core is longer than the margin. So the driver also reads
+the scheduler's count of its waits (`driver/starvation.rs`), and brings the deadlines of collectives forward by twice the longest of the last 15 s,
+and by half at most. The clock would not do for that: a pause would then shorten the deadline that it has to fit in. No design ends a call at a time
+when its process cannot run, and none can foresee the first such wait.
+
+**Test.** `crates/graywire/tests/stalls.rs`, `a_caller_whose_call_has_ended_does_no_more_work`; `crates/graywire/src/driver/deadlines.rs`,
+`waits_for_a_core_bring_it_forward_but_leave_the_margin`; `crates/engine/tests/job/costs.rs`,
+`a_call_whose_deadline_is_brought_forward_fails_by_then`. What is left has no test, since it is a matter of the kernel's scheduler.
+
+**Cost.** Availability: on a starved machine a step fails sooner, and a straggler has less time. With a deadline of 5 s, waits under 12 ms cost
+nothing. The engine's thread is woken after a call more often than it was.
