@@ -66,7 +66,11 @@ class FencedCall(NamedTuple):
 
 
 class Superseded(GraywireError):
-    """Another process holds this rank now. This one can do nothing more."""
+    """Another process holds this rank, or the job holds this one to have exited. It can do no more."""
+
+
+class LeftOut(GraywireError):
+    """Other ranks have shrunk the communicator first, and gone on without this one."""
 
 
 class TimedOut(GraywireError):

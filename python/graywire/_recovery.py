@@ -2,7 +2,7 @@
 
 Joining them one after another can deadlock. While this rank waits for a peer in one, that peer may die,
 and its replacement then waits for this rank in another, which had been whole a moment ago. So whoever
-waits here keeps rejoining all the others. That hides no failure, as no call is under way on them.
+waits here keeps rejoining all the others. That hides no failure, as a recovery keeps the count of calls.
 """
 
 import time
@@ -14,6 +14,8 @@ from graywire._communicator import Communicator
 from graywire._errors import Fenced, StepFailed
 
 _REJOIN_PERIOD = timedelta(milliseconds=50)
+#: The label of a recovery's own barriers. Ranks may be at different steps, and a replacement at none.
+_RECOVERY_STEP = 2**63 - 1
 
 
 def open_subgroup(
@@ -25,7 +27,7 @@ def open_subgroup(
 ) -> Communicator:
     """Like ``parent.subgroup``, while keeping the ``idle`` communicators whole."""
     group = Communicator(parent._native.open(name, members))
-    _Rejoiner(idle).wait(group._native.join(timeout))
+    _Rejoiner(idle).wait(group._native.join(timeout)).result()
     return group
 
 
@@ -34,43 +36,56 @@ def recover_all(communicators: Sequence[Communicator]) -> None:
 
     All of them go on from here, whichever calls each had made, so every communicator is resynced.
     """
-    if any(communicator.failure for communicator in communicators):
-        # A peer may be waiting in a group that has not failed, on a call that this rank will now never
-        # make. Worse, that call could be paired with one from the retry.
-        for communicator in communicators:
-            communicator.abandon()
-    world, rejoiner = communicators[0], _Rejoiner(communicators)
+    world, others = communicators[0], communicators[1:]
     patience = world._native.join_timeout.total_seconds()
     give_up = time.monotonic() + patience
     while True:
-        for communicator in communicators:
-            rejoiner.wait(rejoiner.join(communicator))
+        # A peer may be waiting in a group that has not failed, on a call that this rank will now never
+        # make. Worse, that call could be paired with one from the retry.
+        if any(communicator.failure for communicator in communicators):
+            for communicator in communicators:
+                communicator.abandon()
         try:
-            # A replacement comes only once it has set itself up, which may take longer than a step.
-            barrier = world.start.within(patience).barrier()
-            rejoiner.wait(barrier._native, but=world)
-            break
+            rejoiner = _Rejoiner(others)
+            rejoiner.wait(world._native.resync()).result()
+            # A replacement's first join has answered that, and it comes here only once it has made its
+            # groups, which may take longer than a step. Its own resync then fails this barrier.
+            _meet(world, patience, rejoiner)
+            if others:
+                resyncs = [each._native.resync() for each in others]
+                if all(_ends_while_whole(resync, world) for resync in resyncs):
+                    for resync in resyncs:
+                        resync.result()
+                # Nobody leaves before all are through. If the world has failed, so does this.
+                _meet(world, patience, _Rejoiner(()))
+            return
         except (StepFailed, Fenced):
             if time.monotonic() > give_up:
                 raise
 
 
+def _meet(world: Communicator, patience: float, rejoiner: "_Rejoiner") -> None:
+    barrier = world.start.within(patience).barrier(step=_RECOVERY_STEP)
+    rejoiner.wait(barrier._native)
+    barrier.wait()
+
+
+def _ends_while_whole(handle: _native.Handle, world: Communicator) -> bool:
+    while not handle.wait(_REJOIN_PERIOD):
+        if not world._native.is_whole:
+            return False
+    return True
+
+
 class _Rejoiner:
-    """Keeps one join under way for each of some communicators. A whole one's join ends at once."""
+    """Keeps one recovery under way for each of some communicators. A whole one's ends at once."""
 
     def __init__(self, communicators: Iterable[Communicator]) -> None:
-        self._joins = {each: each._native.resync() for each in communicators}
+        self._joins = {each: each._native.join() for each in communicators}
 
-    def join(self, communicator: Communicator) -> _native.Handle:
-        if self._joins[communicator].wait(timedelta()):
-            self._joins[communicator].result()
-            self._joins[communicator] = communicator._native.resync()
-        return self._joins[communicator]
-
-    def wait(self, handle: _native.Handle, but: Communicator | None = None) -> None:
-        """Leaves out the communicator that ``handle`` is a call of, whose failure must be seen."""
+    def wait(self, handle: _native.Handle) -> _native.Handle:
         while not handle.wait(_REJOIN_PERIOD):
-            for communicator in self._joins:
-                if communicator is not but:
-                    self.join(communicator)
-        handle.result()
+            for communicator, join in self._joins.items():
+                if join.wait(timedelta()):
+                    self._joins[communicator] = communicator._native.join()
+        return handle

@@ -142,11 +142,10 @@ def test_ctrl_c_abandons_the_call_and_the_rank_must_recover_explicitly(job):
 
 
 def test_a_fenced_rank_never_rejoins_by_itself(job):
-    joined, fenced = fork.Barrier(job.size), fork.Event()
+    fenced = fork.Event()
 
     def main():
         comm = graywire.init()
-        joined.wait()
         if comm.rank == 0:
             handle = comm.start.barrier(step=5)
             comm.abandon()

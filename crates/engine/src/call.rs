@@ -108,11 +108,22 @@ pub enum Request {
     /// Each member's n-th collective runs with every other's n-th, whether or not earlier ones failed. So
     /// if a member has made fewer than another when they join, its next ones fail until it has made as many.
     Join,
-    /// Joins, and counts this member as having made as many collectives as any other. It is for callers
-    /// that go on from one place whatever each had reached, as by agreeing on the step.
+    /// Waits until every member has asked the same, and counts them all as having made as many collectives. It is
+    /// for callers that go on from one place whatever each had reached, as by agreeing on the step.
+    ///
+    /// If the communicator is whole, its calls that are under way fail, as do those of members that only join. A
+    /// process that has never joined has no place to keep, so its `Join` will do.
     ///
     /// It discards the messages that were sent before it.
     Resync,
+    /// Leaves the communicator, and joins another of these `ranks`, which goes on with its count of calls. Of
+    /// requests for different ranks, one succeeds at most, and the others' end as [`Error::LeftOut`].
+    Shrink {
+        /// The communicator that this one was shrunk from, however many times; otherwise itself.
+        origin: GroupId,
+        /// The job's ranks that remain.
+        ranks: Vec<Rank>,
+    },
     /// A collective, with one outcome for all members. One that does not pass [`Call::check`] is counted
     /// like any other, and fails on them all.
     Collective(Call, Box<dyn Buffers>),
@@ -150,7 +161,7 @@ pub enum Request {
 impl Request {
     pub(crate) fn into_buffers(self) -> Option<Box<dyn Buffers>> {
         match self {
-            Self::Join | Self::Resync => None,
+            Self::Join | Self::Resync | Self::Shrink { .. } => None,
             Self::Collective(_, buffers)
             | Self::Send { buffers, .. }
             | Self::Deliver { buffers, .. }
@@ -178,6 +189,11 @@ pub enum Done {
         epoch: u32,
         /// How many collectives it has committed in all.
         committed: u64,
+    },
+    /// The shrink has won, and its communicator can be opened by its [name](crate::shrunk_name).
+    Shrunk {
+        /// How many shrinks have won, this one included.
+        generation: u32,
     },
     /// The collective committed, or the message was sent.
     Finished,
@@ -234,9 +250,16 @@ pub enum Error {
         /// The call's label.
         step: u64,
     },
-    /// Another process holds this rank now. This one can do nothing more.
-    #[error("another process has taken over this rank")]
+    /// Another process holds this rank now, or the others have been told that this one has exited. It can do
+    /// nothing more.
+    #[error(
+        "another process has taken over this rank, or must, as the job holds this one to have exited"
+    )]
     Superseded,
+    /// Others have shrunk the communicator first, and this rank is not among them. It may only recover the
+    /// communicator that they left, if they all come back to it.
+    #[error("the job has shrunk, and gone on without this rank")]
+    LeftOut,
     /// A join, a send or a receive found no partner in time.
     #[error("timed out after {0:?}")]
     TimedOut(Duration),
@@ -340,6 +363,12 @@ pub enum Cause {
     /// A rank's call made no sense, and its caller may have made later ones before it could be told.
     #[error("{0} made an invalid call: {1}")]
     Invalid(FailedRank, String),
+    /// A rank's caller is waiting for the others to resync.
+    #[error("{0} has asked to resync, and no call runs until every rank has")]
+    Resync(FailedRank),
+    /// A rank took back its vote for a join, which may have committed at that very moment.
+    #[error("{0} had stopped waiting for the others to join")]
+    Withdrew(FailedRank),
 }
 
 impl Cause {
@@ -355,6 +384,8 @@ impl Cause {
             | Self::Abandoned(who)
             | Self::OutOfStep(who)
             | Self::Unacknowledged(who)
+            | Self::Resync(who)
+            | Self::Withdrew(who)
             | Self::Invalid(who, _)
             | Self::Mismatch { odd: who, .. } => Some(who),
             Self::Deadline => None,

@@ -1,6 +1,7 @@
 //! The engine's entry points, which pass its input to the links and the communicators.
 
 mod log;
+mod shrinks;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,6 +13,8 @@ use graywire_topology::NicId;
 use graywire_transport::{Heap, Outbound, Queue};
 use graywire_wire::{Direction, LinkFault, Rank, Symptom, Time, Verdict, VerdictSource};
 
+pub use self::shrinks::shrunk_name;
+use self::shrinks::{Shrink, Shrinks};
 use crate::agent_verdicts::AgentVerdicts;
 use crate::effects::Effects;
 use crate::entry::{LogEntry, encode};
@@ -19,7 +22,7 @@ use crate::group::{Budget, Group, Membership, SelfTest, tick};
 use crate::groups::Groups;
 use crate::links::Links;
 use crate::message::{Message, MessageKind};
-use crate::processes::Processes;
+use crate::processes::{ProcessStage, Processes};
 use crate::unconfirmed::Unconfirmed;
 use crate::{
     Completion, Config, Delivery, Detour, Error, Event, FailedRank, FencedCall, GroupId,
@@ -42,6 +45,7 @@ pub struct Engine {
     memberships: BTreeMap<Vec<Rank>, Membership>,
     /// Messages for communicators that other members have opened first.
     unopened: Vec<Message>,
+    shrinks: Shrinks,
     processes: Processes,
     unconfirmed: Unconfirmed,
     effects: Effects,
@@ -86,6 +90,7 @@ impl Engine {
             groups,
             memberships: BTreeMap::new(),
             unopened: Vec::new(),
+            shrinks: Shrinks::default(),
             processes: Processes::default(),
             unconfirmed: Unconfirmed::default(),
             effects,
@@ -99,7 +104,7 @@ impl Engine {
     /// give the same name; the other ranks need do nothing.
     pub fn open(&mut self, now: Time, name: &str, ranks: &[Rank]) -> Result<GroupId, Error> {
         self.effects.now = now;
-        let id = GroupId(self.config.key.tag("communicator", &[&encode(&(name, ranks))]) | 1);
+        let id = self.id_of(name, ranks);
         if self.groups.fetch(id, &mut self.effects).is_none() {
             if !self.memberships.contains_key(ranks) {
                 let membership =
@@ -154,9 +159,15 @@ impl Engine {
         let ticket = Ticket(self.next_ticket);
         self.self_test.keep_time(now, deadline);
         self.links.multipath.carriers_mut().iter_mut().for_each(|it| it.handle_call(now));
-        match self.groups.get_mut(group) {
-            Some(group) => group.submit(ticket, request, called_at, deadline, &mut self.effects),
-            None => {
+        match (self.groups.get_mut(group), request) {
+            (Some(_), Request::Shrink { origin, ranks }) => {
+                self.shrinks.add(Shrink::new(ticket, [origin, group], ranks, called_at, deadline));
+                self.has_work = true;
+            }
+            (Some(group), request) => {
+                group.submit(ticket, request, called_at, deadline, &mut self.effects)
+            }
+            (None, request) => {
                 let error = Error::Invalid("the communicator is not open".into());
                 self.effects.complete(ticket, Err(error), request.into_buffers());
             }
@@ -169,6 +180,7 @@ impl Engine {
     /// so a driver should wait until [`is_copying_out`](Self::is_copying_out) is false.
     pub fn abandon(&mut self, now: Time, group: GroupId) {
         self.effects.now = now;
+        self.abandon_shrinks(group);
         if let Some(group) = self.groups.get_mut(group) {
             group.abandon(&mut self.effects);
         }
@@ -383,6 +395,8 @@ impl Engine {
             effects.unacknowledged = oldest.filter(|it| now - it.1 > tick(deadline)).map(|it| it.0);
             self_test.start(deadline, |rank| !health.exited().contains(&rank), effects);
         }
+        self.advance_shrinks();
+        let Self { links, groups, effects, .. } = self;
         self.has_work |= effects.garbage.collect();
         groups.compact();
         self.processes.report(effects);
@@ -445,8 +459,9 @@ impl Engine {
             false => self.links.multipath.next_wake().min(self.self_test.next_wake()),
         };
         let groups = self.groups.active.values().map(|group| group.next_wake());
-        groups
-            .fold(nic.min(self.processes.next_wake()).min(self.unconfirmed.next_wake()), Time::min)
+        let timers =
+            [self.processes.next_wake(), self.unconfirmed.next_wake(), self.shrinks.next_wake()];
+        groups.chain(timers).fold(nic, Time::min)
     }
 
     /// How long input may go unread at no cost, because the link has plenty to send or to receive anyway. A driver
@@ -513,7 +528,12 @@ impl Engine {
         running.take(nearby + 1).min_by_key(nearness) == Some(self.config.rank)
     }
 
+    fn id_of(&self, name: &str, ranks: &[Rank]) -> GroupId {
+        GroupId(self.config.key.tag("communicator", &[&encode(&(name, ranks))]) | 1)
+    }
+
     fn is_superseded(&self) -> bool {
-        self.processes.stage_of(self.config.rank).incarnation > self.config.incarnation
+        let own = ProcessStage { incarnation: self.config.incarnation, has_exited: false };
+        self.processes.stage_of(self.config.rank) > own
     }
 }

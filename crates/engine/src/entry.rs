@@ -5,7 +5,7 @@ use std::time::Duration;
 use graywire_wire::{Key, Rank};
 use serde::{Deserialize, Serialize};
 
-use crate::outcome::Evidence;
+use crate::outcome::{Evidence, Start};
 use crate::{Cause, GroupId};
 
 const PURPOSE: &str = "log entry";
@@ -26,6 +26,20 @@ pub(crate) enum LogEntry {
     Exited { rank: Rank, incarnation: u32, orderly: bool },
     Replaced { rank: Rank, incarnation: u32 },
     LogRecord { group: GroupId, epoch: u32, by: Rank, log_record: LogRecord },
+    Shrunk(Claim),
+}
+
+/// The members of `child` have all left `parent` and joined it, and are the job unless others have claimed that first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    /// The communicator that it is shrunk from, however many times.
+    pub origin: GroupId,
+    /// How many times, this one included.
+    pub generation: u32,
+    pub child: GroupId,
+    pub parent: GroupId,
+    /// The parent's first epoch after they had left it.
+    pub parent_epoch: u32,
 }
 
 /// A step toward ending one communicator's epoch.
@@ -34,8 +48,8 @@ pub(crate) enum LogRecord {
     /// What this rank knows of the outcomes, where that is more than the log shows.
     Known {
         evidence: Evidence,
-        /// How many calls came before the epoch, if this rank has seen its join commit.
-        earlier_calls: Option<u64>,
+        /// The epoch's join, if this rank knows it to have committed.
+        start: Option<Start>,
         /// The first reason for ending the epoch that it knows of, and the rank that gave it or is gone.
         report: Option<(Rank, FaultReport)>,
     },
@@ -53,8 +67,8 @@ pub(crate) enum LogRecord {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Close {
     pub evidence: Evidence,
-    /// How many calls came before the epoch, if anyone is known to have seen its join commit.
-    pub earlier_calls: Option<u64>,
+    /// The epoch's join, if anyone is known to have seen it commit.
+    pub start: Option<Start>,
     pub cause: Cause,
 }
 
@@ -65,6 +79,8 @@ pub(crate) enum FaultReport {
     Abandoned,
     OutOfStep,
     Unacknowledged,
+    Resync,
+    Withdrew,
     Invalid(String),
     Exited,
     Restarted,
@@ -132,6 +148,7 @@ impl LogEntry {
         match *self {
             Self::Exited { rank, .. } | Self::Replaced { rank, .. } => rank < ranks,
             Self::LogRecord { by, ref log_record, .. } => by < ranks && log_record.fits(ranks),
+            Self::Shrunk(claim) => claim.generation < u32::MAX,
         }
     }
 
@@ -140,6 +157,7 @@ impl LogEntry {
         match self {
             Self::Exited { rank, incarnation, .. } => format!("exited/{rank}/{incarnation}"),
             Self::Replaced { rank, incarnation } => format!("replaced/{rank}/{incarnation}"),
+            Self::Shrunk(claim) => format!("{:x}/shrunk/{}", claim.origin.0, claim.generation),
             Self::LogRecord { group: GroupId(group), epoch, by, log_record } => {
                 format!("{group:x}/{epoch}/{}", log_record.name(*by))
             }
@@ -148,6 +166,14 @@ impl LogEntry {
 }
 
 impl LogRecord {
+    /// The join that it shows to have committed.
+    pub fn start(&self) -> Option<Start> {
+        match *self {
+            Self::Known { start, .. } | Self::Close(Close { start, .. }) => start,
+            Self::ReportCall { .. } | Self::Report(_) => None,
+        }
+    }
+
     fn name(&self, by: Rank) -> String {
         match self {
             // The log needs each piece of evidence once, whoever has it. So however many ranks freeze
@@ -208,7 +234,7 @@ mod tests {
         let name = |by: Rank| {
             let (committed, limit) = (6 + u64::from(by.is_multiple_of(3)), 7 + u64::from(by % 2));
             let evidence = Evidence { committed, limit, ..Evidence::trouble(0) };
-            let log_record = LogRecord::Known { evidence, earlier_calls: None, report: None };
+            let log_record = LogRecord::Known { evidence, start: None, report: None };
             LogEntry::LogRecord { group: GroupId::WORLD, epoch: 0, by, log_record }.name()
         };
         assert_eq!((0..4096).map(name).collect::<BTreeSet<_>>().len(), 4);

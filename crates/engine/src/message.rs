@@ -9,6 +9,7 @@ use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::GroupId;
+use crate::entry::encode;
 use crate::outcome::{CallDigest, CommitMessage};
 
 /// One rank's message to another, by whatever route.
@@ -202,8 +203,8 @@ impl MessageKind {
                 (1, digest.balance, number, digest.signature)
             }
             Self::CommitMessage(CommitMessage::Commit(count)) => (2, 0, count, 0),
-            Self::CommitMessage(CommitMessage::Join(calls, roster)) => (0x30, 0, calls, roster),
-            Self::CommitMessage(CommitMessage::Start(calls, roster)) => (0x31, 0, calls, roster),
+            Self::CommitMessage(CommitMessage::Join(_, roster)) => (0x30, 0, 0, roster),
+            Self::CommitMessage(CommitMessage::Start(_)) => (0x31, 0, 0, 0),
             Self::CommitMessage(CommitMessage::Propose(count)) => (11, 0, count, 0),
             Self::CommitMessage(CommitMessage::Made(count)) => (0x3f, 0, count, 0),
             Self::Entry(purpose) => (12, purpose as u32, 0, 0),
@@ -227,7 +228,7 @@ impl MessageKind {
         }
     }
 
-    fn unpack(code: u8, small: u32, first: u64, second: u64) -> Option<Self> {
+    fn unpack(code: u8, small: u32, first: u64, second: u64, body: &[u8]) -> Option<Self> {
         let time = || Duration::from_millis(small.into());
         Some(match code {
             0 => Self::Credit(first),
@@ -245,8 +246,10 @@ impl MessageKind {
             12 => {
                 Self::Entry(*[Purpose::Ask, Purpose::Tell, Purpose::Propose].get(small as usize)?)
             }
-            0x30 => Self::CommitMessage(CommitMessage::Join(first, second)),
-            0x31 => Self::CommitMessage(CommitMessage::Start(first, second)),
+            0x30 => {
+                Self::CommitMessage(CommitMessage::Join(postcard::from_bytes(body).ok()?, second))
+            }
+            0x31 => Self::CommitMessage(CommitMessage::Start(postcard::from_bytes(body).ok()?)),
             0x3f => Self::CommitMessage(CommitMessage::Made(first)),
             0x20 => Self::Ping(time()),
             0x21 => Self::Pong(time()),
@@ -289,7 +292,13 @@ impl Message {
             first: first.into(),
             second: second.into(),
         };
-        PeerMessage { peer: self.to, header: zerocopy::transmute!(head), body: self.body }
+        // These two do not fit in the header.
+        let body = match self.kind {
+            MessageKind::CommitMessage(CommitMessage::Join(ballot, _)) => encode(&ballot).into(),
+            MessageKind::CommitMessage(CommitMessage::Start(start)) => encode(&start).into(),
+            _ => self.body,
+        };
+        PeerMessage { peer: self.to, header: zerocopy::transmute!(head), body }
     }
 
     /// `None` if the header makes no sense.
@@ -305,6 +314,7 @@ impl Message {
                 head.small.get(),
                 head.first.get(),
                 head.second.get(),
+                &message.body,
             )?,
             body: message.body,
             piece_class: Class::Bulk,

@@ -3,7 +3,7 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use graywire_engine::{Done, Engine, Event, FencedCall, GroupId, Request, Snapshot};
+use graywire_engine::{Done, Engine, Event, FencedCall, GroupId, Request, Snapshot, shrunk_name};
 use graywire_plan::{Layout, Member};
 use graywire_sum::SumMode;
 use graywire_wire::{Rank, Time};
@@ -263,9 +263,11 @@ impl Communicator {
         }
     }
 
-    /// Like [`recover`](Self::recover), but this member's next collective runs with the others' next,
-    /// however many each has made. The caller must see to it that they are the same one, as by
-    /// agreeing on the step first.
+    /// Waits until every member has called this too, even if the communicator is whole. Their next collectives
+    /// then run together, however many each has made. The caller must see to it that they are the same one, as
+    /// by agreeing on the step first.
+    ///
+    /// Meanwhile the others' collectives fail. A replacement's first join counts as a resync of its own.
     pub fn resync(&self) -> Result<u64, Error> {
         self.join(Request::Resync)
     }
@@ -280,34 +282,48 @@ impl Communicator {
 
     /// Like [`subgroup`](Self::subgroup), but leaves the first [`recover`](Self::recover) to the caller.
     pub fn open(&self, name: &str, members: &[Member]) -> Result<Self, Error> {
-        let rank_of = |&member: &Member| {
-            let rank = self.members.get(member as usize).copied();
-            rank.ok_or_else(|| Error::Invalid(format!("there is no member {member}")))
-        };
-        let ranks = members.iter().map(rank_of).collect::<Result<_, _>>()?;
-        self.open_ranks(&format!("{:x}/{name}", self.group.0), ranks)
+        self.open_ranks(&format!("{:x}/{name}", self.group.0), self.ranks_of(members)?)
     }
 
     /// A communicator without these `servers`, as [`FailedRank`](crate::FailedRank) numbers them. Every
-    /// member that remains must ask for the same, whether or not this one has failed.
+    /// member that remains must ask for the same. This one fails, if it had not.
     ///
-    /// It is the same communicator whether the servers were left out at once or one after another. So a
-    /// process that replaces a rank of a shrunk job calls [`connect`](Self::connect), and then this
-    /// with all the servers that are out.
+    /// If members ask for different ones, one succeeds at most, and the others get [`Error::LeftOut`]. The count of
+    /// calls goes on, and if members had made different numbers, those that are behind are fenced until all resync.
+    ///
+    /// Until the job is next whole, it is the same communicator whether the servers were left out at once or one
+    /// after another. So a process that replaces a rank of a shrunk job calls [`connect`](Self::connect), and
+    /// then this with all the servers that are out.
     pub fn shrink(&self, servers: &[u32]) -> Result<Self, Error> {
-        let shrunk = self.open_shrunk(servers)?;
-        shrunk.recover()?;
-        Ok(shrunk)
+        let members = self.members_without(servers)?;
+        self.shrunk(&members, self.run(self.shrink_request(&members)?)?)
     }
 
-    /// Like [`shrink`](Self::shrink), but leaves the first [`recover`](Self::recover) to the caller.
-    pub fn open_shrunk(&self, servers: &[u32]) -> Result<Self, Error> {
+    /// The members that are on none of these `servers`.
+    pub fn members_without(&self, servers: &[u32]) -> Result<Vec<Member>, Error> {
         if let Some(server) = servers.iter().find(|&&server| server >= self.layout().servers()) {
             return Err(Error::Invalid(format!("there is no server {server}")));
         }
-        let stays = |&rank: &Rank| !servers.contains(&self.layout().server_of(rank));
-        let ranks = self.members.iter().copied().filter(stays).collect();
-        let shrunk = self.open_ranks(&format!("{:x} shrunk", self.origin.0), ranks)?;
+        let stays = |&member: &Member| {
+            !servers.contains(&self.layout().server_of(self.members[member as usize]))
+        };
+        Ok((0..self.size()).filter(stays).collect())
+    }
+
+    /// The request to [`shrink`](Self::shrink) to these `members`, for a caller that must not block.
+    pub fn shrink_request(&self, members: &[Member]) -> Result<Request, Error> {
+        let ranks = self.ranks_of(members)?;
+        self.own_place(&ranks)?;
+        Ok(Request::Shrink { origin: self.origin, ranks: ranks.to_vec() })
+    }
+
+    /// The communicator that such a request has made, once it is `done`.
+    pub fn shrunk(&self, members: &[Member], done: Done) -> Result<Self, Error> {
+        let Done::Shrunk { generation } = done else {
+            return Err(Error::Invalid(format!("a shrink does not end as {done:?}")));
+        };
+        let shrunk =
+            self.open_ranks(&shrunk_name(self.origin, generation), self.ranks_of(members)?)?;
         Ok(Self { origin: self.origin, ..shrunk })
     }
 
@@ -413,11 +429,24 @@ impl Communicator {
         }
     }
 
-    fn open_ranks(&self, name: &str, members: Arc<[Rank]>) -> Result<Self, Error> {
+    fn ranks_of(&self, members: &[Member]) -> Result<Arc<[Rank]>, Error> {
+        let rank_of = |&member: &Member| {
+            let rank = self.members.get(member as usize).copied();
+            rank.ok_or_else(|| Error::Invalid(format!("there is no member {member}")))
+        };
+        members.iter().map(rank_of).collect()
+    }
+
+    fn own_place(&self, ranks: &[Rank]) -> Result<Member, Error> {
         let own = self.settings().rank;
-        let member = members.iter().position(|&rank| rank == own).ok_or_else(|| {
+        let place = ranks.iter().position(|&rank| rank == own).map(|it| it as Member);
+        place.ok_or_else(|| {
             Error::Invalid(format!("this rank, the job's {own}, is not among the members"))
-        })? as Member;
+        })
+    }
+
+    fn open_ranks(&self, name: &str, members: Arc<[Rank]>) -> Result<Self, Error> {
+        let member = self.own_place(&members)?;
         let group = self.driver().command(|engine, now| engine.open(now, name, &members))??;
         self.driver().watch(&members, SHORT_PATIENCE);
         let _group_guard = Some(Arc::new(GroupGuard(self.driver().clone(), group)));
@@ -434,7 +463,9 @@ impl Communicator {
 
     fn deadline_for(&self, request: &Request) -> Duration {
         match request {
-            Request::Join | Request::Resync => self.settings().join_timeout,
+            Request::Join | Request::Resync | Request::Shrink { .. } => {
+                self.settings().join_timeout
+            }
             _ => self.deadline,
         }
     }

@@ -194,8 +194,23 @@ impl Communicator {
         py.detach(|| self.0.open(name, &members)).map(Self::of).map_err(raise)
     }
 
-    fn open_shrunk(&self, py: Python<'_>, servers: Vec<u32>) -> PyResult<Self> {
-        py.detach(|| self.0.open_shrunk(&servers)).map(Self::of).map_err(raise)
+    fn members_without(&self, servers: Vec<u32>) -> PyResult<Vec<Member>> {
+        self.0.members_without(&servers).map_err(raise)
+    }
+
+    fn shrink(&self, py: Python<'_>, members: Vec<Member>) -> PyResult<Self> {
+        let request = self.prepare(self.0.shrink_request(&members).map_err(raise)?, None);
+        let done = request.outcome(py)?.map_err(raise)?;
+        let shrunk = py.detach(|| self.0.shrunk(&members, done)).map(Self::of).map_err(raise)?;
+        shrunk.1.note_recovery(py, &shrunk.0)?;
+        Ok(shrunk)
+    }
+
+    /// Whether it takes calls, as far as this rank knows.
+    #[getter]
+    fn is_whole(&self, py: Python<'_>) -> PyResult<bool> {
+        let snapshot = py.detach(|| self.0.snapshot()).map_err(raise)?;
+        Ok(snapshot.groups.iter().any(|it| it.group == self.0.group() && it.joined))
     }
 
     fn snapshot(&self, py: Python<'_>) -> PyResult<String> {

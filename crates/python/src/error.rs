@@ -9,6 +9,7 @@ import_exception!(graywire._errors, GraywireError);
 import_exception!(graywire._errors, StepFailed);
 import_exception!(graywire._errors, Fenced);
 import_exception!(graywire._errors, Superseded);
+import_exception!(graywire._errors, LeftOut);
 import_exception!(graywire._errors, TimedOut);
 import_exception!(graywire._errors, StreamBroken);
 
@@ -22,6 +23,7 @@ pub fn raise(error: Error) -> PyErr {
         }
         Error::Fenced { step } => Fenced::new_err((message, step)),
         Error::Superseded => Superseded::new_err(message),
+        Error::LeftOut => LeftOut::new_err(message),
         Error::TimedOut(_) | Error::NotJoined(_) => TimedOut::new_err(message),
         Error::StreamBroken { .. } => StreamBroken::new_err(message),
         Error::Invalid(_) | Error::Settings(_) => PyValueError::new_err(message),

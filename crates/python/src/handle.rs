@@ -120,13 +120,11 @@ impl Handle {
     fn result(&self, py: Python<'_>) -> PyResult<Option<u64>> {
         Ok(match self.outcome(py)?.map_err(raise)? {
             Done::Joined { committed, .. } => {
-                let fenced = py.detach(|| self.communicator.fenced_calls()).map_err(raise)?;
-                let step = fenced.map(|calls| calls.first().map_or(0, |call| call.step));
-                self.standing.note_recovery(step);
+                self.standing.note_recovery(py, &self.communicator)?;
                 Some(committed)
             }
             Done::Received(sender) => Some(sender.into()),
-            Done::Finished => None,
+            Done::Finished | Done::Shrunk { .. } => None,
         })
     }
 }
@@ -164,7 +162,7 @@ impl Handle {
         self.started.get().unwrap_or_else(|| py.detach(|| self.started.get_or_init(start)))
     }
 
-    fn outcome(&self, py: Python<'_>) -> PyResult<Result<Done, graywire::Error>> {
+    pub fn outcome(&self, py: Python<'_>) -> PyResult<Result<Done, graywire::Error>> {
         self.wait(py, None)?;
         // The request has ended, so this does not block.
         Ok(self.started(py, true).wait())

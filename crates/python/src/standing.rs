@@ -5,7 +5,10 @@
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use graywire::Error;
+use graywire::{Communicator, Error};
+use pyo3::prelude::*;
+
+use crate::error::raise;
 
 /// It is locked only with the interpreter's lock held, so a forked child never finds it locked.
 #[derive(Default)]
@@ -39,12 +42,20 @@ impl Standing {
         }
     }
 
-    /// With the step of the first call that the caller has yet to acknowledge, if it has to.
-    pub fn note_recovery(&self, fenced: Option<u64>) {
+    /// The rank stays fenced if its caller has calls to acknowledge, or has to resync.
+    pub fn note_recovery(&self, py: Python<'_>, communicator: &Communicator) -> PyResult<()> {
+        let first_step = || match communicator.fenced_calls()? {
+            Some(calls) => {
+                calls.first().map_or_else(|| communicator.calls(), |it| Ok(it.step)).map(Some)
+            }
+            None => Ok(None),
+        };
+        let fenced = py.detach(first_step).map_err(raise)?;
         let mut state = self.state();
         state.failure = fenced.map(|step| Error::Fenced { step });
         state.has_recovered = true;
         state.recoveries += 1;
+        Ok(())
     }
 
     pub fn note_acknowledgement(&self) {

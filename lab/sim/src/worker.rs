@@ -7,7 +7,9 @@ use std::any::Any;
 use std::sync::Arc;
 use std::time::Duration;
 
-use graywire_engine::{Buffers, Call, Completion, Done, Engine, GroupId, Request, Ticket};
+use graywire_engine::{
+    Buffers, Call, Cause, Completion, Done, Engine, Error, GroupId, Request, Ticket,
+};
 use graywire_judge::{Act, CallId, Entry, Outcome};
 use graywire_plan::{Collective, Member};
 use graywire_scenario::{Job, Milestone};
@@ -53,6 +55,8 @@ pub(crate) struct Worker {
     step: u64,
     /// The communicator's epoch, which is the same on all members and never repeats.
     attempt: u32,
+    /// Whether some member cannot go on without a resync.
+    resyncs: bool,
     /// See [`Place::era`].
     era: u32,
     /// How many of this step's sends and receives have succeeded in this era.
@@ -90,6 +94,7 @@ impl Worker {
             phase: Phase::Finished,
             step: 0,
             attempt: 0,
+            resyncs: false,
             era: 0,
             transferred: 0,
             in_flight: Vec::new(),
@@ -201,6 +206,8 @@ impl Worker {
     }
 
     pub fn handle_completion(&mut self, completion: Completion, context: &mut Context<'_>) {
+        self.resyncs |=
+            matches!(completion.result, Err(Error::Failed { cause: Cause::Resync(_), .. }));
         if let Phase::Prelude { turn, .. } = self.phase {
             return match self.workload.prelude.after(self.place(), turn, completion) {
                 Some(turn) => self.play(turn, context),
@@ -215,10 +222,10 @@ impl Worker {
                 self.attempt = epoch;
                 // It agrees on the step next, and so need not know how its fenced calls ended.
                 if context.engine.acknowledge(self.group).is_err() {
-                    self.phase = Phase::Joining(self.submit(Request::Resync, context));
-                    return;
+                    self.resyncs = true;
+                    return self.join(context);
                 }
-                if self.incarnation > 0 && self.era == 0 {
+                if std::mem::take(&mut self.resyncs) || self.incarnation > 0 && self.era == 0 {
                     self.era = epoch;
                 }
                 self.catch_up(context);
@@ -282,7 +289,8 @@ impl Worker {
     }
 
     fn join(&mut self, context: &mut Context<'_>) {
-        self.phase = Phase::Joining(self.submit(Request::Join, context));
+        let request = if self.resyncs { Request::Resync } else { Request::Join };
+        self.phase = Phase::Joining(self.submit(request, context));
     }
 
     /// A receive fails once where a replacement's messages begin, though the communicator is whole.

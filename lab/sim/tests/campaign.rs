@@ -47,6 +47,14 @@ fn what_callers_do_after_an_error_mixes_no_calls() {
 }
 
 #[test]
+fn nor_do_their_resyncs_and_shrinks() {
+    let tally = campaign::run(Family::Rejoining, 0..200, &|_| {});
+    assert!(tally.violations.is_empty(), "{tally}");
+    let ok = tally.calls - tally.failed - tally.fenced;
+    assert!(ok.min(tally.failed).min(tally.fenced) > tally.seeds, "{tally}");
+}
+
+#[test]
 fn seeds_that_once_left_a_link_on_stale_word() {
     let (mending, backlog) = ([176, 3111, 3471, 3609], [1372, 1788, 3031, 3139, 3181, 3246]);
     let old_losses = [2550];

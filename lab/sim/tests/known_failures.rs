@@ -30,7 +30,7 @@ fn exactly_these_seeds_miss_the_200_ms() {
 #[test]
 fn the_rare_failures_of_the_campaign_are_as_listed() {
     let (idle, misnamed) = ("was given no payload", "was wrongly put down to");
-    replay(Family::Short, &[(31_062, idle), (44_637, idle), (96_341, idle), (112_206, misnamed)]);
+    replay(Family::Short, &[(31_062, idle), (44_637, idle), (112_206, misnamed)]);
 }
 
 /// Those that are known to fail among leisurely seeds 0 to 15,999. In the last two, a lone rank is killed and

@@ -30,6 +30,9 @@ pub struct Campaign {
     /// Add callers that skip, retry, abandon and recover late, and judge each one's n-th call
     #[arg(long, conflicts_with_all = ["long", "leisurely"])]
     unruly: bool,
+    /// As --unruly, with callers that also resync, and shrink to two sides that compete
+    #[arg(long, conflicts_with_all = ["long", "leisurely", "unruly", "patient", "direct"])]
+    rejoining: bool,
     /// As --leisurely, with deadlines eight times as long, so that steps outlast the faults
     #[arg(long, conflicts_with_all = ["long", "leisurely", "unruly", "direct"])]
     patient: bool,
@@ -47,6 +50,7 @@ impl Campaign {
             (true, _) => Family::Long,
             (_, true) => Family::Leisurely,
             _ if self.unruly => Family::Unruly,
+            _ if self.rejoining => Family::Rejoining,
             _ if self.direct => Family::Direct,
             _ if self.patient => Family::Patient,
             _ => Family::Short,

@@ -39,6 +39,8 @@ impl Engine {
             }
             // Nobody would listen to a process that the log has not announced.
             LogEntry::Replaced { .. } => {}
+            // Only the store can say which claim was first.
+            LogEntry::Shrunk(_) => {}
         }
         Some(append)
     }
@@ -60,7 +62,7 @@ impl Engine {
                         self.links.cancel(id, group.epoch(), &mut self.effects);
                     }
                 }
-                Some(LogEntry::Replaced { .. }) | None => {}
+                Some(LogEntry::Replaced { .. } | LogEntry::Shrunk(_)) | None => {}
             }
         }
         for entry in self.unconfirmed.take_overdue(self.effects.now) {
@@ -87,6 +89,7 @@ impl Engine {
             return;
         }
         match entry {
+            LogEntry::Shrunk(claim) => return self.read_claim(claim),
             LogEntry::LogRecord { group, .. } => _ = self.groups.fetch(group, &mut self.effects),
             _ => self.groups.activate_held(),
         }
@@ -105,7 +108,7 @@ impl Engine {
         let (rank, incarnation, has_exited) = match *entry {
             LogEntry::Exited { rank, incarnation, .. } => (rank, incarnation, true),
             LogEntry::Replaced { rank, incarnation } => (rank, incarnation, false),
-            LogEntry::LogRecord { .. } => return true,
+            LogEntry::LogRecord { .. } | LogEntry::Shrunk(_) => return true,
         };
         if !self.processes.read(rank, ProcessStage { incarnation, has_exited }) {
             return false;

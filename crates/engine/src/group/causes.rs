@@ -22,7 +22,7 @@ impl Causes {
     /// Why the call that came after this many others failed. An epoch whose join nobody is known to have
     /// seen commit was a recovery that did not finish, and changes no cause.
     pub fn of(&self, calls: u64) -> Cause {
-        let close = self.0.iter().rfind(|it| it.earlier_calls.is_some_and(|it| it <= calls));
+        let close = self.0.iter().rfind(|it| it.start.is_some_and(|it| it.calls <= calls));
         close.or(self.0.first()).map_or(Cause::Deadline, |it| it.cause.clone())
     }
 }

@@ -22,7 +22,7 @@ pub(crate) struct Counters {
     readers: Box<[Member]>,
     deadline: Option<Duration>,
     free_since: Option<Time>,
-    causes: Causes,
+    causes: Option<Box<Causes>>,
     point_to_point: Option<Box<PointToPoint>>,
 }
 
@@ -53,7 +53,7 @@ impl Dormant {
             readers: epoch.executor.readers.iter().copied().collect(),
             deadline: epoch.termination.deadline,
             free_since: epoch.diagnosis.probe.free_since,
-            causes,
+            causes: (epoch.number > 0).then(|| Box::new(causes)),
             point_to_point: (!point_to_point.is_unused()).then(|| Box::new(point_to_point)),
         }))
     }
@@ -73,7 +73,8 @@ impl Dormant {
         group.epoch.executor.readers.extend(results.readers);
         group.epoch.termination.deadline = results.deadline;
         group.epoch.diagnosis.probe.free_since = results.free_since;
-        (group.causes, group.last_step) = (results.causes, results.last_step);
+        (group.causes, group.last_step) =
+            (results.causes.map_or_else(Causes::default, |it| *it), results.last_step);
         if let Some(point_to_point) = results.point_to_point {
             group.point_to_point = *point_to_point;
         }

@@ -13,6 +13,12 @@ impl Group {
 
     /// Takes an entry, in whatever order they come, and however often.
     pub(super) fn read(&mut self, entry: &LogEntry, is_logged: bool, effects: &mut Effects) {
+        if let LogEntry::LogRecord { group, log_record, .. } = entry
+            && let Some(start) = log_record.start().filter(|_| *group == self.membership.id)
+        {
+            self.participant.handle_start(start);
+            self.follow_outcome(effects);
+        }
         let (number, roster) = (self.epoch.number, self.participant.ledger().roster());
         let member_of = |rank| self.membership.member_of(rank);
         let mut close = None;
@@ -22,6 +28,7 @@ impl Group {
             {
                 return;
             }
+            LogEntry::Shrunk(_) => return,
             LogEntry::Exited { rank, .. } => member_of(rank).map(Fact::Exited),
             LogEntry::Replaced { rank, incarnation } => {
                 member_of(rank).map(|member| Fact::Replaced { member, incarnation })
@@ -38,8 +45,8 @@ impl Group {
                 return self.observe(effects.now);
             }
             LogEntry::LogRecord { by, ref log_record, .. } => match *log_record {
-                LogRecord::Known { evidence, earlier_calls, .. } => {
-                    self.epoch.earlier_calls = self.epoch.earlier_calls.or(earlier_calls);
+                LogRecord::Known { evidence, start, .. } => {
+                    self.epoch.start = self.epoch.start.or(start);
                     if let Some(by) = member_of(by).filter(|_| is_logged) {
                         self.epoch.termination.read(effects.now, by, roster, evidence);
                     }

@@ -38,6 +38,11 @@ impl Fence {
         self.insert(FencedCall { place, step, committed: None }, Some(number));
     }
 
+    /// Puts it up until a resync, as the caller cannot know its place among the others.
+    pub fn require_resync(&mut self) {
+        (self.is_up, self.needs_resync) = (true, true);
+    }
+
     /// Takes the record of the present epoch. A call that it leaves in doubt stays so.
     pub fn settle(&mut self, Record { committed, limit, .. }: Record) {
         for (call, number) in &mut self.calls {

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use crate::effects::Effects;
 use crate::entry::{LogEntry, LogRecord};
 use crate::message::{Message, MessageKind};
+use crate::outcome::Tree;
 use crate::{FailedRank, GroupId};
 
 /// Who is in a communicator: the translation between its members and the job's ranks.
@@ -21,6 +22,8 @@ pub(crate) struct Membership {
     pub me: Member,
     /// Where the members sit.
     pub layout: Arc<Layout>,
+    /// This rank's place among them, for votes.
+    pub tree: Arc<Tree>,
     job: Arc<Layout>,
     /// `None` for the whole job, whose members are its ranks.
     subset: Option<Arc<Subset>>,
@@ -31,7 +34,8 @@ type Subset = (Vec<Rank>, FxHashMap<Rank, Member>);
 impl Membership {
     pub fn world(job: &Arc<Layout>, rank: Rank) -> Self {
         let (layout, job) = (Arc::clone(job), Arc::clone(job));
-        Self { id: GroupId::WORLD, me: rank, layout, job, subset: None }
+        let tree = Arc::new(Tree::new(&layout, rank));
+        Self { id: GroupId::WORLD, me: rank, layout, tree, job, subset: None }
     }
 
     pub fn subset(
@@ -47,10 +51,13 @@ impl Membership {
         if members.len() < ranks.len() {
             return Err("a rank is listed twice".into());
         }
+        let me = *members.get(&rank).ok_or(format!("rank {rank} is not among the members"))?;
+        let layout = Arc::new(job.subset(ranks));
         Ok(Self {
             id,
-            me: *members.get(&rank).ok_or(format!("rank {rank} is not among the members"))?,
-            layout: Arc::new(job.subset(ranks)),
+            me,
+            tree: Arc::new(Tree::new(&layout, me)),
+            layout,
             job: Arc::clone(job),
             subset: Some(Arc::new((ranks.to_vec(), members))),
         })

@@ -10,6 +10,7 @@
 //! | [`entries`], [`termination`], [`bypass`], [`timing`] | Settling it after a fault, through the log or past it |
 //! | [`diagnosis`], [`causes`] | Whose fault that was, and which calls it failed |
 //! | [`requests`], [`fence`] | Counting calls, and those whose end the caller has not been told |
+//! | [`joins`] | Recovering and resyncing |
 //! | [`results`], [`copy_out`] | Holding results, and handing them over |
 //! | [`point_to_point`] | Send and receive |
 //! | [`dormant`] | What is left of it once it is dropped |
@@ -24,6 +25,7 @@ mod dormant;
 mod entries;
 mod executor;
 mod fence;
+mod joins;
 mod membership;
 mod offer;
 mod point_to_point;
@@ -54,18 +56,18 @@ pub(crate) use self::dormant::Dormant;
 pub(crate) use self::executor::Budget;
 use self::executor::{CallProgress, Executor};
 use self::fence::Fence;
+use self::joins::Joiner;
 pub(crate) use self::membership::Membership;
 use self::membership::SendContext;
 use self::point_to_point::PointToPoint;
 use self::replan::Replan;
-use self::requests::Joiner;
 use self::termination::Termination;
 pub use self::timing::settling_margin;
 pub(crate) use self::timing::store_patience;
 use crate::effects::Effects;
 use crate::entry::{FaultReport, LogEntry};
 use crate::message::{Message, MessageKind};
-use crate::outcome::{CallDigest, MemberState, Output, Participant, Record, Tree};
+use crate::outcome::{CallDigest, MemberState, Output, Participant, Record, Start};
 use crate::{Cause, Config, Event, GroupSnapshot, Neighbours};
 use resources::Resources;
 
@@ -74,8 +76,8 @@ struct Epoch {
     number: u32,
     /// How many collectives committed before it.
     first_seq: u64,
-    /// How many calls came before it, once the log has said.
-    earlier_calls: Option<u64>,
+    /// Its join, once another member has said that it committed.
+    start: Option<Start>,
     executor: Executor,
     replan: Replan,
     termination: Termination,
@@ -88,7 +90,7 @@ impl Epoch {
         Self {
             number: participant.ledger().epoch(),
             first_seq: participant.ledger().earlier_collectives(),
-            earlier_calls: None,
+            start: None,
             executor: Executor::new(resources.clone()),
             replan: Replan::new(Arc::clone(&membership.layout), resources.options),
             termination: Termination::default(),
@@ -139,7 +141,7 @@ impl Group {
         };
         let resources =
             Resources { heap, neighbours, key: config.key, options, network: config.network };
-        let tree = Tree::new(&membership.layout, membership.me);
+        let tree = Arc::clone(&membership.tree);
         let participant =
             Participant::new(membership.me, config.incarnation, membership.size(), tree);
         Self::idle(resources, membership, participant)
@@ -299,7 +301,7 @@ impl Group {
         let settle = self.terminate_at().min(self.bypass_at()).min(diagnose);
         self.joiners
             .iter()
-            .map(Joiner::expires_at)
+            .map(Joiner::next_wake)
             .fold(settle.min(self.point_to_point.next_wake()), Time::min)
     }
 
@@ -402,9 +404,10 @@ impl Group {
                         self.copy_out.push(self.epoch.seq(number), call, effects);
                     }
                 }
-                Output::Joined => self.finish_joining(effects),
+                Output::Joined { start, is_first } => self.finish_joining(start, is_first, effects),
                 Output::Disagrees(number, with) => self.dispute(number, with, effects),
                 Output::Dropped(member_state) => self.fail_requests(member_state, effects),
+                Output::Void => self.freeze(FaultReport::Withdrew, effects),
                 Output::Ended(record) => self.begin_next_epoch(record, effects),
             }
         }
@@ -419,8 +422,11 @@ impl Group {
         let cause =
             self.causes.close_of(record.epoch).map_or(Cause::Deadline, |it| it.cause.clone());
         let (group, committed) = (self.membership.id, self.epoch.first_seq);
-        effects.report(Event::Failed { group, epoch: record.epoch, committed, cause });
-        self.resume_joiners();
+        // These are no faults, and need fail no call.
+        if !matches!(cause, Cause::Resync(_) | Cause::Withdrew(_)) {
+            effects.report(Event::Failed { group, epoch: record.epoch, committed, cause });
+        }
+        self.pursue_joins(effects);
         for message in std::mem::take(&mut self.premature) {
             self.handle_message(message, effects);
         }

@@ -6,28 +6,10 @@ use graywire_wire::Time;
 
 use super::Group;
 use super::executor::PendingCall;
-use super::fence::Fence;
-use super::membership::SendContext;
 use crate::effects::Effects;
 use crate::entry::FaultReport;
-use crate::outcome::{Admission, MemberState};
-use crate::{Buffers, Call, Done, Error, Event, FencedCall, GroupSnapshot, Request, Ticket};
-
-/// A join that has not been answered.
-pub(super) struct Joiner {
-    ticket: Ticket,
-    called_at: Time,
-    deadline: Duration,
-    /// It waits for the present epoch to end.
-    is_deferred: bool,
-    resyncs: bool,
-}
-
-impl Joiner {
-    pub fn expires_at(&self) -> Time {
-        self.called_at + self.deadline
-    }
-}
+use crate::outcome::{Admission, Intent, MemberState};
+use crate::{Buffers, Call, Error, Event, FencedCall, Request, Ticket};
 
 impl Group {
     pub fn submit(
@@ -39,23 +21,14 @@ impl Group {
         effects: &mut Effects,
     ) {
         match request {
-            Request::Join | Request::Resync => {
-                // A communicator that was dropped learns of an exit only when it is opened again.
-                let is_deferred = self.participant.member_state() == MemberState::Joined
-                    && self.participant.ledger().is_troubled()
-                    && self.epoch.executor.pressing().is_none();
-                let resyncs = matches!(request, Request::Resync);
-                self.joiners.push(Joiner { ticket, called_at, deadline, is_deferred, resyncs });
-                if is_deferred {
-                    return;
-                }
-                self.participant.join();
-                self.follow_outcome(effects);
-                match self.participant.member_state() {
-                    MemberState::Joined => self.welcome_joiners(effects),
-                    MemberState::Superseded => self.answer_joiners(Err(Error::Superseded), effects),
-                    _ => {}
-                }
+            Request::Join => {
+                self.join(Some(ticket), Intent::Recover, (called_at, deadline), effects)
+            }
+            Request::Resync => {
+                self.join(Some(ticket), Intent::Resync, (called_at, deadline), effects)
+            }
+            Request::Shrink { .. } => {
+                unreachable!("it concerns several communicators, so the engine keeps it")
             }
             Request::Collective(call, buffers) => {
                 self.call(ticket, call, buffers, called_at, deadline, effects)
@@ -77,7 +50,7 @@ impl Group {
         self.abandon_transfers(effects);
         // A call that has committed must still end OK, and before its caller looks at the buffer.
         self.copy_to_callers(usize::MAX, effects);
-        self.answer_joiners(Err(Error::Fenced { step: self.participant.calls() }), effects);
+        self.cancel_joins(effects);
     }
 
     pub fn calls(&self) -> u64 {
@@ -95,30 +68,6 @@ impl Group {
 
     pub fn fence(&mut self, call: FencedCall) {
         self.fence.add(call);
-    }
-
-    pub(super) fn finish_joining(&mut self, effects: &mut Effects) {
-        self.epoch.diagnosis.probe.free_since = Some(effects.now);
-        let context =
-            &mut SendContext { membership: &self.membership, epoch: self.epoch.number, effects };
-        self.epoch.executor.announce_reading(context);
-        self.follow_state(effects);
-        effects.report(Event::Joined { group: self.membership.id, epoch: self.epoch.number });
-        self.welcome_joiners(effects);
-    }
-
-    pub(super) fn resume_joiners(&mut self) {
-        if self.joiners.iter().any(|joiner| joiner.is_deferred) {
-            self.joiners.iter_mut().for_each(|joiner| joiner.is_deferred = false);
-            self.participant.join();
-        }
-    }
-
-    pub(super) fn expire_joiners(&mut self, effects: &mut Effects) {
-        let now = effects.now;
-        for joiner in self.joiners.extract_if(.., |joiner| joiner.expires_at() <= now) {
-            effects.complete(joiner.ticket, Err(Error::TimedOut(joiner.deadline)), None);
-        }
     }
 
     /// Ends every request, now that this member is no longer joined.
@@ -140,11 +89,8 @@ impl Group {
             }
             effects.complete(ticket, Err(error), Some(buffers));
         }
-        let error = self.refusal(self.participant.calls(), None);
-        let ends =
-            |joiner: &mut Joiner| !joiner.is_deferred || member_state == MemberState::Superseded;
-        for joiner in self.joiners.extract_if(.., ends) {
-            effects.complete(joiner.ticket, Err(error.clone()), None);
+        if member_state == MemberState::Superseded {
+            self.pursue_joins(effects);
         }
     }
 
@@ -244,22 +190,6 @@ impl Group {
                 let committed = self.participant.ledger().earlier_collectives();
                 Error::Failed { step, committed, cause: self.causes.of(place) }
             }
-        }
-    }
-
-    fn welcome_joiners(&mut self, effects: &mut Effects) {
-        if self.joiners.iter().any(|joiner| joiner.resyncs) {
-            self.participant.resync();
-            self.fence = Fence::default();
-            self.resync_streams(self.epoch.number, effects);
-        }
-        let GroupSnapshot { epoch, committed, .. } = self.snapshot();
-        self.answer_joiners(Ok(Done::Joined { epoch, committed }), effects);
-    }
-
-    fn answer_joiners(&mut self, result: Result<Done, Error>, effects: &mut Effects) {
-        for joiner in self.joiners.drain(..) {
-            effects.complete(joiner.ticket, result.clone(), None);
         }
     }
 }

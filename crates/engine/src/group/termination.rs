@@ -14,7 +14,7 @@ use super::timing::{CROWD, LATE_VOTES, Slots};
 use crate::effects::Effects;
 use crate::entry::{Close, FaultReport, LogRecord};
 use crate::message::Purpose;
-use crate::outcome::Evidence;
+use crate::outcome::{Evidence, Start};
 
 #[derive(Default)]
 pub(super) struct Termination {
@@ -128,14 +128,14 @@ impl Group {
     pub(super) fn knowledge(&self) -> LogRecord {
         let (evidence, report) =
             (self.participant.evidence(), self.epoch.diagnosis.first_report.clone());
-        LogRecord::Known { evidence, earlier_calls: self.earlier_calls(), report }
+        LogRecord::Known { evidence, start: self.start(), report }
     }
 
     /// The close that this member would make now.
     pub(super) fn closing(&self) -> Close {
         Close {
             evidence: self.participant.evidence(),
-            earlier_calls: self.earlier_calls(),
+            start: self.start(),
             cause: self.epoch.diagnosis.cause(&self.membership),
         }
     }
@@ -183,8 +183,8 @@ impl Group {
         SendContext { membership: &self.membership, epoch: self.epoch.number, effects }
     }
 
-    fn earlier_calls(&self) -> Option<u64> {
-        self.epoch.earlier_calls.or(self.participant.earlier_calls())
+    fn start(&self) -> Option<Start> {
+        self.epoch.start.or(self.participant.present_start())
     }
 
     fn write_evidence(&mut self, effects: &mut Effects) {

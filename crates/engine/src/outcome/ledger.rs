@@ -4,7 +4,7 @@
 //! some, or a close has come by another way, theirs may differ. No outcome rests on that: members whose
 //! rosters differ cannot join one epoch, and they agree again once they have read the same entries.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
 use graywire_plan::Member;
@@ -53,9 +53,8 @@ pub struct Ledger {
     troubled: bool,
     /// The most that any entry of this epoch has shown to have committed.
     committed: u64,
-    /// Those whose process has ended or been replaced.
-    gone: BTreeSet<Member>,
-    newcomers: BTreeSet<Member>,
+    /// Those whose process has ended, each with whether another has taken over.
+    gone: BTreeMap<Member, bool>,
 }
 
 impl Ledger {
@@ -68,8 +67,7 @@ impl Ledger {
             roster: 0,
             troubled: false,
             committed: 0,
-            gone: BTreeSet::new(),
-            newcomers: BTreeSet::new(),
+            gone: BTreeMap::new(),
         }
     }
 
@@ -104,12 +102,12 @@ impl Ledger {
 
     /// Whether the process with which this member began the epoch has ended or been replaced.
     pub fn is_gone(&self, member: Member) -> bool {
-        self.gone.contains(&member)
+        self.gone.contains_key(&member)
     }
 
     /// Whether a process has taken over this member in this epoch.
     pub fn is_newcomer(&self, member: Member) -> bool {
-        self.newcomers.contains(&member)
+        self.gone.get(&member) == Some(&true)
     }
 
     /// Returns the evidence on which the epoch ends, if it does.
@@ -117,16 +115,15 @@ impl Ledger {
         match fact {
             Fact::Exited(member) => {
                 self.troubled = true;
-                self.gone.insert(member);
+                self.gone.entry(member).or_default();
             }
             Fact::Replaced { member, incarnation }
                 if self.incarnations.get(&member) < Some(&incarnation) =>
             {
                 self.troubled = true;
                 self.incarnations.insert(member, incarnation);
-                self.gone.insert(member);
-                self.newcomers.insert(member);
-                if self.newcomers.len() == self.size as usize {
+                self.gone.insert(member, true);
+                if self.gone.len() == self.size as usize && self.gone.values().all(|&it| it) {
                     // Nobody is left who could close the epoch.
                     let (committed, roster) = (self.committed, self.roster);
                     return Some(self.end(Evidence { committed, ..Evidence::trouble(roster) }));

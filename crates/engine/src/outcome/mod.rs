@@ -33,12 +33,14 @@
 //! *wise* is decided elsewhere. That is what lets a model checker explore this very code.
 
 mod evidence;
+mod join;
 mod ledger;
 mod participant;
 mod tree;
 mod voter;
 
 pub use evidence::Evidence;
+pub use join::{Ballot, Intent, Start};
 pub use ledger::{Fact, Ledger, Record};
 pub use participant::{Admission, MemberState, Output, Participant};
 pub use tree::Tree;

@@ -1,12 +1,17 @@
 //! A participant in the commit protocol: how one member joins an epoch, votes, freezes its vote and
 //! learns the record.
 
+mod joining;
+
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use graywire_plan::Member;
 
+pub use self::joining::Admission;
+use self::joining::Joining;
 use super::voter::{VoteCount, Voter};
-use super::{CallDigest, CommitMessage, Evidence, Fact, Ledger, Record, Tree};
+use super::{CallDigest, CommitMessage, Evidence, Fact, Ledger, Record, Start, Tree};
 
 /// Whether a member may make calls, and if not, why.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -19,20 +24,8 @@ pub enum MemberState {
     Failed,
     /// It may lack a result that committed.
     Fenced,
-    /// Another process holds its rank.
+    /// Another process holds its rank, or the log says that this one has exited.
     Superseded,
-}
-
-/// What becomes of a call.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Admission {
-    /// It takes the epoch's next number.
-    Admitted,
-    /// It is refused, for the reason that the [`MemberState`] now gives.
-    Refused,
-    /// Other members may be running it, but this one must not, and must freeze. If it is then `Joined`, the call
-    /// takes the next number and ends as the record says. Otherwise it ends as fenced.
-    OutOfStep,
 }
 
 /// What a [`Participant`] needs done, in order.
@@ -40,8 +33,15 @@ pub enum Admission {
 pub enum Output {
     /// Deliver a commit message of this epoch to this member.
     Send(Member, u32, CommitMessage),
-    /// Every member has joined the present epoch.
-    Joined,
+    /// Every member has joined an epoch: the present one, or one whose commit this member had missed.
+    Joined {
+        /// How.
+        start: Start,
+        /// Whether this process had been through no join before.
+        is_first: bool,
+    },
+    /// Its vote for the present epoch's join did not allow for an earlier one, so it must freeze.
+    Void,
     /// The calls numbered below this are OK.
     Committed(u64),
     /// This member's call of this number differs from that member's, and cannot commit.
@@ -57,23 +57,20 @@ pub enum Output {
 pub struct Participant {
     member: Member,
     incarnation: u32,
-    tree: Tree,
+    tree: Arc<Tree>,
     ledger: Ledger,
     voter: Voter,
     evidence: Evidence,
     member_state: MemberState,
     /// Whether the log has announced this process; a rank's first needs no announcement.
     announced: bool,
-    joining: bool,
-    /// How many calls its caller has made. A process that takes over from one which may have made some
-    /// has no count until it joins.
-    calls: Option<u64>,
+    joining: Joining,
     outputs: VecDeque<Output>,
 }
 
 impl Participant {
     /// A participant that has read none of the log.
-    pub fn new(member: Member, incarnation: u32, size: u32, tree: Tree) -> Self {
+    pub fn new(member: Member, incarnation: u32, size: u32, tree: Arc<Tree>) -> Self {
         Self {
             member,
             incarnation,
@@ -83,8 +80,7 @@ impl Participant {
             evidence: Evidence::none(0),
             member_state: MemberState::New,
             announced: incarnation == 0,
-            joining: false,
-            calls: Some(0),
+            joining: Joining::default(),
             outputs: VecDeque::new(),
         }
     }
@@ -148,59 +144,6 @@ impl Participant {
         }
     }
 
-    /// Votes to join this epoch and, if that ends first, each later one.
-    pub fn join(&mut self) {
-        let may_go_on = !self.voter.frozen && self.is_in_epoch();
-        if self.voter.committed > 0 && may_go_on {
-            // It has at most refused calls that came before this epoch, so the others need not know.
-            self.member_state = MemberState::Joined;
-        }
-        self.joining = self.member_state != MemberState::Joined;
-        if self.joining && self.is_in_epoch() && !self.ledger.is_troubled() {
-            self.hold(0, CallDigest::default());
-        }
-    }
-
-    /// Counts a call, unless this member has never joined, and says what becomes of it.
-    pub fn call(&mut self) -> Admission {
-        if self.member_state == MemberState::New {
-            return Admission::Refused;
-        }
-        let (is_behind, is_first) = (self.is_behind(), self.earlier_calls() == Some(self.calls()));
-        self.calls = self.calls.map(|calls| calls.saturating_add(1));
-        match self.member_state {
-            MemberState::Joined if !is_behind => Admission::Admitted,
-            // Its caller went on after the last of the calls that it was behind by.
-            MemberState::Failed if is_first && self.is_in_epoch() => {
-                (self.member_state, self.joining) = (MemberState::Joined, false);
-                Admission::OutOfStep
-            }
-            // Its vote for the join has let the others go on from a count that this call outruns.
-            _ if self.voter.voted > 0 && !is_behind && self.is_in_epoch() => Admission::OutOfStep,
-            MemberState::Joined | MemberState::Failed => {
-                self.member_state = MemberState::Failed;
-                Admission::Refused
-            }
-            _ => Admission::Refused,
-        }
-    }
-
-    /// How many calls its caller has made. All members give the same call the same place in this count.
-    pub fn calls(&self) -> u64 {
-        self.calls.unwrap_or(0)
-    }
-
-    /// How many calls come before the present epoch, if it knows that the join has committed.
-    pub fn earlier_calls(&self) -> Option<u64> {
-        (self.voter.committed > 0).then_some(self.voter.most_calls)
-    }
-
-    /// Counts as made the calls that this member is behind by. It must have joined.
-    pub fn resync(&mut self) {
-        debug_assert!(self.member_state == MemberState::Joined);
-        self.calls = self.calls.max(Some(self.voter.most_calls));
-    }
-
     /// Notes that this member has the whole result of its call `number`.
     pub fn hold(&mut self, number: u64, digest: CallDigest) {
         self.voter.hold(number, digest);
@@ -237,17 +180,15 @@ impl Participant {
         }
         let Evidence { roster: ours, .. } = self.evidence;
         match commit_message {
-            CommitMessage::Join(calls, roster)
+            CommitMessage::Join(ballot, roster)
                 if roster == ours
                     && self.tree.children.contains(&from)
                     && self.voter.voted == 0 =>
             {
-                self.voter.most_calls = self.voter.most_calls.max(calls);
-                self.voter.handle_vote(from, 0, CallDigest::default());
-                self.vote();
+                self.handle_ballot(from, ballot)
             }
-            CommitMessage::Start(calls, roster) if roster == ours && self.voter.voted > 0 => {
-                self.start(calls)
+            CommitMessage::Start(start) if self.tree.parent == Some(from) => {
+                self.handle_sent_start(start)
             }
             CommitMessage::Made(count) if from == 0 => {
                 self.voter.made = self.voter.made.max(count);
@@ -282,6 +223,10 @@ impl Participant {
                 self.drop_to(MemberState::Superseded);
             }
         }
+        if was_announced && fact == Fact::Exited(self.member) {
+            // Nobody listens to it any more, so it must make way for a replacement.
+            self.drop_to(MemberState::Superseded);
+        }
         let was_in_epoch = was_announced && self.is_in_epoch();
         let (epoch, roster) = (self.ledger.epoch(), self.ledger.roster());
         let Some(last) = self.ledger.apply(fact) else {
@@ -297,14 +242,10 @@ impl Participant {
         if was_in_epoch {
             record.limit = limit.min(self.voter.voted);
             self.obey(record);
-        } else if limit > 0 {
-            self.calls = None;
         }
         (self.voter, self.evidence) = (Voter::default(), Evidence::none(self.ledger.roster()));
         self.outputs.push_back(Output::Ended(record));
-        if self.joining {
-            self.join();
-        }
+        self.join_next_epoch(record.committed);
     }
 
     /// Asks for the outcome of the numbers below `due`, and freezes its vote unless it has voted for them all.
@@ -318,7 +259,7 @@ impl Participant {
     /// Gives up on every call that is not OK yet. The vote must have been frozen.
     pub fn fence(&mut self) {
         debug_assert!(self.voter.frozen || !self.is_in_epoch());
-        self.joining = false;
+        self.joining.intent = None;
         if self.member_state == MemberState::Joined {
             self.drop_to(MemberState::Fenced);
         }
@@ -327,11 +268,6 @@ impl Participant {
     /// The next thing to do.
     pub fn poll(&mut self) -> Option<Output> {
         self.outputs.pop_front()
-    }
-
-    /// Whether its caller's next call is one that came before this epoch.
-    fn is_behind(&self) -> bool {
-        self.voter.committed > 0 && self.calls < Some(self.voter.most_calls)
     }
 
     /// Which of the two witnesses it is.
@@ -366,22 +302,14 @@ impl Participant {
                 VoteCount::Disagrees(number, with) => {
                     self.outputs.push_back(Output::Disagrees(number, with));
                 }
-                VoteCount::Cast(0, _) => {
-                    self.voter.most_calls = self.voter.most_calls.max(self.calls.unwrap_or(0));
-                    match self.tree.parent {
-                        Some(_) => self.send_up(CommitMessage::Join(
-                            self.voter.most_calls,
-                            self.ledger.roster(),
-                        )),
-                        None => self.start(self.voter.most_calls),
-                    }
-                }
+                VoteCount::Cast(0, _) => self.cast_ballot(),
                 VoteCount::Cast(number, digest) => {
                     self.send_up(CommitMessage::Vote(number, digest))
                 }
             }
         }
-        if self.tree.parent.is_none() && self.voter.voted > self.evidence.proposed {
+        let is_root = self.tree.parent.is_none();
+        if is_root && self.voter.committed > 0 && self.voter.voted > self.evidence.proposed {
             self.propose(self.voter.voted);
         }
     }
@@ -393,20 +321,6 @@ impl Participant {
         let (epoch, proposal) = (self.ledger.epoch(), CommitMessage::Propose(proposed));
         self.outputs.extend(witnesses.map(|to| Output::Send(to, epoch, proposal)));
         self.learn(Evidence { proposed, ..self.evidence });
-    }
-
-    fn start(&mut self, most_calls: u64) {
-        if self.voter.committed > 0 {
-            return;
-        }
-        (self.voter.committed, self.voter.most_calls) = (1, most_calls);
-        self.evidence = self.evidence.merge(Evidence { committed: 1, ..self.evidence });
-        self.send_down(CommitMessage::Start(most_calls, self.ledger.roster()), &[]);
-        // A member that has outrun the count is frozen, and joins the next epoch instead.
-        if self.joining && *self.calls.get_or_insert(most_calls) <= most_calls {
-            (self.member_state, self.joining) = (MemberState::Joined, false);
-            self.outputs.push_back(Output::Joined);
-        }
     }
 
     fn commit(&mut self, count: u64) {
@@ -444,7 +358,7 @@ impl Participant {
     fn drop_to(&mut self, member_state: MemberState) {
         if self.member_state != member_state {
             self.member_state = member_state;
-            self.joining = false;
+            self.joining.intent = None;
             self.outputs.push_back(Output::Dropped(member_state));
         }
     }

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 
 use graywire_plan::Member;
 
+use super::{Ballot, Start};
+
 /// What a vote says of the call that it is for, so that unlike calls never commit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallDigest {
@@ -17,10 +19,10 @@ pub struct CallDigest {
 /// A message from one member to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum CommitMessage {
-    /// The vote for the join, with the most calls that any caller in the sender's subtree has made, and its roster.
-    Join(u64, u64),
-    /// The commit of the join, with the most calls that any caller had made, and the roster.
-    Start(u64, u64),
+    /// The votes of the sender's subtree for the join, and its roster.
+    Join(Ballot, u64),
+    /// The commit of the join, or of an earlier one that some member may have missed.
+    Start(Start),
     /// From the root to those who decide with it: it has made the calls numbered below this.
     Made(u64),
     /// The sender's subtree holds this number's result.
@@ -44,8 +46,6 @@ pub(super) struct Voter {
     pub held: u64,
     pub voted: u64,
     pub committed: u64,
-    /// The most calls that a caller had made on joining: in the subtree, and in all once the join has committed.
-    pub most_calls: u64,
     /// Whether it has promised to vote no more.
     pub frozen: bool,
     /// The root is known to have made the calls below this.

@@ -54,7 +54,7 @@ fn miss_an_epoch(job: &mut Job, group: GroupId) {
     job.set_paused(1, false);
     job.run_for(MOMENT);
     job.deaf.clear();
-    assert_eq!(job.wait(join).result, Err(Error::TimedOut(DEADLINE)));
+    job.wait(join).result.unwrap();
     job.join(group, &[0, 1]);
 }
 
@@ -137,11 +137,9 @@ fn a_call_after_a_join_that_timed_out_counts() {
     job.run_for(MOMENT);
     let join = job.submit(1, WORLD, Request::Join);
     assert_eq!(job.wait(join).result, Err(Error::TimedOut(DEADLINE)));
-    let refused = add(&mut job, 1, WORLD, 1);
-    assert!(matches!(job.wait(refused).result, Err(Error::Fenced { .. })));
+    assert_fails(&mut job, 1, WORLD);
     job.run_for(MOMENT);
     job.join(WORLD, &[0, 1]);
-    job.engine(1).acknowledge(WORLD).unwrap();
     assert_fails(&mut job, 0, WORLD);
     job.join(WORLD, &[0]);
     assert_in_step(&mut job, WORLD);

@@ -250,6 +250,10 @@ impl Job {
         }
     }
 
+    pub fn has_ended(&self, ticket: (Rank, Ticket)) -> bool {
+        self.completions.contains_key(&ticket)
+    }
+
     pub fn run_for(&mut self, span: Duration) {
         let limit = self.now + span;
         while self.step(limit) {}

@@ -10,6 +10,7 @@ fn protocol(servers: &[u32], calls: u64, epochs: u32, freezes: u8, takeover: boo
         layout,
         calls,
         unruly: false,
+        rejoins: false,
         epochs,
         freezes,
         forgets: false,
@@ -60,6 +61,24 @@ fn the_check_catches_planted_bugs_in_the_count_of_calls() {
     let planted =
         |bug, freezes| Protocol { bug: Some(bug), ..unruly(&[0, 1], 2, 2, freezes, false) };
     assert_eq!(planted(Bug::JoinForgetsTheCounts, 1).check(), [PAIRED, NTH_AGREED]);
+}
+
+fn rejoining(calls: u64, epochs: u32, freezes: u8, takeover: bool) -> Protocol {
+    Protocol { rejoins: true, ..unruly(&[0, 1], calls, epochs, freezes, takeover) }
+}
+
+#[test]
+fn callers_that_also_resync_and_time_out() {
+    assert_eq!(rejoining(1, 3, 2, false).check(), [""; 0]);
+    let model = Protocol { bug: Some(Bug::OneResyncsAlone), ..rejoining(1, 2, 1, false) };
+    assert!(model.check().contains(&PAIRED));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn such_callers_with_two_calls_each_or_a_restart() {
+    assert_eq!(rejoining(2, 3, 2, false).check(), [""; 0]);
+    assert_eq!(rejoining(1, 3, 1, true).check(), [""; 0]);
 }
 
 fn asking(servers: &[u32], calls: u64, freezes: u8) -> Protocol {

@@ -8,7 +8,8 @@
 //! is a process that takes no further step, which the interleavings already include.
 //!
 //! Callers are of two kinds. Some resync and make all their calls on joining. The others call, rejoin and
-//! abandon at any moment, whatever they have been told, and are judged by how many calls each has made.
+//! abandon at any moment, whatever they have been told, and are judged by how many calls each has made. They may
+//! also resync, and withdraw from a join as if it had timed out.
 
 mod callers;
 mod checks;
@@ -30,6 +31,8 @@ struct Protocol {
     calls: u64,
     /// Whether each caller instead makes that many in all, each at any moment.
     unruly: bool,
+    /// Whether those callers also resync and withdraw.
+    rejoins: bool,
     /// Epochs in which members join and make calls.
     epochs: u32,
     /// How many times in all a process may freeze its vote, or tell what it knows.
@@ -51,6 +54,7 @@ enum Bug {
     GivingUpMeansFailed,
     NewcomerIsNotAnnounced,
     JoinForgetsTheCounts,
+    OneResyncsAlone,
     CloseCommitsWhatWasVoted,
     OneRefusalIsEnough,
 }
@@ -70,6 +74,12 @@ struct Process {
     joined: Option<(u32, std::ops::Range<u64>)>,
     held: BTreeSet<(u32, u64)>,
     caller: Caller,
+    /// Whether its caller is waiting for a resync, and whether one has happened after it gave up, which fences it.
+    resyncs: bool,
+    is_lost: bool,
+    /// The first epoch whose join it voted for, and those whose joins it has been told of.
+    first_vote: Option<u32>,
+    joins: BTreeSet<u32>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -87,6 +97,7 @@ struct State {
     failed: BTreeSet<(u32, u64)>,
     ok_without_result: bool,
     ok_without_a_member: bool,
+    has_skipped_a_join: bool,
     calls: Calls,
 }
 
@@ -107,6 +118,8 @@ enum Step {
     GiveUp,
     Close,
     Rejoin,
+    Resync,
+    Withdraw,
     BeTakenOver,
     /// The log is cut to this length.
     Forget(usize),
@@ -116,8 +129,9 @@ enum Step {
 impl Protocol {
     fn process(&self, member: Member, incarnation: u32) -> Process {
         let tree = Tree::new(&self.layout, member);
-        let mut participant = Participant::new(member, incarnation, self.layout.size(), tree);
-        participant.join();
+        let mut participant =
+            Participant::new(member, incarnation, self.layout.size(), tree.into());
+        self.join(&mut participant);
         let writing = (incarnation > 0).then_some(Fact::Replaced { member, incarnation });
         let (held, caller) = (BTreeSet::new(), Caller::new(member, incarnation));
         Process {
@@ -130,6 +144,19 @@ impl Protocol {
             joined: None,
             held,
             caller,
+            resyncs: false,
+            is_lost: false,
+            first_vote: None,
+            joins: BTreeSet::new(),
+        }
+    }
+
+    fn join(&self, participant: &mut Participant) {
+        if self.unruly && self.bug != Some(Bug::JoinForgetsTheCounts) {
+            participant.join();
+        } else {
+            // If the epoch has to end first, that is for another step to do.
+            let _ = participant.resync();
         }
     }
 
@@ -168,7 +195,9 @@ impl Protocol {
         let oldest = process.joined.as_ref().map_or(0, |(_, open)| open.start);
         let has_dropped =
             matches!(participant.member_state(), MemberState::Failed | MemberState::Fenced);
-        let may_call = self.unruly && participant.member_state() != MemberState::New;
+        let may_call =
+            self.unruly && participant.member_state() != MemberState::New && !process.is_lost;
+        let is_joining = participant.has_voted_to_join() && participant.present_start().is_none();
         let optional = [
             (Step::Call, may_call && process.writing.is_none() && process.caller.made < self.calls),
             (Step::Read, process.read < state.log.len()),
@@ -192,7 +221,9 @@ impl Protocol {
                     && !state.log.iter().any(closes_this_epoch),
             ),
             (Step::Refill, is_first && state.forgotten.as_ref().is_some_and(|it| !it.is_empty())),
-            (Step::Rejoin, has_dropped && ledger.epoch() < self.epochs),
+            (Step::Rejoin, has_dropped && !process.resyncs && ledger.epoch() < self.epochs),
+            (Step::Resync, self.rejoins && may_act && may_call && !process.resyncs),
+            (Step::Withdraw, self.rejoins && may_act && is_joining && !participant.has_quit()),
             (
                 Step::BeTakenOver,
                 self.takeover && state.processes.len() == self.layout.size() as usize,
@@ -213,7 +244,13 @@ impl Protocol {
                 process.participant.hold(number, CallDigest::default());
             }
             Step::Receive(at) => {
-                let (from, _, epoch, commit_message) = state.network.remove(at);
+                let (from, _, epoch, mut commit_message) = state.network.remove(at);
+                if let CommitMessage::Start(start) = &mut commit_message
+                    && self.bug == Some(Bug::OneResyncsAlone)
+                    && process.resyncs
+                {
+                    start.resynced_in = Some(start.epoch);
+                }
                 process.participant.handle_commit_message(from, epoch, commit_message);
             }
             Step::Read => {
@@ -265,7 +302,14 @@ impl Protocol {
                 state.processes.iter_mut().for_each(|it| it.read = it.read.min(length));
             }
             Step::Refill => state.log.append(state.forgotten.as_mut().unwrap()),
-            Step::Rejoin => process.participant.join(),
+            Step::Rejoin => self.join(&mut process.participant),
+            Step::Resync | Step::Withdraw => {
+                process.resyncs = step == Step::Resync;
+                let participant = &mut process.participant;
+                if if process.resyncs { participant.resync() } else { participant.withdraw() } {
+                    self.take(state, index, Step::Freeze(u64::MAX));
+                }
+            }
             Step::BeTakenOver => {
                 let incarnation = u32::from(self.bug != Some(Bug::NewcomerIsNotAnnounced));
                 state.processes.push(self.process(member, incarnation));
@@ -297,20 +341,38 @@ impl Protocol {
     }
 
     fn follow_outputs(&self, state: &mut State) {
+        // What only a process that has been taken over knows may be lost.
+        let members = Vec::from_iter(state.processes.iter().map(|it| it.member));
+        let survivors = state
+            .processes
+            .iter()
+            .filter(|it| members.iter().filter(|&&member| member == it.member).count() == 1);
+        let known = BTreeSet::from_iter(survivors.flat_map(|it| it.joins.clone()));
         for process in &mut state.processes {
+            let epoch = process.participant.ledger().epoch();
+            let has_voted = self.rejoins && process.participant.has_voted_to_join();
+            process.first_vote = process.first_vote.or(has_voted.then_some(epoch));
             process.has_evidence |= matches!(process.writing, Some(Fact::Known(epoch, _)) if epoch == process.participant.ledger().epoch());
             while let Some(output) = process.participant.poll() {
                 match output {
                     Output::Send(to, epoch, commit_message) if epoch < self.epochs => {
                         state.network.push((process.member, to, epoch, commit_message));
                     }
-                    Output::Joined if !self.unruly => {
-                        process.participant.resync();
-                        process.joined =
-                            Some((process.participant.ledger().epoch(), 1..self.calls + 1))
+                    Output::Joined { start, .. } if !self.unruly => {
+                        let is_joined = process.participant.member_state() == MemberState::Joined;
+                        process.joined = is_joined.then_some((start.epoch, 1..self.calls + 1));
                     }
-                    Output::Joined if self.bug == Some(Bug::JoinForgetsTheCounts) => {
-                        process.participant.resync();
+                    Output::Joined { start, is_first } if self.rejoins => {
+                        let mut earlier = known.range(process.first_vote.unwrap_or(0)..start.epoch);
+                        state.has_skipped_a_join |= earlier.any(|it| !process.joins.contains(it));
+                        process.joins.insert(start.epoch);
+                        if start.is_resync() && std::mem::take(&mut process.resyncs) {
+                            process.caller.resync(start.epoch);
+                        } else if start.is_resync() {
+                            process.is_lost = !is_first;
+                        } else if process.resyncs {
+                            let _ = process.participant.resync();
+                        }
                     }
                     Output::Committed(count) => {
                         while let Some((epoch, open)) = &mut process.joined
@@ -335,8 +397,15 @@ impl Protocol {
                         }
                         process.held.clear();
                     }
-                    Output::Ended(_) => (process.has_evidence, process.has_frozen) = (false, false),
-                    Output::Send(..) | Output::Joined | Output::Disagrees(..) => {}
+                    Output::Ended(_) => {
+                        (process.has_evidence, process.has_frozen) = (false, false);
+                        if process.resyncs {
+                            let _ = process.participant.resync();
+                        }
+                    }
+                    // Another step freezes it, however late.
+                    Output::Void => {}
+                    Output::Send(..) | Output::Joined { .. } | Output::Disagrees(..) => {}
                 }
             }
         }
@@ -433,6 +502,13 @@ impl Model for Protocol {
             // A rank's second process begins its own count.
             Property::<Self>::always(NTH_AGREED, |model, state| {
                 model.takeover || state.calls.ok.is_disjoint(&state.calls.failed)
+            }),
+            Property::<Self>::always(
+                "no member is told of a join before an earlier one",
+                |_, state| !state.has_skipped_a_join,
+            ),
+            Property::<Self>::sometimes("a call is OK after a resync", |model, state| {
+                !model.rejoins || state.calls.ok.iter().any(|&(era, _)| era > 0)
             }),
             Property::<Self>::always("OK only with the result", |_, state| {
                 !state.ok_without_result

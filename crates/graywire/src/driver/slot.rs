@@ -202,7 +202,7 @@ impl Completions {
 
 fn buffers_of(request: &mut Request) -> Option<&mut Box<dyn Buffers>> {
     match request {
-        Request::Join | Request::Resync => None,
+        Request::Join | Request::Resync | Request::Shrink { .. } => None,
         Request::Collective(_, buffers)
         | Request::Send { buffers, .. }
         | Request::Deliver { buffers, .. }

@@ -80,20 +80,28 @@ pub(crate) fn side_workloads(scenario: &Scenario) -> Vec<Workload> {
 }
 
 /// What unruly callers do beside `scenario`'s loop.
-pub(crate) fn script(scenario: &Scenario) -> Script {
+pub(crate) fn script(family: Family, scenario: &Scenario) -> Script {
     let rng = &mut rng::stream(scenario.seed, "unruly", &[]);
     let mut members: Vec<_> = (0..scenario.fabric.topology.ranks()).collect();
     rng.shuffle(&mut members);
     members.truncate(pick(rng, &[2, 3, 4, 12]));
     let root = rng.u32(0..members.len() as u32);
-    Script {
+    let mut script = Script {
         seed: scenario.seed,
         members,
         collective: pick(rng, &[Collective::AllReduce, Collective::Broadcast(root)]),
         deadline: scenario.job.deadline,
         unruly_moves: pick(rng, &[0, 10, 30, 60]),
         odds: pick(rng, &[2, 5, 20]),
+        resyncs: family == Family::Rejoining,
+        first_side: None,
+    };
+    if script.resyncs && script.members.len() > 1 && rng.bool() {
+        // A broadcast's root would be on one side only.
+        script.collective = Collective::AllReduce;
+        script.first_side = Some(rng.usize(1..script.members.len()));
     }
+    script
 }
 
 fn side_workload(rng: &mut Rng, scenario: &Scenario, index: u64) -> Workload {
@@ -217,7 +225,7 @@ impl Draw {
             (0..buckets).map(|_| self.tensor(&[1, 10, 300, 3000, 3000, 20_000])).collect();
         let scalars: Vec<_> = (0..scalars).map(|_| self.tensor(&[1, 3])).collect();
         let (steps, gaps) = match family {
-            Family::Short | Family::Long | Family::Unruly | Family::Direct => {
+            Family::Short | Family::Long | Family::Unruly | Family::Rejoining | Family::Direct => {
                 (self.steps, ["0ms", "2ms", "10ms"])
             }
             Family::Leisurely | Family::Patient => (self.steps + 4, ["500ms", "600ms", "700ms"]),

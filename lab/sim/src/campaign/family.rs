@@ -13,6 +13,8 @@ pub enum Family {
     Patient,
     /// The short faults, with callers that do as they please after an error. Only their calls are judged.
     Unruly,
+    /// The same callers also resync, forget to acknowledge, and shrink to two sides that compete.
+    Rejoining,
     /// Direct mode on plain switches, with or without a subnet for each rail. Hosts cannot always tell
     /// which link is at fault there, so their mistakes are listed apart from the violations.
     Direct,

@@ -34,7 +34,7 @@ use rayon::prelude::*;
 
 pub use story::story;
 
-use crate::caller::Ending;
+use crate::caller::{Ending, Script};
 use crate::memory::Memory;
 use crate::setup::Setup;
 use crate::workload::Workload;
@@ -121,6 +121,7 @@ struct SeedRun {
     stuck: Option<(usize, u64)>,
     /// How the unruly callers' calls ended, and whether their retries succeeded in the end.
     unruly: Option<(Vec<Ending>, bool)>,
+    script: Option<Script>,
     /// How often a rank used what it read from a buffer whose call had ended.
     late_reads: u64,
 }
@@ -132,10 +133,11 @@ impl SeedRun {
 
     fn run_file(family: Family, seed: u64, file: &str) -> Result<Self, Box<dyn Error>> {
         let scenario = Scenario::parse(file, &Options::default())?;
-        let is_unruly = family == Family::Unruly;
+        let is_unruly = matches!(family, Family::Unruly | Family::Rejoining);
         let beside = if is_unruly { Vec::new() } else { draw::side_workloads(&scenario) };
         let mut setup = Setup::new(&scenario, &beside);
-        setup.script = is_unruly.then(|| draw::script(&scenario));
+        let script = is_unruly.then(|| draw::script(family, &scenario));
+        setup.script = script.clone();
         let memory = (seed % 2 == 1).then(Memory::open).flatten();
         setup.memory = memory.clone();
         let mut world = World::new(setup)?;
@@ -147,7 +149,7 @@ impl SeedRun {
         let (recording, histories) = world.finish();
         let beside = beside.into_iter().zip(histories).collect();
         let late_reads = memory.map_or(0, |it| it.late_reads());
-        Ok(Self { scenario, recording, beside, groups, stuck, unruly, late_reads })
+        Ok(Self { scenario, recording, beside, groups, stuck, unruly, script, late_reads })
     }
 
     fn judge(self, tally: &mut Tally) -> Result<(), String> {
@@ -157,13 +159,13 @@ impl SeedRun {
         let breach = breach.or_else(|| (self.late_reads > 0).then(late_read));
         let injustice = self.needless_fencing().or_else(|| self.needless_failure());
         let mistakes = [self.false_reroute(), self.lost_link(), self.misnaming()];
-        let Self { scenario, recording, beside, groups, stuck, unruly, .. } = self;
+        let Self { scenario, recording, beside, groups, stuck, unruly, script, .. } = self;
         tally.simulated = recording.ended - recording.launched;
         let is_return = |it: &&Observation| matches!(it.event, Seen::Restored { .. });
         tally.returns = recording.observations.iter().filter(is_return).count() as u64;
         tally.injections = recording.changes.iter().filter(|change| change.on).count() as u64;
-        if let Some((endings, have_settled)) = unruly {
-            tally.admit_endings(&draw::script(&scenario), &endings)?;
+        if let Some(((endings, have_settled), script)) = unruly.zip(script) {
+            tally.admit_endings(&script, &endings)?;
             let unsettled = (!have_settled).then(|| "plain retries never succeeded".into());
             return unsettled.or(breach).map_or(Ok(()), Err);
         }

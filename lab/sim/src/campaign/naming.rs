@@ -126,7 +126,10 @@ impl SeedRun {
                 .odd_one()
                 .is_some_and(|odd| lacks_observer || facts.is_store_out && odd == who.rank),
             Cause::Abandoned(_) | Cause::OutOfStep(_) => false,
-            Cause::Unacknowledged(_) | Cause::Invalid(..) => false,
+            Cause::Unacknowledged(_)
+            | Cause::Invalid(..)
+            | Cause::Resync(_)
+            | Cause::Withdrew(_) => false,
         }
     }
 

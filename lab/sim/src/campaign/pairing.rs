@@ -6,71 +6,94 @@ use graywire_engine::Error;
 use graywire_plan::{Collective, Member};
 
 use super::Tally;
-use crate::caller::{Ending, Nth, Script};
+use crate::caller::{Ending, Made, Nth, Script, Told};
 
-type Process = (Member, u32);
+/// A process from one resync to the next.
+type Life = (Member, u32, u32);
 
-fn process(call: Nth) -> Process {
-    (call.member, call.incarnation)
+fn life(call: Nth) -> Life {
+    (call.member, call.incarnation, call.era)
+}
+
+/// The era from whose start it counts. A rank's later process may begin at any call of any.
+fn era((_, incarnation, era): Life) -> Option<u32> {
+    (incarnation == 0 || era > 0).then_some(era)
 }
 
 impl Tally {
-    /// A rank's later process may begin at any call, but must then stay the same distance from the others.
+    /// A rank's later process must stay the same distance from the others, until they all resync.
     pub(super) fn admit_endings(
         &mut self,
         script: &Script,
         endings: &[Ending],
     ) -> Result<(), String> {
-        let inputs = match script.collective {
-            Collective::AllReduce => script.members.len(),
-            _ => 1,
-        };
         let (mut distances, mut ok, mut failed) = (BTreeMap::new(), Vec::new(), BTreeSet::new());
-        let mut latest = BTreeMap::new();
-        for &Ending { call, ref result, .. } in endings {
-            self.calls += 1;
+        let (mut latest, mut lives, mut jobs) = (BTreeMap::new(), BTreeSet::new(), BTreeMap::new());
+        for &Ending { call: made, ref told, .. } in endings {
+            let Made { nth: call, generation, .. } = made;
+            let inputs = if script.collective == Collective::AllReduce { made.size } else { 1 };
+            self.calls += u64::from(matches!(told, Told::Result(_)));
             latest.insert(call.member, call.incarnation);
-            match result {
-                Ok(others) if others.len() == inputs => {
+            lives.insert(life(call));
+            match told {
+                Told::Result(Err(Error::Fenced { .. })) => self.fenced += 1,
+                Told::Result(other) if made.was_fenced => {
+                    return Err(format!("{call:?} was not fenced, but ended as {other:?}"));
+                }
+                Told::Result(Ok(others)) if others.len() == inputs => {
                     self.elements_checked += inputs as u64;
-                    ok.push(call);
+                    ok.push(made);
+                    if *jobs.entry(generation).or_insert(made.group) != made.group {
+                        return Err(format!(
+                            "{call:?} was OK, though the other side had shrunk too"
+                        ));
+                    }
                     for &other in others {
                         let distance = i64::from(other.nth) - i64::from(call.nth);
-                        let first =
-                            if call.incarnation + other.incarnation == 0 { 0 } else { distance };
-                        let pair = (process(call), process(other));
-                        if *distances.entry(pair).or_insert(first) != distance {
+                        let eras = era(life(call)).zip(era(life(other)));
+                        let first = if eras.is_some() { 0 } else { distance };
+                        let usual = *distances.entry((life(call), life(other))).or_insert(first);
+                        if usual != distance || eras.is_some_and(|(one, other)| one != other) {
                             return Err(format!("{call:?} was OK with the input of {other:?}"));
                         }
                     }
                 }
-                Err(Error::Failed { .. }) => {
-                    self.failed += 1;
-                    failed.insert((process(call), i64::from(call.nth)));
+                Told::Acknowledged(true) => ok.push(made),
+                Told::Acknowledged(false) | Told::Result(Err(Error::Failed { .. })) => {
+                    self.failed += u64::from(matches!(told, Told::Result(_)));
+                    failed.insert((generation, life(call), i64::from(call.nth)));
                 }
-                Err(Error::Fenced { .. }) => self.fenced += 1,
                 other => return Err(format!("{call:?} ended as {other:?}")),
             }
         }
         // The count of a process that has been replaced is lost with it.
+        let is_latest = |(member, incarnation, _): Life| latest[&member] == incarnation;
         let mut errors = BTreeMap::new();
-        for Ending { call, result, .. } in endings {
-            if let Err(error @ Error::Failed { step, .. }) = result
-                && latest[&call.member] == call.incarnation
+        for &Ending { call: Made { nth: call, generation, was_resyncing, .. }, ref told, .. } in
+            endings
+        {
+            if let Told::Result(Err(error @ Error::Failed { step, .. })) = told
+                && is_latest(life(call))
+                && !was_resyncing
             {
-                let is_counted = call.incarnation > 0 || *step + 1 == u64::from(call.nth);
-                let other = *errors.entry(step).or_insert(error);
+                let is_counted = era(life(call)) != Some(0) || *step + 1 == u64::from(call.nth);
+                let other = *errors.entry((generation, step)).or_insert(error);
                 if !is_counted || other != error {
                     return Err(format!("{call:?} was told \"{error}\", and another \"{other}\""));
                 }
             }
         }
-        for call in ok.into_iter().filter(|call| latest[&call.member] == call.incarnation) {
-            for other in latest.iter().map(|(&member, &incarnation)| (member, incarnation)) {
-                let learned = distances.get(&(process(call), other)).copied();
-                let distance = learned.or((call.incarnation + other.1 == 0).then_some(0));
-                if distance.is_some_and(|it| failed.contains(&(other, i64::from(call.nth) + it))) {
-                    return Err(format!("{call:?} was OK, and failed on member {}", other.0));
+        for Made { nth: call, generation, .. } in
+            ok.into_iter().filter(|it| is_latest(life(it.nth)))
+        {
+            for &other in lives.iter().filter(|&&it| is_latest(it)) {
+                let is_alike = era(other).is_some() && era(other) == era(life(call));
+                let distance =
+                    distances.get(&(life(call), other)).copied().or(is_alike.then_some(0));
+                if distance.is_some_and(|it| {
+                    failed.contains(&(generation, other, i64::from(call.nth) + it))
+                }) {
+                    return Err(format!("{call:?} committed, and failed on member {}", other.0));
                 }
             }
         }

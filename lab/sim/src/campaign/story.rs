@@ -34,7 +34,7 @@ impl SeedRun {
             }
         }
         let endings = self.unruly.iter().flat_map(|(endings, _)| endings);
-        timed.extend(endings.map(|it| (it.at, format!("{:?} {:?}", it.call, it.result))));
+        timed.extend(endings.map(|it| (it.at, format!("{:?} {:?}", it.call.nth, it.told))));
         timed.extend(self.recording.steering.iter().map(|turn| (turn.at, format!("{turn:?}"))));
         timed.sort_by_key(|&(at, _)| at);
         let beside = self.beside.iter().map(|(workload, _)| format!("{workload:?}"));

@@ -65,6 +65,7 @@ impl Diagnosis {
                 return self.note(rank, FaultReport::Restarted, membership);
             }
             LogEntry::LogRecord { by, ref log_record, .. } => (by, log_record),
+            LogEntry::Shrunk(_) => return,
         };
         match *record {
             LogRecord::Known { report: None, .. } => {
@@ -104,6 +105,8 @@ impl Diagnosis {
             FaultReport::Abandoned => Cause::Abandoned(who),
             FaultReport::OutOfStep => Cause::OutOfStep(who),
             FaultReport::Unacknowledged => Cause::Unacknowledged(who),
+            FaultReport::Resync => Cause::Resync(who),
+            FaultReport::Withdrew => Cause::Withdrew(who),
             FaultReport::Invalid(problem) => Cause::Invalid(who, problem),
             FaultReport::Disagrees { number, with } => {
                 let (parties, calls) = ([rank, with], Default::default());

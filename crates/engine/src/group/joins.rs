@@ -1,0 +1,217 @@
+//! Requests to join or to resync, which take effect for all members or for none.
+//!
+//! A member cannot simply stop waiting, since its vote would still count. So it withdraws a margin before its
+//! deadline, by ending the epoch, and the join succeeds after all if it hears meanwhile that it had committed.
+
+use std::time::Duration;
+
+use graywire_wire::Time;
+
+use super::Group;
+use super::fence::Fence;
+use super::membership::SendContext;
+use super::timing::settling_margin;
+use crate::effects::Effects;
+use crate::entry::FaultReport;
+use crate::outcome::{Intent, MemberState, Start};
+use crate::{Done, Error, Event, Ticket};
+
+/// A join that has not been answered.
+pub(super) struct Joiner {
+    /// `None` if it is part of a shrink, which looks for itself how it ends.
+    ticket: Option<Ticket>,
+    intent: Intent,
+    /// The first epoch whose join can answer it.
+    epoch: u32,
+    called_at: Time,
+    deadline: Duration,
+    is_withdrawn: bool,
+}
+
+/// Where a caller is among its calls.
+pub(crate) struct Position {
+    count: Option<u64>,
+    fence: Fence,
+}
+
+impl Joiner {
+    pub fn next_wake(&self) -> Time {
+        let margin =
+            if self.is_withdrawn { Duration::ZERO } else { settling_margin(self.deadline) };
+        self.called_at + (self.deadline - margin)
+    }
+}
+
+impl Group {
+    pub fn join(
+        &mut self,
+        ticket: Option<Ticket>,
+        intent: Intent,
+        (called_at, deadline): (Time, Duration),
+        effects: &mut Effects,
+    ) {
+        let is_spent = self.participant.has_quit()
+            || intent == Intent::Resync && self.participant.has_voted_to_join();
+        let epoch = self.epoch.number + u32::from(is_spent);
+        self.joiners.push(Joiner {
+            ticket,
+            intent,
+            epoch,
+            called_at,
+            deadline,
+            is_withdrawn: false,
+        });
+        self.pursue_joins(effects);
+    }
+
+    pub fn is_joining(&self) -> bool {
+        !self.joiners.is_empty()
+    }
+
+    /// Whether this process has ever been through a join.
+    pub fn has_joined(&self) -> bool {
+        self.participant.latest_start().is_some()
+    }
+
+    /// Whether a join is known to have committed in this `epoch` or a later one.
+    pub fn was_whole_since(&self, epoch: u32) -> bool {
+        self.participant.was_whole_since(epoch)
+    }
+
+    /// Takes this member out of the present epoch, for a shrink. It says whether that is done, and so whether its
+    /// count and its fenced calls are final.
+    pub fn leave(&mut self, effects: &mut Effects) -> bool {
+        self.cancel_joins(effects);
+        if self.participant.has_voted_to_join() {
+            self.freeze(FaultReport::Abandoned, effects);
+        }
+        !self.participant.has_voted_to_join()
+    }
+
+    pub fn position(&self) -> Position {
+        Position { count: self.participant.count(), fence: self.fence.clone() }
+    }
+
+    /// Goes on from where the communicator that it is shrunk from had got to, unless it has been used already.
+    pub fn inherit(&mut self, position: Position) {
+        if !self.has_joined() {
+            self.participant.inherit(position.count);
+            self.fence = position.fence;
+        } else if self.last_step.is_none() && position.count > self.participant.count() {
+            // An earlier request timed out, though it took effect, and the caller has made other calls since.
+            self.fence.require_resync();
+        }
+    }
+
+    /// Ends the requests to join at once.
+    pub(super) fn cancel_joins(&mut self, effects: &mut Effects) {
+        let error = Error::Fenced { step: self.participant.calls() };
+        self.answer_joiners(|_| true, Err(error), effects);
+        self.withdraw(effects);
+    }
+
+    /// Takes the next step for the requests that wait.
+    pub(super) fn pursue_joins(&mut self, effects: &mut Effects) {
+        self.follow_outcome(effects);
+        let participant = &mut self.participant;
+        if participant.member_state() == MemberState::Superseded {
+            return self.answer_joiners(|_| true, Err(Error::Superseded), effects);
+        }
+        // A communicator that was dropped learns of an exit only when it is opened again.
+        let is_ending = participant.member_state() == MemberState::Joined
+            && (participant.ledger().is_troubled() || participant.has_quit())
+            && self.epoch.executor.pressing().is_none();
+        match intent_of(&self.joiners) {
+            Some(Intent::Resync) if participant.resync() => {
+                self.freeze(FaultReport::Resync, effects)
+            }
+            Some(Intent::Recover) if !is_ending => participant.join(),
+            _ => return self.follow_outcome(effects),
+        }
+        self.follow_outcome(effects);
+        if self.participant.member_state() == MemberState::Joined {
+            self.welcome_joiners(|it| it.intent == Intent::Recover, self.epoch.number, effects);
+        }
+    }
+
+    /// Follows a join of this member's, which may have committed some epochs ago.
+    pub(super) fn finish_joining(&mut self, start: Start, is_first: bool, effects: &mut Effects) {
+        if start.epoch == self.epoch.number {
+            self.epoch.diagnosis.probe.free_since = Some(effects.now);
+            let context =
+                &mut SendContext { membership: &self.membership, epoch: start.epoch, effects };
+            self.epoch.executor.announce_reading(context);
+        }
+        self.follow_state(effects);
+        self.resync_streams(self.participant.generation(), effects);
+        effects.report(Event::Joined { group: self.membership.id, epoch: start.epoch });
+
+        let is_answered = |it: &Joiner| {
+            it.epoch <= start.epoch && (it.intent == Intent::Recover || start.is_resync())
+        };
+        if start.is_resync() {
+            self.fence = Fence::default();
+        }
+        let is_awaited =
+            self.joiners.iter().any(|it| it.intent == Intent::Resync && is_answered(it));
+        let is_lost = match is_first {
+            // The members of a shrink had stopped at different calls, and may mean to go on or to start again.
+            true => self.participant.calls() < start.calls,
+            // Its caller has been told that the resync did not happen.
+            false => start.is_resync() && !is_awaited,
+        };
+        if is_lost {
+            self.fence.require_resync();
+        }
+        self.welcome_joiners(is_answered, start.epoch, effects);
+        self.pursue_joins(effects);
+    }
+
+    pub(super) fn expire_joiners(&mut self, effects: &mut Effects) {
+        let (now, intent) = (effects.now, intent_of(&self.joiners));
+        for joiner in &mut self.joiners {
+            joiner.is_withdrawn |= joiner.next_wake() <= now;
+        }
+        if intent_of(&self.joiners) != intent {
+            self.withdraw(effects);
+            self.pursue_joins(effects);
+        }
+        for joiner in self.joiners.extract_if(.., |it| it.next_wake() <= now) {
+            if let Some(ticket) = joiner.ticket {
+                effects.complete(ticket, Err(Error::TimedOut(joiner.deadline)), None);
+            }
+        }
+    }
+
+    fn withdraw(&mut self, effects: &mut Effects) {
+        if self.participant.withdraw() {
+            self.freeze(FaultReport::Withdrew, effects);
+        }
+    }
+
+    fn welcome_joiners(
+        &mut self,
+        which: impl Fn(&Joiner) -> bool,
+        epoch: u32,
+        effects: &mut Effects,
+    ) {
+        let committed = self.snapshot().committed;
+        self.answer_joiners(which, Ok(Done::Joined { epoch, committed }), effects);
+    }
+
+    fn answer_joiners(
+        &mut self,
+        which: impl Fn(&Joiner) -> bool,
+        result: Result<Done, Error>,
+        effects: &mut Effects,
+    ) {
+        for ticket in self.joiners.extract_if(.., |it| which(it)).filter_map(|it| it.ticket) {
+            effects.complete(ticket, result.clone(), None);
+        }
+    }
+}
+
+/// What the requests that still stand ask for.
+fn intent_of(joiners: &[Joiner]) -> Option<Intent> {
+    joiners.iter().filter(|it| !it.is_withdrawn).map(|it| it.intent).max()
+}

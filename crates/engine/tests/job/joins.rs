@@ -1,0 +1,158 @@
+//! A join or a resync takes effect for all its members or for none, at one place in the count.
+
+use graywire_engine::{Cause, Done, Error, Request};
+
+use crate::counting::{MOMENT, WORLD, add, assert_fails, assert_in_step};
+use crate::harness::{DEADLINE, Job};
+use crate::settling::empty_broadcast;
+
+fn failed_pair() -> Job {
+    let mut job = Job::new(2, 1);
+    let now = job.now;
+    job.engine(0).abandon(now, WORLD);
+    job.run_for(MOMENT);
+    job
+}
+
+#[test]
+fn a_resync_of_a_whole_communicator_fails_the_others_calls_until_they_resync_too() {
+    let mut job = Job::new(2, 1);
+    let waiting = add(&mut job, 0, WORLD, 100);
+    let resync = job.submit(1, WORLD, Request::Resync);
+    let error = job.wait(waiting).result;
+    assert!(matches!(error, Err(Error::Failed { cause: Cause::Resync(who), .. }) if who.rank == 1));
+
+    job.join(WORLD, &[0]);
+    assert!(matches!(assert_fails(&mut job, 0, WORLD), Cause::Resync(_)));
+    assert!(!job.has_ended(resync));
+
+    let own = job.submit(0, WORLD, Request::Resync);
+    assert_eq!(job.wait(own).result.unwrap(), job.wait(resync).result.unwrap());
+    assert_in_step(&mut job, WORLD);
+}
+
+#[test]
+fn a_rank_that_misses_a_joins_commit_takes_its_place_from_that_join() {
+    for (is_replaced, reads_the_log) in [(false, true), (true, true), (false, false), (true, false)]
+    {
+        let mut job = failed_pair();
+        assert!(job.engine(0).acknowledge(WORLD).is_ok());
+        if is_replaced {
+            job.kill(1);
+            job.start(1);
+        }
+        let missed =
+            job.submit(1, WORLD, if is_replaced { Request::Join } else { Request::Resync });
+        job.run_for(MOMENT);
+        job.deaf.insert(1);
+        job.lagging.extend((!reads_the_log).then_some((1, 4 * MOMENT)));
+        let resync = job.submit(0, WORLD, Request::Resync);
+        let joined = job.wait(resync).result.unwrap();
+
+        // Rank 0's first call fails, and it is recovering when rank 1 hears again.
+        let (first, now) = (add(&mut job, 0, WORLD, 1), job.now);
+        job.engine(0).abandon(now, WORLD);
+        job.wait(first).result.unwrap_err();
+        let recovery = job.submit(0, WORLD, Request::Join);
+        job.run_for(MOMENT);
+        job.deaf.clear();
+
+        assert_eq!(job.wait(missed).result, Ok(joined));
+        let cause = assert_fails(&mut job, 1, WORLD);
+        assert!(matches!(cause, Cause::Abandoned(who) if who.rank == 0), "{cause}");
+        job.join(WORLD, &[1]);
+        job.wait(recovery).result.unwrap();
+        job.engine(0).acknowledge(WORLD).unwrap();
+        assert_in_step(&mut job, WORLD);
+    }
+}
+
+#[test]
+fn a_rank_that_is_still_joining_is_told_of_an_exit() {
+    let mut job = Job::new(3, 1);
+    let now = job.now;
+    let group = [0, 1, 2].map(|rank| job.engine(rank).open(now, "new", &[0, 1, 2]).unwrap())[0];
+    let join = job.submit(2, group, Request::Join);
+    job.run_for(MOMENT);
+    job.deaf.insert(2);
+    job.join(group, &[0, 1]);
+    job.kill(1);
+    let killed_at = job.now;
+    assert!(matches!(job.wait(join).result, Ok(Done::Joined { epoch: 0, .. })));
+    assert!(matches!(assert_fails(&mut job, 2, group), Cause::Exited(who) if who.rank == 1));
+    assert!(job.now - killed_at < 10 * MOMENT);
+}
+
+#[test]
+fn a_join_that_has_timed_out_votes_no_more() {
+    for hasty in [0, 1] {
+        let mut job = failed_pair();
+        for rank in [hasty, 1 - hasty] {
+            let join = job.submit(rank, WORLD, Request::Join);
+            assert_eq!(job.wait(join).result, Err(Error::TimedOut(DEADLINE)));
+        }
+        job.join(WORLD, &[0, 1]);
+        assert_in_step(&mut job, WORLD);
+    }
+}
+
+#[test]
+fn a_rank_that_was_told_that_a_resync_timed_out_is_fenced_if_it_happened() {
+    let mut job = failed_pair();
+    let lost = job.submit(1, WORLD, Request::Resync);
+    job.run_for(MOMENT);
+    job.deaf.insert(1);
+    job.lagging.insert(1, 2 * DEADLINE);
+    let resync = job.submit(0, WORLD, Request::Resync);
+    job.wait(resync).result.unwrap();
+    assert_eq!(job.wait(lost).result, Err(Error::TimedOut(DEADLINE)));
+    job.deaf.clear();
+    job.lagging.clear();
+    job.run_for(MOMENT);
+    job.join(WORLD, &[0, 1]);
+    assert!(matches!(job.engine(1).acknowledge(WORLD), Err(Error::Fenced { .. })));
+    let refused = add(&mut job, 1, WORLD, 1);
+    assert!(matches!(job.wait(refused).result, Err(Error::Fenced { .. })));
+}
+
+#[test]
+fn a_recovery_returns_though_a_late_commit_is_being_settled() {
+    let mut job = Job::new(4, 1);
+    let late = empty_broadcast(&mut job, 2);
+    job.run_for(MOMENT);
+    job.deaf.insert(2);
+    let others = [0, 1, 3].map(|rank| empty_broadcast(&mut job, rank));
+    others.into_iter().for_each(|ticket| assert_eq!(job.wait(ticket).result, Ok(Done::Finished)));
+    while !job.has_ended(late) {
+        job.join(WORLD, &[1]);
+        job.run_for(MOMENT / 100);
+    }
+    job.wait(late).result.unwrap();
+}
+
+#[test]
+fn a_rank_that_reads_of_its_own_exit_is_superseded_and_can_be_replaced() {
+    let mut job = Job::new(2, 1);
+    let (waiting, now) = (add(&mut job, 1, WORLD, 1), job.now);
+    job.engine(0).handle_exit(now, 1, 0, false);
+    assert_eq!(job.wait(waiting).result, Err(Error::Superseded));
+    let join = job.submit(1, WORLD, Request::Join);
+    assert_eq!(job.wait(join).result, Err(Error::Superseded));
+    job.kill(1);
+    job.start(1);
+    job.join(WORLD, &[0, 1]);
+    assert_in_step(&mut job, WORLD);
+}
+
+#[test]
+fn a_new_subgroup_needs_no_store_after_a_replacement() {
+    let mut job = Job::new(2, 1);
+    job.kill(1);
+    job.start(1);
+    job.run_for(MOMENT);
+    job.join(WORLD, &[0, 1]);
+    job.store_is_down = true;
+    let now = job.now;
+    let [group, _] = [0, 1].map(|rank| job.engine(rank).open(now, "new", &[0, 1]).unwrap());
+    job.join(group, &[0, 1]);
+}

@@ -1,0 +1,13 @@
+# H7 = O10: `recover` hangs while a late commit is settled
+
+**State:** mended.
+
+**How it showed.** `recover` on a communicator that had not failed waited out the join timeout.
+
+**Cause.** The request was put off until the epoch ended, and an epoch that went on did not take it up again.
+
+**Fix.** A call that is overdue but has committed no longer troubles the epoch (see O1). Requests to join also keep no flag of their own now: `pursue_joins` decides from the member's state what they wait for.
+
+**Test.** `crates/engine/tests/job/joins.rs`, `a_recovery_returns_though_a_late_commit_is_being_settled`.
+
+**Cost.** None.

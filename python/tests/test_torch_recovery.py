@@ -1,0 +1,69 @@
+"""Making and recovering process groups hides no failure, and needs no common step."""
+
+import os
+import signal
+
+import pytest
+import torch
+import torch.distributed as dist
+from conftest import PATIENCE_S, fork
+
+import graywire
+import graywire.torch
+
+
+def total(value, group=None):
+    dist.all_reduce(tensor := torch.tensor([value]), group=group)
+    return int(tensor)
+
+
+def test_a_rank_in_new_group_is_told_of_a_step_that_failed_meanwhile(job):
+    job.size = 3
+    job.variables["GRAYWIRE_JOIN_TIMEOUT"] = str(PATIENCE_S)
+    recovered = fork.Event()
+
+    def main():
+        graywire.torch.init_process_group()
+        comm = graywire.torch.communicator()
+        if comm.rank == 0:
+            dist.new_group([1, 2])
+            with pytest.raises(graywire.StepFailed):
+                comm.start.barrier().wait()
+            comm.recover()
+            recovered.set()
+        else:
+            if comm.rank == 2:
+                comm.abandon()
+                comm.recover()
+                assert recovered.wait(PATIENCE_S)
+            dist.new_group([1, 2])
+            with pytest.raises(graywire.StepFailed):
+                comm.barrier()
+            comm.recover()
+        return total(10)
+
+    assert job.run(main) == [30] * 3
+
+
+def test_a_labelled_loop_with_subgroups_takes_a_replacement(job):
+    has_groups = fork.Barrier(job.size, timeout=PATIENCE_S)
+
+    def main():
+        graywire.torch.init_process_group()
+        pairs = [dist.new_group([0, 3]), dist.new_group([1, 2])]
+        rank = dist.get_rank()
+        if not graywire.torch.communicator().is_replacement:
+            graywire.torch.label(3)
+            has_groups.wait()
+            if rank == 3:
+                os.kill(os.getpid(), signal.SIGKILL)
+            with pytest.raises(graywire.StepFailed):
+                total(1)
+        graywire.torch.recover()
+        graywire.torch.label(3)
+        return total(1), total(1, pairs[rank in (1, 2)])
+
+    job.start(main)
+    job.await_death(3)
+    job.start(main, 3)
+    assert job.results() == [(4, 2)] * 4
