@@ -64,14 +64,18 @@ fn of_access_link(
     disturbances: &[Disturbance],
 ) -> Vec<Outage> {
     let mut outages: Vec<Outage> = Vec::new();
-    let mut excluding = BTreeSet::new();
+    let (mut excluding, mut restored) = (BTreeSet::new(), BTreeSet::new());
     for &(at, rank, excluded) in turns {
         let absent = absent_at(at, disturbances);
         let is_open =
             |outage: &&mut Outage| outage.until.is_none() || !excluding.is_subset(&absent);
-        match (outages.last_mut().filter(is_open), excluded) {
+        let open = outages.last_mut().filter(is_open);
+        // A rank that had taken it back begins another, even if some never did.
+        let is_relapse = open.is_some() && excluded && restored.contains(&rank);
+        match (open.filter(|_| !is_relapse), excluded) {
             (None, true) => {
-                excluding.clear();
+                excluding.retain(|_| is_relapse);
+                restored.clear();
                 outages.push(Outage {
                     link,
                     judged: at,
@@ -86,6 +90,7 @@ fn of_access_link(
         }
         if !excluded {
             excluding.remove(&rank);
+            restored.insert(rank);
             continue;
         }
         excluding.insert(rank);
