@@ -1,6 +1,6 @@
-//! Page's CUSUM (Biometrika 41, 1954) of whether a link's loss has risen to five times a reference rate.
+//! Page's CUSUM (Biometrika 41, 1954) of whether a link's loss has risen from a reference rate to 0.5%.
 //!
-//! The reference is normally 0.1%, and so the alternative 0.5%. Their log-likelihood ratio, in units of
+//! The reference is normally 0.1%. The two rates' log-likelihood ratio, in units of
 //! one loss, is `lost - frames / 402`. A *case* is one excursion of that sum above zero: a loss opens it,
 //! and it is closed once 402 frames have been sent for each one lost. Its counts are then a measurement of
 //! the loss since the change, free of the clean frames before it.
@@ -15,8 +15,10 @@ use crate::counts::Counts;
 pub(crate) const TOLERATED_PPM: u32 = 1_000;
 /// The loss that always is.
 pub(crate) const FAULTY_PPM: u32 = 5 * TOLERATED_PPM;
+/// A higher reference would take more losses to tell from 0.5% than a case can count.
+const MOST_REFERENCE_PPM: u32 = 3_000;
 /// A polled counter shows all the losses of an interval as one run. They count for at least this share.
-const LONGEST_RUN: u32 = 32;
+pub(crate) const LONGEST_RUN: u32 = 32;
 
 /// An upper bound on the chance that a loss opens a case that reaches `threshold`, on a link that loses at
 /// most 0.1% of its frames, independently.
@@ -34,9 +36,29 @@ pub(crate) fn threshold(frames_per_hour: f64) -> u8 {
     (1..32).find(|&it| losses_per_hour * false_alarms_per_loss(it) <= 1.0).unwrap_or(32)
 }
 
-/// The frames that cancel one loss: `ln 5 / (4 reference)`.
-pub(crate) fn frames_per_loss(reference_ppm: u32) -> u32 {
-    402_360 / reference_ppm.max(TOLERATED_PPM)
+/// What a loss and a clean frame count for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Weights {
+    /// The frames that cancel one loss.
+    pub frames_per_loss: u32,
+    /// Those that cancel one unit of the sum.
+    frames_per_unit: u32,
+}
+
+impl Weights {
+    /// For a rise from `reference_ppm` to five times that. The sum drifts up above `4 reference / ln 5`.
+    pub fn fivefold(reference_ppm: u32) -> Self {
+        let frames_per_loss = 402_360 / reference_ppm.max(TOLERATED_PPM);
+        Self { frames_per_loss, frames_per_unit: frames_per_loss }
+    }
+
+    /// For a rise from `reference_ppm` to 0.5%. The sum drifts up above the logarithmic mean of the two, which is
+    /// nearly linear here. The closer they are, the more losses make a unit.
+    pub fn to_faulty(reference_ppm: u32) -> Self {
+        let above_ppm = reference_ppm.clamp(TOLERATED_PPM, MOST_REFERENCE_PPM) - TOLERATED_PPM;
+        let frames_per_loss = 1_000_000 / (2_485 + above_ppm * 3 / 4);
+        Self { frames_per_loss, frames_per_unit: frames_per_loss * (1_400 + above_ppm) / 1_400 }
+    }
 }
 
 /// The test for one class of frames.
@@ -80,13 +102,15 @@ impl Cusum {
         (lost * frames_per_loss).saturating_sub(self.case.frames)
     }
 
-    /// The sum in whole runs, not counting `doubtful` losses.
-    pub fn height(&self, frames_per_loss: u32, doubtful: u32) -> u32 {
+    /// The sum in whole units of runs, not counting `doubtful` losses.
+    pub fn height(&self, weights: Weights, doubtful: u32) -> u32 {
+        let Weights { frames_per_loss, frames_per_unit } = weights;
         let (lost, gaps) = (u32::from(self.case.lost), u32::from(self.case.gaps).max(1));
         // Independent losses share a gap too, when they fall between the same two reports.
         let run_frames = (frames_per_loss * lost / gaps).saturating_sub(frames_per_loss / 3);
         let run_frames = run_frames.clamp(frames_per_loss, LONGEST_RUN * frames_per_loss);
-        (self.allowance(frames_per_loss, doubtful) / run_frames).min(self.case.gaps.into())
+        let unit_frames = run_frames * frames_per_unit / frames_per_loss;
+        (self.allowance(frames_per_loss, doubtful) / unit_frames).min(self.case.gaps.into())
     }
 
     /// Counts frames that were not lost.

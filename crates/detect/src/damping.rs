@@ -56,11 +56,27 @@ impl Finding {
     }
 }
 
+/// A [`Finding`] in five bytes, since a port has no more.
+#[derive(Clone, Copy, Debug)]
+struct PackedFinding(Symptom, Direction, [u8; 3]);
+
+impl PackedFinding {
+    fn new(finding: Finding) -> Self {
+        let [loss @ .., _] = finding.loss_ppm.min(ALL_PPM).to_le_bytes();
+        Self(finding.symptom, finding.direction, loss)
+    }
+
+    fn unpack(self) -> Finding {
+        let Self(symptom, direction, [low, middle, high]) = self;
+        Finding { symptom, direction, loss_ppm: u32::from_le_bytes([low, middle, high, 0]) }
+    }
+}
+
 /// Whether something is in service, and its record.
 #[derive(Clone, Copy, Debug, Default)]
 #[repr(C, packed)]
 pub struct Damping {
-    finding: Option<Finding>,
+    finding: Option<PackedFinding>,
     /// Out of service, the clean ticks that it still owes. In service, the ticks until a removal is
     /// forgiven.
     ticks_left: u16,
@@ -70,14 +86,13 @@ pub struct Damping {
 impl Damping {
     /// Why it is out of service, if it is.
     pub fn fault(&self) -> Option<LinkFault> {
-        Some(self.finding?.with_hold(self.hold().as_millis() as u32))
+        Some(self.finding?.unpack().with_hold(self.hold().as_millis() as u32))
     }
 
     /// Whether it is in service.
     #[inline]
     pub fn is_healthy(&self) -> bool {
-        let finding = self.finding;
-        finding.is_none()
+        self.finding.is_none()
     }
 
     /// Whether it is in the last `ticks` of a hold-down.
@@ -102,9 +117,9 @@ impl Damping {
             self.removals = (self.removals + 1).min(HOLDS_S.len() as u8);
         }
         self.ticks_left = self.hold_ticks(tuning);
-        let changed = self.finding.is_none_or(|earlier| finding.is_far_from(&earlier));
+        let changed = self.finding.is_none_or(|earlier| finding.is_far_from(&earlier.unpack()));
         if changed {
-            self.finding = Some(finding);
+            self.finding = Some(PackedFinding::new(finding));
         }
         changed
     }
@@ -127,7 +142,7 @@ impl Damping {
     pub(crate) fn set(&mut self, finding: Option<Finding>) -> bool {
         let changed = self.is_healthy() != finding.is_none();
         if changed {
-            self.finding = finding;
+            self.finding = finding.map(PackedFinding::new);
         }
         changed
     }

@@ -36,6 +36,8 @@ pub struct ReportSummary {
     pub(crate) echo: Option<CounterTotals>,
     pub(crate) received: u16,
     pub(crate) round_trip: Timestamp,
+    /// Whether it left behind other frames.
+    pub(crate) was_queued: bool,
 }
 
 /// How far the two ends have got with each other's present boots.
@@ -284,6 +286,7 @@ impl LinkEnd {
             echo,
             received: report.received.get(),
             round_trip: arrival.minus(Timestamp(report.peer_time.get())),
+            was_queued: Timestamp(report.time.get()).is_queued(),
         })
     }
 }

@@ -6,7 +6,7 @@ use graywire_wire::{Frame, FrameKind, Key, Rank, Rate, Time, Topology, Verdict, 
 
 use crate::lease::HostLease;
 use crate::notice::{self, NoticeEntry, NoticePosition};
-use crate::{DetectorTuning, LinkAuth, LinkEnd, ReportFields, SpareCapacity, Timestamp};
+use crate::{DetectorTuning, LinkAuth, LinkEnd, ReportFields, Sample, SpareCapacity, Timestamp};
 
 /// A leaf has at most this many ports, so this many of its verdicts can wait to be polled.
 const INBOX: usize = 128;
@@ -38,7 +38,7 @@ impl HostPortConfig {
 
 /// The host's end of an access link: it counts, reports, probes, and hears the leaf's notices.
 ///
-/// The leaf judges the link. The host only holds a *lease*: if it hears nothing from the leaf, which may
+/// The leaf judges the link. The host only holds a *lease*: if it hears next to nothing from the leaf, which may
 /// be dead and unable to say so, it takes its own link out of service.
 #[derive(Debug)]
 pub struct HostPort {
@@ -60,6 +60,9 @@ pub struct HostPort {
     inbox: [Option<(u32, NoticeEntry)>; INBOX],
     unpolled: u128,
     lease: HostLease,
+    /// What has arrived since the lease was renewed, and how much renews it without a report.
+    unreported_bytes: usize,
+    busy_bytes: usize,
 }
 
 impl HostPort {
@@ -90,6 +93,8 @@ impl HostPort {
             inbox: [None; INBOX],
             unpolled: 0,
             lease: HostLease::default(),
+            unreported_bytes: 0,
+            busy_bytes: rate.bytes_in(tuning.tick / 2),
         }
     }
 
@@ -123,8 +128,10 @@ impl HostPort {
     /// Counts any valid frame that arrived, and acts on those that are meant for this layer.
     #[inline]
     pub fn handle_frame(&mut self, now: Time, frame: &Frame<'_>) {
-        if !frame.is_keepalive() {
-            self.lease.renew(self.end.has_heard());
+        // A stray frame may be the one in a hundred that gets through. But reports wait behind a long queue.
+        self.unreported_bytes += if frame.is_keepalive() { 0 } else { frame.length() };
+        if self.unreported_bytes >= self.busy_bytes {
+            self.renew_lease(self.end.has_heard());
         }
         self.end.count_received(frame, &self.tuning);
         match frame.kind {
@@ -205,19 +212,32 @@ impl HostPort {
     }
 
     fn tick(&mut self, now: Time) {
+        if now - self.last_tick > 2 * self.tuning.tick {
+            self.lease.note_overload();
+        }
         // Late, so that it is the leaf's report and not the timer that normally starts a tick.
         (self.last_tick, self.next_tick) = (now, now + self.tuning.tick * 5 / 4);
         self.end.tick(&self.tuning);
         self.lease.tick(self.end.has_heard(), &self.tuning);
     }
 
+    fn renew_lease(&mut self, met_before: bool) {
+        self.unreported_bytes = 0;
+        self.lease.renew(met_before);
+    }
+
     fn handle_report(&mut self, now: Time, frame: &Frame<'_>) {
+        let met_before = self.end.has_heard();
         let seal = self.config.seal(self.attachment);
         let arrival = Timestamp::new(self.arrived_at.unwrap_or(now), false);
         let Some(heard) = self.end.handle_report(arrival, frame, self.config.incarnation, &seal)
         else {
             return;
         };
+        let is_nearly_dead = |it: Sample| i64::from(it.lost) * 8 > i64::from(it.frames) * 7;
+        if !heard.inbound.is_some_and(|(all, _)| is_nearly_dead(all)) {
+            self.renew_lease(met_before);
+        }
         // An earlier holder of this rank may have left a verdict standing.
         if heard.restarted && self.config.incarnation > 0 {
             self.lease.speak_up();

@@ -1,8 +1,8 @@
 //! A host's own verdict on its link, for when the leaf is dead and cannot give one.
 //!
 //! The lease runs out if the leaf is silent for too long. On an overloaded machine a live leaf is
-//! silent too, and to leave it would only add to the load. So a silence that ends just in time lengthens
-//! the lease for a while: a leaf that has been stalling is given longer than one that has not.
+//! silent too, and to leave it would only add to the load. So if the host is being kept waiting too, a silence
+//! that ends just in time lengthens the lease for a while.
 //!
 //! Time for which the driver knows that an emulated link was not being carried does not count at all.
 
@@ -25,6 +25,8 @@ pub(crate) struct HostLease {
     quiet_ticks: u16,
     stall_ticks: u16,
     age_ticks: u8,
+    /// For how many more ticks the machine is taken for overloaded.
+    overloaded_ticks: u8,
     no_carrier: bool,
     /// Whether this tick's silence is not the leaf's doing.
     excused: bool,
@@ -34,12 +36,13 @@ pub(crate) struct HostLease {
 }
 
 impl HostLease {
-    /// A frame has come from the leaf.
+    /// The leaf has shown that its notices would get through.
     #[inline]
     pub fn renew(&mut self, met_before: bool) {
         self.excused = false;
         let quiet_ticks = core::mem::take(&mut self.quiet_ticks);
-        if quiet_ticks > self.stall_ticks && met_before && self.damping.is_healthy() {
+        let is_stall = met_before && self.overloaded_ticks > 0 && self.damping.is_healthy();
+        if is_stall && quiet_ticks > self.stall_ticks {
             self.stall_ticks = quiet_ticks;
         }
     }
@@ -47,6 +50,11 @@ impl HostLease {
     /// A stall is known only once it has lasted a while, and its beginning was no more the leaf's doing.
     pub fn excuse(&mut self) {
         (self.excused, self.quiet_ticks) = (true, self.quiet_ticks.min(1));
+    }
+
+    /// The host itself has missed a tick.
+    pub fn note_overload(&mut self) {
+        self.overloaded_ticks = FORGET_TICKS;
     }
 
     pub fn handle_carrier(&mut self, up: bool, tuning: &DetectorTuning) {
@@ -76,6 +84,7 @@ impl HostLease {
             self.changes += 1;
         }
         self.quiet_ticks = self.quiet_ticks.saturating_add(1);
+        self.overloaded_ticks = self.overloaded_ticks.saturating_sub(1);
         self.age_ticks = (self.age_ticks + 1) % FORGET_TICKS;
         self.stall_ticks = self.stall_ticks.saturating_sub((self.age_ticks == 0).into());
     }

@@ -11,7 +11,7 @@
 //!
 //! - A [`LinkEnd`] counts, reports and probes. Both ends have one.
 //! - A [`LinkMonitor`] measures the loss of both directions, with a [`Score`] for each, and orders more
-//!   probes when it is in doubt. It also notices silence, slowness and delay.
+//!   probes when it is in doubt. It also notices silence, repeated outages, slowness and delay.
 //! - A [`Damping`] turns what the monitor finds into a verdict that does not flap.
 //! - [`DetectorTuning`] derives every interval and threshold from the link's rate, delay and frame size.
 //!
@@ -24,11 +24,13 @@ mod counts;
 mod cusum;
 mod damping;
 mod delay;
+mod duplicates;
 mod end;
 mod host;
 mod lease;
 mod ledger;
 pub mod notice;
+mod outages;
 mod pace;
 mod prober;
 mod queue_clock;

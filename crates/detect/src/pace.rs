@@ -19,6 +19,10 @@ pub(crate) const MEASURABLE: Duration = Duration::from_nanos(20);
 /// The ticks of evidence that a verdict takes.
 const TICKS_TO_FAIL: u8 = 12;
 
+/// What a tick has seen: two frames back to back, and a queue that should have been empty.
+const TIMED: u8 = 1;
+const LATE: u8 = 2;
+
 /// Times are a clock's low 32 bits, and are refreshed by every tick's frames.
 #[derive(Clone, Copy, Debug, Default)]
 #[repr(C, packed)]
@@ -28,8 +32,7 @@ pub(crate) struct RateMonitor {
     drained_at: u32,
     spaced_ticks: u8,
     late_ticks: u8,
-    timed: bool,
-    late: bool,
+    seen: u8,
 }
 
 impl RateMonitor {
@@ -43,11 +46,11 @@ impl RateMonitor {
     pub fn handle_arrival(&mut self, now: Time, length: usize, tuning: &DetectorTuning) {
         let since_last = (now.0 as u32).wrapping_sub(self.last_arrival);
         self.last_arrival = now.0 as u32;
-        if !self.timed {
+        if self.seen & TIMED == 0 {
             let longest = longest_ns(length, tuning.rate);
             // Where even full frames are too quick to time, the link gets the benefit of the doubt.
             let counts = longest >= MEASURABLE.as_nanos() as u64 || length >= tuning.full_bytes;
-            self.timed = counts && u64::from(since_last) <= longest;
+            self.seen |= if counts && u64::from(since_last) <= longest { TIMED } else { 0 };
         }
     }
 
@@ -63,7 +66,7 @@ impl RateMonitor {
         let QueueClock { shift, full_queue } = tuning.queue_clock;
         let now = (now.0 >> shift) as u32;
         let left = self.drained_at.wrapping_sub(now) as i32;
-        self.late |= left < 0 && queued_frames > 1;
+        self.seen |= if left < 0 && queued_frames > 1 { LATE } else { 0 };
         let left = if queued_frames == 0 { 0 } else { left.max(0) as u64 };
         let own = (longest_ns(length, tuning.rate) + (1 << shift) - 1) >> shift;
         // A healthy link that is never idle gains on this all the time, and would gain without end.
@@ -72,11 +75,12 @@ impl RateMonitor {
 
     /// Ends a tick, in which the far end sent a pair to time if `paired`. Returns which way is slow.
     pub fn tick(&mut self, paired: bool, outward: Direction) -> Option<Direction> {
-        self.spaced_ticks = if self.timed { 0 } else { self.spaced_ticks + u8::from(paired) };
+        let seen = core::mem::take(&mut self.seen);
+        self.spaced_ticks =
+            if seen & TIMED != 0 { 0 } else { self.spaced_ticks + u8::from(paired) };
         // Traffic comes and goes, so evidence of a late queue builds faster than it fades.
         self.late_ticks =
-            if self.late { self.late_ticks + 3 } else { self.late_ticks.saturating_sub(1) };
-        (self.timed, self.late) = (false, false);
+            if seen & LATE != 0 { self.late_ticks + 3 } else { self.late_ticks.saturating_sub(1) };
         let slow = if self.late_ticks >= TICKS_TO_FAIL {
             outward
         } else if self.spaced_ticks >= TICKS_TO_FAIL {

@@ -2,7 +2,8 @@
 //!
 //! Evidence is counted in frames, not in time, so each tick tops the last one's traffic up to a quota.
 //! Most probes are small, and on a slow link they are minimal probes of one byte. A judge that has seen a
-//! loss *orders* more. Full-size probes never go while payload waits, nor onto a link that other tenants use.
+//! loss *orders* more. Full-size probes never go while payload waits, nor unasked onto a link that other
+//! tenants use.
 
 use graywire_wire::FrameKind;
 use graywire_wire::frame::{self, HEADER_BYTES, MINI_PROBE, TRAILER_BYTES};
@@ -119,7 +120,7 @@ impl ProbeSender {
             (self.small > 0, SpareCapacity::Small, ProbeKind::Small),
             (self.order.small > 0, SpareCapacity::Urgent, ProbeKind::OrderedSmall),
             (self.full > 0, SpareCapacity::Spare, ProbeKind::Full),
-            (self.order.full > 0 && !self.is_crowded, SpareCapacity::Spare, ProbeKind::OrderedFull),
+            (self.order.full > 0, SpareCapacity::Spare, ProbeKind::OrderedFull),
         ]
         .into_iter()
         .find_map(|(wanted, needs, probe)| (wanted && room >= needs).then_some(probe))

@@ -3,7 +3,7 @@
 //! The two outcomes are those of optical transport (ITU-T G.806). *Signal fail* comes from a CUSUM
 //! (`cusum.rs`) that tells 0.5% from 0.1% within a few thousand frames. *Signal degrade* comes from a long
 //! average, once that shows a loss to be real but below 0.5%. The average then becomes the CUSUM's
-//! reference, so a link that loses a steady 0.3% fails once at most.
+//! reference, so a link that loses a steady 0.3% fails once at most, and is still found if it gets to 0.5%.
 //!
 //! Large frames have a CUSUM of their own, since small probes would dilute a loss that spares them.
 //!
@@ -12,7 +12,7 @@
 //! order further probes, and the verdict takes milliseconds. They change how soon a case ends, not how.
 
 use crate::counts::Counts;
-use crate::cusum::{Cusum, FAULTY_PPM, TOLERATED_PPM, frames_per_loss};
+use crate::cusum::{Cusum, FAULTY_PPM, LONGEST_RUN, TOLERATED_PPM, Weights};
 use crate::{DetectorTuning, ProbeRequest, Sample};
 
 /// After a loss, so many frames and so many large ones are probed even if its case closes. At 0.5% they hold
@@ -86,17 +86,20 @@ impl Score {
         // A run that took small frames too says nothing of size. And among reordered frames, a late large one
         // and an early small one would pass for a loss.
         let lost = if self.disorder > 0 || large.lost < all.lost { 0 } else { all.lost };
-        let samples = [all, Sample { lost, ..large }];
+        // Those that a full queue took are excused only in the count of all frames, and were never tried.
+        let untried = large.lost.saturating_sub(all.lost.max(0)).max(0).unsigned_abs();
+        let samples = [all, Sample { frames: large.frames.saturating_sub(untried), lost, ..large }];
         for (class, sample) in samples.into_iter().enumerate() {
-            let frames_per_loss = self.frames_per_loss(class);
+            let frames_per_loss = self.weights(class).frames_per_loss;
             let is_averaged = class == usize::from(self.by_size);
             let past = if is_averaged { &mut self.past } else { &mut Counts::default() };
             self.tests[class].add(sample, frames_per_loss, past);
         }
         let clean = samples[usize::from(self.by_size)].frames.try_into().unwrap_or(u16::MAX);
         self.clean = if all.lost > 0 { 0 } else { self.clean.saturating_add(clean) };
-        let Cusum { case, search } = self.tests[ALL];
-        self.is_pressing = case.lost >= 3 || (self.is_pressing && search > 0);
+        let is_pressing = |it: &Cusum| it.case.lost >= 3 || (self.is_pressing && it.search > 0);
+        self.is_pressing = is_pressing(&self.tests[ALL])
+            || (self.large_streak >= 3 && is_pressing(&self.tests[LARGE]));
         if all.lost > 0 {
             self.large_streak =
                 if lost < all.lost { 0 } else { self.large_streak.saturating_add(1) };
@@ -132,7 +135,7 @@ impl Score {
             return ProbeRequest::default();
         }
         let frames_for = |class: usize, searches: bool| {
-            let (test, frames_per_loss) = (self.tests[class], self.frames_per_loss(class));
+            let (test, frames_per_loss) = (self.tests[class], self.weights(class).frames_per_loss);
             let allowance = test.allowance(frames_per_loss, u32::from(self.disorder) / 2);
             let search = if searches { test.search.into() } else { 0 };
             match self.disorder {
@@ -148,9 +151,26 @@ impl Score {
         }
     }
 
+    /// The small probes to send at a time, if routine ones would take long to show that a failure is over.
+    pub fn proof_frames(&self) -> u16 {
+        let (most, is_failed) = (SEARCH_FRAMES[ALL], self.level == Level::Failed && !self.by_size);
+        if is_failed && self.frames_to_forget() > most.into() { most as u16 } else { 0 }
+    }
+
     /// Drops the open cases and their searches, and keeps the average.
     pub(crate) fn close_cases(&mut self) {
         self.tests = Default::default();
+    }
+
+    /// The frames since the last loss, as far as they are counted, or none if a gap may be only disorder.
+    pub(crate) fn clean_frames(&self) -> u16 {
+        if self.disorder > 0 || self.surplus > 0 { 0 } else { self.clean }
+    }
+
+    /// Whether the last loss was of large frames alone, or the last failure.
+    pub(crate) fn suspects_large_frames(&self) -> bool {
+        let is_followed_up = self.tests[LARGE].is_open() || self.tests[LARGE].search > 0;
+        (self.large_streak > 0 && is_followed_up) || (self.by_size && self.level == Level::Failed)
     }
 
     /// How many separate losses the larger open case holds; zero if there is none.
@@ -161,7 +181,7 @@ impl Score {
     /// The greater of the two sums, which [`tick`](Self::tick) compares with its threshold.
     pub fn height(&self) -> u32 {
         let doubtful = LOST_PER_DISORDER * u32::from(self.disorder);
-        let height = |class: usize| self.tests[class].height(self.frames_per_loss(class), doubtful);
+        let height = |class: usize| self.tests[class].height(self.weights(class), doubtful);
         // That no small frame is lost among the probes rules out bad luck on a link that loses all sizes alike.
         let by_size = self.large_streak >= SIGNIFICANT_GAPS && height(LARGE) > 1;
         height(ALL).max(height(LARGE) + u32::from(by_size))
@@ -183,9 +203,24 @@ impl Score {
         if self.disorder > 0 { 0 } else { threshold / 2 }
     }
 
-    fn frames_per_loss(&self, class: usize) -> u32 {
+    fn weights(&self, class: usize) -> Weights {
         let known = self.mild_loss_ppm().filter(|_| class == ALL || !self.is_diluted());
-        frames_per_loss(known.unwrap_or(TOLERATED_PPM))
+        let reference_ppm = known.unwrap_or(TOLERATED_PPM);
+        // The finer test takes many probes, which are cheap only if they are small.
+        match class == usize::from(self.by_size) {
+            true => Weights::to_faulty(reference_ppm),
+            false => Weights::fivefold(reference_ppm),
+        }
+    }
+
+    /// The clean frames in which the average would have had so many gaps that it must have ended.
+    fn frames_to_forget(&self) -> u64 {
+        let Counts { frames, gaps, .. } = self.past;
+        let expected = u64::from(SIGNIFICANT_GAPS) * u64::from(frames);
+        let expected = expected.checked_div(gaps.into()).unwrap_or(u64::MAX);
+        // A failure is believed for however long that is, since long runs of losses come far apart.
+        let is_believed = self.level == Level::Failed && gaps > 0;
+        if is_believed { expected } else { expected.min(u64::from(u16::MAX) - 1) }
     }
 
     /// Whether the average is of all frames, though only large ones seem to be lost.
@@ -209,9 +244,10 @@ impl Score {
     }
 
     fn review_average(&mut self) {
-        let (Counts { frames, gaps, .. }, ppm) = (self.past, self.past.loss_ppm());
-        let expected = u64::from(SIGNIFICANT_GAPS) * u64::from(frames) / u64::from(gaps.max(1));
-        if self.clean == u16::MAX || (gaps > 0 && u64::from(self.clean) > expected) {
+        let (gaps, ppm) = (self.past.gaps, self.past.loss_ppm());
+        let test = self.tests[usize::from(self.by_size)];
+        let since_case = if test.is_open() || self.clean < u16::MAX { 0 } else { test.case.frames };
+        if u64::from(since_case.max(self.clean.into())) > self.frames_to_forget() {
             // Whatever was losing frames has stopped.
             (self.past, self.level, self.by_size, self.clean) = Default::default();
             self.tests.iter_mut().for_each(|test| test.case = Counts::default());
@@ -222,7 +258,10 @@ impl Score {
             }
         } else if gaps >= SIGNIFICANT_GAPS && self.disorder == 0 && !self.is_diluted() {
             // Eight standard errors, since it is looked at in every tick and runs may vary in length.
-            if ppm + 8 * ppm / u32::from(gaps).isqrt() < FAULTY_PPM {
+            let is_mild = ppm + 8 * ppm / u32::from(gaps).isqrt() < FAULTY_PPM;
+            // Long runs are not counted in full, so their average cannot show that a failure was mild.
+            let has_long_runs = u32::from(self.past.lost) > LONGEST_RUN * u32::from(gaps);
+            if is_mild && !(has_long_runs && self.level == Level::Failed) {
                 self.level = Level::Mild;
             }
         }

@@ -1,11 +1,12 @@
 //! Notices a direction that carries nothing, as BFD does (RFC 5880). Counters cannot: they cross the same link.
 //!
 //! A process may be stalled for seconds while its link is fine. So the way in is dead only if not even
-//! the far port's keepalives arrive, and the way out only if fresh reports keep saying that nothing has.
+//! the far port's keepalives arrive, and the way out only if fresh reports keep saying that nothing has. Reports that
+//! were queued may all date from one instant, so they get as long as a full queue takes.
 
-use graywire_wire::Direction;
+use graywire_wire::{Direction, Symptom};
 
-use crate::DetectorTuning;
+use crate::{DetectorTuning, Finding};
 
 /// How long one direction has shown no progress.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,6 +35,10 @@ const FRAME_OUT: u8 = 8;
 const REPORT_OUT: u8 = 16;
 /// Unlike the others, this lasts until reports have crossed both ways.
 const LOSS: u8 = 32;
+/// A report that met no queue, and so tells of the present.
+const PROMPT_IN: u8 = 64;
+/// This lasts until the carrier is back.
+const NO_CARRIER: u8 = 128;
 
 #[derive(Clone, Copy, Debug, Default)]
 #[repr(C, packed)]
@@ -55,11 +60,16 @@ impl SilenceDetector {
         self.seen |= FRAME_IN | if counted { COUNTED_IN } else { 0 };
     }
 
+    pub fn handle_carrier(&mut self, up: bool) {
+        self.seen = self.seen & !NO_CARRIER | if up { 0 } else { NO_CARRIER };
+    }
+
     /// A fresh report arrived, whose sender has had a new one from this end if `answered`.
-    pub fn handle_report(&mut self, peer_received: u16, answered: bool) {
+    pub fn handle_report(&mut self, peer_received: u16, answered: bool, was_queued: bool) {
         let moved = self.peer_received != peer_received;
         self.peer_received = peer_received;
         self.seen |= REPORT_IN
+            | if was_queued { 0 } else { PROMPT_IN }
             | if moved { FRAME_OUT } else { 0 }
             | if answered { FRAME_OUT | REPORT_OUT } else { 0 };
     }
@@ -90,13 +100,15 @@ impl SilenceDetector {
         self.away_ticks = age(self.away_ticks, saw(REPORT_IN));
         if saw(REPORT_IN) {
             self.inbound.unreported = 0;
-            self.outbound.empty = age(self.outbound.empty, saw(FRAME_OUT));
+            if saw(PROMPT_IN | FRAME_OUT) {
+                self.outbound.empty = age(self.outbound.empty, saw(FRAME_OUT));
+            }
             let waited = self.outbound.unreported.saturating_add(1);
             self.outbound.unreported = if saw(REPORT_OUT) { 0 } else { waited };
         } else if saw(COUNTED_IN) {
             self.inbound.unreported = self.inbound.unreported.saturating_add(1);
         }
-        self.seen = if saw(REPORT_OUT) { 0 } else { seen & LOSS };
+        self.seen = seen & NO_CARRIER | if saw(REPORT_OUT) { 0 } else { seen & LOSS };
         saw(REPORT_OUT)
     }
 
@@ -111,16 +123,13 @@ impl SilenceDetector {
     }
 
     /// Which way is dead, if either, given which way `outward` is and the `most` ticks that one may be empty.
-    pub fn dead(
-        &self,
-        outward: Direction,
-        most: u16,
-        tuning: &DetectorTuning,
-    ) -> Option<Direction> {
-        if self.inbound.is_dead(most, tuning) {
-            Some(outward.reversed())
+    pub fn dead(&self, outward: Direction, most: u16, tuning: &DetectorTuning) -> Option<Finding> {
+        if self.seen & NO_CARRIER != 0 {
+            Some(Finding::dead(Symptom::NoCarrier, Direction::Both))
+        } else if self.inbound.is_dead(most, tuning) {
+            Some(Finding::dead(Symptom::Silent, outward.reversed()))
         } else {
-            self.outbound.is_dead(most, tuning).then_some(outward)
+            self.outbound.is_dead(most, tuning).then(|| Finding::dead(Symptom::Silent, outward))
         }
     }
 }

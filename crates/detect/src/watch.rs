@@ -2,8 +2,11 @@
 
 use graywire_wire::{Direction, Frame, LinkFault, Symptom, Time};
 
+use crate::cusum::FAULTY_PPM;
 use crate::delay::DelayMonitor;
+use crate::duplicates::Surplus;
 use crate::ledger::CounterTotals;
+use crate::outages::OutageBucket;
 use crate::pace::RateMonitor;
 use crate::silence::SilenceDetector;
 use crate::{
@@ -21,6 +24,9 @@ pub struct LinkMonitor {
     outbound: Score,
     /// The far end's latest tally of what this end sent.
     echo: CounterTotals,
+    surplus_in: Surplus,
+    surplus_out: Surplus,
+    outages: OutageBucket,
     silence: SilenceDetector,
     pace: RateMonitor,
     delay: DelayMonitor,
@@ -32,7 +38,6 @@ pub struct LinkMonitor {
     /// Ticks since the link carried the job's payload.
     unused_ticks: u8,
     has_echo: bool,
-    no_carrier: bool,
 }
 
 impl LinkMonitor {
@@ -78,7 +83,7 @@ impl LinkMonitor {
 
     /// Takes the PHY's word on the carrier.
     pub fn handle_carrier(&mut self, up: bool) {
-        self.no_carrier = !up;
+        self.silence.handle_carrier(up);
     }
 
     /// Forgets any silence so far, which may have been this end's own doing.
@@ -125,7 +130,8 @@ impl LinkMonitor {
     pub fn handle_report(&mut self, heard: &ReportSummary, tuning: &DetectorTuning) {
         let lost_before = self.lost();
         if let Some((sample, large)) = heard.inbound {
-            self.inbound.add_with_large(sample, large);
+            self.outages.add(sample, self.clean_frames(), tuning);
+            self.inbound.add_with_large(self.surplus_in.correct(sample, self.lost_in), large);
             self.lost_in = self.lost_in.saturating_add_signed(sample.lost);
         }
         let comparable = self.has_echo && !heard.restarted;
@@ -139,7 +145,9 @@ impl LinkMonitor {
                 }
                 // A host that wakes tells of losses that may be long over. If not, there will be more.
                 if !self.silence.was_away() {
-                    self.outbound.add_with_large(sample, large);
+                    self.outages.add(sample, self.clean_frames(), tuning);
+                    self.outbound
+                        .add_with_large(self.surplus_out.correct(sample, self.lost_out), large);
                 }
                 self.lost_out = self.lost_out.saturating_add_signed(sample.lost);
             }
@@ -149,7 +157,7 @@ impl LinkMonitor {
             self.silence.handle_loss();
         }
         self.has_echo = heard.echo.is_some();
-        self.silence.handle_report(heard.received, answered);
+        self.silence.handle_report(heard.received, answered, heard.was_queued);
     }
 
     /// Ends tick number `tick`, and returns what is wrong with the link, if anything, and whether both ends were
@@ -179,12 +187,7 @@ impl LinkMonitor {
         let stalling =
             (stalling || was_stall).then(|| finding(Symptom::Stalling, outward.reversed()));
         let lossy = self.examine_losses(tick, outward, tuning.threshold);
-        let dead = if self.no_carrier {
-            Some(Finding::dead(Symptom::NoCarrier, Direction::Both))
-        } else {
-            let direction = self.silence.dead(outward, patience, tuning);
-            direction.map(|direction| Finding::dead(Symptom::Silent, direction))
-        };
+        let dead = self.silence.dead(outward, patience, tuning);
         (dead.or(lossy).or(slow).or(late).or(stalling), working)
     }
 
@@ -195,7 +198,8 @@ impl LinkMonitor {
         working: bool,
         tuning: &DetectorTuning,
     ) -> bool {
-        let is_lossless = self.inbound.is_clear() && self.outbound.is_clear();
+        let is_lossless =
+            self.inbound.is_clear() && self.outbound.is_clear() && self.outages.is_clear();
         let clear = is_lossless && self.pace.is_clear() && self.delay.is_clear();
         if let Some(finding) = finding {
             return self.damping.fail(finding, tuning);
@@ -213,16 +217,21 @@ impl LinkMonitor {
         self.damping.fault().map(|it| it.symptom)
     }
 
+    fn clean_frames(&self) -> u16 {
+        self.inbound.clean_frames().min(self.outbound.clean_frames())
+    }
+
     fn examine_losses(&mut self, tick: u32, outward: Direction, threshold: u8) -> Option<Finding> {
         let both = self.inbound.height().min(self.outbound.height()) >= u32::from(threshold / 2);
         let lost_out = self.outbound.tick(tick, threshold);
         let lost_in = self.inbound.tick(tick, threshold);
+        self.surplus_in.tick(tick);
+        self.surplus_out.tick(tick);
         let one_way = if lost_out > lost_in { outward } else { outward.reversed() };
-        Some(Finding {
-            symptom: Symptom::Lossy,
-            direction: if both { Direction::Both } else { one_way },
-            loss_ppm: lost_out.max(lost_in)?,
-        })
+        let lossy = |direction, loss_ppm| Finding { symptom: Symptom::Lossy, direction, loss_ppm };
+        let outages = self.outages.tick(tick).then(|| lossy(Direction::Both, FAULTY_PPM));
+        let direction = if both { Direction::Both } else { one_way };
+        lost_out.max(lost_in).map(|loss_ppm| lossy(direction, loss_ppm)).or(outages)
     }
 
     /// Has this end send the probes that the way out needs. Call it after each report.
@@ -234,14 +243,15 @@ impl LinkMonitor {
 
     /// What this end's reports say of the way in.
     pub fn report_fields(&self, tuning: &DetectorTuning) -> ReportFields {
-        // Probes are budgeted by the link's nominal rate, and could fill a slow one.
-        let is_crowded =
-            self.foreign_frames > tuning.busy_frames / 4 || self.symptom() == Some(Symptom::Slow);
-        ReportFields {
-            order: self.order(&self.inbound, tuning),
-            is_crowded,
-            ..ReportFields::default()
+        let is_slow = self.symptom() == Some(Symptom::Slow);
+        let is_crowded = self.foreign_frames > tuning.busy_frames / 4 || is_slow;
+        let mut order = self.order(&self.inbound, tuning);
+        // Probes are budgeted by the link's nominal rate, and could fill a slow one. Other tenants give way to
+        // full-size ones only if large frames are being lost.
+        if is_slow || (is_crowded && !self.inbound.suspects_large_frames()) {
+            order.full = 0;
         }
+        ReportFields { order, is_crowded, ..ReportFields::default() }
     }
 
     /// A link that is out of service is in no hurry, and gets only the routine probes until its hold-down is
@@ -252,6 +262,7 @@ impl LinkMonitor {
         if !self.damping.returns_within(tuning.proof_ticks) {
             return if symptom.is_impairment() { order } else { ProbeRequest::default() };
         }
+        let order = order.max(ProbeRequest { small: score.proof_frames(), full: 0 });
         // Payload may have been on its way for as long as a reroute takes.
         let rerouted_ticks =
             self.damping.clean_ticks(tuning).saturating_sub(tuning.lease_ticks * 2);

@@ -61,6 +61,9 @@ impl Crossbar {
         for (way, _) in self.ways.iter_mut().zip(ports).filter(|&(_, ports)| ports > 0) {
             // Probes here take no link's time, so they are sent whatever else has been.
             way.due = way.due.max(tuning.evidence_frames.min(u8::MAX.into()));
+            if self.damping.returns_within(tuning.proof_ticks) {
+                way.due = way.due.max(way.score.proof_frames());
+            }
             way.sample(&self.damping, tuning);
             worst_ppm = worst_ppm.max(way.score.tick(tick, tuning.threshold));
         }

@@ -125,7 +125,7 @@ impl Switch {
     fn tick(&mut self, now: Time) {
         // Ticks that were missed are not made up: a stalled switch has seen nothing in them.
         self.next_tick = now + self.access.tick;
-        self.ticks = self.ticks.saturating_add(1);
+        self.ticks = self.ticks.wrapping_add(1);
         let is_prompt = self.lag < self.access.tick / 4;
         self.lag -= self.lag / 8;
         for port in 0..self.port_count {

@@ -71,7 +71,7 @@ pub struct Switch {
     crossbar: Crossbar,
     /// What is wrong with the switch itself.
     own_fault: Option<LinkFault>,
-    /// For how long every uplink has been faulty.
+    /// For how long it has had no clean way to the other leaves.
     cut_off_ticks: u8,
     /// How many verdicts it has given on access links.
     changes: u32,
@@ -173,7 +173,11 @@ impl Switch {
             fault: self.fault(port),
             since: match it.since_ms {
                 0 => Time::ZERO,
-                ms => self.booted + Duration::from_millis(ms.into()),
+                ms => {
+                    let now_ms = (self.next_tick - self.booted).as_millis() as u64;
+                    let ago_ms = (now_ms as u32).wrapping_sub(ms);
+                    self.booted + Duration::from_millis(now_ms.saturating_sub(ago_ms.into()))
+                }
             },
         })
     }
@@ -188,5 +192,42 @@ impl Switch {
             Role::Leaf(_) if port >= self.host_ports => Direction::Up,
             _ => Direction::Down,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use graywire_wire::{Key, Rate, Topology, Wiring};
+
+    use super::*;
+
+    #[test]
+    fn its_clocks_go_on_after_years() {
+        let rate = Rate(400_000_000);
+        let config = SwitchConfig {
+            topology: Topology {
+                servers: 2,
+                nics: 1,
+                wiring: Wiring::Rail,
+                servers_per_leaf: 2,
+                spines: 0,
+            },
+            role: Role::Leaf(0),
+            key: Key([7; 16]),
+            boot: 0,
+            nic_rate: rate,
+            uplink_rate: rate,
+            link_delay: Duration::ZERO,
+            frame_bytes: 1024,
+            queue_frames: 256,
+            detection: DetectionMode::Counters,
+            plain: None,
+        };
+        let mut switch = Switch::new(config, Time::ZERO).unwrap();
+        let now = Time::ZERO + Duration::from_secs(400 * 86_400);
+        switch.ticks = u32::MAX;
+        switch.handle_carrier(now, 0, false);
+        switch.poll_frame(now, |_| 0, &mut [0; 2048]);
+        assert_eq!((switch.ticks, switch.telemetry(0).unwrap().since), (0, now));
     }
 }

@@ -5,10 +5,10 @@ use core::time::Duration;
 
 use graywire_detect::Finding;
 use graywire_detect::notice::{self, NoticeEntry, NoticePosition};
-use graywire_wire::{Direction, LinkFault, Symptom, Time};
+use graywire_wire::{Direction, LinkFault, Symptom, Time, Wiring};
 
 use crate::port::{NeighbourState, Port};
-use crate::{Change, Switch};
+use crate::{Change, Role, Switch};
 
 /// How long a restarted leaf watches its links before it withdraws whatever it said in an earlier life.
 const CLEAR_AFTER: Duration = Duration::from_secs(1);
@@ -53,7 +53,7 @@ impl Switch {
 
     /// Ends a tick for the switch as a whole. If it is faulty, so are all the links that depend on it.
     pub(crate) fn judge_self(&mut self, now: Time) {
-        let cut_off = self.is_cut_off();
+        let cut_off = self.is_cut_off().or_else(|| self.is_parted());
         self.cut_off_ticks =
             if cut_off.is_some() { self.cut_off_ticks.saturating_add(1) } else { 0 };
         let cut_off = cut_off.filter(|_| self.cut_off_ticks >= CUT_OFF_TICKS);
@@ -147,5 +147,31 @@ impl Switch {
         let least = least.filter(|_| alone)?;
         let (symptom, direction) = (Symptom::FaultySwitch, Direction::Both);
         Some(Finding { symptom, direction, loss_ppm: least.loss_ppm }.with_hold(least.hold_ms))
+    }
+
+    /// Nor is a leaf of use if only its lossy uplinks lead to another leaf of its rail. That one is in the same
+    /// state, and it is enough for the later of the two to be left.
+    fn is_parted(&self) -> Option<LinkFault> {
+        let (Role::Leaf(own), topology) = (self.config.role, &self.config.topology) else {
+            return None;
+        };
+        // What a silent spine last said is out of date.
+        let is_lossy = |it: &&Port| {
+            let damping = it.watch.damping();
+            damping.fault().is_some_and(|it| it.symptom == Symptom::Lossy)
+                && (self.own_fault.is_some() || !damping.is_recovering(&self.uplink))
+        };
+        let clean = self.uplinks().iter().filter(|it| it.is_usable());
+        let is_only_way = |lossy: &&Port| {
+            let earlier = (own % topology.nics..own).step_by(topology.nics as usize);
+            earlier.map(|leaf| leaf / topology.planes()).any(|leaf| {
+                !lossy.unreachable().contains(leaf)
+                    && clean.clone().all(|it| it.unreachable().contains(leaf))
+            })
+        };
+        let is_possible = topology.wiring == Wiring::Rail && clean.clone().next().is_some();
+        let mut ways = self.uplinks().iter().filter(|_| is_possible).filter(is_lossy);
+        let fault = ways.find(is_only_way)?.watch.damping().fault()?;
+        Some(LinkFault { symptom: Symptom::FaultySwitch, direction: Direction::Both, ..fault })
     }
 }

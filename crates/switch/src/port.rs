@@ -25,7 +25,7 @@ pub(crate) struct Port {
     pub watch: LinkMonitor,
     pub neighbour: NeighbourState,
     pub queue_drops: u32,
-    /// When the link last left service or returned, in milliseconds since boot.
+    /// When the link last left service or returned, in milliseconds since boot, wrapping.
     pub since_ms: u32,
     naive: Naive,
 }

@@ -40,7 +40,7 @@ impl Switch {
         if leaf % planes != own % planes {
             return None;
         }
-        let spine_port = leaf / planes;
+        let spine_ports = [own / planes, leaf / planes];
         // A leaf's hosts take its spines in turn, so traffic between two leaves balances exactly. Where
         // the hosts do not divide evenly, each pair of groups starts its turn at a different spine.
         let groups = topology.group_of_leaf(own) + topology.group_of_leaf(leaf);
@@ -49,9 +49,9 @@ impl Switch {
             return Some(self.host_ports + turn.checked_rem(topology.spines)?);
         }
         let spine = (turn + u32::from(frame.path)).checked_rem(topology.spines)?;
-        let spine = match cost(&self.uplinks()[spine as usize], spine_port) {
+        let spine = match cost(&self.uplinks()[spine as usize], spine_ports) {
             0 => spine,
-            _ => self.detour(spine, spine_port, frame.source, frame.destination),
+            _ => self.detour(spine, spine_ports, frame.source, frame.destination),
         };
         Some(self.host_ports + spine)
     }
@@ -67,8 +67,8 @@ impl Switch {
 
     /// Spreads the flows of a faulty spine over the least faulty ones.
     #[cold]
-    fn detour(&self, usual: u32, leaf: u32, source: Rank, destination: Rank) -> u32 {
-        let costs = (0..).zip(self.uplinks().iter().map(|port| cost(port, leaf)));
+    fn detour(&self, usual: u32, leaves: [u32; 2], source: Rank, destination: Rank) -> u32 {
+        let costs = (0..).zip(self.uplinks().iter().map(|port| cost(port, leaves)));
         let least = costs.clone().map(|(_, cost)| cost).min();
         let mut best = costs.filter(|&(_, cost)| Some(cost) == least).map(|(spine, _)| spine);
         if best.clone().any(|spine| spine == usual) {
@@ -113,12 +113,13 @@ impl Port {
     }
 }
 
-/// How bad the way to `leaf` through an uplink is; zero if nothing is known against it.
+/// How bad the way from one leaf to another through an uplink is; zero if nothing is known against it.
 #[inline]
-fn cost(uplink: &Port, leaf: u32) -> u32 {
+fn cost(uplink: &Port, [own, leaf]: [u32; 2]) -> u32 {
     let near = match uplink.watch.damping().fault() {
         Some(fault) => 1 + fault.loss_ppm.next_power_of_two() / 2,
-        None if uplink.end.has_heard() => 0,
+        // The spine may have found the link faulty first.
+        None if uplink.end.has_heard() => u32::from(uplink.unreachable().contains(own)),
         None => UNREACHABLE_COST,
     };
     near + UNREACHABLE_COST * u32::from(uplink.unreachable().contains(leaf))

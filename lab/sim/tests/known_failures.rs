@@ -38,8 +38,5 @@ fn the_rare_failures_of_the_campaign_are_as_listed() {
 #[test]
 fn the_rare_leisurely_failures_are_as_listed() {
     let (idle, stuck) = ("was given no payload", "never got past");
-    replay(
-        Family::Leisurely,
-        &[(5616, "was taken out"), (8206, idle), (12_366, idle), (7121, stuck), (15_715, stuck)],
-    );
+    replay(Family::Leisurely, &[(12_366, idle), (7121, stuck), (15_715, stuck)]);
 }

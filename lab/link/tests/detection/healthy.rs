@@ -164,8 +164,12 @@ fn a_descheduled_switch_has_healthy_links() {
 }
 
 #[test]
-fn a_leaf_that_has_been_stalling_gets_a_longer_lease_for_a_while() {
+fn a_leaf_that_stalls_on_an_overloaded_machine_gets_a_longer_lease_for_a_while() {
     let mut rig = Rig::new(pair(0));
+    for is_paused in [true, false] {
+        rig.hosts.iter_mut().for_each(|host| host.paused = is_paused);
+        rig.run(ms(30));
+    }
     for stall in [90, 200] {
         rig.stall_switch(SwitchId::Leaf(0), ms(stall));
         rig.run(ms(100));

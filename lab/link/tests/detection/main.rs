@@ -4,6 +4,7 @@ mod access;
 mod broadcasts;
 mod delays;
 mod healthy;
+mod patterns;
 mod rates;
 mod restarts;
 mod rig;

@@ -1,0 +1,18 @@
+# R2: A link with short, repeated outages is never left
+
+**State:** partly mended. It is left at the third outage; 200 ms from the first is impossible when they are further apart than that.
+
+**How it showed.** A link that was dead for 20 ms in every 410, which is 4.9%, stayed in service for good.
+
+**Cause.** An outage under the 40 ms of silence is one gap. The probes that its case ordered closed it before the next, and nothing remembered closed cases.
+
+**Fix.** `crates/detect/src/outages.rs`: long runs are also counted against time, in a leaky bucket. Three outages of a tick or more within 1.6 s overflow it, as do more of them if they are
+rarer or shorter. The link returns when the bucket has room for another, 8 s after the last. The repro's link is left in 850 ms, and the judge rules that broken.
+
+**What is impossible.** The first 200 ms hold one outage. A link that loses 1e-5 may have one of 20 ms every 2,000 s, so leaving on the first would allow 15,000 reroutes an hour among 8,192 links.
+Leaving on the second, within half a second, would allow 3.7.
+
+**Test.** `lab/link/tests/detection/patterns.rs`: `a_link_with_short_outages_is_left_and_stays_out_until_they_end` and `rare_outages_take_no_link_out`.
+`known_issue_short_outages_are_late_from_the_first` shows the rest.
+
+**Cost.** Three bytes a port, found by packing others: the switch is as large as it was. A link that flapped so returns after 8 s, not 1.
