@@ -75,29 +75,44 @@ impl Axis {
                 );
             }
         }
-        Cells {
-            shares: Partition::ascending(bounds),
-            widest_shared: NEARLY_ALL / Real::of(self.places),
+        let shares = Partition::ascending(bounds);
+        Cells { main_holders: self.main_holders(&shares), shares }
+    }
+
+    /// For each of `cells`, a point of the holder who has most of it, if it is too wide for the others to take turns.
+    fn main_holders(&self, cells: &Partition) -> Vec<Option<Real>> {
+        let wanted = self.firm_bounds.iter().chain(&self.loose_bounds).chain(cells.bounds());
+        let mut wanted = Vec::from_iter(wanted.copied());
+        wanted.sort_unstable();
+        wanted.dedup();
+        let mut holders = vec![None; cells.count()];
+        for pair in wanted.windows(2) {
+            let (middle, width) = ((pair[0] + pair[1]) * Real::HALF, pair[1] - pair[0]);
+            let cell = cells.find(middle);
+            let is_wide = cells.width(cell) > NEARLY_ALL / Real::of(self.places);
+            if is_wide && width > cells.width(cell) * Real::HALF {
+                holders[cell] = Some(middle);
+            }
         }
+        holders
     }
 }
 
 /// An axis, cut. Those who hold parts of one cell take turns at having all of it.
 pub(crate) struct Cells {
     pub shares: Partition,
-    /// A wider cell stays with its main holder, as it would swamp another whose turn it was.
-    widest_shared: Real,
+    /// A wide cell stays with its main holder, if it has one, as it would swamp another whose turn it was.
+    main_holders: Vec<Option<Real>>,
 }
 
 impl Cells {
     /// `count` equal cells, whoever holds what.
     pub fn by_turns(count: usize) -> Self {
-        Self { shares: Partition::equal(count), widest_shared: Real::ONE }
+        Self { shares: Partition::equal(count), main_holders: vec![None; count.max(1)] }
     }
 
     /// The point that stands for `cell` on this `turn`.
     pub fn point(&self, cell: usize, turn: usize) -> Real {
-        let is_shared = self.shares.width(cell) <= self.widest_shared;
-        self.shares.point(cell, if is_shared { golden(turn) } else { Real::HALF })
+        self.main_holders[cell].unwrap_or_else(|| self.shares.point(cell, golden(turn)))
     }
 }

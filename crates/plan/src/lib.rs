@@ -32,6 +32,7 @@ mod exemption;
 mod forest;
 mod grouping;
 mod ordered_flat;
+mod ordered_ring;
 mod ownership;
 mod planner;
 mod real;

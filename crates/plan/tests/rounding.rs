@@ -62,7 +62,7 @@ fn digest() -> u64 {
 }
 
 /// Builds whose plans differ cannot work together, so this changes only with the planner's version.
-const DIGEST: u64 = 10_459_061_014_606_773_711;
+const DIGEST: u64 = 16_941_710_696_385_208_893;
 
 #[test]
 fn plans_are_the_same_on_every_machine() {
