@@ -3,7 +3,7 @@
 //! Every verdict passes through `Multipath::hear`, which records it in `health`, has the `router` move messages
 //! off the link, and passes it on by `gossip`. Like IP fast reroute (RFC 5714), that waits for no agreement.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,6 +47,8 @@ pub struct Multipath<C> {
     unread: [Vec<HealthUpdate>; 2],
     /// When each update that this rank has sent will no longer be fresh, if it is still on its way.
     outdated_at: VecDeque<Time>,
+    /// For each own link that was left as impaired, how many of the server's were unsound then.
+    left_among: BTreeMap<NicId, usize>,
 }
 
 impl<C: Carrier> Multipath<C> {
@@ -63,6 +65,7 @@ impl<C: Carrier> Multipath<C> {
             has_changed: false,
             unread: Default::default(),
             outdated_at: VecDeque::new(),
+            left_among: BTreeMap::new(),
         }
     }
 
@@ -313,34 +316,46 @@ impl<C: Carrier> Multipath<C> {
         self.weigh_own_links(now);
     }
 
-    /// Gives a verdict on each own link that is impaired and hardly used, and withdraws it when the link has mended
-    /// or its server has no sound one.
+    /// Gives a verdict on each own link that is impaired and hardly used, and withdraws it when the link has mended,
+    /// or so many more of its server's have gone bad that it may be needed.
     fn weigh_own_links(&mut self, now: Time) {
         let (homes, judge) = (self.map.homes_of(self.rank), VerdictSource::Scheduler);
         let nics = self.map.nics().members_of(self.map.ranks().server_of(self.rank));
         let is_sound = |&nic: &NicId| {
             self.health.impairment(now, nic).is_none() && self.health.loss_ppm(nic).is_none()
         };
-        let (rails, has_better) = (nics.len(), nics.iter().any(is_sound));
+        let (rails, unsound) = (nics.len(), nics.iter().filter(|it| !is_sound(it)).count());
+        // A slow link has lost a fifth of its rate or more, so the others must have about that much left.
+        let are_few = unsound <= (rails / 4).max(1);
         let mut updates = Vec::new();
         for &link in homes.iter().filter(|&&it| self.map.rank_of(it) == self.rank) {
+            let is_needed = unsound == rails
+                || !are_few && self.left_among.get(&link).is_some_and(|&then| then < unsound);
             let (fault, last) = (
-                self.health.impairment(now, link).filter(|_| has_better),
+                self.health.impairment(now, link).filter(|_| !is_needed),
                 self.health.verdict_of(link, judge),
             );
             let (usage, stands) = (&mut self.router.usage, last.is_some_and(|it| it.is_failure()));
             let has_changed = if stands || fault.is_none() {
                 usage.retain(|it| it.nic != link);
                 stands && fault.is_none()
-            } else if fault.is_some_and(|(it, is_fresh)| is_fresh && it.symptom == Symptom::Slow) {
+            } else if are_few
+                && fault.is_some_and(|(it, is_fresh)| is_fresh && it.symptom == Symptom::Slow)
+            {
                 // Its monitor has just found that it cannot carry its share. An older finding may have ended.
                 true
             } else if let Some(usage) = usage.iter_mut().find(|it| it.nic == link) {
-                usage.is_avoided(now, homes.len(), rails) && self.health.is_in_service(link)
+                usage.is_avoided(now, homes.len(), unsound, rails)
+                    && self.health.is_in_service(link)
             } else {
                 usage.push(Usage::new(now, link));
                 false
             };
+            match (has_changed, fault) {
+                (true, Some(_)) => _ = self.left_among.insert(link, unsound),
+                (_, None) => _ = self.left_among.remove(&link),
+                (false, Some(_)) => {}
+            }
             let version = last.map_or(0, |it| it.version).saturating_add(1);
             let verdict = Verdict { link, judge, version, fault: fault.map(|(it, _)| it) };
             updates.extend(has_changed.then_some(HealthUpdate { verdict, is_fresh: true }));

@@ -46,8 +46,8 @@ impl Usage {
     }
 
     /// Whether a period has just ended in which the link, one of the rank's `homes`, fell short of its share by
-    /// over one part in `rails`. The more rails there are, the less of a loss one is.
-    pub fn is_avoided(&mut self, now: Time, homes: usize, rails: usize) -> bool {
+    /// more than its server would lose without all its `unsound` links, of `rails`.
+    pub fn is_avoided(&mut self, now: Time, homes: usize, unsound: usize, rails: usize) -> bool {
         let is_enough = |&(all, _): &(usize, usize)| all >= LEAST_MESSAGES * homes;
         if now - self.since < PERIOD || !self.counts.iter().any(is_enough) {
             return false;
@@ -56,6 +56,6 @@ impl Usage {
         counts
             .iter()
             .filter(|it| is_enough(it))
-            .any(|(all, own)| own * homes * rails < all * (rails - 1))
+            .any(|(all, own)| own * homes * rails < all * (rails - unsound))
     }
 }

@@ -1,0 +1,109 @@
+//! What P3 makes of gray and slow links in jobs of awkward shapes, and the cases in which it is known to break.
+
+use graywire_judge::Report;
+use graywire_scenario::{Options, Scenario};
+
+fn report(fabric: &str, job: &str, events: &[&str]) -> Report {
+    let events = Vec::from_iter(events.iter().map(|it| format!("{{ {it} }}"))).join(", ");
+    let text = format!("fabric = {{ {fabric} }}\njob = {{ {job} }}\nevent = [{events}]");
+    let report = graywire_sim::report(&Scenario::parse(&text, &Options::default()).unwrap());
+    let report = report.unwrap();
+    assert!(report.finished && report.promises.exact && report.promises.agreed, "{report}");
+    report
+}
+
+/// Holds the steps to 15% once `links` have been left for losing 0.5%.
+fn assert_cheap(fabric: &str, job: &str, links: &str) {
+    let event = format!(r#"at = "gap 1", target = "{links}", kind = "loss", rate = 0.005"#);
+    let fabric = format!(r#"{fabric}, link_delay = "10us""#);
+    let report = report(&fabric, &format!(r#"{job}, steps = 5, compute = "105ms""#), &[&event]);
+    assert!(report.faults[0].settled_comm_ratio.unwrap() <= 1.15, "over 15%: {report}");
+}
+
+#[test]
+fn no_one_nic_gets_the_whole_cell_of_a_lost_channel() {
+    let fabric = "servers = 18, nics = 8, servers_per_leaf = 6, frame_bytes = 4096";
+    assert_cheap(fabric, r#"buckets = ["2 x i32[98304]"], schedule = "tree""#, "s7.n3");
+}
+
+#[test]
+fn a_few_scattered_gray_links_are_cheap() {
+    let fabric = "servers = 40, nics = 8, servers_per_leaf = 20, spines = 4, frame_bytes = 4096";
+    assert_cheap(
+        fabric,
+        r#"buckets = ["2 x i32[262144]"]"#,
+        "s8.n7,s36.n7,s4.n6,s16.n3,s7.n1,s31.n7",
+    );
+}
+
+#[test]
+fn an_ordered_ring_relieves_a_degraded_server() {
+    let job = r#"buckets = ["2 x bf16[524288]"], schedule = "ring", sum = "ordered""#;
+    assert_cheap("servers = 10, nics = 8, servers_per_leaf = 10, spines = 1", job, "s3.n5");
+}
+
+#[test]
+fn a_short_call_on_a_ring_is_pipelined() {
+    let job = r#"buckets = ["f32[262144]"], schedule = "ring""#;
+    assert_cheap("servers = 6, nics = 4, servers_per_leaf = 6, spines = 1", job, "s2.n2");
+}
+
+#[test]
+fn slow_links_are_kept_if_the_others_could_not_make_up_for_them() {
+    for (links, fraction) in
+        [("s1.n0,s1.n2,s1.n3,s1.n5", 0.75), ("s2.n1,s2.n2,s2.n3,s2.n4,s2.n5,s2.n6", 0.5)]
+    {
+        let event =
+            format!(r#"at = "gap 2", target = "{links}", kind = "slow", fraction = {fraction}"#);
+        let [on, off] = ["switch", "off"].map(|detection| {
+            let job = format!(r#"steps = 9, buckets = ["f32[524288]"], detection = "{detection}""#);
+            let report = report(r#"servers = 3, nics = 8, link_delay = "100us""#, &job, &[&event]);
+            report.faults[0].settled_comm_ratio.unwrap()
+        });
+        assert!(on < 1.15 * off, "{links}: {on} against {off}");
+    }
+}
+
+const SMALL: &str =
+    r#"servers = 3, nics = 2, servers_per_leaf = 3, spines = 1, link_delay = "100us""#;
+
+#[test]
+#[should_panic(expected = "over 15%")]
+fn known_issue_an_ordered_ring_of_four_nics_is_dear() {
+    let job = r#"buckets = ["2 x f32[262144]"], schedule = "ring", sum = "ordered""#;
+    assert_cheap("servers = 6, nics = 4, servers_per_leaf = 6, spines = 1", job, "s4.n1");
+}
+
+#[test]
+#[should_panic(expected = "over 15%")]
+fn known_issue_a_short_call_in_direct_mode_is_dear() {
+    let fabric = r#"switches = "plain", subnets = "rail", servers = 4, nics = 8, spines = 1, nic_rate = "10Gbit", frame_bytes = 4096"#;
+    assert_cheap(fabric, r#"buckets = ["f32[262144]"]"#, "s1.n0");
+}
+
+#[test]
+#[should_panic(expected = "late")]
+fn known_issue_loss_of_large_frames_beside_a_tenant_is_late() {
+    let tenant = r#"target = "s1.n1", kind = "cross", load = 0.6, direction = "up""#;
+    let loss = r#"at = "500ms", target = "s1.n1", kind = "loss", rate = 0.005, min_bytes = 900, direction = "up""#;
+    let report = report(SMALL, r#"steps = 8, buckets = ["f32[65536]"]"#, &[tenant, loss]);
+    assert!(report.faults[0].rerouted_ms.is_some_and(|ms| ms <= 200.0), "late: {report}");
+}
+
+#[test]
+#[should_panic(expected = "kept")]
+fn known_issue_a_gray_link_is_kept_beside_a_slow_one() {
+    let slow = r#"target = "s1.n0", kind = "slow", fraction = 0.75"#;
+    let loss = r#"at = "500ms", target = "s1.n1", kind = "loss", rate = 0.01"#;
+    let report = report(SMALL, r#"steps = 6, buckets = ["f32[262144]"]"#, &[slow, loss]);
+    assert_eq!(report.steps[5].nic_bytes[3], 0, "kept: {report}");
+}
+
+#[test]
+#[should_panic(expected = "leaked")]
+fn known_issue_a_rank_that_was_cut_off_sends_into_a_link_that_is_out() {
+    let away = r#"at = "step 2", for = "400ms", target = "s0", kind = "partition""#;
+    let loss = r#"at = "step 2 + 50ms", target = "s1.n1", kind = "loss", rate = 0.05"#;
+    let report = report(SMALL, r#"steps = 5, buckets = ["f32[65536]"]"#, &[away, loss]);
+    assert!(report.faults[1].leaked_ms.is_none(), "leaked: {report}");
+}
