@@ -1,14 +1,17 @@
 # R7, R20: A re-plan gives a whole cell to one NIC, and cuts too coarsely for scattered faults
 
-**State:** mended. Where a call has only one piece for each owner, [R9](R9-short-calls.md) remains.
+**State:** partly mended. R7 is; scattered faults still cost up to 1.16 with buckets of 1 MiB. Where a call has only one piece for each owner, [R9](R9-short-calls.md) remains.
 
 **How it showed.** One gray link cost 1.46 on 24 servers of 8 NICs with buckets of 512 KiB (R7). Six of 384 cost 1.18 with buckets of 1 MiB (R20). The bytes allow 1.02.
 
 **Cause.** A cell that was too small to cut stayed with whoever held its middle, in every call, though that might be a sliver. And short calls were cut too coarsely for the shares that the solver chose.
 
-**Fix.** A cell stays with one holder only if that one has most of it. A short call's cuts follow the weights eight times as closely, unless processors are the limit. The repros cost 1.09 and 1.13.
+**Fix.** A cell stays with one holder only if that one has most of it. A short call's cuts follow the weights eight times as closely, unless processors are the limit. The repros cost 1.09 and 1.14.
 32 servers in groups of 16, with pieces of 4 KiB, went from 1.73 to 1.22.
 
-**Test.** `lab/sim/tests/gray_links.rs`: `no_one_nic_gets_the_whole_cell_of_a_lost_channel`, and `a_few_scattered_gray_links_are_cheap`.
+**What is left.** Other shapes with six scattered faults cost 1.12 to 1.16, where they cost 1.16 to 1.20. A few NICs still carry 12% more than the mean, which was not traced.
+
+**Test.** `lab/sim/tests/gray_links.rs`: `no_one_nic_gets_the_whole_cell_of_a_lost_channel`, and `a_few_scattered_gray_links_are_cheap`. That one has little margin: with its faults a step sooner, it measures 1.157.
+`known_issue_scattered_gray_links_are_dear_with_four_nics` shows the rest.
 
 **Cost.** Some more, smaller messages in short calls while a link is out; their processor time was not measured. Plans differ from earlier builds', and a fixed order is the same.

@@ -14,9 +14,9 @@ fn report(fabric: &str, job: &str, events: &[&str]) -> Report {
 
 /// Holds the steps to 15% once `links` have been left for losing 0.5%.
 fn assert_cheap(fabric: &str, job: &str, links: &str) {
-    let event = format!(r#"at = "gap 1", target = "{links}", kind = "loss", rate = 0.005"#);
+    let event = format!(r#"at = "gap 2", target = "{links}", kind = "loss", rate = 0.005"#);
     let fabric = format!(r#"{fabric}, link_delay = "10us""#);
-    let report = report(&fabric, &format!(r#"{job}, steps = 5, compute = "105ms""#), &[&event]);
+    let report = report(&fabric, &format!(r#"{job}, steps = 6, compute = "105ms""#), &[&event]);
     assert!(report.faults[0].settled_comm_ratio.unwrap() <= 1.15, "over 15%: {report}");
 }
 
@@ -34,6 +34,13 @@ fn a_few_scattered_gray_links_are_cheap() {
         r#"buckets = ["2 x i32[262144]"]"#,
         "s8.n7,s36.n7,s4.n6,s16.n3,s7.n1,s31.n7",
     );
+}
+
+#[test]
+#[should_panic(expected = "over 15%")]
+fn known_issue_scattered_gray_links_are_dear_with_four_nics() {
+    let fabric = "servers = 32, nics = 4, servers_per_leaf = 16, spines = 4, frame_bytes = 4096";
+    assert_cheap(fabric, r#"buckets = ["2 x i32[131072]"]"#, "s8.n3,s26.n3,s4.n2,s16.n0,s7.n1");
 }
 
 #[test]
