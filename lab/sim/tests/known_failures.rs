@@ -22,7 +22,7 @@ fn replay(family: Family, known: &[(u64, &str)]) {
 fn exactly_these_seeds_miss_the_200_ms() {
     let misses = campaign::run(Family::Short, 0..1000, &|_| {}).speed_misses;
     let seeds = Vec::from_iter(misses.iter().map(|&(seed, _)| seed));
-    assert_eq!(seeds, [121, 301, 487], "{misses:#?}");
+    assert_eq!(seeds, [121, 301], "{misses:#?}");
 }
 
 /// All that failed among seeds 0 to 99,999, and one more. In that, the store is down and all other ranks are
