@@ -14,5 +14,6 @@ forged close from a real one, since the process that would vouch for it has gone
 
 **Test.** `crates/graywire/src/watch/liveness_connection/tests.rs`, `a_dialler_that_gives_up_in_the_handshake_has_not_exited` and
 `what_came_before_the_signing_confirms_nothing`. The segment out of order has no test.
+`crates/graywire/tests/forgery.rs`, `known_issue_a_forged_reset_is_an_exit_where_kernels_cannot_sign`, shows what is left.
 
 **Cost.** Protocol: one more byte in the handshake.

@@ -74,3 +74,38 @@ fn a_forged_reset_is_no_exit() {
 fn a_forged_close_is_no_exit() {
     survive(FIN_ACK);
 }
+
+/// Makes `socket` take unsigned segments again, as it would on a kernel that cannot sign.
+fn stop_signing(socket: RawFd) {
+    let mut request = [0_u64; 27];
+    let mut length = 128;
+    // SAFETY: a `tcp_md5sig` begins with the peer's address, and with no secret it removes that peer's.
+    unsafe {
+        libc::getpeername(socket, request.as_mut_ptr().cast(), &mut length);
+        libc::setsockopt(socket, libc::IPPROTO_TCP, libc::TCP_MD5SIG, request.as_ptr().cast(), 216);
+    }
+}
+
+/// It also panics where nothing can be forged.
+#[test]
+#[should_panic(expected = "rank ")]
+fn known_issue_a_forged_reset_is_an_exit_where_kernels_cannot_sign() {
+    let raw = socket(AddressFamily::Inet, SockType::Raw, SockFlag::SOCK_CLOEXEC, SockProtocol::Tcp);
+    Job::of(&[1, 1]).run(|world| {
+        step(&world, 0, 1000).unwrap();
+        std::thread::sleep(Duration::from_secs(1));
+        if world.rank() == 0 {
+            (3..200).for_each(stop_signing);
+            let forged =
+                raw.map_or(0, |raw| (3..200).filter_map(|it| forge(&raw, it, RESET)).count());
+            if forged == 0 {
+                std::process::exit(1);
+            }
+        }
+        std::thread::sleep(Duration::from_secs(1));
+        // To return or to panic would be judged by `should_panic` in this process too.
+        std::process::exit(
+            step(&world, 1, 1000).inspect_err(|it| eprintln!("{it}")).is_err().into(),
+        );
+    });
+}
