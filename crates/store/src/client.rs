@@ -16,7 +16,7 @@ use crate::backend::{Backend, Cursor, Purpose, StoreEntry};
 use crate::dial::Dialer;
 use crate::history::{History, Notice, Role};
 use crate::replica::{OnEntry, OnNotice, Replica};
-use crate::resolver::Resolver;
+use crate::resolver::{Resolver, Sources};
 use crate::seal::Keyspace;
 use crate::session::Session;
 use crate::silence::IdleTimer;
@@ -74,13 +74,34 @@ impl Client {
         credentials: Credentials,
         on_entry: OnEntry,
     ) -> Result<Self, Error> {
+        Self::open(address, key, credentials, Arc::new(|_| Vec::new()), on_entry)
+    }
+
+    /// Like [`connect`](Self::connect), for a machine with several NICs. If an address of the store does not
+    /// answer, it is also dialled from each of the machine's own that `sources` lists for it.
+    pub fn connect_from(
+        address: &str,
+        key: Key,
+        sources: Sources,
+        on_entry: OnEntry,
+    ) -> Result<Self, Error> {
+        Self::open(address, key, Credentials::from_env(), sources, on_entry)
+    }
+
+    fn open(
+        address: &str,
+        key: Key,
+        credentials: Credentials,
+        sources: Sources,
+        on_entry: OnEntry,
+    ) -> Result<Self, Error> {
         match address.parse()? {
             Address::Etcd(members) => {
                 let root = etcd::Root::new(key, credentials)?;
-                Self::start::<etcd::EtcdConnection>(members, key, root, on_entry)
+                Self::start::<etcd::EtcdConnection>(members, key, root, sources, on_entry)
             }
             Address::Embedded(one) => {
-                Self::start::<embedded::EmbeddedConnection>(vec![one], key, key, on_entry)
+                Self::start::<embedded::EmbeddedConnection>(vec![one], key, key, sources, on_entry)
             }
         }
     }
@@ -90,11 +111,12 @@ impl Client {
         endpoints: Vec<String>,
         key: Key,
         context: B::Context,
+        sources: Sources,
         on_entry: OnEntry,
     ) -> Result<Self, Error> {
         let (commands, queued) = unbounded_channel();
         let silences = Vec::from_iter(endpoints.iter().take(2).map(|_| Arc::new(IdleTimer::new())));
-        let (noted, resolver) = (silences.clone(), Resolver::start(&endpoints)?);
+        let (noted, resolver) = (silences.clone(), Resolver::start(&endpoints, sources)?);
         let worker = Worker::start("graywire-store", async move |_| {
             let replica = Rc::new(Replica::new(key, on_entry));
             let _epitaph = Epitaph(&replica);

@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 
 use tokio::sync::watch;
 
+/// Lists this machine's addresses from which the given one may be reached.
+pub type Sources = Arc<dyn Fn(IpAddr) -> Vec<IpAddr> + Send + Sync>;
 type Answers = BTreeMap<String, Result<Vec<SocketAddr>, String>>;
 
 /// Its thread ends when the last clone is dropped. A lookup cannot be cancelled, and is not worth waiting for.
@@ -14,10 +17,11 @@ type Answers = BTreeMap<String, Result<Vec<SocketAddr>, String>>;
 pub struct Resolver {
     refresh: SyncSender<()>,
     answers: watch::Receiver<Answers>,
+    sources: Sources,
 }
 
 impl Resolver {
-    pub fn start(endpoints: &[String]) -> io::Result<Self> {
+    pub fn start(endpoints: &[String], sources: Sources) -> io::Result<Self> {
         let mut names = endpoints.to_vec();
         names.retain(|it| it.parse::<SocketAddr>().is_err());
         let ((refresh, asked), (publish, answers)) =
@@ -36,7 +40,11 @@ impl Resolver {
             };
             std::thread::Builder::new().name("graywire-names".into()).spawn(serve)?;
         }
-        Ok(Self { refresh, answers })
+        Ok(Self { refresh, answers, sources })
+    }
+
+    pub fn sources(&self, address: IpAddr) -> Vec<IpAddr> {
+        (self.sources)(address)
     }
 
     /// The addresses that `endpoint` was last seen to have. It is looked up again for the next caller.

@@ -119,7 +119,8 @@ impl Terms {
     }
 
     fn daemon_args(&self, runtime_dir: &RuntimeDir) -> DaemonArgs {
-        let rails = if self.is_spread { interface::rails(&self.settings) } else { Vec::new() };
+        let rails = interface::rails(&self.settings).into_iter().filter(|_| self.is_spread);
+        let rails = rails.map(|rail| rail.address).collect();
         let (address, size) = (self.address, self.settings.size);
         DaemonArgs { runtime_dir: runtime_dir.clone(), address, rails, size, is_back: false }
     }

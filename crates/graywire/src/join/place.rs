@@ -4,6 +4,7 @@
 //! membership names each rank's first process, and the log announces the others, and those are given back.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use graywire_store::{Client, Notice};
 use graywire_wire::Rank;
@@ -14,6 +15,8 @@ use super::membership::{JobMembership, ROSTER, RankInfo};
 use super::{Contact, Process, check_build, encode};
 use crate::driver::{DriverInbox, DriverInput};
 use crate::error::During;
+use crate::net::interface;
+use crate::tuning::SHORT_PATIENCE;
 use crate::{Error, Settings};
 
 /// Sets the driver's entries apart from the engine's.
@@ -36,11 +39,20 @@ impl Place {
         bootstrap: &Bootstrap,
         rank_info: &RankInfo,
     ) -> Result<Self, Error> {
+        let rails = interface::rails(settings);
+        let sources = Arc::new(move |store| {
+            rails.iter().filter(|rail| rail.is_near(store)).map(|rail| rail.address).collect()
+        });
         loop {
             let inbox = Arc::new(DriverInbox::new().during("making an eventfd")?);
             let identity = Arc::new(OnceLock::new());
             let on_entry = sorter(inbox.clone(), identity.clone(), rank_info.nonce);
-            let store = Client::connect(&bootstrap.store, bootstrap.key, Box::new(on_entry));
+            let store = Client::connect_from(
+                &bootstrap.store,
+                bootstrap.key,
+                sources.clone(),
+                Box::new(on_entry),
+            );
             let store = Arc::new(store.map_err(|error| Error::Settings(error.to_string()))?);
             match enter(&store, settings, bootstrap, rank_info, inbox.clone()) {
                 Ok((own, membership)) => {
@@ -62,6 +74,7 @@ fn enter(
     inbox: Arc<DriverInbox>,
 ) -> Result<(Process, Option<JobMembership>), Error> {
     let Settings { rank, size, join_timeout, .. } = *settings;
+    let began = Instant::now();
     let claim = |incarnation| claim(store, settings, Process { rank, incarnation }, rank_info);
     let own = check_launch(store, settings).and_then(|()| claim(0));
     let mut own = own.map_err(|error| bootstrap.explain(error))?;
@@ -72,6 +85,8 @@ fn enter(
     let membership =
         roster.as_ref().map(|it| JobMembership::read(it, rank, rank_info)).transpose()?;
     if own.incarnation > 0 || membership.as_ref().is_some_and(|it| !it.lists(rank, rank_info)) {
+        // A store that has kept this process waiting may only just be back, and the others still refilling it.
+        std::thread::sleep(began.elapsed().min(SHORT_PATIENCE));
         let entries = store.logged(&arrivals(rank), join_timeout).during("claiming a rank")?;
         let announced = entries.iter().filter_map(|(_, entry)| Some(arrival(entry)?.0.incarnation));
         let taken = Vec::from_iter(announced.chain([0]));

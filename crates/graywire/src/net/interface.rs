@@ -61,9 +61,9 @@ pub fn choose(settings: &Settings) -> Result<(Vec<Interface>, usize), Error> {
     Ok((interfaces, names.iter().position(|name| *name == own).unwrap_or(0)))
 }
 
-/// The addresses of all the interfaces in the settings' list.
-pub fn rails(settings: &Settings) -> Vec<IpAddr> {
-    settings.interfaces.iter().filter_map(|name| Some(find(name).ok()?.address)).collect()
+/// All the interfaces in the settings' list.
+pub fn rails(settings: &Settings) -> Vec<Interface> {
+    settings.interfaces.iter().filter_map(|name| find(name).ok()).collect()
 }
 
 fn find(wanted: &str) -> Result<Interface, Error> {

@@ -8,6 +8,7 @@ mod machine;
 mod nccl;
 mod nics;
 mod site;
+mod store;
 mod strangers;
 
 use machine::can_run;
