@@ -16,7 +16,7 @@ use super::spawn;
 use super::store_daemon::DaemonArgs;
 use crate::fork::Unshared;
 use crate::net::interface;
-use crate::tuning::{LINGER, PATIENCE, POLL_INTERVAL};
+use crate::tuning::{LINGER, PATIENCE, POLL_INTERVAL, SHORT_PATIENCE};
 use crate::{Settings, fresh_key};
 
 /// How long a store daemon may take to start again, on a machine that is busy and must first load Python.
@@ -152,6 +152,19 @@ impl Terms {
             return Ok(());
         };
         if !is_swept {
+            // One rank at a time, unless that one is paused.
+            let turn = Unshared::new(runtime_dir.open("heir")?);
+            let patience = SHORT_PATIENCE
+                + POLL_INTERVAL * self.settings.local_rank.unwrap_or(self.settings.rank % 64);
+            let is_served = || {
+                runtime_dir
+                    .find("log")
+                    .is_ok_and(|log| Unshared::new(log).try_lock_shared().is_err())
+            };
+            let _ = lock_within(patience, || if is_served() { Ok(()) } else { turn.try_lock() });
+            if is_served() {
+                return Ok(());
+            }
             return self.daemon_args(&runtime_dir).start(RESTART_PATIENCE).map(drop);
         }
         if let Some(locks) = duty.upgrade() {

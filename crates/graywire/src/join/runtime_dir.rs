@@ -5,6 +5,7 @@
 //! | `key` | The job's key, and the store's port | Shared by every rank, so whoever can have it alone knows that there is none |
 //! | `lease` | Nothing | Likewise. The store daemon waits on this one, where it cannot be mistaken for a rank |
 //! | `log` | The store | The store daemon's, for as long as it lives |
+//! | `heir` | Nothing | That of the rank which is starting the store daemon again |
 //! | `port-N` | Nothing | Shared by the daemons of other jobs that want this store's port |
 //! | `launcher`, `rank-N` | Who started a job that [nothing identifies](super::identity) | The process's that is rank N |
 //!
@@ -20,7 +21,7 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 
 use crate::fork::Unshared;
-use crate::tuning::POLL_INTERVAL;
+use crate::tuning::{LINGER, POLL_INTERVAL};
 
 /// How a job's directory begins, if it has ranks only here and if it has some elsewhere.
 const LOCAL: &str = "local-";
@@ -170,7 +171,7 @@ pub fn is_removed(file: &File) -> bool {
     file.metadata().is_ok_and(|it| it.nlink() == 0)
 }
 
-/// Tries for a lock until `patience` has run out.
+/// Tries for a lock until `patience` has run out, ever less often, so that a crowd does not starve its holder.
 pub fn lock_within(
     patience: Duration,
     try_lock: impl Fn() -> Result<(), TryLockError>,
@@ -179,7 +180,7 @@ pub fn lock_within(
     loop {
         match try_lock() {
             Err(TryLockError::WouldBlock) if began.elapsed() < patience => {
-                std::thread::sleep((began.elapsed() / 8).clamp(POLL_INTERVAL / 100, POLL_INTERVAL));
+                std::thread::sleep((began.elapsed() / 8).clamp(POLL_INTERVAL / 100, LINGER));
             }
             Err(TryLockError::WouldBlock) => {
                 let what = format!(
