@@ -98,6 +98,7 @@ impl Driver {
         let map = match (&membership, fabric) {
             (Some(membership), _) => {
                 ports.pin(membership, rank);
+                ports.expect_addresses(membership, rank);
                 Map::of_membership(membership, rank)
             }
             (None, attachment) => Map::of_fabric(attachment, &ports.rank_info, rank)?,
@@ -137,7 +138,9 @@ impl Ports {
     fn open(settings: &Settings) -> Result<(Self, ControlSocket), Error> {
         let (interfaces, preferred) = match settings.fabric {
             Some(_) => (Vec::new(), 0),
-            None => interface::choose(settings)?,
+            // A provider needs an address to listen on.
+            None if settings.libfabric.is_some() => interface::choose(settings)?,
+            None => interface::choose_with_dead(settings)?,
         };
         let range = settings.ports.as_ref();
         let sockets: std::io::Result<Vec<_>> = match settings.fabric.map(|it| it.socket) {
@@ -193,8 +196,9 @@ impl Ports {
         nics[preferred].set_ip(address);
         // An interface may be listed twice, by its name and by its address.
         let mut addresses = Vec::new();
-        nics.iter()
-            .for_each(|nic| addresses.extend((!addresses.contains(&nic.ip())).then(|| nic.ip())));
+        for address in nics.iter().map(SocketAddr::ip).filter(|it| !it.is_unspecified()) {
+            addresses.extend((!addresses.contains(&address)).then_some(address));
+        }
         let (liveness_connections, port) = liveness_connection::listen(&addresses, range)
             .during("listening for liveness connections")?;
         let control_socket = ControlSocket::bind_all(address, &addresses, range)
@@ -223,6 +227,16 @@ impl Ports {
             endpoint.require((half(0) << 64 | half(1)).to_le_bytes()).during(SIGNING)?;
         }
         Ok(())
+    }
+
+    /// A dead rail is back once it has the address that the job knows it by.
+    fn expect_addresses(&mut self, membership: &JobMembership, rank: Rank) {
+        let known = membership.contacts().nth(rank as usize).into_iter().flat_map(|it| &it.nics);
+        for (own, known) in self.interfaces.iter_mut().zip(known) {
+            if own.address.is_unspecified() {
+                own.address = known.ip();
+            }
+        }
     }
 
     /// Keeps a rail's traffic on its own interface, unless this host poses as several servers, whose

@@ -188,7 +188,8 @@ impl JobMembership {
         // Rails that are separate subnets may have no route between them.
         let is_near = |rank_info: &RankInfo| {
             let is_near = |nic: &SocketAddr, bits| {
-                same_subnet(nic.ip(), first.contact.liveness_connection.ip(), bits)
+                nic.ip().is_unspecified()
+                    || same_subnet(nic.ip(), first.contact.liveness_connection.ip(), bits)
             };
             rank_info
                 .rail_bits
@@ -240,11 +241,15 @@ impl JobMembership {
     pub fn map(&self) -> NicMap {
         let interfaces = |(rank, Contact { nics, liveness_connection }): (usize, &Contact)| {
             // The loopback has no link to share, so ranks that have nothing else each stand for a NIC.
-            let name = |nic: &SocketAddr| {
-                (nic.ip(), (nic.ip().is_loopback() && nics.len() == 1).then_some(rank))
+            let name = |(rail, nic): (usize, &SocketAddr)| {
+                let dead_rail = nic.ip().is_unspecified().then_some(rail);
+                (
+                    nic.ip(),
+                    (nic.ip().is_loopback() && nics.len() == 1).then_some(rank).or(dead_rail),
+                )
             };
             Interfaces {
-                names: nics.iter().map(name).collect(),
+                names: nics.iter().enumerate().map(name).collect(),
                 preferred: nics
                     .iter()
                     .position(|nic| nic.ip() == liveness_connection.ip())
@@ -299,7 +304,11 @@ pub struct Contact {
 impl Contact {
     /// Where it takes liveness connections on each of its interfaces.
     pub fn liveness_addresses(&self) -> Vec<SocketAddr> {
-        self.nics.iter().map(|nic| (nic.ip(), self.liveness_connection.port()).into()).collect()
+        let at = |nic: &SocketAddr| match nic.ip().is_unspecified() {
+            true => self.liveness_connection,
+            false => (nic.ip(), self.liveness_connection.port()).into(),
+        };
+        self.nics.iter().map(at).collect()
     }
 }
 

@@ -82,7 +82,10 @@ pub fn control_addresses(
     let read = |(name, value): &(String, Vec<u8>)| {
         let process = Process::of_entry(name)?;
         let RankInfo { control, contact, .. } = build::decode_any(value)?;
-        let others = contact.nics.iter().filter(|nic| nic.ip() != control.ip());
+        let others = contact
+            .nics
+            .iter()
+            .filter(|nic| nic.ip() != control.ip() && !nic.ip().is_unspecified());
         Some((process, (control, others.map(|nic| (nic.ip(), control.port()).into()).collect())))
     };
     let processes: BTreeMap<_, _> = entries.iter().filter_map(read).collect();

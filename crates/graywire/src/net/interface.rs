@@ -6,7 +6,7 @@ use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
 use graywire_store::Address;
 use graywire_wire::MAX_RANKS;
 use nix::ifaddrs::getifaddrs;
-use nix::net::if_::InterfaceFlags;
+use nix::net::if_::{InterfaceFlags, if_nametoindex};
 use nix::sys::socket::SockaddrStorage;
 
 use crate::error::During;
@@ -47,6 +47,31 @@ pub fn all() -> Vec<Interface> {
 /// The interfaces in the settings' list, or else the one that leads to the master, and the index of this
 /// rank's turn among them.
 pub fn choose(settings: &Settings) -> Result<(Vec<Interface>, usize), Error> {
+    let (names, turn) = list(settings)?;
+    Ok((names.iter().map(|name| find(name)).collect::<Result<_, _>>()?, turn))
+}
+
+/// The same, but an interface may lack an address, as many lose theirs with their carrier. It is a dead rail, which keeps
+/// its place and has the unspecified address. The turn then passes to the next that has one.
+pub fn choose_with_dead(settings: &Settings) -> Result<(Vec<Interface>, usize), Error> {
+    let (names, turn) = list(settings)?;
+    let mut turns = (turn..names.len()).chain(0..turn);
+    let turn = turns.find(|&it| find(&names[it]).is_ok()).unwrap_or(turn);
+    let address = unspecified(find(&names[turn])?.address);
+    let each = names.into_iter().map(|name| match find(&name) {
+        Err(_) if if_nametoindex(name.as_str()).is_ok() => {
+            Ok(Interface { name, address, prefix_bits: 0, has_carrier: false })
+        }
+        found => found,
+    });
+    Ok((each.collect::<Result<_, _>>()?, turn))
+}
+
+fn unspecified(like: IpAddr) -> IpAddr {
+    if like.is_ipv4() { [0; 4].into() } else { [0_u16; 8].into() }
+}
+
+fn list(settings: &Settings) -> Result<(Vec<String>, usize), Error> {
     let mut names = settings.interfaces.clone();
     if names.is_empty() {
         names.push(route_to_job(settings)?.to_string());
@@ -57,8 +82,8 @@ pub fn choose(settings: &Settings) -> Result<(Vec<Interface>, usize), Error> {
     let opens_all = names.len() <= MOST_INTERFACES
         && names.len() * (settings.size as usize) < MAX_RANKS as usize;
     names.retain(|name| (opens_all || *name == own) && seen.insert(name.clone()));
-    let interfaces = names.iter().map(|name| find(name)).collect::<Result<_, _>>()?;
-    Ok((interfaces, names.iter().position(|name| *name == own).unwrap_or(0)))
+    let turn = names.iter().position(|name| *name == own).unwrap_or(0);
+    Ok((names, turn))
 }
 
 /// All the interfaces in the settings' list.
@@ -96,7 +121,7 @@ fn route_to_job(settings: &Settings) -> Result<IpAddr, Error> {
     if target.ip().is_loopback() {
         return Ok(target.ip());
     }
-    let any: IpAddr = if target.is_ipv4() { [0; 4].into() } else { [0_u16; 8].into() };
+    let any = unspecified(target.ip());
     // Connecting a UDP socket consults the routing table, and sends nothing.
     let source =
         UdpSocket::bind((any, 0)).and_then(|probe| probe.connect(target).and(probe.local_addr()));

@@ -199,7 +199,9 @@ impl Destination {
     fn address_of(&self, endpoint: EndpointId) -> Option<SocketAddr> {
         match self {
             Self::Leaf(leaf, ..) => Some(*leaf),
-            Self::Direct(addresses) => addresses.get(endpoint as usize).copied(),
+            Self::Direct(addresses) => {
+                addresses.get(endpoint as usize).copied().filter(|it| !it.ip().is_unspecified())
+            }
         }
     }
 }

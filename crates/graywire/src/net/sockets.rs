@@ -92,7 +92,11 @@ impl SocketSet {
             && rank < self.map.ranks().size()
         {
             for (&endpoint, &address) in self.map.endpoints_of(rank).iter().zip(news) {
-                addresses[endpoint as usize] = address;
+                // A process that began while a NIC had no address takes whatever comes to its port.
+                match address.ip().is_unspecified() {
+                    true => addresses[endpoint as usize].set_port(address.port()),
+                    false => addresses[endpoint as usize] = address,
+                }
             }
         }
     }

@@ -6,9 +6,9 @@ use std::time::Duration;
 use graywire::Settings;
 use graywire::connections::{Node, Receiver, Sender};
 
-use crate::kill_link;
 use crate::machine::{can_run, eventually};
-use crate::site::Site;
+use crate::site::{STEP_FOR_EVER, Site, ends};
+use crate::{assert_says, kill_link};
 
 fn node(site: &Site, host: usize, nics: &str, change: fn(Settings) -> Settings) -> Node {
     let interfaces = nics.split(',').map(Into::into).collect();
@@ -49,6 +49,20 @@ fn a_job_uses_a_nic_that_was_made_again() {
     remake_first_nic(&site);
     let sent = || site.hosts[1].shell("awk '/nic0/ { print $10 }' /proc/net/dev");
     eventually("it carries payload", || sent().trim().parse::<u64>().unwrap() > 1 << 20);
+}
+
+#[test]
+fn a_job_starts_beside_nics_that_have_no_address() {
+    if !can_run(&[]) {
+        return;
+    }
+    let site = Site::new(3, 3);
+    site.hosts[1].shell("ip address flush dev nic0; ip address flush dev nic2");
+    for (status, text) in ends(site.launch(2, 0..6, "", "perf all-reduce -b 1M -e 1M")) {
+        assert_eq!(status, 0, "{text}");
+    }
+    site.hosts[1].shell("ip address flush dev nic1");
+    assert_says(&ends(site.launch(2, [2], "", STEP_FOR_EVER))[0].1, "no interface with an address");
 }
 
 #[test]
