@@ -35,7 +35,14 @@ fn delivers(network: &mut Network, limit_ms: u32, is_cut: fn([(u32, usize); 2]) 
 
 #[test]
 fn servers_of_one_nic_reach_each_other_through_a_third() {
-    assert!(delivers(&mut network(3, 1, true), 1000, |pair| pair == [(0, 0), (1, 0)]));
+    assert!(delivers(&mut network(3, 1, true), 2000, |pair| pair == [(0, 0), (1, 0)]));
+}
+
+#[test]
+fn a_peer_of_one_nic_that_is_a_little_late_troubles_no_third_server() {
+    let mut network = network(3, 1, true);
+    assert!(!delivers(&mut network, 900, |[(server, _), _]| server > 0));
+    assert_eq!(network.ranks[0].carriers_mut()[0].held(), 1);
 }
 
 #[test]
@@ -73,9 +80,9 @@ fn a_pair_that_loses_large_packets_goes_through_a_third_server() {
 fn copies_of_delivered_messages_do_not_pile_up_on_a_dead_path() {
     let (mut network, mut rng) = (network(3, 1, true), Rng::with_seed(1));
     for _ in 0..10 {
-        assert!(delivers(&mut network, 1000, |pair| pair == [(0, 0), (1, 0)]));
+        assert!(delivers(&mut network, 2000, |pair| pair == [(0, 0), (1, 0)]));
         // Long enough for the search to end, and its answers to be forgotten.
-        (0..11_000).for_each(|_| network.tick_with(|a, b| a + b != 1, &mut rng));
+        (0..15_000).for_each(|_| network.tick_with(|a, b| a + b != 1, &mut rng));
     }
     assert_eq!(network.ranks[0].carriers_mut()[0].held(), 1);
 }
