@@ -1,5 +1,8 @@
 # One outcome for each step
 
+The rule for closing that is told of here has been replaced, since it rested on the store's memory and could commit a call without a member. See
+[the evidence](bugs/O1-a-store-that-forgets-decides-again.md) and [the witnesses](bugs/O7-a-call-commits-without-a-member.md).
+
 ## The problem
 
 A collective ends on thousands of ranks at slightly different moments, and any of them can die in between.

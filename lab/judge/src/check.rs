@@ -21,8 +21,7 @@ pub fn check(history: &History, slack: Duration) -> Findings {
     findings
 }
 
-/// The collectives that were OK on some rank before every rank had made the call. That is wrong for
-/// a barrier, and for an all-reduce even if it is empty.
+/// The collectives that were OK on some rank before every rank had made the call.
 pub fn overtakings(history: &History) -> Vec<Violation> {
     let ledger = Ledger::new(&history.entries);
     let overtaken = ledger.collectives.iter().filter_map(|(&id, parts)| {

@@ -31,8 +31,25 @@ impl World {
             let lives = self.lives();
             self.settle_switches(&lives)?;
             self.settle_ranks(&lives);
+            if self.setup.store_forgets {
+                self.shake_store();
+            }
         }
         Ok(())
+    }
+
+    /// A communicator that lost its log and all its processes would be a new one, and number its epochs afresh.
+    /// The judge could not tell its calls from the old one's, so that is kept from happening.
+    fn shake_store(&mut self) {
+        let hosts = Vec::from_iter(self.servers.iter().flat_map(|server| &server.hosts));
+        let is_original = |&rank: &Rank| {
+            let host = hosts[rank as usize];
+            host.incarnation == 0 && host.life != Life::Dead
+        };
+        match self.setup.workloads.iter().all(|it| it.members.iter().any(is_original)) {
+            true => self.store.forget(self.now, self.setup.scenario.job.deadline / 2),
+            false => self.store.refill(self.now),
+        }
     }
 
     /// The processes that are not running.

@@ -30,6 +30,8 @@ pub(crate) struct Setup {
     pub workloads: Vec<Arc<Workload>>,
     /// What unruly callers do beside those, if there are any.
     pub script: Option<Script>,
+    /// Whether the store may lose its latest entries whenever a fault begins or ends.
+    pub store_forgets: bool,
     pub key: Key,
     /// Whether one run has work for every core, and far more state than the cache holds.
     pub is_large: bool,
@@ -61,6 +63,7 @@ impl Setup {
             scenario: scenario.clone(),
             workloads: workloads.map(Arc::new).collect(),
             script: None,
+            store_forgets: false,
             key: Key(rng::stream(scenario.seed, "key", &[]).u128(..).to_le_bytes()),
             sleep: match scale.stretch {
                 1 => (fabric

@@ -1,8 +1,9 @@
 //! The job's log: one order for all, reached over connections that are slow, and may be cut.
 //!
-//! It is durable, so a store that is killed and one that is paused look alike.
+//! It is durable, so a store that is killed and one that is paused look alike, unless it is told to
+//! [forget](Store::forget).
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,9 @@ const LATENCY: [Duration; 2] = [Duration::from_micros(100), Duration::from_milli
 /// How long after its sender's death a write that was already on its way may still be made.
 const AFTERLIFE: Duration = Duration::from_millis(50);
 
+/// Marks the key of an entry that has been written again, and so will be as often as it is lost.
+const REFILLED: char = '~';
+
 /// One process's connection.
 #[derive(Debug)]
 struct Session {
@@ -33,11 +37,20 @@ struct Session {
 }
 
 #[derive(Debug)]
+struct Stored {
+    key: String,
+    value: Arc<[u8]>,
+    /// The living processes that have written it, and would again until they have read it.
+    writers: Vec<Rank>,
+}
+
+#[derive(Debug)]
 pub(crate) struct Store {
-    log: Vec<Arc<[u8]>>,
-    keys: BTreeSet<String>,
+    log: Vec<Stored>,
+    /// Where each key is in the log.
+    places: BTreeMap<String, usize>,
     sessions: Vec<Session>,
-    /// Writes that outlived their processes, each with when it is made.
+    /// Writes that outlived their processes, or that refill the log, each with when it is made.
     orphans: Vec<(Time, Append)>,
     wake: Time,
     rng: Rng,
@@ -54,7 +67,7 @@ impl Store {
         };
         Self {
             log: Vec::new(),
-            keys: BTreeSet::new(),
+            places: BTreeMap::new(),
             sessions: (0..ranks).map(session).collect(),
             orphans: Vec::new(),
             wake: Time::NEVER,
@@ -90,7 +103,36 @@ impl Store {
             self.wake = self.wake.min(at);
         }
         session.read = 0;
+        self.log.iter_mut().for_each(|entry| entry.writers.retain(|&it| it != rank));
         self.schedule(now, rank as usize);
+    }
+
+    /// As likely as not, loses any suffix of the log. What a living process has read or written of that is
+    /// written again `within` some time, after whatever else has come by then, and even if its key is taken.
+    pub fn forget(&mut self, now: Time, within: Duration) {
+        if self.rng.bool() {
+            return;
+        }
+        let kept = self.rng.usize(0..=self.log.len());
+        let read = self.sessions.iter().map(|session| session.read).max().unwrap_or(0);
+        let mut at = now + rng::between(&mut self.rng, LATENCY[0], within);
+        for (place, Stored { key, value, writers }) in (kept..).zip(self.log.split_off(kept)) {
+            self.places.remove(&key);
+            if place < read || !writers.is_empty() || key.contains(REFILLED) {
+                at = at + Duration::from_nanos(1);
+                let key = format!("{key}{REFILLED}{}", at.0);
+                self.orphans.push((at, Append { key, value: value.to_vec() }));
+                self.wake = self.wake.min(at);
+            }
+        }
+        self.sessions.iter_mut().for_each(|session| session.read = session.read.min(kept));
+    }
+
+    /// Has all that it has forgotten written again at once.
+    pub fn refill(&mut self, now: Time) {
+        let refills = self.orphans.iter_mut().filter(|(_, append)| append.key.contains(REFILLED));
+        refills.for_each(|(at, _)| *at = now);
+        self.wake = now;
     }
 
     pub fn next_wake(&self) -> Time {
@@ -102,22 +144,27 @@ impl Store {
         if self.wake > now {
             return;
         }
-        let mut writes: Vec<_> = self.orphans.extract_if(.., |(at, _)| *at <= now).collect();
+        let orphans = self.orphans.extract_if(.., |(at, _)| *at <= now);
+        let mut writes: Vec<_> = orphans.map(|(at, append)| (at, None, append)).collect();
         for (rank, session) in (0..).zip(&mut self.sessions) {
             if session.reads_at <= now {
-                self.log[session.read..].iter().for_each(|entry| deliver(rank, entry.clone()));
+                self.log[session.read..]
+                    .iter()
+                    .for_each(|entry| deliver(rank, entry.value.clone()));
                 (session.read, session.reads_at) = (self.log.len(), Time::NEVER);
             }
             if session.writes_at <= now {
                 let at = std::mem::replace(&mut session.writes_at, Time::NEVER);
-                writes.extend(session.unwritten.pop_front().map(|append| (at, append)));
+                writes.extend(session.unwritten.pop_front().map(|append| (at, Some(rank), append)));
             }
         }
-        writes.sort_by_key(|&(at, _)| at);
-        for (_, Append { key, value }) in writes {
-            if self.keys.insert(key) {
-                self.log.push(value.into());
-            }
+        writes.sort_by_key(|&(at, ..)| at);
+        for (_, writer, Append { key, value }) in writes {
+            let place = *self.places.entry(key.clone()).or_insert_with(|| {
+                self.log.push(Stored { key, value: value.into(), writers: Vec::new() });
+                self.log.len() - 1
+            });
+            self.log[place].writers.extend(writer);
         }
         self.wake = self.orphans.iter().map(|&(at, _)| at).min().unwrap_or(Time::NEVER);
         (0..self.sessions.len()).for_each(|rank| self.schedule(now, rank));

@@ -39,6 +39,12 @@ fn links_return_to_service_under_a_job_that_goes_on() {
 }
 
 #[test]
+fn a_store_that_forgets_or_is_lost_with_its_host_splits_no_outcome() {
+    let tally = campaign::run(Family::Forgetful, 0..(50 * cores()).clamp(200, 800), &|_| {});
+    assert!(tally.violations.is_empty() && tally.failed > 0, "{tally}");
+}
+
+#[test]
 fn what_callers_do_after_an_error_mixes_no_calls() {
     let tally = campaign::run(Family::Unruly, 0..(50 * cores()).clamp(200, 800), &|_| {});
     assert!(tally.violations.is_empty(), "{tally}");

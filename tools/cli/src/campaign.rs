@@ -42,6 +42,9 @@ pub struct Campaign {
     /// Run direct mode on plain switches. False reroutes and wrong names are listed apart, for exit status 3
     #[arg(long, conflicts_with_all = ["long", "leisurely", "unruly"])]
     direct: bool,
+    /// Lose the store's host too, and have the store forget its latest entries now and then
+    #[arg(long, conflicts_with_all = ["long", "leisurely", "unruly", "patient", "direct", "rejoining"])]
+    forgetful: bool,
 }
 
 impl Campaign {
@@ -51,6 +54,7 @@ impl Campaign {
             (_, true) => Family::Leisurely,
             _ if self.unruly => Family::Unruly,
             _ if self.rejoining => Family::Rejoining,
+            _ if self.forgetful => Family::Forgetful,
             _ if self.direct => Family::Direct,
             _ if self.patient => Family::Patient,
             _ => Family::Short,

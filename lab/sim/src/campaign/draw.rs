@@ -53,6 +53,12 @@ pub(super) fn scenario(family: Family, seed: u64) -> String {
         }
         text += &draw.event(|draw| draw.onset(step));
     }
+    if family == Family::Forgetful && draw.rng.bool() {
+        let (at, span_us, kind) = (draw.onset(step), draw.span_us(), draw.pick(&["kill", "pause"]));
+        text += &format!(
+            "\n[[event]]\nat = \"{at}\"\nfor = \"{span_us}us\"\ntarget = \"s0,store\"\nkind = \"{kind}\"\n"
+        );
+    }
     if let Some(rng) = twist(seed, "early faults") {
         draw.rng = rng;
         text += "\n# The campaign counts these times from the launch, and not from the first join.";
@@ -225,9 +231,12 @@ impl Draw {
             (0..buckets).map(|_| self.tensor(&[1, 10, 300, 3000, 3000, 20_000])).collect();
         let scalars: Vec<_> = (0..scalars).map(|_| self.tensor(&[1, 3])).collect();
         let (steps, gaps) = match family {
-            Family::Short | Family::Long | Family::Unruly | Family::Rejoining | Family::Direct => {
-                (self.steps, ["0ms", "2ms", "10ms"])
-            }
+            Family::Short
+            | Family::Long
+            | Family::Unruly
+            | Family::Rejoining
+            | Family::Forgetful
+            | Family::Direct => (self.steps, ["0ms", "2ms", "10ms"]),
             Family::Leisurely | Family::Patient => (self.steps + 4, ["500ms", "600ms", "700ms"]),
         };
         let deadline_us = self.deadline_us * if family == Family::Patient { STRETCH } else { 1 };

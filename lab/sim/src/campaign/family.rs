@@ -15,6 +15,9 @@ pub enum Family {
     Unruly,
     /// The same callers also resync, forget to acknowledge, and shrink to two sides that compete.
     Rejoining,
+    /// The short faults, and the loss of the store with the first server. The store may also forget its latest
+    /// entries whenever a fault begins or ends.
+    Forgetful,
     /// Direct mode on plain switches, with or without a subnet for each rail. Hosts cannot always tell
     /// which link is at fault there, so their mistakes are listed apart from the violations.
     Direct,

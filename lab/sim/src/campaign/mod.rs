@@ -24,10 +24,9 @@ use std::time::Duration;
 
 use graywire_engine::{Cause, Event as Seen, GroupId};
 use graywire_judge::{
-    Act, CallId, Disturbance, Entry, Harm, History, Observation, Recording, Violation, check,
-    false_reroutes, false_shifts, late_reroutes, overtakings,
+    Act, CallId, Disturbance, Entry, Harm, History, Observation, Recording, check, false_reroutes,
+    false_shifts, late_reroutes, overtakings,
 };
-use graywire_plan::Collective;
 use graywire_scenario::{Detection, Milestone, Options, Scenario};
 use graywire_wire::{Rank, Time};
 use rayon::prelude::*;
@@ -138,6 +137,7 @@ impl SeedRun {
         let mut setup = Setup::new(&scenario, &beside);
         let script = is_unruly.then(|| draw::script(family, &scenario));
         setup.script = script.clone();
+        setup.store_forgets = family == Family::Forgetful;
         let memory = (seed % 2 == 1).then(Memory::open).flatten();
         setup.memory = memory.clone();
         let mut world = World::new(setup)?;
@@ -174,8 +174,7 @@ impl SeedRun {
             early_fence(&scenario, &recording, *groups.get(&index)?, entries)
         };
         let history = recording.history(&scenario);
-        let own = Workload::of(&scenario);
-        tally.admit(&own, &history, doomed(0, &history.entries), recording.slack)?;
+        tally.admit(&history, doomed(0, &history.entries), recording.slack)?;
         for (index, (workload, entries)) in (1..).zip(beside) {
             let disturbances =
                 history.disturbances.iter().flat_map(|it| as_seen_by(&workload.members, it));
@@ -184,7 +183,7 @@ impl SeedRun {
             let history =
                 History { entries, disturbances: disturbances.collect(), ended: history.ended };
             let doomed = doomed(index, &history.entries);
-            let admitted = tally.admit(&workload, &history, doomed, recording.slack);
+            let admitted = tally.admit(&history, doomed, recording.slack);
             admitted.map_err(|what| format!("communicator {index}, {what}"))?;
         }
         if let Some((index, step)) = stuck {
@@ -263,20 +262,13 @@ impl Tally {
     /// Judges `history`, in which the failure of the `doomed` collective needs no other cause.
     fn admit(
         &mut self,
-        workload: &Workload,
         history: &History,
         doomed: Option<CallId>,
         slack: Duration,
     ) -> Result<(), String> {
         let mut findings = check(history, slack);
         findings.disagreed.retain(|it| Some(it.id) != doomed || !it.what.starts_with(UNEXPLAINED));
-        let synchronises = |it: &Violation| {
-            matches!(
-                workload.calls[it.id.index as usize].0,
-                Collective::Barrier | Collective::AllReduce
-            )
-        };
-        findings.inexact.extend(overtakings(history).into_iter().filter(synchronises));
+        findings.inexact.extend(overtakings(history));
         self.calls += findings.calls;
         self.failed += findings.failed;
         self.fenced += findings.fenced;
