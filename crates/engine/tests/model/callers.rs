@@ -25,6 +25,17 @@ impl Caller {
         self.since = (epoch + 1, 0);
     }
 
+    /// A rank's second process takes up the count where its first join says, unless it has resynced.
+    pub fn take_up(&mut self, calls: u64) {
+        if self.incarnation > 0 && self.since == (0, 0) {
+            self.since.1 = calls;
+        }
+    }
+
+    pub fn is_first(&self) -> bool {
+        self.incarnation == 0
+    }
+
     /// Counts a call, and returns which it is, from 1.
     pub fn count(&mut self) -> Nth {
         self.made += 1;
@@ -41,8 +52,10 @@ impl Caller {
 /// All callers' calls, by which of its caller's each was.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Calls {
-    pub ok: BTreeSet<Nth>,
-    pub failed: BTreeSet<Nth>,
+    /// Each with whether a rank's second process took part.
+    pub ok: BTreeSet<(Nth, bool)>,
+    /// Each with whose it was, if that process may yet be replaced.
+    pub failed: BTreeSet<(Nth, Option<Member>)>,
     /// The epoch and number that each call was given, and its caller just after making it.
     admitted: BTreeSet<((u32, u64), Caller)>,
 }
@@ -50,6 +63,15 @@ pub struct Calls {
 impl Calls {
     pub fn admit(&mut self, caller: Caller, place: (u32, u64)) {
         self.admitted.insert((place, caller));
+    }
+
+    /// Whether no call is both OK and failed. Only those that the `replaced` member's first process saw fail may
+    /// succeed later, and only with its second: the count of calls that it alone had made is lost with it.
+    pub fn are_agreed(&self, replaced: Option<Member>) -> bool {
+        self.failed.iter().all(|&(nth, by)| {
+            let is_forgotten = by.is_some() && by == replaced;
+            !self.ok.contains(&(nth, false)) && (is_forgotten || !self.ok.contains(&(nth, true)))
+        })
     }
 
     /// Whether calls that run together are their callers' n-th alike. A rank's second process may

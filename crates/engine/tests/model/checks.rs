@@ -52,6 +52,11 @@ fn such_callers_and_a_restart() {
 }
 
 #[test]
+fn such_callers_with_one_call_each_and_a_restart() {
+    assert_eq!(unruly(&[0, 1], 1, 2, 1, true).check(), [""; 0]);
+}
+
+#[test]
 fn such_callers_in_a_tree_of_two_levels() {
     assert_eq!(unruly(&[0, 1, 1], 1, 2, 1, false).check(), [""; 0]);
 }

@@ -68,6 +68,8 @@ struct Process {
     writing: Option<Fact>,
     /// Whether it has written or read evidence of the present epoch, as it does before any close.
     has_evidence: bool,
+    /// The roster as of its last step, and so that of any call which ends in this one.
+    roster: u64,
     /// Whether it has frozen its vote of its own accord, as it does before giving up.
     has_frozen: bool,
     /// The epoch that it has joined, and the numbers of its calls that are still open.
@@ -140,6 +142,7 @@ impl Protocol {
             read: 0,
             writing,
             has_evidence: false,
+            roster: 0,
             has_frozen: false,
             joined: None,
             held,
@@ -317,10 +320,15 @@ impl Protocol {
         }
     }
 
+    fn replaceable(&self, process: &Process) -> Option<Member> {
+        (self.takeover && process.caller.is_first()).then_some(process.member)
+    }
+
     fn call(&self, state: &mut State, index: usize) {
         let process = &mut state.processes[index];
         let epoch = process.participant.ledger().epoch();
-        let nth = process.caller.count();
+        process.caller.take_up(process.participant.calls());
+        let (nth, by) = (process.caller.count(), self.replaceable(process));
         let admission = process.participant.call();
         if process.participant.member_state() == MemberState::Joined {
             let (_, open) = process.joined.get_or_insert((epoch, 1..1));
@@ -329,7 +337,7 @@ impl Protocol {
         }
         match admission {
             Admission::Refused if process.participant.member_state() == MemberState::Failed => {
-                state.calls.failed.insert(nth);
+                state.calls.failed.insert((nth, by));
             }
             Admission::Admitted | Admission::Refused => {}
             Admission::OutOfStep => {
@@ -353,6 +361,8 @@ impl Protocol {
             let has_voted = self.rejoins && process.participant.has_voted_to_join();
             process.first_vote = process.first_vote.or(has_voted.then_some(epoch));
             process.has_evidence |= matches!(process.writing, Some(Fact::Known(epoch, _)) if epoch == process.participant.ledger().epoch());
+            let has_restarted = process.roster != 0;
+            process.roster = process.participant.ledger().roster();
             while let Some(output) = process.participant.poll() {
                 match output {
                     Output::Send(to, epoch, commit_message) if epoch < self.epochs => {
@@ -378,7 +388,8 @@ impl Protocol {
                         while let Some((epoch, open)) = &mut process.joined
                             && open.start < count
                         {
-                            state.calls.ok.extend(process.caller.nth_of(open.start, open));
+                            let nth = process.caller.nth_of(open.start, open);
+                            state.calls.ok.extend(nth.map(|it| (it, has_restarted)));
                             state.ok.insert((*epoch, open.start));
                             state.ok_without_result |=
                                 !process.held.contains(&(*epoch, open.start));
@@ -392,7 +403,11 @@ impl Protocol {
                             || self.bug == Some(Bug::GivingUpMeansFailed);
                         if let Some((epoch, open)) = process.joined.take().filter(|_| failed) {
                             let nth_of = |number| process.caller.nth_of(number, &open);
-                            state.calls.failed.extend(open.clone().filter_map(nth_of));
+                            let by = self.replaceable(process);
+                            state
+                                .calls
+                                .failed
+                                .extend(open.clone().filter_map(nth_of).map(|it| (it, by)));
                             state.failed.extend(open.map(|number| (epoch, number)));
                         }
                         process.held.clear();
@@ -499,16 +514,16 @@ impl Model for Protocol {
         vec![
             Property::<Self>::always(AGREED, |_, state| state.ok.is_disjoint(&state.failed)),
             Property::<Self>::always(PAIRED, |_, state| state.calls.are_paired()),
-            // A rank's second process begins its own count.
             Property::<Self>::always(NTH_AGREED, |model, state| {
-                model.takeover || state.calls.ok.is_disjoint(&state.calls.failed)
+                let second = state.processes.get(model.layout.size() as usize);
+                state.calls.are_agreed(second.map(|it| it.member))
             }),
             Property::<Self>::always(
                 "no member is told of a join before an earlier one",
                 |_, state| !state.has_skipped_a_join,
             ),
             Property::<Self>::sometimes("a call is OK after a resync", |model, state| {
-                !model.rejoins || state.calls.ok.iter().any(|&(era, _)| era > 0)
+                !model.rejoins || state.calls.ok.iter().any(|&((era, _), _)| era > 0)
             }),
             Property::<Self>::always("OK only with the result", |_, state| {
                 !state.ok_without_result
