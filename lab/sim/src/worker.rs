@@ -226,7 +226,7 @@ impl Worker {
                     return self.join(context);
                 }
                 if std::mem::take(&mut self.resyncs) || self.incarnation > 0 && self.era == 0 {
-                    self.era = epoch;
+                    (self.era, self.transferred) = (epoch, 0);
                 }
                 self.catch_up(context);
             }

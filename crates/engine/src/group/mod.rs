@@ -422,8 +422,9 @@ impl Group {
         let cause =
             self.causes.close_of(record.epoch).map_or(Cause::Deadline, |it| it.cause.clone());
         let (group, committed) = (self.membership.id, self.epoch.first_seq);
-        // These are no faults, and need fail no call.
-        if !matches!(cause, Cause::Resync(_) | Cause::Withdrew(_)) {
+        // These are no faults, and need fail no call. Nor is a join that is begun again since rosters differed.
+        let is_repeat = cause == Cause::Deadline && record.limit == 0;
+        if !is_repeat && !matches!(cause, Cause::Resync(_) | Cause::Withdrew(_)) {
             effects.report(Event::Failed { group, epoch: record.epoch, committed, cause });
         }
         self.pursue_joins(effects);
