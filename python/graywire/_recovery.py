@@ -31,6 +31,13 @@ def open_subgroup(
     return group
 
 
+def shrink_to(parent: Communicator, members: list[int], timeout: timedelta | None) -> Communicator:
+    """Like ``parent.shrink``, for callers that go on from here whichever calls each had made."""
+    shrunk = Communicator(parent._native.shrink(members, timeout))
+    shrunk.resync()
+    return shrunk
+
+
 def recover_all(communicators: Sequence[Communicator]) -> None:
     """Returns once every member of the first, which spans the others, has them all whole.
 

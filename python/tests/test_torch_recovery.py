@@ -10,6 +10,7 @@ from conftest import PATIENCE_S, fork
 
 import graywire
 import graywire.torch
+from graywire._plugin import torch_version
 
 
 def total(value, group=None):
@@ -67,3 +68,19 @@ def test_a_labelled_loop_with_subgroups_takes_a_replacement(job):
     job.await_death(3)
     job.start(main, 3)
     assert job.results() == [(4, 2)] * 4
+
+
+@pytest.mark.skipif(
+    torch_version() < (2, 16), reason="it needs a backend that is written in Python"
+)
+def test_of_two_sides_that_shrink_each_other_away_one_is_left_out(job):
+    def main():
+        graywire.torch.init_process_group()
+        try:
+            dist.shrink_group([0, 1] if dist.get_rank() >= 2 else [2, 3])
+        except RuntimeError as error:
+            assert "gone on without this rank" in str(error)
+            return 0
+        return total(1)
+
+    assert job.run(main) in ([0, 0, 2, 2], [2, 2, 0, 0])

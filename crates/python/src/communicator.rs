@@ -198,8 +198,15 @@ impl Communicator {
         self.0.members_without(&servers).map_err(raise)
     }
 
-    fn shrink(&self, py: Python<'_>, members: Vec<Member>) -> PyResult<Self> {
+    #[pyo3(signature = (members, timeout = None))]
+    fn shrink(
+        &self,
+        py: Python<'_>,
+        members: Vec<Member>,
+        timeout: Option<Duration>,
+    ) -> PyResult<Self> {
         let request = self.prepare(self.0.shrink_request(&members).map_err(raise)?, None);
+        request.allow(timeout.unwrap_or(self.join_timeout()));
         let done = request.outcome(py)?.map_err(raise)?;
         let shrunk = py.detach(|| self.0.shrunk(&members, done)).map(Self::of).map_err(raise)?;
         shrunk.1.note_recovery(py, &shrunk.0)?;

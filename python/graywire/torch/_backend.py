@@ -20,9 +20,12 @@ class GraywireBackend(Backend):
     supports_splitting = supports_shrinking = True
 
     def __init__(
-        self, group: Group, derive: Callable[[Group, str, list[int], timedelta], Group]
+        self, group: Group, derive: Callable[[Group, str | None, list[int], timedelta], Group]
     ) -> None:
-        """``derive`` makes a group, with this name and timeout, of some members of another."""
+        """``derive`` makes a group, with this name and timeout, of some members of another.
+
+        With no name it shrinks that one, which only one set of its members can do.
+        """
         super().__init__(group.communicator.rank, group.communicator.size)
         self.group, self.communicator, self._derive = group, group.communicator, derive
         for name in FORWARDED:
@@ -49,7 +52,7 @@ class GraywireBackend(Backend):
             self.group.stream.abandon()
         self.group.stream.drain()
         ranks = [rank for rank in range(self.size()) if rank not in ranks_to_exclude]
-        rest = self._derive(self.group, f"without {ranks_to_exclude}", ranks, self.group.timeout)
+        rest = self._derive(self.group, None, ranks, self.group.timeout)
         rest.succeed(self.group)
         return GraywireBackend(rest, self._derive)
 

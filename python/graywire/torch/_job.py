@@ -13,7 +13,7 @@ import torch.distributed as dist
 
 import graywire
 from graywire._plugin import NAME, torch_version
-from graywire._recovery import open_subgroup, recover_all
+from graywire._recovery import open_subgroup, recover_all, shrink_to
 from graywire.torch._backend import GraywireBackend, label_shrunk_groups
 from graywire.torch._completer import join_apart
 from graywire.torch._group import Group
@@ -143,11 +143,15 @@ def create(options: Any) -> GraywireBackend | GraywireProcessGroup:
     return GraywireProcessGroup(group, options.store)
 
 
-def _derive(parent: Group, name: str, members: list[int], timeout: timedelta) -> Group:
+def _derive(parent: Group, name: str | None, members: list[int], timeout: timedelta) -> Group:
     unused = [group.communicator for group in _live() if not group.collectives]
     patience = None if os.environ.get("GRAYWIRE_JOIN_TIMEOUT") else timeout
     with _waiting():
-        group = Group(open_subgroup(parent.communicator, name, members, unused, patience), timeout)
+        if name is None:
+            group = Group(shrink_to(parent.communicator, members, patience), timeout)
+        else:
+            opened = open_subgroup(parent.communicator, name, members, unused, patience)
+            group = Group(opened, timeout)
     group.share_engine_of(parent)
     _groups.append(group)
     return group
