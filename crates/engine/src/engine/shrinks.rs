@@ -8,7 +8,7 @@
 //! Only a member of the last winner may claim the next generation, unless one of its ancestors has been whole
 //! since. A process that has taken over a rank and joined nothing yet may take part, but cannot claim.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use graywire_wire::{Rank, Time};
@@ -76,6 +76,25 @@ impl Shrinks {
 }
 
 impl Engine {
+    /// The ranks that the job has shrunk away and not taken back, if this rank is one of the rest.
+    pub fn left_out(&mut self) -> Vec<Rank> {
+        let Some(Lineage { latest: Some((_, winner)), ancestors }) =
+            self.shrinks.lineages.get(&GroupId::WORLD)
+        else {
+            return Vec::new();
+        };
+        let mut ranks_of = |id, since: Option<u32>| {
+            let group = self.groups.fetch(id, &mut self.effects)?;
+            since
+                .is_none_or(|it| group.was_whole_since(it))
+                .then(|| BTreeSet::from_iter(group.ranks()))
+        };
+        let regrown = ancestors.iter().find_map(|&(id, since)| ranks_of(id, Some(since)));
+        let job = regrown.or_else(|| ranks_of(*winner, None));
+        let all = job.as_ref().and_then(|_| ranks_of(GroupId::WORLD, None));
+        all.zip(job).map_or(Vec::new(), |(all, job)| all.difference(&job).copied().collect())
+    }
+
     pub(super) fn read_claim(&mut self, claim: Claim) {
         let lineage = self.shrinks.lineages.entry(claim.origin).or_default();
         if lineage.latest.is_some_and(|(generation, _)| generation >= claim.generation) {

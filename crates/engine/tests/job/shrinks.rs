@@ -60,6 +60,7 @@ fn only_one_side_of_a_cut_goes_on() {
             other => panic!("{other:?}"),
         };
         assert_sums(&mut job, group, &winners);
+        assert_eq!(job.engine(winners[0]).left_out(), losers);
         assert_eq!(shrink(&mut job, WORLD, &losers[..1]), Err(Error::LeftOut));
 
         // The winners may shrink again, and so may anyone once the job has been whole.
@@ -68,6 +69,7 @@ fn only_one_side_of_a_cut_goes_on() {
         assert_eq!(shrink(&mut job, group, &winners[1..]), Err(Error::LeftOut));
         job.cut.clear();
         resync(&mut job, WORLD, &[0, 1, 2, 3]);
+        assert!(job.engine(winners[0]).left_out().is_empty());
         let again = shrink(&mut job, WORLD, &losers).unwrap();
         assert_sums(&mut job, again, &losers);
         assert_eq!(shrink(&mut job, smaller, &winners[..1]), Err(Error::LeftOut));

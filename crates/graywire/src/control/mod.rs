@@ -150,6 +150,8 @@ pub struct Overview {
     pub faulty: Vec<(Verdict, Duration)>,
     /// The links that it avoids.
     pub excluded: Vec<Rank>,
+    /// The ranks that the job has shrunk away.
+    pub left_out: Vec<Rank>,
     /// The ranks that have exited and not been replaced.
     pub exited: Vec<Rank>,
     /// Whether a faulty link's traffic goes to all its server's other NICs, and not just the next.

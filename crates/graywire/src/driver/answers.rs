@@ -91,6 +91,7 @@ impl Driver {
             faulty: faulty.into_iter().map(|(verdict, since)| (verdict, now() - since)).collect(),
             excluded,
             exited,
+            left_out: self.command(|engine, _| engine.left_out()).ok()?,
             spreads: settings.policy.detour == Detour::Spread,
             is_under_nccl: false,
         })

@@ -36,6 +36,8 @@ pub struct Status {
     pub(crate) unreachable: Vec<ranks::Who>,
     pub(crate) missing: Vec<ranks::Who>,
     pub(crate) late: Vec<ranks::Who>,
+    /// Those that the job has shrunk away, and does not wait for.
+    pub(crate) left_out: Vec<ranks::Who>,
     #[serde(rename = "sick_switches")]
     pub(crate) faulty_switches: Vec<FaultySwitch>,
     #[serde(rename = "sick_links")]
@@ -97,6 +99,7 @@ impl Status {
             unreachable: roll.unreachable,
             missing: roll.missing,
             late: roll.late,
+            left_out: roll.left_out,
             links: loads::of(survey, &faulty_links),
             faulty_switches,
             faulty_links,

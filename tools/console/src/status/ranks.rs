@@ -33,6 +33,7 @@ pub struct Roll {
     pub unreachable: Vec<Who>,
     pub missing: Vec<Who>,
     pub late: Vec<Who>,
+    pub left_out: Vec<Who>,
 }
 
 fn groups(reply: &Reply<Vitals>) -> impl Iterator<Item = &GroupSnapshot> {
@@ -41,7 +42,8 @@ fn groups(reply: &Reply<Vitals>) -> impl Iterator<Item = &GroupSnapshot> {
 
 impl Roll {
     pub fn of(survey: &Survey) -> Self {
-        let replies = || survey.ranks.values();
+        let left_out = BTreeSet::from_iter(&survey.overview.left_out);
+        let replies = || survey.ranks.values().filter(|it| !left_out.contains(&it.answer.rank));
         let busiest = |reply| groups(reply).max_by_key(|group| (group.joined, group.called));
         let mut roll = Self {
             step: replies().filter_map(|reply| busiest(reply)?.step).max(),
@@ -78,6 +80,7 @@ impl Roll {
             let (reply, server) = (survey.ranks.get(&rank), survey.server_of(rank));
             let late_ms = reply.and_then(lateness).map(super::millis);
             let list = match reply {
+                _ if left_out.contains(&rank) => &mut roll.left_out,
                 Some(_) if late_ms.is_some() => &mut roll.late,
                 Some(_) => continue,
                 None if exited.contains(&rank) => &mut roll.exited,

@@ -31,6 +31,7 @@ fn overview(faulty: impl Iterator<Item = Rank> + Clone) -> Overview {
         faulty: faulty.clone().map(|link| (verdict(link), Duration::from_secs(3))).collect(),
         excluded: faulty.collect(),
         exited: Vec::new(),
+        left_out: Vec::new(),
         spreads: true,
     }
 }
@@ -96,6 +97,24 @@ fn the_problems_of_4096_ranks_fit_one_screen_the_gravest_first() {
     assert!(text.lines().count() <= 24, "{text}");
     assert!(text.contains("server 5 (host5) NIC 3, rank 43, leaf3 port 5"), "{text}");
     assert!(text.contains("moved to s5.n0, s5.n1, s5.n2, s5.n4, s5.n5, s5.n6, s5.n7"), "{text}");
+}
+
+#[test]
+fn ranks_that_were_shrunk_away_hold_nothing_up() {
+    let mut survey = survey(4096, Duration::ZERO);
+    survey.ranks.remove(&8);
+    survey.ranks.remove(&9);
+    survey.ranks.get_mut(&10).unwrap().answer.snapshot = None;
+    survey.believe(vec![Overview {
+        exited: vec![8],
+        left_out: (8..16).collect(),
+        ..overview(0..0)
+    }]);
+    let status = Status::of(&survey);
+    assert_eq!(
+        (status.health, status.problems.len(), status.left_out.len()),
+        (Health::Healthy, 0, 8)
+    );
 }
 
 #[test]
