@@ -21,6 +21,29 @@ fn pausing_the_rank_that_started_the_store_fences_no_other() {
     pause_rank_2(Job::of(&[2, 2]));
 }
 
+#[test]
+fn pausing_the_rank_on_whose_thread_the_store_runs_fences_no_other() {
+    let env = vec![("GRAYWIRE_STORE_COMMAND", "/nonexistent".into())];
+    pause_rank_2(Job { env, ..Job::of(&[1, 1, 1, 1]) });
+}
+
+/// With two servers, rank 2 is also the only one that could second a failure. A rank that is fenced exits with 3.
+#[test]
+#[should_panic(expected = "), 3)")]
+fn known_issue_pausing_that_rank_on_one_of_two_servers_fences_no_other() {
+    let env = vec![("GRAYWIRE_STORE_COMMAND", "/nonexistent".into())];
+    Job { env, pause: Duration::from_secs(6), first: Some(2), ..Job::of(&[2, 2]) }.run(|world| {
+        step(&world, 0, ELEMENTS).unwrap();
+        if world.rank() == 2 {
+            std::thread::sleep(Duration::from_millis(300));
+            pause();
+            std::process::exit(0);
+        }
+        let result = step(&world.with_deadline(Duration::from_secs(2)), 1, ELEMENTS);
+        std::process::exit(if matches!(result, Err(Error::Fenced { .. })) { 3 } else { 0 });
+    });
+}
+
 fn pause_rank_2(job: Job) {
     Job { pause: Duration::from_secs(8), first: Some(2), ..job }.run(|world| {
         step(&world, 0, ELEMENTS).unwrap();
@@ -85,14 +108,41 @@ fn a_busy_disk_fences_no_rank_of_a_job_on_one_machine() {
 
 #[test]
 fn a_busy_disk_fences_no_rank_of_a_job_that_spans_machines() {
-    static PORT: LazyLock<u16> =
-        LazyLock::new(|| TcpListener::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port());
-    let adjust = |settings: &mut Settings| {
-        // This address is not the loopback's, but it leads there.
-        (settings.master, settings.master_port) = ("0.0.0.0".into(), *PORT - 1);
-        settings.key = settings.job.as_deref().map(graywire::derive_key);
-    };
+    static PORT: LazyLock<u16> = LazyLock::new(free_port);
+    let adjust = |settings: &mut Settings| spread(settings, *PORT);
     pause_rank_2_beside_a_busy_disk(Job { adjust, ..Job::of(&[2, 2]) });
+}
+
+fn free_port() -> u16 {
+    TcpListener::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port()
+}
+
+/// Has the job count as spanning machines. Its address is not the loopback's, but it leads there.
+fn spread(settings: &mut Settings, store_port: u16) {
+    (settings.master, settings.master_port) = ("0.0.0.0".into(), store_port - 1);
+    settings.key = settings.job.as_deref().map(graywire::derive_key);
+}
+
+/// The store dies with rank 0, and the others, as on other machines, cannot start it. A rank whose shrink
+/// fails exits with 3.
+#[test]
+#[should_panic(expected = "), 3)")]
+fn known_issue_survivors_shrink_while_the_first_host_stays_away() {
+    static PORT: LazyLock<u16> = LazyLock::new(free_port);
+    let adjust = |settings: &mut Settings| {
+        spread(settings, *PORT);
+        settings.store = (settings.rank > 0).then(|| format!("127.0.0.1:{}", *PORT));
+        settings.join_timeout = Duration::from_secs(10);
+    };
+    let env = vec![("GRAYWIRE_STORE_COMMAND", "/nonexistent".into())];
+    Job { adjust, env, replaces: false, ..Job::of(&[1, 1, 1]) }.run(|world| {
+        let _ = world.barrier();
+        if world.rank() == 0 {
+            die();
+        }
+        assert!(world.barrier().is_err());
+        std::process::exit(if world.shrink(&[0]).is_ok() { 0 } else { 3 });
+    });
 }
 
 /// Every sync takes a second, as on a disk that a checkpoint is being written to.

@@ -57,7 +57,7 @@ impl DaemonArgs {
         let _ = writeln!(
             io::stderr(),
             "graywire: no `graywire` or `graywire-store` command of this build was found, so the job's \
-             store runs inside a rank; if that rank is paused past a deadline, all are fenced"
+             store runs inside a rank; if that rank is paused past a deadline, others may be fenced"
         );
         let (daemon_args, (reader, writer)) = (self.clone(), io::pipe()?);
         let thread = std::thread::Builder::new().name("graywire-store".into());
