@@ -53,7 +53,10 @@ def meet(store, size=2, scope=SCOPE):
 
 
 def contents(store):
-    return {name: store.get(name) for name in store.list_keys()}
+    names = [kind + rank for kind in FORMS for rank in ("", "/0", "/1")]
+    found = {name: store.get(name) for name in names if store.check([name])}
+    assert len(found) == store.num_keys()
+    return found
 
 
 @pytest.mark.parametrize("has_key", [False, True])
