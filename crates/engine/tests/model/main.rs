@@ -418,8 +418,8 @@ impl Protocol {
                             let _ = process.participant.resync();
                         }
                     }
-                    // Another step freezes it, however late.
-                    Output::Void => {}
+                    // It freezes at once, as the engine does. Another step writes that, however late.
+                    Output::Void => _ = process.participant.freeze(u64::MAX),
                     Output::Send(..) | Output::Joined { .. } | Output::Disagrees(..) => {}
                 }
             }
