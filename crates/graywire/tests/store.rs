@@ -27,21 +27,11 @@ fn pausing_the_rank_on_whose_thread_the_store_runs_fences_no_other() {
     pause_rank_2(Job { env, ..Job::of(&[1, 1, 1, 1]) });
 }
 
-/// With two servers, rank 2 is also the only one that could second a failure. A rank that is fenced exits with 3.
+/// With two servers, rank 2 is also its server's only witness.
 #[test]
-#[should_panic(expected = "), 3)")]
-fn known_issue_pausing_that_rank_on_one_of_two_servers_fences_no_other() {
+fn nor_does_pausing_that_rank_on_one_of_two_servers() {
     let env = vec![("GRAYWIRE_STORE_COMMAND", "/nonexistent".into())];
-    Job { env, pause: Duration::from_secs(6), first: Some(2), ..Job::of(&[2, 2]) }.run(|world| {
-        step(&world, 0, ELEMENTS).unwrap();
-        if world.rank() == 2 {
-            std::thread::sleep(Duration::from_millis(300));
-            pause();
-            std::process::exit(0);
-        }
-        let result = step(&world.with_deadline(Duration::from_secs(2)), 1, ELEMENTS);
-        std::process::exit(if matches!(result, Err(Error::Fenced { .. })) { 3 } else { 0 });
-    });
+    pause_rank_2(Job { env, ..Job::of(&[2, 2]) });
 }
 
 fn pause_rank_2(job: Job) {

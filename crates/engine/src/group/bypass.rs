@@ -4,7 +4,7 @@
 //! and the witnesses, who answer with what they know. A decider that has left the epoch answers with its close.
 //!
 //! What the store adds is that all take the *same* close, and so give the same cause. If none comes from it in
-//! time, a decider proposes one, which takes effect once a decider on another server seconds it. Each stands by
+//! time, a decider that is in touch with another server proposes one, and a second makes it take effect. Each stands by
 //! one cause only, and so two of three never carry two. Whoever learns of a close by this way tells every member.
 
 use bytes::Bytes;
@@ -23,7 +23,7 @@ const MOST_QUESTIONS: u32 = 6;
 
 #[derive(Default)]
 pub(super) struct Bypass {
-    /// When a decider beyond this member's server last told it anything.
+    /// When a member beyond this one's server last told it anything.
     pub heard_at: Option<Time>,
     asked_at: Time,
     questions: u32,
@@ -71,7 +71,7 @@ impl Group {
         }
         match (purpose, log_record) {
             (Purpose::Propose, LogRecord::Close(close)) if is_current => {
-                if self.is_apart_from(from) && self.stands_by(&close.cause) {
+                if self.stands_by(&close.cause) {
                     self.spread(close.clone(), effects);
                 }
                 return epoch != self.epoch.number;

@@ -175,6 +175,18 @@ fn a_store_that_is_down_or_slow_fences_nobody_and_holds_up_no_recovery() {
 }
 
 #[test]
+fn nor_does_the_pause_of_any_one_rank_of_two_servers_with_the_store() {
+    for paused in 0..4 {
+        let mut job = Job::new(2, 2);
+        job.store_is_down = true;
+        job.set_paused(paused, true);
+        let tickets = start_all_but(&mut job, &[paused]);
+        let who = format!("rank {paused} (server {})", paused / 2);
+        assert_all_fail(&mut job, tickets, &format!("step 0 failed: {who} stopped answering"));
+    }
+}
+
+#[test]
 fn a_rank_that_reaches_its_peers_and_not_the_store_is_told_by_them() {
     for deaf in 0..5 {
         let mut job = Job::new(6, 1);
