@@ -85,8 +85,9 @@ fn an_early_fence_explains_no_failure_of_a_later_epoch() {
             id.attempt += recoveries;
         }
         // Only the failed attempt is kept, since results depend on the attempt's number.
-        let is_join =
-            |it: &&Observation| it.event == Seen::Joined { group: GroupId::WORLD, epoch: 1 };
+        let is_join = |it: &&Observation| {
+            matches!(it.event, Seen::Joined { group: GroupId::WORLD, epoch: 1.. })
+        };
         let rejoined = run.recording.observations.iter().filter(is_join).map(|it| it.at).min();
         run.recording.entries.retain(|entry| Some(entry.at) < rejoined);
         run.judge(&mut Tally::default())
