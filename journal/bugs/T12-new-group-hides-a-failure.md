@@ -6,7 +6,7 @@
 
 **Cause.** `_Rejoiner` kept idle groups whole by resyncing them. The barrier took the communicator's label.
 
-**Fix.** It recovers them, which keeps the count. `recover_all` resyncs the default group, meets the others at a barrier with a label of its own, and only then resyncs the other groups, once each. It begins again if the default group fails meanwhile.
+**Fix.** It recovers them, which keeps the count. `recover_all` resyncs the default group, meets the others at a barrier that is labelled 0 and pairs with no caller's, and only then resyncs the other groups, once each. It begins again if the default group fails meanwhile. A very large label was tried first, but whatever follows a job's progress took it for a step.
 
 **Test.** `python/tests/test_torch_recovery.py`.
 

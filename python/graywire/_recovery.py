@@ -10,12 +10,11 @@ from collections.abc import Iterable, Sequence
 from datetime import timedelta
 
 from graywire import _native
+from graywire._calls import _ABSENT, describe
 from graywire._communicator import Communicator
 from graywire._errors import Fenced, StepFailed
 
 _REJOIN_PERIOD = timedelta(milliseconds=50)
-#: The label of a recovery's own barriers. Ranks may be at different steps, and a replacement at none.
-_RECOVERY_STEP = 2**63 - 1
 
 
 def open_subgroup(
@@ -72,7 +71,9 @@ def recover_all(communicators: Sequence[Communicator]) -> None:
 
 
 def _meet(world: Communicator, patience: float, rejoiner: "_Rejoiner") -> None:
-    barrier = world.start.within(patience).barrier(step=_RECOVERY_STEP)
+    # Ranks may be at different steps, and a replacement at none. No caller's barrier may pair with this.
+    call = describe("barrier", _ABSENT, _ABSENT)._replace(meaning="in a recovery")
+    barrier = world.start.within(patience)._make(call, 0)
     rejoiner.wait(barrier._native)
     barrier.wait()
 
