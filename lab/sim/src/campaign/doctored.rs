@@ -88,8 +88,9 @@ fn an_early_fence_explains_no_failure_of_a_later_epoch() {
         let is_join = |it: &&Observation| {
             matches!(it.event, Seen::Joined { group: GroupId::WORLD, epoch: 1.. })
         };
-        let rejoined = run.recording.observations.iter().filter(is_join).map(|it| it.at).min();
-        run.recording.entries.retain(|entry| Some(entry.at) < rejoined);
+        let rejoined =
+            run.recording.observations.iter().filter(is_join).map(|it| it.at).min().unwrap();
+        run.recording.entries.retain(|entry| entry.at < rejoined);
         run.judge(&mut Tally::default())
     };
     assert_eq!(judge(0), Ok(()));
