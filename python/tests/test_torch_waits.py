@@ -194,6 +194,33 @@ def test_a_signal_handler_may_make_a_call_at_any_point_of_another(job, is_blocki
     job.run(main)
 
 
+def test_a_result_that_a_handler_has_seen_through_is_not_written_again_over_a_later_one(job):
+    job.size = 1
+
+    def main():
+        init()
+        group, options = graywire.torch._job._groups[0], AllgatherOptions()
+
+        def at_point(point):
+            points, out = itertools.count(), torch.zeros(3, 2).t()
+
+            def handler(_frame, event, _):
+                if event in ("call", "c_return") and next(points) == point:
+                    dist.barrier()
+
+            calls = [group._all_gather([out], [torch.full((6,), it)], options) for it in (1.0, 2.0)]
+            sys.setprofile(handler)
+            # No other thread attends to these, so it is this one that writes their results.
+            group.stream.run(calls, blocking=True)
+            sys.setprofile(None)
+            assert (out == 2).all(), point
+            return next(points) > point
+
+        assert sum(1 for _ in itertools.takewhile(at_point, itertools.count())) > 50
+
+    job.run(main)
+
+
 def test_no_exception_from_a_signal_handler_is_swallowed(job):
     job.size = 1
 

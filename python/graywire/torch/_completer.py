@@ -8,11 +8,14 @@ import threading
 import time
 import weakref
 from collections.abc import Callable
-from typing import Any
+from pathlib import Path
+from typing import Any, TypeVar
+
+T = TypeVar("T")
 
 _Jobs = queue.SimpleQueue[Callable[[], None] | None]
 
-#: A callback that uses no processor time for this long is taken to be waiting.
+#: A callback that sleeps for this long is taken to be waiting.
 _LOOK_S = 0.05
 #: So is one that is busy for this long, since it may be polling.
 _MOST_BUSY_S = 2.0
@@ -24,9 +27,9 @@ class _Current(threading.local):
 
 _current = _Current()
 
-#: The workers that are waiting for a call to end.
-_awaiting: set["_Worker"] = set()
-os.register_at_fork(after_in_child=_awaiting.clear)
+#: The workers whose threads are running.
+_workers: set["_Worker"] = set()
+os.register_at_fork(after_in_child=_workers.clear)
 
 
 class _Thread:
@@ -59,36 +62,60 @@ class _Worker:
 
     def __init__(self, depth: int, jobs: _Jobs) -> None:
         self.depth, self.is_replaced = depth, False
+        #: How many waits that have a deadline it is in.
+        self.waits = 0
         #: Counts up as each job begins and as it ends.
         self._turn = 0
-        self._clock = time.CLOCK_MONOTONIC
+        self._clock: int | None = None
+        self._stat = Path()
         self.thread = _Thread(lambda: self._run(jobs))
+        _workers.add(self)
 
     def is_stuck(self) -> bool:
         """Watches the present job until it ends, or seems to wait for something that has no deadline."""
         turn, busy_for = self._turn, 0.0
+        while True:
+            before = {it: it._time_used() for it in self._helpers()}
+            time.sleep(_LOOK_S)
+            if self._turn != turn or turn % 2 == 0:
+                return False
+            if any(it.waits for it in before):
+                busy_for = 0
+                continue
+            # A thread that only lacks a processor is not waiting, and is no busier for the delay.
+            can_run = any(it._can_run() for it in before)
+            used = sum(max(it._time_used() - was, 0) for it, was in before.items())
+            busy_for += used if can_run else _LOOK_S
+            if not (can_run or used) or busy_for > _MOST_BUSY_S:
+                return self._turn == turn
+
+    def _helpers(self) -> list["_Worker"]:
+        """Itself, and the deeper workers, which complete the futures that are made inside a callback."""
+        return [it for it in list(_workers) if it is self or it.depth > self.depth]
+
+    def _time_used(self) -> float:
         # The thread's clock goes when the thread does.
         with contextlib.suppress(OSError):
-            while True:
-                used = time.clock_gettime(self._clock)
-                time.sleep(_LOOK_S)
-                if self._turn != turn or turn % 2 == 0:
-                    break
-                # A future that is made inside a callback is awaited by a deeper thread.
-                if any(it is self or it.depth > self.depth for it in list(_awaiting)):
-                    busy_for = 0
-                elif time.clock_gettime(self._clock) == used or busy_for > _MOST_BUSY_S:
-                    return True
-                busy_for += _LOOK_S
+            return 0 if self._clock is None else time.clock_gettime(self._clock)
+        return 0
+
+    def _can_run(self) -> bool:
+        """Whether it is starting, is running, or waits only for a processor or a page."""
+        with contextlib.suppress(OSError):
+            return self._clock is None or self._stat.read_bytes().rsplit(b") ")[-1][0] in b"RD"
         return False
 
     def _run(self, jobs: _Jobs) -> None:
+        self._stat = Path(os.path.realpath("/proc/thread-self/stat"))
         _current.worker, self._clock = self, time.pthread_getcpuclockid(threading.get_ident())
-        while not self.is_replaced and (job := jobs.get()):
-            self._turn += 1
-            job()
-            del job  # It holds tensors, and the next may be long in coming.
-            self._turn += 1
+        try:
+            while not self.is_replaced and (job := jobs.get()):
+                self._turn += 1
+                job()
+                del job  # It holds tensors, and the next may be long in coming.
+                self._turn += 1
+        finally:
+            _workers.discard(self)
 
 
 class _Lane:
@@ -153,15 +180,15 @@ class Completer:
             lane.stop()
 
 
-def await_calls(wait: Callable[..., bool], *args: Any) -> bool:
+def await_calls(wait: Callable[..., T], *args: Any) -> T:
     """Runs a wait that has a deadline, and so does not count as being stuck."""
     if (worker := _current.worker) is None:
         return wait(*args)
-    _awaiting.add(worker)
+    worker.waits += 1
     try:
         return wait(*args)
     finally:
-        _awaiting.discard(worker)
+        worker.waits -= 1
 
 
 def run_apart(job: Callable[[], None]) -> _Thread:

@@ -8,6 +8,7 @@ there would hold up the others.
 """
 
 import functools
+import itertools
 from collections.abc import Iterable
 
 import torch
@@ -31,13 +32,21 @@ class Staging:
         with torch.cuda.device(self._device):
             stream = _stream(self._device, to_host)
             with torch.cuda.stream(stream):
-                for target, source in pairs:
-                    # PyTorch would change a view's sign on the host, before the bytes have come.
-                    target.copy_(source.resolve_conj().resolve_neg(), non_blocking=True)
+                if to_host:
+                    for target, source in pairs:
+                        # PyTorch would change a view's sign on the host, before the bytes have come.
+                        target.copy_(source.resolve_conj().resolve_neg(), non_blocking=True)
+                else:
+                    copy_all(pairs, non_blocking=True)
             self._awaited = stream.record_event()
             # A copy into the caller's tensor cannot be called off, so it must not be left under way.
             if not to_host:
                 self._awaited.synchronize()
+
+
+def copy_all(pairs: Iterable[tuple[Tensor, Tensor]], *, non_blocking: bool = False) -> None:
+    """Takes each target with its source. The loop runs no Python, and so no signal handler."""
+    list(itertools.starmap(functools.partial(Tensor.copy_, non_blocking=non_blocking), pairs))
 
 
 @functools.cache

@@ -10,6 +10,7 @@ from torch import Tensor
 
 from graywire import Handle
 from graywire._communicator import Starter
+from graywire.torch._cuda import copy_all
 from graywire.torch._operation import Deferred, Operation
 from graywire.torch._tensors import Flat
 
@@ -22,13 +23,15 @@ class _Rows(Flat):
     def __init__(self, tensor: Tensor, indices: Tensor, values: Tensor) -> None:
         super().__init__([values])
         self._tensor, self._indices, self._values = tensor, indices, values
+        self._unwritten = [tensor]
 
     def write_back(self) -> None:
         # The tensor keeps what is made here, so it must be made in the tensor's own mode.
         with torch._C._InferenceMode(self._tensor.is_inference()), torch.no_grad():
             parts = self._indices, self._values, self._tensor.shape
             total = torch.sparse_coo_tensor(*parts, is_coalesced=True, check_invariants=False)
-            self._tensor.copy_(total)
+            copy_all(zip(self._unwritten, [total], strict=False))
+        self._unwritten.clear()
 
 
 def all_reduce(tensor: Tensor, calls: Callable[[], Starter]) -> list[Operation]:

@@ -77,7 +77,7 @@ class Stream:
 
     def see_through(self, operations: Sequence[Operation]) -> None:
         """Waits for these calls, on a thread that runs no signal handlers and has nobody to raise to."""
-        self._finish(operations, NEVER, Operation.finish_or_fail)
+        await_calls(self._finish, operations, NEVER, Operation.finish_or_fail)
 
     def abandon(self) -> None:
         """Ends the communicator's calls, those that are waiting for the GPU included."""
@@ -143,7 +143,7 @@ class Stream:
             # The engine cannot keep the deadline of a call that it has not been given.
             held = [it for it in operations if not (it is oldest or it.has_started)]
             due = min((it.due for it in held if not it.is_abandoned), default=NEVER)
-            if not await_calls(finish, oldest, min(until, due)):
+            if not finish(oldest, min(until, due)):
                 if until <= due:
                     return False
                 if any(it.due == due and not it.has_started for it in held):
@@ -171,7 +171,8 @@ class Stream:
                 operation.is_abandoned = True
                 operation.finish_or_fail()
 
-        return self._communicator._guard(action, [it.handle._native for it in operations], settle)
+        calls = [it.handle._native for it in operations]
+        return await_calls(lambda: self._communicator._guard(action, calls, settle))
 
 
 def have_finished(operations: Sequence[Operation]) -> bool:

@@ -9,7 +9,7 @@ from torch import Tensor
 
 from graywire import Buffer, Op
 from graywire._native import Memory
-from graywire.torch._cuda import Staging
+from graywire.torch._cuda import Staging, copy_all
 
 _DTYPES = {
     torch.float64: "f64",
@@ -97,15 +97,19 @@ class Flat:
         self._tensors: list[Tensor] = []
         self._spans = sorted([_span(tensor) for tensor in tensors if tensor.numel()])
         self._copy = None
+        #: Each tensor with its run of the copy, until the result has been written.
+        self._runs: list[tuple[Tensor, Tensor]] = []
         self._staging = _staging_for(first)
         self.is_on_gpu = self._staging is not None
         is_flat = first.is_contiguous() and not first.is_conj() and not first.is_neg()
         if len(tensors) > 1 or not is_flat or self.is_on_gpu or copies:
             self._tensors = [tensor.detach() for tensor in tensors]
-            count = sum(tensor.numel() for tensor in tensors)
+            counts = [tensor.numel() for tensor in tensors]
             self._copy = torch.empty(
-                count, dtype=first.dtype, device="cpu", pin_memory=first.is_cuda
+                sum(counts), dtype=first.dtype, device="cpu", pin_memory=first.is_cuda
             )
+            runs = zip(self._tensors, self._copy.split(counts), strict=True)
+            self._runs = [(it, run.view(it.shape)) for it, run in runs]
         flat = first if self._copy is None else self._copy
         dtype, parts = carried(flat)
         # The storage is what is held, since the tensor may be pointed at another meanwhile.
@@ -143,27 +147,25 @@ class Flat:
 
     def read(self) -> None:
         """Puts the tensors' values in the buffer, if they are not there already."""
-        if self._copy is not None:
-            self._move(to_buffer=True)
+        if self._runs:
+            self._move([(run, it) for it, run in self._runs], to_buffer=True)
 
     def write_back(self) -> None:
-        """Puts the buffer's values in the tensors, if they are not there already."""
-        if self._copy is not None:
-            self._move(to_buffer=False)
+        """Puts the buffer's values in the tensors, if they are not there already.
 
-    def _move(self, *, to_buffer: bool) -> None:
+        A signal handler may come in the middle, and write this result and then a later one. So the list is
+        emptied in place, and what the handler has interrupted finds nothing left to write.
+        """
+        if self._runs:
+            self._move(self._runs, to_buffer=False)
+            self._runs.clear()
+
+    def _move(self, pairs: list[tuple[Tensor, Tensor]], *, to_buffer: bool) -> None:
         with _any_thread():
-            pairs = [(run, it) if to_buffer else (it, run) for it, run in self._runs()]
             if self._staging:
                 self._staging.copy(pairs, to_host=to_buffer)
             else:
-                for target, source in pairs:
-                    target.copy_(source)
-
-    def _runs(self) -> list[tuple[Tensor, Tensor]]:
-        assert self._copy is not None
-        runs = self._copy.split([tensor.numel() for tensor in self._tensors])
-        return [(t, run.view(t.shape)) for t, run in zip(self._tensors, runs, strict=True)]
+                copy_all(pairs)
 
 
 class Results(Flat):
