@@ -57,13 +57,13 @@ def recover_all(communicators: Sequence[Communicator]) -> None:
             # A replacement's first join has answered that, and it comes here only once it has made its
             # groups, which may take longer than a step. Its own resync then fails this barrier.
             _meet(world, patience, rejoiner)
-            if others:
-                resyncs = [each._native.resync() for each in others]
-                if all(_ends_while_whole(resync, world) for resync in resyncs):
-                    for resync in resyncs:
-                        resync.result()
-                # Nobody leaves before all are through. If the world has failed, so does this.
-                _meet(world, patience, _Rejoiner(()))
+            resyncs = [each._native.resync() for each in others]
+            if all(_ends_while_whole(resync, world) for resync in resyncs):
+                for resync in resyncs:
+                    resync.result()
+            # Nobody leaves before all are through, not even a rank that is in no other communicator.
+            # If the world has failed, so does this.
+            _meet(world, patience, _Rejoiner(()))
             return
         except (StepFailed, Fenced):
             if time.monotonic() > give_up:

@@ -176,6 +176,31 @@ def test_buffers_are_handed_over_and_rolled_back_whatever_becomes_of_them(fault,
     changes_nothing(plain_script(Adaptive, at), fault)
 
 
+@pytest.mark.parametrize("fault", [die, give_up])
+def test_what_backward_changes_beside_the_optimizers_gradients_is_rolled_back(fault):
+    """The head has an optimizer of its own, which steps half as often, and the loss has a buffer."""
+
+    def script(rank, stumble):
+        model, norm = nn.Sequential(nn.Linear(8, 8), nn.Linear(8, 1)), nn.BatchNorm1d(1)
+        first, second = (torch.optim.SGD(it.parameters(), 0.1) for it in model)
+
+        def backward(wrapped, step):
+            norm(torch.arange(2.0).view(2, 1))
+            fitting(rank, stumble, None)(lambda x: wrapped(x) + norm.running_mean, step)
+            stumble(step == 3)
+            dist.barrier()
+
+        def after_step(step):
+            if step % 2:
+                second.step()
+                second.zero_grad()
+
+        train(model, first, backward, 6, after_step=after_step, also=[second, norm])
+        return weights(model)
+
+    changes_nothing(script, fault)
+
+
 def test_a_constant_of_each_ranks_own_stays_so():
     class Masked(nn.Linear):
         def __init__(self):
@@ -235,6 +260,28 @@ def test_all_raise_if_it_is_unknown_which_call_a_replacement_is_in():
     assert all("which call" in it for it in run(epochs(False, is_seeded=False), die))
 
 
+def test_an_earlier_replacements_checkpoint_does_not_say_which_call_the_next_is_in(job):
+    job.size, job.variables["GRAYWIRE_JOIN_TIMEOUT"] = 3, "30"
+
+    def main():
+        graywire.torch.init_process_group()
+        torch.manual_seed(first := int(graywire.torch.communicator().is_replacement))
+        model, rank = nn.Linear(8, 1), dist.get_rank()
+        for epoch, steps in list(enumerate([1, 2, 2, 2]))[first:]:
+            is_victim = not first and rank == epoch > 0
+            backward = fitting(rank, lambda is_time: is_time and die(), 1 if is_victim else None)
+            try:
+                train(model, torch.optim.SGD(model.parameters(), 0.1), backward, steps)
+            except graywire.GraywireError as error:
+                return str(error)
+
+    job.start(main)
+    for victim in (1, 2):
+        job.await_death(victim)
+        job.start(main, victim)
+    assert all("which call" in str(it) for it in job.results())
+
+
 def test_a_replacement_may_start_from_a_later_checkpoint():
     def script(rank, stumble):
         start = 2 * graywire.torch.communicator().is_replacement
@@ -266,6 +313,31 @@ def test_a_message_that_is_late_fails_the_step_and_not_the_job():
 
     late = run(script, lambda: timed_out.wait() and time.sleep(0.1), size=2)
     assert late == run(script, size=2)
+
+
+def test_a_rank_that_is_in_no_subgroup_recovers_with_those_that_are():
+    def script(rank, stumble):
+        dist.new_group([1, 2])
+        return plain_script(lambda: nn.Linear(8, 1))(rank, stumble)
+
+    changes_nothing(script, GRAYWIRE_JOIN_TIMEOUT="30")
+
+
+def test_a_rank_that_comes_first_disturbs_no_message_of_the_others():
+    def script(rank, stumble):
+        value = torch.full((1,), float(rank))
+        if rank == 1:
+            time.sleep(0.5)
+            dist.send(value, 2)
+            dist.send(value, 0)
+        elif rank == 2:
+            dist.recv(value, 1)
+        plain_script(lambda: nn.Linear(8, 1))(rank, stumble)
+        if rank == 0:
+            dist.recv(value, 1)
+        return value.item()
+
+    assert run(script, GRAYWIRE_JOIN_TIMEOUT="30") == [1] * 3
 
 
 def test_a_rank_that_is_fenced_in_the_last_barrier_ends_though_the_others_have_left(job):

@@ -68,6 +68,21 @@ def recover() -> None:
         recover_all([group.communicator for group in groups])
 
 
+def meet() -> None:
+    """Waits for every rank as long as :func:`recover` would, but is that only if something has failed.
+
+    A recovery fails the calls of ranks that have yet to come, and discards their messages.
+    """
+    if not has_failed():
+        for group in _live():
+            group.stream.drain()
+        world = communicator()
+        with contextlib.suppress(graywire.StepFailed, graywire.Fenced):
+            world.start.within(world._native.join_timeout.total_seconds()).barrier().wait()
+    if has_failed():
+        recover()
+
+
 def abandon() -> None:
     """Ends the calls of every group, so that all the ranks come to :func:`recover`."""
     for group in _live():

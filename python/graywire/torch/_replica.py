@@ -59,7 +59,11 @@ class Replica:
         self._has_failed = self._has_taken = self._has_wrapped = False
         #: For each holder, whether its state differs from that which it was last given to load.
         self._inexact = [False] * len(self._holders)
-        self._snapshot = Snapshot(model)
+        self._snapshot = Snapshot(self._holders)
+
+    @property
+    def is_newcomer(self) -> bool:
+        return self._standing == Standing.NEWCOMER
 
     def catch_up(self) -> Literal["train", "leave", "again"]:
         """Gives all ranks the state of the one that has come furthest, and says what this one does next.
@@ -94,7 +98,7 @@ class Replica:
             # DDP may begin by handing out rank 0's buffers, which a run with no fault has once only.
             self._snapshot.restore()
         else:
-            self._snapshot = Snapshot(self._model)
+            self._snapshot = Snapshot(self._holders)
         names = set(_state.buffers_of(self._model)) - set(wrapped.parameters_to_ignore)
         self._history.shared_buffers = names if wrapped.broadcast_buffers else set()
         self._standing = Standing.WHOLE
@@ -105,7 +109,7 @@ class Replica:
         self._standing = Standing.TORN
 
     def end_update(self) -> None:
-        self._snapshot = Snapshot(self._model)
+        self._snapshot = Snapshot(self._holders)
         self.done, self._standing = self.done + 1, Standing.WHOLE
 
     def roll_back(self) -> None:
@@ -136,6 +140,8 @@ class Replica:
         history = self._history
         self.done, self._is_numbered, self._has_taken = job.done, bool(job.is_numbered), True
         history.calls, history.has_one_model = job.call, bool(job.has_one_model)
+        # Its own may be a checkpoint's, from which the next replacement would count its calls wrongly.
+        history.origin = job.origin
         if job.standing == Standing.WHOLE:
             self._standing, history.has_trained = Standing.WHOLE, True
 
@@ -159,15 +165,18 @@ class Replica:
             or name in history.shared_buffers
             or digest(it) != history.first_buffers.get(name)
         }
-        return _state.save((states, buffers, self._has_wrapped))
+        gradients = [it.grad for it in _state.never_zeroed(holders)]
+        return _state.save((states, buffers, gradients, self._has_wrapped))
 
     def _load(self, saved: bytes | bytearray, holders: Sequence[Stateful]) -> None:
         """An error is kept for the comparison, in which every rank raises."""
         self._inexact = [True] * len(self._holders)
         try:
-            states, buffers, self._has_wrapped = _state.load(saved)
+            states, buffers, gradients, self._has_wrapped = _state.load(saved)
             self._has_wrapped &= len(holders) > 1
             _state.load_buffers(self._model, buffers)
+            for parameter, gradient in zip(_state.never_zeroed(holders), gradients, strict=True):
+                parameter.grad = gradient
             for index, (holder, state) in enumerate(zip(holders, states, strict=True)):
                 expected = digest(state)
                 _state.load_exactly(holder, state)
@@ -176,7 +185,7 @@ class Replica:
             if len(holders) == 1:
                 raise
             _log.exception("this rank could not load its peer's state")
-        self._snapshot = Snapshot(self._model)
+        self._snapshot = Snapshot(self._holders)
 
     def _compare(self, source: int, keepers: list[int], takers: list[int], has_taken: bool) -> None:
         """Raises on every rank if they would now train different models."""

@@ -3,7 +3,7 @@
 import copy
 import hashlib
 import io
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, Protocol
 
 import numpy as np
@@ -18,11 +18,13 @@ class Stateful(Protocol):
 
 
 class Snapshot:
-    """What a forward pass may change in a model: its buffers, and its modules' extra state."""
+    """What the two passes may change: modules' buffers and extra state, and the gradients that are kept."""
 
-    def __init__(self, model: Module) -> None:
-        modules = list(model.modules())
-        self._values = [(buffer, buffer.detach().clone()) for buffer in model.buffers()]
+    def __init__(self, holders: Sequence[Stateful]) -> None:
+        roots = [it for it in holders if isinstance(it, Module)]
+        modules = [module for root in roots for module in root.modules()]
+        self._values = [(it, it.detach().clone()) for root in roots for it in root.buffers()]
+        self._gradients = [(it, _copy_of(it.grad)) for it in never_zeroed(holders)]
         self._modules = [(it, dict(it._buffers), dict(vars(it))) for it in modules]
         self._extra = [
             (it, copy.deepcopy(it.get_extra_state()))
@@ -33,6 +35,8 @@ class Snapshot:
     def restore(self) -> None:
         for buffer, value in self._values:
             _overwrite(buffer, value)
+        for parameter, gradient in self._gradients:
+            parameter.grad = _copy_of(gradient)
         for module, buffers, attributes in self._modules:
             if _identities(module._buffers) != _identities(buffers):
                 # A table that has been replaced often has its length in a plain attribute.
@@ -41,6 +45,26 @@ class Snapshot:
                 module._buffers.update(buffers)
         for module, extra in self._extra:
             module.set_extra_state(copy.deepcopy(extra))
+
+
+def never_zeroed(holders: Sequence[Stateful]) -> list[Tensor]:
+    """The parameters whose gradients outlive a step: all but those of the optimizer, the second holder."""
+    if len(holders) < 2:
+        return []
+    zeroed = set(map(id, _parameters(holders[1])))
+    kept = {id(it): it for holder in holders for it in _parameters(holder) if id(it) not in zeroed}
+    return list(kept.values())
+
+
+def _parameters(holder: Stateful) -> list[Tensor]:
+    if isinstance(holder, Module):
+        return list(holder.parameters())
+    groups = getattr(holder, "param_groups", ())
+    return [parameter for group in groups for parameter in group["params"]]
+
+
+def _copy_of(gradient: Tensor | None) -> Tensor | None:
+    return None if gradient is None else gradient.detach().clone()
 
 
 def _identities(buffers: Mapping[str, Tensor | None]) -> dict[str, int]:

@@ -10,7 +10,7 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
 
 from graywire import Fenced, TimedOut
-from graywire.torch._job import abandon, communicator, has_failed, label, recover
+from graywire.torch._job import abandon, communicator, has_failed, label, meet, recover
 from graywire.torch._replica import Replica
 from graywire.torch._state import Stateful
 
@@ -53,11 +53,14 @@ def train(
         most_retries: How often one step may fail before its error is raised.
     """
     replica, retries = Replica(model, optimizer, also, start, steps), 0
+    # The survivors wait for a newcomer in a recovery.
+    come_together = recover if replica.is_newcomer else meet
     while True:
         # Ranks come here from different steps, and calls with different labels do not pair.
         label(0)
         wrapped = None
-        recover()
+        come_together()
+        come_together = recover
         try:
             if (next_move := replica.catch_up()) == "again":
                 continue
