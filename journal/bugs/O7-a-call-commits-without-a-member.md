@@ -3,7 +3,7 @@
 **State:** mended.
 
 **How it showed.** A reduce or a gather was OK on every sender while its root was dead. Two broadcasts from different roots were both OK while rank 0 was away. And a running rank that lacked a result which such a close committed was fenced (K22).
-The model check, once asked, found a call that was OK before every member had made it.
+The model check, once asked, found a call that was OK before every member had made it, and so did 31 of the campaign's first 4,000 seeds.
 
 **Cause.** Without member 0, the record was the lowest of the *other* votes, and a sender holds its empty result at once.
 
