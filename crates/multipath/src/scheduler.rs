@@ -525,8 +525,18 @@ impl Scheduler {
 
     fn publish(&self, path: Path, report: PathReport) {
         let map = &self.paths.map;
-        if map.rank_of(map.nic_of(path.near)) == self.paths.rank {
-            self.board.publish_report(map.nic_of(path.far), report);
+        let [near, far] = [path.near, path.far].map(|it| map.nic_of(it));
+        let is_own = |nic| map.rank_of(nic) == self.paths.rank;
+        // The board has one report for each far NIC, and that is of its rail if this rank is on it.
+        let displaces_rail = || {
+            let rails = self.paths.rails(map.nics().server_of(far));
+            let ends: SmallVec<[_; 2]> = rails.filter(|it| it.1 == far && is_own(it.0)).collect();
+            !ends.is_empty() && !ends.contains(&(near, far))
+        };
+        if is_own(near)
+            && (map.nics().place_of(near) == map.nics().place_of(far) || !displaces_rail())
+        {
+            self.board.publish_report(far, report);
         }
     }
 
@@ -538,3 +548,6 @@ impl Scheduler {
         (patience / (1 << halvings.min(31))).max(NOISE * self.granularity)
     }
 }
+
+#[cfg(test)]
+mod tests;

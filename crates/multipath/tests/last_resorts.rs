@@ -86,3 +86,14 @@ fn copies_of_delivered_messages_do_not_pile_up_on_a_dead_path() {
     }
     assert_eq!(network.ranks[0].carriers_mut()[0].held(), 1);
 }
+
+#[test]
+#[should_panic(expected = "no way there and back")]
+fn known_issue_ways_out_and_in_on_different_rails_are_no_path() {
+    let (mut network, mut rng) = (network(2, 2, false), Rng::with_seed(1));
+    let message = PeerMessage { peer: 1, header: [0; HEADER_BYTES], body: vec![0; 8].into() };
+    network.ranks[0].send(network.now, Class::Bulk(1), message);
+    // Server 0's first NIC cannot send, and its second cannot receive.
+    (0..5000).for_each(|_| network.tick_with(|from, to| from != 0 && to != 1, &mut rng));
+    assert_eq!(network.ranks[0].undelivered_bytes(1), 0, "no way there and back");
+}

@@ -114,3 +114,14 @@ fn known_issue_a_rank_that_was_cut_off_sends_into_a_link_that_is_out() {
     let report = report(SMALL, r#"steps = 5, buckets = ["f32[65536]"]"#, &[away, loss]);
     assert!(report.faults[1].leaked_ms.is_none(), "leaked: {report}");
 }
+
+/// Selective repeat takes 0.9 s for the same step.
+#[test]
+#[should_panic(expected = "could not go on")]
+fn known_issue_go_back_n_collapses_when_every_link_is_far_slower_than_declared() {
+    let fabric = r#"servers = 6, nics = 4, servers_per_leaf = 6, spines = 4, nic_rate = "200Mbit", link_delay = "200us", queue_frames = 32"#;
+    let job = r#"steps = 3, compute = "50ms", deadline = "1500ms", buckets = ["i32[349520]"], transport = "go-back-n""#;
+    let slow = r#"at = "gap 2 + 1107us", target = "access", kind = "slow", fraction = 0.0515"#;
+    let tenant = r#"at = "step 2 + 2841us", target = "s2.n3", kind = "cross", load = 0.267, burst_time = "1848us", pattern = ["186ms", "159ms"]"#;
+    report(fabric, job, &[slow, tenant]);
+}

@@ -52,10 +52,23 @@ fn an_exit_fails_the_step_at_once_and_a_replacement_resumes_it() {
 fn a_cut_between_servers_that_exchange_no_votes_names_both() {
     for (a, b) in [(1, 2), (1, 3), (2, 3)] {
         let mut job = Job::new(4, 1);
-        // Nor does any one server reach both, and so forward for them.
-        let fourth = 6 - a - b;
-        job.cut
-            .extend([(a, b), (a, fourth), (b, 0)].into_iter().flat_map(|(x, y)| [(x, y), (y, x)]));
+        // No one server reaches both. The pairs that are cut to that end find their forwarders beforehand.
+        let cut = |job: &mut Job, x, y| job.cut.extend([(x, y), (y, x)]);
+        for (x, y) in [(a, 6 - a - b), (b, 0)] {
+            cut(&mut job, x, y);
+            for (from, to) in [(x, y), (y, x)] {
+                job.submit(
+                    from,
+                    GroupId::WORLD,
+                    Request::Send { to, tag: 0, buffers: buffers(&[1], 0) },
+                );
+                let receive =
+                    Request::Receive { from: Some(from), tag: 0, buffers: buffers(&[], 1) };
+                let receive = job.submit(to, GroupId::WORLD, receive);
+                assert_eq!(job.wait(receive).output, [1]);
+            }
+        }
+        cut(&mut job, a, b);
         let tickets = Vec::from_iter((0..4).map(|rank| job.all_reduce(rank, 100 * N)));
         for ticket in tickets {
             let error = job.wait(ticket).result.unwrap_err();

@@ -110,7 +110,8 @@ impl Job for Launched {
         };
         match *event {
             Seen::Joined { .. } => (seat.has_joined, seat.mishap) = (true, None),
-            Seen::Called { group: GroupId::WORLD, seq, step, .. } => {
+            // A label that no scenario can name, such as a recovery's own, is no step.
+            Seen::Called { group: GroupId::WORLD, seq, step, .. } if step <= u32::MAX.into() => {
                 seat.called = Some((step, seq))
             }
             Seen::Returned { group: GroupId::WORLD, seq } => {

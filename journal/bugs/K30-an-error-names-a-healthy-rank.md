@@ -1,0 +1,13 @@
+# K30: An error may name a healthy rank
+
+**State:** open.
+
+**How it showed.** In campaign seed 112206 the store is down and all other ranks are paused. The one that runs finds that it reaches nobody, and is blamed. Callers shrink by such names.
+
+**Cause.** The likeliest rank is named, however weak the evidence.
+
+**Fix.** None has been tried. Where the evidence is weak, nobody should be named. Seed 78697 no longer shows it, but nothing was aimed at it.
+
+**Test.** `lab/sim/tests/known_failures.rs`: `the_rare_failures_of_the_campaign_are_as_listed`.
+
+**Cost.** None yet.
