@@ -1,6 +1,6 @@
 # U3 = U4: Both sides of a cut shrink each other away, and a second shrink reopens the first
 
-**State:** mended. The choice between two shrinks rests on the store.
+**State:** partly mended. Both sides still win if the store forgets the first claim while all who have read it are away.
 
 **How it showed.** Two halves each went on as the job. A job that shrank, grew whole and shrank again got its old communicator back, with its old counts, and mixed steps. A first shrink began the count afresh, and so added up ranks that were at different calls.
 
@@ -10,6 +10,6 @@
 
 Two sides that cannot hear each other have only the store in common. If it loses the first claim, and no rank that has read it gives it back before the other side claims, both win. To need a majority in place of the store would forbid a job of two servers to lose one.
 
-**Test.** `crates/engine/tests/job/shrinks.rs`; `graywire campaign --rejoining`; `python/tests/test_torch_recovery.py`.
+**Test.** `crates/engine/tests/job/shrinks.rs`, whose `known_issue_` shows what is left; `graywire campaign --rejoining`; `python/tests/test_torch_recovery.py`.
 
 **Cost.** A shrink needs the store, and fails a parent that was whole. There is a new entry in the log, and a new error, `LeftOut`. Rust's `open_shrunk` has given way to `shrink_request` and `shrunk`.

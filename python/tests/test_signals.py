@@ -267,3 +267,23 @@ def test_so_has_a_call_that_fails_or_follows_a_failure(job, is_retry):
                 return
 
     job.run(main)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="K25: PyTorch's own lines run after the backend has returned"
+)
+def test_so_has_a_call_that_is_interrupted_in_pytorchs_own_code(job):
+    job.size = 1
+
+    def main():
+        graywire.torch.init_process_group()
+        comm = graywire.torch.communicator()
+        for point in itertools.count():
+            before = comm.calls
+            if not interrupt(lambda: dist.all_reduce(torch.ones(1)), point):
+                break
+            is_fenced = isinstance(comm.failure, graywire.Fenced)
+            assert is_fenced or comm.calls == before, f"at point {point}"
+            graywire.torch.recover()
+
+    job.run(main)

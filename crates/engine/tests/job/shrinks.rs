@@ -128,3 +128,15 @@ fn a_replacement_finds_the_shrunk_job_and_cannot_start_one_of_its_own() {
     assert_eq!(job.wait(again).result, Ok(Done::Shrunk { generation: 1 }));
     job.wait(recovery).result.unwrap();
 }
+
+#[test]
+#[should_panic(expected = "both won")]
+fn known_issue_one_shrink_wins_though_the_store_forgets_it_before_the_other_side_has_read_it() {
+    let mut job = Job::new(4, 1);
+    job.lagging.extend([2, 3].map(|rank| (rank, 100 * DEADLINE)));
+    shrink(&mut job, WORLD, &[0, 1]).unwrap();
+    [0, 1].into_iter().for_each(|rank| job.set_paused(rank, true));
+    job.wipe_store();
+    job.lagging.clear();
+    assert!(shrink(&mut job, WORLD, &[2, 3]).is_err(), "both won");
+}
