@@ -153,8 +153,11 @@ impl Judge {
 
     fn open_kind(&mut self, now: Time, kind: usize) -> bool {
         let targets = targets::for_a_test(now, &self.sessions, self.is_in_service());
-        self.tests[kind] = (!targets.is_empty())
-            .then(|| SequentialTest::new(&targets, now >= self.doubts_until[kind / 2]));
+        let earlier = self.tests[kind].take();
+        self.tests[kind] = (!targets.is_empty()).then(|| match earlier {
+            Some(test) => test.with_targets(&targets),
+            None => SequentialTest::new(&targets, now >= self.doubts_until[kind / 2]),
+        });
         self.tests[kind].is_some()
     }
 
@@ -240,7 +243,7 @@ impl Judge {
         }
     }
 
-    /// Starts again the tests that have lost a reflector, and opens those that are owed.
+    /// Finds other reflectors for the tests that have lost one, and opens those that are owed.
     pub fn review(&mut self, now: Time) {
         for kind in 0..KINDS {
             let is_gone = |it: &Session| it.is_mute(now) || it.is_excluded && self.is_in_service();

@@ -98,6 +98,16 @@ impl SequentialTest {
         }
     }
 
+    /// Goes on with other reflectors. What those that stay have shown still counts.
+    pub fn with_targets(self, targets: &[usize]) -> Self {
+        let shown = |target| self.targets.iter().find(|it| it.0 == target).map(|it| it.1);
+        Self {
+            to_fail: if targets.len() > 1 { self.to_fail } else { TO_FAIL },
+            targets: targets.iter().map(|&it| (it, shown(it).unwrap_or_default())).collect(),
+            ..self
+        }
+    }
+
     pub fn targets(&self) -> impl Iterator<Item = usize> {
         self.targets.iter().map(|&(target, _)| target)
     }

@@ -2,7 +2,8 @@
 //!
 //! Probes leave in *trains*, back to back. The reflector echoes each with a count of those that it has had, which
 //! tells which way a missing one was lost. Only probes between two echoed ones of the same train are counted, since a
-//! full queue drops a train's tail.
+//! full queue drops a train's tail. One that counts bytes may still admit the small probe that ends a train of large
+//! ones, so there the last large probe serves as the tail.
 //!
 //! Where queues do not mark, a long train also shows whether they had room: one that meets a full queue loses its
 //! tail or a crowd. For a while the trains are then short, and a probe counts only if it met empty queues, since a
@@ -256,27 +257,33 @@ impl Session {
         let is_overflow = |(from, to): (&(usize, Reply), &(usize, Reply))| {
             to.0 - from.0 > RUN && delay(&to.1) > 2 * EMPTY_QUEUE
         };
+        let was_congested = now < self.congested_until;
         let is_crowded = !self.queues_mark
-            && length > SHORT_TRAIN
+            && (length > SHORT_TRAIN || *size == Size::Full && !was_congested)
             && (pairs().any(is_overflow)
                 || echoed.last().is_some_and(|it| CROWD * lost > length || it.0 + RUN < length));
-        let was_congested = now < self.congested_until;
         if !was_congested {
             self.overflow_delay = None;
         } else if let Some(met) = echoed.iter().map(|it| delay(&it.1)).min().filter(|_| lost > 1) {
             self.overflow_delay = Some(self.overflow_delay.map_or(met, |it| (3 * it + met) / 4));
         }
         let jitter = self.overflow_delay.map_or(base / 8, |it| (it / 3).min(base / 8));
+        let is_empty = |place: usize, reply: &Reply| {
+            delay(reply) <= EMPTY_QUEUE + jitter + costs[*size as usize] * place as u32
+        };
+        let tail = length - 1 - usize::from(*size == Size::Full && !self.queues_mark && length > 2);
+        // No empty queue is too short for the first large probe.
+        let is_cut_short = tail + 1 < length
+            && train.replies[tail].is_none()
+            && !matches!(echoed[..], [(0, head), _] if is_empty(0, &head));
         let is_believed = |place: usize, reply: &Reply| match size {
-            _ if *is_marked || is_crowded => false,
+            _ if *is_marked || is_crowded || is_cut_short => false,
             Size::Small if self.queues_mark => true,
             // A host's own sending queue does not mark, and may admit a small frame after refusing a large one.
             Size::Full if self.queues_mark => {
                 delay(reply) <= 2 * MS + base + costs[1] * place as u32
             }
-            _ if was_congested => {
-                delay(reply) <= EMPTY_QUEUE + jitter + costs[*size as usize] * place as u32
-            }
+            _ if was_congested => is_empty(place.min(tail), reply),
             _ => true,
         };
 
@@ -290,7 +297,7 @@ impl Session {
             let tried = (0..2).filter(|&it| covers(*focus, WAYS[it]) && is_believed(to, &later));
             for tried in tried {
                 let lost = if tried == way { missed } else { 0 };
-                let probes = missed + usize::from(to + 1 < length);
+                let probes = missed + usize::from(to < tail);
                 counts[tried] +=
                     Counts { probes: probes as f32, lost: lost as f32, runs: lost.min(1) as f32 };
             }
@@ -302,7 +309,7 @@ impl Session {
         let is_unexplained = lost > 0 && !is_marked && counts.iter().all(|it| it.lost == 0.0);
         if is_crowded
             || *is_marked && self.queues_mark
-            || was_congested && is_unexplained && lost > 1
+            || was_congested && is_unexplained && (lost > 1 || is_cut_short)
         {
             self.congested_until = now + CONGESTED_FOR;
         }

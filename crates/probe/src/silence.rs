@@ -6,6 +6,9 @@
 //!
 //! A queue that another tenant keeps full has room only at moments, which a round every few milliseconds can miss for
 //! seconds on end. So throughout the grace, single probes go about as often as a frame can leave.
+//!
+//! A host takes datagrams for any of its addresses on any of its NICs. So where no router joins the rails, an echo from
+//! another rail shows only that the link sends. It may still be deaf, which takes two silent reflectors to show.
 
 use std::time::Duration;
 
@@ -26,6 +29,15 @@ const GRACE_ROUNDS: usize = 6;
 /// A prime, so that single probes do not keep step with whatever fills the queue.
 const LEAST_QUEUE_PROBE_INTERVAL: Duration = Duration::from_micros(37);
 
+/// When a reflector was first known to be running, and in which round.
+struct Sighting {
+    reflector: Rank,
+    at: Time,
+    round: usize,
+    /// Whether it has been silent for a grace longer than it would take to find its own link dead.
+    is_overdue: bool,
+}
+
 /// The time since the last echo.
 #[derive(Default)]
 pub(crate) struct EchoTimeout {
@@ -38,8 +50,9 @@ pub(crate) struct EchoTimeout {
     rounds: usize,
     round_at: Time,
     queue_probe_at: Option<Time>,
-    /// When each reflector was first known to be running, and in which round.
-    sightings: Vec<(Rank, Time, usize)>,
+    sightings: Vec<Sighting>,
+    /// When an echo last came from another rail.
+    sent_out_at: Time,
     queueing: Stalls,
     stalls: Stalls,
 }
@@ -76,6 +89,11 @@ impl EchoTimeout {
         }
         (self.rounds, self.queue_probe_at) = (0, None);
         self.sightings.clear();
+    }
+
+    /// Takes an echo that may have come in by another NIC.
+    pub fn handle_stray_echo(&mut self, now: Time) {
+        self.sent_out_at = now;
     }
 
     /// Learns how long a probe stood in queues that may be this link's own.
@@ -116,7 +134,7 @@ impl EchoTimeout {
             self.round_at =
                 now + INTERVAL.max(frame_time) * if self.rounds < HURRIED_ROUNDS { 1 } else { 5 };
         }
-        Some((self.rounds, self.sightings.last().filter(|_| !is_whole).map(|it| it.0)))
+        Some((self.rounds, self.sightings.last().filter(|_| !is_whole).map(|it| it.reflector)))
     }
 
     /// Takes the answer to a liveness check, and says whether the link is dead.
@@ -125,18 +143,27 @@ impl EchoTimeout {
             return false;
         }
         self.note_stall(now, now - check.sent);
-        let Some(&(_, seen_at, round)) = self.sightings.iter().find(|it| it.0 == check.reflector)
-        else {
+        let reflector = check.reflector;
+        let Some(sighting) = self.sightings.iter().position(|it| it.reflector == reflector) else {
             self.queue_probe_at =
                 Some(now).filter(|_| self.sightings.is_empty()).or(self.queue_probe_at);
-            self.sightings.push((check.reflector, now, self.rounds));
+            self.sightings.push(Sighting {
+                reflector,
+                at: now,
+                round: self.rounds,
+                is_overdue: false,
+            });
             return false;
         };
         // An emulated switch is a process, which may stall as this one does, and for longer.
         let stall = self.stalls.worst(now) * if self.drain_times.is_some() { 4 } else { 1 };
         // What gets into a full queue still has to get out of it.
         let grace = stall.max(GRACE + self.longest_round_trip()) + self.queueing.worst(now);
-        let is_dead = check.sent >= seen_at + grace && self.rounds >= round + GRACE_ROUNDS;
+        let sighting = &mut self.sightings[sighting];
+        let has_had_rounds = self.rounds >= sighting.round + GRACE_ROUNDS;
+        sighting.is_overdue = has_had_rounds && check.sent >= sighting.at + grace + GRACE;
+        let is_dead = has_had_rounds && check.sent >= sighting.at.max(self.sent_out_at) + grace
+            || self.sightings.iter().filter(|it| it.is_overdue).count() >= 2;
         self.queue_probe_at.take_if(|_| is_dead);
         is_dead
     }

@@ -8,6 +8,9 @@
 //! other servers of its leaf group. A gray uplink or spine then never enters the evidence. Others stand
 //! in when those are too few, faulty or silent. No rank of the same server will do, since a kernel would
 //! hand it the probes without using the link.
+//!
+//! Without a loopback the leaves are not known, and the reflectors must not all be behind one that is faulty. So
+//! they are the servers on both sides of this one, and then others from all over the job.
 
 use std::collections::BTreeSet;
 
@@ -68,7 +71,13 @@ pub(crate) fn sessions(
     let stand_ins = || others(!reach.steered).chain(others(reach.steered));
     let across = (1..=EACH_KIND)
         .flat_map(|step| stand_ins().take(TARGETS - 1).filter_map(move |it| off_rail(it, step)));
-    let [near, far] = [true, false].map(|near| others(near).filter_map(on_rail).take(EACH_KIND));
+    let same_rail: Vec<_> = match reach.steered {
+        true => [true, false]
+            .into_iter()
+            .flat_map(|near| others(near).filter_map(on_rail).take(EACH_KIND))
+            .collect(),
+        false => spread(layout, rank).take(EACH_KIND).collect(),
+    };
     let loopback = (reach.steered && layout.servers() > 1).then_some(rank);
     let reflector = |nic| {
         let server = layout.server_of(nic);
@@ -79,7 +88,7 @@ pub(crate) fn sessions(
         };
         Session::new(nic, server, location, queues_mark)
     };
-    let mut sessions: Vec<_> = loopback.into_iter().chain(near).chain(far).map(reflector).collect();
+    let mut sessions: Vec<_> = loopback.into_iter().chain(same_rail).map(reflector).collect();
     // On a short rail, one dead link and one paused rank leave two ends that hear nobody. Other rails may be
     // reachable though their addresses do not show it, and any echo tells the two apart.
     if reach.cross_rail || !reach.steered && (1..TARGETS).contains(&sessions.len()) {
@@ -89,6 +98,38 @@ pub(crate) fn sessions(
         }));
     }
     sessions
+}
+
+/// The other NICs of `rank`'s rail: those of the next two servers and the one before, and then those a half, a
+/// quarter, three quarters and so on of the way round the job.
+///
+/// Whether servers fill one leaf after another or take the leaves in turn, no other leaf has all of the first three.
+fn spread(layout: &Layout, rank: Rank) -> impl Iterator<Item = Rank> {
+    let (home, place, servers) = (layout.server_of(rank), layout.place_of(rank), layout.servers());
+    let halving = (1..servers.next_power_of_two())
+        .map(move |it| ((u64::from(it.reverse_bits()) * u64::from(servers)) >> 32) as u32);
+    let mut seen = BTreeSet::from([home]);
+    ([1, 2, servers - 1].into_iter().chain(halving))
+        .map(move |step| (home + step) % servers)
+        .filter(move |&server| seen.insert(server))
+        .filter_map(move |server| layout.members_of(server).get(place).copied())
+}
+
+/// Another reflector for `rank`, if so many of its own are `excluded` that a test would be short of one.
+pub(crate) fn replacement(
+    layout: &Layout,
+    rank: Rank,
+    sessions: &[Session],
+    excluded: &BTreeSet<Rank>,
+    queues_mark: bool,
+) -> Option<Session> {
+    let on_rail = |it: &&Session| layout.place_of(it.nic) == layout.place_of(rank);
+    if sessions.iter().filter(on_rail).filter(|it| !it.is_excluded).count() >= TARGETS {
+        return None;
+    }
+    let is_new = |nic: &Rank| !excluded.contains(nic) && sessions.iter().all(|it| it.nic != *nic);
+    let nic = spread(layout, rank).find(is_new)?;
+    Some(Session::new(nic, layout.server_of(nic), Location::Beyond, queues_mark))
 }
 
 /// How many of the sessions, from the first, are known to have a route.

@@ -36,6 +36,8 @@ pub struct Nic {
     resumes_at: Time,
     /// What has arrived since it last ran, and when.
     socket: Vec<(Time, Vec<u8>)>,
+    /// If no router joins the rails, its frames for the other rail. Those enter by the NIC of its own.
+    pub astray: Option<Vec<(Rank, Vec<u8>)>>,
     /// When the prober sent each of its frames.
     pub probed_at: Vec<Time>,
 }
@@ -103,7 +105,13 @@ impl Host for Nic {
         self.read_socket(now);
         // As in the engine, full-size probes get only the room that payload leaves.
         let spare_for_probes = spare && self.transport_wake(true) > now;
-        let probe = self.prober.poll_frame(now, spare_for_probes, out);
+        let mut probe = self.prober.poll_frame(now, spare_for_probes, out);
+        while let (Some((to, length)), Some(astray)) = (probe, &mut self.astray)
+            && to % 2 != Frame::parse(&out[..length]).unwrap().source % 2
+        {
+            astray.push((to, out[..length].to_vec()));
+            probe = self.prober.poll_frame(now, spare_for_probes, out);
+        }
         self.probed_at.extend(probe.map(|_| now));
         probe.or_else(|| self.transport.poll_frame(now, spare, out))
     }
@@ -144,6 +152,7 @@ impl Job {
                 is_tunnelled: false,
                 resumes_at: Time::ZERO,
                 socket: Vec::new(),
+                astray: None,
                 probed_at: Vec::new(),
             }
         };
@@ -179,6 +188,12 @@ impl Job {
 
     fn relay(&mut self, rank: usize) {
         let now = self.star.now;
+        for (to, frame) in self.star.hosts[rank].astray.as_mut().map_or(vec![], std::mem::take) {
+            let [from, by] = [rank, to as usize ^ 1].map(|nic| self.star.faults[nic]);
+            if from.loss_up < 1.0 && by.loss_down < 1.0 {
+                self.star.inject(to, frame);
+            }
+        }
         while let Some((to, liveness_check)) = self.star.hosts[rank].prober.poll_local() {
             if self.star.faults[to as usize].paused_until <= now {
                 self.star.hosts[to as usize].prober.handle_local(now, liveness_check);

@@ -62,6 +62,8 @@ pub struct Fault {
     pub min_bytes: usize,
     /// Larger frames toward the host are all dropped.
     pub mtu_bytes: Option<usize>,
+    /// The queue toward the host holds only so many bytes, and so may refuse a large frame and admit a small one.
+    pub queue_bytes: Option<usize>,
     /// The chance that a frame toward the host is late, and that it comes twice.
     pub disorder: f64,
     /// The process does not run until then, and its socket holds one queue's worth.
@@ -201,8 +203,10 @@ impl<H: Host> Star<H> {
     fn forward(&mut self, to: Rank, mut frame: Vec<u8>) {
         let Links { rate, delay, frame_bytes, queue_frames, managed } = self.links;
         let port = &mut self.ports[to as usize];
-        let queued_frames = rate.bytes_in(port.down_free_at - self.now) / frame_bytes;
-        if queued_frames >= queue_frames {
+        let queued_bytes = rate.bytes_in(port.down_free_at - self.now);
+        let (queued_frames, room) =
+            (queued_bytes / frame_bytes, self.faults[to as usize].queue_bytes);
+        if queued_frames >= queue_frames || room.is_some_and(|it| queued_bytes + frame.len() > it) {
             self.queue_drops += 1;
             return;
         }
