@@ -3,7 +3,7 @@
 //!
 //! A process has one file, which each failure replaces, so both memory and disk are bounded.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
@@ -66,6 +66,8 @@ pub(crate) struct Recorder {
     open: (u32, Time),
     /// How many collectives each communicator had committed when it last failed.
     failed_after: BTreeMap<GroupId, u64>,
+    /// The communicators that have failed, until one of them returns a result again.
+    outage: BTreeSet<GroupId>,
     /// The links that it owns.
     links: Vec<NicId>,
     writes_on_failure: bool,
@@ -90,6 +92,7 @@ impl Recorder {
             tally: EventCounts::default(),
             open: (0, Time::ZERO),
             failed_after: BTreeMap::new(),
+            outage: BTreeSet::new(),
             links: map
                 .homes_of(own.rank)
                 .iter()
@@ -149,7 +152,12 @@ impl Recorder {
         tally.busy += if open > 0 { at - since } else { Duration::ZERO };
         self.open = (still_open, at);
         match event {
-            Event::Returned { .. } => tally.collectives += 1,
+            Event::Returned { group, .. } => {
+                tally.collectives += 1;
+                if self.outage.contains(group) {
+                    self.outage.clear();
+                }
+            }
             Event::Replanned { .. } => tally.replans += 1,
             Event::Fenced { .. } => tally.fencings += 1,
             Event::Excluded { link } if self.links.contains(link) => tally.reroutes += 1,
@@ -158,8 +166,11 @@ impl Recorder {
                 // Counting those would make one death look like a job that keeps failing.
                 let is_at_standstill =
                     self.failed_after.insert(*group, *committed) == Some(*committed);
-                if !(is_at_standstill && matches!(cause, Cause::Restarted(_) | Cause::Abandoned(_)))
-                {
+                let is_recovery = matches!(cause, Cause::Restarted(_) | Cause::Abandoned(_));
+                // So would counting it in each communicator that it reaches.
+                let is_spreading = self.outage.insert(*group) && self.outage.len() > 1;
+                let is_same = tally.last_failure.as_ref().is_some_and(|(_, last)| last == cause);
+                if !(is_at_standstill && is_recovery || is_spreading && (is_recovery || is_same)) {
                     tally.failures += 1;
                     tally.last_failure = Some((at, cause.clone()));
                 }
@@ -175,11 +186,15 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_death_and_the_recovery_from_it_are_one_failure() {
+    fn recorder() -> Recorder {
         let own = Process { rank: 1, incarnation: 0 };
         let map = NicMap::one_each(graywire_plan::Layout::uniform(1, 2, 1).into());
-        let mut recorder = Recorder::new(&Settings::new(1, 2), Key([0; 16]), own, &map);
+        Recorder::new(&Settings::new(1, 2), Key([0; 16]), own, &map)
+    }
+
+    #[test]
+    fn a_death_and_the_recovery_from_it_are_one_failure() {
+        let mut recorder = recorder();
         let who = FailedRank { rank: 0, server: 0 };
         let story = [
             (5, Cause::Exited(who), 1),
@@ -192,6 +207,35 @@ mod tests {
             let group = GroupId::WORLD;
             recorder.note(Time::ZERO, Event::Failed { group, epoch, committed, cause });
             assert_eq!(recorder.tally.failures, count);
+        }
+    }
+
+    #[test]
+    fn a_death_is_one_failure_however_many_communicators_it_fails() {
+        let (mut recorder, who) = (recorder(), FailedRank { rank: 0, server: 0 });
+        let failed = |group, committed, cause| Event::Failed {
+            group: GroupId(group),
+            epoch: 0,
+            committed,
+            cause,
+        };
+        let returned = |group| Event::Returned { group: GroupId(group), seq: 0 };
+        let story = [
+            (failed(0, 5, Cause::Exited(who)), 1),
+            (failed(1, 7, Cause::Exited(who)), 1),
+            // The dead rank is not in this one, which goes on until the recovery begins.
+            (returned(2), 1),
+            (failed(2, 9, Cause::Abandoned(who)), 1),
+            (failed(1, 7, Cause::Restarted(who)), 1),
+            (returned(0), 1),
+            (failed(1, 7, Cause::Exited(who)), 2),
+            (failed(0, 6, Cause::Exited(who)), 2),
+            (failed(0, 6, Cause::Exited(who)), 3),
+            (failed(2, 9, Cause::Silent(who)), 4),
+        ];
+        for (at, (event, count)) in story.into_iter().enumerate() {
+            recorder.note(Time::ZERO, event);
+            assert_eq!(recorder.tally.failures, count, "at event {at}");
         }
     }
 }

@@ -96,7 +96,7 @@ pub struct EventCounts {
     pub collectives: u64,
     /// The time for which at least one was under way.
     pub busy: Duration,
-    /// Epochs that failed, other than those that recovery itself ended.
+    /// Epochs that failed, other than those that recovery itself ended. Several communicators' count as one.
     pub failures: u64,
     /// Times that it gave up on learning an outcome.
     pub fencings: u64,
