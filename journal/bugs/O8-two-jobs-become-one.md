@@ -15,4 +15,4 @@ have no launcher, or that one program starts with the same variables.
 
 **Cost.** One more entry in the store. A replacement from another step of as many tasks needs `GRAYWIRE_LAUNCH`, and a second step that
 reuses a key is refused while the first one's store lasts. In a job with no key, launcher or name, a paused process must be ended before it
-is replaced, and ranks that are started from two shells need `GRAYWIRE_JOB`.
+is replaced, and ranks that different scripts start need `GRAYWIRE_JOB` (see X1201).

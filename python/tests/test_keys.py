@@ -91,6 +91,22 @@ def test_with_a_key_a_rank_follows_no_stranger(monkeypatch, on_many_machines, st
         Rendezvous(store, 1, 2, BRIEFLY, SCOPE)
 
 
+def test_records_that_are_relayed_from_another_store_join_no_jobs_that_share_a_key(monkeypatch):
+    monkeypatch.setenv("GRAYWIRE_KEY", secrets.token_hex(16))
+    ours, theirs = (dist.TCPStore("127.0.0.1", 0, is_master=True) for _ in range(2))
+    relays = [("offer", ours, theirs), ("answer/1", theirs, ours), ("job/1", ours, theirs)]
+    with ThreadPoolExecutor() as pool:
+        ranks = [
+            pool.submit(Rendezvous, dist.TCPStore("127.0.0.1", it.port), rank, 2, BRIEFLY, SCOPE)
+            for rank, it in enumerate([ours, theirs])
+        ]
+        while not all(it.done() for it in ranks):
+            for name, source, target in relays:
+                if source.check([name]):
+                    target.set(name, source.get(name))
+    assert all(isinstance(it.exception(), graywire.TimedOut) for it in ranks)
+
+
 @pytest.mark.parametrize("victim", [0, 1])
 def test_a_job_of_one_machine_takes_no_rank_or_key_from_elsewhere(
     monkeypatch, on_many_machines, victim
@@ -109,6 +125,17 @@ def test_a_job_of_one_machine_takes_no_rank_or_key_from_elsewhere(
         if victim == 0:
             # Lets the stranger go.
             pool.submit(Rendezvous, server, 0, 2, PATIENCE, SCOPE)
+
+
+@pytest.mark.parametrize(
+    ("nodes", "tasks", "is_here"), [(1, 2, True), (2, 2, False), (1, 1, False)]
+)
+def test_slurm_can_vouch_that_a_job_is_on_one_machine(monkeypatch, nodes, tasks, is_here):
+    server = dist.TCPStore("127.0.0.1", port := free_port(), is_master=True)
+    step = dict(SLURM_STEP_NUM_NODES=nodes, SLURM_NTASKS=tasks, WORLD_SIZE=2)
+    for name, value in dict(MASTER_ADDR="node7", MASTER_PORT=port, **step).items():
+        monkeypatch.setenv(name, str(value))
+    assert _rendezvous._is_one_machine(server, 2, SCOPE) == is_here
 
 
 def test_altered_records_are_well_formed_or_absent():
@@ -230,3 +257,56 @@ def test_a_job_with_no_name_refuses_what_seems_to_be_another(start, monkeypatch)
     assert "another process is rank 0" in twin.communicate()[0]
     wrapped = start(1, [*LAUNCHER, "1"], RANK=1, WORLD_SIZE=2)
     assert [first.stdout.readline(), wrapped.stdout.readline()] == ["2\n", "2\n"]
+
+
+@pytest.mark.parametrize("wrapper", ["sh -c", "timeout", "an agent"])
+def test_a_job_with_no_name_may_have_a_wrapper_or_an_agent_for_each_rank(start, wrapper):
+    def launch(rank):
+        prefix = {
+            "sh -c": ["sh", "-c", f'RANK={rank} "$@"; exit $?', "-"],
+            "timeout": ["timeout", "600", "env", f"RANK={rank}"],
+            "an agent": [*LAUNCHER, str(rank)],
+        }
+        here = 1 if wrapper == "an agent" else ""
+        return start(
+            1, prefix[wrapper], WORLD_SIZE=2, LOCAL_WORLD_SIZE=here, MASTER_ADDR="127.0.0.1"
+        )
+
+    ranks = [launch(1), launch(0)]
+    assert all(it.stdout.readline() == "2\n" for it in ranks)
+
+
+#: Runs the command as its child, and joins the job too.
+PARENT = f"""
+import os, subprocess, sys
+subprocess.Popen(sys.argv[1:], env=os.environ | {{"RANK": "1"}})
+os.environ["RANK"], sys.argv[1] = "0", "1"
+{RANK}
+"""
+
+
+def test_a_rank_of_a_job_with_no_name_may_start_the_others(start):
+    parent = start(1, [sys.executable, "-c", PARENT], WORLD_SIZE=2)
+    # The two write to one pipe.
+    assert sorted(parent.stdout.read(4)) == sorted("2\n2\n")
+
+
+#: Types the command into a shell at a terminal, with the rank that is its first argument.
+TERMINAL = """
+import os, shlex, subprocess, sys
+keyboard, terminal = os.openpty()
+os.write(keyboard, f"RANK={sys.argv[1]} {shlex.join(sys.argv[2:])}; exit\\n".encode())
+subprocess.run(["sh", "-s"], stdin=terminal, stderr=subprocess.DEVNULL, env=os.environ | {"ENV": ""})
+"""
+
+
+def test_ranks_may_be_started_at_two_terminals_but_not_replaced_from_a_third(start):
+    def at_a_terminal(rank, value):
+        prefix = [sys.executable, "-c", TERMINAL, str(rank), "sh", "-c", 'echo $$; exec "$@" 2>&1']
+        shell = start(value, [*prefix, "-"], WORLD_SIZE=2)
+        return int(shell.stdout.readline()), shell.stdout
+
+    (_, first), (pid, second) = at_a_terminal(0, 1), at_a_terminal(1, 1)
+    assert second.readline() == first.readline() == "2\n"
+    os.kill(pid, 9)
+    assert "has started a job" in at_a_terminal(1, 1000)[1].read()

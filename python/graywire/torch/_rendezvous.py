@@ -78,8 +78,10 @@ class Rendezvous:
         self._has_key, self._rank, self._size = bool(key), rank, size
         self._server = _server_of(store)
         self._is_confined = not key and _is_one_machine(self._server, size, scope)
+        # A writer can neither relay records from a store on another port, nor choose the name of its job.
+        port = self._server.port if self._server else None
         self._records = Records(
-            store, _native.read_key(key) if key else None, f"{scope.name} {size}"
+            store, _native.read_key(key) if key else None, f"{scope.name} {size} {port}"
         )
         self._pair = _native.KeyPair()
         self._job = self._meet(timeout.total_seconds())
@@ -88,11 +90,9 @@ class Rendezvous:
     def variables(self) -> dict[str, str]:
         """These name the job and its key, and say where its ranks are to start a store."""
         job, derive = self._job, self._records.derive
-        # A writer to the store chooses the name, but cannot make it that of a job with another store.
-        store_port = self._server.port if self._server and job.host == _LOOPBACK else None
         return {
             "GRAYWIRE_KEY": derive("key", job.name) if self._has_key else job.key.hex(),
-            "GRAYWIRE_LAUNCH": derive("launch", job.name, str(store_port)),
+            "GRAYWIRE_LAUNCH": derive("launch", job.name),
             "GRAYWIRE_STORE": "",
             "MASTER_ADDR": job.host,
             # The store takes the port after the launcher's.
@@ -222,15 +222,18 @@ def _server_of(store: dist.Store) -> dist.TCPStore | None:
 def _is_one_machine(server: dist.TCPStore | None, size: int, scope: Scope) -> bool:
     """Whether this process knows, without believing the store, that all the ranks are here."""
     get = os.environ.get
+    is_launchers = scope.is_launchers and server and str(server.port) == get("MASTER_PORT")
     for here, world in [
         (get("LOCAL_WORLD_SIZE"), get("WORLD_SIZE")),
         (get("OMPI_COMM_WORLD_LOCAL_SIZE"), get("OMPI_COMM_WORLD_SIZE")),
     ]:
         if here and world and here != world:
             return False
-        is_launchers = scope.is_launchers and server and str(server.port) == get("MASTER_PORT")
         if here and here == world and is_launchers and here.isdecimal() and size <= int(here):
             return True
+    sizes = {get("SLURM_NTASKS"), get("WORLD_SIZE") or str(size)}
+    if is_launchers and get("SLURM_STEP_NUM_NODES") == "1" and sizes == {str(size)}:
+        return True
     loopback = {"localhost", _LOOPBACK, "::1"}
     return server is not None and {server.host, get("MASTER_ADDR") or _LOOPBACK} <= loopback
 

@@ -4,10 +4,10 @@
 //! |---|---|---|
 //! | A key | That, and the master's port | A process of another [launch](Settings::launch) |
 //! | No key, but a launch | That, and its name, port and size | |
-//! | Neither | Its name, port and size | A second process for a rank, and one that another program started |
+//! | Neither | Its name, port and size | A second process for a rank, and one that [another program](Origin::may_join) started |
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 
@@ -16,10 +16,10 @@ use graywire_wire::Rank;
 use parking_lot::Mutex;
 
 use super::membership::{digest, network_namespace};
+use super::origin::Origin;
 use super::runtime_dir::RuntimeDir;
 use crate::error::During;
 use crate::fork::Unshared;
-use crate::settings::RANK_NAMES;
 use crate::{Error, Settings};
 
 /// The directory entry that names the launch.
@@ -68,37 +68,31 @@ pub fn hold_rank(
     if settings.key.is_some() || settings.launch.is_some() {
         return Ok(None);
     }
-    let (record, own) = (runtime_dir.open("launcher")?, launcher().to_le_bytes());
-    let mut first = own;
-    match is_first {
-        true => record.write_all_at(&own, 0)?,
-        false => record.read_exact_at(&mut first, 0)?,
+    let Settings { rank, master_port, .. } = *settings;
+    let (record, own) = (runtime_dir.open("launcher")?, Origin::of_this_process(rank));
+    if is_first {
+        write(&record, own)?;
     }
-    let Settings { rank, master_port, .. } = settings;
+    let first = read(&record)?.ok_or(ErrorKind::InvalidData)?;
     let lock = Unshared::new(runtime_dir.open(&format!("rank-{rank}"))?);
     let problem = if lock.try_lock().is_err() {
         format!("another process is rank {rank} of a job with port {master_port}")
-    } else if first != own {
-        format!("process {} has started a job with port {master_port}", u32::from_le_bytes(first))
+    } else if !own.may_join(first, read(&lock)?) {
+        format!("process {} has started a job with port {master_port}", first.launcher)
     } else {
-        return Ok(Some(lock));
+        return write(&lock, own).map(|()| Some(lock));
     };
     let advice = "give each job a name of its own in GRAYWIRE_JOB, the same on all its ranks";
     Err(io::Error::new(ErrorKind::ResourceBusy, format!("{problem}; {advice}")))
 }
 
-/// The process that gave this one its rank: the nearest ancestor that was not itself started as a rank.
-fn launcher() -> u32 {
-    let is_rank = |pid: u32| {
-        let variables = fs::read(format!("/proc/{pid}/environ")).unwrap_or_default();
-        let mut names =
-            variables.split(|&it| it == 0).flat_map(|it| it.split(|&it| it == b'=').next());
-        names.any(|name| RANK_NAMES.iter().any(|it| it.as_bytes() == name))
-    };
-    let parent_of = |pid: &u32| {
-        let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-        status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok()
-    };
-    let mut ancestors = std::iter::successors(Some(std::os::unix::process::parent_id()), parent_of);
-    ancestors.find(|&pid| !is_rank(pid)).unwrap_or(0)
+fn write(file: &File, origin: Origin) -> io::Result<()> {
+    file.write_all_at(&postcard::to_allocvec(&origin).map_err(io::Error::other)?, 0)
+}
+
+/// `None` if nothing has been written.
+fn read(file: &File) -> io::Result<Option<Origin>> {
+    let mut bytes = [0; 16];
+    let length = file.read_at(&mut bytes, 0)?;
+    Ok(postcard::from_bytes(&bytes[..length]).ok())
 }

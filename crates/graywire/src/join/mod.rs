@@ -12,6 +12,7 @@ mod build;
 pub mod identity;
 mod lease;
 pub mod membership;
+mod origin;
 pub mod place;
 pub mod runtime_dir;
 pub mod spawn;
