@@ -838,3 +838,11 @@ Leisurely seeds 7201 and 7473 failed at `6a79d9f`; the system was mended, and th
 **Second reader.** Four more seeds must pass, which is stricter. Listing 96341 loosens no test, since none ran it, but it is a new failure of P4 that was recorded and **not mended.** At `48f59e9` it makes only that complaint. Seed 7121 is in no list.
 
 `ad1021b`, which tightened the rule for an unseen successor, was read by the rule's first author. Each of its three changes can only put more calls among those that are compared, so it is at least as strict. Seed 7121 is now among the known failures.
+
+## The round of fixes after 5ce9171
+
+**The fuzzer's `datagram` target expects the one-byte probe to parse.** As strict: it is still an equality, and that probe is a frame by design.
+All 19 targets then ran for 20 s each, and found nothing.
+
+**`test_keys.py` in place of the cases that showed S1 and S2.** As strict for what those did, in the new format: no key is in any record, and no
+stranger is followed. They did not relay records between two stores, nor start under Slurm on one node. Both got through, and now have tests.

@@ -9,7 +9,8 @@ the probes' EtherType counted as a probe.
 
 **Fix.** Both packet sockets take only the nearest-bridge address. A third counts frames of protocols that the kernel has no handler for,
 and they are taken out of `rx_dropped`. To ignore `rx_dropped` would have condemned links whose drivers count a full ring there, and to
-excuse only as many losses as discards would have left 8 a round excused. A real discard still excuses its round.
+excuse only as many losses as discards would have left 8 a round excused. A real discard still excuses its round, unless the
+kernel leaves the strays out of `rx_dropped` and the driver counts a full ring there: it may then be taken for one. That has not been tried.
 
 **Test.** `tools/cli/tests/agent/verdicts.rs`: `broadcasts_neither_excuse_rounds_nor_pass_for_probes`.
 

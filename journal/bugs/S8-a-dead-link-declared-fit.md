@@ -1,6 +1,6 @@
 # S8: A link that is still dead is declared fit
 
-**State:** mended.
+**State:** partly mended. If both agents of a dead link restart, it is `unknown`, and jobs have only their own detection.
 
 **How it showed.** A link dropped everything but kept its carrier. After a pause of the far agent, a restart of the near one or the loss of
 the interface, the hook was told `fit`, and the job took the link back.
@@ -16,6 +16,7 @@ dead one if both its agents restart.
 
 **Test.** `crates/agent/tests/link`: `a_dead_link_stays_condemned_while_its_neighbour_is_away`. `tools/cli/tests/agent/verdicts.rs`:
 `a_dead_link_is_never_called_fit_until_it_works`. `slurm.rs`: `a_node_is_not_resumed_for_a_link_that_nobody_has_seen_to_work`.
+What is left needs a verdict that is kept on disk: `known_issue_a_dead_link_stays_condemned_when_both_its_agents_restart`, in the first file.
 
 **Cost.** The agents' protocol is now version 2, so all must be upgraded together.
 Two more messages, and two more values for hooks. A link that mends after its far agent has gone for good stays out until the near

@@ -1,8 +1,10 @@
 //! What the layers above count on, tried on the `tcp` provider. These skip themselves without libfabric.
 
+use std::collections::BTreeSet;
 use std::io::{ErrorKind, Read};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::fd::{AsFd, AsRawFd};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -152,5 +154,56 @@ fn an_endpoint_that_requires_a_secret_takes_connections_only_from_its_holders() 
         turn(&mut other);
         from.send(address, number.to_le_bytes().into());
         assert_eq!(until(&mut from, &mut to, &number.to_le_bytes()), [number.to_le_bytes()]);
+    }
+}
+
+/// A connection can be signed only while it waits for an answer, and a listener that does not sign answers at once.
+#[test]
+#[should_panic(expected = "a stranger was spoken to")]
+fn known_issue_a_stranger_who_takes_a_dead_peers_port_is_spoken_to() {
+    let Some([mut from]) = open() else { panic!("with libfabric, a stranger was spoken to") };
+    from.require([1; 16]).unwrap();
+    let stranger = TcpListener::bind(ANY_PORT).unwrap();
+    stranger.set_nonblocking(true).unwrap();
+    from.send(stranger.local_addr().unwrap(), vec![1]);
+    let (began, mut connections) = (Instant::now(), Vec::new());
+    while began.elapsed() < Duration::from_secs(30) {
+        turn(&mut from);
+        if let Ok((connection, _)) = stranger.accept() {
+            connection.set_nonblocking(true).unwrap();
+            connections.push(connection);
+        }
+        let has_heard = |mut it: &TcpStream| it.read(&mut [0]).is_ok_and(|bytes| bytes > 0);
+        assert!(!connections.iter().any(has_heard), "a stranger was spoken to");
+    }
+}
+
+#[test]
+fn signed_endpoints_of_many_threads_reach_one_peer_over_either_family() {
+    for any in [ANY_PORT, (std::net::Ipv6Addr::LOCALHOST, 0).into()] {
+        let Ok(mut to) = Endpoint::open("tcp", any) else { continue };
+        assert!(to.require([1; 16]).unwrap());
+        let (address, is_done) = (to.address().unwrap(), &AtomicBool::new(false));
+        let refusal = TcpStream::connect_timeout(&address, Duration::from_millis(200)).unwrap_err();
+        assert_eq!(refusal.kind(), ErrorKind::TimedOut);
+        let (began, mut heard) = (Instant::now(), BTreeSet::new());
+        std::thread::scope(|scope| {
+            for number in 0..6 {
+                scope.spawn(move || {
+                    let mut from = Endpoint::open("tcp", any).unwrap();
+                    assert!(from.require([1; 16]).unwrap());
+                    while !is_done.load(Relaxed) {
+                        from.send(address, vec![number]);
+                        turn(&mut from);
+                        std::thread::sleep(Duration::from_millis(1));
+                    }
+                });
+            }
+            while heard.len() < 6 && began.elapsed() < Duration::from_secs(60) {
+                heard.extend(turn(&mut to));
+            }
+            is_done.store(true, Relaxed);
+        });
+        assert_eq!(heard.len(), 6);
     }
 }

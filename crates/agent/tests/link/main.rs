@@ -402,3 +402,24 @@ fn false_alarms_of_4096_links_are_far_below_one_an_hour() {
     println!("probes {probes:e}; traffic and NIC errors {others:e} at threshold {threshold}");
     assert!(probes + others < 0.01);
 }
+
+#[test]
+#[should_panic(expected = "the verdict was lost")]
+fn known_issue_a_dead_link_stays_condemned_when_both_its_agents_restart() {
+    let mut link = settled(19, true, 0);
+    link.ends.iter_mut().for_each(|it| (it.nic.can_route, it.nic.loss) = (true, 1.0));
+    link.until(200, both_know).unwrap();
+    (0..2).for_each(|end| link.restart(end));
+    let named = link.until(5000, |it| it.verdict(0).or(it.verdict(1)).is_some());
+    assert!(named.is_some(), "the verdict was lost");
+}
+
+#[test]
+#[should_panic(expected = "they are still erased")]
+fn known_issue_no_dscp_is_erased_once_a_clash_is_known() {
+    let mut link = settled(20, true, 8);
+    link.ends[0].nic.sent.clashes += 1;
+    link.until(20, |it| it.ends[0].port.has_clashed()).unwrap();
+    let spared = link.until(100, |it| !it.ends[1].nic.colouring.unmark);
+    assert!(spared.is_some(), "they are still erased");
+}
