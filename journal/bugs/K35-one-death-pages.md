@@ -6,8 +6,9 @@
 
 **Cause.** The flight recorder counted each communicator's failure by itself.
 
-**Fix.** Communicators that fail before any of them returns a result again are one outage. A further one adds nothing if it has the same cause,
-or one that recovery brings about. A second failure of the same communicator still counts, so a job that keeps failing still pages.
+**Fix.** Communicators that fail before any of them returns a result again are one outage. It counts as often as the one that failed most, and once more for each new
+cause that is not recovery's own, so a job that keeps failing still pages. A first attempt excused only each communicator's first failure. A
+replacement reads of all the old ones, so four deaths in real processes then counted 13, against 16 before.
 
 **Test.** `crates/graywire/src/flight.rs`: `a_death_is_one_failure_however_many_communicators_it_fails`.
 

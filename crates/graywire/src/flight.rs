@@ -3,7 +3,7 @@
 //!
 //! A process has one file, which each failure replaces, so both memory and disk are bounded.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
@@ -59,6 +59,28 @@ impl FlightRecord {
     }
 }
 
+/// What has failed since a communicator that had failed last returned a result.
+#[derive(Default)]
+struct Outage {
+    failures: BTreeMap<GroupId, u64>,
+    causes: HashSet<Cause>,
+}
+
+impl Outage {
+    /// Takes a failure, and says whether it is more than another communicator's over again. A replacement reads
+    /// of all the old ones, a communicator at a time.
+    fn is_news(&mut self, group: GroupId, cause: &Cause) -> bool {
+        let most = self.failures.values().copied().max().unwrap_or(0);
+        let count = self.failures.entry(group).or_default();
+        *count += 1;
+        self.causes.insert(cause.clone()) && !is_recovery(cause) || *count > most
+    }
+}
+
+fn is_recovery(cause: &Cause) -> bool {
+    matches!(cause, Cause::Restarted(_) | Cause::Abandoned(_))
+}
+
 pub(crate) struct Recorder {
     flight: FlightRecord,
     pub tally: EventCounts,
@@ -66,8 +88,7 @@ pub(crate) struct Recorder {
     open: (u32, Time),
     /// How many collectives each communicator had committed when it last failed.
     failed_after: BTreeMap<GroupId, u64>,
-    /// The communicators that have failed, until one of them returns a result again.
-    outage: BTreeSet<GroupId>,
+    outage: Outage,
     /// The links that it owns.
     links: Vec<NicId>,
     writes_on_failure: bool,
@@ -92,7 +113,7 @@ impl Recorder {
             tally: EventCounts::default(),
             open: (0, Time::ZERO),
             failed_after: BTreeMap::new(),
-            outage: BTreeSet::new(),
+            outage: Outage::default(),
             links: map
                 .homes_of(own.rank)
                 .iter()
@@ -154,8 +175,8 @@ impl Recorder {
         match event {
             Event::Returned { group, .. } => {
                 tally.collectives += 1;
-                if self.outage.contains(group) {
-                    self.outage.clear();
+                if self.outage.failures.contains_key(group) {
+                    self.outage = Outage::default();
                 }
             }
             Event::Replanned { .. } => tally.replans += 1,
@@ -166,11 +187,7 @@ impl Recorder {
                 // Counting those would make one death look like a job that keeps failing.
                 let is_at_standstill =
                     self.failed_after.insert(*group, *committed) == Some(*committed);
-                let is_recovery = matches!(cause, Cause::Restarted(_) | Cause::Abandoned(_));
-                // So would counting it in each communicator that it reaches.
-                let is_spreading = self.outage.insert(*group) && self.outage.len() > 1;
-                let is_same = tally.last_failure.as_ref().is_some_and(|(_, last)| last == cause);
-                if !(is_at_standstill && is_recovery || is_spreading && (is_recovery || is_same)) {
+                if !(is_at_standstill && is_recovery(cause)) && self.outage.is_news(*group, cause) {
                     tally.failures += 1;
                     tally.last_failure = Some((at, cause.clone()));
                 }
@@ -231,6 +248,9 @@ mod tests {
             (failed(1, 7, Cause::Exited(who)), 2),
             (failed(0, 6, Cause::Exited(who)), 2),
             (failed(0, 6, Cause::Exited(who)), 3),
+            (failed(1, 8, Cause::Exited(who)), 3),
+            (failed(3, 1, Cause::Exited(who)), 3),
+            (failed(3, 2, Cause::Exited(who)), 3),
             (failed(2, 9, Cause::Silent(who)), 4),
         ];
         for (at, (event, count)) in story.into_iter().enumerate() {
