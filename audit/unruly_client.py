@@ -36,6 +36,7 @@ class Caller:
         self.random = random.Random(f"{JOB['seed']} {name} {LIFE}")
         self.retries: list[tuple[int, np.ndarray]] = []
         self.write("joined", first=not comm.is_replacement, size=comm.size)
+        self.awaited: tuple[np.ndarray, graywire.Handle] | None = None
 
     def write(self, event: str, **fields: object) -> None:
         LOG.write(event, comm=self.name, id=LIFE, **fields)
@@ -96,8 +97,15 @@ class Caller:
         try:
             comm.start.send(message(LIFE, self.sent), (comm.rank + 1) % comm.size).wait()
             for _ in range(2):
-                out = np.zeros_like(message(0, 0))
-                comm.start.within(0.003).receive(out, (comm.rank - 1) % comm.size).wait()
+                # A receive that timed out would break its stream, so it stays posted until next time.
+                if self.awaited is None:
+                    out, source = np.zeros_like(message(0, 0)), (comm.rank - 1) % comm.size
+                    self.awaited = out, comm.start.within(3600).receive(out, source)
+                out, handle = self.awaited
+                if not handle.done(0.003):
+                    return
+                self.awaited = None
+                handle.wait()
                 self.write("receive", sender=int(out[0]), seq=int(out[1]), crc=zlib.crc32(out.data))
         except ERRORS:
             pass
