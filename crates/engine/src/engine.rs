@@ -326,10 +326,11 @@ impl Engine {
         let health = links.multipath.health();
         self_test.advance(|it| health.has_link(it), |it| health.relies_on_lossy_link(it), effects);
         links.multipath.service(now);
-        let mut told = Vec::new();
+        let (mut told, mut steps) = (Vec::new(), Vec::new());
         while let Some(message) = links.receive(effects) {
             match message.kind {
                 MessageKind::Entry(purpose) => told.push((message.from, purpose, message.body)),
+                MessageKind::Election => steps.push((message.from, message.body)),
                 MessageKind::Ping(deadline) => {
                     self_test.handle_ping(message.from, deadline, effects)
                 }
@@ -341,6 +342,7 @@ impl Engine {
             }
         }
         self.bypass_store(told);
+        steps.into_iter().for_each(|(from, body)| self.handle_election(from, &body));
         let Self { links, self_test, groups, effects, .. } = self;
         let has_changed = links.multipath.take_change();
         if has_changed {

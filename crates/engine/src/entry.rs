@@ -29,17 +29,36 @@ pub(crate) enum LogEntry {
     Shrunk(Claim),
 }
 
-/// The members of `child` have all left `parent` and joined it, and are the job unless others have claimed that first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The members of `child` have all left its ancestors and joined it, and are the job if this is chosen.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Claim {
     /// The communicator that it is shrunk from, however many times.
     pub origin: GroupId,
     /// How many times, this one included.
     pub generation: u32,
     pub child: GroupId,
-    pub parent: GroupId,
-    /// The parent's first epoch after they had left it.
-    pub parent_epoch: u32,
+    /// Its ranks, as the first and the last of each run.
+    pub runs: Vec<(Rank, Rank)>,
+    /// Those that it comes from, oldest first, each with the first epoch in which a join makes it the job again.
+    pub ancestors: Vec<(GroupId, u32)>,
+}
+
+impl Claim {
+    pub fn runs_of(ranks: &[Rank]) -> Vec<(Rank, Rank)> {
+        let mut ranks = ranks.to_vec();
+        ranks.sort_unstable();
+        ranks.chunk_by(|a, b| b - a == 1).map(|run| (run[0], run[run.len() - 1])).collect()
+    }
+
+    /// In ascending order.
+    pub fn ranks(&self) -> impl Iterator<Item = Rank> {
+        self.runs.iter().flat_map(|&(first, last)| first..=last)
+    }
+
+    /// Whether it makes sense in a job of `ranks`.
+    pub fn fits(&self, ranks: u32) -> bool {
+        self.generation < u32::MAX && self.runs.iter().all(|&(_, last)| last < ranks)
+    }
 }
 
 /// A step toward ending one communicator's epoch.
@@ -148,7 +167,7 @@ impl LogEntry {
         match *self {
             Self::Exited { rank, .. } | Self::Replaced { rank, .. } => rank < ranks,
             Self::LogRecord { by, ref log_record, .. } => by < ranks && log_record.fits(ranks),
-            Self::Shrunk(claim) => claim.generation < u32::MAX,
+            Self::Shrunk(ref claim) => claim.fits(ranks),
         }
     }
 

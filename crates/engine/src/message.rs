@@ -46,6 +46,8 @@ pub(crate) enum MessageKind {
     CommitMessage(CommitMessage),
     /// The body is an entry for the job's log, which cannot wait for the store. It names its own epoch.
     Entry(Purpose),
+    /// The body is a step in choosing one of several shrinks.
+    Election,
     /// The sender has waited long for this call.
     Ask {
         number: u64,
@@ -219,6 +221,7 @@ impl MessageKind {
             Self::Ping(deadline) => (0x20, ms(deadline), 0, 0),
             Self::Pong(unreachable) => (0x21, ms(unreachable), 0, 0),
             Self::Unreadable { number } => (0x49, 0, number, 0),
+            Self::Election => (0x32, 0, 0, 0),
             Self::Reader => (13, 0, 0, 0),
             Self::Offer { number, signature } => (14, 0, number, signature),
             Self::Piece(label) => {
@@ -254,6 +257,7 @@ impl MessageKind {
             0x20 => Self::Ping(time()),
             0x21 => Self::Pong(time()),
             0x49 => Self::Unreadable { number: first },
+            0x32 => Self::Election,
             13 => Self::Reader,
             14 => Self::Offer { number: first, signature: second },
             _ if code & !(PARTIAL | STAGED) == PIECE => Self::Piece(Label {

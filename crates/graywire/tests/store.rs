@@ -113,16 +113,13 @@ fn spread(settings: &mut Settings, store_port: u16) {
     settings.key = settings.job.as_deref().map(graywire::derive_key);
 }
 
-/// The store dies with rank 0, and the others, as on other machines, cannot start it. A rank whose shrink
-/// fails exits with 3.
+/// The store dies with rank 0, and the others, as on other machines, cannot start it.
 #[test]
-#[should_panic(expected = "), 3)")]
-fn known_issue_survivors_shrink_while_the_first_host_stays_away() {
+fn survivors_shrink_while_the_first_host_stays_away() {
     static PORT: LazyLock<u16> = LazyLock::new(free_port);
     let adjust = |settings: &mut Settings| {
         spread(settings, *PORT);
         settings.store = (settings.rank > 0).then(|| format!("127.0.0.1:{}", *PORT));
-        settings.join_timeout = Duration::from_secs(10);
     };
     let env = vec![("GRAYWIRE_STORE_COMMAND", "/nonexistent".into())];
     Job { adjust, env, replaces: false, ..Job::of(&[1, 1, 1]) }.run(|world| {
@@ -131,7 +128,7 @@ fn known_issue_survivors_shrink_while_the_first_host_stays_away() {
             die();
         }
         assert!(world.barrier().is_err());
-        std::process::exit(if world.shrink(&[0]).is_ok() { 0 } else { 3 });
+        world.shrink(&[0]).unwrap().barrier().unwrap();
     });
 }
 

@@ -39,7 +39,7 @@ impl Engine {
             }
             // Nobody would listen to a process that the log has not announced.
             LogEntry::Replaced { .. } => {}
-            // Only the store can say which claim was first.
+            // Its election tells those who must know.
             LogEntry::Shrunk(_) => {}
         }
         Some(append)
@@ -89,7 +89,10 @@ impl Engine {
             return;
         }
         match entry {
-            LogEntry::Shrunk(claim) => return self.read_claim(claim),
+            LogEntry::Shrunk(claim) => {
+                self.read_claim(claim);
+                return;
+            }
             LogEntry::LogRecord { group, .. } => _ = self.groups.fetch(group, &mut self.effects),
             _ => self.groups.activate_held(),
         }

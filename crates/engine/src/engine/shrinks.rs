@@ -3,20 +3,24 @@
 //! A communicator and those that are shrunk from it, however many times, are one *lineage*, and only one of them is
 //! the job at a time. A shrink has three steps. Each member leaves the lineage's other communicators. The members
 //! join a new one, named by their ranks and by how many shrinks have come before, its *generation*. Then they claim
-//! that generation in the log, which keeps the first claim only.
+//! that generation, and an [`election`] chooses one claim only.
 //!
 //! Only a member of the last winner may claim the next generation, unless one of its ancestors has been whole
 //! since. A process that has taken over a rank and joined nothing yet may take part, but cannot claim.
+
+mod election;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use graywire_wire::{Rank, Time};
 
+use self::election::Candidacy;
 use super::Engine;
-use crate::entry::{Claim, LogEntry};
+use crate::entry::Claim;
 use crate::group::Group;
 use crate::outcome::Intent;
+use crate::outcome::paxos::Acceptor;
 use crate::{Done, Error, GroupId, Ticket};
 
 /// The name under which [`Engine::open`] finds the communicator that a shrink has made.
@@ -33,10 +37,22 @@ pub(super) struct Shrinks {
 
 #[derive(Default)]
 struct Lineage {
-    /// The last winner, and its generation.
-    latest: Option<(u32, GroupId)>,
-    /// Those that it comes from, oldest first, each with the first epoch in which a join makes it the job again.
-    ancestors: Vec<(GroupId, u32)>,
+    /// The last winner.
+    latest: Option<Claim>,
+    /// For the next generation.
+    acceptor: Acceptor<Claim>,
+    /// When that was last asked anything.
+    asked_at: Option<Time>,
+}
+
+impl Lineage {
+    fn generation(&self) -> u32 {
+        self.latest.as_ref().map_or(0, |it| it.generation)
+    }
+
+    fn ancestors(&self) -> Vec<(GroupId, u32)> {
+        self.latest.as_ref().map_or(Vec::new(), |it| it.ancestors.clone())
+    }
 }
 
 /// A request that has not been answered.
@@ -50,7 +66,8 @@ pub(super) struct Shrink {
     deadline: Duration,
     /// The communicator that it is joining, and holds open.
     child: Option<GroupId>,
-    has_claimed: bool,
+    generation: u32,
+    candidacy: Option<Candidacy>,
 }
 
 impl Shrink {
@@ -61,7 +78,8 @@ impl Shrink {
         called_at: Time,
         deadline: Duration,
     ) -> Self {
-        Self { ticket, parent, origin, ranks, called_at, deadline, child: None, has_claimed: false }
+        let (child, generation, candidacy) = Default::default();
+        Self { ticket, parent, origin, ranks, called_at, deadline, child, generation, candidacy }
     }
 }
 
@@ -71,15 +89,18 @@ impl Shrinks {
     }
 
     pub fn next_wake(&self) -> Time {
-        self.requests.iter().map(|it| it.called_at + it.deadline).min().unwrap_or(Time::NEVER)
+        let turns = self.requests.iter().filter_map(|it| Some(it.candidacy.as_ref()?.wake));
+        let deadlines = self.requests.iter().map(|it| it.called_at + it.deadline);
+        turns.chain(deadlines).min().unwrap_or(Time::NEVER)
     }
 }
 
 impl Engine {
     /// The ranks that the job has shrunk away and not taken back, if this rank is one of the rest.
     pub fn left_out(&mut self) -> Vec<Rank> {
-        let Some(Lineage { latest: Some((_, winner)), ancestors }) =
-            self.shrinks.lineages.get(&GroupId::WORLD)
+        let lineage = self.shrinks.lineages.get(&GroupId::WORLD);
+        let Some(Claim { child: winner, ancestors, .. }) =
+            lineage.and_then(|it| it.latest.as_ref())
         else {
             return Vec::new();
         };
@@ -95,20 +116,15 @@ impl Engine {
         all.zip(job).map_or(Vec::new(), |(all, job)| all.difference(&job).copied().collect())
     }
 
-    pub(super) fn read_claim(&mut self, claim: Claim) {
+    /// Takes a claim that has been chosen, and says whether it is news.
+    pub(super) fn read_claim(&mut self, claim: Claim) -> bool {
         let lineage = self.shrinks.lineages.entry(claim.origin).or_default();
-        if lineage.latest.is_some_and(|(generation, _)| generation >= claim.generation) {
-            return;
+        let is_news = claim.generation > lineage.generation();
+        if is_news {
+            *lineage = Lineage { latest: Some(claim), ..Lineage::default() };
+            self.has_work = true;
         }
-        lineage.latest = Some((claim.generation, claim.child));
-        let ancestors = &mut lineage.ancestors;
-        ancestors.truncate(ancestors.iter().take_while(|it| it.0 != claim.parent).count());
-        for (id, since) in ancestors.iter_mut() {
-            if let Some(group) = self.groups.fetch(*id, &mut self.effects) {
-                *since = group.epoch() + u32::from(group.was_whole_since(group.epoch()));
-            }
-        }
-        ancestors.push((claim.parent, claim.parent_epoch));
+        is_news
     }
 
     pub(super) fn advance_shrinks(&mut self) {
@@ -141,27 +157,33 @@ impl Engine {
             return Ok(None);
         }
         let lineage = self.shrinks.lineages.entry(shrink.origin).or_default();
-        let (generation, winner) = lineage.latest.unwrap_or((0, shrink.origin));
-        let last_parent = lineage.ancestors.last().map(|it| it.0);
-        let earlier = BTreeMap::from_iter(lineage.ancestors.clone());
-        let mut open =
-            |id| self.groups.fetch(id, &mut self.effects).map(|it| Whole::of(it, earlier.get(&id)));
+        let generation = lineage.generation();
+        let winner = lineage.latest.as_ref().map_or(shrink.origin, |it| it.child);
+        let mut ancestors = lineage.ancestors();
+        let last_parent = ancestors.last().map(|it| it.0);
+        let earlier = BTreeMap::from_iter(ancestors.clone());
+        // Each that this process has opened, with whether it has been whole since the last shrink.
+        let mut open = |id| {
+            let group = self.groups.fetch(id, &mut self.effects)?;
+            Some((id, earlier.get(&id).is_some_and(|&epoch| group.was_whole_since(epoch))))
+        };
         let held: BTreeMap<_, _> =
-            earlier.keys().chain([&winner]).filter_map(|&id| Some((id, open(id)?))).collect();
-        let regrown = held.iter().find(|(_, it)| it.is_regrown).map(|(&id, _)| id);
+            earlier.keys().chain([&winner]).filter_map(|&id| open(id)).collect();
+        let regrown = held.iter().find(|&(_, &is_regrown)| is_regrown).map(|(&id, _)| id);
 
         if regrown.is_none()
             && self.id_of(&shrunk_name(shrink.origin, generation), &shrink.ranks) == winner
         {
+            self.stand_down(shrink);
             let has_joined = self.join_child(shrink, generation, last_parent)?.is_some();
             return Ok(has_joined.then_some(Done::Shrunk { generation }));
         }
-        let is_current = |id| held.get(&id).is_some_and(|it| it.is_regrown || id == winner);
+        let is_current = |id| held.get(&id).is_some_and(|&is_regrown| is_regrown || id == winner);
         let parent = [Some(shrink.parent), regrown, Some(winner)]
             .into_iter()
             .flatten()
             .find(|&id| is_current(id));
-        let is_known = self.config.incarnation == 0 || held.values().any(|it| it.has_joined);
+        let is_known = self.is_known(shrink.origin);
         if parent.is_none() && is_known {
             return Err(Error::LeftOut);
         }
@@ -174,16 +196,55 @@ impl Engine {
         }
         if has_left
             && let Some(child) = self.join_child(shrink, generation + 1, parent)?
-            && let Some(parent) = parent.filter(|_| is_known && !shrink.has_claimed)
+            && let Some(parent) = parent.filter(|_| is_known)
         {
-            shrink.has_claimed = true;
-            let parent_epoch =
-                self.groups.fetch(parent, &mut self.effects).map_or(0, |it| it.epoch());
+            ancestors.truncate(ancestors.iter().take_while(|it| it.0 != parent).count());
+            ancestors.push((parent, 0));
+            for (id, since) in &mut ancestors {
+                *since = self.groups.fetch(*id, &mut self.effects).map_or(*since, |it| it.epoch());
+            }
             let (origin, generation) = (shrink.origin, generation + 1);
-            let claim = Claim { origin, generation, child, parent, parent_epoch };
-            self.effects.entries.push_back(LogEntry::Shrunk(claim));
+            let runs = Claim::runs_of(&shrink.ranks);
+            let claim = Claim { origin, generation, child, runs, ancestors };
+            let electorates = self.electorates(origin);
+            self.stand(shrink, claim, &electorates);
+        } else {
+            self.stand_down(shrink);
         }
         Ok(None)
+    }
+
+    /// Whether this process knows all that its rank has had a part in: it is the first, or has been through a join.
+    fn is_known(&mut self, origin: GroupId) -> bool {
+        let lineage = self.shrinks.lineages.entry(origin).or_default();
+        let winner = lineage.latest.as_ref().map_or(origin, |it| it.child);
+        let mut lineage = lineage.ancestors().into_iter().map(|it| it.0).chain([winner]);
+        self.config.incarnation == 0
+            || lineage.any(|id| {
+                self.groups.fetch(id, &mut self.effects).is_some_and(|it| it.has_joined())
+            })
+    }
+
+    /// The ranks of each communicator that some member may take for the job. One that has been whole again does not
+    /// stand alone before a call has committed in it, since a member may have missed that join.
+    fn electorates(&mut self, origin: GroupId) -> Vec<Vec<Rank>> {
+        let lineage = self.shrinks.lineages.entry(origin).or_default();
+        let sorted = |group: &Group| Vec::from_iter(BTreeSet::from_iter(group.ranks()));
+        let mut electorates = Vec::new();
+        for (id, since) in lineage.ancestors() {
+            let group = self.groups.fetch(id, &mut self.effects);
+            if let Some(group) = group.filter(|it| it.was_whole_since(since)) {
+                electorates.push(sorted(group));
+                if group.was_used_since(since) {
+                    return electorates;
+                }
+            }
+        }
+        electorates.extend(match &lineage.latest {
+            Some(winner) => Some(winner.ranks().collect()),
+            None => self.groups.fetch(origin, &mut self.effects).map(|it| sorted(it)),
+        });
+        electorates
     }
 
     /// Joins the shrunk communicator of this `generation`, and returns it once that has succeeded.
@@ -197,6 +258,7 @@ impl Engine {
         let id = self.id_of(&name, &shrink.ranks);
         if shrink.child != Some(id) {
             self.drop_child(shrink);
+            shrink.generation = generation;
             shrink.child = Some(self.open(self.effects.now, &name, &shrink.ranks)?);
             let position = parent
                 .and_then(|it| self.groups.fetch(it, &mut self.effects))
@@ -222,25 +284,11 @@ impl Engine {
     }
 
     fn drop_child(&mut self, shrink: &mut Shrink) {
-        shrink.has_claimed = false;
+        self.stand_down(shrink);
         let Some(id) = shrink.child.take() else { return };
         if let Some(child) = self.groups.get_mut(id).filter(|it| it.is_joining()) {
             child.leave(&mut self.effects);
         }
         self.groups.release(id);
-    }
-}
-
-/// How far this process has had a part in one communicator of a lineage.
-struct Whole {
-    has_joined: bool,
-    /// Whether it has been whole since the last shrink.
-    is_regrown: bool,
-}
-
-impl Whole {
-    fn of(group: &Group, since: Option<&u32>) -> Self {
-        let is_regrown = since.is_some_and(|&epoch| group.was_whole_since(epoch));
-        Self { has_joined: group.has_joined(), is_regrown }
     }
 }

@@ -78,6 +78,11 @@ impl Group {
         self.participant.was_whole_since(epoch)
     }
 
+    /// Whether every member is known to have heard of such a join.
+    pub fn was_used_since(&self, epoch: u32) -> bool {
+        self.participant.was_used_since(epoch)
+    }
+
     /// Takes this member out of the present epoch, for a shrink. It says whether that is done, and so whether its
     /// count and its fenced calls are final.
     pub fn leave(&mut self, effects: &mut Effects) -> bool {

@@ -234,6 +234,7 @@ impl Group {
                 }
             }
             MessageKind::Entry(_)
+            | MessageKind::Election
             | MessageKind::Ping(_)
             | MessageKind::Pong(_)
             | MessageKind::Stream(_) => {}

@@ -36,6 +36,7 @@ mod evidence;
 mod join;
 mod ledger;
 mod participant;
+pub(crate) mod paxos;
 mod tree;
 mod voter;
 

@@ -1,5 +1,6 @@
 //! Of competing shrinks only one wins, and the count of calls goes on.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use graywire_engine::{Done, Error, GroupId, Request, Ticket, shrunk_name};
@@ -130,8 +131,7 @@ fn a_replacement_finds_the_shrunk_job_and_cannot_start_one_of_its_own() {
 }
 
 #[test]
-#[should_panic(expected = "both won")]
-fn known_issue_one_shrink_wins_though_the_store_forgets_it_before_the_other_side_has_read_it() {
+fn one_shrink_wins_though_the_store_forgets_it_before_the_other_side_has_read_it() {
     let mut job = Job::new(4, 1);
     job.lagging.extend([2, 3].map(|rank| (rank, 100 * DEADLINE)));
     shrink(&mut job, WORLD, &[0, 1]).unwrap();
@@ -139,4 +139,154 @@ fn known_issue_one_shrink_wins_though_the_store_forgets_it_before_the_other_side
     job.wipe_store();
     job.lagging.clear();
     assert!(shrink(&mut job, WORLD, &[2, 3]).is_err(), "both won");
+}
+
+fn cut_apart(job: &mut Job, one: &[Rank], other: &[Rank]) {
+    job.cut.extend(one.iter().flat_map(|&a| other.iter().flat_map(move |&b| [(a, b), (b, a)])));
+}
+
+/// The second side reads the store only once it has lost the first's claim.
+#[test]
+fn only_one_side_goes_on_though_the_store_forgets() {
+    let sides: [(&[Rank], &[Rank]); 4] =
+        [(&[0, 1], &[2, 3]), (&[2, 3], &[0, 1]), (&[0], &[1, 2, 3]), (&[1, 2, 3], &[0])];
+    for (first, second) in sides {
+        let mut job = Job::new(4, 1);
+        cut_apart(&mut job, first, second);
+        second.iter().for_each(|&rank| job.set_paused(rank, true));
+        let first = shrink(&mut job, WORLD, first);
+        job.run_for(MOMENT);
+        job.wipe_store();
+        second.iter().for_each(|&rank| job.set_paused(rank, false));
+        let second = shrink(&mut job, WORLD, second);
+        assert!(first.is_ok() != second.is_ok(), "{first:?} and {second:?}");
+    }
+}
+
+#[test]
+fn most_of_a_job_shrinks_without_the_store_and_tells_the_rest_when_they_ask() {
+    let mut job = Job::new(5, 1);
+    job.store_is_down = true;
+    cut_apart(&mut job, &[0], &[1, 2, 3, 4]);
+    let first = shrink(&mut job, WORLD, &[1, 2, 3, 4]).unwrap();
+    let second = shrink(&mut job, first, &[2, 3, 4]).unwrap();
+    assert_sums(&mut job, second, &[2, 3, 4]);
+    assert_eq!(shrink(&mut job, first, &[1]), Err(Error::LeftOut));
+}
+
+#[test]
+fn a_few_go_on_once_the_rest_have_exited_or_agreed() {
+    let mut job = Job::new(5, 1);
+    [0, 2].into_iter().for_each(|rank| job.kill(rank));
+    job.set_paused(1, true);
+    assert_eq!(shrink(&mut job, WORLD, &[4]), Err(Error::TimedOut(DEADLINE)));
+    job.set_paused(1, false);
+    job.kill(3);
+    let group = shrink(&mut job, WORLD, &[4]).unwrap();
+    assert_sums(&mut job, group, &[4]);
+}
+
+/// Rank 1 has voted for the first shrink, which its replacement cannot know.
+#[test]
+fn a_replacement_makes_no_majority() {
+    let mut job = Job::new(3, 1);
+    job.set_paused(2, true);
+    let group = shrink(&mut job, WORLD, &[0, 1]).unwrap();
+    job.kill(1);
+    shrink(&mut job, group, &[0]).unwrap();
+    job.set_paused(0, true);
+    job.run_for(MOMENT);
+    let kept = job.wipe_store().into_iter().filter(|it| !it.key.contains("shrunk"));
+    job.write(kept);
+    job.set_paused(2, false);
+    job.start(1);
+    assert_eq!(shrink(&mut job, WORLD, &[1, 2]), Err(Error::TimedOut(DEADLINE)));
+}
+
+#[test]
+fn half_a_job_that_is_cut_off_from_the_store_may_have_been_replaced() {
+    let mut job = Job::new(2, 1);
+    job.lagging.insert(0, 2 * DEADLINE);
+    cut_apart(&mut job, &[0], &[1]);
+    assert_eq!(shrink(&mut job, WORLD, &[0]), Err(Error::TimedOut(DEADLINE)));
+}
+
+/// Overlapping shrinks are asked for at random, among cuts, pauses and a store that forgets or is away.
+#[test]
+fn no_generation_has_two_winners_at_once() {
+    let seeds = std::env::var("SEEDS").map_or(40, |it| it.parse().unwrap());
+    let mut winners = 0;
+    for seed in 0..seeds {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let size = rng.u32(2..=6);
+        let mut job = Job::new(size, 1);
+        let (mut asked, mut won) = (Vec::new(), BTreeMap::new());
+        let mut is_busy = BTreeSet::new();
+        let mut living = job.ranks();
+        for _ in 0..60 {
+            let some = Vec::from_iter(living.iter().copied().filter(|_| rng.bool()));
+            let rest = Vec::from_iter(living.iter().copied().filter(|it| !some.contains(it)));
+            match rng.u32(0..20) {
+                0..=1 => cut_apart(&mut job, &some, &rest),
+                2..=4 => job.cut.clear(),
+                5..=6 => drop(job.wipe_store()),
+                7 => job.store_is_down = rng.bool(),
+                8 => job.lagging = some.iter().map(|&it| (it, DEADLINE)).collect(),
+                9 if living.len() > 1 && rng.bool() => {
+                    job.kill(living.remove(rng.usize(..living.len())))
+                }
+                10 => living.iter().for_each(|&it| _ = job.submit(it, WORLD, Request::Join)),
+                _ => {
+                    for side in [some, rest] {
+                        if side.iter().all(|it| !is_busy.contains(it)) {
+                            is_busy.extend(side.clone());
+                            asked.extend(
+                                ask(&mut job, WORLD, &side)
+                                    .into_iter()
+                                    .map(|it| (it, side.clone())),
+                            );
+                        }
+                    }
+                }
+            }
+            job.run_for(Duration::from_micros(1 << rng.u32(6..22)));
+            let ended = Vec::from_iter(asked.extract_if(.., |it| job.has_ended(it.0)));
+            for (ticket, side) in ended {
+                is_busy.remove(&ticket.0);
+                if let Ok(Done::Shrunk { generation }) = job.wait(ticket).result {
+                    let last: Vec<Rank> = won.insert(generation, side.clone()).unwrap_or_default();
+                    let is_over = last.iter().all(|it| !living.contains(it));
+                    assert!(last == side || is_over, "seed {seed}: {last:?} and {side:?}");
+                }
+            }
+        }
+        winners += won.len() as u64;
+    }
+    assert!(winners > seeds / 2, "{winners}");
+}
+
+#[test]
+fn a_rank_that_reads_of_a_shrink_late_knows_that_the_job_has_been_whole_since() {
+    let mut job = Job::new(3, 1);
+    let first = shrink(&mut job, WORLD, &[0, 1]).unwrap();
+    job.run_for(MOMENT);
+    job.lagging.insert(2, MOMENT);
+    shrink(&mut job, first, &[0]).unwrap();
+    job.join(WORLD, &[0, 1, 2]);
+    job.run_for(2 * MOMENT);
+    shrink(&mut job, WORLD, &[2]).unwrap();
+}
+
+#[test]
+fn a_rank_that_was_left_out_does_not_go_on_once_the_winners_have_finished() {
+    let mut job = Job::new(3, 1);
+    job.lagging.insert(2, DEADLINE / 2);
+    job.set_paused(2, true);
+    shrink(&mut job, WORLD, &[0, 1]).unwrap();
+    job.close(1);
+    job.close(0);
+    let now = job.now;
+    job.set_paused(2, false);
+    job.engine(2).handle_exit(now, 0, 0, true);
+    assert_eq!(shrink(&mut job, WORLD, &[2]), Err(Error::LeftOut));
 }

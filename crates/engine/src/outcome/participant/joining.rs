@@ -130,6 +130,12 @@ impl Participant {
         self.joining.whole_in >= Some(epoch)
     }
 
+    /// Whether its latest join was in this `epoch` or a later one, and a collective is known to have committed since.
+    pub fn was_used_since(&self, epoch: u32) -> bool {
+        self.joining.latest.is_some_and(|start| start.epoch >= epoch)
+            && (self.joining.is_heard_by_all || self.voter.committed > 1)
+    }
+
     /// The epoch of the latest resync, or 0. Members that have joined together have the same.
     pub fn generation(&self) -> u32 {
         self.joining.latest.and_then(|start| start.resynced_in).unwrap_or(0)

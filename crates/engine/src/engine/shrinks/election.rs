@@ -1,0 +1,194 @@
+//! Chooses each generation's claim, by [Paxos](crate::outcome::paxos) among the ranks of the job as it is.
+//!
+//! Every such rank is an acceptor, whatever its caller is doing. The members of a shrink propose in turn, so that as a
+//! rule only the first does. The log carries only claims that have been chosen, so it may forget them.
+//! A majority does not wait for it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use graywire_multipath::Class;
+use graywire_wire::{Rank, Time};
+use serde::{Deserialize, Serialize};
+
+use super::Shrink;
+use crate::entry::{Claim, LogEntry, encode};
+use crate::message::{Message, MessageKind};
+use crate::outcome::paxos::{Acceptor, Proposer, Question, Support};
+use crate::{Engine, GroupId};
+
+/// How long a member gives each before it to propose, unless the deadline is short.
+const TURN: Duration = Duration::from_millis(100);
+
+/// A member's part in getting its shrink chosen.
+pub(super) struct Candidacy {
+    since: Time,
+    proposer: Option<Proposer<Claim>>,
+    /// Whether the log has been given a claim that had no majority.
+    is_logged: bool,
+    pub wake: Time,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Body {
+    origin: GroupId,
+    /// The latest that the sender knows to have been chosen. The step is about the next.
+    latest: Option<Claim>,
+    step: Step,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Step {
+    Ask(Question<Claim>),
+    Answer { state: Acceptor<Claim>, remembers: bool },
+    Learn,
+}
+
+impl Engine {
+    /// Takes the election of `claim` as far as it can go now. It needs a quorum of each of the `electorates`.
+    pub(super) fn stand(&mut self, shrink: &mut Shrink, claim: Claim, electorates: &[Vec<Rank>]) {
+        let (now, origin, me) = (self.effects.now, shrink.origin, self.config.rank);
+        let new = Candidacy { since: now, proposer: None, is_logged: false, wake: now };
+        let candidacy = shrink.candidacy.get_or_insert(new);
+        let lineage = self.shrinks.lineages.entry(origin).or_default();
+        let place = shrink.ranks.iter().position(|&it| it == me).unwrap_or(0) as u32;
+        let (since, turn) = (candidacy.since, TURN.min(shrink.deadline / 16));
+        // Rivals back off as time goes on, until one has long enough to finish.
+        let next_turn = |asked_at: Option<Time>| match asked_at.filter(|&it| it >= since) {
+            Some(at) => at + turn.max((at - since) / 2) * (place + 1),
+            None => since + turn * place,
+        };
+        let mut has_question = next_turn(lineage.asked_at) <= now;
+        if has_question {
+            let number = lineage.acceptor.next_number(me, self.config.incarnation);
+            (candidacy.proposer, lineage.asked_at) =
+                (Some(Proposer::new(number, claim)), Some(now));
+        }
+        candidacy.wake = next_turn(lineage.asked_at);
+        let Some(proposer) = &mut candidacy.proposer else { return };
+        loop {
+            if has_question {
+                self.drop_questions(origin);
+                let question = proposer.question();
+                for &to in BTreeSet::from_iter(electorates.iter().flatten()) {
+                    if to != me && !self.has_exited(to) {
+                        self.send_step(origin, to, Step::Ask(question.clone()));
+                    }
+                }
+                proposer.handle_answer(me, self.accept(origin, question), true);
+            }
+            let support = |it: &Vec<Rank>| proposer.support(it, |rank| self.has_exited(rank));
+            let support = electorates.iter().map(support).min().unwrap_or(Support::Short);
+            if support == Support::Short {
+                return;
+            }
+            let Some(chosen) = proposer.advance() else {
+                has_question = true;
+                continue;
+            };
+            if support == Support::Majority {
+                return self.announce(chosen);
+            }
+            // The others may have replaced these ranks, or gone on without them and finished. Only the log can say.
+            if !std::mem::replace(&mut candidacy.is_logged, true) {
+                self.effects.entries.push_back(LogEntry::Shrunk(chosen));
+            }
+            return;
+        }
+    }
+
+    /// Takes another rank's step in an election.
+    pub(in crate::engine) fn handle_election(&mut self, from: Rank, body: &[u8]) {
+        let Ok(Body { origin, latest, step }) = postcard::from_bytes(body) else { return };
+        let generation = latest.as_ref().map_or(0, |it| it.generation);
+        match latest {
+            Some(claim) if !claim.fits(self.config.layout().size()) => return,
+            Some(claim) => self.learn(claim),
+            None => {}
+        }
+        let lineage = self.shrinks.lineages.entry(origin).or_default();
+        if generation < lineage.generation() {
+            return self.send_step(origin, from, Step::Learn);
+        }
+        match step {
+            Step::Ask(question) => {
+                let (state, remembers) = (self.accept(origin, question), self.is_known(origin));
+                self.send_step(origin, from, Step::Answer { state, remembers });
+            }
+            Step::Answer { state, remembers } => {
+                lineage.acceptor.follow(&state);
+                let requests = self.shrinks.requests.iter_mut().filter(|it| it.origin == origin);
+                for proposer in requests.filter_map(|it| it.proposer_for(generation + 1)) {
+                    proposer.handle_answer(from, state.clone(), remembers);
+                }
+            }
+            Step::Learn => {}
+        }
+    }
+
+    pub(super) fn stand_down(&mut self, shrink: &mut Shrink) {
+        if shrink.candidacy.take().is_some() {
+            self.drop_questions(shrink.origin);
+        }
+    }
+
+    /// Stops sending to ranks that may never answer.
+    fn drop_questions(&mut self, origin: GroupId) {
+        self.links.cancel(stream_of(origin), 1, &mut self.effects);
+    }
+
+    fn accept(&mut self, origin: GroupId, question: Question<Claim>) -> Acceptor<Claim> {
+        let lineage = self.shrinks.lineages.entry(origin).or_default();
+        lineage.acceptor.handle(question);
+        lineage.asked_at = Some(self.effects.now);
+        lineage.acceptor.clone()
+    }
+
+    /// Tells the winners. The others read it in the log, or are told when they ask.
+    fn announce(&mut self, claim: Claim) {
+        let (origin, child, me) = (claim.origin, claim.child, self.config.rank);
+        let epoch = self.groups.get(child).map_or(0, |it| it.epoch());
+        self.learn(claim.clone());
+        for to in claim.ranks().filter(|&it| it != me) {
+            // As one of the winners' own messages, it is given up with their epoch.
+            let message = self.step(origin, to, Step::Learn);
+            self.effects.messages.push_back(Message { group: child, epoch, ..message });
+        }
+    }
+
+    /// Takes a chosen claim that the log may lack, and a replacement will need.
+    fn learn(&mut self, claim: Claim) {
+        if self.read_claim(claim.clone()) {
+            self.effects.entries.push_back(LogEntry::Shrunk(claim));
+        }
+    }
+
+    fn send_step(&mut self, origin: GroupId, to: Rank, step: Step) {
+        let message = self.step(origin, to, step);
+        self.effects.messages.push_back(message);
+    }
+
+    fn step(&self, origin: GroupId, to: Rank, step: Step) -> Message {
+        let latest = self.shrinks.lineages.get(&origin).and_then(|it| it.latest.clone());
+        Message {
+            from: self.config.rank,
+            to,
+            group: stream_of(origin),
+            epoch: 0,
+            kind: MessageKind::Election,
+            body: encode(&Body { origin, latest, step }).into(),
+            piece_class: Class::Bulk,
+        }
+    }
+}
+
+impl Shrink {
+    fn proposer_for(&mut self, generation: u32) -> Option<&mut Proposer<Claim>> {
+        self.candidacy.as_mut().filter(|_| self.generation == generation)?.proposer.as_mut()
+    }
+}
+
+/// No communicator has it, as theirs are odd or 0.
+fn stream_of(origin: GroupId) -> GroupId {
+    GroupId((origin.0 & !1) | 2)
+}

@@ -1,0 +1,132 @@
+//! Single-decree Paxos (Lamport, 1998), by which ranks choose one of several shrinks.
+//!
+//! An acceptor's memory is its process's, so a replacement's answer counts only once it has been through a join.
+//! Beside a majority, all the ranks that still run are a quorum too: whatever they do not know of has nobody left to
+//! go on with it.
+
+use std::collections::BTreeMap;
+
+use graywire_wire::Rank;
+use serde::{Deserialize, Serialize};
+
+/// A proposal's number. No two processes use the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Number {
+    round: u32,
+    rank: Rank,
+    incarnation: u32,
+}
+
+/// What a proposer asks of the acceptors.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Question<V> {
+    Prepare(Number),
+    Accept(Number, V),
+}
+
+/// An acceptor's whole state, which is also its answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Acceptor<V> {
+    promised: Number,
+    accepted: Option<(Number, V)>,
+}
+
+/// How much of an electorate has agreed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Support {
+    Short,
+    /// Exactly half with the lowest rank, or all that still run. Either is a quorum too.
+    Bare,
+    Majority,
+}
+
+pub(crate) struct Proposer<V> {
+    number: Number,
+    value: V,
+    /// The proposal whose value it has had to take for its own.
+    adopted: Option<Number>,
+    is_prepared: bool,
+    /// Those that have agreed in this phase, each with whether it remembers all that its rank has promised.
+    answers: BTreeMap<Rank, bool>,
+}
+
+impl<V> Default for Acceptor<V> {
+    fn default() -> Self {
+        Self { promised: Number::default(), accepted: None }
+    }
+}
+
+impl<V> Acceptor<V> {
+    pub fn handle(&mut self, question: Question<V>) {
+        match question {
+            Question::Prepare(number) => self.promised = self.promised.max(number),
+            Question::Accept(number, value) if number >= self.promised => {
+                (self.promised, self.accepted) = (number, Some((number, value)));
+            }
+            Question::Accept(..) => {}
+        }
+    }
+
+    /// Promises what another has, so that this process's next proposal is above it.
+    pub fn follow(&mut self, other: &Self) {
+        self.promised = self.promised.max(other.promised);
+    }
+
+    /// A number above all that it has seen.
+    pub fn next_number(&self, rank: Rank, incarnation: u32) -> Number {
+        Number { round: self.promised.round.saturating_add(1), rank, incarnation }
+    }
+}
+
+impl<V: Clone> Proposer<V> {
+    pub fn new(number: Number, value: V) -> Self {
+        Self { number, value, adopted: None, is_prepared: false, answers: BTreeMap::new() }
+    }
+
+    pub fn question(&self) -> Question<V> {
+        match self.is_prepared {
+            true => Question::Accept(self.number, self.value.clone()),
+            false => Question::Prepare(self.number),
+        }
+    }
+
+    pub fn handle_answer(&mut self, from: Rank, answer: Acceptor<V>, remembers: bool) {
+        let Acceptor { promised, accepted } = answer;
+        let has_agreed = match self.is_prepared {
+            true => accepted.as_ref().is_some_and(|it| it.0 == self.number),
+            false => promised == self.number,
+        };
+        if !has_agreed {
+            return;
+        }
+        self.answers.insert(from, remembers);
+        if let Some((number, value)) = accepted.filter(|it| Some(it.0) > self.adopted) {
+            (self.adopted, self.value) = (Some(number), value);
+        }
+    }
+
+    /// The support for the present phase among these ranks, which are in ascending order.
+    pub fn support(&self, electorate: &[Rank], has_exited: impl Fn(Rank) -> bool) -> Support {
+        let counts = |rank| self.answers.get(rank) == Some(&true);
+        let votes = electorate.iter().filter(|&rank| counts(rank)).count();
+        let is_unanimous =
+            electorate.iter().all(|&it| self.answers.contains_key(&it) || has_exited(it));
+        let is_tie = 2 * votes == electorate.len() && electorate.first().is_some_and(counts);
+        if 2 * votes > electorate.len() {
+            Support::Majority
+        } else if is_tie || is_unanimous {
+            Support::Bare
+        } else {
+            Support::Short
+        }
+    }
+
+    /// Takes a quorum's support. After the first phase it has a new question, and after the second its value is chosen.
+    pub fn advance(&mut self) -> Option<V> {
+        if !std::mem::replace(&mut self.is_prepared, true) {
+            self.answers.clear();
+            return None;
+        }
+        Some(self.value.clone())
+    }
+}
