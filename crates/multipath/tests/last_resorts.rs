@@ -8,6 +8,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use graywire_multipath::*;
 use graywire_topology::{Interfaces, Layout, NicMap};
+use graywire_wire::{Direction, LinkFault, Symptom, Verdict, VerdictSource};
 use support::Network;
 
 const AT_ONCE: Option<Duration> = Some(Duration::ZERO);
@@ -96,4 +97,36 @@ fn known_issue_ways_out_and_in_on_different_rails_are_no_path() {
     // Server 0's first NIC cannot send, and its second cannot receive.
     (0..5000).for_each(|_| network.tick_with(|from, to| from != 0 && to != 1, &mut rng));
     assert_eq!(network.ranks[0].undelivered_bytes(1), 0, "no way there and back");
+}
+
+/// Has a message wait in the queues of seven rails, whose checks take `CHECK_MS`, while the eighth is out and idle.
+fn wait_in_queues<const CHECK_MS: u64>() {
+    let mut network = network(2, 8, false);
+    let fault = Some(LinkFault {
+        symptom: Symptom::Lossy,
+        direction: Direction::Down,
+        loss_ppm: 5000,
+        delay_us: 0,
+        hold_ms: 1000,
+    });
+    let verdict = Verdict { link: 3, judge: VerdictSource::Host, version: 1, fault };
+    network.ranks.iter_mut().for_each(|rank| rank.handle_verdict(network.now, verdict));
+    network.round_trip = |nics, bytes| {
+        assert!(!nics.contains(&3) || bytes < 1200, "payload entered the link that is out");
+        let queued_ms = if bytes < 1200 { CHECK_MS } else { CHECK_MS + 400 };
+        Some(Duration::from_millis(if nics.contains(&3) { 0 } else { queued_ms }))
+    };
+    assert!(delivers(&mut network, 2000, |_| false));
+}
+
+#[test]
+fn a_link_that_is_out_gets_no_payload_while_the_others_are_only_queued() {
+    wait_in_queues::<140>();
+    wait_in_queues::<180>();
+}
+
+#[test]
+#[should_panic(expected = "payload entered")]
+fn known_issue_queues_of_over_200_ms_on_every_rail_pass_for_dead() {
+    wait_in_queues::<300>();
 }
