@@ -365,7 +365,7 @@ mod tests {
             ports: Some(40_000..=40_099),
             deadline: Duration::from_millis(1500),
             sum: SumMode::Ordered,
-            policy: Policy { watch_idle_links: true, ..Policy::default() },
+            policy: Policy { watch_idle_links: false, ..Policy::default() },
             ..Settings::new(3, 8)
         };
         let env = settings.to_env();

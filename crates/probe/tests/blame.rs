@@ -88,3 +88,15 @@ fn shallow_queues_that_count_bytes_take_no_link_out() {
         assert_eq!(job.verdicts, [], "{bytes} bytes, volleys under {volley}");
     }
 }
+
+#[test]
+#[should_panic(expected = "late")]
+fn known_issue_a_link_that_loses_nearly_everything_is_late() {
+    for seed in 0..4 {
+        let mut job = watched(4, seed);
+        job.run(100 * MS);
+        job.star.faults[0] = down(0.97);
+        job.run(200 * MS);
+        assert_eq!(job.blamed(), [0].into(), "late on seed {seed}");
+    }
+}

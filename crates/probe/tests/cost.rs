@@ -180,3 +180,14 @@ fn loss_of_large_frames_is_found_while_the_job_fills_the_link() {
     times.sort_unstable();
     assert!(times[18] < 200 && times[19] < 1000, "{times:?}");
 }
+
+/// About 1,200 frames a second, with the echoes, fit in 1% of a core.
+#[test]
+#[should_panic(expected = "frames in a second")]
+fn known_issue_an_idle_nic_that_keeps_the_200_ms_is_not_cheap() {
+    let mut job = Job::new(DIRECT, 4, 1);
+    job.star.hosts.iter_mut().for_each(|nic| nic.prober.never_rest());
+    job.run(1000 * MS);
+    let frames = job.star.hosts[0].probed_at.len();
+    assert!(frames <= 1200, "{frames} frames in a second");
+}

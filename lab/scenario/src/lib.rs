@@ -127,8 +127,7 @@ impl Scenario {
             striping: self.job.striping,
             transport: self.job.transport,
             detection: self.job.detection.into(),
-            // Direct mode's default. On a fabric, no detector ever rests.
-            watch_idle_links: false,
+            watch_idle_links: Policy::default().watch_idle_links,
             detour: self.job.detour,
             authenticate_data: self.job.authenticate_data,
         }
