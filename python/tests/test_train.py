@@ -282,6 +282,24 @@ def test_an_earlier_replacements_checkpoint_does_not_say_which_call_the_next_is_
     assert all("which call" in str(it) for it in job.results())
 
 
+@pytest.mark.parametrize("is_numbered", [False, True])
+def test_a_checkpoint_from_the_first_calls_last_step_does_not_put_a_replacement_ahead(is_numbered):
+    """Numbered, the replacement has other first weights only because it was not seeded."""
+
+    def script(rank, stumble):
+        torch.manual_seed(is_new := int(graywire.torch.communicator().is_replacement))
+        model = nn.Linear(8, 1)
+        optimizer, backward = torch.optim.SGD(model.parameters(), 0.1), fitting(rank, stumble, None)
+        for epoch in range(is_new and not is_numbered, 3):
+            start = 2 * epoch * is_numbered
+            options = {"start": start, "after_step": lambda step: stumble(step == 1)}
+            train(model, optimizer, backward, start + 2, **options)
+        return weights(model)
+
+    results = run(script, die, GRAYWIRE_JOIN_TIMEOUT="30")
+    assert results == run(script) if is_numbered else all("which call" in it for it in results)
+
+
 def test_a_replacement_may_start_from_a_later_checkpoint():
     def script(rank, stumble):
         start = 2 * graywire.torch.communicator().is_replacement

@@ -33,6 +33,8 @@ class Progress(NamedTuple):
     has_one_model: int
     #: A digest of the weights that the first call was given.
     origin: int
+    #: Whether it joined at the end of the last call, perhaps from a checkpoint that had put it in this one.
+    may_be_ahead: int
     #: Whether it has seen a failure, or has taken a state, since the ranks last compared theirs.
     has_failed: int
     has_taken: int
@@ -74,6 +76,8 @@ def decide(ranks: Sequence[Progress]) -> Decision:
 
 def _is_late(rank: int, own: Progress, job: Progress, origins: set[int]) -> bool:
     """Raises unless the rank is surely in the job's call of ``train``, or in one that it may skip."""
+    if own.may_be_ahead and not own.is_numbered:
+        raise _unplaced(rank)
     if own.standing != Standing.NEWCOMER:
         is_late = own.call < job.call and own.done >= own.steps
         is_level = own.call == job.call
@@ -82,11 +86,7 @@ def _is_late(rank: int, own: Progress, job: Progress, origins: set[int]) -> bool
     elif own.origin in origins:
         is_late, is_level = own.call < job.call, own.call == job.call
     else:
-        # It may have begun at a checkpoint, and so its count of calls says nothing.
-        raise GraywireError(
-            f"rank {rank} began with other weights than the job did, so it is unknown which call of "
-            "train() it is in; number the steps through all the calls, with start="
-        )
+        raise _unplaced(rank)
     if is_late and own.standing == Standing.NEWCOMER and not job.has_one_model:
         raise GraywireError(f"rank {rank} has missed a call of train() with another model")
     if not is_late and not (is_level and own.steps == job.steps):
@@ -95,3 +95,11 @@ def _is_late(rank: int, own: Progress, job: Progress, origins: set[int]) -> bool
             f"but the job is in one for {job.steps}, after {job.call}"
         )
     return is_late
+
+
+def _unplaced(rank: int) -> GraywireError:
+    """It may have begun at a checkpoint, and so its count of calls says nothing."""
+    return GraywireError(
+        f"rank {rank} began with other weights than the job did, so it is unknown which call of "
+        "train() it is in; number the steps through all the calls, with start="
+    )

@@ -25,7 +25,7 @@ class _History:
 
     def __init__(self, model: Module) -> None:
         self.model = weakref.ref(model)
-        self.has_trained = False
+        self.has_trained = self.may_be_ahead = False
         self.calls, self.steps = 0, -1
         self.is_numbered = self.has_one_model = True
         self.origin = digest(list(model.parameters()))
@@ -56,7 +56,7 @@ class Replica:
         first = Standing.NEWCOMER if self._world.is_replacement else Standing.INITIAL
         self._standing = Standing.WHOLE if history.has_trained else first
         self._first_also = [digest(holder.state_dict()) for holder in also]
-        self._has_failed = self._has_taken = self._has_wrapped = False
+        self._has_failed = self._has_taken = self._has_wrapped = self._may_be_ahead = False
         #: For each holder, whether its state differs from that which it was last given to load.
         self._inexact = [False] * len(self._holders)
         self._snapshot = Snapshot(self._holders)
@@ -121,6 +121,7 @@ class Replica:
         history = self._history
         history.calls += 1
         history.steps, history.is_numbered = self._steps, self._is_numbered
+        history.may_be_ahead = self._may_be_ahead
 
     def _progress(self) -> Progress:
         history = self._history
@@ -132,6 +133,7 @@ class Replica:
             is_numbered=self._is_numbered,
             has_one_model=history.has_one_model,
             origin=history.origin,
+            may_be_ahead=history.may_be_ahead,
             has_failed=self._has_failed,
             has_taken=self._has_taken,
         )
@@ -140,6 +142,9 @@ class Replica:
         history = self._history
         self.done, self._is_numbered, self._has_taken = job.done, bool(job.is_numbered), True
         history.calls, history.has_one_model = job.call, bool(job.has_one_model)
+        if self.is_newcomer and history.origin != job.origin:
+            # One call does not show whether `steps` will tell it from the next.
+            self._may_be_ahead = job.call == 0 and job.done + 1 >= job.steps
         # Its own may be a checkpoint's, from which the next replacement would count its calls wrongly.
         history.origin = job.origin
         if job.standing == Standing.WHOLE:
