@@ -846,3 +846,6 @@ All 19 targets then ran for 20 s each, and found nothing.
 
 **`test_keys.py` in place of the cases that showed S1 and S2.** As strict for what those did, in the new format: no key is in any record, and no
 stranger is followed. They did not relay records between two stores, nor start under Slurm on one node. Both got through, and now have tests.
+
+**Calls that do not fit, and ordered rings.** In `splits_that_do_not_fit_never_commit`, rank 0 gave an input of one element with splits of zero, which is now refused at the call. As strict: the splits still disagree between the ranks, both
+calls must still fail, and `test_a_call_whose_count_comes_to_zero_must_fit_its_tensors` covers the refusal. The digest of plans in `rounding.rs` changed with the plans of ordered rings, and is compared as before. No test of the PyTorch backend lost a line.

@@ -28,8 +28,11 @@ class Job:
 
     def __init__(self) -> None:
         key = os.urandom(16).hex()
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            address = f"127.0.0.1:{probe.getsockname()[1]}"
+        # It stays bound, so that the kernel gives its port to nobody else before the store listens there.
+        self._port = socket.socket()
+        self._port.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self._port.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{self._port.getsockname()[1]}"
         self._ranks: dict[int, tuple[Any, Connection]] = {}
         self.variables = {
             "GRAYWIRE_KEY": key,
@@ -78,6 +81,7 @@ class Job:
             process.join()
         self._store.kill()
         self._store.wait()
+        self._port.close()
 
     def _rank(self, main: Callable[[], Any], rank: int, pipe: Connection) -> None:
         place = {
