@@ -32,7 +32,7 @@ use crate::{
     Carrier, CarrierEvent, Class, Control, MultipathConfig, Packet, RouterCounters, Striping,
 };
 use relayed::Relayed;
-use search::Search;
+use search::{Search, SearchId};
 
 /// The stream that a forwarder counts other ranks' messages under, and its receipts for them.
 const FORWARDED: u64 = u64::MAX - 1;
@@ -109,7 +109,7 @@ pub(crate) struct Router<C> {
     granularity: Duration,
     stuck_after: Duration,
     striping: Striping,
-    searches: BTreeMap<Rank, Search>,
+    searches: BTreeMap<SearchId, Search>,
     /// When to look for overdue messages, if any are on their way.
     review_at: Time,
     first_sequence: u64,
@@ -296,7 +296,7 @@ impl<C: Carrier> Router<C> {
     pub fn forget(&mut self, now: Time, rank: Rank, health: &Health) {
         self.drop_transfers(|transfer| transfer.client == rank);
         self.cancel(|_, message| message.id.to == rank);
-        self.searches.remove(&rank);
+        self.searches.retain(|&(to, _), _| to != rank);
         self.resend_relayed(now, rank, health);
     }
 
@@ -364,7 +364,7 @@ impl<C: Carrier> Router<C> {
         {
             return self.add_copy(now, id, path);
         }
-        if matches!(class, Class::Balanced(_)) && !self.searches.contains_key(&id.to) {
+        if matches!(class, Class::Balanced(_)) && self.search_for(message).is_none() {
             let mut paths = self.scheduler.paths.keeping_an_end(id.to, health);
             paths.retain(|&path| !self.scheduler.is_stalled(path));
             if let Some(path) = self.scheduler.divert(paths, id.to, message.body.len()) {
@@ -593,7 +593,9 @@ impl<C: Carrier> Router<C> {
             let backoff = self.granularity * ((1 << entry.copies.len().clamp(1, 12)) - 2);
             entry.may_be_sent_again(now)
                 && !entry.copies.is_empty()
-                && !self.searches.get(&to).is_some_and(|it| it.is_outage(now))
+                && !self
+                    .search_for(&entry.message)
+                    .is_some_and(|it| self.searches[&it].is_outage(now))
                 && entry.copies.last().is_none_or(|&(_, sent_at)| now - sent_at >= backoff)
                 && entry
                     .copies
