@@ -8,7 +8,7 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use nix::sys::signal::{SigHandler, Signal, signal};
+use nix::sys::signal::{SigHandler, SigSet, Signal, signal};
 use nix::sys::socket::{getsockopt, sockopt};
 use nix::unistd::{getpid, getppid};
 
@@ -51,6 +51,7 @@ pub fn die_of(cause: Signal) -> ! {
     let _ = nix::sys::prctl::set_dumpable(false);
     // SAFETY: the default action runs no code of ours.
     let _ = unsafe { signal(cause, SigHandler::SigDfl) };
+    let _ = SigSet::from(cause).thread_unblock();
     let _ = nix::sys::signal::raise(cause);
     std::process::exit(128 + cause as i32)
 }

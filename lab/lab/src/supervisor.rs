@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
 
 use nix::errno::Errno;
-use nix::sys::signal::{Signal, kill};
+use nix::sys::signal::{SigSet, Signal, kill};
 use nix::sys::wait::{WaitStatus, wait};
 use nix::unistd::{Pid, getpid};
 
@@ -22,6 +22,12 @@ pub fn serve(program: &Program) -> io::Result<()> {
     os::die_with_parent(&mut command);
     os::give_way_to_switches(&mut command);
     let leader = Pid::from_raw(crate::process::spawn(&mut command)?.id() as i32);
+    // These may be meant for every process of the launcher's name, and must not end this one first.
+    let passed_on = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT, Signal::SIGHUP]);
+    passed_on.thread_block()?;
+    std::thread::spawn(move || {
+        std::iter::from_fn(|| passed_on.wait().ok()).for_each(signal_descendants)
+    });
     std::thread::spawn(|| {
         let numbers = io::stdin().lock().bytes().map_while(Result::ok);
         let signals = numbers.filter_map(|number| Signal::try_from(i32::from(number)).ok());

@@ -6,6 +6,8 @@ use std::process::{Command, Stdio};
 
 use common::{Bench, Process, eventually};
 use graywire::{Communicator, Error, Op};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 
 #[test]
 fn each_rank_has_torchruns_variables_and_a_failure_is_the_launchers() {
@@ -106,6 +108,20 @@ fn events_and_the_launchers_death_reach_descendants_that_left_their_group() {
     assert!(bench.output("fault rank2 kill").status.success());
     eventually("another's are dead", || sleepers().count() == 10);
     drop(launcher);
+    eventually("all are dead", || bench.processes().is_empty());
+}
+
+/// As `killall graywire` does.
+#[test]
+fn a_signal_to_all_of_the_launchers_processes_leaves_no_descendant() {
+    let bench = Bench::new(&[]);
+    let script = "(setsid sleep 1000 &); sleep 1000";
+    let _launcher = bench.start(bench.command("launch s.toml -- sh -c").arg(script), "log");
+    let sleepers = || bench.processes().into_iter().filter(|it| it.name == "sleep");
+    eventually("all have children", || sleepers().count() == 12);
+    for process in bench.processes().into_iter().filter(|it| it.name == "graywire") {
+        let _ = kill(Pid::from_raw(process.id as i32), Signal::SIGTERM);
+    }
     eventually("all are dead", || bench.processes().is_empty());
 }
 
