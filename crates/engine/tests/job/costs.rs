@@ -24,13 +24,20 @@ fn assert_turns_do_not_grow(shape: (u32, u32), elements: usize, work: impl Fn(&m
     assert!(large < small * 3 / 2, "the busiest turn grew from {small} to {large}");
 }
 
-/// It takes under a second. If ending each call looked at all the others, it would take minutes.
+/// The processor time that this thread has used, which a busy machine does not add to.
+fn time_used() -> Duration {
+    let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+    let user_and_system = stat.rsplit_once(") ").unwrap().1.split(' ').skip(11).take(2);
+    user_and_system.map(|ticks| Duration::from_millis(10 * ticks.parse::<u64>().unwrap())).sum()
+}
+
+/// It takes about a second. If ending each call looked at all the others, it would take minutes.
 #[test]
 fn ending_many_open_calls_takes_time_in_proportion() {
-    let (mut job, began) = (Job::new(2, 1), std::time::Instant::now());
+    let (mut job, began) = (Job::new(2, 1), time_used());
     let tickets = Vec::from_iter((0..250_000).map(|_| job.all_reduce(0, 1)));
     assert!(tickets.into_iter().all(|ticket| job.wait(ticket).result.is_err()));
-    assert!(began.elapsed() < Duration::from_secs(60));
+    assert!(time_used() - began < Duration::from_secs(60));
 }
 
 #[test]
