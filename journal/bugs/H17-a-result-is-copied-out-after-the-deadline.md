@@ -6,7 +6,7 @@
 
 **Cause.** A call could commit until the end of its margin, and the copy had no time kept for it.
 
-**Fix.** The driver gives the engine a deadline that is earlier by the time to copy this result and those of the calls ahead of it: at 2 GB/s, or 0.5
+**Fix.** The driver gives the engine a deadline that is earlier by the time to copy this result and those of the calls ahead of it (X1303): at 2 GB/s, or 0.5
 if `mincore` finds the output's pages missing, and by half the deadline at most. A receive gets the same. A commit cannot be undone, so a rank that is
 paused or starved in mid-copy still finishes it.
 

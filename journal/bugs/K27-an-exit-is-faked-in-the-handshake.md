@@ -13,7 +13,7 @@ the connection up if any segment has come out of order, and the listener also if
 forged close from a real one, since the process that would vouch for it has gone.
 
 **Test.** `crates/graywire/src/watch/liveness_connection/tests.rs`, `a_dialler_that_gives_up_in_the_handshake_has_not_exited` and
-`what_came_before_the_signing_confirms_nothing`. The segment out of order has no test.
+`what_came_before_the_signing_confirms_nothing`, and for a segment out of order `a_close_that_was_forged_ahead_of_the_stream_is_no_exit`.
 `crates/graywire/tests/forgery.rs`, `known_issue_a_forged_reset_is_an_exit_where_kernels_cannot_sign`, shows what is left.
 
 **Cost.** Protocol: one more byte in the handshake.

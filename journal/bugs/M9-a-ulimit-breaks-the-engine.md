@@ -6,11 +6,10 @@
 
 **Cause.** The heap was sized by those limits even where it is no file, and running out of it was a panic.
 
-**Fix.** A lone rank ignores the limit on files. A full heap reuses any larger free block, and then gives private memory. Only a message for a
-neighbour has to lie in the file: it waits for room, and the rank logs `heap-full` and names the limits. A call that never gets the room fails by its
-deadline on every rank, and the job can recover.
+**Fix.** A lone rank ignores the limit on files. A full heap reuses any larger free block, and then gives private memory. A message for a
+neighbour that finds no room in the file is copied through the ring, and the rank logs `heap-full` and names the limits. At first it waited for room, which was X1302.
 
 **Test.** `crates/graywire/tests/limits.rs`, `a_limit_on_files_is_nothing_to_a_lone_rank` and
-`a_call_that_shared_memory_cannot_hold_fails_and_the_job_goes_on`.
+`a_call_that_shared_memory_cannot_hold_succeeds`.
 
 **Cost.** None.

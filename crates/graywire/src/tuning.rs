@@ -16,8 +16,6 @@ pub const LINGER: Duration = Duration::from_secs(1);
 pub const PATIENCE: Duration = Duration::from_secs(2);
 /// How soon to try again when the kernel has no room for frames.
 pub const SEND_RETRY: Duration = Duration::from_micros(50);
-/// How soon to try again when the heap has no room for a neighbour's message.
-pub const ROOM_RETRY: Duration = Duration::from_millis(1);
 /// Frames that the kernel has refused for this long are dropped, so that their timers run if the NIC has hung.
 pub const SEND_PATIENCE: Duration = Duration::from_millis(10);
 /// Memory that goes unused for one to two of these is given back. It is longer than a training

@@ -4,8 +4,8 @@ mod job;
 
 use std::time::Duration;
 
-use graywire::Error;
-use job::{Job, is_rank, step};
+use graywire::{Communicator, SharedVec};
+use job::{Job, input, is_rank, step};
 use nix::sys::mman::{MlockAllFlags, mlockall};
 use nix::sys::resource::{Resource, setrlimit};
 
@@ -22,13 +22,40 @@ fn a_limit_on_files_is_nothing_to_a_lone_rank() {
 }
 
 #[test]
-fn a_call_that_shared_memory_cannot_hold_fails_and_the_job_goes_on() {
+fn a_call_that_shared_memory_cannot_hold_succeeds() {
+    limit_files(4 << 20);
+    Job::of(&[2]).run(|world| (0..2).for_each(|number| step(&world, number, 4 << 20).unwrap()));
+}
+
+/// Leaves the rank's heap with no room for any block.
+fn fill_heap(world: &Communicator) -> Vec<SharedVec<u8>> {
+    let sizes = (7..20).rev().flat_map(|bits| [1 << bits; 32]);
+    sizes.map(|bytes| world.allocate(bytes)).collect()
+}
+
+#[test]
+fn a_full_heap_stops_no_call_or_message() {
+    limit_files(4 << 20);
+    Job::of(&[2, 2]).run(|world| {
+        let _hoard = fill_heap(&world);
+        for (number, elements) in (0..).zip([1, 17, 18, 19, 1000, 1 << 20]) {
+            step(&world, number, elements).unwrap();
+            let (other, mut heard) = (world.rank() ^ 1, vec![0.0; elements]);
+            world.send(&input(world.rank(), number, elements), other, 0).unwrap();
+            world.receive(&mut heard, Some(other), 0).unwrap();
+            assert!(heard == input(other, number, elements));
+        }
+        world.barrier().unwrap();
+        world.resync().unwrap();
+    });
+}
+
+#[test]
+fn a_full_heap_keeps_no_replacement_out() {
     limit_files(4 << 20);
     Job::of(&[2]).run(|world| {
-        let error = step(&world.with_deadline(Duration::from_secs(3)), 0, 4 << 20).unwrap_err();
-        assert!(matches!(error, Error::Failed { .. } | Error::Fenced { .. }), "{error:?}");
-        world.resync().unwrap();
-        step(&world, 1, 10_000).unwrap();
+        let _hoard = fill_heap(&world);
+        job::die_in_turn(&world, 1000, || ());
     });
 }
 

@@ -6,12 +6,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use graywire_engine::{Buffers, Done, Error, Request, Ticket, settling_margin};
+use graywire_engine::{Buffers, Done, Error, GroupId, Request, Ticket, settling_margin};
 use graywire_plan::Collective;
 use graywire_wire::Time;
 use rustc_hash::FxHashMap;
 
-use super::starvation::Starvation;
+use super::starvation::{Starvation, time_waited};
 use crate::shm::mapping::is_resident;
 
 /// A smaller result is copied in less than a turn.
@@ -24,8 +24,8 @@ const FRESH_RATE: f64 = 5e8;
 pub struct Deadlines {
     open: FxHashMap<Ticket, OpenRequest>,
     margins: BTreeSet<(Time, Ticket)>,
-    /// How long it would take to copy out all the open collectives. They may commit together.
-    copy_time: Duration,
+    /// How long it would take to copy out each communicator's open collectives, if they are large. They may commit together.
+    copy_times: FxHashMap<GroupId, Duration>,
     starvation: Starvation,
 }
 
@@ -33,6 +33,7 @@ pub struct OpenRequest {
     /// The deadline that the engine is to keep.
     pub deadline: Duration,
     given: Duration,
+    group: GroupId,
     called_at: Time,
     copy_time: Duration,
     /// For a collective, the time to copy out its result and those ahead of it.
@@ -60,19 +61,20 @@ fn less(deadline: Duration, reserve: Duration) -> Duration {
 impl Deadlines {
     pub fn allow_for(
         &self,
+        group: GroupId,
         request: &mut Request,
         called_at: Time,
         given: Duration,
     ) -> OpenRequest {
         let (copy_time, copy_reserve) = Default::default();
-        let mut open = OpenRequest { deadline: given, given, called_at, copy_time, copy_reserve };
+        let mut open =
+            OpenRequest { deadline: given, given, group, called_at, copy_time, copy_reserve };
         match request {
             Request::Collective(call, buffers) => {
                 if call.collective != Collective::AllReduce || buffers.as_shared().is_none() {
                     open.copy_time = time_to_fill(&mut **buffers);
                 }
-                let ahead = if buffers.lengths()[1] == 0 { Duration::ZERO } else { self.copy_time };
-                open.copy_reserve = Some(ahead + open.copy_time);
+                open.copy_reserve = Some(self.copy_reserve(group, open.copy_time));
                 open.deadline = open.deadline_if(self.starvation.worst(called_at)).unwrap_or(given);
             }
             Request::Receive { buffers, .. } => {
@@ -83,9 +85,18 @@ impl Deadlines {
         open
     }
 
+    /// A communicator's results are copied in order, and communicators take turns.
+    fn copy_reserve(&self, group: GroupId, own: Duration) -> Duration {
+        let queue = own + self.copy_times.get(&group).copied().unwrap_or_default();
+        let others = self.copy_times.iter().filter(|&(&other, _)| other != group);
+        queue + others.map(|(_, &time)| time.min(queue)).sum()
+    }
+
     pub fn add(&mut self, ticket: Ticket, request: OpenRequest) {
         self.margins.insert((request.margin_at(), ticket));
-        self.copy_time += request.copy_time;
+        if !request.copy_time.is_zero() {
+            *self.copy_times.entry(request.group).or_default() += request.copy_time;
+        }
         self.open.insert(ticket, request);
     }
 
@@ -93,7 +104,10 @@ impl Deadlines {
     pub fn remove(&mut self, ticket: Ticket, result: &mut Result<Done, Error>) {
         let Some(request) = self.open.remove(&ticket) else { return };
         self.margins.remove(&(request.margin_at(), ticket));
-        self.copy_time -= request.copy_time;
+        if let Some(time) = self.copy_times.get_mut(&request.group) {
+            *time -= request.copy_time;
+            self.copy_times.retain(|_, time| !time.is_zero());
+        }
         if *result == Err(Error::TimedOut(request.deadline)) {
             *result = Err(Error::TimedOut(request.given));
         }
@@ -105,7 +119,8 @@ impl Deadlines {
             self.starvation.handle_idleness();
             return false;
         }
-        self.starvation.handle_turn(now) && self.bring_forward(now, self.starvation.worst(now))
+        self.starvation.handle_turn(now, time_waited)
+            && self.bring_forward(now, self.starvation.worst(now))
     }
 
     /// The deadline that the engine is to keep.
@@ -157,6 +172,10 @@ mod tests {
 
     /// Returns the engine's deadline, in milliseconds.
     fn add(deadlines: &mut Deadlines, ticket: u64, output: Vec<u8>) -> u128 {
+        add_to(GroupId::WORLD, deadlines, ticket, output)
+    }
+
+    fn add_to(group: GroupId, deadlines: &mut Deadlines, ticket: u64, output: Vec<u8>) -> u128 {
         let (collective, elements) = (Collective::Broadcast(0), output.len());
         let call = Call {
             collective,
@@ -167,6 +186,7 @@ mod tests {
             step: None,
         };
         let open = deadlines.allow_for(
+            group,
             &mut Request::Collective(call, Box::new(output)),
             Time::ZERO,
             GIVEN,
@@ -186,6 +206,25 @@ mod tests {
         let mut result = Err(Error::TimedOut(GIVEN / 2));
         deadlines.remove(Ticket(3), &mut result);
         assert_eq!(result, Err(Error::TimedOut(GIVEN)));
+    }
+
+    #[test]
+    fn a_call_waits_only_for_the_copies_of_its_own_communicator() {
+        let deadlines = &mut Deadlines::default();
+        assert_eq!(add(deadlines, 0, vec![0; 500_000_000]), 5025);
+        assert_eq!(add_to(GroupId(1), deadlines, 1, vec![1]), 6000);
+        assert_eq!(add_to(GroupId(1), deadlines, 2, vec![0; 100_000_000]), 5625);
+        // A barrier has no result, but returns after those ahead of it.
+        assert_eq!(add(deadlines, 3, Vec::new()), 4825);
+    }
+
+    #[test]
+    #[should_panic(expected = "it may return late")]
+    fn known_issue_a_long_wait_for_a_core_is_not_wholly_allowed_for() {
+        let (deadlines, wait) = (&mut Deadlines::default(), GIVEN * 2 / 3);
+        add(deadlines, 0, vec![1]);
+        deadlines.bring_forward(Time::ZERO, wait);
+        assert!(deadlines.of(Ticket(0)).unwrap() + wait <= GIVEN, "it may return late");
     }
 
     #[test]

@@ -120,7 +120,8 @@ impl Log {
     pub fn follow_heap(&mut self, now: Time, is_full: bool, bytes: usize) {
         if is_full && now >= self.heap_warning_at {
             self.heap_warning_at = now + SWEEP_INTERVAL;
-            let cause = "calls wait for room in shared memory, and may fail; raise `ulimit -f` and `ulimit -v`";
+            let cause =
+                "shared memory is full, so calls are slow; raise `ulimit -f` and `ulimit -v`";
             self.say(
                 Level::WARN,
                 "heap-full",

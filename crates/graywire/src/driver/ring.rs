@@ -15,13 +15,19 @@ use crate::join::Process;
 pub struct Ring {
     own: Rank,
     layout: Arc<Layout>,
-    /// For each list of members, whom this rank watches for it.
-    successors: BTreeMap<Arc<[Rank]>, Option<Rank>>,
+    successors: BTreeMap<Arc<[Rank]>, Successor>,
     watched: BTreeSet<Rank>,
     /// Each rank's latest process that is known, and where it listens.
     contacts: BTreeMap<Rank, (Process, Vec<SocketAddr>)>,
     /// The ranks that are newly watched, or have a new process.
     due: Vec<Rank>,
+}
+
+/// Whom this rank watches for one list of members.
+struct Successor {
+    /// Who that is while all of them run.
+    proper: Option<Rank>,
+    present: Option<Rank>,
 }
 
 pub enum RingOutput {
@@ -52,26 +58,22 @@ impl Ring {
         if self.successors.contains_key(members) {
             return None;
         }
-        let next = successor(
-            self.own,
-            &self.layout,
-            members.iter().copied().filter(|&it| !has_exited(it)),
-        );
-        self.successors.insert(members.clone(), next);
-        self.due.extend(next.filter(|&rank| self.watched.insert(rank)));
-        next
+        let proper = successor(self.own, &self.layout, members.iter().copied());
+        self.successors.insert(members.clone(), Successor { proper, present: None });
+        self.repair(has_exited);
+        self.successors[members].present
     }
 
-    /// Finds other successors for those that have exited.
+    /// Finds other successors for those that have exited, and goes back to the proper ones once those are replaced.
     pub fn repair(&mut self, has_exited: impl Fn(Rank) -> bool) {
-        for (members, next) in self.successors.iter_mut().filter(|it| it.1.is_none_or(&has_exited))
-        {
-            *next = successor(
-                self.own,
-                &self.layout,
-                members.iter().copied().filter(|&it| !has_exited(it)),
-            );
-            self.due.extend(next.filter(|&rank| self.watched.insert(rank)));
+        for (members, Successor { proper, present }) in &mut self.successors {
+            let running = members.iter().copied().filter(|&it| !has_exited(it));
+            if !proper.is_some_and(&has_exited) {
+                *present = *proper;
+            } else if present.is_none_or(&has_exited) {
+                *present = successor(self.own, &self.layout, running);
+            }
+            self.due.extend(present.filter(|&rank| self.watched.insert(rank)));
         }
     }
 
@@ -92,4 +94,19 @@ pub fn successor(own: Rank, layout: &Layout, ranks: impl Iterator<Item = Rank>) 
         let places = layout.members_of(other).len();
         (other.wrapping_sub(server), layout.place_of(rank).wrapping_sub(place % places))
     })
+}
+
+#[test]
+fn a_rank_that_began_while_its_successor_was_away_watches_the_replacement() {
+    let mut ring = Ring::new(0, Arc::new(Layout::uniform(4, 1, 4)));
+    let dialled = |ring: &mut Ring| match ring.poll() {
+        Some(RingOutput::Dial(process, _)) => Some(process.rank),
+        _ => None,
+    };
+    (0..4).for_each(|rank| ring.meet(Process { rank, incarnation: 0 }, Vec::new()));
+    ring.add(&(0..4).collect(), |rank| rank == 1);
+    assert_eq!(dialled(&mut ring), Some(2));
+    ring.meet(Process { rank: 1, incarnation: 1 }, Vec::new());
+    ring.repair(|_| false);
+    assert_eq!([dialled(&mut ring), dialled(&mut ring)], [Some(1), None]);
 }

@@ -3,6 +3,7 @@
 //! The clock could not tell that from a pause, which says nothing of how promptly the rank will run next.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use graywire_wire::Time;
@@ -23,18 +24,24 @@ pub struct Starvation {
     busy: Option<(Time, Time)>,
     /// The longest time between two turns since then. No single wait was longer.
     longest_gap: Duration,
-    worst: Duration,
-    worst_at: Time,
+    /// When each wait was found that is longer than any since: a monotonic queue, as for a sliding maximum.
+    waits: VecDeque<(Time, Duration)>,
+    /// The wait that the open requests' deadlines all allow for.
+    allowed: Duration,
 }
 
 impl Starvation {
     /// The longest recent wait.
     pub fn worst(&self, now: Time) -> Duration {
-        if now - self.worst_at < MEMORY { self.worst } else { Duration::ZERO }
+        self.waits.iter().find(|it| now - it.0 < MEMORY).map_or(Duration::ZERO, |it| it.1)
     }
 
     /// Follows a turn in which requests are open, and says whether it has found a wait that is clearly the worst.
-    pub fn handle_turn(&mut self, now: Time) -> bool {
+    pub fn handle_turn(
+        &mut self,
+        now: Time,
+        time_waited: impl FnOnce() -> Option<Duration>,
+    ) -> bool {
         let (since, last) = self.busy.unwrap_or((now, now));
         (self.busy, self.longest_gap) = (Some((since, now)), self.longest_gap.max(now - last));
         let (read_at, before) = BASELINE.get();
@@ -48,9 +55,12 @@ impl Starvation {
             return false;
         };
         let wait = after.saturating_sub(before).min(self.longest_gap);
-        let is_worst = wait > self.worst(now) * 5 / 4;
+        self.allowed = self.allowed.min(self.worst(now));
+        self.waits.retain(|&(at, other)| now - at < MEMORY && other > wait);
+        self.waits.push_back((now, wait));
+        let is_worst = wait > self.allowed * 5 / 4;
         if is_worst {
-            (self.worst, self.worst_at) = (wait, now);
+            self.allowed = wait;
         }
         is_worst
     }
@@ -61,8 +71,48 @@ impl Starvation {
     }
 }
 
+/// For a caller that is about to drive. What its thread has waited for since its last turn, it waited for in the
+/// caller's own code, and the count would add that up into one long wait.
+pub fn forget_own_waits(now: Time) {
+    let (read_at, _) = BASELINE.get();
+    if now - read_at >= SAMPLE_INTERVAL {
+        BASELINE.set((read_at, None));
+    }
+}
+
 /// For how long this thread has been ready and not running, in all.
-fn time_waited() -> Option<Duration> {
+pub fn time_waited() -> Option<Duration> {
     let text = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
     text.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(millis: u64) -> Time {
+        Time::ZERO + Duration::from_millis(millis)
+    }
+
+    /// Takes a turn, with the thread's count at `waited`, and returns the worst wait. All are in milliseconds.
+    fn turn(starvation: &mut Starvation, now: u64, waited: u64) -> u128 {
+        starvation.handle_turn(at(now), || Some(Duration::from_millis(waited)));
+        starvation.worst(at(now)).as_millis()
+    }
+
+    #[test]
+    fn a_wait_that_keeps_coming_is_not_forgotten() {
+        let starvation = &mut Starvation::default();
+        let turns = [(1000, 0), (2000, 500), (16_000, 1000), (18_000, 1000), (32_000, 1000)];
+        assert_eq!(turns.map(|(now, waited)| turn(starvation, now, waited)), [0, 500, 500, 500, 0]);
+    }
+
+    #[test]
+    fn a_callers_waits_in_its_own_code_are_not_the_drivers() {
+        let starvation = &mut Starvation::default();
+        turn(starvation, 1000, 0);
+        forget_own_waits(at(5000));
+        assert_eq!(turn(starvation, 5000, 2000), 0);
+        assert_eq!(turn(starvation, 5500, 2400), 400);
+    }
 }

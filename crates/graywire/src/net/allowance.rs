@@ -18,3 +18,13 @@ impl ReadAllowance {
         (now - began) * self.shares < whole
     }
 }
+
+#[test]
+fn sockets_share_the_time_and_have_little_in_a_margin() {
+    let lasts = |shares, hurry_at, spent| {
+        ReadAllowance { shares, hurry_at }.lasts(Time::ZERO, Time::ZERO + spent)
+    };
+    assert!(lasts(1, Time::NEVER, READ_TIME / 2) && !lasts(1, Time::NEVER, READ_TIME));
+    assert!(!lasts(2, Time::NEVER, READ_TIME / 2));
+    assert!(lasts(1, Time::ZERO, HURRIED_TIME / 2) && !lasts(1, Time::ZERO, HURRIED_TIME));
+}

@@ -33,6 +33,9 @@ const LARGE_BYTES: usize = 16 << 10;
 /// What may stay warm however little is in use.
 const SLACK_BYTES: usize = 4 << 20;
 
+/// Blocks leave this part of the file for the ring pairs of neighbours' replacements.
+const SPARED_PART: usize = 16;
+
 /// How much one allocation, trim or sweep gives back, which takes the kernel under a millisecond.
 const SWEPT_BYTES: usize = 2 << 20;
 
@@ -193,8 +196,11 @@ impl Inner {
     /// The offset and the size of a block. It is larger than `size` only if the file has no room for a new one.
     fn take(&self, size: usize) -> Option<(usize, usize)> {
         let free_lists = &mut *self.free_lists.lock();
+        let file_bytes = self.mapping.bytes();
+        let has_room = free_lists.frontier + size <= file_bytes - file_bytes / SPARED_PART;
+        let fresh = |lists| has_room.then(|| self.extend(lists, size, self.alignment(size)))?;
         let (offset, size) = (free_lists.reuse(size))
-            .or_else(|| Some((self.extend(free_lists, size, self.alignment(size))?, size)))
+            .or_else(|| Some((fresh(free_lists)?, size)))
             .or_else(|| free_lists.reuse(free_lists.least_free_size(size)?))?;
         free_lists.live_bytes += if size < LARGE_BYTES { 0 } else { size };
         free_lists.peak_bytes = free_lists.peak_bytes.max(free_lists.live_bytes);

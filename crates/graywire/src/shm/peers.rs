@@ -3,6 +3,8 @@
 //! A message's body stays where it is. Its owner keeps it alive under a loan number until the
 //! borrower returns that number or has *exited*: a process that was merely replaced may be paused
 //! halfway through copying a committed result, so its loans stand.
+//!
+//! A body that the heap has no room for, as under `ulimit -f`, is *spilled*: copied through the ring itself, which is slow.
 
 #![allow(unsafe_code)]
 
@@ -15,13 +17,14 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, fence};
 
 use bytes::Bytes;
-use graywire_engine::{BOARD_WORDS, Board, HEAD_BYTES, Neighbours, Packet};
+use graywire_engine::{BOARD_WORDS, Block, Board, HEAD_BYTES, Neighbours, Packet};
 use graywire_wire::Rank;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::heap::SharedHeap;
 use super::mapping::Mapping;
+use super::private_block::PrivateBlock;
 use super::reach::CmaHandle;
 use super::ring_pair::{Descriptor, RingPair, WORDS};
 use crate::background::{Background, DroppedApart};
@@ -49,6 +52,9 @@ impl Header {
 /// A descriptor's first word: this, then loan, offset, length and head; or else how many of the
 /// following words are loans being returned.
 const MESSAGE: u64 = u64::MAX;
+/// Or this, and then the next part of a spilled body. The message follows its last part, and has no loan.
+const PART: u64 = u64::MAX - 1;
+const PART_BYTES: usize = 8 * (WORDS - 1);
 
 /// What two ranks need in order to talk, once each has greeted the other.
 pub struct Link {
@@ -93,8 +99,12 @@ struct Neighbour {
     ring_pair: RingPair,
     loans: FxHashMap<u64, Bytes>,
     next_loan: u64,
-    /// A message whose body the heap has no room for yet, and those after it.
+    /// A message that is being spilled, and those after it.
     unlent: VecDeque<Packet>,
+    /// How much of that one's body has gone.
+    spilled_bytes: usize,
+    /// What has come of a body that the neighbour is spilling.
+    parts: Vec<u64>,
     /// Whether it has been sent a message since the last flush.
     has_messages: bool,
     /// Whether anything was taken from it since then, which may have made room in its ring.
@@ -212,6 +222,8 @@ impl Peers {
             loans: FxHashMap::default(),
             next_loan: 0,
             unlent: VecDeque::new(),
+            spilled_bytes: 0,
+            parts: Vec::new(),
             has_messages: false,
             was_read: false,
             rung_for: 0,
@@ -262,17 +274,12 @@ impl Peers {
     /// wake nobody: their owner reads them before it next allocates.
     pub fn flush(&mut self) {
         for neighbour in &mut self.neighbours {
-            while let Some(message) = neighbour.unlent.pop_front() {
-                if let Err(message) = neighbour.try_lend(&self.heap, message) {
-                    neighbour.unlent.push_front(message);
-                    break;
-                }
-            }
+            neighbour.spill(&self.heap);
             neighbour.flush(self.heap.mapping());
         }
     }
 
-    /// Whether messages are waiting for room in the heap.
+    /// Whether a message has found no room in the heap, and has yet to go.
     pub fn lacks_room(&self) -> bool {
         self.neighbours.iter().any(|other| !other.unlent.is_empty())
     }
@@ -295,33 +302,61 @@ impl Peers {
 
 impl Neighbour {
     fn lend(&mut self, heap: &SharedHeap, message: Packet) {
-        let result =
-            if self.unlent.is_empty() { self.try_lend(heap, message) } else { Err(message) };
-        self.unlent.extend(result.err());
+        if !self.unlent.is_empty() || !self.try_lend(heap, &message) {
+            self.unlent.push_back(message);
+        }
     }
 
-    fn try_lend(&mut self, heap: &SharedHeap, message: Packet) -> Result<(), Packet> {
-        let mut descriptor: Descriptor = [0; WORDS];
-        descriptor[0] = MESSAGE;
-        bytemuck::cast_slice_mut(&mut descriptor[4..]).copy_from_slice(&message.head);
+    fn try_lend(&mut self, heap: &SharedHeap, message: &Packet) -> bool {
+        let mut place = [0; 3];
         if !message.body.is_empty() {
-            let (offset, body) = match in_own_heap(heap, message.body) {
-                Ok(found) => found,
-                Err(body) => return Err(Packet { body, ..message }),
-            };
-            descriptor[1..4].copy_from_slice(&[self.next_loan, offset as u64, body.len() as u64]);
+            let Some((offset, body)) = in_own_heap(heap, &message.body) else { return false };
+            place = [self.next_loan, offset as u64, body.len() as u64];
             self.loans.insert(self.next_loan, body);
             self.next_loan += 1;
         }
+        self.post(message, place);
+        true
+    }
+
+    /// `place` is the loan, the offset and the length of the body.
+    fn post(&mut self, message: &Packet, place: [u64; 3]) {
+        let mut descriptor: Descriptor = [MESSAGE; WORDS];
+        descriptor[1..4].copy_from_slice(&place);
+        bytemuck::cast_slice_mut(&mut descriptor[4..]).copy_from_slice(&message.head);
         self.ring_pair.push(descriptor);
         self.has_messages = true;
-        Ok(())
+    }
+
+    /// If it leaves any message unlent, the ring stalls, and so the neighbour wakes this rank for more.
+    fn spill(&mut self, heap: &SharedHeap) {
+        while !self.ring_pair.is_overfull()
+            && let Some(message) = self.unlent.pop_front()
+        {
+            if self.spilled_bytes == 0 && self.try_lend(heap, &message) {
+                continue;
+            }
+            let mut parts = message.body[self.spilled_bytes..].chunks(PART_BYTES);
+            while let Some(part) = parts.next().filter(|_| !self.ring_pair.is_overfull()) {
+                let mut descriptor: Descriptor = [PART; WORDS];
+                bytemuck::cast_slice_mut(&mut descriptor[1..])[..part.len()].copy_from_slice(part);
+                self.ring_pair.push(descriptor);
+                self.spilled_bytes += part.len();
+            }
+            if self.spilled_bytes < message.body.len() {
+                return self.unlent.push_front(message);
+            }
+            let bytes = std::mem::take(&mut self.spilled_bytes);
+            self.post(&message, [0, 0, bytes as u64]);
+        }
     }
 
     fn receive(&mut self, heap: &SharedHeap, deliver: &mut impl FnMut(Rank, Packet)) {
         while let Some(descriptor) = self.ring_pair.take(heap.mapping(), &self.lender.mapping) {
             self.was_read = true;
-            if descriptor[0] != MESSAGE {
+            if descriptor[0] == PART {
+                self.parts.extend(&descriptor[1..]);
+            } else if descriptor[0] != MESSAGE {
                 for loan in descriptor[1..].iter().take(descriptor[0] as usize) {
                     self.loans.remove(loan);
                 }
@@ -333,10 +368,13 @@ impl Neighbour {
         }
     }
 
-    fn borrow(&self, descriptor: &Descriptor) -> Option<Bytes> {
+    fn borrow(&mut self, descriptor: &Descriptor) -> Option<Bytes> {
         let (loan, offset, bytes) = (descriptor[1], descriptor[2] as usize, descriptor[3] as usize);
         if bytes == 0 {
             return Some(Bytes::new());
+        }
+        if !self.parts.is_empty() {
+            return Some(Box::new(PrivateBlock::of(std::mem::take(&mut self.parts))).freeze(bytes));
         }
         self.lender.mapping.covers(offset, bytes).then(|| {
             let lender = self.lender.clone();
@@ -384,16 +422,15 @@ pub fn ring(mut eventfd: &File) {
 }
 
 /// `body` or a copy of it, and its offset. Lending on a borrowed block would make its safety hang on
-/// a third rank's staying alive. If there is no room for the copy, `body` is given back.
-fn in_own_heap(heap: &SharedHeap, mut body: Bytes) -> Result<(usize, Bytes), Bytes> {
-    loop {
-        if let Some(offset) = heap.mapping().offset_of(&body) {
-            return Ok((offset, body));
-        }
-        let Some(mut block) = heap.allocate_shared(body.len()) else { return Err(body) };
-        (*block).as_mut().copy_from_slice(&body);
-        body = block.freeze(body.len());
+/// a third rank's staying alive. `None` if there is no room for the copy.
+fn in_own_heap(heap: &SharedHeap, body: &Bytes) -> Option<(usize, Bytes)> {
+    if let Some(offset) = heap.mapping().offset_of(body) {
+        return Some((offset, body.clone()));
     }
+    let mut block = heap.allocate_shared(body.len())?;
+    (*block).as_mut().copy_from_slice(body);
+    let copy = block.freeze(body.len());
+    Some((heap.mapping().offset_of(&copy)?, copy))
 }
 
 #[cfg(test)]

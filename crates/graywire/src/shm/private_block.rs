@@ -18,6 +18,10 @@ impl PrivateBlock {
             bytes,
         }
     }
+
+    pub fn of(words: Vec<u64>) -> Self {
+        Self { bytes: 8 * words.len(), words }
+    }
 }
 
 impl AsRef<[u8]> for PrivateBlock {

@@ -54,3 +54,19 @@ impl CmaHandle {
             .then(|| u64::from_ne_bytes(word))
     }
 }
+
+#[cfg(test)]
+#[path = "../../tests/paging/mod.rs"]
+mod paging;
+
+/// It also panics where no page can be stalled.
+#[test]
+#[should_panic(expected = "the read is held up")]
+fn known_issue_a_page_that_was_evicted_after_its_offer_holds_up_the_reader() {
+    let (stalled, _faults) = paging::stalled_memory(1 << 20).expect("the read is held up, untried");
+    let (address, (done, heard)) = (stalled.as_ptr() as u64, std::sync::mpsc::channel());
+    std::thread::spawn(move || {
+        done.send(CmaHandle(getpid()).read(address, &mut vec![0; 1 << 20], address))
+    });
+    heard.recv_timeout(std::time::Duration::from_secs(1)).expect("the read is held up");
+}

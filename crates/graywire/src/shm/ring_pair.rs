@@ -111,7 +111,12 @@ impl RingPair {
         self.stalled
     }
 
-    /// Whether the neighbour's is.
+    /// Whether more is queued than the next flush could post.
+    pub fn is_overfull(&self) -> bool {
+        self.waiting.len() > SLOTS as usize
+    }
+
+    /// Whether the neighbour's ring is full, with more to come.
     pub fn is_other_stalled(&self, other: &Mapping) -> bool {
         word(other, self.theirs + STALLED).load(Relaxed) != 0
     }

@@ -3,6 +3,9 @@ use std::net::Ipv4Addr;
 
 use super::*;
 
+#[path = "../../../tests/segments/mod.rs"]
+mod segments;
+
 const KEY: Key = Key([3; 16]);
 const DIALLER: Process = Process { rank: 0, incarnation: 0 };
 const LISTENER: Process = Process { rank: 1, incarnation: 0 };
@@ -87,6 +90,26 @@ fn what_came_before_the_signing_confirms_nothing() {
     (&socket).write_all(&hello).unwrap();
     socket.shutdown(std::net::Shutdown::Write).unwrap();
     pair.serve_until(|it| it.connections.len() == 1);
+    assert!(pair.inbox.is_empty());
+}
+
+/// The kernel keeps it until the dialler's confirmation fills the gap.
+#[test]
+fn a_close_that_was_forged_ahead_of_the_stream_is_no_exit() {
+    let mut pair = Pair::proving();
+    let victim = &pair.listener.connections[0].socket;
+    while victim.peek(&mut [0]).is_err() {}
+    let forge = |raw| segments::forge(&raw, victim.as_raw_fd(), segments::FIN_ACK, 1);
+    if segments::raw_socket().ok().and_then(forge).is_none() {
+        return eprintln!("skipped: forging needs root");
+    }
+    let began = now();
+    while !crate::watch::signing::has_had_gaps(victim) && now() - began < PATIENCE {}
+    pair.serve_the_proof();
+    if !pair.listener.connections.is_empty() {
+        pair.hear();
+    }
+    pair.serve_until(|it| it.connections.is_empty());
     assert!(pair.inbox.is_empty());
 }
 
