@@ -17,8 +17,8 @@ by a hash chain with the embedded store, and by reading the log again with etcd.
 - A file with a good record after a bad one is refused. The default store then starts empty, and is refilled. `graywire store --log` locks its file. Members of two etcd clusters are not mixed.
 - A store daemon whose files are removed exits, and the ranks make them again.
 
-What remains: if every rank that knew of a replacement is away while the store loses it, the next process may take the same incarnation. It breaks down when it reads the other's announcement, and
-the one after it gets a new number. A replacement that starts on loopback in the moment between the directory's removal and its repair founds a job of its own, and times out.
+What remains: if every rank that knew of a replacement is away while the store loses it, the next process may take the same incarnation. It is superseded when it reads the other's announcement, and
+the one after it gets a new number ([X1401](X1401-an-incarnation-is-taken-twice.md)). A replacement that starts on loopback in the moment between the directory's removal and its repair founds a job of its own, and times out.
 
 **Test.** `crates/store/tests/contract.rs`: `a_store_with_an_old_disk_is_refilled`, `branches_of_a_fork_are_merged` and `another_runs_store_is_left_alone`, on both backends. `embedded.rs`:
 `a_file_with_a_good_record_after_a_bad_one_is_refused`, `a_restarted_store_takes_refills_before_anything_new`. `etcd.rs`: `keys_that_are_deleted_are_put_back`. `crates/graywire/tests/store.rs`:

@@ -35,6 +35,7 @@ use crate::{
 /// every `poll_*` (local messages before frames), and sleep until [`next_wake`](Self::next_wake).
 pub struct Engine {
     config: Config,
+    started: Time,
     heap: Arc<dyn Heap>,
     neighbours: Arc<dyn Neighbours>,
     links: Links,
@@ -73,10 +74,10 @@ impl Engine {
         let mut effects = Effects { now, ..Effects::default() };
         let mut groups = Groups::default();
         groups.add(GroupId::WORLD, world, &mut effects);
-        effects
-            .entries
-            .extend((incarnation > 0).then_some(LogEntry::Replaced { rank, incarnation }));
+        let announcement = LogEntry::Replaced { rank, incarnation, started: now };
+        effects.entries.extend((incarnation > 0).then_some(announcement));
         Self {
+            started: now,
             links: Links::new(&config, Arc::clone(&heap), Arc::clone(&neighbours), now),
             agent: AgentVerdicts::default(),
             self_test: SelfTest::new(

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use graywire_wire::{Key, Rank};
+use graywire_wire::{Key, Rank, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::outcome::{Evidence, Start};
@@ -24,7 +24,7 @@ pub struct Append {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum LogEntry {
     Exited { rank: Rank, incarnation: u32, orderly: bool },
-    Replaced { rank: Rank, incarnation: u32 },
+    Replaced { rank: Rank, incarnation: u32, started: Time },
     LogRecord { group: GroupId, epoch: u32, by: Rank, log_record: LogRecord },
     Shrunk(Claim),
 }
@@ -175,7 +175,7 @@ impl LogEntry {
     pub fn name(&self) -> String {
         match self {
             Self::Exited { rank, incarnation, .. } => format!("exited/{rank}/{incarnation}"),
-            Self::Replaced { rank, incarnation } => format!("replaced/{rank}/{incarnation}"),
+            Self::Replaced { rank, incarnation, .. } => format!("replaced/{rank}/{incarnation}"),
             Self::Shrunk(claim) => format!("{:x}/shrunk/{}", claim.origin.0, claim.generation),
             Self::LogRecord { group: GroupId(group), epoch, by, log_record } => {
                 format!("{group:x}/{epoch}/{}", log_record.name(*by))

@@ -1,4 +1,4 @@
-//! The entries that this rank has written, and the store has yet to show it.
+//! The entries that this rank has written or been told, and the store has yet to show it.
 
 use std::time::Duration;
 
@@ -13,6 +13,19 @@ impl Unconfirmed {
     /// Notes an entry that is overdue after `patience`.
     pub fn add(&mut self, now: Time, patience: Duration, entry: LogEntry) {
         self.0.push((now + patience, entry.name(), entry));
+    }
+
+    /// Notes a close that has come from a peer, who may be lost before the store has it.
+    pub fn hold(&mut self, close: &LogEntry) {
+        let name = close.name();
+        if self.0.iter().all(|it| it.1 != name) {
+            self.0.push((Time::NEVER, name, close.clone()));
+        }
+    }
+
+    /// Gives each of those once.
+    pub fn take_held(&mut self) -> impl Iterator<Item = LogEntry> {
+        self.0.extract_if(.., |it| it.0 == Time::NEVER).map(|it| it.2)
     }
 
     /// Makes the reports of stalls overdue now.

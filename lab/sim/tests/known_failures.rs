@@ -40,3 +40,20 @@ fn the_rare_leisurely_failures_are_as_listed() {
     let (idle, stuck) = ("was given no payload", "never got past");
     replay(Family::Leisurely, &[(12_366, idle), (7121, stuck), (15_715, stuck)]);
 }
+
+/// Those that are known to fail among forgetful seeds 0 to 31,999. The first five pass if what the store has lost
+/// is given back at once. In the rest, a cut or a pause ends just before a close, which then names a healthy rank.
+#[test]
+fn the_rare_failures_with_a_store_that_forgets_are_as_listed() {
+    let (misnamed, fenced) = ("was wrongly put down to", "fenced");
+    replay(Family::Forgetful, &[4199, 10_691, 29_605].map(|seed| (seed, fenced)));
+    replay(Family::Forgetful, &[25_879, 27_234, 3997, 11_741, 22_691].map(|seed| (seed, misnamed)));
+}
+
+/// These did not finish, or named nobody, until a close that missed the store and a replacement's streams were mended.
+#[test]
+fn those_that_were_mended_pass() {
+    for seed in [11_250, 22_970, 24_020, 26_827, 29_332] {
+        assert_eq!(campaign::run_seed(Family::Forgetful, seed).violations, []);
+    }
+}

@@ -48,7 +48,14 @@ impl Engine {
     /// Takes the entries that peers have `told`, and passes on those of this rank's that are overdue.
     pub(super) fn bypass_store(&mut self, told: Vec<(Rank, Purpose, Bytes)>) {
         for (from, purpose, value) in told {
-            match self.open_entry(&value) {
+            let entry = self.open_entry(&value);
+            if let Some(close @ LogEntry::LogRecord { log_record: LogRecord::Close(_), .. }) =
+                &entry
+                && purpose == Purpose::Tell
+            {
+                self.unconfirmed.hold(close);
+            }
+            match entry {
                 Some(entry @ LogEntry::Exited { .. }) => self.apply(entry),
                 Some(entry @ LogEntry::LogRecord { group: id, .. }) => {
                     let Some(group) = self.groups.fetch(id, &mut self.effects) else {
@@ -84,9 +91,20 @@ impl Engine {
         LogEntry::open(value, &self.config.key, self.config.layout().size())
     }
 
-    fn apply(&mut self, entry: LogEntry) {
+    fn apply(&mut self, mut entry: LogEntry) {
+        if let LogEntry::Replaced { rank, incarnation, started } = &mut entry
+            && (*rank, *incarnation) == (self.config.rank, self.config.incarnation)
+            && *started != self.started
+        {
+            // The store had lost one of the two when the other came. Each makes way, as for a successor.
+            *incarnation = incarnation.saturating_add(1);
+        }
         if !self.track_process(&entry) {
             return;
+        }
+        if let LogEntry::Replaced { .. } = entry {
+            // Only the log can bring a new process to the present epoch.
+            self.effects.entries.extend(self.unconfirmed.take_held());
         }
         match entry {
             LogEntry::Shrunk(claim) => {
@@ -110,7 +128,7 @@ impl Engine {
     fn track_process(&mut self, entry: &LogEntry) -> bool {
         let (rank, incarnation, has_exited) = match *entry {
             LogEntry::Exited { rank, incarnation, .. } => (rank, incarnation, true),
-            LogEntry::Replaced { rank, incarnation } => (rank, incarnation, false),
+            LogEntry::Replaced { rank, incarnation, .. } => (rank, incarnation, false),
             LogEntry::LogRecord { .. } | LogEntry::Shrunk(_) => return true,
         };
         if !self.processes.read(rank, ProcessStage { incarnation, has_exited }) {

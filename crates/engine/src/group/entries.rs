@@ -30,8 +30,8 @@ impl Group {
             }
             LogEntry::Shrunk(_) => return,
             LogEntry::Exited { rank, .. } => member_of(rank).map(Fact::Exited),
-            LogEntry::Replaced { rank, incarnation } => {
-                member_of(rank).map(|member| Fact::Replaced { member, incarnation })
+            LogEntry::Replaced { rank, incarnation, started } => {
+                member_of(rank).map(|member| Fact::Replaced { member, incarnation, started })
             }
             LogEntry::LogRecord { group, epoch, .. }
                 if group != self.membership.id || epoch < number =>

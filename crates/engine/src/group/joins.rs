@@ -141,6 +141,7 @@ impl Group {
 
     /// Follows a join of this member's, which may have committed some epochs ago.
     pub(super) fn finish_joining(&mut self, start: Start, is_first: bool, effects: &mut Effects) {
+        self.epoch.first_seq = self.participant.ledger().earlier_collectives();
         if start.epoch == self.epoch.number {
             self.epoch.diagnosis.probe.free_since = Some(effects.now);
             let context =
@@ -149,6 +150,9 @@ impl Group {
         }
         self.follow_state(effects);
         self.resync_streams(self.participant.generation(), effects);
+        if is_first {
+            self.begin_streams(start.epoch, effects);
+        }
         effects.report(Event::Joined { group: self.membership.id, epoch: start.epoch });
 
         let is_answered = |it: &Joiner| {

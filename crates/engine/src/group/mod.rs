@@ -420,11 +420,12 @@ impl Group {
         let Epoch { executor, .. } = std::mem::replace(&mut self.epoch, next);
         executor.discard(&mut effects.garbage);
         self.fence.settle(record);
-        let cause =
-            self.causes.close_of(record.epoch).map_or(Cause::Deadline, |it| it.cause.clone());
+        let close = self.causes.close_of(record.epoch);
+        let cause = close.map_or(Cause::Deadline, |it| it.cause.clone());
+        let limit = close.map_or(record.limit, |it| it.evidence.limit.min(record.limit));
         let (group, committed) = (self.membership.id, self.epoch.first_seq);
         // These are no faults, and need fail no call. Nor is a join that is begun again since rosters differed.
-        let is_repeat = cause == Cause::Deadline && record.limit == 0;
+        let is_repeat = cause == Cause::Deadline && limit == 0;
         if !is_repeat && !matches!(cause, Cause::Resync(_) | Cause::Withdrew(_)) {
             effects.report(Event::Failed { group, epoch: record.epoch, committed, cause });
         }

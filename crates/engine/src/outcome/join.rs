@@ -26,6 +26,8 @@ pub struct Start {
     pub roster: u64,
     /// The most calls that any caller had made.
     pub calls: u64,
+    /// The most collectives that any member knew to have committed.
+    pub collectives: u64,
     /// The epoch of the latest join that was a resync, which may be this one.
     pub resynced_in: Option<u32>,
 }
@@ -44,6 +46,8 @@ impl Start {
 pub struct Ballot {
     /// The most calls that any of their callers has made.
     calls: u64,
+    /// The most collectives that any of them knows to have committed.
+    collectives: u64,
     /// Whether any wants to keep its place. One that has none yet takes whichever it is given.
     recovers: bool,
     resyncs: bool,
@@ -57,11 +61,13 @@ impl Ballot {
     pub(super) fn new(
         intent: Intent,
         calls: Option<u64>,
+        collectives: u64,
         latest: Option<Start>,
         unheard_from: u32,
     ) -> Self {
         Self {
             calls: calls.unwrap_or(0),
+            collectives,
             recovers: intent == Intent::Recover && calls.is_some(),
             resyncs: intent == Intent::Resync,
             latest,
@@ -72,6 +78,7 @@ impl Ballot {
     pub(super) fn merge(self, other: Self) -> Self {
         Self {
             calls: self.calls.max(other.calls),
+            collectives: self.collectives.max(other.collectives),
             recovers: self.recovers || other.recovers,
             resyncs: self.resyncs || other.resyncs,
             latest: self.latest.max(other.latest),
@@ -88,6 +95,7 @@ impl Ballot {
             true => Some(epoch),
             false => self.latest.and_then(|it| it.resynced_in),
         };
-        missed.unwrap_or(Start { epoch, roster, calls: self.calls, resynced_in })
+        let Self { calls, collectives, .. } = self;
+        missed.unwrap_or(Start { epoch, roster, calls, collectives, resynced_in })
     }
 }

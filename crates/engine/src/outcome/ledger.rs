@@ -8,9 +8,13 @@ use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
 use graywire_plan::Member;
+use graywire_wire::Time;
 use rustc_hash::FxBuildHasher;
 
 use super::Evidence;
+
+/// More than any job commits, and too few for a count to overflow.
+const MOST_COLLECTIVES: u64 = 1 << 62;
 
 /// What an entry of the job's log means for one communicator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -23,6 +27,8 @@ pub enum Fact {
         member: Member,
         /// How many processes came before it.
         incarnation: u32,
+        /// When it started, by its own clock. A store that has forgotten may give two the same incarnation.
+        started: Time,
     },
     /// A member knew this much of this epoch.
     Known(u32, Evidence),
@@ -48,7 +54,7 @@ pub struct Ledger {
     epoch: u32,
     earlier_collectives: u64,
     /// The latest process of each member that has been replaced.
-    incarnations: BTreeMap<Member, u32>,
+    incarnations: BTreeMap<Member, (u32, Time)>,
     roster: u64,
     troubled: bool,
     /// The most that any entry of this epoch has shown to have committed.
@@ -85,6 +91,11 @@ impl Ledger {
         self.earlier_collectives
     }
 
+    /// Learns that at least this many have, since a close says only what its writer knew.
+    pub(super) fn count_at_least(&mut self, collectives: u64) {
+        self.earlier_collectives = self.earlier_collectives.max(collectives.min(MOST_COLLECTIVES));
+    }
+
     /// A digest of which process held each member when the epoch began.
     pub fn roster(&self) -> u64 {
         self.roster
@@ -117,11 +128,11 @@ impl Ledger {
                 self.troubled = true;
                 self.gone.entry(member).or_default();
             }
-            Fact::Replaced { member, incarnation }
-                if self.incarnations.get(&member) < Some(&incarnation) =>
+            Fact::Replaced { member, incarnation, started }
+                if self.incarnations.get(&member).is_none_or(|it| it.0 < incarnation) =>
             {
                 self.troubled = true;
-                self.incarnations.insert(member, incarnation);
+                self.incarnations.insert(member, (incarnation, started));
                 self.gone.insert(member, true);
                 if self.gone.len() == self.size as usize && self.gone.values().all(|&it| it) {
                     // Nobody is left who could close the epoch.

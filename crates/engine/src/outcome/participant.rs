@@ -215,7 +215,7 @@ impl Participant {
     pub fn handle_fact(&mut self, fact: Fact) {
         // The very fact that announces this process may end an epoch, in which it had no part.
         let was_announced = self.announced;
-        if let Fact::Replaced { member, incarnation } = fact
+        if let Fact::Replaced { member, incarnation, .. } = fact
             && member == self.member
         {
             self.announced |= incarnation == self.incarnation;
@@ -229,6 +229,7 @@ impl Participant {
         }
         let was_in_epoch = was_announced && self.is_in_epoch();
         let (epoch, roster) = (self.ledger.epoch(), self.ledger.roster());
+        let earlier = self.ledger.earlier_collectives();
         let Some(last) = self.ledger.apply(fact) else {
             match fact {
                 Fact::Known(about, evidence) if about == epoch => self.learn(evidence),
@@ -238,6 +239,7 @@ impl Participant {
             return;
         };
         let Evidence { committed, limit, .. } = self.evidence.merge(last);
+        self.ledger.count_at_least(earlier + committed.saturating_sub(1));
         let mut record = Record { epoch, committed, limit };
         if was_in_epoch {
             record.limit = limit.min(self.voter.voted);

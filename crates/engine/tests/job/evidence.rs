@@ -200,3 +200,44 @@ fn a_rank_that_reaches_its_peers_and_not_the_store_is_told_by_them() {
         assert_recovers(&mut job);
     }
 }
+
+/// Every rank votes for a call, and the `lost` are killed just after the `survivor` has.
+fn assert_nobody_is_fenced_for(mut job: Job, lost: &[Rank], survivor: Rank) {
+    let others = job.ranks().into_iter().filter(|&rank| rank != survivor);
+    others.for_each(|rank| _ = empty_broadcast(&mut job, rank));
+    job.run_for(MOMENT);
+    let ticket = empty_broadcast(&mut job, survivor);
+    job.run_for(Duration::from_micros(50));
+    lost.iter().for_each(|&rank| job.kill(rank));
+    let result = job.wait(ticket).result;
+    assert!(!matches!(result, Err(Error::Fenced { .. })), "a healthy rank was fenced");
+}
+
+#[test]
+#[should_panic(expected = "a healthy rank was fenced")]
+fn known_issue_the_loss_of_two_deciders_of_seven_servers_fences_nobody() {
+    assert_nobody_is_fenced_for(Job::new(7, 1), &[0, 3], 1);
+}
+
+#[test]
+#[should_panic(expected = "a healthy rank was fenced")]
+fn known_issue_the_loss_of_the_first_of_two_ranks_fences_nobody() {
+    assert_nobody_is_fenced_for(Job::new(2, 1), &[0], 1);
+}
+
+#[test]
+#[should_panic(expected = "a healthy rank was fenced")]
+fn known_issue_the_loss_of_the_first_of_two_servers_fences_nobody() {
+    assert_nobody_is_fenced_for(Job::new(2, 2), &[0, 1], 3);
+}
+
+#[test]
+#[should_panic(expected = "a healthy rank was fenced")]
+fn known_issue_the_loss_of_one_of_two_servers_with_the_store_fences_nobody() {
+    let mut job = Job::new(2, 2);
+    job.store_is_down = true;
+    [0, 1].into_iter().for_each(|rank| job.set_paused(rank, true));
+    let ticket = job.all_reduce(2, 1000);
+    let result = job.wait(ticket).result;
+    assert!(!matches!(result, Err(Error::Fenced { .. })), "a healthy rank was fenced");
+}

@@ -169,6 +169,12 @@ impl Job {
             Some(Process { engine, inbox, entries_read: 0, wake: self.now, paused: false });
     }
 
+    /// Starts a process with its predecessor's incarnation, as a store that has lost that one may let it.
+    pub fn start_with_the_last_incarnation(&mut self, rank: Rank) {
+        self.incarnations[rank as usize] -= 1;
+        self.start(rank);
+    }
+
     /// Ends a process, as seen by its server and by one rank of the next.
     pub fn kill(&mut self, rank: Rank) {
         self.end(rank, false);

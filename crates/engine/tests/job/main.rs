@@ -6,6 +6,7 @@ mod counting;
 mod evidence;
 mod failures;
 mod fencing;
+mod forks;
 mod harness;
 mod joins;
 mod messages;

@@ -200,6 +200,28 @@ fn whole_messages_outlive_their_sender_and_its_replacements_come_after_an_error(
     }
 }
 
+/// The store has lost an epoch, so the replacement takes itself for a member of the one in which 7 was sent.
+#[test]
+fn a_replacement_on_a_store_that_is_behind_gets_none_of_its_predecessors_messages() {
+    let mut job = Job::new(3, 1);
+    job.fail_a_step(1);
+    job.resync_all();
+    job.deaf.insert(0);
+    job.send_all(1, 0, [7]);
+    let forgotten = job.wipe_store();
+    job.lagging.extend([(1, DEADLINE), (2, DEADLINE)]);
+    job.start(0);
+    job.run_for(MOMENT);
+    job.write(forgotten);
+    job.deaf.clear();
+    job.run_for(DEADLINE / 2);
+    job.lagging.clear();
+    job.run_for(DEADLINE / 2);
+    job.recover();
+    job.send_all(1, 0, [8]);
+    assert_eq!(job.receive(0, 1, 0), Ok(8));
+}
+
 #[test]
 fn a_replacement_is_an_error_even_if_nothing_had_come_unless_a_call_has_said_so() {
     for has_called in [false, true] {

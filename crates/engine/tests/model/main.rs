@@ -134,7 +134,8 @@ impl Protocol {
         let mut participant =
             Participant::new(member, incarnation, self.layout.size(), tree.into());
         self.join(&mut participant);
-        let writing = (incarnation > 0).then_some(Fact::Replaced { member, incarnation });
+        let announcement = Fact::Replaced { member, incarnation, started: Default::default() };
+        let writing = (incarnation > 0).then_some(announcement);
         let (held, caller) = (BTreeSet::new(), Caller::new(member, incarnation));
         Process {
             member,

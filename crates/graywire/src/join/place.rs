@@ -2,8 +2,9 @@
 //!
 //! A free claim is not enough, since the claims of dead processes are not given back to such a store. The
 //! membership names each rank's first process, and the log announces the others, and those are given back.
+//! If all who could do that are away, two processes may yet take the same, which the engine then tells apart.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Instant;
 
 use graywire_store::{Client, Notice};
@@ -45,8 +46,7 @@ impl Place {
         });
         loop {
             let inbox = Arc::new(DriverInbox::new().during("making an eventfd")?);
-            let identity = Arc::new(OnceLock::new());
-            let on_entry = sorter(inbox.clone(), identity.clone(), rank_info.nonce);
+            let on_entry = sorter(inbox.clone());
             let store = Client::connect_from(
                 &bootstrap.store,
                 bootstrap.key,
@@ -55,10 +55,7 @@ impl Place {
             );
             let store = Arc::new(store.map_err(|error| Error::Settings(error.to_string()))?);
             match enter(&store, settings, bootstrap, rank_info, inbox.clone()) {
-                Ok((own, membership)) => {
-                    identity.get_or_init(|| own);
-                    return Ok(Self { own, membership, store, inbox });
-                }
+                Ok((own, membership)) => return Ok(Self { own, membership, store, inbox }),
                 Err(_) if store.has_lapsed() => {}
                 Err(error) => return Err(error),
             }
@@ -116,19 +113,11 @@ fn claim(
     Ok(process)
 }
 
-/// Posts the log's entries for the process `own`, which has `nonce`.
-fn sorter(
-    inbox: Arc<DriverInbox>,
-    own: Arc<OnceLock<Process>>,
-    nonce: [u8; 16],
-) -> impl FnMut(Vec<u8>) {
+/// Posts the log's entries.
+fn sorter(inbox: Arc<DriverInbox>) -> impl FnMut(Vec<u8>) {
     move |entry| {
         inbox.post(match arrival(&entry) {
-            // The store had lost that process, and all who knew of it were away until now.
-            Some((process, _, theirs)) if own.get() == Some(&process) && theirs != nonce => {
-                DriverInput::Broken("another process has had this rank and incarnation".into())
-            }
-            Some((process, contact, _)) => DriverInput::Arrival(process, contact),
+            Some((process, contact)) => DriverInput::Arrival(process, contact),
             None => DriverInput::Entry(entry),
         })
     }
@@ -142,12 +131,12 @@ fn arrivals(rank: Rank) -> String {
 /// Tells the job where a replacement is.
 pub fn announce(store: &Client, process: Process, rank_info: RankInfo) -> Result<(), Error> {
     let name = format!("{}{}", arrivals(process.rank), process.incarnation);
-    let body = postcard::to_allocvec(&(process, rank_info.contact, rank_info.nonce));
+    let body = postcard::to_allocvec(&(process, rank_info.contact));
     store.append(name, [ARRIVAL, &body.during("writing to the store")?].concat());
     Ok(())
 }
 
 /// What [`announce`] wrote, if that is what this entry of the log is.
-fn arrival(entry: &[u8]) -> Option<(Process, Contact, [u8; 16])> {
+fn arrival(entry: &[u8]) -> Option<(Process, Contact)> {
     postcard::from_bytes(entry.strip_prefix(ARRIVAL)?).ok()
 }

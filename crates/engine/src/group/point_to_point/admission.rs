@@ -79,16 +79,29 @@ impl Group {
 
     /// Takes a message of any epoch that the log has reached here.
     pub(in crate::group) fn handle_stream(&mut self, message: Message, effects: &mut Effects) {
+        let me = self.membership.me;
+        let is_replacement = self.point_to_point.streams.first_epoch(me, me) > 0;
         if self.participant.member_state() == MemberState::Superseded {
             effects.stale_messages += 1;
-        } else if !self.participant.is_in_epoch() {
-            // Until the log has announced this process, it cannot tell which are its predecessor's.
+        } else if !self.participant.is_in_epoch() || is_replacement && !self.has_joined() {
+            // Until this process has joined, it cannot tell which are its predecessor's.
             self.premature.push(message);
         } else if let Message { from, epoch, kind: MessageKind::Stream(kind), body, .. } = message
             && let Some(from) = self.membership.member_of(from)
         {
             let context = &mut SendContext { membership: &self.membership, epoch, effects };
             self.point_to_point.handle(from, kind, body, context);
+        }
+    }
+
+    /// Follows this process's first join. A store that is behind may have announced it epochs earlier.
+    pub(in crate::group) fn begin_streams(&mut self, epoch: u32, effects: &mut Effects) {
+        self.point_to_point.streams.begin(self.membership.me, epoch);
+        let is_due = |it: &mut Message| {
+            it.epoch <= self.epoch.number && matches!(it.kind, MessageKind::Stream(_))
+        };
+        for message in Vec::from_iter(self.premature.extract_if(.., is_due)) {
+            self.handle_stream(message, effects);
         }
     }
 

@@ -135,6 +135,11 @@ impl Streams {
         }
     }
 
+    /// Nobody has sent to this process, which is member `me`, before `first_epoch`.
+    pub fn begin(&mut self, me: Member, first_epoch: u32) {
+        self.first_epochs.entry(me).and_modify(|it| *it = first_epoch);
+    }
+
     /// The caller knows that what it had sent to the replaced process is gone, and has gone on with the new one.
     pub fn forget_loss(&mut self, member: Member) {
         self.lost.remove(&member);

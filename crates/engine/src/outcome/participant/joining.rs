@@ -183,7 +183,9 @@ impl Participant {
         let Joining { asked, calls, latest, ref unheard, .. } = self.joining;
         let (epoch, roster) = (self.ledger.epoch(), self.ledger.roster());
         let unheard_from = unheard.first().map_or(epoch, |&(first, _)| first);
-        let own = Ballot::new(asked.unwrap_or(Intent::Recover), calls, latest, unheard_from);
+        let (intent, collectives) =
+            (asked.unwrap_or(Intent::Recover), self.ledger.earlier_collectives());
+        let own = Ballot::new(intent, calls, collectives, latest, unheard_from);
         let all = self.joining.ballot.take().unwrap_or_default().merge(own);
         match self.tree.parent {
             Some(_) => self.send_up(CommitMessage::Join(all, roster)),
@@ -207,6 +209,7 @@ impl Participant {
     }
 
     fn finish_joining(&mut self, start: Start, is_present: bool) {
+        self.ledger.count_at_least(start.collectives);
         let joining = &mut self.joining;
         let is_first = joining.latest.replace(start).is_none();
         let is_wanted = joining.intent.take().is_some();

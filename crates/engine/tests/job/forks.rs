@@ -1,0 +1,105 @@
+//! Members that have read different logs, or know more of an epoch than its close says.
+
+use std::time::Duration;
+
+use graywire_engine::{Done, Error, GroupId, Request};
+
+use crate::failures::{assert_all_fail, assert_recovers, start_all_but};
+use crate::harness::{DEADLINE, Job};
+use crate::settling::empty_broadcast;
+
+const MOMENT: Duration = Duration::from_millis(20);
+
+/// The second process knows nothing of the first one's vote, and must not take it back.
+#[test]
+fn an_incarnation_that_is_taken_twice_decides_no_call_again() {
+    let mut job = Job::new(2, 1);
+    job.kill(0);
+    job.start(0);
+    job.run_for(DEADLINE / 4);
+    assert_recovers(&mut job);
+    let root = empty_broadcast(&mut job, 0);
+    job.run_for(MOMENT);
+    job.cut.insert((0, 1));
+    let voter = empty_broadcast(&mut job, 1);
+    assert_eq!(job.wait(root).result, Ok(Done::Finished));
+
+    job.set_paused(1, true);
+    job.kill(0);
+    let forgotten = job.wipe_store();
+    job.start_with_the_last_incarnation(0);
+    job.run_for(MOMENT);
+    job.write(forgotten);
+    job.submit(0, GroupId::WORLD, Request::Join);
+    job.run_for(DEADLINE);
+    job.set_paused(1, false);
+    let result = job.wait(voter).result;
+    assert!(matches!(result, Err(Error::Fenced { .. })), "{result:?}");
+}
+
+#[test]
+fn a_process_that_reads_of_another_with_its_incarnation_makes_way() {
+    let mut job = Job::new(2, 1);
+    job.kill(0);
+    job.start(0);
+    job.run_for(MOMENT);
+    job.start_with_the_last_incarnation(0);
+    let join = job.submit(0, GroupId::WORLD, Request::Join);
+    assert_eq!(job.wait(join).result, Err(Error::Superseded));
+    job.start(0);
+    job.run_for(DEADLINE / 4);
+    assert_recovers(&mut job);
+}
+
+/// Rank 3 closes the epoch without knowing that the call committed, since all three deciders are lost.
+#[test]
+fn the_count_of_committed_calls_is_the_most_that_any_member_knows() {
+    let mut job = Job::new(5, 1);
+    job.deaf.insert(3);
+    let tickets = [0, 1, 2, 3, 4].map(|rank| empty_broadcast(&mut job, rank));
+    assert_eq!(job.wait(tickets[1]).result, Ok(Done::Finished));
+    job.set_paused(1, true);
+    [0, 2, 4].into_iter().for_each(|rank| job.start(rank));
+    assert!(matches!(job.wait(tickets[3]).result, Err(Error::Fenced { .. })));
+
+    job.deaf.clear();
+    job.set_paused(1, false);
+    job.run_for(MOMENT);
+    let next = empty_broadcast(&mut job, 1);
+    let result = job.wait(next).result;
+    assert!(matches!(result, Err(Error::Failed { committed: 1, .. })), "{result:?}");
+    for ticket in [0, 1, 2, 3, 4].map(|rank| job.submit(rank, GroupId::WORLD, Request::Resync)) {
+        let result = job.wait(ticket).result;
+        assert!(matches!(result, Ok(Done::Joined { committed: 1, .. })), "{result:?}");
+    }
+}
+
+/// Rank 2 decides nothing, and is told of the close by ranks that are gone before the store is back.
+#[test]
+fn a_close_that_missed_the_store_is_written_by_whoever_is_left() {
+    let mut job = Job::new(4, 1);
+    job.store_is_down = true;
+    let tickets = start_all_but(&mut job, &[0]);
+    job.kill(0);
+    assert_all_fail(&mut job, tickets, "step 0 failed: rank 0 (server 0) exited");
+    job.store_is_down = false;
+    [0, 1, 3].into_iter().for_each(|rank| job.start(rank));
+    job.run_for(DEADLINE / 4);
+    assert_recovers(&mut job);
+}
+
+/// The store closes the epoch for rank 4, and is too slow for the deciders, who have heard of another reason first.
+#[test]
+#[should_panic(expected = "two causes")]
+fn known_issue_all_give_one_cause_though_the_store_is_slow_for_some() {
+    let mut job = Job::new(6, 1);
+    job.lagging.extend([0, 2, 5].map(|decider| (decider, DEADLINE / 4)));
+    let tickets = [2, 4].map(|rank| job.all_reduce(rank, 1));
+    job.kill(3);
+    job.run_for(Duration::from_millis(1));
+    let now = job.now;
+    job.engine(0).abandon(now, GroupId::WORLD);
+    let [one, other] = tickets.map(|ticket| job.wait(ticket).result.unwrap_err());
+    assert!(matches!([&one, &other], [Error::Failed { .. }, Error::Failed { .. }]));
+    assert_eq!(one, other, "two causes");
+}
