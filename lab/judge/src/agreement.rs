@@ -9,6 +9,9 @@ use graywire_wire::{Rank, Time};
 use crate::ledger::{Ledger, Part, last_call};
 use crate::{Act, CallId, Disturbance, Harm, History, Outcome, Violation};
 
+/// The most that the transport waits between probes of a silent peer, unless its round trip is longer.
+const LONGEST_BACKOFF: Duration = Duration::from_millis(100);
+
 /// A call must end by its deadline, and agreeing on a failure takes time. So the library gives up a
 /// stated margin early, and a straggler that late is no longer inside the deadline. Whatever it
 /// states, it is not allowed more than a quarter.
@@ -126,7 +129,7 @@ impl<'a> CheckContext<'a> {
             }
             Outcome::Fenced { .. }
                 if !self.was_isolated(part.rank, began, at)
-                    && !self.lost_two_deciders(part, began, at) =>
+                    && !self.lost_most_deciders(began, at) =>
             {
                 Some("was fenced, though neither it nor the store was paused or cut off".into())
             }
@@ -142,14 +145,14 @@ impl<'a> CheckContext<'a> {
         })
     }
 
-    /// Whether enough ranks were lost to take an outcome with them: any two, or the first of a pair.
-    fn lost_two_deciders(&self, part: &Part<'_>, from: Time, until: Time) -> bool {
+    /// Whether most of those who decide were lost, who may take an outcome with them.
+    fn lost_most_deciders(&self, from: Time, until: Time) -> bool {
         let lost = self.during(from - self.slack, until).flat_map(|it| match &it.harm {
             Harm::Killed(ranks) | Harm::Paused(ranks) | Harm::CutOff(ranks) => &ranks[..],
             Harm::StoreOut | Harm::Network | Harm::Mismatch => &[],
         });
-        let lost = BTreeSet::from_iter(lost.filter(|&&rank| rank != part.rank));
-        lost.len() >= 2 || part.problem.ranks == 2 && lost.contains(&0)
+        let deciders = &self.history.deciders;
+        2 * BTreeSet::from_iter(lost.filter(|rank| deciders.contains(rank))).len() > deciders.len()
     }
 
     /// Whether anything explains the first failed collective of an attempt.
@@ -223,7 +226,8 @@ impl<'a> CheckContext<'a> {
         }
         // A sender that has backed off through a cut may wait half as long again before it next tries.
         let cuts = self.during(Time::ZERO, from).filter(|it| matches!(it.harm, Harm::CutOff(_)));
-        stalls.extend(cuts.map(|it| (it.until, it.until + (it.until - it.from) / 2)));
+        let backoff = |it: &Disturbance| ((it.until - it.from) / 2).min(LONGEST_BACKOFF);
+        stalls.extend(cuts.map(|it| (it.until, it.until + backoff(it))));
         let stalled = covered(stalls, from, until);
         // Work that is interrupted may have to be done twice.
         self.usual.is_none_or(|usual| stalled + 2 * usual + self.slack >= patience)

@@ -153,6 +153,8 @@ pub enum Line {
     Disturbance(Disturbance),
     /// When the ranks were stopped. Calls that were not yet due then need not have returned.
     Ended(Time),
+    /// [`History::deciders`].
+    Deciders(Vec<Rank>),
 }
 
 impl Line {
@@ -173,6 +175,9 @@ pub struct History {
     pub disturbances: Vec<Disturbance>,
     /// When the ranks were stopped; at least the time of the last entry.
     pub ended: Time,
+    /// The communicator's root and witnesses. Empty if they are not known.
+    #[serde(default)]
+    pub deciders: Vec<Rank>,
 }
 
 impl History {
@@ -193,6 +198,7 @@ impl History {
                     self.entries.push(entry);
                 }
                 Line::Disturbance(disturbance) => self.disturbances.push(disturbance),
+                Line::Deciders(deciders) => self.deciders = deciders,
                 Line::Ended(at) => self.ended = self.ended.max(at),
             }
         }
@@ -203,7 +209,8 @@ impl History {
     pub fn write(&self, out: &mut impl Write) -> io::Result<()> {
         let disturbances = self.disturbances.iter().cloned().map(Line::Disturbance);
         let entries = self.entries.iter().cloned().map(Line::Entry);
-        let mut lines = disturbances.chain(entries).chain([Line::Ended(self.ended)]);
+        let last = [Line::Deciders(self.deciders.clone()), Line::Ended(self.ended)];
+        let mut lines = disturbances.chain(entries).chain(last);
         lines.try_for_each(|line| line.write(out))
     }
 }

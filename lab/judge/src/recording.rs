@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use graywire_engine::outcome::Tree;
 use graywire_link::{PortStats, SwitchId};
+use graywire_plan::Layout;
 use graywire_scenario::{Change, Effect, Event, Fabric, Kind, Link, Process, Scenario, When};
 use graywire_wire::frame::MAX_OVERHEAD_BYTES;
 use graywire_wire::{Rank, Time, Topology};
@@ -110,10 +112,13 @@ impl Recording {
                 );
                 harms.into_iter().map(move |harm| Disturbance { from, until, harm })
             });
+        let Topology { servers, nics, .. } = scenario.fabric.topology;
+        let layout = Layout::uniform(servers, nics, 1);
         History {
             entries: self.entries.clone(),
             disturbances: disturbances.collect(),
             ended: self.ended,
+            deciders: Tree::new(&layout, 0).deciders().collect(),
         }
     }
 

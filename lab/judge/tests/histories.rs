@@ -170,6 +170,18 @@ fn only_a_rank_that_lost_touch_may_be_fenced() {
 }
 
 #[test]
+fn or_one_that_has_outlived_most_of_the_deciders() {
+    let fenced = |deciders: &[Rank]| {
+        let mut story = Story::new().ok(&[0, 1], 110).errs(&[2], 1090, Outcome::Fenced { step: 1 });
+        story.0.deciders = deciders.into();
+        story.with(Harm::Killed(vec![0, 1]), 115, 2000)
+    };
+    fenced(&[0, 1, 2]).holds();
+    fenced(&[0, 2, 3]).breaks("was fenced");
+    fenced(&[]).breaks("was fenced");
+}
+
+#[test]
 fn a_failure_needs_a_cause() {
     let fails = |ms| Story::new().errs(&[0, 1, 2], ms, failed());
     fails(1000).breaks("explains");

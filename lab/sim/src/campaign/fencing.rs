@@ -6,10 +6,17 @@ use graywire_engine::outcome::Tree;
 use graywire_engine::{Event as Seen, GroupId, settling_margin};
 use graywire_judge::Observation;
 use graywire_plan::Layout;
-use graywire_scenario::{Cut, Event, Kind, Process};
+use graywire_scenario::{Cut, Event, Kind, Process, Scenario};
 use graywire_wire::{Rank, Time};
 
 use super::SeedRun;
+
+/// The root and the witnesses of a communicator of these ranks, by their places in it.
+pub(super) fn deciders(scenario: &Scenario, members: &[Rank]) -> Vec<Rank> {
+    let topology = &scenario.fabric.topology;
+    let layout = Layout::uniform(topology.servers, topology.nics, 1).subset(members);
+    Tree::new(&layout, 0).deciders().collect()
+}
 
 impl SeedRun {
     /// The first rank that was fenced, though it and the store were out of touch for no more than a blink,
@@ -51,8 +58,7 @@ impl SeedRun {
             Some(index) => self.beside[index].0.members.clone(),
             None => (0..topology.ranks()).collect(),
         };
-        let layout = Layout::uniform(topology.servers, topology.nics, 1).subset(&members);
-        let deciders = Vec::from_iter(Tree::new(&layout, 0).deciders());
+        let deciders = deciders(&self.scenario, &members);
         let is_lost = |&&member: &&u32| {
             let rank = members[member as usize];
             let mut events = self.in_force(fenced.at - 2 * self.scenario.job.deadline, fenced.at);

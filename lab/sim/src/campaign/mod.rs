@@ -180,8 +180,13 @@ impl SeedRun {
                 history.disturbances.iter().flat_map(|it| as_seen_by(&workload.members, it));
             let mismatch = workload.prelude.mismatch.and_then(|_| mismatch(&recording));
             let disturbances = disturbances.chain(mismatch);
-            let history =
-                History { entries, disturbances: disturbances.collect(), ended: history.ended };
+            let deciders = fencing::deciders(&scenario, &workload.members);
+            let history = History {
+                entries,
+                disturbances: disturbances.collect(),
+                ended: history.ended,
+                deciders,
+            };
             let doomed = doomed(index, &history.entries);
             let admitted = tally.admit(&history, doomed, recording.slack);
             admitted.map_err(|what| format!("communicator {index}, {what}"))?;
