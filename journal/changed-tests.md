@@ -866,3 +866,18 @@ only clean spines are not its rail's. Both follow from the same rule. Seed 534 l
 **The longer waits of `last_resorts.rs`** follow the new delay of a search with one NIC, which another test pins. They replaced no older test, and the guarantees now state that delay.
 
 **The case that showed H14** no longer resyncs on the replacement, whose `init` is its part in the rendezvous. As strict: only that line differs, and the shortage is the same.
+
+### The commit protocol and the store, read by a second person
+
+- **`lost_two_deciders` in the judge was looser than the promise, and is mended.** It excused a Fenced after the loss of *any* two ranks, in `graywire run` and `sim` too, where the campaign's exact check does not run. A history now names its deciders,
+  and only the loss of most of them excuses one (`or_one_that_has_outlived_most_of_the_deciders`). That much is still looser than before, by the bugs X1406 and X1407, which have their own tests. The campaign's `fencing.rs` is exact.
+- **`was_held_up` was looser than its reason, and is mended.** Half of a cut's length counted as a stall however long the cut, but the transport's back-off stops at 100 ms. So does the allowance now.
+- **`has_no_culprit`:** sound. It overlooks only a fault that begins in the last half margin, which cannot have cost most of the deadline, and every late rank must still have been held up by another's fault.
+- **`doctored.rs`:** sound. The edited seeds still show both rulings, and the assertions are the same.
+- **`settling.rs`:** sound. Both tests needed a commit without the root, which is bug O7. The first still has a timeout that fails nothing, and now asserts that somebody had to ask. The second's successor asserts Failed on all three ranks.
+- **The model:** as strict. What went with the vote poll has no code left to check, and "made by all" is new. Freezing a void vote at once is what `follow_outcome` does. It has no second replacement of one rank, no count of commits and no messages,
+  which is where X1401, X1402 and X1404 were.
+- **Planted bugs:** `hollow-barrier` is rightly gone, since a barrier's votes now prove that all have come. **Known failures:** exact lists, so a shift hides nothing. **K21 on two servers:** stricter.
+- **The store's `a_store_that_has_lost_its_file_is_not_believed`:** stricter, as it also shows that nothing was written. The rig's patient disk is the old behaviour, and the defaults have a test. O6's replacement shows that a full disk stops nobody;
+  that no more daemons start follows from the first one's staying up.
+- **Not checked by the campaign:** that ranks give one cause, outside the unruly families, and that a lost store alone fences nobody. The judge never did either. See X1405.
