@@ -41,12 +41,12 @@ fn the_rare_leisurely_failures_are_as_listed() {
     replay(Family::Leisurely, &[(12_366, idle), (7121, stuck), (15_715, stuck)]);
 }
 
-/// Those that are known to fail among forgetful seeds 0 to 31,999. The first five pass if what the store has lost
+/// Those that are known to fail among forgetful seeds 0 to 15,999 and 20,000 to 32,000. The first six pass if what the store has lost
 /// is given back at once. In the rest, a cut or a pause ends just before a close, which then names a healthy rank.
 #[test]
 fn the_rare_failures_with_a_store_that_forgets_are_as_listed() {
     let (misnamed, fenced) = ("was wrongly put down to", "fenced");
-    replay(Family::Forgetful, &[4199, 10_691, 29_605].map(|seed| (seed, fenced)));
+    replay(Family::Forgetful, &[4199, 4895, 10_691, 29_605].map(|seed| (seed, fenced)));
     replay(Family::Forgetful, &[25_879, 27_234, 3997, 11_741, 22_691].map(|seed| (seed, misnamed)));
 }
 
