@@ -10,7 +10,7 @@
 The fourth is half-way round the job, and more are drawn from all over it whenever fewer than three are in service. A test that loses a reflector keeps what the others have shown, so that a leaf's last link is as quick as its first.
 
 **What is left.** Where servers are numbered with no regard to leaves, all three may by chance be behind the faulty one: for a leaf with a sixteenth of the servers, that is one healthy link in 4,000. A link that has a single reflector in service
-cannot tell which end is faulty, and the quicker end is left. So `campaign --direct` seed 3000232, in which two of four links are out when a third goes gray, now blames the wrong end. Of seeds 3000000 to 3001499, 12 are misjudged, where 18 were.
+cannot tell which end is faulty, and the quicker end is left. So `campaign --direct` seed 3000232, in which two of four links are out when a third goes gray, now blames the wrong end. Of seeds 3000000 to 3001499, 11 are misjudged, where 18 were.
 
 **Test.** `crates/probe/tests/blame.rs`, `all_of_a_faulty_leafs_links_are_left_in_time_and_no_other`.
 
