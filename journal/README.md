@@ -4,6 +4,9 @@ One file for each key decision: the problem, the options and their figures, what
 chosen. A figure is as it was measured then, on the code of that time. Reports that a later version has outdated
 are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 
+- [bugs/](bugs/README.md): every known bug, with its cause, its fix, its test and what the fix cost.
+- [checks.md](checks.md): each independent check of the promises, and what it found.
+- [cost-of-the-fixes.md](cost-of-the-fixes.md): the mended code beside `5ce9171`.
 - [detector.md](detector.md): counts at a link's two ends tell a gray wire from a full queue, where a threshold on drops cannot.
 - [loss-rates.md](loss-rates.md): why the switch measures a loss before it acts on it, and what its probes may cost.
 - [link-delay.md](link-delay.md): how a switch tells a late link from a queue.
@@ -61,14 +64,14 @@ are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 - [promises-at-size.md](promises-at-size.md): one run of every promise at 4,096 real ranks missed 200 ms twice, by 1 and 6 ms, and its machines were too noisy for it to count.
 - [scaling-out.md](scaling-out.md): 4,096 real ranks gave no wrong element, but packets were the cost and the underlay's stalls looked like dead links.
 - [simulator.md](simulator.md): rounds of one link delay let it use every core, and the campaign found a barrier that passed without a member.
-- [rulings.md](rulings.md): the judge said "held" of whatever had not broken; now a run must test a promise, and the demo is a known failure.
+- [rulings.md](rulings.md): the judge said "held" of whatever had not broken; now a run must test a promise, and at first the demo failed.
 - [many-machines.md](many-machines.md): on 64 small machines six things grew with the job, from flows on a NIC to the store's answers; 512 are still untried.
 - [direct-simulation.md](direct-simulation.md): with plain switches the simulator shows direct mode taking out most links under light loss, but misses two real problems.
 - [regret.md](regret.md): against ignoring links or unplugging them, Graywire was over 25% worse in 21% of draws, and still is in 7%.
 - [simulator-speed.md](simulator-speed.md): keeping each thread on its own servers, and awake, took a model of 4,096 ranks from 38.5 s to 21.6.
 - [model-costs.md](model-costs.md): charging each wake-up for its work brings a model within about 10% of real runs, but only in the hour it was calibrated.
 - [reading.md](reading.md): a newcomer who traced an all-reduce and a verdict was lost at the joins between layers, and seldom inside a file.
-- [changed-tests.md](changed-tests.md): each test that was changed, with a second reader's ruling. Some were looser, and have been mended.
+- [changed-tests.md](changed-tests.md): each test that was changed, with a second reader's ruling. Some were looser, and not all of those have been mended.
 - [limits.md](limits.md): 42 caveats had 16 causes; the measurements behind each.
 - [baseline.md](baseline.md): the first version that ran end to end left a gray link in 63 ms, and summed 18 billion elements with none wrong.
 - [results.md](results.md): over twenty seeds on real processes a fault costs a median of 0.99 to 1.11 times, against a twin that waits for cores.

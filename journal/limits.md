@@ -9,7 +9,7 @@ and every new measurement made a sentence there untrue.
 |---|---|
 | Keep only the commonest limits | The rare ones are what a reader cannot find out alone |
 | Put each beside its feature, in the other documents | Nobody could then read them all |
-| **One limit for each cause, with its cases; and the figures here** | Chosen. There are 16, in 1,200 words, and no case was dropped |
+| **One limit for each cause, with its cases; and the figures here** | Chosen. There are 16, in 1,200 words. Two cases were dropped, and have been put back |
 
 A number stays in the guarantees if a caller can rely on it or must plan for it, such as the deadline's margin. One that says how a run went is below.
 

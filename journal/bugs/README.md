@@ -1,0 +1,175 @@
+# Bugs
+
+One file for each bug that the review of `5ce9171` found, and for each that has been found since (X). It says how the bug showed, what caused it,
+how it was fixed, which test shows it and what the fix cost. The [README](../../README.md#known-issues) describes the open ones for users.
+`scripts/bug-index` writes this page.
+
+## Open
+
+- [K5: Two servers whose ways out and in are on different rails have no path](K5-one-way-rails.md).
+- [K23: At 4,096 ranks and 12 Mbit/s, uplinks left service 2,521 times](K23-the-storm-at-4096-ranks.md). Open. It has not been tried again.
+- [K24: With every link far slower than declared, go-back-N collapses](K24-collapse-on-slow-links.md).
+- [K30: An error may name a healthy rank](K30-an-error-names-a-healthy-rank.md).
+- [K34: An idle rank takes more than 1% of a core](K34-an-idle-rank-is-not-cheap.md). Open. By default it now takes more, since the 200 ms come first, and no rate of probes keeps both promises.
+- [R6: Hosts alone never leave a gray uplink or spine](R6-a-gray-spine-is-never-left.md).
+- [R13: A link at 1% is kept beside a slow one that loses nothing](R13-gray-kept-beside-slow.md).
+- [R16: A rank that was out of touch sends into a link that has been left](R16-stale-sender.md).
+- [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md).
+
+## Partly mended
+
+- [A8: Among three hosts, a link that receives nothing is never left](A8-a-deaf-link-among-three-hosts.md). Partly mended. It still stays while one of the other two is paused or out of service.
+- [A9: Hosts alone miss the 200 ms](A9-hosts-alone-are-late.md). Partly mended. An idle link is now watched by default. A job that never pauses, a link that another tenant fills, and a link among others that lose 0.1% are still late.
+- [A10: Payload enters a gray link seconds after all have left it](A10-payload-enters-a-link-that-is-out.md). Partly mended. It still does if every rail in service takes over 200 ms to answer.
+- [H2 = A7 = K17: A starved rank returns long after its deadline](H2-a-starved-rank-returns-late.md). Partly mended. A rank that is suddenly starved, or that waits for a core for more than a quarter of its deadline at a time, can still be late.
+- [K10 = K25: Steps are mixed after a fence, a resync, a replacement or a late interrupt](K10-the-count-after-an-error.md). Partly mended. What is left cannot be known to the library.
+- [K27, and the handshake of H11: A liveness connection that never opened tells of an exit](K27-an-exit-is-faked-in-the-handshake.md). Partly mended. Where a kernel cannot sign, someone who reads the traffic can still fake an exit.
+- [K33: Memory grows for good, with names, failures and an idle communicator's re-plans](K33-memory-grows-for-good.md). Partly mended. Re-plans are; the half KB for each name and the few KB for each failure are not.
+- [R2: A link with short, repeated outages is never left](R2-short-outages.md). Partly mended. It is left at the third outage; 200 ms from the first is impossible when they are further apart than that.
+- [R3 = A11: A link that loses in long runs is found late, and taken back while it is still gray](R3-loss-in-runs.md). Partly mended. It stays out (R3). It is still late from its onset (A11).
+- [R7, R20: A re-plan gives a whole cell to one NIC, and cuts too coarsely for scattered faults](R7-coarse-cuts.md). Partly mended. R7 is; scattered faults still cost up to 1.16 with buckets of 1 MiB. Where a call has only one piece for each owner, [R9](R9-short-calls.md) remains.
+- [R8: An `ordered` ring is never relieved](R8-ordered-ring.md). Partly mended. Eight NICs cost 1.11 to 1.12, where they cost 1.15 to 1.16. Four cost 1.24, where they cost 1.34.
+- [R9: Short calls miss the 15%](R9-short-calls.md). Partly mended. Rings are; direct mode, and two levels with eight NICs, are not.
+- [R10: Loss of large frames alone is never found beside another tenant](R10-large-frames-beside-a-tenant.md). Partly mended. It is found, in 0.3 to 2 s.
+- [R11: A dead or nearly dead leaf is left late](R11-dead-leaf-left-late.md). Partly mended. A leaf that is dead from the launch still gets 1 s.
+- [R14: Two leaves with no clean spine in common go on using gray uplinks](R14-crossed-uplinks.md). Partly mended. Payload leaves them; the repro's steps then cost 1.16.
+- [R15: Duplicates hide loss](R15-duplicates-hide-loss.md). Partly mended. Copies that are no more frequent than the losses, and began no sooner, still hide some of them.
+- [S4: The agent erases DSCP 5 and 7 from other people's traffic](S4-dscp-erased.md). Partly mended. In the second after a clash begins they are still erased, as they cannot be told from colours.
+- [S8: A link that is still dead is declared fit](S8-a-dead-link-declared-fit.md). Partly mended. If both agents of a dead link restart, it is `unknown`, and jobs have only their own detection.
+- [S13: Under libfabric, one message from a stranger kills a rank](S13-libfabric-open-to-strangers.md). Partly mended. It is open under `verbs`, which has never been run, and for a stranger whom a rank dials.
+- [W4: Ctrl-C is swallowed](W4-ctrl-c-is-swallowed.md). Partly mended. From PyTorch 2.16, with its flight recorder on, under 1% of the exceptions that land inside a call are still lost; `TORCH_FR_BUFFER_SIZE=0` avoids that.
+
+## Impossible
+
+- [K8: A straggler in the last part of the deadline fails the step](K8-a-straggler-in-the-margin.md). Impossible. The margin is stated, and is limit 2.
+
+## By design
+
+- [K15, K26, K36: What cannot be had by design](K15-what-cannot-be-had-by-design.md). By design. Each is said where the promise is made.
+
+## Mended
+
+- [A1 = A2: The caller cannot tell whether an interrupted call was counted](A1-an-interrupted-call-is-counted.md).
+- [A5 = K3, K2, K4, L4, K19, K20, K21: Healthy ranks are fenced because the store is lost or slow](A5-failed-needs-the-store.md). Mended. A job of two servers that loses one of them and the store is still fenced, which no design avoids. K3's shrink has [a file of its own](K3-no-shrink-while-the-first-host-is-away.md).
+- [A12: Congestion on a shallow queue takes healthy links out](A12-shallow-queues.md).
+- [C1: A conjugate or negative CUDA view is sent with the wrong sign](C1-conjugate-cuda-views.md). Mended. It was tested with a stand-in only, as no GPU could be had.
+- [C2, C3: A call has no deadline while it waits for the GPU, and holds up other groups](C2-no-deadline-while-waiting-for-the-gpu.md). Mended. It was tested with a stand-in only, as no GPU could be had.
+- [H1 = H10: A full pipe or a stalled directory holds a rank for ever](H1-a-log-line-blocks-the-engine.md).
+- [H4: A rank paused in `init` hangs every job of that user on the machine](H4-a-paused-rank-holds-the-gate.md).
+- [H5: The store outlives its job, and the next cannot start](H5-the-store-outlives-its-job.md).
+- [H6: A healthy rank hangs in its neighbour's page fault](H6-a-neighbours-page-fault-holds-a-reader.md). Mended in direct mode. On the emulated fabric a page that is evicted after it was offered can still hold a reader.
+- [H7 = O10: `recover` hangs while a late commit is settled](H7-recover-waits-for-an-end.md).
+- [H8 = S9: A stranger's flood makes calls late](H8-a-flood-makes-calls-late.md).
+- [H9: Many open calls end late](H9-many-open-calls-end-late.md).
+- [H11: A live rank ignores the news of its own exit](H11-a-rank-reads-its-own-exit.md).
+- [H13 = O12 = K29, H16: Exits that nobody sees wait for the whole deadline](H13-exits-that-nobody-sees.md).
+- [H14, the driver's part: A short lack of descriptors or threads is for good](H14-a-shortage-of-descriptors-is-for-good.md).
+- [H14 (threads): A rank that cannot start a thread never reads the log again](H14-a-shortage-of-threads-is-for-good.md).
+- [H15: A dead neighbour's heap is freed inside a turn](H15-a-dead-neighbours-heap-is-freed-in-a-turn.md).
+- [H17 = K18: A result is copied out after the deadline](H17-a-result-is-copied-out-after-the-deadline.md). Mended, for a machine that copies as quickly as is assumed.
+- [H18, L3: A healthy etcd fences ranks, with many communicators or one silent follower](H18-etcd-is-slow-to-settle.md). Mended. This is also the store's half of L4.
+- [K1: By default, someone on the path changes a sum](K1-payload-altered-in-transit.md).
+- [K2: One dead NIC on the master's network cuts a rank off from the store](K2-the-store-behind-a-dead-nic.md).
+- [K3 (the shrink): Survivors cannot go on while the default store's host stays away](K3-no-shrink-while-the-first-host-is-away.md). Mended, for survivors that are most of the job. For half or fewer it is impossible.
+- [K7: After a replacement, a new subgroup needs the store](K7-a-new-subgroup-needs-the-store.md).
+- [K9: After `shrink`, `status` calls a stepping job blocked for good](K9-status-after-shrink.md).
+- [K21: A Rust program with no store command serves it on a thread, whose pause fences all](K21-the-store-on-a-ranks-thread.md). Mended. A rank that is alone on one of two servers takes that server with it, which is A5's unavoidable case.
+- [K28: Another user can keep a job from starting, and read its flight records](K28-another-user-keeps-a-job-from-starting.md). Mended. A fixed port can still be taken first, as from any program.
+- [K32: Path reports are filed by the far NIC alone](K32-reports-filed-by-the-far-nic.md).
+- [K35: One death pages as several failures](K35-one-death-pages.md). Mended. Its other half, the clock that is behind, is with S16.
+- [K37: `doctor` calls a sound path slow when its machine is busy](K37-doctor-blames-a-sound-nic.md).
+- [L2: `launch` exits with 0 though a rank died before it had finished](L2-launch-exits-0-though-a-rank-died.md).
+- [L5, K6: The store runs out of descriptors, to its own ranks or to a stranger](L5-the-store-runs-out-of-descriptors.md).
+- [L6: `run` exits with 0 for a job that stood still](L6-run-exits-0-for-a-job-that-stood-still.md).
+- [L7: `launch` leaves processes running](L7-launch-leaves-processes.md).
+- [L8: Quick flapping hangs `run` and fills the memory](L8-quick-flapping-hangs-run.md).
+- [M1: A child forked after a close loses its own memory](M1-a-forked-child-loses-its-memory.md).
+- [M2 = U5: A close or a breakdown leaves all or half of a result behind an error](M2-a-stop-leaves-a-result-behind-an-error.md).
+- [M3: `allocate` after `close` wipes a neighbour's committed result](M3-allocating-after-a-close-wipes-a-loan.md).
+- [M4: A process group that is destroyed after a failed call is never freed](M4-destroy-after-failure-leaks.md).
+- [M5: A shared vector of a new size stops the engine for a third of a second](M5-cooling-the-heap-stalls-the-engine.md).
+- [M6: Byte-swapped bfloat16 is summed as if it were native](M6-byte-swapped-bfloat16.md).
+- [M7 = T18: A call whose count comes to zero succeeds with its output unwritten](M7-a-count-of-zero-is-not-checked.md).
+- [M8: `mlockall` faults in the whole heap](M8-mlockall-fills-the-heap.md).
+- [M9: `ulimit -f` or `-v` stops the engine in mid-call](M9-a-ulimit-breaks-the-engine.md).
+- [M10: Floating-point traps kill the rank](M10-floating-point-traps-kill-the-rank.md).
+- [M11: An `ordered` sum on a ring depends on the MTU](M11-ordered-ring-follows-the-mtu.md).
+- [N1: A NIC that is deleted and made again is never used again](N1-remade-interface.md). Mended, if it returns with its address. With another address it is used again only by a replacement.
+- [N2: One NIC without an address stops every new connection, and every replacement](N2-nic-without-address.md). Mended. A rank under libfabric, or a plugin, that starts meanwhile is still refused, with an error that names the interface.
+- [N3: The plugin fails a peer that is only late to connect](N3-plugin-late-peer.md).
+- [N4: With one NIC a server, no third server is ever tried](N4-one-nic-no-third-server.md).
+- [N5: The plugin does not notice an exit if the leaver has over a second of sends queued](N5-plugin-exit-unnoticed.md).
+- [N6: Two processes of one machine with different NICs cannot connect through the plugin](N6-plugin-same-host.md).
+- [N7: The search withdraws payload from a working path before its acknowledgement can return](N7-long-path-livelock.md).
+- [N8: A pair that loses its large packets is worse off than one that is cut](N8-gray-pair-worse-than-cut.md).
+- [N9: Under go-back-N, a path MTU a little under the hosts' is never found](N9-go-back-n-mtu.md).
+- [N10: Copies of delivered messages pile up on a path that does not deliver](N10-delivered-copies-pile-up.md).
+- [N11: Under libfabric, survivors dial a replaced rank's old ports for ever](N11-libfabric-reconnects-for-ever.md).
+- [N12: Messages that a relay has acknowledged are lost when it exits](N12-relay-exit-loses-messages.md).
+- [N13: A third server is not tried across rails, where each rail is a subnet](N13-third-server-across-rails.md). Mended, but for static striping, whose shares stay fixed by design until a verdict.
+- [N14: The plugin needs more ports than it says](N14-plugin-ports-linger.md).
+- [O1 = A3 = L1 = K12: A store that comes back with less decides a call again](O1-a-store-that-forgets-decides-again.md).
+- [O2 = A4: A store with an old or empty disk never catches up](O2-a-store-never-catches-up.md). Mended. This is also the store's half of O1.
+- [O3 = O13: A fenced rank that skips or retries adds up different steps](O3-a-fenced-rank-guesses.md).
+- [O4: A recovery throws away messages that were sent OK](O4-recovery-drops-messages.md).
+- [O6 = H3, K4: A full disk starts stores without end, and a slow one fences every rank](O6-a-full-disk-spawns-stores.md).
+- [O7, O5 = K11, K22: A call commits though a member never made it](O7-a-call-commits-without-a-member.md).
+- [O8: Two jobs on one machine become one](O8-two-jobs-become-one.md).
+- [O9 = T9 = K13: A send followed by an orderly exit is lost](O9-send-lost-at-exit.md).
+- [O11: A refused receive eats its message](O11-refused-receive-eats-its-message.md).
+- [O14: Jobs run back to back with one key sometimes cannot start](O14-the-next-job-meets-the-last-store.md). Mended. The repro ran 420 jobs, but it does not always show the bug.
+- [O15: The default store deletes a live job's log](O15-the-store-deletes-a-live-log.md).
+- [R1: A link that worsens gradually is found seconds late, and may be taken back](R1-gradual-worsening.md).
+- [R4: In direct mode a lossy leaf keeps one host for ever, and sets off a storm on healthy links](R4-a-lossy-leaf-sets-off-a-storm.md).
+- [R5: Slow links are left although that is far slower](R5-slow-links-are-all-left.md).
+- [R12: Incast takes a healthy uplink out](R12-incast-silences-an-uplink.md).
+- [R17, R18, R19: The judge says "held", or exits with 0, when P3 or P4 broke](R17-the-judge-flatters.md).
+- [S1 = T5, S2 = K14, T6 = S11: Under PyTorch the key protects nothing, and groups share it](S1-the-key-under-pytorch.md).
+- [S3: VLAN-tagged traffic with DSCP 5 or 7 condemns a healthy link](S3-tagged-traffic-condemns.md).
+- [S5: The metrics ports let anyone exhaust the root daemon](S5-the-metrics-ports.md).
+- [S6: Another user can make jobs deaf to the agent](S6-jobs-deaf-to-the-agent.md).
+- [S7: A trickle of broadcasts blinds every agent on the LAN](S7-broadcasts-blind-the-agents.md).
+- [S10: A recorded `drain` is obeyed by the next run](S10-a-recorded-drain.md).
+- [S12: One agent's pause ends colours on other ports, for good](S12-a-pause-ends-colours.md).
+- [S14: Another user can hang a replacement](S14-another-user-hangs-a-replacement.md).
+- [S15: Another user can mislead `graywire status`](S15-another-user-misleads-status.md).
+- [S16, K35: A verdict outlives its agent, and a clock that is behind voids a verdict or a drain](S16-a-verdict-outlives-its-agent.md).
+- [T1, W5, W10: `train` loses buffers, or cannot roll them back](T1-buffers-are-not-handed-over-or-rolled-back.md).
+- [T2: Replicas part for good after a replacement](T2-replicas-part-after-a-catch-up.md).
+- [T3: A replacement that resumes from a newer checkpoint ends the job](T3-replacement-with-a-later-start.md).
+- [T4: `train` holds state that no replacement can load](T4-state-that-cannot-be-loaded.md).
+- [T7: A failed `init` keeps its engine](T7-failed-init-keeps-its-engine.md).
+- [T8: An invalid asynchronous call shifts the rest](T8-an-invalid-call-shifts-the-rest.md).
+- [T10: A callback that waits for a later future hangs for ever](T10-callback-waits-for-a-later-future.md).
+- [T11: A collective in a signal handler deadlocks](T11-collective-in-a-signal-handler.md).
+- [T12 = T19: `new_group` hides a failure, and `recover()` carries the step's label](T12-new-group-hides-a-failure.md).
+- [T13: A coalesced call fails with part of its result written](T13-coalesced-call-is-half-written.md).
+- [T14: One rank's orderly exit breaks messages between the others](T14-orderly-exit-breaks-messages.md).
+- [T15: `train` does not outlive two kinds of pause](T15-train-and-pauses.md).
+- [T16: After `shrink_group`, `destroy_process_group` cuts collectives short](T16-destroy-after-shrink.md).
+- [T17: Ranks that disagree on unequal blocks, or on a true type, all succeed](T17-unequal-blocks-are-not-compared.md).
+- [T20: `train` applies a step twice](T20-a-step-is-applied-twice.md).
+- [T21: A replacement's first call of `train` pairs with the survivors' second](T21-replacement-joins-another-call-of-train.md).
+- [U1: `resync` does nothing on a communicator that has not failed](U1-resync-is-no-rendezvous.md).
+- [U2: A join that has timed out still votes](U2-a-timed-out-join-votes.md).
+- [U3 = U4: Both sides of a cut shrink each other away, and a second shrink reopens the first](U3-both-sides-shrink.md).
+- [U6: A handle that is used twice loses a piece, and both ends are told that all arrived](U6-handle-used-twice.md).
+- [U7: The plugin in a forked child writes into the child's memory](U7-plugin-in-a-forked-child.md).
+- [U8: Dropping a subgroup forgets a receive that has no deadline](U8-dropped-subgroup-forgets-a-receive.md).
+- [U9 = H12 = A6 = K16: A rank that misses a join's commit is not told of the failure after it](U9-a-joiner-misses-the-commit.md).
+- [W1, W2, W3: A transfer that times out shifts those behind it, or steals the next](W1-W2-W3-timeouts-shift-messages.md).
+- [W6, K31: A full window deadlocks tags that are received out of order, and ranks that all send first](W6-K31-full-window-deadlocks.md).
+- [W7: The timeouts of `monitored_barrier` and `new_group` are not kept](W7-timeouts-that-are-not-kept.md).
+- [W8: Before PyTorch 2.16, DDP's `join` can hang for ever](W8-ddp-join-hangs.md).
+- [W9: `torch.compile` traces into the backend, and raises](W9-dynamo-traces-the-backend.md).
+- [X401: The plugin takes a message that is longer than it advertises, and misreports its size](X401-plugin-takes-too-long-a-message.md).
+- [X701: `scripts/fuzz` stopped at a stale assertion, and several parsers had no target](X701-the-fuzzer-stopped-early.md). Mended. The new targets have run under the tests' own mutations, 20,000 of each seed, and not yet under libFuzzer.
+- [X801: A switch's tick count saturates after 397 days](X801-clocks-of-an-old-switch.md).
+- [X901: A step that `train` retries adds to a second optimizer's gradients](X901-a-retry-adds-to-kept-gradients.md).
+- [X902: A callback that waits for nothing is overtaken by the next](X902-a-slow-callback-is-overtaken.md).
+- [X903: After a signal handler's call, an older result is written over a newer one](X903-an-older-result-is-written-over-a-newer.md).
+- [X904, X907: A replacement from a checkpoint joins the wrong call of `train`](X904-a-checkpoint-vouches-for-itself.md).
+- [X905, X906: Since `resync` became a rendezvous, `train` fails with no fault](X905-train-fails-with-no-fault.md).
+- [X1201: Ordinary launches of a job with no key or name are refused](X1201-ordinary-launches-are-refused.md).
+- [X1501: A store that forgets lets two shrinks win](X1501-a-store-that-forgets-lets-two-shrinks-win.md).
+- [X1502: A rank that reads of a shrink late misses that the job has been whole since](X1502-a-late-reader-misses-that-the-job-is-whole.md).
