@@ -7,7 +7,7 @@
 **Cause.** An outage under the 40 ms of silence is one gap. The probes that its case ordered closed it before the next, and nothing remembered closed cases.
 
 **Fix.** `crates/detect/src/outages.rs`: long runs are also counted against time, in a leaky bucket. Three outages of a tick or more within 1.6 s overflow it, as do more of them if they are
-rarer or shorter. The link returns when the bucket has room for another, 8 s after the last. The repro's link is left in 850 ms, and the judge rules that broken.
+rarer or shorter. Its hold-down is the first that is half as long again as the time between the last two, and each further outage starts it afresh. The repro's link is left in 850 ms, and the judge rules that broken.
 
 **What is impossible.** The first 200 ms hold one outage. A link that loses 1e-5 may have one of 20 ms every 2,000 s, so leaving on the first would allow 15,000 reroutes an hour among 8,192 links.
 Leaving on the second, within half a second, would allow 3.7.
@@ -15,8 +15,8 @@ Leaving on the second, within half a second, would allow 3.7.
 **Test.** `lab/link/tests/detection/patterns.rs`: `a_link_with_short_outages_is_left_and_stays_out_until_they_end` and `rare_outages_take_no_link_out`.
 `known_issue_short_outages_are_late_from_the_first` shows the rest.
 
-**Cost.** Three bytes a port, found by packing others: the switch is as large as it was. A link that flapped so returns after 8 s, not 1.
+**Cost.** Three bytes a port, found by packing others: the switch is as large as it was. A link whose outages were over 0.7 s apart is first held for 4 s, not 1.
 
 **False alarms,** with this and the other changes to the detector of R1 to R15. `healthy_hours 0.1 1e-5 8 0 64` ran 4,096 congested links for six minutes: 422,300 frames lost on wires, 82 million dropped by queues, and no reroute.
-The full three hours were not run again. In `false_alarms`, no case passed 3 in 0.1 h of independent loss, or 4 in 0.3 h of runs of 50; the threshold is 18. That example has no bucket, whose bound is by arithmetic alone.
+The full three hours were not run again. In `false_alarms`, no case passed 3 in 0.1 h of independent loss, or 4 in 0.3 h of runs of 50; the threshold is 18. That example has no bucket; `outages.rs` has its own test, of 8,192 links for four hours at each of four lengths of outage.
 A full switch's high-water mark was 31,512 bytes of the 32,768.

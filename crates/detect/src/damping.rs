@@ -124,6 +124,14 @@ impl Damping {
         changed
     }
 
+    /// Makes the hold-down of a removal that is about to come last for `span`, as if there had been relapses.
+    pub(crate) fn hold_for_at_least(&mut self, span: Duration) {
+        let is_short = |&&hold_s: &&u8| Duration::from_secs(hold_s.into()) < span;
+        if self.is_healthy() {
+            self.removals = self.removals.max(HOLDS_S.iter().filter(is_short).count() as u8);
+        }
+    }
+
     /// Credits a tick in which it was seen to work. It returns to service only in one that leaves it
     /// `above_suspicion`. Returns whether it did.
     pub fn credit(&mut self, above_suspicion: bool, tuning: &DetectorTuning) -> bool {

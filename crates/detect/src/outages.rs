@@ -28,18 +28,21 @@ pub(crate) struct OutageBucket {
 }
 
 impl OutageBucket {
-    /// Takes a sample of either direction, which came after so many `clean_frames` in both.
-    pub fn add(&mut self, sample: Sample, clean_frames: u16, tuning: &DetectorTuning) {
+    /// Takes a sample of either direction, which came after so many `clean_frames` in both. Returns whether it
+    /// made the bucket overflow.
+    pub fn add(&mut self, sample: Sample, clean_frames: u16, tuning: &DetectorTuning) -> bool {
         let lost = sample.lost.max(0).unsigned_abs();
         let units = sample.frames.saturating_sub(lost) / UNIT_FRAMES;
         self.recent = self.recent.saturating_add(units.try_into().unwrap_or(u16::MAX));
         let run = lost / u32::from(sample.gaps.max(1));
-        if run >= LEAST_RUN && clean_frames >= LEAST_CLEAN {
+        let is_outage = run >= LEAST_RUN && clean_frames >= LEAST_CLEAN;
+        if is_outage {
             let recent = u32::from(self.recent / RECENT_TICKS) * UNIT_FRAMES;
             let tick_frames = recent.max(2 * u32::from(tuning.evidence_frames)).max(1);
             let weight = u32::from(FULL_WEIGHT) * run.min(tick_frames) / tick_frames;
             self.level = self.level.saturating_add(weight as u8);
         }
+        is_outage && self.level > CAPACITY
     }
 
     /// Ends tick number `tick`, and returns whether the bucket has overflowed.
@@ -50,9 +53,59 @@ impl OutageBucket {
         self.recent -= self.recent.div_ceil(RECENT_TICKS);
         has_overflowed
     }
+}
 
-    /// Whether it has room for one more outage.
-    pub fn is_clear(&self) -> bool {
-        self.level <= CAPACITY - FULL_WEIGHT
+#[cfg(test)]
+mod tests {
+    use core::time::Duration;
+
+    use graywire_wire::{Rate, Topology, Wiring};
+
+    use super::*;
+
+    /// How often the bucket overflows in so many `hours`, on a link that loses a share `loss` of its frames in outages
+    /// of so many `ticks`, at random times.
+    fn overflows(loss: f64, ticks: f64, hours: f64) -> usize {
+        let topology = Topology {
+            servers: 512,
+            nics: 8,
+            wiring: Wiring::Rail,
+            servers_per_leaf: 32,
+            spines: 32,
+        };
+        let rate = Rate(400_000_000);
+        let tick = DetectorTuning::tick_for(rate);
+        let tuning = DetectorTuning::new(&topology, tick, rate, Duration::ZERO, 1024, 256);
+        // The link is idle, so that each direction carries only its probes.
+        let lost = (ticks * f64::from(tuning.evidence_frames)) as u32;
+        let outage = Sample { frames: lost, lost: lost as i32, gaps: 1 };
+        let (mut random, mut bucket) = (fastrand::Rng::with_seed(0), OutageBucket::default());
+        let (mut left, mut now, mut count) = (hours * 3600.0 / tick.as_secs_f64(), 0_u32, 0);
+        while left > 0.0 {
+            bucket.add(outage, u16::MAX, &tuning);
+            let gap = (-(1.0 - random.f64()).ln() * ticks / loss).ceil();
+            left -= gap;
+            // Nothing happens to an empty bucket.
+            for _ in 0..gap as u64 {
+                if bucket.level == 0 {
+                    break;
+                }
+                now = now.wrapping_add(1);
+                count += usize::from(bucket.tick(now));
+            }
+        }
+        count
+    }
+
+    /// Both directions of a link feed one bucket, so it sees twice the 1e-5 that each may lose.
+    #[test]
+    fn healthy_links_overflow_less_than_once_an_hour_among_8192() {
+        let hours = 4;
+        for ticks in [0.5, 1.0, 2.0, 4.0] {
+            let count = overflows(2e-5, ticks, 8192.0 * hours as f64);
+
+            assert!(count < hours, "{count} for outages of {ticks} ticks");
+        }
+        assert!(overflows(5e-3, 2.0, 1.0) > 100);
     }
 }

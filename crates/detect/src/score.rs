@@ -167,6 +167,11 @@ impl Score {
         if self.disorder > 0 || self.surplus > 0 { 0 } else { self.clean }
     }
 
+    /// The ticks since the last loss, as far as they are counted.
+    pub(crate) fn clean_ticks(&self) -> u8 {
+        u8::MAX - self.search_debt
+    }
+
     /// Whether the last loss was of large frames alone, or the last failure.
     pub(crate) fn suspects_large_frames(&self) -> bool {
         let is_followed_up = self.tests[LARGE].is_open() || self.tests[LARGE].search > 0;

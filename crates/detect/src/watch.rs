@@ -10,7 +10,7 @@ use crate::outages::OutageBucket;
 use crate::pace::RateMonitor;
 use crate::silence::SilenceDetector;
 use crate::{
-    Damping, DetectorTuning, Finding, LinkEnd, ProbeRequest, ReportFields, ReportSummary, Score,
+    Damping, DetectorTuning, Finding, LinkEnd, ProbeRequest, ReportFields, ReportSummary, Sample, Score,
 };
 
 /// The load test: back-to-back full-size frames, ordered afresh with every report.
@@ -130,7 +130,7 @@ impl LinkMonitor {
     pub fn handle_report(&mut self, heard: &ReportSummary, tuning: &DetectorTuning) {
         let lost_before = self.lost();
         if let Some((sample, large)) = heard.inbound {
-            self.outages.add(sample, self.clean_frames(), tuning);
+            self.count_outage(sample, tuning);
             self.inbound.add_with_large(self.surplus_in.correct(sample, self.lost_in), large);
             self.lost_in = self.lost_in.saturating_add_signed(sample.lost);
         }
@@ -145,7 +145,7 @@ impl LinkMonitor {
                 }
                 // A host that wakes tells of losses that may be long over. If not, there will be more.
                 if !self.silence.was_away() {
-                    self.outages.add(sample, self.clean_frames(), tuning);
+                    self.count_outage(sample, tuning);
                     self.outbound
                         .add_with_large(self.surplus_out.correct(sample, self.lost_out), large);
                 }
@@ -198,8 +198,7 @@ impl LinkMonitor {
         working: bool,
         tuning: &DetectorTuning,
     ) -> bool {
-        let is_lossless =
-            self.inbound.is_clear() && self.outbound.is_clear() && self.outages.is_clear();
+        let is_lossless = self.inbound.is_clear() && self.outbound.is_clear();
         let clear = is_lossless && self.pace.is_clear() && self.delay.is_clear();
         if let Some(finding) = finding {
             return self.damping.fail(finding, tuning);
@@ -217,8 +216,13 @@ impl LinkMonitor {
         self.damping.fault().map(|it| it.symptom)
     }
 
-    fn clean_frames(&self) -> u16 {
-        self.inbound.clean_frames().min(self.outbound.clean_frames())
+    fn count_outage(&mut self, sample: Sample, tuning: &DetectorTuning) {
+        let clean_frames = self.inbound.clean_frames().min(self.outbound.clean_frames());
+        if self.outages.add(sample, clean_frames, tuning) {
+            // The next outage is to start the hold-down again, so that the link does not return between two.
+            let apart_ticks = self.inbound.clean_ticks().min(self.outbound.clean_ticks());
+            self.damping.hold_for_at_least(tuning.tick * apart_ticks.into() * 3 / 2);
+        }
     }
 
     fn examine_losses(&mut self, tick: u32, outward: Direction, threshold: u8) -> Option<Finding> {

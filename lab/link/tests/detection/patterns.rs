@@ -52,6 +52,24 @@ fn a_link_with_short_outages_is_left_and_stays_out_until_they_end() {
     }
 }
 
+#[test]
+fn a_link_whose_outages_have_ended_returns_after_its_hold_down() {
+    for (dead, alive, hold_ms) in [(20, 65, 1000), (20, 390, 1000), (24, 1500, 4000)] {
+        let mut rig = Rig::new(pair(dead));
+        rig.run(ms(100));
+        for _ in 0..6 {
+            rig.run(ms(alive));
+            rig.inject(Site::Access(0), Both, Effect::CUT);
+            rig.run(ms(dead));
+            rig.heal();
+        }
+        assert_eq!((rig.removals(), rig.view(1, 0).map(|it| it.hold_ms)), (1, Some(hold_ms)));
+        // Probes must then make up for the frames that it lost, which here takes up to a second.
+        let limit = ms(u64::from(hold_ms) + 1500);
+        assert!(rig.run_until(limit, |rig| !is_out(rig)).is_some(), "{dead} ms in {alive}");
+    }
+}
+
 /// They are 160 times too frequent for a loss of 1e-5.
 #[test]
 fn rare_outages_take_no_link_out() {
@@ -205,4 +223,14 @@ fn known_issue_copies_as_rare_as_the_losses_hide_them() {
         rig.run_until(ms(200), is_out).is_none()
     };
     assert_eq!((0..4).filter(is_hidden).count(), 0, "hidden");
+}
+
+/// To two counters, a frame that is late and then a copy look like a loss and then two copies.
+#[test]
+#[should_panic(expected = "left")]
+fn known_issue_a_link_that_duplicates_and_reorders_is_taken_for_lossy() {
+    let mut rig = Rig::new(pair(0));
+    rig.inject(Site::Access(0), Up, Effect::Duplicate { rate: 0.01, by: ms(1) });
+    rig.inject(Site::Access(0), Up, Effect::Reorder { rate: 0.01, by: ms(1) });
+    assert!(rig.run_until(ms(2000), is_out).is_none(), "it was left");
 }
