@@ -10,7 +10,8 @@ use crate::outages::OutageBucket;
 use crate::pace::RateMonitor;
 use crate::silence::SilenceDetector;
 use crate::{
-    Damping, DetectorTuning, Finding, LinkEnd, ProbeRequest, ReportFields, ReportSummary, Sample, Score,
+    Damping, DetectorTuning, Finding, LinkEnd, ProbeRequest, ReportFields, ReportSummary, Sample,
+    Score,
 };
 
 /// The load test: back-to-back full-size frames, ordered afresh with every report.

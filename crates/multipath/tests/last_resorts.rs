@@ -130,3 +130,20 @@ fn a_link_that_is_out_gets_no_payload_while_the_others_are_only_queued() {
 fn known_issue_queues_of_over_200_ms_on_every_rail_pass_for_dead() {
     wait_in_queues::<300>();
 }
+
+#[test]
+fn an_earlier_outage_does_not_delay_the_last_resort() {
+    let (mut network, mut rng) = (network(2, 2, false), Rng::with_seed(1));
+    let drain = |network: &mut Network, link| {
+        let (symptom, direction) = (Symptom::Drained, Direction::Both);
+        let fault = Some(LinkFault { symptom, direction, loss_ppm: 0, delay_us: 0, hold_ms: 0 });
+        let verdict = Verdict { link, judge: VerdictSource::Operator, version: 1, fault };
+        network.ranks.iter_mut().for_each(|rank| rank.handle_verdict(network.now, verdict));
+    };
+    drain(&mut network, 1);
+    assert!(!delivers(&mut network, 300, |_| true));
+    (0..10).for_each(|_| network.tick(&[], &mut rng));
+    // The two servers now have no rail in service.
+    drain(&mut network, 2);
+    assert!(delivers(&mut network, 60, |_| false));
+}
