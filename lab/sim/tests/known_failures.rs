@@ -57,3 +57,15 @@ fn those_that_were_mended_pass() {
         assert_eq!(campaign::run_seed(Family::Forgetful, seed).violations, []);
     }
 }
+
+/// Hosts alone leave a link a second after its loss has ended.
+#[test]
+fn known_issue_a_link_is_left_on_old_evidence() {
+    replay(Family::Leisurely, &[(811, "was taken out")]);
+}
+
+/// The rank that is named made its call 82 ms late, but others made theirs 150 ms late.
+#[test]
+fn known_issue_a_rank_that_was_not_the_latest_is_named() {
+    replay(Family::Leisurely, &[(8_000_026, "was wrongly put down to")]);
+}
