@@ -252,6 +252,8 @@ class Postman(Caller):
 
 
 board[me] = pid, 0, 0, 0
+while not os.path.exists(f"{folder}/go"):
+    time.sleep(0.005)
 init = Act("init", join_timeout)
 init.end(lambda: graywire.init(deadline=deadline, variables={"GRAYWIRE_JOIN_TIMEOUT": str(join_timeout)}))
 note("joined", size=init.value.size, replacement=init.value.is_replacement)

@@ -25,6 +25,15 @@ class Client:
             env["PYTHONPATH"] = os.pathsep.join(filter(None, [world.HERE, os.environ.get("PYTHONPATH")]))
         return super().spawn(command, **env)
 
+    def start(self):
+        """The first processes begin together, once the cables are up. With a short timeout, ranks that begin apart would restart in turn for ever."""
+        until = now() + 30
+        while not self.board[:-1, 0].all() and now() < until:
+            sleep(0.01)
+        sleep(1.2)
+        open(f"{self.folder}/go", "w").close()
+        super().start()
+
     def settle(self):
         """Ends the callers' misdeeds, after which the job must go on."""
         self.board[-1, 1] = 1
