@@ -881,3 +881,15 @@ only clean spines are not its rail's. Both follow from the same rule. Seed 534 l
 - **The store's `a_store_that_has_lost_its_file_is_not_believed`:** stricter, as it also shows that nothing was written. The rig's patient disk is the old behaviour, and the defaults have a test. O6's replacement shows that a full disk stops nobody;
   that no more daemons start follows from the first one's staying up.
 - **Not checked by the campaign:** that ranks give one cause, outside the unruly families, and that a lost store alone fences nobody. The judge never did either. See X1405.
+
+**The saved check's callers.** Sound. Between its saving and this reading, the only change in `audit/check` was one line of `rank.py`: the skipper acknowledges after it recovers. No fault, limit, timing, seed or rule changed.
+An acknowledgement that raises is judged as any other `Fenced`, and would then show as a job that does not go on.
+
+**The first audit's client resyncs after a message has timed out,** where it went on. Sound: that is the documents' new recipe, and the rules on messages and on their causes are as they were.
+
+**The unruly callers acknowledge after they recover.** Sound in itself. But they had become **looser** with no change of their own: they polled with receives of 3 ms, and the first timeout now breaks a stream for good.
+Of 15,149 messages only 541 were judged, and in the job whose ranks are never struck, 5 of 5,062. This reader therefore changed them to keep a receive posted, and with the same seed 10,717 are judged.
+
+**This reader's own changes,** which want another: that one; the words of a finding in `judge.py`, which raised an error amid a fault that names no ranks; the lines of `main.py` that take in `recovery/`;
+and the start of `recovery/`'s trials. There `joins-time-out` once failed to start, as ranks that began apart with a timeout of 0.3 s restarted in turn for ever. Their first processes now begin together, and no limit or fault changed.
+And the one receive that is promised to fail after a replacement is now excused amid a harmless fault too, as it was amid none.

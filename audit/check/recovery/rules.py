@@ -62,7 +62,7 @@ class Judge(judge.Judge):
         acts, due = self.acts, collections.Counter()
         starts, self.acts = collections.Counter(act["rank"] for act in acts if act["verb"] == "init"), []
         for act in acts:
-            if act["verb"] == "receive" and f"rank {act['source']} " in act.get("cause", "") and "restarted" in act["cause"] and not self.around(act["began"], act["t"]):
+            if act["verb"] == "receive" and f"rank {act['source']} " in act.get("cause", "") and "restarted" in act["cause"] and not any(fault.get("grave") for fault in self.around(act["began"], act["t"])):
                 due[act["rank"], act["tag"]] += 1
                 if due[act["rank"], act["tag"]] < starts[act["source"]]:
                     continue

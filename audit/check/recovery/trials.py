@@ -303,6 +303,12 @@ def amnesia_post(*where):
     return tempest(Forgetful(*where, 4, 1, 2, store="own", closes=0.3, haste=0.1, **dict(POST, join_timeout=2)), True).settle()
 
 
+@trial(2)
+def amnesia_shrinks(*where):
+    w = Forgetful(*where, 4, 1, 2, store="own", habit="skip", **ALIKE)
+    return rivals(w, 10, lambda: w.dice.choice([w.kill_store, w.kill_store, lambda: w.pause([w.dice.randrange(4)])]))
+
+
 # The smallest jobs, whose first rank is lost in mid-commit.
 
 def beheadings(w, rounds):

@@ -1,0 +1,124 @@
+# The check, run on the fixes
+
+[The check](../audit/check/README.md) was run by someone who wrote none of the code, on release builds, with every node its own process, on eight cores of its own in a busy machine.
+No result was wrong, no call was OK on one rank and Failed on another, and no message was lost. The promises under "What broke" did not hold.
+
+## What was run
+
+| Commit, by its subject | Command | Time | Result |
+|---|---|--:|---|
+| Record the detector's false alarms and memory | `audit/check/run --seed 7411`, before `recovery/` | 6 min | Broke B3, B4, D10 and D38. `torch-heedless` could not run, as the backend had not been installed; it held later |
+| The same | `recovery/`, seeds 1 and 2, while it was being written | 2 min each | Broke D10, D12, D25 and the one winner of shrinks |
+| Show what a forgetful store and a late interrupt can still do | `recovery/`, seed 9203; `amnesia-loops` and `amnesia-post`, seeds 11 and 12 | 3 min | The same four. 73,354 OK results with seed 9203, all right |
+| The same | `python audit/unruly.py --seed 9204`, before and after [its caller was mended](changed-tests.md#the-round-of-fixes-after-5ce9171) | 2 min each | Held. 88,505 sums in the first, and 10,717 messages in the second |
+| The same | `audit/run --quick --seed 9205` | 2 min | Held. 14,901 OK results |
+| Keep the unruly callers' receives posted, since a timeout now ends a stream | `audit/check/run --seed 7412` | 8 min | Broke B3, D10, D12, D36 and the one winner of shrinks. `joins-time-out` could not start |
+| Have the recovery trials' first processes begin together | `recovery/`, `fabric-chaos` and `fabric-unruly`, seed 7412 | 3 min | Broke D12. 58,082 OK results, all right |
+| The same | `shrinks-*` and `amnesia-shrinks`, seeds 21 to 24 | 1.5 min | Broke D24 with seed 21. Never did two sides win |
+
+Eight trials of `recovery/` were also run against `5ce9171`, with stand-ins for `calls` and `acknowledge`, whose own rules were disregarded.
+They found mixed sums, a split outcome, lost messages, and two winners in every round of shrinks. The repros of the single bugs were not run here.
+
+## What broke
+
+| Promise | What happened | Bug |
+|---|---|---|
+| B9, D24 | Both sides won a shrink when the store forgot the first, in 4 runs of 4. It has held in 5 of 5 since the ranks choose | U3, X1501 |
+| D24 | Since then, no side won across a one-way cut between halves, 3 times | [X1105](bugs/X1105-no-shrink-wins-across-a-one-way-cut.md) |
+| D10 | The two sides of a split were told different causes, in both whole runs | [X1101](bugs/X1101-two-causes-across-a-split.md) |
+| B2, D12 | Healthy ranks were fenced in jobs of two ranks or two servers, in every run | [X1103](bugs/X1103-healthy-ranks-of-two-are-fenced.md) |
+| D38 | A step failed on a dead link beside a healthy one that was held out, once | [X1102](bugs/X1102-a-dead-link-beside-one-that-is-held-out.md) |
+| D25 | `init` outlasted its timeout, twice | [X1104](bugs/X1104-init-outlasts-its-timeout.md) |
+| B3, D36 | Hosts alone missed the 200 ms, most of all in a job that never pauses, among links that all lose, and beside a tenant | A9 |
+| B3, D36 | Among three hosts, a link that received nothing stayed, with seed 7411; one that lost 90% stayed, with seed 7412 | A8, X1001 |
+| B3, D36 | One packet of payload entered a link that all had left, with seed 7412 | A10 |
+| B3, D34 | Switches took up to 542 ms over loss in runs | A11 |
+| B4 | A shallow queue took one healthy link out, with seed 7411 | A12 |
+
+Both whole runs came before the fix of A10, and before idle links were watched by default. The first also came before the fixes of A8 and A12.
+
+**Faults of the check.** With seed 7412, one `Fenced` in `direct-unruly` is counted against D12, but its caller had skipped a recovery after `TimedOut`, which D12 allows.
+In the last run of `recovery/`, a new rule wrongly blamed the one receive that is promised to fail after a replacement; it was mended, and the same record then held.
+With seed 7411 the lie `one_rank_fails_a_good_call` was missed, since it was planted in a call whose handle every other rank had dropped. Neither rule nor lie was changed. With seed 7412 all 45 lies were caught.
+
+## The whole runs, by rule
+
+Judgements that broke, of all that were made. "Unsure" ones are misses that a stall of the machine could explain.
+
+| Promises | Rule | Seed 7411 | Seed 7412 |
+|---|---|--:|--:|
+| B1 D1 D2 D3 D5 D6 D8 D19 D64 | a result is the exact sum of the calls that were meant for each other | 0 of 55,523 | 0 of 45,340 |
+| B1 D1 D5 D7 D19 D24 | every kind of collective gives the result of the calls that were meant for each other |  | 0 of 48,076 |
+| B1 D17 D23 | a call is OK only once all ranks have made it alike | 0 of 55,523 | 0 of 45,340 |
+| B1 D19 | a fenced rank's collectives are fenced until it has acknowledged or resynced |  | 0 of 24 |
+| B1 D26 D28 | an interrupted or dropped call leaves its input or the whole sum | 0 of 2,034 | 0 of 1,872 |
+| B1 D26 D30 | a buffer is not touched once its call has ended | 0 of 60,843 | 0 of 50,221 |
+| B1 D5 D11 | after an error the buffer holds its input | 0 of 7,051 | 0 of 9,871 |
+| B1 D9 D17 D19 | a collective is OK only once all members have made it alike, at one place in their counts |  | 0 of 42,281 |
+| B2 B9 D23 | a call ends as OK, Failed or Fenced, unless its rank was taken over | 0 of 3 | 0 of 2 |
+| B2 B9 D9 D10 | no call is OK on one rank and Failed on another | 0 of 9,693 | 0 of 22,612 |
+| B2 D10 | all ranks are told the same step | 0 of 1,372 | 0 of 2,186 |
+| B2 D12 | a rank is fenced only if it, or the store, was struck | 0 of 340 | **47** of 453 |
+| B2 D13 D14 D22 D29 | a call ends by its deadline | 0 of 71,373 | 0 of 143,146 |
+| B2 D19 | an error has its call's step number | 0 of 6,556 | 0 of 9,231 |
+| B2 D25 | a join ends by its timeout | 0 of 6,023 | 0 of 8,950 |
+| B2 D9 D10 | a fenced call's end is told truly |  | 0 of 111 |
+| B2 | a rank that is still joining learns of a failed step by its deadline | 0 of 6 | 0 of 6 |
+| B3 B6 D37 | steps then stay within 15%, one leaf in eight, by switches | 0 of 1 | 0 of 1 |
+| B3 B6 D37 | steps then stay within 15%, one link in eight, by hosts | 0 of 2 | 0 of 2 (2 unsure) |
+| B3 B6 D37 | steps then stay within 15%, one link in eight, by switches | 0 of 2 | 0 of 2 |
+| B3 B6 D37 | steps then stay within 15%, one link in eight, in short steps | 0 of 1 | 0 of 1 |
+| B3 B6 D37 | steps then stay within 15%, one link in eight, on a ring | 0 of 1 | 0 of 1 |
+| B3 B8 D41 | a link stays out while it is faulty | 0 of 92 | 0 of 92 |
+| B3 D34 D43 | a link is left within 200 ms, in a step, by switches | 0 of 3 | 0 of 3 |
+| B3 D34 | a link is left within 200 ms, beside a paused rank, by switches | 0 of 2 | 0 of 2 |
+| B3 D34 | a link is left within 200 ms, idle, by switches | 0 of 3 | 0 of 3 |
+| B3 D34 | a link is left within 200 ms, in a step, by switches | 0 of 14 | 0 of 14 |
+| B3 D34 | a link is left within 200 ms, through a restart, by switches | 0 of 1 | 0 of 1 |
+| B3 D34 | a link is left within 200 ms, with loss in runs of 8, by switches | **3** of 5 | **1** of 5 |
+| B3 D34 | a link is left within 200 ms, with loss of large frames, by switches | 0 of 2 | 0 of 2 |
+| B3 D34 | no payload enters a link that all have left | 0 of 25 | 0 of 24 |
+| B3 D35 | a link is left within 200 ms, idle, by agents | 0 of 3 | 0 of 3 |
+| B3 D35 | a link is left within 200 ms, in a step, by agents | 0 of 8 | 0 of 8 |
+| B3 D35 | no payload enters a link that all have left | 0 of 11 | 0 of 11 |
+| B3 D36 | a link is left within 200 ms, beside a paused rank, by hosts | **2** of 5 | **1** of 5 |
+| B3 D36 | a link is left within 200 ms, idle, by hosts | **1** of 5 | 0 of 5 |
+| B3 D36 | a link is left within 200 ms, idle, dead one way among three hosts, by hosts | **1** of 2 | 0 of 2 |
+| B3 D36 | a link is left within 200 ms, in a job that never pauses, by hosts | **8** of 10 | **9** of 10 |
+| B3 D36 | a link is left within 200 ms, in a step, by hosts | **5** of 16 | **4** of 16 |
+| B3 D36 | a link is left within 200 ms, in a step, dead one way among three hosts, by hosts | **1** of 4 | **1** of 4 |
+| B3 D36 | a link is left within 200 ms, on a link that another tenant fills, by hosts | **3** of 3 | **3** of 3 |
+| B3 D36 | a link is left within 200 ms, when all others lose 0.1%, by hosts | **3** of 3 | **3** of 3 |
+| B3 D36 | no payload enters a link that all have left | 0 of 32 | **1** of 34 |
+| B3 | an idle link is left within 200 ms of the onset, by hosts alone | **1** of 3 | **3** of 3 |
+| B4 B7 B8 D42 D48 | no healthy link is left, by agents | 0 of 2 | 0 of 2 |
+| B4 B7 B8 D42 D48 | no healthy link is left, by hosts | **1** of 11 | 0 of 10 |
+| B4 B7 B8 D42 D48 | no healthy link is left, by switches | 0 of 7 | 0 of 7 |
+| B5 D45 | a switch has at most 32,768 private bytes, by the kernel's limit, and a packet buffer of fixed size | 0 of 1,451 | 0 of 1,667 |
+| B8 D41 | a mended link returns by itself | 0 of 85 | 0 of 85 |
+| B9 B1 D24 | of competing shrinks only one wins |  | **1** of 24 |
+| B9 D15 D20 D38 | no step fails for a fault of links or of the store alone, or for a short pause | **16** of 7,083 (24 unsure) | 0 of 10,697 (48 unsure) |
+| B9 D23 D24 | a process that takes over knows it, and the job keeps its size | 0 of 411 | 0 of 639 |
+| B9 D25 D31 D32 | the job goes on once its faults are over | 0 of 162 | 0 of 328 |
+| B9 | no agent or store dies unless it is killed | 0 of 30 | 0 of 56 |
+| B9 | no rank dies unless it is killed | 0 of 51 | 0 of 200 |
+| D10 | all ranks are told the same cause | **2** of 1,372 | **8** of 2,186 |
+| D11 D22 | a receive that fails leaves its buffer |  | 0 of 106 |
+| D16 | an exit is reported within 500 ms | 0 of 84 | 0 of 96 |
+| D18 | nothing succeeds after a failure until a join | 0 of 335 | 0 of 289 |
+| D19 | `calls` counts every collective, alike on all ranks |  | 0 of 45,036 |
+| D19 | an acknowledgement lists the fenced calls, and no others |  | 0 of 76 |
+| D21 | the error names the rank that was killed or paused | 0 of 188 | 0 of 207 |
+| D22 D23 | a replacement's first message comes after an error |  | 0 of 101 |
+| D22 D23 | no message is from before a resync, or was meant for a predecessor |  | 0 of 16,463 |
+| D22 | a message arrives whole, once and in order | 0 of 2,010 | 0 of 2,009 |
+| D22 | a message is whole, is its receiver's, and was sent OK |  | 0 of 16,463 |
+| D22 | a stream in which a receive has timed out gives nothing until a resync |  | 0 of 1 |
+| D22 | an orderly exit leaves the others' messages alone |  | 0 of 130 |
+| D22 | messages come once, in order, and with none left out but by a resync |  | 0 of 16,463 |
+| D22 | what was sent before a good `close` arrives |  | 0 of 19 |
+| D24 | a shrink gives the members that were asked for |  | 0 of 57 |
+| D24 | one side of a shrink goes on |  | 0 of 24 |
+| D26 | an interrupted call that did not fence its rank was not made | 0 of 45 | 0 of 52 |
+| D27 | a senseless call is refused | 0 of 2,628 | 0 of 2,453 |
+| D36 | an idle link is left within 200 ms of the next call | 0 of 3 | **1** of 3 |
