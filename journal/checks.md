@@ -25,8 +25,8 @@ They found mixed sums, a split outcome, lost messages, and two winners in every 
 |---|---|---|
 | B9, D24 | Both sides won a shrink when the store forgot the first, in 4 runs of 4. It has held in 5 of 5 since the ranks choose | U3, X1501 |
 | D24 | Since then, no side won across a one-way cut between halves, 3 times | [X1105](bugs/X1105-no-shrink-wins-across-a-one-way-cut.md) |
-| D10 | The two sides of a split were told different causes, in both whole runs | [X1101](bugs/X1101-two-causes-across-a-split.md) |
-| B2, D12 | Healthy ranks were fenced in jobs of two ranks or two servers, in every run | [X1103](bugs/X1103-healthy-ranks-of-two-are-fenced.md) |
+| D10 | The two sides of a split were told different causes, in both whole runs | [X1405](bugs/X1405-two-causes-for-one-failure.md) |
+| B2, D12 | Healthy ranks were fenced in jobs of two ranks or two servers, in every run | [X1407](bugs/X1407-the-loss-of-the-first-of-two-fences.md) |
 | D38 | A step failed on a dead link beside a healthy one that was held out, once | [X1102](bugs/X1102-a-dead-link-beside-one-that-is-held-out.md) |
 | D25 | `init` outlasted its timeout, twice | [X1104](bugs/X1104-init-outlasts-its-timeout.md) |
 | B3, D36 | Hosts alone missed the 200 ms, most of all in a job that never pauses, among links that all lose, and beside a tenant | A9 |
