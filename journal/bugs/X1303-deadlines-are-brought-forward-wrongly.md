@@ -9,8 +9,8 @@ wait that kept coming was forgotten 15 s after it first came.
 **Cause.** There was one total of copying for all communicators, though each has its own queue. A thread's count of waits was read across its absence from the driver. Only a clearly
 longer wait renewed the memory.
 
-**Fix.** A call allows for its own communicator's queue, and for as much again of each other's at most, since they take turns. A caller that comes to drive discards a reading that is
-over 20 ms old. The longest wait is a true sliding maximum.
+**Fix.** A call allows for its own communicator's queue, and for as much again of each other's at most, since they take turns. Waits are counted for each 20 ms that the thread has run. (To discard the
+reading whenever a caller came to drive could lose real waits, since a binding waits in slices.) The longest wait is a true sliding maximum.
 
 **Test.** `crates/graywire/src/driver/deadlines.rs`, `a_call_waits_only_for_the_copies_of_its_own_communicator`; `crates/graywire/src/driver/starvation.rs`, both tests.
 

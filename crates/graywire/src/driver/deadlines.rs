@@ -11,7 +11,7 @@ use graywire_plan::Collective;
 use graywire_wire::Time;
 use rustc_hash::FxHashMap;
 
-use super::starvation::{Starvation, time_waited};
+use super::starvation::{Starvation, ThreadTimes};
 use crate::shm::mapping::is_resident;
 
 /// A smaller result is copied in less than a turn.
@@ -119,7 +119,7 @@ impl Deadlines {
             self.starvation.handle_idleness();
             return false;
         }
-        self.starvation.handle_turn(now, time_waited)
+        self.starvation.handle_turn(now, ThreadTimes::read)
             && self.bring_forward(now, self.starvation.worst(now))
     }
 

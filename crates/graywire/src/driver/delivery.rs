@@ -32,7 +32,6 @@ impl Driver {
                 // A receiver's last acknowledgement may be waiting behind the news of its exit.
                 Ok(Delivery::Failed(_)) => {
                     has_failed = true;
-                    super::starvation::forget_own_waits(now());
                     let _ = self.with_core(|core| core.turn(&self.inbox, false));
                     self.inbox.post(DriverInput::Nudge);
                 }

@@ -15,7 +15,7 @@ const MEMORY: Duration = Duration::from_secs(15);
 
 thread_local! {
     /// When this thread last read its count, and the reading. Callers and the engine's thread drive in turn.
-    static BASELINE: Cell<(Time, Option<Duration>)> = const { Cell::new((Time::ZERO, None)) };
+    static BASELINE: Cell<(Time, Option<ThreadTimes>)> = const { Cell::new((Time::ZERO, None)) };
 }
 
 #[derive(Default)]
@@ -37,24 +37,23 @@ impl Starvation {
     }
 
     /// Follows a turn in which requests are open, and says whether it has found a wait that is clearly the worst.
-    pub fn handle_turn(
-        &mut self,
-        now: Time,
-        time_waited: impl FnOnce() -> Option<Duration>,
-    ) -> bool {
+    pub fn handle_turn(&mut self, now: Time, read: impl FnOnce() -> Option<ThreadTimes>) -> bool {
         let (since, last) = self.busy.unwrap_or((now, now));
         (self.busy, self.longest_gap) = (Some((since, now)), self.longest_gap.max(now - last));
         let (read_at, before) = BASELINE.get();
         if now - read_at < SAMPLE_INTERVAL {
             return false;
         }
-        let after = time_waited();
+        let after = read();
         BASELINE.set((now, after));
         let Some((before, after)) = before.zip(after).filter(|_| since - read_at < SAMPLE_INTERVAL)
         else {
             return false;
         };
-        let wait = after.saturating_sub(before).min(self.longest_gap);
+        // A thread that has run for long, as in its caller's own code, has had many waits and not one.
+        let intervals = after.ran.saturating_sub(before.ran).div_duration_f64(SAMPLE_INTERVAL);
+        let wait = after.waited.saturating_sub(before.waited).div_f64(intervals.max(1.0));
+        let wait = wait.min(self.longest_gap);
         self.allowed = self.allowed.min(self.worst(now));
         self.waits.retain(|&(at, other)| now - at < MEMORY && other > wait);
         self.waits.push_back((now, wait));
@@ -71,19 +70,20 @@ impl Starvation {
     }
 }
 
-/// For a caller that is about to drive. What its thread has waited for since its last turn, it waited for in the
-/// caller's own code, and the count would add that up into one long wait.
-pub fn forget_own_waits(now: Time) {
-    let (read_at, _) = BASELINE.get();
-    if now - read_at >= SAMPLE_INTERVAL {
-        BASELINE.set((read_at, None));
-    }
+/// For how long a thread has run, and has been ready and not running, in all.
+#[derive(Clone, Copy)]
+pub struct ThreadTimes {
+    ran: Duration,
+    waited: Duration,
 }
 
-/// For how long this thread has been ready and not running, in all.
-pub fn time_waited() -> Option<Duration> {
-    let text = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
-    text.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+impl ThreadTimes {
+    /// This thread's.
+    pub fn read() -> Option<Self> {
+        let text = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+        let mut times = text.split(' ').map_while(|it| it.parse().ok()).map(Duration::from_nanos);
+        Some(Self { ran: times.next()?, waited: times.next()? })
+    }
 }
 
 #[cfg(test)]
@@ -94,9 +94,10 @@ mod tests {
         Time::ZERO + Duration::from_millis(millis)
     }
 
-    /// Takes a turn, with the thread's count at `waited`, and returns the worst wait. All are in milliseconds.
-    fn turn(starvation: &mut Starvation, now: u64, waited: u64) -> u128 {
-        starvation.handle_turn(at(now), || Some(Duration::from_millis(waited)));
+    /// Takes a turn, with the thread's counts at `ran` and `waited`, and returns the worst wait. All are in milliseconds.
+    fn turn(starvation: &mut Starvation, now: u64, ran: u64, waited: u64) -> u128 {
+        let [ran, waited] = [ran, waited].map(Duration::from_millis);
+        starvation.handle_turn(at(now), || Some(ThreadTimes { ran, waited }));
         starvation.worst(at(now)).as_millis()
     }
 
@@ -104,15 +105,17 @@ mod tests {
     fn a_wait_that_keeps_coming_is_not_forgotten() {
         let starvation = &mut Starvation::default();
         let turns = [(1000, 0), (2000, 500), (16_000, 1000), (18_000, 1000), (32_000, 1000)];
-        assert_eq!(turns.map(|(now, waited)| turn(starvation, now, waited)), [0, 500, 500, 500, 0]);
+        assert_eq!(
+            turns.map(|(now, waited)| turn(starvation, now, 0, waited)),
+            [0, 500, 500, 500, 0]
+        );
     }
 
     #[test]
     fn a_callers_waits_in_its_own_code_are_not_the_drivers() {
         let starvation = &mut Starvation::default();
-        turn(starvation, 1000, 0);
-        forget_own_waits(at(5000));
-        assert_eq!(turn(starvation, 5000, 2000), 0);
-        assert_eq!(turn(starvation, 5500, 2400), 400);
+        turn(starvation, 1000, 0, 0);
+        assert_eq!(turn(starvation, 5000, 2000, 2000), 20);
+        assert_eq!(turn(starvation, 5500, 2005, 2400), 400);
     }
 }
