@@ -13,7 +13,7 @@ nothing if it has a result to hand over. That alone left 6.0 s, since a single w
 the scheduler's count of its waits (`driver/starvation.rs`), and brings the deadlines of collectives forward by twice the longest of the last 15 s,
 and by half at most. The clock would not do for that: a pause would then shorten the deadline that it has to fit in. No design ends a call at a time
 when its process cannot run, and none can foresee the first such wait.
-With 0.5% of a core the longest call now took 4.2 s of 5. Beside the busy loops, one call of about 500 was still late, in one of four runs; it was not traced. Waits were then forgotten too soon (X1303), which may be why.
+With 0.5% of a core the longest call now took 4.2 and 4.0 s of 5. Beside the busy loops, one call of about 500 was still late, in one of four runs; it was not traced. Waits were then forgotten too soon (X1303), which may be why.
 
 **Test.** `crates/graywire/tests/stalls.rs`, `a_caller_whose_call_has_ended_does_no_more_work`; `crates/graywire/src/driver/deadlines.rs`,
 `waits_for_a_core_bring_it_forward_but_leave_the_margin`; `crates/engine/tests/job/costs.rs`,
