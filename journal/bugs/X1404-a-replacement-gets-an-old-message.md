@@ -8,6 +8,6 @@
 
 **Fix.** It keeps messages back until its first join, and takes only those of that epoch and later. Nobody can have sent to it before.
 
-**Test.** `crates/engine/tests/job/messages.rs`, `a_replacement_on_a_store_that_is_behind_gets_none_of_its_predecessors_messages`, and those seeds in `lab/sim/tests/known_failures.rs`.
+**Test.** `crates/engine/tests/job/messages.rs`, `a_replacement_on_a_store_that_is_behind_gets_none_of_its_predecessors_messages`, and those seeds in `lab/sim/tests/known_failures.rs`. Also `messages.rs`, `a_replacement_on_an_empty_store_gets_none_of_its_predecessors_messages`, and the random callers of `message_fuzz.rs`, which showed it in 14 of 600 seeds.
 
 **Cost.** None.

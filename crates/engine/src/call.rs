@@ -264,7 +264,10 @@ pub enum Error {
     #[error("timed out after {0:?}")]
     TimedOut(Duration),
     /// An earlier send or receive of this tag between these members timed out, and this one would take its place.
-    #[error("a send or a receive with tag {tag} has timed out, and later ones fail until a resync")]
+    /// Or a resync did, which has yet taken effect.
+    #[error(
+        "a send or a receive with tag {tag} has timed out, or a resync has, and later ones fail until a resync"
+    )]
     StreamBroken {
         /// The tag.
         tag: u32,

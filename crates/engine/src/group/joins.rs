@@ -169,6 +169,9 @@ impl Group {
             // Its caller has been told that the resync did not happen.
             false => start.is_resync() && !is_awaited,
         };
+        if start.is_resync() {
+            self.point_to_point.has_missed_resync = is_lost && !is_first;
+        }
         if is_lost {
             self.fence.require_resync();
         }

@@ -9,6 +9,7 @@ mod fencing;
 mod forks;
 mod harness;
 mod joins;
+mod message_fuzz;
 mod messages;
 mod nics;
 mod probes;

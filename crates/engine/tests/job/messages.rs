@@ -332,3 +332,47 @@ fn a_receive_with_no_deadline_goes_on_when_its_subgroup_is_dropped() {
     job.submit(1, pair, Request::Send { to: 0, tag: 0, buffers: buffers(&[7], 0) });
     assert_eq!(job.value((0, receive)), Ok(7));
 }
+
+#[test]
+fn a_replacement_on_an_empty_store_gets_none_of_its_predecessors_messages() {
+    let mut job = Job::new(3, 1);
+    job.send_all(0, 1, 0..2);
+    job.run_for(MOMENT);
+    job.fail_a_step(2);
+    job.recover();
+    job.lagging.insert(0, MOMENT);
+    job.kill(1);
+    let lost = job.wipe_store();
+    job.start(1);
+    job.run_for(MOMENT / 5);
+    job.write(lost);
+    job.send_all(0, 1, 2..3);
+    job.run_for(DEADLINE);
+    job.recover();
+    job.send_all(0, 1, 10..14);
+    (10..14).for_each(|value| assert_eq!(job.receive(1, 0, 0), Ok(value)));
+}
+
+#[test]
+fn a_rank_that_was_told_that_a_resync_timed_out_does_not_go_on_with_its_old_streams() {
+    let mut job = Job::new(2, 1);
+    job.send_all(1, 0, 0..2);
+    let lost = job.submit(1, WORLD, Request::Resync);
+    job.run_for(MOMENT);
+    job.deaf.insert(1);
+    job.lagging.insert(1, 2 * DEADLINE);
+    let resync = job.submit(0, WORLD, Request::Resync);
+    job.wait(resync).result.unwrap();
+    assert_eq!(job.wait(lost).result, Err(Error::TimedOut(DEADLINE)));
+    job.deaf.clear();
+    job.lagging.clear();
+    job.recover();
+    assert_eq!(job.send(1, 0, 0, 2), Err(Error::StreamBroken { tag: 0 }));
+    assert_eq!(job.receive(1, 0, 1), Err(Error::StreamBroken { tag: 1 }));
+
+    for ticket in [0, 1].map(|rank| job.submit(rank, WORLD, Request::Resync)) {
+        job.wait(ticket).result.unwrap();
+    }
+    job.send_all(1, 0, 0..1);
+    assert_eq!(job.receive(0, 1, 0), Ok(0));
+}

@@ -32,8 +32,16 @@ impl Group {
         }
         self.follow_state(effects);
         let (failure, confirms) = (self.failure(), matches!(request, Request::Deliver { .. }));
-        let PointToPoint { outbox, streams, mailbox, .. } = &mut self.point_to_point;
+        let PointToPoint { outbox, streams, mailbox, has_missed_resync, .. } =
+            &mut self.point_to_point;
         match request {
+            Request::Send { tag, .. }
+            | Request::Deliver { tag, .. }
+            | Request::Receive { tag, .. }
+                if *has_missed_resync =>
+            {
+                effects.complete(ticket, Err(Error::StreamBroken { tag }), request.into_buffers());
+            }
             Request::Send { to: peer, tag, buffers }
             | Request::Deliver { to: peer, tag, buffers } => {
                 let sender = Transfer { ticket, peer, tag, buffers, called_at, deadline };

@@ -50,6 +50,8 @@ pub(super) struct PointToPoint {
     departures: BTreeMap<Member, Departure>,
     /// Whether more than orderly exits has befallen the communicator since it was whole.
     is_disturbed: bool,
+    /// Whether the others have begun new streams, by a resync that this caller was told had not happened.
+    pub has_missed_resync: bool,
 }
 
 impl PointToPoint {
@@ -60,6 +62,7 @@ impl PointToPoint {
             mailbox: Mailbox::default(),
             departures: BTreeMap::new(),
             is_disturbed: false,
+            has_missed_resync: false,
         }
     }
 
