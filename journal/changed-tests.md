@@ -893,3 +893,15 @@ Of 15,149 messages only 541 were judged, and in the job whose ranks are never st
 **This reader's own changes,** which want another: that one; the words of a finding in `judge.py`, which raised an error amid a fault that names no ranks; the lines of `main.py` that take in `recovery/`;
 and the start of `recovery/`'s trials. There `joins-time-out` once failed to start, as ranks that began apart with a timeout of 0.3 s restarted in turn for ever. Their first processes now begin together, and no limit or fault changed.
 And the one receive that is promised to fail after a replacement is now excused amid a harmless fault too, as it was amid none.
+
+**Callers that go on after Fenced now acknowledge.** As strict: no assertion changed, and two tests also check the list. `a_call_that_does_not_fit_its_buffers_is_refused` asks the check that the API makes, and `fencing.rs` covers the engine.
+The case that showed O3 only searched a document; the test in its place runs the loop.
+
+**The rank that missed a join's commit must now succeed, and a call after a join that timed out is Failed.** Sound: the old assertions were H12 and U2 themselves, and both tests still end by checking the count.
+The model's and the campaign's callers are compared from their last resync, which must now be the same one, and so more strictly. The rule that a step has one error leaves out calls made while asking for a resync. That is
+narrower, and right: such a call's place may be given to another. The doctored run's test can no longer pass on an empty record. Seed 96341 left the known failures by a shift of timing, and is **not mended.**
+
+**Sends that are to time out have a tag of their own.** As strict: the window is for all tags, and the sizes and assertions are the same. The simulator's messages must now survive a recovery, which is stricter, but have no deadline.
+So no campaign met a message's timeout, or a message across a resync. `message_fuzz.rs` now does both. The audit's client resyncs after a timeout, as the documents ask, and its rules are the same.
+
+**`survivors_shrink_while_the_first_host_stays_away`, and the test of a store that forgets a shrink,** were expected failures, and must now pass. The first has the usual time to join in place of 10 s, which only bounded its failure.

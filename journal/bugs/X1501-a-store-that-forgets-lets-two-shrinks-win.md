@@ -20,4 +20,4 @@ And if every member of a winner has exited, and the store has forgotten it, nobo
 **Test.** `crates/engine/tests/job/shrinks.rs`, from `only_one_side_goes_on_though_the_store_forgets` on; the planted bug `both-shrinks-win`.
 
 **Cost.** Availability: fewer than half of the ranks, or half without the lowest, cannot shrink while any of the rest is silent. So the second of two equal servers cannot go on by itself after the first has lost power, even with etcd.
-A majority gains: it needs no store (K3). A shrink takes two round trips from one member to all ranks. There is a new message, and the claim in the log has changed.
+A majority gains: it needs no store (K3). A shrink takes three round trips from one member to all ranks. There is a new message, and the claim in the log has changed.

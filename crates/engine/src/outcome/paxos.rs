@@ -3,6 +3,8 @@
 //! An acceptor's memory is its process's, so a replacement's answer counts only once it has been through a join.
 //! Beside a majority, all the ranks that still run are a quorum too: whatever they do not know of has nobody left to
 //! go on with it.
+//!
+//! A proposer first polls the acceptors, as in Raft's pre-vote, so that one which hears no quorum displaces no other.
 
 use std::collections::BTreeMap;
 
@@ -20,6 +22,7 @@ pub(crate) struct Number {
 /// What a proposer asks of the acceptors.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Question<V> {
+    Poll,
     Prepare(Number),
     Accept(Number, V),
 }
@@ -40,12 +43,19 @@ pub(crate) enum Support {
     Majority,
 }
 
+#[derive(Clone, Copy)]
+enum Phase {
+    Poll,
+    Prepare,
+    Accept,
+}
+
 pub(crate) struct Proposer<V> {
     number: Number,
     value: V,
     /// The proposal whose value it has had to take for its own.
     adopted: Option<Number>,
-    is_prepared: bool,
+    phase: Phase,
     /// Those that have agreed in this phase, each with whether it remembers all that its rank has promised.
     answers: BTreeMap<Rank, bool>,
 }
@@ -63,7 +73,7 @@ impl<V> Acceptor<V> {
             Question::Accept(number, value) if number >= self.promised => {
                 (self.promised, self.accepted) = (number, Some((number, value)));
             }
-            Question::Accept(..) => {}
+            Question::Poll | Question::Accept(..) => {}
         }
     }
 
@@ -80,21 +90,23 @@ impl<V> Acceptor<V> {
 
 impl<V: Clone> Proposer<V> {
     pub fn new(number: Number, value: V) -> Self {
-        Self { number, value, adopted: None, is_prepared: false, answers: BTreeMap::new() }
+        Self { number, value, adopted: None, phase: Phase::Poll, answers: BTreeMap::new() }
     }
 
     pub fn question(&self) -> Question<V> {
-        match self.is_prepared {
-            true => Question::Accept(self.number, self.value.clone()),
-            false => Question::Prepare(self.number),
+        match self.phase {
+            Phase::Poll => Question::Poll,
+            Phase::Prepare => Question::Prepare(self.number),
+            Phase::Accept => Question::Accept(self.number, self.value.clone()),
         }
     }
 
     pub fn handle_answer(&mut self, from: Rank, answer: Acceptor<V>, remembers: bool) {
         let Acceptor { promised, accepted } = answer;
-        let has_agreed = match self.is_prepared {
-            true => accepted.as_ref().is_some_and(|it| it.0 == self.number),
-            false => promised == self.number,
+        let has_agreed = match self.phase {
+            Phase::Poll => true,
+            Phase::Prepare => promised == self.number,
+            Phase::Accept => accepted.as_ref().is_some_and(|it| it.0 == self.number),
         };
         if !has_agreed {
             return;
@@ -121,12 +133,14 @@ impl<V: Clone> Proposer<V> {
         }
     }
 
-    /// Takes a quorum's support. After the first phase it has a new question, and after the second its value is chosen.
+    /// Takes a quorum's support. After the last phase its value is chosen, and after the others it has a new question.
     pub fn advance(&mut self) -> Option<V> {
-        if !std::mem::replace(&mut self.is_prepared, true) {
-            self.answers.clear();
-            return None;
-        }
-        Some(self.value.clone())
+        self.phase = match self.phase {
+            Phase::Poll => Phase::Prepare,
+            Phase::Prepare => Phase::Accept,
+            Phase::Accept => return Some(self.value.clone()),
+        };
+        self.answers.clear();
+        None
     }
 }

@@ -290,3 +290,15 @@ fn a_rank_that_was_left_out_does_not_go_on_once_the_winners_have_finished() {
     job.engine(2).handle_exit(now, 0, 0, true);
     assert_eq!(shrink(&mut job, WORLD, &[2]), Err(Error::LeftOut));
 }
+
+#[test]
+fn a_side_that_is_heard_but_hears_nothing_holds_up_no_other() {
+    for gap in [0, 100, 200, 400, 1000, 30_000].map(Duration::from_micros) {
+        let mut job = Job::new(4, 1);
+        job.cut.extend([(0, 2), (0, 3), (1, 2), (1, 3)]);
+        let deaf = ask(&mut job, WORLD, &[2, 3]);
+        job.run_for(gap);
+        shrink(&mut job, WORLD, &[0, 1]).unwrap();
+        assert_eq!(outcome(&mut job, deaf), Err(Error::LeftOut));
+    }
+}

@@ -112,6 +112,13 @@ impl Engine {
         }
         match step {
             Step::Ask(question) => {
+                // A rival that only polls may never get further, and is not waited for.
+                let is_fellow = |it: &Shrink| it.origin == origin && it.ranks.contains(&from);
+                if !matches!(question, Question::Poll)
+                    || self.shrinks.requests.iter().any(is_fellow)
+                {
+                    lineage.asked_at = Some(self.effects.now);
+                }
                 let (state, remembers) = (self.accept(origin, question), self.is_known(origin));
                 self.send_step(origin, from, Step::Answer { state, remembers });
             }
@@ -140,7 +147,6 @@ impl Engine {
     fn accept(&mut self, origin: GroupId, question: Question<Claim>) -> Acceptor<Claim> {
         let lineage = self.shrinks.lineages.entry(origin).or_default();
         lineage.acceptor.handle(question);
-        lineage.asked_at = Some(self.effects.now);
         lineage.acceptor.clone()
     }
 
