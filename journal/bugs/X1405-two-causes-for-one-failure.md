@@ -2,7 +2,7 @@
 
 **State:** open. It is a cost of A5's fix, and of O1's. The outcome and the step are the same on every rank, but the rank that the error names may not be.
 
-**How it showed.** In the outside check, one side of a split named rank 3 and the other rank 6. It needs no cut. Ranks that had joined an epoch gave different causes for its end in none of the campaign's first 2,000 seeds,
+**How it showed.** In the outside check, each half of a split job named a rank of the other: one half had two deciders, and the other the store. But it needs no cut. Ranks that had joined an epoch gave different causes for its end in none of the campaign's first 2,000 seeds,
 but in 2 once the store took up to a tenth of the margin longer for each write and each read, and in 32 at a quarter. With a store that forgets it was 12 of 3,000.
 
 **Cause.** A close carries the cause, and there are two ways to choose one: the first in the log, and the one that two deciders stand by. Neither hears of the other's choice in time if the store is slow, and a store that forgets takes a second close.

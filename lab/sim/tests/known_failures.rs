@@ -53,7 +53,7 @@ fn the_rare_failures_with_a_store_that_forgets_are_as_listed() {
 /// These did not finish, or named nobody, until a close that missed the store and a replacement's streams were mended.
 #[test]
 fn those_that_were_mended_pass() {
-    for seed in [11_250, 22_970, 24_020, 26_827, 29_332] {
+    for seed in [11_250, 22_970, 24_020, 26_827, 29_332, 54_488] {
         assert_eq!(campaign::run_seed(Family::Forgetful, seed).violations, []);
     }
 }

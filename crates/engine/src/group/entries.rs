@@ -73,7 +73,12 @@ impl Group {
         self.participant.handle_fact(fact);
         if self.participant.ledger().epoch() != number {
             let evidence = if let Fact::Closed(_, it) = fact { it } else { own.evidence };
-            self.causes.add(close.unwrap_or(Close { evidence, ..own }));
+            let close = close.unwrap_or(Close { evidence, ..own });
+            if let Fact::Replaced { .. } = fact {
+                // Every member has been replaced, but one that has read another order may not think so.
+                self.context(effects).append(LogRecord::Close(close.clone()));
+            }
+            self.causes.add(close);
         }
         self.follow_outcome(effects);
         self.observe(effects.now);

@@ -88,6 +88,27 @@ fn a_close_that_missed_the_store_is_written_by_whoever_is_left() {
     assert_recovers(&mut job);
 }
 
+/// Rank 0 reads that both were replaced in the second epoch, and rank 1 that only it was.
+#[test]
+fn an_epoch_that_has_lost_all_its_members_ends_for_those_who_read_otherwise() {
+    let mut job = Job::new(2, 1);
+    let call = job.all_reduce(0, 1);
+    assert!(job.wait(call).result.is_err());
+    job.join(GroupId::WORLD, &[0, 1]);
+    let now = job.now;
+    job.engine(1).abandon(now, GroupId::WORLD);
+    job.start(0);
+    job.run_for(Duration::from_millis(1));
+    job.set_paused(1, true);
+    job.run_for(MOMENT);
+    let mut entries = job.wipe_store();
+    entries.sort_by_key(|entry| !entry.key.starts_with("replaced"));
+    job.write(entries);
+    job.start(1);
+    job.run_for(DEADLINE / 4);
+    assert_recovers(&mut job);
+}
+
 /// The store closes the epoch for rank 4, and is too slow for the deciders, who have heard of another reason first.
 #[test]
 #[should_panic(expected = "two causes")]
