@@ -80,7 +80,7 @@ impl Group {
 
     /// Whether every member is known to have heard of such a join.
     pub fn was_used_since(&self, epoch: u32) -> bool {
-        self.participant.was_used_since(epoch)
+        self.participant.was_used_since(epoch) || self.joined_in[0] >= Some(epoch)
     }
 
     /// Takes this member out of the present epoch, for a shrink. It says whether that is done, and so whether its
@@ -141,6 +141,7 @@ impl Group {
 
     /// Follows a join of this member's, which may have committed some epochs ago.
     pub(super) fn finish_joining(&mut self, start: Start, is_first: bool, effects: &mut Effects) {
+        self.joined_in = [self.joined_in[1], Some(start.epoch)];
         self.epoch.first_seq = self.participant.ledger().earlier_collectives();
         if start.epoch == self.epoch.number {
             self.epoch.diagnosis.probe.free_since = Some(effects.now);

@@ -117,6 +117,8 @@ pub(crate) struct Group {
     copy_out: CopyOut,
     point_to_point: PointToPoint,
     joiners: Vec<Joiner>,
+    /// The epochs of its last two joins, as far as it remembers. Every member has heard of the first.
+    joined_in: [Option<u32>; 2],
     causes: Causes,
     fence: Fence,
     last_step: Option<u64>,
@@ -158,6 +160,7 @@ impl Group {
             premature_entries: Vec::new(),
             copy_out: CopyOut::default(),
             joiners: Vec::new(),
+            joined_in: [None; 2],
             causes: Causes::default(),
             fence: Fence::default(),
             last_step: None,

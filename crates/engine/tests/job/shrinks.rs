@@ -302,3 +302,16 @@ fn a_side_that_is_heard_but_hears_nothing_holds_up_no_other() {
         assert_eq!(outcome(&mut job, deaf), Err(Error::LeftOut));
     }
 }
+
+#[test]
+fn a_job_that_has_grown_whole_and_recovered_since_needs_no_quorum_of_the_last_winner() {
+    let mut job = Job::new(4, 1);
+    shrink(&mut job, WORLD, &[1, 2, 3]).unwrap();
+    job.run_for(MOMENT);
+    resync(&mut job, WORLD, &[0, 1, 2, 3]);
+    assert_sums(&mut job, WORLD, &[0, 1, 2, 3]);
+    resync(&mut job, WORLD, &[0, 1, 2, 3]);
+    job.run_for(MOMENT);
+    cut_apart(&mut job, &[0, 1], &[2, 3]);
+    shrink(&mut job, WORLD, &[0, 1]).unwrap();
+}
