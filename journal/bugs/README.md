@@ -15,13 +15,22 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [R13: A link at 1% is kept beside a slow one that loses nothing](R13-gray-kept-beside-slow.md).
 - [R16: A rank that was out of touch sends into a link that has been left](R16-stale-sender.md).
 - [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md).
+- [X1102: A dead link is kept while its server's healthy one is held out](X1102-a-dead-link-beside-one-that-is-held-out.md).
+- [X1104: `init` can take twice its timeout](X1104-init-outlasts-its-timeout.md).
+- [X1405: One failure is given two causes](X1405-two-causes-for-one-failure.md). Open. It is a cost of A5's fix, and of O1's. The outcome and the step are the same on every rank, but the rank that the error names may not be.
+- [X1406: Healthy ranks are fenced when two of the three deciders are lost in mid-commit](X1406-the-loss-of-two-deciders-fences.md). Open. It is a cost of O1's fix: the store used to settle such a call.
+- [X1408: A job of two servers that loses one of them and the store is fenced](X1408-two-servers-lose-one-and-the-store.md). Open. It was so before A5's fix too. It can be mended only at the price of [X1405](X1405-two-causes-for-one-failure.md) at every cut between two servers.
+- [X1409: A store that forgets now and then costs a name, or fences a rank](X1409-rare-seeds-with-a-store-that-forgets.md). Open. Sums and outcomes are right in all of these seeds.
+- [X1602: A link that both duplicates and reorders is left, though it loses nothing](X1602-duplicates-and-reordering-pass-for-loss.md). Open. It came with the fix for [R15](R15-duplicates-hide-loss.md).
+- [X1604: Hosts alone leave a link a second after its loss has ended](X1604-a-link-is-left-on-old-evidence.md).
 
 ## Partly mended
 
 - [A8: Among three hosts, a link that receives nothing is never left](A8-a-deaf-link-among-three-hosts.md). Partly mended. It still stays while one of the other two is paused or out of service.
-- [A9: Hosts alone miss the 200 ms](A9-hosts-alone-are-late.md). Partly mended. An idle link is now watched by default. A job that never pauses, a link that another tenant fills, and a link among others that lose 0.1% are still late.
+- [A9: Hosts alone miss the 200 ms](A9-hosts-alone-are-late.md). Partly mended. An idle link is now watched by default. A busy slow link, one that another tenant fills, and one among others that lose 0.1% are still late.
 - [A10: Payload enters a gray link seconds after all have left it](A10-payload-enters-a-link-that-is-out.md). Partly mended. It still does if every rail in service takes over 200 ms to answer.
 - [H2 = A7 = K17: A starved rank returns long after its deadline](H2-a-starved-rank-returns-late.md). Partly mended. A rank that is suddenly starved, or that waits for a core for more than a quarter of its deadline at a time, can still be late.
+- [H6: A healthy rank hangs in its neighbour's page fault](H6-a-neighbours-page-fault-holds-a-reader.md). Partly mended. Direct mode is, but on the emulated fabric a page that is evicted after it was offered can still hold a reader.
 - [K10 = K25: Steps are mixed after a fence, a resync, a replacement or a late interrupt](K10-the-count-after-an-error.md). Partly mended. What is left cannot be known to the library.
 - [K27, and the handshake of H11: A liveness connection that never opened tells of an exit](K27-an-exit-is-faked-in-the-handshake.md). Partly mended. Where a kernel cannot sign, someone who reads the traffic can still fake an exit.
 - [K33: Memory grows for good, with names, failures and an idle communicator's re-plans](K33-memory-grows-for-good.md). Partly mended. Re-plans are; the half KB for each name and the few KB for each failure are not.
@@ -42,6 +51,7 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 ## Impossible
 
 - [K8: A straggler in the last part of the deadline fails the step](K8-a-straggler-in-the-margin.md). Impossible. The margin is stated, and is limit 2.
+- [X1407: The loss of the first of two ranks, or of two servers, in mid-commit fences the second](X1407-the-loss-of-the-first-of-two-fences.md). Impossible. It is a cost of O1's fix: the store used to settle such a call, by a guess that its own loss could turn into a split.
 
 ## By design
 
@@ -50,14 +60,13 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 ## Mended
 
 - [A1 = A2: The caller cannot tell whether an interrupted call was counted](A1-an-interrupted-call-is-counted.md).
-- [A5 = K3, K2, K4, L4, K19, K20, K21: Healthy ranks are fenced because the store is lost or slow](A5-failed-needs-the-store.md). Mended. A job of two servers that loses one of them and the store is still fenced, which no design avoids. K3's shrink has [a file of its own](K3-no-shrink-while-the-first-host-is-away.md).
+- [A5 = K3, K2, K4, L4, K19, K20, K21: Healthy ranks are fenced because the store is lost or slow](A5-failed-needs-the-store.md). Mended. A job of two servers that loses one of them and the store is still fenced ([X1408](X1408-two-servers-lose-one-and-the-store.md)), and ranks may be given different causes ([X1405](X1405-two-causes-for-one-failure.md)). K3's shrink has [a file of its own](K3-no-shrink-while-the-first-host-is-away.md).
 - [A12: Congestion on a shallow queue takes healthy links out](A12-shallow-queues.md).
 - [C1: A conjugate or negative CUDA view is sent with the wrong sign](C1-conjugate-cuda-views.md). Mended. It was tested with a stand-in only, as no GPU could be had.
 - [C2, C3: A call has no deadline while it waits for the GPU, and holds up other groups](C2-no-deadline-while-waiting-for-the-gpu.md). Mended. It was tested with a stand-in only, as no GPU could be had.
 - [H1 = H10: A full pipe or a stalled directory holds a rank for ever](H1-a-log-line-blocks-the-engine.md).
 - [H4: A rank paused in `init` hangs every job of that user on the machine](H4-a-paused-rank-holds-the-gate.md).
 - [H5: The store outlives its job, and the next cannot start](H5-the-store-outlives-its-job.md).
-- [H6: A healthy rank hangs in its neighbour's page fault](H6-a-neighbours-page-fault-holds-a-reader.md). Mended in direct mode. On the emulated fabric a page that is evicted after it was offered can still hold a reader.
 - [H7 = O10: `recover` hangs while a late commit is settled](H7-recover-waits-for-an-end.md).
 - [H8 = S9: A stranger's flood makes calls late](H8-a-flood-makes-calls-late.md).
 - [H9: Many open calls end late](H9-many-open-calls-end-late.md).
@@ -170,6 +179,21 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X903: After a signal handler's call, an older result is written over a newer one](X903-an-older-result-is-written-over-a-newer.md).
 - [X904, X907: A replacement from a checkpoint joins the wrong call of `train`](X904-a-checkpoint-vouches-for-itself.md).
 - [X905, X906: Since `resync` became a rendezvous, `train` fails with no fault](X905-train-fails-with-no-fault.md).
+- [X1105: Across a one-way cut between two halves, no shrink may win](X1105-no-shrink-wins-across-a-one-way-cut.md).
 - [X1201: Ordinary launches of a job with no key or name are refused](X1201-ordinary-launches-are-refused.md).
+- [X1301: Padded checks leave small messages without a path](X1301-padded-checks-strand-small-messages.md).
+- [X1302: A full heap stops all of a server's messages, and keeps replacements out](X1302-a-full-heap-wedges-a-server.md).
+- [X1303: Deadlines are brought forward too far, or not far enough](X1303-deadlines-are-brought-forward-wrongly.md).
+- [X1304: The liveness ring goes on skipping a server that is back](X1304-the-ring-skips-a-replacement.md).
+- [X1305: `killall graywire` leaves a launched command's descendants](X1305-killall-leaves-descendants.md).
+- [X1401: Two processes with one incarnation split an outcome](X1401-an-incarnation-is-taken-twice.md).
+- [X1402: Ranks are told different counts of committed calls](X1402-the-count-of-commits-differs.md).
+- [X1403: A close that missed the store keeps a job from ever recovering](X1403-a-close-never-reaches-the-log.md).
+- [X1404: A replacement on a store that is behind receives its predecessor's messages](X1404-a-replacement-gets-an-old-message.md).
 - [X1501: A store that forgets lets two shrinks win](X1501-a-store-that-forgets-lets-two-shrinks-win.md).
 - [X1502: A rank that reads of a shrink late misses that the job has been whole since](X1502-a-late-reader-misses-that-the-job-is-whole.md).
+- [X1504: A rank that was told that its resync timed out goes on with its old streams](X1504-a-missed-resync-shifts-messages.md).
+- [X1601: A link that had short outages stays out for 8 s, whatever its hold-down](X1601-outages-outlast-the-hold-down.md).
+- [X1603: A search that is left over from a pause delays the last resort by 200 ms](X1603-an-old-search-delays-the-last-resort.md).
+- [X1801, X1802: Winners that missed the job's regrowth go on beside the next](X1801-old-winners-go-on-after-regrowth.md).
+- [X1803: A replacement reopens a winner that the job has outgrown](X1803-a-replacement-reopens-an-old-winner.md).

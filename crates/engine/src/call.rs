@@ -257,7 +257,8 @@ pub enum Error {
     )]
     Superseded,
     /// Others have shrunk the communicator first, and this rank is not among them. It may only recover the
-    /// communicator that they left, if they all come back to it.
+    /// communicator that they left, if they all come back to it. A join gets it too, in a shrunk communicator that a
+    /// later one has taken the place of.
     #[error("the job has shrunk, and gone on without this rank")]
     LeftOut,
     /// A join, a send or a receive found no partner in time.

@@ -165,6 +165,9 @@ impl Engine {
                 self.shrinks.add(Shrink::new(ticket, [origin, group], ranks, called_at, deadline));
                 self.has_work = true;
             }
+            (Some(_), Request::Join | Request::Resync) if self.shrinks.is_retired(group) => {
+                self.effects.complete(ticket, Err(Error::LeftOut), None);
+            }
             (Some(group), request) => {
                 group.submit(ticket, request, called_at, deadline, &mut self.effects)
             }

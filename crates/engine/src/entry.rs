@@ -37,27 +37,46 @@ pub(crate) struct Claim {
     /// How many times, this one included.
     pub generation: u32,
     pub child: GroupId,
-    /// Its ranks, as the first and the last of each run.
-    pub runs: Vec<(Rank, Rank)>,
-    /// Those that it comes from, oldest first, each with the first epoch in which a join makes it the job again.
-    pub ancestors: Vec<(GroupId, u32)>,
+    pub runs: Runs,
+    /// Those that it comes from, oldest first.
+    pub ancestors: Vec<Ancestor>,
 }
 
-impl Claim {
-    pub fn runs_of(ranks: &[Rank]) -> Vec<(Rank, Rank)> {
-        let mut ranks = ranks.to_vec();
+/// A communicator that the job has been.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ancestor {
+    pub id: GroupId,
+    pub runs: Runs,
+    /// The first epoch in which a join makes it the job again.
+    pub since: u32,
+}
+
+/// A set of ranks, as the first and the last of each run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Runs(Vec<(Rank, Rank)>);
+
+impl Runs {
+    pub fn of(ranks: impl IntoIterator<Item = Rank>) -> Self {
+        let mut ranks = Vec::from_iter(ranks);
         ranks.sort_unstable();
-        ranks.chunk_by(|a, b| b - a == 1).map(|run| (run[0], run[run.len() - 1])).collect()
+        Self(ranks.chunk_by(|a, b| b - a == 1).map(|run| (run[0], run[run.len() - 1])).collect())
     }
 
     /// In ascending order.
     pub fn ranks(&self) -> impl Iterator<Item = Rank> {
-        self.runs.iter().flat_map(|&(first, last)| first..=last)
+        self.0.iter().flat_map(|&(first, last)| first..=last)
     }
 
+    pub fn contains(&self, rank: Rank) -> bool {
+        self.0.iter().any(|&(first, last)| (first..=last).contains(&rank))
+    }
+}
+
+impl Claim {
     /// Whether it makes sense in a job of `ranks`.
     pub fn fits(&self, ranks: u32) -> bool {
-        self.generation < u32::MAX && self.runs.iter().all(|&(_, last)| last < ranks)
+        let all = self.ancestors.iter().map(|it| &it.runs).chain([&self.runs]);
+        self.generation < u32::MAX && all.flat_map(|it| &it.0).all(|&(_, last)| last < ranks)
     }
 }
 

@@ -9,6 +9,7 @@
 //! since. A process that has taken over a rank and joined nothing yet may take part, but cannot claim.
 
 mod election;
+mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,8 +18,7 @@ use graywire_wire::{Rank, Time};
 
 use self::election::Candidacy;
 use super::Engine;
-use crate::entry::Claim;
-use crate::group::Group;
+use crate::entry::{Ancestor, Claim, Runs};
 use crate::outcome::Intent;
 use crate::outcome::paxos::Acceptor;
 use crate::{Done, Error, GroupId, Ticket};
@@ -33,6 +33,8 @@ pub(super) struct Shrinks {
     /// By their first communicators.
     lineages: BTreeMap<GroupId, Lineage>,
     requests: Vec<Shrink>,
+    /// Winners that have had a successor, and cannot be joined again.
+    retired: BTreeSet<GroupId>,
 }
 
 #[derive(Default)]
@@ -43,6 +45,8 @@ struct Lineage {
     acceptor: Acceptor<Claim>,
     /// When that was last asked anything.
     asked_at: Option<Time>,
+    /// Whether another member of the last winner has said that it is still the job.
+    is_vouched: bool,
 }
 
 impl Lineage {
@@ -50,7 +54,7 @@ impl Lineage {
         self.latest.as_ref().map_or(0, |it| it.generation)
     }
 
-    fn ancestors(&self) -> Vec<(GroupId, u32)> {
+    fn ancestors(&self) -> Vec<Ancestor> {
         self.latest.as_ref().map_or(Vec::new(), |it| it.ancestors.clone())
     }
 }
@@ -68,6 +72,8 @@ pub(super) struct Shrink {
     child: Option<GroupId>,
     generation: u32,
     candidacy: Option<Candidacy>,
+    /// When it next asks whether the last winner is still the job, if it waits to hear that.
+    enquires_at: Option<Time>,
 }
 
 impl Shrink {
@@ -78,8 +84,19 @@ impl Shrink {
         called_at: Time,
         deadline: Duration,
     ) -> Self {
-        let (child, generation, candidacy) = Default::default();
-        Self { ticket, parent, origin, ranks, called_at, deadline, child, generation, candidacy }
+        let (child, generation, candidacy, enquires_at) = Default::default();
+        Self {
+            ticket,
+            parent,
+            origin,
+            ranks,
+            called_at,
+            deadline,
+            child,
+            generation,
+            candidacy,
+            enquires_at,
+        }
     }
 }
 
@@ -88,10 +105,15 @@ impl Shrinks {
         self.requests.push(shrink);
     }
 
+    pub fn is_retired(&self, group: GroupId) -> bool {
+        self.retired.contains(&group)
+    }
+
     pub fn next_wake(&self) -> Time {
         let turns = self.requests.iter().filter_map(|it| Some(it.candidacy.as_ref()?.wake));
         let deadlines = self.requests.iter().map(|it| it.called_at + it.deadline);
-        turns.chain(deadlines).min().unwrap_or(Time::NEVER)
+        let enquiries = self.requests.iter().filter_map(|it| it.enquires_at);
+        turns.chain(enquiries).chain(deadlines).min().unwrap_or(Time::NEVER)
     }
 }
 
@@ -110,7 +132,7 @@ impl Engine {
                 .is_none_or(|it| group.was_whole_since(it))
                 .then(|| BTreeSet::from_iter(group.ranks()))
         };
-        let regrown = ancestors.iter().find_map(|&(id, since)| ranks_of(id, Some(since)));
+        let regrown = ancestors.iter().find_map(|it| ranks_of(it.id, Some(it.since)));
         let job = regrown.or_else(|| ranks_of(*winner, None));
         let all = job.as_ref().and_then(|_| ranks_of(GroupId::WORLD, None));
         all.zip(job).map_or(Vec::new(), |(all, job)| all.difference(&job).copied().collect())
@@ -121,7 +143,9 @@ impl Engine {
         let lineage = self.shrinks.lineages.entry(claim.origin).or_default();
         let is_news = claim.generation > lineage.generation();
         if is_news {
-            *lineage = Lineage { latest: Some(claim), ..Lineage::default() };
+            self.retire_before(&claim);
+            let (origin, latest) = (claim.origin, Some(claim));
+            self.shrinks.lineages.insert(origin, Lineage { latest, ..Lineage::default() });
             self.has_work = true;
         }
         is_news
@@ -160,8 +184,8 @@ impl Engine {
         let generation = lineage.generation();
         let winner = lineage.latest.as_ref().map_or(shrink.origin, |it| it.child);
         let mut ancestors = lineage.ancestors();
-        let last_parent = ancestors.last().map(|it| it.0);
-        let earlier = BTreeMap::from_iter(ancestors.clone());
+        let last_parent = ancestors.last().map(|it| it.id);
+        let earlier = BTreeMap::from_iter(ancestors.iter().map(|it| (it.id, it.since)));
         // Each that this process has opened, with whether it has been whole since the last shrink.
         let mut open = |id| {
             let group = self.groups.fetch(id, &mut self.effects)?;
@@ -172,12 +196,15 @@ impl Engine {
         let regrown = held.iter().find(|&(_, &is_regrown)| is_regrown).map(|(&id, _)| id);
 
         if regrown.is_none()
+            && !self.shrinks.is_retired(winner)
             && self.id_of(&shrunk_name(shrink.origin, generation), &shrink.ranks) == winner
         {
             self.stand_down(shrink);
-            let has_joined = self.join_child(shrink, generation, last_parent)?.is_some();
+            let has_joined = self.may_reopen(shrink)
+                && self.join_child(shrink, generation, last_parent)?.is_some();
             return Ok(has_joined.then_some(Done::Shrunk { generation }));
         }
+        self.stop_enquiring(shrink);
         let is_current = |id| held.get(&id).is_some_and(|&is_regrown| is_regrown || id == winner);
         let parent = [Some(shrink.parent), regrown, Some(winner)]
             .into_iter()
@@ -197,14 +224,15 @@ impl Engine {
         if has_left
             && let Some(child) = self.join_child(shrink, generation + 1, parent)?
             && let Some(parent) = parent.filter(|_| is_known)
+            && let Some(group) = self.groups.fetch(parent, &mut self.effects)
         {
-            ancestors.truncate(ancestors.iter().take_while(|it| it.0 != parent).count());
-            ancestors.push((parent, 0));
-            for (id, since) in &mut ancestors {
+            ancestors.truncate(ancestors.iter().take_while(|it| it.id != parent).count());
+            ancestors.push(Ancestor { id: parent, runs: Runs::of(group.ranks()), since: 0 });
+            for Ancestor { id, since, .. } in &mut ancestors {
                 *since = self.groups.fetch(*id, &mut self.effects).map_or(*since, |it| it.epoch());
             }
             let (origin, generation) = (shrink.origin, generation + 1);
-            let runs = Claim::runs_of(&shrink.ranks);
+            let runs = Runs::of(shrink.ranks.iter().copied());
             let claim = Claim { origin, generation, child, runs, ancestors };
             let electorates = self.electorates(origin);
             self.stand(shrink, claim, &electorates);
@@ -218,7 +246,7 @@ impl Engine {
     fn is_known(&mut self, origin: GroupId) -> bool {
         let lineage = self.shrinks.lineages.entry(origin).or_default();
         let winner = lineage.latest.as_ref().map_or(origin, |it| it.child);
-        let mut lineage = lineage.ancestors().into_iter().map(|it| it.0).chain([winner]);
+        let mut lineage = lineage.ancestors().into_iter().map(|it| it.id).chain([winner]);
         self.config.incarnation == 0
             || lineage.any(|id| {
                 self.groups.fetch(id, &mut self.effects).is_some_and(|it| it.has_joined())
@@ -226,24 +254,25 @@ impl Engine {
     }
 
     /// The ranks of each communicator that some member may take for the job. One that has been whole again does not
-    /// stand alone before a call has committed in it, since a member may have missed that join.
+    /// stand alone before a call has committed in it, since a member may have missed that join, and be in any later one.
     fn electorates(&mut self, origin: GroupId) -> Vec<Vec<Rank>> {
         let lineage = self.shrinks.lineages.entry(origin).or_default();
-        let sorted = |group: &Group| Vec::from_iter(BTreeSet::from_iter(group.ranks()));
         let mut electorates = Vec::new();
-        for (id, since) in lineage.ancestors() {
+        for Ancestor { id, runs, since } in lineage.ancestors() {
             let group = self.groups.fetch(id, &mut self.effects);
-            if let Some(group) = group.filter(|it| it.was_whole_since(since)) {
-                electorates.push(sorted(group));
-                if group.was_used_since(since) {
-                    return electorates;
-                }
+            let regrown = group.filter(|it| it.was_whole_since(since));
+            if regrown.is_some() || !electorates.is_empty() {
+                electorates.push(runs.ranks().collect());
+            }
+            if regrown.is_some_and(|it| it.was_used_since(since)) {
+                return electorates;
             }
         }
-        electorates.extend(match &lineage.latest {
-            Some(winner) => Some(winner.ranks().collect()),
-            None => self.groups.fetch(origin, &mut self.effects).map(|it| sorted(it)),
-        });
+        let last = match &lineage.latest {
+            Some(winner) => Some(winner.runs.clone()),
+            None => self.groups.fetch(origin, &mut self.effects).map(|it| Runs::of(it.ranks())),
+        };
+        electorates.extend(last.map(|it| it.ranks().collect()));
         electorates
     }
 
@@ -279,6 +308,7 @@ impl Engine {
     }
 
     fn end_shrink(&mut self, mut shrink: Shrink, result: Result<Done, Error>) {
+        self.stop_enquiring(&mut shrink);
         self.drop_child(&mut shrink);
         self.effects.complete(shrink.ticket, result, None);
     }

@@ -14,5 +14,6 @@ mod messages;
 mod nics;
 mod probes;
 mod rails;
+mod rivals;
 mod settling;
 mod shrinks;

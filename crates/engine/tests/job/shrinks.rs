@@ -141,7 +141,7 @@ fn one_shrink_wins_though_the_store_forgets_it_before_the_other_side_has_read_it
     assert!(shrink(&mut job, WORLD, &[2, 3]).is_err(), "both won");
 }
 
-fn cut_apart(job: &mut Job, one: &[Rank], other: &[Rank]) {
+pub fn cut_apart(job: &mut Job, one: &[Rank], other: &[Rank]) {
     job.cut.extend(one.iter().flat_map(|&a| other.iter().flat_map(move |&b| [(a, b), (b, a)])));
 }
 
@@ -314,4 +314,78 @@ fn a_job_that_has_grown_whole_and_recovered_since_needs_no_quorum_of_the_last_wi
     job.run_for(MOMENT);
     cut_apart(&mut job, &[0, 1], &[2, 3]);
     shrink(&mut job, WORLD, &[0, 1]).unwrap();
+}
+
+/// All resync the whole job, and only the `rest` hear that it has committed. They are paused at once.
+fn regrow_without_telling(job: &mut Job, uninformed: &[Rank], rest: &[Rank]) {
+    let resyncs = |job: &mut Job, ranks: &[Rank]| {
+        Vec::from_iter(ranks.iter().map(|&it| job.submit(it, WORLD, Request::Resync)))
+    };
+    let missed = resyncs(job, uninformed);
+    job.run_for(MOMENT);
+    job.cut.extend(rest.iter().flat_map(|&a| uninformed.iter().map(move |&b| (a, b))));
+    for ticket in resyncs(job, rest) {
+        job.wait(ticket).result.unwrap();
+    }
+    rest.iter().for_each(|&rank| job.set_paused(rank, true));
+    for ticket in missed {
+        assert_eq!(job.wait(ticket).result, Err(Error::TimedOut(DEADLINE)));
+    }
+    job.cut.clear();
+}
+
+#[test]
+fn winners_that_missed_the_regrowth_do_not_go_on_beside_the_next() {
+    let mut job = Job::new(5, 1);
+    let first = shrink(&mut job, WORLD, &[3, 4]).unwrap();
+    regrow_without_telling(&mut job, &[3, 4], &[0, 1, 2]);
+    (0..3).for_each(|rank| job.set_paused(rank, false));
+    assert_sums(&mut job, first, &[3, 4]);
+    shrink(&mut job, WORLD, &[0, 1, 2]).unwrap();
+    for ticket in [3, 4].map(|rank| add(&mut job, rank, first, 1)) {
+        assert!(job.wait(ticket).result.is_err(), "both go on");
+    }
+    let recovery = job.submit(3, first, Request::Join);
+    assert_eq!(job.wait(recovery).result, Err(Error::LeftOut));
+    assert_eq!(shrink(&mut job, first, &[3, 4]), Err(Error::LeftOut));
+}
+
+/// Ranks 4 to 6 have gone back to their own communicator, and rank 6 alone is the last winner.
+#[test]
+fn a_regrowth_that_some_have_missed_needs_a_quorum_of_every_later_communicator() {
+    let mut job = Job::new(7, 1);
+    let first = shrink(&mut job, WORLD, &[4, 5, 6]).unwrap();
+    shrink(&mut job, first, &[6]).unwrap();
+    resync(&mut job, first, &[4, 5, 6]);
+    assert_sums(&mut job, first, &[4, 5, 6]);
+    regrow_without_telling(&mut job, &[4, 5, 6], &[0, 1, 2, 3]);
+    cut_apart(&mut job, &[4, 5], &[0, 1, 2, 3, 6]);
+    job.lagging.extend([0, 1, 2, 3, 6].map(|rank| (rank, 100 * DEADLINE)));
+    shrink(&mut job, first, &[4, 5]).unwrap();
+    (0..4).for_each(|rank| job.set_paused(rank, false));
+    assert!(shrink(&mut job, WORLD, &[0, 1, 2, 3]).is_err(), "both won");
+}
+
+#[test]
+fn a_replacement_does_not_reopen_a_winner_that_the_job_has_outgrown() {
+    let mut job = Job::new(3, 1);
+    shrink(&mut job, WORLD, &[2]).unwrap();
+    resync(&mut job, WORLD, &[0, 1, 2]);
+    assert_sums(&mut job, WORLD, &[0, 1, 2]);
+    job.kill(2);
+    job.start(2);
+    assert!(shrink(&mut job, WORLD, &[2]).is_err(), "both go on");
+    shrink(&mut job, WORLD, &[0, 1]).unwrap();
+}
+
+#[test]
+fn replacements_reopen_a_winner_once_all_other_ranks_have_exited() {
+    let mut job = Job::new(3, 1);
+    job.kill(0);
+    let group = shrink(&mut job, WORLD, &[1, 2]).unwrap();
+    for rank in [1, 2] {
+        job.kill(rank);
+        job.start(rank);
+    }
+    assert_eq!(shrink(&mut job, WORLD, &[1, 2]), Ok(group));
 }

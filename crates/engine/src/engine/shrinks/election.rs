@@ -18,7 +18,7 @@ use crate::outcome::paxos::{Acceptor, Proposer, Question, Support};
 use crate::{Engine, GroupId};
 
 /// How long a member gives each before it to propose, unless the deadline is short.
-const TURN: Duration = Duration::from_millis(100);
+pub(super) const TURN: Duration = Duration::from_millis(100);
 
 /// A member's part in getting its shrink chosen.
 pub(super) struct Candidacy {
@@ -38,10 +38,16 @@ struct Body {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-enum Step {
+pub(super) enum Step {
     Ask(Question<Claim>),
-    Answer { state: Acceptor<Claim>, remembers: bool },
+    Answer {
+        state: Acceptor<Claim>,
+        remembers: bool,
+    },
     Learn,
+    /// Whether the last winner is still the job.
+    Enquire,
+    Vouch,
 }
 
 impl Engine {
@@ -129,6 +135,12 @@ impl Engine {
                     proposer.handle_answer(from, state.clone(), remembers);
                 }
             }
+            Step::Vouch => (lineage.is_vouched, self.has_work) = (true, true),
+            Step::Enquire => {
+                if self.can_vouch(origin) {
+                    self.send_step(origin, from, Step::Vouch);
+                }
+            }
             Step::Learn => {}
         }
     }
@@ -140,11 +152,14 @@ impl Engine {
     }
 
     /// Stops sending to ranks that may never answer.
-    fn drop_questions(&mut self, origin: GroupId) {
+    pub(super) fn drop_questions(&mut self, origin: GroupId) {
         self.links.cancel(stream_of(origin), 1, &mut self.effects);
     }
 
     fn accept(&mut self, origin: GroupId, question: Question<Claim>) -> Acceptor<Claim> {
+        if let Question::Accept(_, claim) = &question {
+            self.retire_before(claim);
+        }
         let lineage = self.shrinks.lineages.entry(origin).or_default();
         lineage.acceptor.handle(question);
         lineage.acceptor.clone()
@@ -155,7 +170,7 @@ impl Engine {
         let (origin, child, me) = (claim.origin, claim.child, self.config.rank);
         let epoch = self.groups.get(child).map_or(0, |it| it.epoch());
         self.learn(claim.clone());
-        for to in claim.ranks().filter(|&it| it != me) {
+        for to in claim.runs.ranks().filter(|&it| it != me) {
             // As one of the winners' own messages, it is given up with their epoch.
             let message = self.step(origin, to, Step::Learn);
             self.effects.messages.push_back(Message { group: child, epoch, ..message });
@@ -169,7 +184,7 @@ impl Engine {
         }
     }
 
-    fn send_step(&mut self, origin: GroupId, to: Rank, step: Step) {
+    pub(super) fn send_step(&mut self, origin: GroupId, to: Rank, step: Step) {
         let message = self.step(origin, to, step);
         self.effects.messages.push_back(message);
     }

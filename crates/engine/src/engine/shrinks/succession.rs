@@ -1,0 +1,77 @@
+//! Keeps a winner from going on beside its successor, once the job has grown whole again.
+//!
+//! Its members may have missed that join. The next claim then needs a quorum of them, and those that accept it *retire*
+//! their communicator. Or they may all have been replaced since, and so a replacement opens the last winner only once
+//! another of its members has *vouched* for it.
+
+use super::Shrink;
+use super::election::{Step, TURN};
+use crate::entry::Claim;
+use crate::{Engine, GroupId};
+
+impl Engine {
+    /// Ends for good the communicators that a `claim` passes over. It spares those that the caller has given up itself,
+    /// by making a call in one that they come from.
+    pub(super) fn retire_before(&mut self, claim: &Claim) {
+        let lineage = self.shrinks.lineages.entry(claim.origin).or_default();
+        let Some(Claim { child, ancestors, .. }) = lineage.latest.clone() else { return };
+        let earlier = ancestors.iter().map(|it| (it.id, Some(it.since)));
+        for (id, since) in earlier.chain([(child, None)]) {
+            let mut group = self.groups.fetch(id, &mut self.effects);
+            if claim.ancestors.iter().all(|it| it.id != id) {
+                self.shrinks.retired.insert(id);
+                group.iter_mut().for_each(|it| _ = it.leave(&mut self.effects));
+            } else if group.zip(since).is_some_and(|(it, since)| it.was_used_since(since)) {
+                return;
+            }
+        }
+    }
+
+    /// Whether this process has reason to take the last winner for the job.
+    pub(super) fn can_vouch(&mut self, origin: GroupId) -> bool {
+        let lineage = self.shrinks.lineages.entry(origin).or_default();
+        let (Some(winner), is_vouched) = (lineage.latest.clone(), lineage.is_vouched) else {
+            return false;
+        };
+        let is_regrown = winner.ancestors.iter().any(|it| {
+            let group = self.groups.fetch(it.id, &mut self.effects);
+            group.is_some_and(|group| group.was_whole_since(it.since))
+        });
+        let is_over = is_regrown || self.shrinks.retired.contains(&winner.child);
+        !is_over && (is_vouched || self.is_known(origin))
+    }
+
+    /// Whether a request for the last winner's ranks may open it. If not, it asks the other members now and then.
+    pub(super) fn may_reopen(&mut self, shrink: &mut Shrink) -> bool {
+        let (now, origin, me) = (self.effects.now, shrink.origin, self.config.rank);
+        if self.can_vouch(origin) || self.have_the_rest_exited(origin) {
+            self.stop_enquiring(shrink);
+            return true;
+        }
+        if shrink.enquires_at.is_none_or(|it| it <= now) {
+            shrink.enquires_at = Some(now + TURN.min(shrink.deadline / 16));
+            self.drop_questions(origin);
+            for &to in &shrink.ranks {
+                if to != me && !self.has_exited(to) {
+                    self.send_step(origin, to, Step::Enquire);
+                }
+            }
+        }
+        false
+    }
+
+    pub(super) fn stop_enquiring(&mut self, shrink: &mut Shrink) {
+        if shrink.enquires_at.take().is_some() {
+            self.drop_questions(shrink.origin);
+        }
+    }
+
+    /// Whether all the ranks outside the last winner have, so that there is no other job.
+    fn have_the_rest_exited(&self, origin: GroupId) -> bool {
+        let winner = self.shrinks.lineages.get(&origin).and_then(|it| it.latest.as_ref());
+        winner.is_some_and(|winner| {
+            let all = winner.ancestors.iter().take(1).flat_map(|it| it.runs.ranks());
+            all.filter(|&it| !winner.runs.contains(it)).all(|it| self.has_exited(it))
+        })
+    }
+}
