@@ -74,7 +74,8 @@ impl Communicator {
     }
 
     /// Takes this rank's place in the job and starts its engine, but leaves the first
-    /// [`recover`](Self::recover) to the caller, who can thus observe or interrupt it.
+    /// [`recover`](Self::recover) to the caller, who can thus observe or interrupt it. That has what
+    /// this call has left of the settings' `join_timeout`.
     pub fn connect(settings: Settings) -> Result<Self, Error> {
         settings.check()?;
         let world = Self {
@@ -464,7 +465,7 @@ impl Communicator {
     fn deadline_for(&self, request: &Request) -> Duration {
         match request {
             Request::Join | Request::Resync | Request::Shrink { .. } => {
-                self.settings().join_timeout
+                self.driver().take_join_timeout()
             }
             _ => self.deadline,
         }

@@ -118,7 +118,7 @@ impl Communicator {
     #[pyo3(signature = (timeout = None))]
     fn join(&self, py: Python<'_>, timeout: Option<Duration>) -> Handle {
         let handle = self.prepare(Request::Join, None);
-        handle.allow(timeout.unwrap_or(self.join_timeout()));
+        timeout.inspect(|&time| handle.allow(time));
         handle.start(py, false);
         handle
     }
@@ -206,7 +206,7 @@ impl Communicator {
         timeout: Option<Duration>,
     ) -> PyResult<Self> {
         let request = self.prepare(self.0.shrink_request(&members).map_err(raise)?, None);
-        request.allow(timeout.unwrap_or(self.join_timeout()));
+        timeout.inspect(|&time| request.allow(time));
         let done = request.outcome(py)?.map_err(raise)?;
         let shrunk = py.detach(|| self.0.shrunk(&members, done)).map(Self::of).map_err(raise)?;
         shrunk.1.note_recovery(py, &shrunk.0)?;

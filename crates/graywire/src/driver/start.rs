@@ -26,7 +26,7 @@ use crate::fork::{ProcessLocal, Unshared};
 use crate::join::bootstrap::Bootstrap;
 use crate::join::membership::{self, JobMembership, RankInfo};
 use crate::join::place::{self, Place};
-use crate::join::{self, Contact, Process};
+use crate::join::{self, Contact, Countdown, Process};
 use crate::net::interface::{self, Interface};
 use crate::net::socket::DatagramSocket;
 use crate::net::{self, Destination, NicConfig, SocketSet};
@@ -84,6 +84,7 @@ impl Driver {
         if settings.fabric.is_none() && settings.policy.detection == Detection::Switch {
             settings.policy.detection = Detection::Host;
         }
+        let countdown = Countdown::start(settings.join_timeout);
         let (mut ports, control_socket) = Ports::open(&settings)?;
         settings.policy = ports.rank_info.policy;
         let (bootstrap, driver_cell) = (Bootstrap::find(&settings)?, DriverCell::default());
@@ -93,8 +94,8 @@ impl Driver {
         let control =
             answers::open(control_socket, &settings, &bootstrap, interfaces, driver_cell.clone())?;
         let Place { own, membership, store, inbox } =
-            Place::take(&settings, &bootstrap, &ports.rank_info)?;
-        let Settings { rank, join_timeout, fabric, .. } = settings;
+            Place::take(&settings, &bootstrap, &ports.rank_info, countdown)?;
+        let Settings { rank, fabric, .. } = settings;
         let map = match (&membership, fabric) {
             (Some(membership), _) => {
                 ports.pin(membership, rank);
@@ -123,13 +124,14 @@ impl Driver {
             ring::successor(rank, &layout, 0..layout.size()).filter(|_| membership.is_none())
         {
             let first = Process { rank, incarnation: 0 };
-            let contact =
-                join::contact_of(&store, first, join_timeout).inspect_err(|_| driver.close())?;
+            let contact = join::contact_of(&store, first, countdown.rest())
+                .inspect_err(|_| driver.close())?;
             driver.inbox.post(DriverInput::Arrival(first, contact));
         }
         // This has the arrivals so far read first.
         let _ = driver.command(|_, _| ());
-        driver.watch(&(0..layout.size()).collect(), PATIENCE);
+        driver.watch(&(0..layout.size()).collect(), PATIENCE.min(countdown.rest()));
+        *driver.first_join_timeout.lock() = Some(countdown.rest());
         Ok(driver)
     }
 }
@@ -385,6 +387,7 @@ impl Registration {
             completions: ProcessLocal::new(Arc::new(completions)),
             writers,
             spin,
+            first_join_timeout: Mutex::new(None),
         })
     }
 }

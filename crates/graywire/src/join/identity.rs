@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use graywire_store::Client;
 use graywire_wire::Rank;
@@ -46,9 +47,9 @@ pub fn job_name(settings: &Settings) -> u64 {
 }
 
 /// Refuses a job that has this process's key, but came of another launch.
-pub fn check_launch(store: &Client, settings: &Settings) -> Result<(), Error> {
+pub fn check_launch(store: &Client, settings: &Settings, timeout: Duration) -> Result<(), Error> {
     let Some(own) = &settings.launch else { return Ok(()) };
-    let first = store.claim(LAUNCH, own.as_bytes(), settings.join_timeout);
+    let first = store.claim(LAUNCH, own.as_bytes(), timeout);
     match String::from_utf8_lossy(&first.during("claiming a rank")?) {
         first if first == *own => Ok(()),
         first => Err(Error::Settings(format!(

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use graywire_wire::Key;
 use parking_lot::Mutex;
 
+use super::Countdown;
 use super::identity::hold_rank;
 use super::runtime_dir::{Gate, RuntimeDir, is_removed, lock_within, patiently};
 use super::spawn;
@@ -93,10 +94,11 @@ impl Locks {
 impl Terms {
     fn take(&self, key: Option<Key>) -> io::Result<(Locks, Key, SocketAddr)> {
         let (Self { settings, name, is_spread, .. }, mut address) = (self, self.address);
-        let gate = Gate::enter(*name, *is_spread, settings.join_timeout)?;
+        let countdown = Countdown::start(settings.join_timeout);
+        let gate = Gate::enter(*name, *is_spread, countdown.whole)?;
         let runtime_dir = gate.runtime_dir().clone();
         let lease = Unshared::new(runtime_dir.open("lease")?);
-        lock_within(settings.join_timeout, || lease.try_lock_shared())?;
+        lock_within(countdown.rest(), || lease.try_lock_shared())?;
         let presence = Unshared::new(runtime_dir.open("key")?);
         let is_first = presence.try_lock().is_ok();
         let rank = hold_rank(&runtime_dir, settings, is_first)?;
@@ -106,7 +108,7 @@ impl Terms {
             presence.write_all_at(&key.0, 0)?;
             if settings.store.is_none() {
                 let args = DaemonArgs { is_back: true, ..self.daemon_args(&runtime_dir) };
-                address = args.start(settings.join_timeout)?;
+                address = args.start(countdown.rest())?;
             }
             presence.write_all_at(&address.port().to_le_bytes(), 16)?;
         }

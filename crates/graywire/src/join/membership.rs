@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use graywire_engine::{Interfaces, Network, NicMap, Policy};
 use graywire_plan::Layout;
@@ -15,7 +15,7 @@ use graywire_store::Client;
 use graywire_wire::{Key, Rank};
 use serde::{Deserialize, Serialize};
 
-use super::{absence, decode, encode};
+use super::{Countdown, absence, decode, encode};
 use crate::error::During;
 use crate::net::{self, interface::same_subnet};
 use crate::tuning::PATIENCE;
@@ -105,15 +105,15 @@ impl JobMembership {
         store: &Client,
         rank: Rank,
         size: u32,
-        timeout: Duration,
+        countdown: Countdown,
     ) -> Result<Vec<u8>, Error> {
         if rank != 0 {
-            return Self::wait(store, size, timeout);
+            return Self::wait(store, size, countdown);
         }
         // A store that has been refilled has the entry, but not the claims of processes that are gone.
-        let entries = store.wait_all_or("member/0/", size as usize, ROSTER, timeout);
+        let entries = store.wait_all_or("member/0/", size as usize, ROSTER, countdown.rest());
         if entries.is_err()
-            && let Some(absence) = absence::describe(store, "member/0/", size, timeout)
+            && let Some(absence) = absence::describe(store, "member/0/", size, countdown.whole)
         {
             // The store may end with this process, and the others could then name nobody.
             let _ = store.claim(ABSENCE, absence.as_bytes(), PATIENCE);
@@ -130,7 +130,7 @@ impl JobMembership {
         }
         let rank_infos: Result<Vec<_>, _> = rank_infos.into_values().collect();
         let roster = encode(&rank_infos.and_then(|rank_infos| Self::of(&rank_infos)))?;
-        store.claim(ROSTER, &roster, timeout).during("waiting for the other ranks")
+        store.claim(ROSTER, &roster, countdown.rest()).during("waiting for the other ranks")
     }
 
     /// Reads the job's entry, and checks that `rank_info` fits in.
@@ -147,17 +147,15 @@ impl JobMembership {
     }
 
     /// Waits for rank 0's entry. It goes on waiting if rank 0 gives up, since that may be started again.
-    fn wait(store: &Client, size: u32, timeout: Duration) -> Result<Vec<u8>, Error> {
-        let began = Instant::now();
-        let (entries, mut told) = (store.wait_all(ROSTER, 1, timeout), None);
+    fn wait(store: &Client, size: u32, countdown: Countdown) -> Result<Vec<u8>, Error> {
+        let (entries, mut told) = (store.wait_all(ROSTER, 1, countdown.rest()), None);
         let roster = entries.and_then(|entries| {
             let mut entries = BTreeMap::from_iter(entries);
             told = entries.remove(ABSENCE).map(|it| String::from_utf8_lossy(&it).into_owned());
-            let rest = timeout.saturating_sub(began.elapsed());
-            entries.remove(ROSTER).map_or_else(|| store.wait(ROSTER, rest), Ok)
+            entries.remove(ROSTER).map_or_else(|| store.wait(ROSTER, countdown.rest()), Ok)
         });
         roster.or_else(|error| {
-            match told.or_else(|| absence::describe(store, "member/0/", size, timeout)) {
+            match told.or_else(|| absence::describe(store, "member/0/", size, countdown.whole)) {
                 Some(absence) => Err(Error::Start(absence)),
                 None => Err(error).during("waiting for rank 0's list of the ranks"),
             }

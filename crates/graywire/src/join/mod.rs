@@ -9,6 +9,7 @@
 pub mod absence;
 pub mod bootstrap;
 mod build;
+mod countdown;
 pub mod identity;
 mod lease;
 pub mod membership;
@@ -29,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use crate::Error;
 use crate::error::During;
 pub use build::{OWN as BUILD, decode, encode};
+pub use countdown::Countdown;
 pub use membership::Contact;
 use membership::RankInfo;
 

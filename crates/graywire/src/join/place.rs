@@ -13,7 +13,7 @@ use graywire_wire::Rank;
 use super::bootstrap::Bootstrap;
 use super::identity::{LAUNCH, check_launch};
 use super::membership::{JobMembership, ROSTER, RankInfo};
-use super::{Contact, Process, check_build, encode};
+use super::{Contact, Countdown, Process, check_build, encode};
 use crate::driver::{DriverInbox, DriverInput};
 use crate::error::During;
 use crate::net::interface;
@@ -39,6 +39,7 @@ impl Place {
         settings: &Settings,
         bootstrap: &Bootstrap,
         rank_info: &RankInfo,
+        countdown: Countdown,
     ) -> Result<Self, Error> {
         let rails = interface::rails(settings);
         let sources = Arc::new(move |store| {
@@ -54,7 +55,7 @@ impl Place {
                 Box::new(on_entry),
             );
             let store = Arc::new(store.map_err(|error| Error::Settings(error.to_string()))?);
-            match enter(&store, settings, bootstrap, rank_info, inbox.clone()) {
+            match enter(&store, settings, bootstrap, rank_info, inbox.clone(), countdown) {
                 Ok((own, membership)) => return Ok(Self { own, membership, store, inbox }),
                 Err(_) if store.has_lapsed() => {}
                 Err(error) => return Err(error),
@@ -69,22 +70,23 @@ fn enter(
     bootstrap: &Bootstrap,
     rank_info: &RankInfo,
     inbox: Arc<DriverInbox>,
+    countdown: Countdown,
 ) -> Result<(Process, Option<JobMembership>), Error> {
-    let Settings { rank, size, join_timeout, .. } = *settings;
+    let Settings { rank, size, .. } = *settings;
     let began = Instant::now();
-    let claim = |incarnation| claim(store, settings, Process { rank, incarnation }, rank_info);
-    let own = check_launch(store, settings).and_then(|()| claim(0));
+    let claim = |incarnation| claim(store, Process { rank, incarnation }, rank_info, countdown);
+    let own = check_launch(store, settings, countdown.rest()).and_then(|()| claim(0));
     let mut own = own.map_err(|error| bootstrap.explain(error))?;
     let roster = match settings.fabric {
-        Some(_) => check_build(store, rank, join_timeout).map(|()| None)?,
-        None => Some(JobMembership::agree(store, rank, size, join_timeout)?),
+        Some(_) => check_build(store, rank, countdown.rest()).map(|()| None)?,
+        None => Some(JobMembership::agree(store, rank, size, countdown)?),
     };
     let membership =
         roster.as_ref().map(|it| JobMembership::read(it, rank, rank_info)).transpose()?;
     if own.incarnation > 0 || membership.as_ref().is_some_and(|it| !it.lists(rank, rank_info)) {
         // A store that has kept this process waiting may only just be back, and the others still refilling it.
         std::thread::sleep(began.elapsed().min(SHORT_PATIENCE));
-        let entries = store.logged(&arrivals(rank), join_timeout).during("claiming a rank")?;
+        let entries = store.logged(&arrivals(rank), countdown.rest()).during("claiming a rank")?;
         let announced = entries.iter().filter_map(|(_, entry)| Some(arrival(entry)?.0.incarnation));
         let taken = Vec::from_iter(announced.chain([0]));
         if taken.contains(&own.incarnation) {
@@ -102,12 +104,14 @@ fn enter(
 /// Claims the first incarnation from that of `process` on that is free.
 fn claim(
     store: &Client,
-    settings: &Settings,
     mut process: Process,
     rank_info: &RankInfo,
+    countdown: Countdown,
 ) -> Result<Process, Error> {
-    let (value, timeout) = (encode(rank_info)?, settings.join_timeout);
-    while store.claim(&process.entry(), &value, timeout).during("claiming a rank")? != value {
+    let value = encode(rank_info)?;
+    while store.claim(&process.entry(), &value, countdown.rest()).during("claiming a rank")?
+        != value
+    {
         process.incarnation += 1;
     }
     Ok(process)
