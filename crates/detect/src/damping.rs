@@ -14,6 +14,10 @@ use crate::DetectorTuning;
 const HOLDS_S: [u8; 5] = [1, 4, 12, 60, 255];
 const FORGIVE_AFTER: Duration = Duration::from_secs(60);
 const ALL_PPM: u32 = 1_000_000;
+/// A link that was dead has revived once it has worked for this long.
+const REVIVED_AFTER: Duration = Duration::from_millis(50);
+/// What it then counts as losing: more than most gray links, and far from all.
+const REVIVED_PPM: u32 = 60_000;
 
 /// Something found wrong in one tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,15 +64,27 @@ impl Finding {
 #[derive(Clone, Copy, Debug)]
 struct PackedFinding(Symptom, Direction, [u8; 3]);
 
+/// A bit of the last byte that no loss needs. It says that the link has revived since it left service.
+const HAS_REVIVED: u8 = 0x80;
+
 impl PackedFinding {
-    fn new(finding: Finding) -> Self {
-        let [loss @ .., _] = finding.loss_ppm.min(ALL_PPM).to_le_bytes();
-        Self(finding.symptom, finding.direction, loss)
+    fn new(finding: Finding, has_revived: bool) -> Self {
+        let [low, middle, high, _] = finding.loss_ppm.min(ALL_PPM).to_le_bytes();
+        let flag = if has_revived { HAS_REVIVED } else { 0 };
+        Self(finding.symptom, finding.direction, [low, middle, high | flag])
+    }
+
+    fn has_revived(self) -> bool {
+        self.2[2] & HAS_REVIVED != 0
     }
 
     fn unpack(self) -> Finding {
         let Self(symptom, direction, [low, middle, high]) = self;
-        Finding { symptom, direction, loss_ppm: u32::from_le_bytes([low, middle, high, 0]) }
+        Finding {
+            symptom,
+            direction,
+            loss_ppm: u32::from_le_bytes([low, middle, high & !HAS_REVIVED, 0]),
+        }
     }
 }
 
@@ -119,7 +135,8 @@ impl Damping {
         self.ticks_left = self.hold_ticks(tuning);
         let changed = self.finding.is_none_or(|earlier| finding.is_far_from(&earlier.unpack()));
         if changed {
-            self.finding = Some(PackedFinding::new(finding));
+            let has_revived = self.finding.is_some_and(PackedFinding::has_revived);
+            self.finding = Some(PackedFinding::new(finding, has_revived));
         }
         changed
     }
@@ -146,11 +163,25 @@ impl Damping {
         self.set(None)
     }
 
+    /// Tells a link that was dead and works again from one that still is, for a server that has no better.
+    /// It stays out of service. This is said once, so that a link that flaps makes no more news. Returns whether it was.
+    pub fn revive(&mut self, tuning: &DetectorTuning) -> bool {
+        let Some(packed) = self.finding.filter(|it| !it.has_revived()) else { return false };
+        let finding = packed.unpack();
+        let has_revived = finding.loss_ppm == ALL_PPM
+            && self.clean_ticks(tuning) >= tuning.ticks_in(REVIVED_AFTER);
+        if has_revived {
+            self.finding =
+                Some(PackedFinding::new(Finding { loss_ppm: REVIVED_PPM, ..finding }, true));
+        }
+        has_revived
+    }
+
     /// Sets the verdict with no regard to holds. Returns whether it left service or returned.
     pub(crate) fn set(&mut self, finding: Option<Finding>) -> bool {
         let changed = self.is_healthy() != finding.is_none();
         if changed {
-            self.finding = finding.map(PackedFinding::new);
+            self.finding = finding.map(|it| PackedFinding::new(it, false));
         }
         changed
     }

@@ -80,7 +80,7 @@ impl HostLease {
         let heard = self.quiet_ticks == 0 && !self.no_carrier;
         if self.quiet_ticks >= wanted.min(tuning.ticks_in(LONGEST)).max(usual) {
             self.fail(Finding::dead(Symptom::Silent, Direction::Down), tuning);
-        } else if heard && self.damping.credit(true, tuning) {
+        } else if heard && (self.damping.credit(true, tuning) || self.damping.revive(tuning)) {
             self.changes += 1;
         }
         self.quiet_ticks = self.quiet_ticks.saturating_add(1);

@@ -213,6 +213,11 @@ impl LinkMonitor {
         has_returned
     }
 
+    /// See [`Damping::revive`].
+    pub fn revive(&mut self, tuning: &DetectorTuning) -> bool {
+        self.damping.revive(tuning)
+    }
+
     fn symptom(&self) -> Option<Symptom> {
         self.damping.fault().map(|it| it.symptom)
     }

@@ -276,6 +276,8 @@ impl Judge {
             if self.damping.credit(is_cleared, &self.tuning) {
                 self.siblings.forget_all();
                 self.announce();
+            } else if self.damping.revive(&self.tuning) {
+                self.announce();
             }
         }
     }

@@ -100,3 +100,14 @@ fn known_issue_a_link_that_loses_nearly_everything_is_late() {
         assert_eq!(job.blamed(), [0].into(), "late on seed {seed}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the healthy link")]
+fn known_issue_among_three_servers_two_dead_links_take_the_third_with_them() {
+    for seed in 0..8 {
+        let mut job = unrouted(seed);
+        (job.star.faults[0], job.star.faults[2]) = (down(1.0), down(1.0));
+        job.run(300 * MS);
+        assert!(!job.blamed().contains(&4), "the healthy link was left on seed {seed}");
+    }
+}

@@ -58,7 +58,8 @@ impl Port {
         if detection == DetectionMode::Naive {
             return self.judge_naively(tick, finding);
         }
-        self.watch.judge(finding, working, tuning)
+        let is_access = matches!(self.neighbour, NeighbourState::Host(_));
+        self.watch.judge(finding, working, tuning) || is_access && self.watch.revive(tuning)
     }
 
     /// Returns whether the hosts must be told anew of a loss that is too mild to fail the link.

@@ -125,3 +125,14 @@ fn known_issue_go_back_n_collapses_when_every_link_is_far_slower_than_declared()
     let tenant = r#"at = "step 2 + 2841us", target = "s2.n3", kind = "cross", load = 0.267, burst_time = "1848us", pattern = ["186ms", "159ms"]"#;
     report(fabric, job, &[slow, tenant]);
 }
+
+/// After the partition both of the server's links are held out, and both are used for want of a better.
+#[test]
+fn a_link_that_dies_in_its_hold_down_is_left_for_one_that_works() {
+    let fabric = r#"servers = 4, nics = 2, servers_per_leaf = 2, spines = 2, nic_rate = "50Mbit""#;
+    let job = r#"steps = 40, compute = "10ms", buckets = ["f32[40003]"]"#;
+    let away = r#"at = "200ms", for = "500ms", target = "s2", kind = "partition""#;
+    let death = r#"at = "1000ms", target = "s2.n0", kind = "loss", rate = 1.0"#;
+    let report = report(fabric, job, &[away, death]);
+    assert!(report.faults[1].rerouted_ms.is_some_and(|ms| ms <= 200.0), "late: {report}");
+}
