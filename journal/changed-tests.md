@@ -905,3 +905,10 @@ narrower, and right: such a call's place may be given to another. The doctored r
 So no campaign met a message's timeout, or a message across a resync. `message_fuzz.rs` now does both. The audit's client resyncs after a timeout, as the documents ask, and its rules are the same.
 
 **`survivors_shrink_while_the_first_host_stays_away`, and the test of a store that forgets a shrink,** were expected failures, and must now pass. The first has the usual time to join in place of 10 s, which only bounded its failure.
+
+**The unruly callers keep a receive posted, read by another.** As strict, and in effect far stricter: no rule changed, the receive's buffer is fresh and outlives it, and one that fails is posted again.
+A message is now recorded when the caller next looks, which can only be later than it came. That could excuse a gap by a failure in between, but the same held of a message that waited for its receive.
+No caller of this trial lets a receive time out any more; `message_fuzz.rs` does. The change to `judge.py`'s `tell` only words a finding.
+
+**The hosts' times to a verdict, and the default of `watch_idle_links`.** Sound. The snapshot's one changed row is quicker, with the same seeds. `survives_the_environment` still sends a value that is not the default.
+The simulator follows the default, so its scenarios no longer run a link at rest; `crates/probe/tests` does.

@@ -11,8 +11,9 @@ probe left by the deaf link and the echo came in by a sound one.
 Nor is the silence of another rail's NIC evidence any more, since there may be no route to it. That took about five wrong verdicts out of 1,500 seeds of `campaign --direct`, and one right one out of seed 3000260, whose rail had no other link left.
 
 **What is left.** With one reflector, a deaf link sees just what a healthy one sees when that reflector's link is dead. The kernel could say by which NIC an echo came, but for both it would be the other one. A loss of 90% is X1001.
+If two of the rail's three links die together, the third cannot tell that from being deaf, and may be left before their verdicts come, as in `campaign --direct` seed 7170398. One of the dead may then stay, with no partner on its rail.
 
 **Test.** `crates/probe/tests/blame.rs`: `among_three_servers_an_echo_by_another_nic_does_not_clear_a_deaf_link`, `it_still_clears_a_link_whose_reflectors_are_dead_or_paused`,
-and `known_issue_among_three_servers_a_deaf_link_stays_while_a_reflector_is_paused`.
+`known_issue_among_three_servers_a_deaf_link_stays_while_a_reflector_is_paused` and `known_issue_among_three_servers_two_dead_links_take_the_third_with_them`.
 
 **Cost.** Such a link takes 40 ms longer to leave than other dead ones: 120 to 150 ms with real ranks.

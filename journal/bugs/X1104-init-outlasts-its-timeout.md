@@ -1,13 +1,13 @@
 # X1104: `init` can take twice its timeout
 
-**State:** open.
+**State:** mended. One that fails may still take up to 4 s more, if the store is silent when it is asked who was missing.
 
 **How it showed.** When the store was slow to answer, `init` with a timeout of 1 s returned OK after 1.83 s, and one with 2 s was still running after 2.5 s. It breaks D25.
 
-**Cause.** Not traced. The timeout seems to begin again for each of the claim, the wait for the others, and the join.
+**Cause.** Each wait of the start had the whole timeout: for the embedded store, the launch, the claim, the roster, the arrivals and the first join. All began again if the store lost anything.
 
-**Fix.** None has been tried.
+**Fix.** They share one `Countdown`. The driver keeps what is left of it for the process's first join, so that Rust's `init` and Python's need no rule of their own.
 
-**Test.** Only the check, twice: `loops-skip` with seed 9203, and `post-tempest` with seed 1.
+**Test.** `crates/graywire/tests/join_timeout.rs`, `the_first_join_has_only_what_the_wait_for_the_ranks_has_left`.
 
-**Cost.** None.
+**Cost.** A start that fitted only by taking longer than it was allowed now fails. The error of a first join names the time that was left to it.
