@@ -912,3 +912,7 @@ No caller of this trial lets a receive time out any more; `message_fuzz.rs` does
 
 **The hosts' times to a verdict, and the default of `watch_idle_links`.** Sound. The snapshot's one changed row is quicker, with the same seeds. `survives_the_environment` still sends a value that is not the default.
 The simulator follows the default, so its scenarios no longer run a link at rest; `crates/probe/tests` does.
+
+**The check's other three changes, read by another.** `main.py` gives the new judge only the new trials, and adds lies. The wait before the first `init` is a change of timing, made before any fault or load, and sound: a timeout of 0.3 s
+promises nothing to ranks that begin further apart, and replacements still begin when they will. The excused receive is wider, and right: the documents promise that failure whatever else is going on, it must still name
+its source as restarted, and each tag is still excused only once for each restart.
