@@ -20,6 +20,8 @@ pub(crate) struct Effects {
     pub store_silent_since: Option<Time>,
     pub messages: VecDeque<Message>,
     pub entries: VecDeque<LogEntry>,
+    /// Communicators in which a join has turned out to have committed, after the caller was told that it had not.
+    pub missed_joins: Vec<GroupId>,
     pub completions: VecDeque<Completion>,
     pub events: VecDeque<(Time, Event)>,
     pub garbage: Garbage,

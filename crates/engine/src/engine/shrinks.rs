@@ -152,6 +152,9 @@ impl Engine {
     }
 
     pub(super) fn advance_shrinks(&mut self) {
+        for id in std::mem::take(&mut self.effects.missed_joins) {
+            self.retire_after(id);
+        }
         for mut shrink in std::mem::take(&mut self.shrinks.requests) {
             let result = match self.pursue(&mut shrink) {
                 Ok(None) if self.effects.now < shrink.called_at + shrink.deadline => {

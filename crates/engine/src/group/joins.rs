@@ -176,6 +176,9 @@ impl Group {
         if is_lost {
             self.fence.require_resync();
         }
+        if !self.joiners.iter().any(is_answered) {
+            effects.missed_joins.push(self.membership.id);
+        }
         self.welcome_joiners(is_answered, start.epoch, effects);
         self.pursue_joins(effects);
     }

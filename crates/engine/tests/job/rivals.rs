@@ -182,9 +182,9 @@ impl Callers {
 
 #[test]
 fn callers_never_go_on_as_two_jobs() {
-    // These three once ended with two.
+    // These four once ended with two.
     let seeds = std::env::var("SEEDS").map_or(20, |it| it.parse().unwrap());
-    for seed in [46, 115, 153].into_iter().chain(0..seeds) {
+    for seed in [46, 115, 153, 600_165].into_iter().chain(0..seeds) {
         let mut callers = Callers::new(seed);
         for _ in 0..40 {
             callers.act();

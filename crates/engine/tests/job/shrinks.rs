@@ -339,8 +339,8 @@ fn winners_that_missed_the_regrowth_do_not_go_on_beside_the_next() {
     let mut job = Job::new(5, 1);
     let first = shrink(&mut job, WORLD, &[3, 4]).unwrap();
     regrow_without_telling(&mut job, &[3, 4], &[0, 1, 2]);
-    (0..3).for_each(|rank| job.set_paused(rank, false));
     assert_sums(&mut job, first, &[3, 4]);
+    (0..3).for_each(|rank| job.set_paused(rank, false));
     shrink(&mut job, WORLD, &[0, 1, 2]).unwrap();
     for ticket in [3, 4].map(|rank| add(&mut job, rank, first, 1)) {
         assert!(job.wait(ticket).result.is_err(), "both go on");
@@ -388,4 +388,23 @@ fn replacements_reopen_a_winner_once_all_other_ranks_have_exited() {
         job.start(rank);
     }
     assert_eq!(shrink(&mut job, WORLD, &[1, 2]), Ok(group));
+}
+
+/// Ranks 0 to 2 are new, and have been through a join, but the store has lost the first shrink and is not refilled.
+#[test]
+#[should_panic(expected = "both won")]
+fn known_issue_replacements_that_never_read_of_a_shrink_win_its_generation_again() {
+    let mut job = Job::new(5, 1);
+    [0, 1].into_iter().for_each(|rank| job.kill(rank));
+    shrink(&mut job, WORLD, &[2, 3, 4]).unwrap();
+    job.run_for(MOMENT);
+    job.kill(2);
+    let kept = job.wipe_store().into_iter().filter(|it| !it.key.contains("shrunk"));
+    job.write(kept);
+    (0..3).for_each(|rank| job.start(rank));
+    resync(&mut job, WORLD, &[0, 1, 2, 3, 4]);
+    assert_sums(&mut job, WORLD, &[0, 1, 2, 3, 4]);
+    cut_apart(&mut job, &[0, 1], &[3, 4]);
+    let results = [[0, 1], [3, 4]].map(|ranks| shrink(&mut job, WORLD, &ranks));
+    assert!(results.iter().any(Result::is_err), "both won");
 }

@@ -1,8 +1,8 @@
 //! Keeps a winner from going on beside its successor, once the job has grown whole again.
 //!
 //! Its members may have missed that join. The next claim then needs a quorum of them, and those that accept it *retire*
-//! their communicator. Or they may all have been replaced since, and so a replacement opens the last winner only once
-//! another of its members has *vouched* for it.
+//! their communicator, as do those that hear of the join late. Or they may all have been replaced since, and so a
+//! replacement opens the last winner only once another of its members has *vouched* for it.
 
 use super::Shrink;
 use super::election::{Step, TURN};
@@ -11,19 +11,39 @@ use crate::{Engine, GroupId};
 
 impl Engine {
     /// Ends for good the communicators that a `claim` passes over. It spares those that the caller has given up itself,
-    /// by making a call in one that they come from.
+    /// by going back to one that they come from.
     pub(super) fn retire_before(&mut self, claim: &Claim) {
         let lineage = self.shrinks.lineages.entry(claim.origin).or_default();
         let Some(Claim { child, ancestors, .. }) = lineage.latest.clone() else { return };
         let earlier = ancestors.iter().map(|it| (it.id, Some(it.since)));
         for (id, since) in earlier.chain([(child, None)]) {
-            let mut group = self.groups.fetch(id, &mut self.effects);
+            let group = self.groups.fetch(id, &mut self.effects);
             if claim.ancestors.iter().all(|it| it.id != id) {
-                self.shrinks.retired.insert(id);
-                group.iter_mut().for_each(|it| _ = it.leave(&mut self.effects));
+                self.retire(id);
             } else if group.zip(since).is_some_and(|(it, since)| it.was_used_since(since)) {
                 return;
             }
+        }
+    }
+
+    /// Ends for good those that were shrunk from `regrown`, if it has been whole since. The caller has missed that.
+    pub(super) fn retire_after(&mut self, regrown: GroupId) {
+        let winners = self.shrinks.lineages.values().filter_map(|it| it.latest.clone());
+        for Claim { child, ancestors, .. } in Vec::from_iter(winners) {
+            let mut from_it = ancestors.iter().skip_while(|it| it.id != regrown);
+            if let Some(first) = from_it.next()
+                && let Some(group) = self.groups.fetch(regrown, &mut self.effects)
+                && group.was_whole_since(first.since)
+            {
+                from_it.map(|it| it.id).chain([child]).for_each(|id| self.retire(id));
+            }
+        }
+    }
+
+    fn retire(&mut self, id: GroupId) {
+        self.shrinks.retired.insert(id);
+        if let Some(group) = self.groups.fetch(id, &mut self.effects) {
+            group.leave(&mut self.effects);
         }
     }
 
