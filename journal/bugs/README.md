@@ -23,7 +23,6 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X1409: A store that forgets now and then costs a name, or fences a rank](X1409-rare-seeds-with-a-store-that-forgets.md). Open. Sums and outcomes are right in all of these seeds.
 - [X1602: A link that both duplicates and reorders is left, though it loses nothing](X1602-duplicates-and-reordering-pass-for-loss.md). Open. It came with the fix for [R15](R15-duplicates-hide-loss.md).
 - [X1604: Hosts alone leave a link a second after its loss has ended](X1604-a-link-is-left-on-old-evidence.md).
-- [X1804: Replacements that never read of a shrink can win its generation again](X1804-replacements-win-a-generation-again.md). Open. It needs a store that has lost a shrink and is not given it back, and a quorum made only of processes that have started since.
 
 ## Partly mended
 
@@ -198,3 +197,4 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X1603: A search that is left over from a pause delays the last resort by 200 ms](X1603-an-old-search-delays-the-last-resort.md).
 - [X1801, X1802: Winners that missed the job's regrowth go on beside the next](X1801-old-winners-go-on-after-regrowth.md).
 - [X1803: A replacement reopens a winner that the job has outgrown](X1803-a-replacement-reopens-an-old-winner.md).
+- [X1804: Replacements that never read of a shrink win its generation again](X1804-replacements-win-a-generation-again.md).

@@ -47,6 +47,8 @@ struct Lineage {
     asked_at: Option<Time>,
     /// Whether another member of the last winner has said that it is still the job.
     is_vouched: bool,
+    /// Another claim to the last generation, which may have been chosen by processes that had not heard of the first.
+    rival: Option<Claim>,
 }
 
 impl Lineage {
@@ -142,11 +144,19 @@ impl Engine {
     pub(super) fn read_claim(&mut self, claim: Claim) -> bool {
         let lineage = self.shrinks.lineages.entry(claim.origin).or_default();
         let is_news = claim.generation > lineage.generation();
+        let held = [lineage.latest.as_ref(), lineage.acceptor.accepted()];
+        let held = held
+            .into_iter()
+            .flatten()
+            .find(|it| it.generation == claim.generation && **it != claim);
+        let rival = held.cloned().filter(|_| self.is_outgrown(&claim));
         if is_news {
             self.retire_before(&claim);
             let (origin, latest) = (claim.origin, Some(claim));
-            self.shrinks.lineages.insert(origin, Lineage { latest, ..Lineage::default() });
+            self.shrinks.lineages.insert(origin, Lineage { latest, rival, ..Lineage::default() });
             self.has_work = true;
+        } else if rival.is_some() {
+            self.shrinks.lineages.entry(claim.origin).or_default().rival = rival;
         }
         is_news
     }

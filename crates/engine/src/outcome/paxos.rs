@@ -77,6 +77,10 @@ impl<V> Acceptor<V> {
         }
     }
 
+    pub fn accepted(&self) -> Option<&V> {
+        self.accepted.as_ref().map(|it| &it.1)
+    }
+
     /// Promises what another has, so that this process's next proposal is above it.
     pub fn follow(&mut self, other: &Self) {
         self.promised = self.promised.max(other.promised);

@@ -392,8 +392,7 @@ fn replacements_reopen_a_winner_once_all_other_ranks_have_exited() {
 
 /// Ranks 0 to 2 are new, and have been through a join, but the store has lost the first shrink and is not refilled.
 #[test]
-#[should_panic(expected = "both won")]
-fn known_issue_replacements_that_never_read_of_a_shrink_win_its_generation_again() {
+fn replacements_that_never_read_of_a_shrink_make_no_second_winner() {
     let mut job = Job::new(5, 1);
     [0, 1].into_iter().for_each(|rank| job.kill(rank));
     shrink(&mut job, WORLD, &[2, 3, 4]).unwrap();

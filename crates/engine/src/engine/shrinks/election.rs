@@ -81,7 +81,7 @@ impl Engine {
                         self.send_step(origin, to, Step::Ask(question.clone()));
                     }
                 }
-                proposer.handle_answer(me, self.accept(origin, question), true);
+                proposer.handle_answer(me, self.accept(origin, question), self.remembers(origin));
             }
             let support = |it: &Vec<Rank>| proposer.support(it, |rank| self.has_exited(rank));
             let support = electorates.iter().map(support).min().unwrap_or(Support::Short);
@@ -125,7 +125,7 @@ impl Engine {
                 {
                     lineage.asked_at = Some(self.effects.now);
                 }
-                let (state, remembers) = (self.accept(origin, question), self.is_known(origin));
+                let (state, remembers) = (self.accept(origin, question), self.remembers(origin));
                 self.send_step(origin, from, Step::Answer { state, remembers });
             }
             Step::Answer { state, remembers } => {

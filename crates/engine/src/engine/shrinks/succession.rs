@@ -47,17 +47,30 @@ impl Engine {
         }
     }
 
+    /// Whether a communicator that the `claim` comes from is known to have been whole since.
+    pub(super) fn is_outgrown(&mut self, claim: &Claim) -> bool {
+        claim.ancestors.iter().any(|it| {
+            let group = self.groups.fetch(it.id, &mut self.effects);
+            group.is_some_and(|group| group.was_whole_since(it.since))
+        })
+    }
+
+    /// Whether this process's vote may make a majority. A replacement can join the whole job and not have read of the
+    /// last shrink. If it has then voted for that generation again, the winner may be running until the next join.
+    pub(super) fn remembers(&mut self, origin: GroupId) -> bool {
+        let rival = self.shrinks.lineages.entry(origin).or_default().rival.clone();
+        let is_in_doubt =
+            self.config.incarnation > 0 && rival.is_some_and(|it| !self.is_outgrown(&it));
+        self.is_known(origin) && !is_in_doubt
+    }
+
     /// Whether this process has reason to take the last winner for the job.
     pub(super) fn can_vouch(&mut self, origin: GroupId) -> bool {
         let lineage = self.shrinks.lineages.entry(origin).or_default();
         let (Some(winner), is_vouched) = (lineage.latest.clone(), lineage.is_vouched) else {
             return false;
         };
-        let is_regrown = winner.ancestors.iter().any(|it| {
-            let group = self.groups.fetch(it.id, &mut self.effects);
-            group.is_some_and(|group| group.was_whole_since(it.since))
-        });
-        let is_over = is_regrown || self.shrinks.retired.contains(&winner.child);
+        let is_over = self.is_outgrown(&winner) || self.shrinks.retired.contains(&winner.child);
         !is_over && (is_vouched || self.is_known(origin))
     }
 
