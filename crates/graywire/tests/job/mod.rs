@@ -90,7 +90,12 @@ impl Job {
         ranks.0.extend(settings.into_iter().map(|settings| spawn(settings, &self.env)));
         let start = Instant::now();
         while !ranks.0.is_empty() || !store_daemons(&any).is_empty() {
-            assert!(start.elapsed() < PATIENCE, "the job hangs");
+            assert!(
+                start.elapsed() < PATIENCE,
+                "the job hangs, with ranks {:?} and stores {:?} left",
+                Vec::from_iter(ranks.0.iter().map(|it| it.0.rank)),
+                store_daemons(&any),
+            );
             std::thread::sleep(Duration::from_millis(5));
             for index in (0..ranks.0.len()).rev() {
                 self.tend(&mut ranks, index);
