@@ -14,9 +14,8 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [R6: Hosts alone never leave a gray uplink or spine](R6-a-gray-spine-is-never-left.md).
 - [R13: A link at 1% is kept beside a slow one that loses nothing](R13-gray-kept-beside-slow.md).
 - [R16: A rank that was out of touch sends into a link that has been left](R16-stale-sender.md).
+- [X1: A test's job once did not end](X1-a-job-that-did-not-end.md). Open. It has not been traced, and has no test of its own.
 - [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md).
-- [X1102: A dead link is kept while its server's healthy one is held out](X1102-a-dead-link-beside-one-that-is-held-out.md).
-- [X1104: `init` can take twice its timeout](X1104-init-outlasts-its-timeout.md).
 - [X1405: One failure is given two causes](X1405-two-causes-for-one-failure.md). Open. It is a cost of A5's fix, and of O1's. The outcome and the step are the same on every rank, but the rank that the error names may not be.
 - [X1406: Healthy ranks are fenced when two of the three deciders are lost in mid-commit](X1406-the-loss-of-two-deciders-fences.md). Open. It is a cost of O1's fix: the store used to settle such a call.
 - [X1408: A job of two servers that loses one of them and the store is fenced](X1408-two-servers-lose-one-and-the-store.md). Open. It was so before A5's fix too. It can be mended only at the price of [X1405](X1405-two-causes-for-one-failure.md) at every cut between two servers.
@@ -179,6 +178,8 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X903: After a signal handler's call, an older result is written over a newer one](X903-an-older-result-is-written-over-a-newer.md).
 - [X904, X907: A replacement from a checkpoint joins the wrong call of `train`](X904-a-checkpoint-vouches-for-itself.md).
 - [X905, X906: Since `resync` became a rendezvous, `train` fails with no fault](X905-train-fails-with-no-fault.md).
+- [X1102: A dead link is kept while its server's healthy one is held out](X1102-a-dead-link-beside-one-that-is-held-out.md).
+- [X1104: `init` can take twice its timeout](X1104-init-outlasts-its-timeout.md). Mended. One that fails may still take up to 4 s more, if the store is silent when it is asked who was missing.
 - [X1105: Across a one-way cut between two halves, no shrink may win](X1105-no-shrink-wins-across-a-one-way-cut.md).
 - [X1201: Ordinary launches of a job with no key or name are refused](X1201-ordinary-launches-are-refused.md).
 - [X1301: Padded checks leave small messages without a path](X1301-padded-checks-strand-small-messages.md).
