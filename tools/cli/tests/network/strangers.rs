@@ -171,7 +171,12 @@ fn another_user_misleads_no_status() {
     let real = names(&site.hosts[0]).into_iter().find(|it| it.starts_with("gw-job")).unwrap();
     let fakes = [real.replace("/10.1.0.1:", "/10.1.0.9:"), real.replace("train", "other")];
     for is_full in [false, true] {
-        let _held = fakes.each_ref().map(|name| squat(&site.hosts[0], name, is_full).unwrap());
+        let mut held = Vec::new();
+        // A child that another test is starting may hold the last round's sockets for a moment.
+        eventually("the names are free", || {
+            held.extend(fakes.iter().filter_map(|name| squat(&site.hosts[0], name, is_full)));
+            held.len() == fakes.len()
+        });
         let status = site.status_with(0, "HEALTHY");
         assert_says(&status, "2 of 2 ranks answer");
     }
