@@ -916,3 +916,15 @@ The simulator follows the default, so its scenarios no longer run a link at rest
 **The check's other three changes, read by another.** `main.py` gives the new judge only the new trials, and adds lies. The wait before the first `init` is a change of timing, made before any fault or load, and sound: a timeout of 0.3 s
 promises nothing to ranks that begin further apart, and replacements still begin when they will. The excused receive is wider, and right: the documents promise that failure whatever else is going on, it must still name
 its source as restarted, and each tag is still excused only once for each restart.
+
+### The last changes, read by another
+
+These rulings come from reading the changes. The tests were not run for them.
+
+- **`a_call_that_shared_memory_cannot_hold_succeeds`:** stricter. The limit and size are the same, and two sums must be exact where one had to fail. The helpers that left `forgery.rs` and `stalls.rs` took no assertion with them, and forge the same segments.
+- **`ending_many_open_calls_takes_time_in_proportion`:** as strict for its purpose. The calls and the 60 s are the same, and the engines run in the thread whose time is counted, so quadratic work still fails it.
+- **The two shrinks that were expected failures:** stricter, as they must now pass, and one also makes a barrier. **`both-shrinks-win.patch`** applies, and still has a shrink take its own claim for the winner.
+- **`winners_that_missed_the_regrowth_do_not_go_on_beside_the_next`:** as strict in what it asserts. Only its set-up sum moved. But the old winner can now be retired by hearing of the join, so the test may no longer need `retire_before`, which it was written for.
+- **`strangers_are_counted_and_change_nothing`:** its assertions and datagrams are the same, and it never required a dial to succeed. It first tried three dials of 2 s and required an answer, which was stricter. It now gives one dial 100 ms, since a port that signs never answers.
+  A port that listens answers at once on the loopback, so it gets the same noise. That is as strict, but for a SYN that is dropped by chance, which is no longer sent again.
+- **`another_user_misleads_no_status`:** as strict. Only the squatter waits, and it must still hold both names before `status` is asked.

@@ -122,3 +122,28 @@ Judgements that broke, of all that were made. "Unsure" ones are misses that a st
 | D26 | an interrupted call that did not fence its rank was not made | 0 of 45 | 0 of 52 |
 | D27 | a senseless call is refused | 0 of 2,628 | 0 of 2,453 |
 | D36 | an idle link is left within 200 ms of the next call | 0 of 3 | **1** of 3 |
+
+## After the last fixes
+
+Another person ran these once each, on a release build of `077171d`, on eight cores of their own while CI ran on the rest. No result was wrong, no outcome was split, no message was lost, and nothing hung.
+
+| Command | Time | Result |
+|---|--:|---|
+| `audit/check/run --seed 190417` | 8 min | Broke B2, B3 and D10, in 98 judgements. All 63 trials ran, with 1,222 faults. 123,021 OK results and 25,231 messages were right, 188,679 calls kept their deadlines, and each of 31 contests of shrinks had one winner |
+| `python audit/unruly.py --seed 190418` | 2 min | Held. 87,372 OK results and 14,779 messages |
+| The repros of O1, O4, O7, O13, U1 to U4, U9, K3, W1, T2, N4 and N8 | 1 min | All 14 held |
+
+| Promise | What broke | Times | Bug |
+|---|---|--:|---|
+| B2, D12 | Healthy ranks were fenced at the loss of the first of two ranks or servers | 52 of 561 | [X1407](bugs/X1407-the-loss-of-the-first-of-two-fences.md) |
+| B2 | The second of two servers was fenced at the loss of the first, with the store | 14 of 14 | [X1408](bugs/X1408-two-servers-lose-one-and-the-store.md) |
+| D10 | One failure had two causes, across a split or among many faults | 7 of 2,785 | [X1405](bugs/X1405-two-causes-for-one-failure.md) |
+| B3, D34 | Switches took 278 and 514 ms over loss in runs | 2 of 5 | [A11](bugs/R3-loss-in-runs.md) |
+| B3, D35 | Agents did not leave an idle link that lost 0.5% in 600 ms | 1 of 3 | [X1901](bugs/X1901-agents-miss-an-idle-link.md), **new** |
+| B3, D36 | Hosts alone were late: in a job that never pauses, 8 of 10; in one that does, 6 of 16; beside a tenant, 3 of 3; among links that all lose, 3 of 3 | 20 of 32 | [A9](bugs/A9-hosts-alone-are-late.md) |
+| B3, D36 | Among three hosts, a link that lost 90% took 437 ms | 1 of 4 | [X1001](bugs/X1001-a-link-that-loses-nearly-everything.md) |
+| B3, D36 | Among three hosts with a paused rank, a link that lost 5% stayed for all 600 ms, as in both earlier runs | 1 of 5 | [A8](bugs/A8-a-deaf-link-among-three-hosts.md) |
+
+Each was matched to its bug by its trial and its first finding, and not traced. Unsure were 42 failed steps of 13,076 judged, one late link, and both measures of the 15% by hosts alone, so this run says nothing of that.
+
+44 lies of 45 were caught. `one_rank_fails_a_good_call` again fell on a call whose handle every other rank had dropped, where it is no split. Planted by hand in the first call of that record with two OKs, it was caught.

@@ -12,6 +12,7 @@ Nor is the silence of another rail's NIC evidence any more, since there may be n
 
 **What is left.** With one reflector, a deaf link sees just what a healthy one sees when that reflector's link is dead. The kernel could say by which NIC an echo came, but for both it would be the other one. A loss of 90% is X1001.
 If two of the rail's three links die together, the third cannot tell that from being deaf, and may be left before their verdicts come, as in `campaign --direct` seed 7170398. One of the dead may then stay, with no partner on its rail.
+Beside a paused rank, a link that loses 5% both ways also stayed for all of its 600 ms, in 4 of the check's onsets over three runs (`direct-paused`). That was not traced, and has no test of its own.
 
 **Test.** `crates/probe/tests/blame.rs`: `among_three_servers_an_echo_by_another_nic_does_not_clear_a_deaf_link`, `it_still_clears_a_link_whose_reflectors_are_dead_or_paused`,
 `known_issue_among_three_servers_a_deaf_link_stays_while_a_reflector_is_paused` and `known_issue_among_three_servers_two_dead_links_take_the_third_with_them`.

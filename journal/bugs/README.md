@@ -22,6 +22,7 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X1409: A store that forgets now and then costs a name, or fences a rank](X1409-rare-seeds-with-a-store-that-forgets.md). Open. Sums and outcomes are right in all of these seeds.
 - [X1602: A link that both duplicates and reorders is left, though it loses nothing](X1602-duplicates-and-reordering-pass-for-loss.md). Open. It came with the fix for [R15](R15-duplicates-hide-loss.md).
 - [X1604: Hosts alone leave a link a second after its loss has ended](X1604-a-link-is-left-on-old-evidence.md).
+- [X1901: Agents missed an idle gray link for 600 ms](X1901-agents-miss-an-idle-link.md). Open. It was seen once, and not traced.
 
 ## Partly mended
 
