@@ -14,7 +14,6 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [R6: Hosts alone never leave a gray uplink or spine](R6-a-gray-spine-is-never-left.md).
 - [R13: A link at 1% is kept beside a slow one that loses nothing](R13-gray-kept-beside-slow.md).
 - [R16: A rank that was out of touch sends into a link that has been left](R16-stale-sender.md).
-- [X1: A test's job once did not end](X1-a-job-that-did-not-end.md). Open. It has not been traced, and has no test of its own.
 - [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md).
 - [X1405: One failure is given two causes](X1405-two-causes-for-one-failure.md). Open. It is a cost of A5's fix, and of O1's. The outcome and the step are the same on every rank, but the rank that the error names may not be.
 - [X1406: Healthy ranks are fenced when two of the three deciders are lost in mid-commit](X1406-the-loss-of-two-deciders-fences.md). Open. It is a cost of O1's fix: the store used to settle such a call.
@@ -171,6 +170,7 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [W7: The timeouts of `monitored_barrier` and `new_group` are not kept](W7-timeouts-that-are-not-kept.md).
 - [W8: Before PyTorch 2.16, DDP's `join` can hang for ever](W8-ddp-join-hangs.md).
 - [W9: `torch.compile` traces into the backend, and raises](W9-dynamo-traces-the-backend.md).
+- [X1: A test's stranger waits for ever at a port that signs](X1-a-tests-stranger-waits-for-a-signed-port.md). Mended. It was the test's fault.
 - [X401: The plugin takes a message that is longer than it advertises, and misreports its size](X401-plugin-takes-too-long-a-message.md).
 - [X701: `scripts/fuzz` stopped at a stale assertion, and several parsers had no target](X701-the-fuzzer-stopped-early.md). Mended. The new targets have run under the tests' own mutations, 20,000 of each seed, and not yet under libFuzzer.
 - [X801: A switch's tick count saturates after 397 days](X801-clocks-of-an-old-switch.md).
