@@ -2,7 +2,7 @@
 
 **State:** open.
 
-**How it showed.** In campaign seed 112206 the store is down and all other ranks are paused. The one that runs finds that it reaches nobody, and is blamed. Callers shrink by such names. Seed 9002009 is put down to a mismatch of splits, which the judge calls wrong; it has not been traced.
+**How it showed.** In campaign seed 112206 the store is down and all other ranks are paused. The one that runs finds that it reaches nobody, and is blamed. Callers shrink by such names. Seed 9002009 is put down to a mismatch of splits, which the judge calls wrong. It passes at `5ce9171`, and has not been traced.
 In leisurely seed 8000026 a partition makes one rank 82 ms late for the next step, and several 150 ms late. The first is said not to have made the call, which it had.
 
 **Cause.** The likeliest rank is named, however weak the evidence.
