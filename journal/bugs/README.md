@@ -14,6 +14,8 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [R6: Hosts alone never leave a gray uplink or spine](R6-a-gray-spine-is-never-left.md).
 - [R13: A link at 1% is kept beside a slow one that loses nothing](R13-gray-kept-beside-slow.md).
 - [R16: A rank that was out of touch sends into a link that has been left](R16-stale-sender.md).
+- [X2: Two jobs that share a key and a port, with no launcher, become one](X2-two-jobs-with-one-key-and-port.md). Open. It is what is left of O8 and T6.
+- [X3: Hosts alone miss some losses of large frames](X3-large-frames-and-hosts-alone.md). Open. It has been seen only on models, and has not been traced.
 - [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md).
 - [X1405: One failure is given two causes](X1405-two-causes-for-one-failure.md). Open. It is a cost of A5's fix, and of O1's. The outcome and the step are the same on every rank, but the rank that the error names may not be.
 - [X1406: Healthy ranks are fenced when two of the three deciders are lost in mid-commit](X1406-the-loss-of-two-deciders-fences.md). Open. It is a cost of O1's fix: the store used to settle such a call.
