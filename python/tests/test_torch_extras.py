@@ -219,6 +219,10 @@ def test_the_flight_recorder_tells_a_call_that_hangs_from_one_that_ended(job):
         before = states()
         has_looked.set()
         assert work.get_future_result().wait() == 0
+        # A future wakes its waiters before it runs its callbacks, of which the recorder's is one.
+        limit = time.monotonic() + PATIENCE_S / 2
+        while states()[-1][1] == "scheduled" and time.monotonic() < limit:
+            time.sleep(0.01)
         return before, states()
 
     before, after = job.run(main)[0]
