@@ -15,7 +15,7 @@ One promise a generation, with no rounds, was rejected on paper: a rank that is 
 exit may shrink again to the rest.
 
 *What no design avoids.* If a side that hears nothing from a majority may win by the store's word, that majority must ask the store too, and a store that forgets says yes to both. So such a side now times out.
-And if every member of a winner has exited, and the store has forgotten it, nobody is left to say so, and the ranks that were left out may go on in their turn.
+And if every member of a winner has exited, and the store has forgotten it, nobody is left to say so, and the ranks that were left out may go on in their turn ([X2404](X2404-every-witness-of-a-shrink-is-lost.md), [X2406](X2406-a-minority-cannot-leave-out-the-silent.md)).
 
 **Test.** `crates/engine/tests/job/shrinks.rs`, from `only_one_side_goes_on_though_the_store_forgets` on; the planted bug `both-shrinks-win`.
 

@@ -6,9 +6,11 @@
 //! that generation, and an [`election`] chooses one claim only.
 //!
 //! Only a member of the last winner may claim the next generation, unless one of its ancestors has been whole
-//! since. A process that has taken over a rank and joined nothing yet may take part, but cannot claim.
+//! since. A process that has taken over a rank and joined nothing yet may take part, but cannot claim. What else
+//! holds for replacements is in [`enquiry`].
 
 mod election;
+mod enquiry;
 mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,8 +47,10 @@ struct Lineage {
     acceptor: Acceptor<Claim>,
     /// When that was last asked anything.
     asked_at: Option<Time>,
-    /// Whether another member of the last winner has said that it is still the job.
-    is_vouched: bool,
+    /// The ranks that have answered this process's enquiries, each with whether it has vouched for the last winner.
+    replies: BTreeMap<Rank, bool>,
+    /// Whether this process had sealed another claim when it heard of the last winner.
+    is_disowned: bool,
     /// Another claim to the last generation, which may have been chosen by processes that had not heard of the first.
     rival: Option<Claim>,
 }
@@ -54,6 +58,10 @@ struct Lineage {
 impl Lineage {
     fn generation(&self) -> u32 {
         self.latest.as_ref().map_or(0, |it| it.generation)
+    }
+
+    fn winner(&self, origin: GroupId) -> GroupId {
+        self.latest.as_ref().map_or(origin, |it| it.child)
     }
 
     fn ancestors(&self) -> Vec<Ancestor> {
@@ -144,6 +152,8 @@ impl Engine {
     pub(super) fn read_claim(&mut self, claim: Claim) -> bool {
         let lineage = self.shrinks.lineages.entry(claim.origin).or_default();
         let is_news = claim.generation > lineage.generation();
+        let is_other = |it: &&Claim| it.generation == claim.generation && it.child != claim.child;
+        let sealed = lineage.acceptor.sealed().filter(is_other).cloned();
         let held = [lineage.latest.as_ref(), lineage.acceptor.accepted()];
         let held = held
             .into_iter()
@@ -152,8 +162,13 @@ impl Engine {
         let rival = held.cloned().filter(|_| self.is_outgrown(&claim));
         if is_news {
             self.retire_before(&claim);
+            let is_disowned = sealed.is_some_and(|it| !self.is_outgrown(&it));
+            if is_disowned {
+                self.retire(claim.child);
+            }
             let (origin, latest) = (claim.origin, Some(claim));
-            self.shrinks.lineages.insert(origin, Lineage { latest, rival, ..Lineage::default() });
+            let lineage = Lineage { latest, rival, is_disowned, ..Lineage::default() };
+            self.shrinks.lineages.insert(origin, lineage);
             self.has_work = true;
         } else if rival.is_some() {
             self.shrinks.lineages.entry(claim.origin).or_default().rival = rival;
@@ -195,7 +210,7 @@ impl Engine {
         }
         let lineage = self.shrinks.lineages.entry(shrink.origin).or_default();
         let generation = lineage.generation();
-        let winner = lineage.latest.as_ref().map_or(shrink.origin, |it| it.child);
+        let (winner, is_disowned) = (lineage.winner(shrink.origin), lineage.is_disowned);
         let mut ancestors = lineage.ancestors();
         let last_parent = ancestors.last().map(|it| it.id);
         let earlier = BTreeMap::from_iter(ancestors.iter().map(|it| (it.id, it.since)));
@@ -217,8 +232,9 @@ impl Engine {
                 && self.join_child(shrink, generation, last_parent)?.is_some();
             return Ok(has_joined.then_some(Done::Shrunk { generation }));
         }
-        self.stop_enquiring(shrink);
-        let is_current = |id| held.get(&id).is_some_and(|&is_regrown| is_regrown || id == winner);
+        let is_current = |id| {
+            held.get(&id).is_some_and(|&is_regrown| is_regrown || id == winner && !is_disowned)
+        };
         let parent = [Some(shrink.parent), regrown, Some(winner)]
             .into_iter()
             .flatten()
@@ -227,6 +243,7 @@ impl Engine {
         if parent.is_none() && is_known {
             return Err(Error::LeftOut);
         }
+        let may_claim = self.may_claim(shrink, is_known);
         let mut has_left = true;
         for &id in held.keys() {
             has_left &= self
@@ -236,7 +253,7 @@ impl Engine {
         }
         if has_left
             && let Some(child) = self.join_child(shrink, generation + 1, parent)?
-            && let Some(parent) = parent.filter(|_| is_known)
+            && let Some(parent) = parent.filter(|_| may_claim)
             && let Some(group) = self.groups.fetch(parent, &mut self.effects)
         {
             ancestors.truncate(ancestors.iter().take_while(|it| it.id != parent).count());
@@ -258,7 +275,7 @@ impl Engine {
     /// Whether this process knows all that its rank has had a part in: it is the first, or has been through a join.
     fn is_known(&mut self, origin: GroupId) -> bool {
         let lineage = self.shrinks.lineages.entry(origin).or_default();
-        let winner = lineage.latest.as_ref().map_or(origin, |it| it.child);
+        let winner = lineage.winner(origin);
         let mut lineage = lineage.ancestors().into_iter().map(|it| it.id).chain([winner]);
         self.config.incarnation == 0
             || lineage.any(|id| {

@@ -22,7 +22,8 @@ pub(crate) struct Counters {
     readers: Box<[Member]>,
     deadline: Option<Duration>,
     free_since: Option<Time>,
-    causes: Option<Box<Causes>>,
+    /// What its epochs' ends have left, if any has ended.
+    past: Option<Box<(Causes, Option<u32>)>>,
     point_to_point: Option<Box<PointToPoint>>,
 }
 
@@ -53,7 +54,7 @@ impl Dormant {
             readers: epoch.executor.readers.iter().copied().collect(),
             deadline: epoch.termination.deadline,
             free_since: epoch.diagnosis.probe.free_since,
-            causes: (epoch.number > 0).then(|| Box::new(causes)),
+            past: (epoch.number > 0).then(|| Box::new((causes, group.may_have_joined_in))),
             point_to_point: (!point_to_point.is_unused()).then(|| Box::new(point_to_point)),
         }))
     }
@@ -73,8 +74,8 @@ impl Dormant {
         group.epoch.executor.readers.extend(results.readers);
         group.epoch.termination.deadline = results.deadline;
         group.epoch.diagnosis.probe.free_since = results.free_since;
-        (group.causes, group.last_step) =
-            (results.causes.map_or_else(Causes::default, |it| *it), results.last_step);
+        (group.causes, group.may_have_joined_in) = *results.past.unwrap_or_default();
+        group.last_step = results.last_step;
         if let Some(point_to_point) = results.point_to_point {
             group.point_to_point = *point_to_point;
         }

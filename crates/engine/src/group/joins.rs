@@ -16,6 +16,10 @@ use crate::entry::FaultReport;
 use crate::outcome::{Intent, MemberState, Start};
 use crate::{Done, Error, Event, Ticket};
 
+/// How often the others may answer a resync with a recovery before it begins to back off, and the most that it waits.
+const FREE_ROUNDS: u32 = 8;
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
 /// A join that has not been answered.
 pub(super) struct Joiner {
     /// `None` if it is part of a shrink, which looks for itself how it ends.
@@ -26,6 +30,10 @@ pub(super) struct Joiner {
     called_at: Time,
     deadline: Duration,
     is_withdrawn: bool,
+    /// How many joins have committed without answering it.
+    rounds: u32,
+    /// When it votes again, if it is backing off.
+    resumes_at: Option<Time>,
 }
 
 /// Where a caller is among its calls.
@@ -36,6 +44,19 @@ pub(crate) struct Position {
 
 impl Joiner {
     pub fn next_wake(&self) -> Time {
+        self.expires_at().min(self.resumes_at.unwrap_or(Time::NEVER))
+    }
+
+    /// Each round ends an epoch, whose entries every rank keeps for good.
+    fn back_off(&mut self, now: Time) {
+        self.rounds += 1;
+        let pause = |rounds: u32| Duration::from_millis(1 << rounds.min(16));
+        let longest = LONGEST_PAUSE.min(self.deadline / 16);
+        self.resumes_at =
+            self.rounds.checked_sub(FREE_ROUNDS).map(|it| now + pause(it).min(longest));
+    }
+
+    fn expires_at(&self) -> Time {
         let margin =
             if self.is_withdrawn { Duration::ZERO } else { settling_margin(self.deadline) };
         self.called_at + (self.deadline - margin)
@@ -60,6 +81,8 @@ impl Group {
             called_at,
             deadline,
             is_withdrawn: false,
+            rounds: 0,
+            resumes_at: None,
         });
         self.pursue_joins(effects);
     }
@@ -76,6 +99,15 @@ impl Group {
     /// Whether a join is known to have committed in this `epoch` or a later one.
     pub fn was_whole_since(&self, epoch: u32) -> bool {
         self.participant.was_whole_since(epoch)
+    }
+
+    /// Whether one may have, with the processes of an epoch that has ended or is ending.
+    pub fn may_have_been_whole_since(&self, epoch: u32) -> bool {
+        let is_ending =
+            self.participant.has_voted_to_join() && self.participant.ledger().is_troubled();
+        self.was_whole_since(epoch)
+            || self.may_have_joined_in >= Some(epoch)
+            || is_ending && self.epoch.number >= epoch
     }
 
     /// Whether every member is known to have heard of such a join.
@@ -127,6 +159,11 @@ impl Group {
             && (participant.ledger().is_troubled() || participant.has_quit())
             && self.epoch.executor.pressing().is_none();
         match intent_of(&self.joiners) {
+            Some(Intent::Resync) if self.joiners.iter().any(|it| it.resumes_at.is_some()) => {
+                if participant.present_start().is_some() {
+                    self.freeze(FaultReport::Resync, effects)
+                }
+            }
             Some(Intent::Resync) if participant.resync() => {
                 self.freeze(FaultReport::Resync, effects)
             }
@@ -180,19 +217,25 @@ impl Group {
             effects.missed_joins.push(self.membership.id);
         }
         self.welcome_joiners(is_answered, start.epoch, effects);
+        self.joiners.iter_mut().for_each(|it| it.back_off(effects.now));
         self.pursue_joins(effects);
     }
 
     pub(super) fn expire_joiners(&mut self, effects: &mut Effects) {
         let (now, intent) = (effects.now, intent_of(&self.joiners));
+        let mut resumes = false;
         for joiner in &mut self.joiners {
-            joiner.is_withdrawn |= joiner.next_wake() <= now;
+            joiner.is_withdrawn |= joiner.expires_at() <= now;
+            resumes |= joiner.resumes_at.take_if(|it| *it <= now).is_some();
         }
         if intent_of(&self.joiners) != intent {
             self.withdraw(effects);
+            resumes = true;
+        }
+        if resumes {
             self.pursue_joins(effects);
         }
-        for joiner in self.joiners.extract_if(.., |it| it.next_wake() <= now) {
+        for joiner in self.joiners.extract_if(.., |it| it.expires_at() <= now) {
             if let Some(ticket) = joiner.ticket {
                 effects.complete(ticket, Err(Error::TimedOut(joiner.deadline)), None);
             }

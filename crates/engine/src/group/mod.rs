@@ -119,6 +119,8 @@ pub(crate) struct Group {
     joiners: Vec<Joiner>,
     /// The epochs of its last two joins, as far as it remembers. Every member has heard of the first.
     joined_in: [Option<u32>; 2],
+    /// The last epoch that ended with no proof that its join had failed.
+    may_have_joined_in: Option<u32>,
     causes: Causes,
     fence: Fence,
     last_step: Option<u64>,
@@ -161,6 +163,7 @@ impl Group {
             copy_out: CopyOut::default(),
             joiners: Vec::new(),
             joined_in: [None; 2],
+            may_have_joined_in: None,
             causes: Causes::default(),
             fence: Fence::default(),
             last_step: None,
@@ -423,6 +426,9 @@ impl Group {
         let Epoch { executor, .. } = std::mem::replace(&mut self.epoch, next);
         executor.discard(&mut effects.garbage);
         self.fence.settle(record);
+        if record.limit > 0 {
+            self.may_have_joined_in = Some(record.epoch);
+        }
         let close = self.causes.close_of(record.epoch);
         let cause = close.map_or(Cause::Deadline, |it| it.cause.clone());
         let limit = close.map_or(record.limit, |it| it.evidence.limit.min(record.limit));

@@ -1,8 +1,8 @@
 //! Single-decree Paxos (Lamport, 1998), by which ranks choose one of several shrinks.
 //!
 //! An acceptor's memory is its process's, so a replacement's answer counts only once it has been through a join.
-//! Beside a majority, all the ranks that still run are a quorum too: whatever they do not know of has nobody left to
-//! go on with it.
+//! Beside a majority, all the ranks that still run are a quorum too. That need not meet an earlier quorum, whose choice
+//! may still be on its way to one of them. So they also *seal* theirs, which is a promise to act on no other.
 //!
 //! A proposer first polls the acceptors, as in Raft's pre-vote, so that one which hears no quorum displaces no other.
 
@@ -25,6 +25,7 @@ pub(crate) enum Question<V> {
     Poll,
     Prepare(Number),
     Accept(Number, V),
+    Seal(Number),
 }
 
 /// An acceptor's whole state, which is also its answer.
@@ -32,14 +33,17 @@ pub(crate) enum Question<V> {
 pub(crate) struct Acceptor<V> {
     promised: Number,
     accepted: Option<(Number, V)>,
+    is_sealed: bool,
 }
 
 /// How much of an electorate has agreed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Support {
     Short,
-    /// Exactly half with the lowest rank, or all that still run. Either is a quorum too.
-    Bare,
+    /// All that still run, and no more than half.
+    Survivors,
+    /// Exactly half, with the lowest rank.
+    Half,
     Majority,
 }
 
@@ -48,6 +52,7 @@ enum Phase {
     Poll,
     Prepare,
     Accept,
+    Seal,
 }
 
 pub(crate) struct Proposer<V> {
@@ -62,7 +67,7 @@ pub(crate) struct Proposer<V> {
 
 impl<V> Default for Acceptor<V> {
     fn default() -> Self {
-        Self { promised: Number::default(), accepted: None }
+        Self { promised: Number::default(), accepted: None, is_sealed: false }
     }
 }
 
@@ -73,12 +78,19 @@ impl<V> Acceptor<V> {
             Question::Accept(number, value) if number >= self.promised => {
                 (self.promised, self.accepted) = (number, Some((number, value)));
             }
+            Question::Seal(number) => {
+                self.is_sealed |= self.accepted.as_ref().is_some_and(|it| it.0 >= number)
+            }
             Question::Poll | Question::Accept(..) => {}
         }
     }
 
     pub fn accepted(&self) -> Option<&V> {
         self.accepted.as_ref().map(|it| &it.1)
+    }
+
+    pub fn sealed(&self) -> Option<&V> {
+        self.accepted().filter(|_| self.is_sealed)
     }
 
     /// Promises what another has, so that this process's next proposal is above it.
@@ -102,15 +114,17 @@ impl<V: Clone> Proposer<V> {
             Phase::Poll => Question::Poll,
             Phase::Prepare => Question::Prepare(self.number),
             Phase::Accept => Question::Accept(self.number, self.value.clone()),
+            Phase::Seal => Question::Seal(self.number),
         }
     }
 
     pub fn handle_answer(&mut self, from: Rank, answer: Acceptor<V>, remembers: bool) {
-        let Acceptor { promised, accepted } = answer;
+        let Acceptor { promised, accepted, is_sealed } = answer;
         let has_agreed = match self.phase {
             Phase::Poll => true,
             Phase::Prepare => promised == self.number,
             Phase::Accept => accepted.as_ref().is_some_and(|it| it.0 == self.number),
+            Phase::Seal => is_sealed,
         };
         if !has_agreed {
             return;
@@ -130,19 +144,22 @@ impl<V: Clone> Proposer<V> {
         let is_tie = 2 * votes == electorate.len() && electorate.first().is_some_and(counts);
         if 2 * votes > electorate.len() {
             Support::Majority
-        } else if is_tie || is_unanimous {
-            Support::Bare
+        } else if is_tie {
+            Support::Half
+        } else if is_unanimous {
+            Support::Survivors
         } else {
             Support::Short
         }
     }
 
     /// Takes a quorum's support. After the last phase its value is chosen, and after the others it has a new question.
-    pub fn advance(&mut self) -> Option<V> {
+    pub fn advance(&mut self, support: Support) -> Option<V> {
         self.phase = match self.phase {
             Phase::Poll => Phase::Prepare,
             Phase::Prepare => Phase::Accept,
-            Phase::Accept => return Some(self.value.clone()),
+            Phase::Accept if support == Support::Survivors => Phase::Seal,
+            Phase::Accept | Phase::Seal => return Some(self.value.clone()),
         };
         self.answers.clear();
         None

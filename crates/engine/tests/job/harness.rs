@@ -180,6 +180,17 @@ impl Job {
         self.end(rank, false);
     }
 
+    /// The same, as seen by every rank.
+    pub fn kill_in_sight_of_all(&mut self, rank: Rank) {
+        self.kill(rank);
+        let (now, incarnation) = (self.now, self.incarnations[rank as usize] - 1);
+        for other in self.ranks() {
+            if self.processes[other as usize].is_some() {
+                self.engine(other).handle_exit(now, rank, incarnation, false);
+            }
+        }
+    }
+
     /// The same for one that says goodbye.
     pub fn close(&mut self, rank: Rank) {
         self.end(rank, true);

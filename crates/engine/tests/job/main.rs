@@ -17,3 +17,4 @@ mod rails;
 mod rivals;
 mod settling;
 mod shrinks;
+mod succession;

@@ -1,9 +1,10 @@
 //! Callers that shrink, recover and regrow at random, among faults of every kind, end with one job at most.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
-use graywire_engine::{Done, GroupId, Request, Ticket, shrunk_name};
+use graywire_engine::{Append, Done, GroupId, Request, Ticket, shrunk_name};
 use graywire_wire::Rank;
 
 use crate::counting::{WORLD, add};
@@ -22,6 +23,8 @@ struct Callers {
     waiting: BTreeMap<Rank, (Ticket, Team)>,
     /// A bit for each rank. Faults and shrinks often follow the same line.
     sides: u32,
+    /// A copy of the store's disk.
+    backup: Vec<Append>,
     story: Vec<String>,
 }
 
@@ -30,7 +33,8 @@ impl Callers {
         let mut rng = fastrand::Rng::with_seed(seed);
         let job = Job::new(rng.u32(2..=7), 1);
         let teams = job.ranks().into_iter().map(|it| (it, Some((WORLD, job.ranks())))).collect();
-        Self { job, sides: rng.u32(..), rng, teams, waiting: BTreeMap::new(), story: Vec::new() }
+        let (waiting, backup, story) = Default::default();
+        Self { job, sides: rng.u32(..), rng, teams, waiting, backup, story }
     }
 
     fn note(&mut self, what: String) {
@@ -103,21 +107,7 @@ impl Callers {
             }
             18..=19 => {
                 let Some(Some(team)) = self.teams.get(&one).cloned() else { return };
-                for &rank in &team.1 {
-                    match self.teams.get(&rank) {
-                        _ if self.waiting.contains_key(&rank) => {}
-                        Some(Some(own)) if *own == team => {
-                            let (_, ticket) = self.job.submit(rank, team.0, Request::Resync);
-                            self.waiting.insert(rank, (ticket, team.clone()));
-                        }
-                        Some(None) if team.0 != WORLD => {
-                            let request = Request::Shrink { origin: WORLD, ranks: team.1.clone() };
-                            let (_, ticket) = self.job.submit(rank, WORLD, request);
-                            self.waiting.insert(rank, (ticket, team.clone()));
-                        }
-                        _ => {}
-                    }
-                }
+                self.recover(&team);
                 format!("recover {:?}", team.1)
             }
             _ => {
@@ -138,6 +128,61 @@ impl Callers {
             }
         };
         self.note(what);
+    }
+
+    /// The faults that take a shrink's witnesses away.
+    fn churn(&mut self) {
+        let all = self.job.ranks();
+        let one = all[self.rng.usize(..all.len())];
+        let what = match self.rng.u32(0..8) {
+            0 => {
+                self.backup = self.job.wipe_store();
+                self.job.write(self.backup.clone());
+                "back up".into()
+            }
+            1 => {
+                self.job.wipe_store();
+                self.job.write(self.backup.clone());
+                "restore".into()
+            }
+            2 => {
+                self.job.store_is_down = self.rng.bool();
+                format!("writes are lost: {}", self.job.store_is_down)
+            }
+            _ => {
+                let Some(team) = self.teams.remove(&one) else { return };
+                self.waiting.remove(&one);
+                self.job.kill_in_sight_of_all(one);
+                let Some(team) = team.filter(|it| it.0 != WORLD) else {
+                    return self.note(format!("kill {one}, which all see"));
+                };
+                self.job.start(one);
+                self.teams.insert(one, None);
+                self.run_for(DEADLINE / 40);
+                self.recover(&team);
+                self.run_for(DEADLINE / 4);
+                format!("replaced {one} in {:?}", team.1)
+            }
+        };
+        self.note(what);
+    }
+
+    fn recover(&mut self, team: &Team) {
+        for &rank in &team.1 {
+            match self.teams.get(&rank) {
+                _ if self.waiting.contains_key(&rank) => {}
+                Some(Some(own)) if own == team => {
+                    let (_, ticket) = self.job.submit(rank, team.0, Request::Resync);
+                    self.waiting.insert(rank, (ticket, team.clone()));
+                }
+                Some(None) if team.0 != WORLD => {
+                    let request = Request::Shrink { origin: WORLD, ranks: team.1.clone() };
+                    let (_, ticket) = self.job.submit(rank, WORLD, request);
+                    self.waiting.insert(rank, (ticket, team.clone()));
+                }
+                _ => {}
+            }
+        }
     }
 
     fn run_for(&mut self, span: Duration) {
@@ -180,26 +225,39 @@ impl Callers {
     }
 }
 
+fn run(seed: u64, churns: bool) {
+    let mut callers = Callers::new(seed);
+    for _ in 0..40 {
+        match churns && callers.rng.u32(..3) == 0 {
+            true => callers.churn(),
+            false => callers.act(),
+        }
+        let powers = if callers.rng.bool() { 6..12 } else { 12..23 };
+        let span = Duration::from_micros(1 << callers.rng.u32(powers));
+        callers.run_for(span);
+        let shrunk = callers.teams.values().flatten().filter(|it| it.0 != WORLD);
+        if BTreeSet::from_iter(shrunk).len() > 1 || callers.rng.u32(..4) == 0 {
+            if !callers.waiting.is_empty() {
+                callers.run_for(DEADLINE);
+            }
+            let jobs = callers.jobs();
+            callers.note(format!("sums in {jobs:?}"));
+            assert!(jobs.len() < 2, "seed {seed}:\n{}", callers.story.join("\n"));
+        }
+    }
+}
+
+fn seeds() -> Range<u64> {
+    0..std::env::var("SEEDS").map_or(20, |it| it.parse().unwrap())
+}
+
 #[test]
 fn callers_never_go_on_as_two_jobs() {
     // These four once ended with two.
-    let seeds = std::env::var("SEEDS").map_or(20, |it| it.parse().unwrap());
-    for seed in [46, 115, 153, 600_165].into_iter().chain(0..seeds) {
-        let mut callers = Callers::new(seed);
-        for _ in 0..40 {
-            callers.act();
-            let powers = if callers.rng.bool() { 6..12 } else { 12..23 };
-            let span = Duration::from_micros(1 << callers.rng.u32(powers));
-            callers.run_for(span);
-            let shrunk = callers.teams.values().flatten().filter(|it| it.0 != WORLD);
-            if BTreeSet::from_iter(shrunk).len() > 1 || callers.rng.u32(..4) == 0 {
-                if !callers.waiting.is_empty() {
-                    callers.run_for(DEADLINE);
-                }
-                let jobs = callers.jobs();
-                callers.note(format!("sums in {jobs:?}"));
-                assert!(jobs.len() < 2, "seed {seed}:\n{}", callers.story.join("\n"));
-            }
-        }
-    }
+    [46, 115, 153, 600_165].into_iter().chain(seeds()).for_each(|seed| run(seed, false));
+}
+
+#[test]
+fn nor_do_they_while_the_winners_are_replaced_and_the_store_goes_back() {
+    seeds().for_each(|seed| run(seed, true));
 }

@@ -29,19 +29,19 @@ fn outcome(job: &mut Job, tickets: Vec<(Rank, Ticket)>) -> Result<GroupId, Error
 }
 
 #[track_caller]
-fn shrink(job: &mut Job, parent: GroupId, ranks: &[Rank]) -> Result<GroupId, Error> {
+pub fn shrink(job: &mut Job, parent: GroupId, ranks: &[Rank]) -> Result<GroupId, Error> {
     let tickets = ask(job, parent, ranks);
     outcome(job, tickets)
 }
 
 #[track_caller]
-fn assert_sums(job: &mut Job, group: GroupId, ranks: &[Rank]) {
+pub fn assert_sums(job: &mut Job, group: GroupId, ranks: &[Rank]) {
     for ticket in Vec::from_iter(ranks.iter().map(|&rank| add(job, rank, group, 1))) {
         assert_eq!(job.wait(ticket).output, [ranks.len() as i32]);
     }
 }
 
-fn resync(job: &mut Job, group: GroupId, ranks: &[Rank]) {
+pub fn resync(job: &mut Job, group: GroupId, ranks: &[Rank]) {
     for ticket in Vec::from_iter(ranks.iter().map(|&it| job.submit(it, group, Request::Resync))) {
         job.wait(ticket).result.unwrap();
     }
@@ -317,7 +317,7 @@ fn a_job_that_has_grown_whole_and_recovered_since_needs_no_quorum_of_the_last_wi
 }
 
 /// All resync the whole job, and only the `rest` hear that it has committed. They are paused at once.
-fn regrow_without_telling(job: &mut Job, uninformed: &[Rank], rest: &[Rank]) {
+pub fn regrow_without_telling(job: &mut Job, uninformed: &[Rank], rest: &[Rank]) {
     let resyncs = |job: &mut Job, ranks: &[Rank]| {
         Vec::from_iter(ranks.iter().map(|&it| job.submit(it, WORLD, Request::Resync)))
     };

@@ -45,9 +45,11 @@ pub(super) enum Step {
         remembers: bool,
     },
     Learn,
-    /// Whether the last winner is still the job.
-    Enquire,
-    Vouch,
+    /// The process of this incarnation asks whether the last winner is still the job.
+    Enquire(u32),
+    Reply {
+        vouches: bool,
+    },
 }
 
 impl Engine {
@@ -88,7 +90,7 @@ impl Engine {
             if support == Support::Short {
                 return;
             }
-            let Some(chosen) = proposer.advance() else {
+            let Some(chosen) = proposer.advance(support) else {
                 has_question = true;
                 continue;
             };
@@ -107,6 +109,7 @@ impl Engine {
     pub(in crate::engine) fn handle_election(&mut self, from: Rank, body: &[u8]) {
         let Ok(Body { origin, latest, step }) = postcard::from_bytes(body) else { return };
         let generation = latest.as_ref().map_or(0, |it| it.generation);
+        let winner = latest.as_ref().map_or(origin, |it| it.child);
         match latest {
             Some(claim) if !claim.fits(self.config.layout().size()) => return,
             Some(claim) => self.learn(claim),
@@ -135,11 +138,12 @@ impl Engine {
                     proposer.handle_answer(from, state.clone(), remembers);
                 }
             }
-            Step::Vouch => (lineage.is_vouched, self.has_work) = (true, true),
-            Step::Enquire => {
-                if self.can_vouch(origin) {
-                    self.send_step(origin, from, Step::Vouch);
-                }
+            // The sender goes by another winner of this generation.
+            _ if winner != lineage.winner(origin) => {}
+            Step::Enquire(incarnation) => self.handle_enquiry(origin, from, incarnation),
+            Step::Reply { vouches } => {
+                *lineage.replies.entry(from).or_default() |= vouches;
+                self.has_work = true;
             }
             Step::Learn => {}
         }

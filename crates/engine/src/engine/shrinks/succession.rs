@@ -1,11 +1,8 @@
 //! Keeps a winner from going on beside its successor, once the job has grown whole again.
 //!
 //! Its members may have missed that join. The next claim then needs a quorum of them, and those that accept it *retire*
-//! their communicator, as do those that hear of the join late. Or they may all have been replaced since, and so a
-//! replacement opens the last winner only once another of its members has *vouched* for it.
+//! their communicator, as do those that hear of the join late.
 
-use super::Shrink;
-use super::election::{Step, TURN};
 use crate::entry::Claim;
 use crate::{Engine, GroupId};
 
@@ -40,7 +37,7 @@ impl Engine {
         }
     }
 
-    fn retire(&mut self, id: GroupId) {
+    pub(super) fn retire(&mut self, id: GroupId) {
         self.shrinks.retired.insert(id);
         if let Some(group) = self.groups.fetch(id, &mut self.effects) {
             group.leave(&mut self.effects);
@@ -62,49 +59,5 @@ impl Engine {
         let is_in_doubt =
             self.config.incarnation > 0 && rival.is_some_and(|it| !self.is_outgrown(&it));
         self.is_known(origin) && !is_in_doubt
-    }
-
-    /// Whether this process has reason to take the last winner for the job.
-    pub(super) fn can_vouch(&mut self, origin: GroupId) -> bool {
-        let lineage = self.shrinks.lineages.entry(origin).or_default();
-        let (Some(winner), is_vouched) = (lineage.latest.clone(), lineage.is_vouched) else {
-            return false;
-        };
-        let is_over = self.is_outgrown(&winner) || self.shrinks.retired.contains(&winner.child);
-        !is_over && (is_vouched || self.is_known(origin))
-    }
-
-    /// Whether a request for the last winner's ranks may open it. If not, it asks the other members now and then.
-    pub(super) fn may_reopen(&mut self, shrink: &mut Shrink) -> bool {
-        let (now, origin, me) = (self.effects.now, shrink.origin, self.config.rank);
-        if self.can_vouch(origin) || self.have_the_rest_exited(origin) {
-            self.stop_enquiring(shrink);
-            return true;
-        }
-        if shrink.enquires_at.is_none_or(|it| it <= now) {
-            shrink.enquires_at = Some(now + TURN.min(shrink.deadline / 16));
-            self.drop_questions(origin);
-            for &to in &shrink.ranks {
-                if to != me && !self.has_exited(to) {
-                    self.send_step(origin, to, Step::Enquire);
-                }
-            }
-        }
-        false
-    }
-
-    pub(super) fn stop_enquiring(&mut self, shrink: &mut Shrink) {
-        if shrink.enquires_at.take().is_some() {
-            self.drop_questions(shrink.origin);
-        }
-    }
-
-    /// Whether all the ranks outside the last winner have, so that there is no other job.
-    fn have_the_rest_exited(&self, origin: GroupId) -> bool {
-        let winner = self.shrinks.lineages.get(&origin).and_then(|it| it.latest.as_ref());
-        winner.is_some_and(|winner| {
-            let all = winner.ancestors.iter().take(1).flat_map(|it| it.runs.ranks());
-            all.filter(|&it| !winner.runs.contains(it)).all(|it| self.has_exited(it))
-        })
     }
 }

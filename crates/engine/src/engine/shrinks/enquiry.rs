@@ -1,0 +1,98 @@
+//! When a replacement may enter a shrunk job, or shrink it further.
+//!
+//! A replacement has forgotten what its predecessor had retired, and the ranks that were left out may not know of it:
+//! once they have seen all the processes exit that they do know, they may shrink in their turn. Those processes are
+//! the lineage's *founders*: each is its rank's first, or has been through a join of the whole.
+//!
+//! So a replacement opens the last winner only once a founder among its members has *vouched* that it is still the job,
+//! or else all the ranks outside it that have not exited. And only a founder claims before those ranks have replied.
+
+use graywire_wire::Rank;
+
+use super::Shrink;
+use super::election::{Step, TURN};
+use crate::entry::Claim;
+use crate::{Engine, GroupId};
+
+impl Engine {
+    /// Whether a request for the last winner's ranks may open it.
+    pub(super) fn may_reopen(&mut self, shrink: &mut Shrink) -> bool {
+        let lineage = self.shrinks.lineages.entry(shrink.origin).or_default();
+        let (winner, replies) = (lineage.winner(shrink.origin), lineage.replies.clone());
+        let has_vouched = |rank: &Rank| replies.get(rank) == Some(&true);
+        let mut awaited = self.outsiders(shrink.origin);
+        awaited.retain(|it| !has_vouched(it));
+        let may_reopen = awaited.is_empty()
+            || shrink.ranks.iter().any(has_vouched)
+            || self.groups.fetch(winner, &mut self.effects).is_some_and(|it| it.has_joined());
+        awaited.extend(&shrink.ranks);
+        self.enquire(shrink, if may_reopen { &[] } else { &awaited });
+        may_reopen
+    }
+
+    /// Whether this process may claim the next generation, given whether it [`is_known`](Self::is_known).
+    pub(super) fn may_claim(&mut self, shrink: &mut Shrink, is_known: bool) -> bool {
+        let must_ask = is_known && !self.is_founder(shrink.origin);
+        let mut awaited = if must_ask { self.outsiders(shrink.origin) } else { Vec::new() };
+        let lineage = self.shrinks.lineages.entry(shrink.origin).or_default();
+        awaited.retain(|it| !lineage.replies.contains_key(it));
+        self.enquire(shrink, &awaited);
+        is_known && awaited.is_empty()
+    }
+
+    /// Replies once it has read of that process, which ends any join that its predecessor may have voted for.
+    pub(super) fn handle_enquiry(&mut self, origin: GroupId, from: Rank, incarnation: u32) {
+        let winner = self.shrinks.lineages.get(&origin).and_then(|it| it.latest.clone());
+        let has_read = self.processes.stage_of(from).incarnation >= incarnation;
+        if let Some(winner) = winner.filter(|_| has_read) {
+            let vouches = self.can_vouch(&winner);
+            self.send_step(origin, from, Step::Reply { vouches });
+        }
+    }
+
+    pub(super) fn stop_enquiring(&mut self, shrink: &mut Shrink) {
+        if shrink.enquires_at.take().is_some() {
+            self.drop_questions(shrink.origin);
+        }
+    }
+
+    /// Asks these ranks now and then.
+    fn enquire(&mut self, shrink: &mut Shrink, ranks: &[Rank]) {
+        let now = self.effects.now;
+        if ranks.is_empty() {
+            self.stop_enquiring(shrink);
+        } else if shrink.enquires_at.is_none_or(|it| it <= now) {
+            shrink.enquires_at = Some(now + TURN.min(shrink.deadline / 16));
+            self.drop_questions(shrink.origin);
+            for &to in ranks {
+                if to != self.config.rank && !self.has_exited(to) {
+                    self.send_step(shrink.origin, to, Step::Enquire(self.config.incarnation));
+                }
+            }
+        }
+    }
+
+    /// The job cannot have grown whole without this rank's vote.
+    fn can_vouch(&mut self, winner: &Claim) -> bool {
+        let may_be_outgrown = winner.ancestors.iter().any(|it| {
+            let group = self.groups.fetch(it.id, &mut self.effects);
+            group.is_some_and(|group| group.may_have_been_whole_since(it.since))
+        });
+        let is_heeded = !winner.runs.contains(self.config.rank) || self.is_founder(winner.origin);
+        is_heeded && !may_be_outgrown && !self.shrinks.is_retired(winner.child)
+    }
+
+    fn is_founder(&mut self, origin: GroupId) -> bool {
+        self.config.incarnation == 0
+            || self.groups.fetch(origin, &mut self.effects).is_some_and(|it| it.has_joined())
+    }
+
+    /// The ranks outside the last winner that have not exited.
+    fn outsiders(&self, origin: GroupId) -> Vec<Rank> {
+        let winner = self.shrinks.lineages.get(&origin).and_then(|it| it.latest.as_ref());
+        winner.map_or(Vec::new(), |winner| {
+            let all = winner.ancestors.iter().take(1).flat_map(|it| it.runs.ranks());
+            all.filter(|&it| !winner.runs.contains(it) && !self.has_exited(it)).collect()
+        })
+    }
+}

@@ -1,0 +1,172 @@
+//! One job at most goes on, though the processes that chose it exit or are replaced.
+
+use std::time::Duration;
+
+use graywire_engine::{Done, Error, GroupId, Request};
+use graywire_wire::Rank;
+
+use crate::counting::{MOMENT, WORLD};
+use crate::harness::{DEADLINE, Job};
+use crate::shrinks::{assert_sums, cut_apart, regrow_without_telling, resync, shrink};
+
+/// Kills a member of the shrunk job, and says whether its replacement gets in.
+fn replace(job: &mut Job, rank: Rank, group: GroupId, ranks: &[Rank]) -> bool {
+    job.kill(rank);
+    job.start(rank);
+    job.run_for(MOMENT);
+    let others = ranks.iter().filter(|&&it| it != rank);
+    let recoveries = Vec::from_iter(others.map(|&it| job.submit(it, group, Request::Join)));
+    let entry = job.submit(rank, WORLD, Request::Shrink { origin: WORLD, ranks: ranks.to_vec() });
+    recoveries.into_iter().for_each(|it| _ = job.wait(it));
+    let Ok(Done::Shrunk { generation }) = job.wait(entry).result else { return false };
+    let (now, name) = (job.now, graywire_engine::shrunk_name(WORLD, generation));
+    assert_eq!(job.engine(rank).open(now, &name, ranks), Ok(group));
+    true
+}
+
+/// Ranks 0 and 1 have shrunk rank 2 away, and it has heard nothing.
+fn job_without_a_silent_rank() -> (Job, GroupId) {
+    let mut job = Job::new(3, 1);
+    job.set_paused(2, true);
+    cut_apart(&mut job, &[0, 1], &[2]);
+    let group = shrink(&mut job, WORLD, &[0, 1]).unwrap();
+    (job, group)
+}
+
+/// Rank 2 sees that the first processes of the others have exited, finds the store empty, and shrinks.
+fn does_the_silent_rank_win(job: &mut Job) -> bool {
+    job.run_for(MOMENT);
+    job.wipe_store();
+    job.set_paused(2, false);
+    let now = job.now;
+    (0..2).for_each(|rank| job.engine(2).handle_exit(now, rank, 0, false));
+    shrink(job, WORLD, &[2]).is_ok()
+}
+
+#[test]
+fn replacements_alone_do_not_go_on_beside_a_rank_that_saw_only_exits() {
+    for shrinks_again in [false, true] {
+        let (mut job, group) = job_without_a_silent_rank();
+        assert!(replace(&mut job, 0, group, &[0, 1]));
+        let goes_on = if shrinks_again {
+            job.kill(1);
+            shrink(&mut job, group, &[0]).is_ok()
+        } else {
+            replace(&mut job, 1, group, &[0, 1])
+        };
+        assert!(!(does_the_silent_rank_win(&mut job) && goes_on), "both go on");
+    }
+}
+
+#[test]
+fn replacements_alone_go_on_once_the_ranks_that_were_left_out_have_answered() {
+    let (mut job, group) = job_without_a_silent_rank();
+    assert!(replace(&mut job, 0, group, &[0, 1]));
+    job.cut.clear();
+    job.set_paused(2, false);
+    assert!(replace(&mut job, 1, group, &[0, 1]));
+    assert_sums(&mut job, group, &[0, 1]);
+    job.kill(0);
+    let smaller = shrink(&mut job, group, &[1]).unwrap();
+    assert_sums(&mut job, smaller, &[1]);
+}
+
+/// All who chose ranks 3 and 4 exit. Rank 4 then votes for rank 2, and only after that reads of its own win.
+#[test]
+fn a_win_that_is_read_after_its_voters_have_exited_makes_no_second_job() {
+    let mut contests = 0;
+    for cut_after in (0..8).map(|it| Duration::from_micros(100 * it)) {
+        let mut job = Job::new(5, 1);
+        cut_apart(&mut job, &[2], &[0, 1, 3, 4]);
+        let request = || Request::Shrink { origin: WORLD, ranks: vec![3, 4] };
+        let first = job.submit(4, WORLD, request());
+        job.run_for(MOMENT);
+        job.lagging.extend([2, 4].map(|rank| (rank, 100 * DEADLINE)));
+        job.submit(3, WORLD, request());
+        job.run_for(cut_after);
+        job.dead_links.insert(4);
+        job.run_for(MOMENT / 5);
+        let now = job.now;
+        for rank in [0, 1, 3] {
+            job.kill(rank);
+            [2, 4].into_iter().for_each(|it| job.engine(it).handle_exit(now, rank, 0, false));
+        }
+        let late = job.wipe_store().into_iter().find(|it| it.key.contains("shrunk"));
+        let Some(late) = late else { continue };
+        job.cut.clear();
+        job.dead_links.clear();
+        job.lagging.remove(&2);
+        let second = shrink(&mut job, WORLD, &[2]);
+        let now = job.now;
+        job.engine(4).handle_entry(now, &late.value);
+        job.lagging.clear();
+        job.wait(first);
+        contests += u32::from(second.is_ok());
+        assert!(second.is_err() || shrink(&mut job, WORLD, &[4]).is_err(), "both go on");
+    }
+    assert!(contests > 0);
+}
+
+/// Rank 3 retires its communicator as it votes, and is replaced. Rank 4 has heard of neither the regrowth nor the vote.
+#[test]
+fn a_member_that_may_have_missed_the_regrowth_lets_no_replacement_in() {
+    let mut job = Job::new(5, 1);
+    let first = shrink(&mut job, WORLD, &[3, 4]).unwrap();
+    regrow_without_telling(&mut job, &[3, 4], &[0, 1, 2]);
+    let old_disk = job.wipe_store();
+    job.write(old_disk.clone());
+    job.set_paused(4, true);
+    cut_apart(&mut job, &[4], &[0, 1, 2]);
+    (0..3).for_each(|rank| job.set_paused(rank, false));
+    shrink(&mut job, WORLD, &[0, 1, 2]).unwrap();
+    job.run_for(MOMENT);
+    (0..3).for_each(|rank| job.set_paused(rank, true));
+    job.set_paused(3, true);
+    job.wipe_store();
+    job.write(old_disk);
+    job.set_paused(4, false);
+    assert!(!replace(&mut job, 3, first, &[3, 4]), "both go on");
+}
+
+#[test]
+fn a_regrowth_that_is_known_to_have_failed_keeps_no_replacement_out() {
+    let (mut job, group) = job_without_a_silent_rank();
+    for ticket in [0, 1].map(|rank| job.submit(rank, WORLD, Request::Resync)) {
+        assert_eq!(job.wait(ticket).result, Err(Error::TimedOut(DEADLINE)));
+    }
+    for _ in 0..2 {
+        assert!(replace(&mut job, 0, group, &[0, 1]));
+    }
+}
+
+#[test]
+#[should_panic(expected = "it goes on in its turn")]
+fn known_issue_a_rank_that_was_left_out_goes_on_once_every_witness_and_the_store_are_lost() {
+    let (mut job, _) = job_without_a_silent_rank();
+    (0..2).for_each(|rank| job.kill(rank));
+    assert!(!does_the_silent_rank_win(&mut job), "it goes on in its turn");
+}
+
+/// A job holds one process for each rank, so each side of the cut is a job here. Nothing passes between them anyway.
+#[test]
+#[should_panic(expected = "both go on")]
+fn known_issue_most_of_a_job_goes_on_beside_its_replacements() {
+    let mut cut_off = Job::new(3, 1);
+    cut_off.set_paused(0, true);
+    cut_off.store_is_down = true;
+    let old = shrink(&mut cut_off, WORLD, &[1, 2]);
+
+    let mut with_the_store = Job::new(3, 1);
+    (1..3).for_each(|rank| with_the_store.start(rank));
+    with_the_store.run_for(MOMENT);
+    resync(&mut with_the_store, WORLD, &[0, 1, 2]);
+    assert!(old.is_err(), "both go on");
+}
+
+#[test]
+#[should_panic(expected = "TimedOut")]
+fn known_issue_the_second_of_two_servers_cannot_leave_out_a_first_that_is_silent() {
+    let mut job = Job::new(2, 1);
+    job.set_paused(0, true);
+    shrink(&mut job, WORLD, &[1]).unwrap();
+}
