@@ -208,6 +208,11 @@ impl Engine {
         self.groups.get(group).map_or(0, Group::calls)
     }
 
+    /// Whether this process has ever been through a join of the communicator.
+    pub fn has_joined(&self, group: GroupId) -> bool {
+        self.groups.get(group).is_some_and(Group::has_joined)
+    }
+
     /// The collectives that the caller has yet to [`acknowledge`](Self::acknowledge). `None` if it need not.
     pub fn fenced_calls(&self, group: GroupId) -> Option<Vec<FencedCall>> {
         self.groups.get(group)?.fenced_calls()

@@ -185,7 +185,8 @@ impl Communicator {
     /// Starts any request and returns at once. A join has the settings' `join_timeout` to end in,
     /// and anything else this communicator's deadline.
     ///
-    /// A collective that does not pass [`check`](Self::check) is counted, and fails on every member.
+    /// A collective that does not pass [`check`](Self::check) is counted, and fails on every member. One that is
+    /// made before the first join has ended has no place in the count yet, so it fences this rank until all resync.
     pub fn submit(&self, request: Request) -> Handle {
         let deadline = self.deadline_for(&request);
         self.submit_within(request, deadline)

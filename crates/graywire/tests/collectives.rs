@@ -166,3 +166,15 @@ fn communicators_that_are_dropped_leave_little_and_can_be_opened_again() {
         assert!(world.snapshot().unwrap().groups.len() < 10);
     });
 }
+
+#[test]
+fn a_blocking_call_before_the_first_join_is_refused_and_harms_nothing() {
+    Job::of(&[2]).run(|world| {
+        let group = world.open("new", &[0, 1]).unwrap();
+        if world.rank() == 0 {
+            assert!(matches!(group.barrier(), Err(Error::Invalid(_))));
+        }
+        group.recover().unwrap();
+        step(&group, 0, 10).unwrap();
+    });
+}

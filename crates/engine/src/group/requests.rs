@@ -82,8 +82,8 @@ impl Group {
             if let Some(pieces) = run.map(|run| run.end(&mut effects.garbage)) {
                 effects.garbage.add(pieces);
             }
-            self.point_to_point.note_failed_call();
             let error = self.refusal(place, call.step);
+            self.note_failed_call(&error);
             if let Error::Fenced { step } = error {
                 self.fence.add_undecided(place, step, number);
             }
@@ -111,7 +111,7 @@ impl Group {
                 // Nothing commits unless every member has run it.
                 self.fence.add(FencedCall { place, step, committed: Some(false) });
             }
-            self.point_to_point.note_failed_call();
+            self.note_failed_call(&error);
             return effects.complete(ticket, Err(error), Some(buffers));
         }
         if let Err(problem) = call.check(&mut *buffers, self.membership.me, self.membership.size())
@@ -148,6 +148,11 @@ impl Group {
     ) -> Result<(), Error> {
         let fenced = Error::Fenced { step: label.unwrap_or(place) };
         match self.participant.call() {
+            // Its caller may make more before it hears of this, and the others may have joined and be running it.
+            Admission::Refused if self.participant.member_state() == MemberState::New => {
+                self.fence.require_resync();
+                Err(self.refusal(place, label))
+            }
             Admission::Refused => Err(match self.refusal(place, label) {
                 Error::Failed { .. } if self.fence.is_up() => fenced,
                 error => error,

@@ -156,3 +156,37 @@ fn a_new_subgroup_needs_no_store_after_a_replacement() {
     let [group, _] = [0, 1].map(|rank| job.engine(rank).open(now, "new", &[0, 1]).unwrap());
     job.join(group, &[0, 1]);
 }
+
+#[test]
+fn a_call_before_the_first_join_shifts_no_later_one() {
+    for is_joining in [false, true] {
+        let mut job = Job::new(2, 1);
+        let now = job.now;
+        let [group, _] = [0, 1].map(|rank| job.engine(rank).open(now, "new", &[0, 1]).unwrap());
+        let _join = is_joining.then(|| job.submit(0, group, Request::Join));
+        add(&mut job, 0, group, 1);
+        job.join(group, &[0, 1]);
+        let [second, first] = [(0, 20), (1, 1)].map(|(rank, it)| add(&mut job, rank, group, it));
+        assert!(job.wait(second).result.is_err() && job.wait(first).result.is_err());
+        for ticket in [0, 1].map(|rank| job.submit(rank, group, Request::Resync)) {
+            job.wait(ticket).result.unwrap();
+        }
+        assert_in_step(&mut job, group);
+    }
+}
+
+#[test]
+fn a_resync_that_the_others_only_recover_from_backs_off() {
+    let mut job = Job::new(2, 1);
+    let (resync, began) = (job.submit(1, WORLD, Request::Resync), job.now);
+    let mut rounds = 0;
+    while job.now - began < DEADLINE / 2 {
+        assert!(matches!(assert_fails(&mut job, 0, WORLD), Cause::Resync(_)));
+        job.join(WORLD, &[0]);
+        rounds += 1;
+    }
+    assert!(rounds < 30, "{rounds}");
+    let own = job.submit(0, WORLD, Request::Resync);
+    assert_eq!(job.wait(own).result.unwrap(), job.wait(resync).result.unwrap());
+    assert_in_step(&mut job, WORLD);
+}

@@ -376,3 +376,24 @@ fn a_rank_that_was_told_that_a_resync_timed_out_does_not_go_on_with_its_old_stre
     job.send_all(1, 0, 0..1);
     assert_eq!(job.receive(0, 1, 0), Ok(0));
 }
+
+#[test]
+fn a_call_that_failed_for_another_cause_is_no_warning_of_a_replacement() {
+    let mut job = Job::new(3, 1);
+    job.deaf.extend([1, 2]);
+    job.send_all(0, 1, [0]);
+    let now = job.now;
+    job.engine(2).abandon(now, WORLD);
+    job.run_for(MOMENT);
+    job.kill(0);
+    job.run_for(MOMENT);
+    job.deaf.clear();
+    let call = job.all_reduce(1, 1);
+    let error = job.wait(call).result;
+    assert!(matches!(error, Err(Error::Failed { cause: Cause::Abandoned(_), .. })), "{error:?}");
+    job.start(0);
+    job.recover();
+    job.send_all(0, 1, [10]);
+    assert!(has_failed_for(job.receive(1, 0, 0), 0));
+    assert_eq!(job.receive(1, 0, 0), Ok(10));
+}

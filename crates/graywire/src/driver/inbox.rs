@@ -23,6 +23,8 @@ pub enum DriverInput {
         request: Request,
         called_at: Time,
         deadline: Duration,
+        /// Whether its caller waits for it, and so hears of a refusal before it makes another.
+        is_blocking: bool,
         promise: Arc<Promise>,
     },
     /// A communicator and all its clones have been dropped.

@@ -152,6 +152,17 @@ impl Group {
         mailbox.expire(context.effects);
     }
 
+    /// Notes that a collective has told the caller of the communicator's failure, and perhaps of a member's end.
+    pub(in crate::group) fn note_failed_call(&mut self, error: &Error) {
+        let PointToPoint { departures, mailbox, .. } = &mut self.point_to_point;
+        departures.values_mut().for_each(|it| it.is_known = true);
+        if let Error::Failed { cause: Cause::Exited(who) | Cause::Restarted(who), .. } = error
+            && let Some(member) = self.membership.member_of(who.rank)
+        {
+            mailbox.note_named(member);
+        }
+    }
+
     /// Ends every transfer. This member must no longer be joined.
     pub(in crate::group) fn abandon_transfers(&mut self, effects: &mut Effects) {
         self.point_to_point.is_disturbed = true;

@@ -32,7 +32,7 @@ enum Unread {
 enum Warning {
     /// A receive's error.
     Receive,
-    /// That or a collective's, since nothing came from the process.
+    /// That or a collective's that names it, since nothing came from the process.
     Any,
 }
 
@@ -183,8 +183,9 @@ impl Mailbox {
         self.broken.0.retain(|&(_, from)| from != Some(member));
     }
 
-    pub fn note_failed_call(&mut self) {
-        self.note_warned(|_, warning| warning == Warning::Any);
+    /// Notes that a collective's error has told of this member's end.
+    pub fn note_named(&mut self, named: Member) {
+        self.note_warned(|member, warning| member == named && warning == Warning::Any);
     }
 
     /// Discards what was sent before `epoch`, and mends every stream.

@@ -132,12 +132,6 @@ impl PointToPoint {
         self.streams.has_sent_all()
     }
 
-    /// Notes that a collective has told the caller of the communicator's failure.
-    pub fn note_failed_call(&mut self) {
-        self.departures.values_mut().for_each(|it| it.is_known = true);
-        self.mailbox.note_failed_call();
-    }
-
     fn has_transfers(&self) -> bool {
         !self.outbox.is_empty() || self.mailbox.has_receivers()
     }
