@@ -8,6 +8,6 @@
 
 **Fix.** A call that is overdue but has committed no longer troubles the epoch (see O1). Requests to join also keep no flag of their own now: `pursue_joins` decides from the member's state what they wait for.
 
-**Test.** `crates/engine/tests/job/joins.rs`, `a_recovery_returns_though_a_late_commit_is_being_settled`. The rank that hears nothing must not be a witness, or the call fails.
+**Test.** `crates/engine/tests/job/joins.rs`, `a_recovery_returns_though_a_late_commit_is_being_settled`. The rank that hears nothing must not be a witness, or the call fails. The rank that recovers must be no decider, or nothing is ever open for it to wait on: only with that case does the test fail when a recovery is put off until the commit is settled.
 
 **Cost.** None.

@@ -117,14 +117,23 @@ fn a_rank_that_was_told_that_a_resync_timed_out_is_fenced_if_it_happened() {
 
 #[test]
 fn a_recovery_returns_though_a_late_commit_is_being_settled() {
-    let mut job = Job::new(4, 1);
-    let late = empty_broadcast(&mut job, 2);
+    recover_beside_a_late_commit(4, [2, 1], false);
+    // A decider settles it as soon as it is asked. For another rank it stays open while the log carries both ways.
+    recover_beside_a_late_commit(5, [1, 3], true);
+}
+
+fn recover_beside_a_late_commit(size: u32, [deaf, recovering]: [u32; 2], is_unheard: bool) {
+    let mut job = Job::new(size, 1);
+    let late = empty_broadcast(&mut job, deaf);
     job.run_for(MOMENT);
-    job.deaf.insert(2);
-    let others = [0, 1, 3].map(|rank| empty_broadcast(&mut job, rank));
-    others.into_iter().for_each(|ticket| assert_eq!(job.wait(ticket).result, Ok(Done::Finished)));
+    job.deaf.insert(deaf);
+    let others = (0..size).filter(|&it| it != deaf).map(|rank| empty_broadcast(&mut job, rank));
+    for ticket in Vec::from_iter(others) {
+        assert_eq!(job.wait(ticket).result, Ok(Done::Finished));
+    }
+    job.dead_links.extend(is_unheard.then_some(deaf));
     while !job.has_ended(late) {
-        job.join(WORLD, &[1]);
+        job.join(WORLD, &[recovering]);
         job.run_for(MOMENT / 100);
     }
     job.wait(late).result.unwrap();

@@ -277,6 +277,23 @@ fn a_rank_that_reads_of_a_shrink_late_knows_that_the_job_has_been_whole_since() 
     shrink(&mut job, WORLD, &[2]).unwrap();
 }
 
+/// By the time that rank 2 reads of the second shrink, the epoch in which the job was whole is over.
+#[test]
+fn so_does_one_that_reads_of_it_after_the_job_has_failed_again() {
+    let mut job = Job::new(3, 1);
+    let first = shrink(&mut job, WORLD, &[0, 1]).unwrap();
+    job.run_for(MOMENT);
+    job.lagging.insert(2, 100 * DEADLINE);
+    shrink(&mut job, first, &[0]).unwrap();
+    job.join(WORLD, &[0, 1, 2]);
+    job.store_is_down = true;
+    assert_fails(&mut job, 2, WORLD);
+    job.store_is_down = false;
+    job.lagging.clear();
+    job.run_for(MOMENT);
+    shrink(&mut job, WORLD, &[2]).unwrap();
+}
+
 #[test]
 fn a_rank_that_was_left_out_does_not_go_on_once_the_winners_have_finished() {
     let mut job = Job::new(3, 1);
