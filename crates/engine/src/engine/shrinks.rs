@@ -319,9 +319,7 @@ impl Engine {
             self.drop_child(shrink);
             shrink.generation = generation;
             shrink.child = Some(self.open(self.effects.now, &name, &shrink.ranks)?);
-            let position = parent
-                .and_then(|it| self.groups.fetch(it, &mut self.effects))
-                .map(|it| it.position());
+            let position = parent.and_then(|it| self.position_in(it, shrink));
             if let Some(child) = self.groups.get_mut(id) {
                 position.into_iter().for_each(|it| child.inherit(it));
                 child.join(

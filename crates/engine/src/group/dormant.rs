@@ -5,7 +5,7 @@ use std::time::Duration;
 use graywire_plan::Member;
 use graywire_wire::Time;
 
-use super::{Causes, Group, Membership, PointToPoint};
+use super::{Causes, Doubts, Group, Membership, PointToPoint};
 use crate::outcome::Participant;
 
 pub(crate) enum Dormant {
@@ -23,7 +23,7 @@ pub(crate) struct Counters {
     deadline: Option<Duration>,
     free_since: Option<Time>,
     /// What its epochs' ends have left, if any has ended.
-    past: Option<Box<(Causes, Option<u32>)>>,
+    past: Option<Box<(Causes, Doubts)>>,
     point_to_point: Option<Box<PointToPoint>>,
 }
 
@@ -54,7 +54,7 @@ impl Dormant {
             readers: epoch.executor.readers.iter().copied().collect(),
             deadline: epoch.termination.deadline,
             free_since: epoch.diagnosis.probe.free_since,
-            past: (epoch.number > 0).then(|| Box::new((causes, group.may_have_joined_in))),
+            past: (epoch.number > 0).then(|| Box::new((causes, group.doubts))),
             point_to_point: (!point_to_point.is_unused()).then(|| Box::new(point_to_point)),
         }))
     }
@@ -74,7 +74,7 @@ impl Dormant {
         group.epoch.executor.readers.extend(results.readers);
         group.epoch.termination.deadline = results.deadline;
         group.epoch.diagnosis.probe.free_since = results.free_since;
-        (group.causes, group.may_have_joined_in) = *results.past.unwrap_or_default();
+        (group.causes, group.doubts) = *results.past.unwrap_or_default();
         group.last_step = results.last_step;
         if let Some(point_to_point) = results.point_to_point {
             group.point_to_point = *point_to_point;

@@ -40,6 +40,17 @@ pub(super) struct Joiner {
 pub(crate) struct Position {
     count: Option<u64>,
     fence: Fence,
+    /// Whether other callers may be counting from another place.
+    pub is_in_doubt: bool,
+}
+
+/// What this member cannot rule out of the joins that it has voted for.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Doubts {
+    /// The last epoch that ended with no proof that its join had failed.
+    pub joined_in: Option<u32>,
+    /// The first epoch whose join may have been a resync that the caller has not been told of.
+    resynced_in: Option<u32>,
 }
 
 impl Joiner {
@@ -74,6 +85,9 @@ impl Group {
         let is_spent = self.participant.has_quit()
             || intent == Intent::Resync && self.participant.has_voted_to_join();
         let epoch = self.epoch.number + u32::from(is_spent);
+        if intent == Intent::Resync {
+            self.doubts.resynced_in.get_or_insert(epoch);
+        }
         self.joiners.push(Joiner {
             ticket,
             intent,
@@ -106,7 +120,7 @@ impl Group {
         let is_ending =
             self.participant.has_voted_to_join() && self.participant.ledger().is_troubled();
         self.was_whole_since(epoch)
-            || self.may_have_joined_in >= Some(epoch)
+            || self.doubts.joined_in >= Some(epoch)
             || is_ending && self.epoch.number >= epoch
     }
 
@@ -126,18 +140,33 @@ impl Group {
     }
 
     pub fn position(&self) -> Position {
-        Position { count: self.participant.count(), fence: self.fence.clone() }
+        let is_in_doubt =
+            self.doubts.resynced_in.is_some_and(|it| self.may_have_been_whole_since(it));
+        Position { count: self.participant.count(), fence: self.fence.clone(), is_in_doubt }
+    }
+
+    /// Whether the request for this communicator timed out, though it took effect, and the caller has made calls on the
+    /// `earlier` one since.
+    pub fn is_overtaken_by(&self, earlier: &Position) -> bool {
+        self.is_unused() && earlier.count > self.participant.count()
     }
 
     /// Goes on from where the communicator that it is shrunk from had got to, unless it has been used already.
     pub fn inherit(&mut self, position: Position) {
         if !self.has_joined() {
             self.participant.inherit(position.count);
-            self.fence = position.fence;
-        } else if self.last_step.is_none() && position.count > self.participant.count() {
-            // An earlier request timed out, though it took effect, and the caller has made other calls since.
+            self.fence = position.fence.clone();
+        }
+        let is_in_doubt = position.is_in_doubt && position.count.is_some() && self.is_unused();
+        if is_in_doubt || self.is_overtaken_by(&position) {
             self.fence.require_resync();
         }
+    }
+
+    fn is_unused(&self) -> bool {
+        let has_resynced =
+            self.participant.latest_start().is_some_and(|it| it.resynced_in.is_some());
+        self.last_step.is_none() && !has_resynced
     }
 
     /// Ends the requests to join at once.
@@ -218,6 +247,10 @@ impl Group {
         }
         self.welcome_joiners(is_answered, start.epoch, effects);
         self.joiners.iter_mut().for_each(|it| it.back_off(effects.now));
+        // No join commits while a voter has missed an earlier one, but a later one may have already.
+        let is_unanswered = !self.joiners.is_empty() || start.epoch < self.epoch.number;
+        self.doubts.resynced_in =
+            self.doubts.resynced_in.filter(|_| is_unanswered).map(|it| it.max(start.epoch + 1));
         self.pursue_joins(effects);
     }
 

@@ -56,7 +56,8 @@ pub(crate) use self::dormant::Dormant;
 pub(crate) use self::executor::Budget;
 use self::executor::{CallProgress, Executor};
 use self::fence::Fence;
-use self::joins::Joiner;
+pub(crate) use self::joins::Position;
+use self::joins::{Doubts, Joiner};
 pub(crate) use self::membership::Membership;
 use self::membership::SendContext;
 use self::point_to_point::PointToPoint;
@@ -119,8 +120,7 @@ pub(crate) struct Group {
     joiners: Vec<Joiner>,
     /// The epochs of its last two joins, as far as it remembers. Every member has heard of the first.
     joined_in: [Option<u32>; 2],
-    /// The last epoch that ended with no proof that its join had failed.
-    may_have_joined_in: Option<u32>,
+    doubts: Doubts,
     causes: Causes,
     fence: Fence,
     last_step: Option<u64>,
@@ -163,7 +163,7 @@ impl Group {
             copy_out: CopyOut::default(),
             joiners: Vec::new(),
             joined_in: [None; 2],
-            may_have_joined_in: None,
+            doubts: Doubts::default(),
             causes: Causes::default(),
             fence: Fence::default(),
             last_step: None,
@@ -427,7 +427,7 @@ impl Group {
         executor.discard(&mut effects.garbage);
         self.fence.settle(record);
         if record.limit > 0 {
-            self.may_have_joined_in = Some(record.epoch);
+            self.doubts.joined_in = Some(record.epoch);
         }
         let close = self.causes.close_of(record.epoch);
         let cause = close.map_or(Cause::Deadline, |it| it.cause.clone());

@@ -2,12 +2,14 @@
 
 mod calls;
 mod costs;
+mod count_fuzz;
 mod counting;
 mod evidence;
 mod failures;
 mod fencing;
 mod forks;
 mod harness;
+mod inheritance;
 mod joins;
 mod message_fuzz;
 mod messages;

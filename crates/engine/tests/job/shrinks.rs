@@ -16,7 +16,7 @@ fn ask(job: &mut Job, parent: GroupId, ranks: &[Rank]) -> Vec<(Rank, Ticket)> {
 
 /// What they were all told.
 #[track_caller]
-fn outcome(job: &mut Job, tickets: Vec<(Rank, Ticket)>) -> Result<GroupId, Error> {
+pub fn outcome(job: &mut Job, tickets: Vec<(Rank, Ticket)>) -> Result<GroupId, Error> {
     let ranks = Vec::from_iter(tickets.iter().map(|it| it.0));
     let mut results = Vec::from_iter(tickets.into_iter().map(|ticket| {
         let Done::Shrunk { generation } = job.wait(ticket).result? else { panic!() };

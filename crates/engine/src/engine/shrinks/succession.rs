@@ -3,7 +3,9 @@
 //! Its members may have missed that join. The next claim then needs a quorum of them, and those that accept it *retire*
 //! their communicator, as do those that hear of the join late.
 
+use super::Shrink;
 use crate::entry::Claim;
+use crate::group::Position;
 use crate::{Engine, GroupId};
 
 impl Engine {
@@ -50,6 +52,22 @@ impl Engine {
             let group = self.groups.fetch(it.id, &mut self.effects);
             group.is_some_and(|group| group.was_whole_since(it.since))
         })
+    }
+
+    /// Where the caller is among the `parent`'s calls. That is in doubt if other members may have gone back to a
+    /// communicator that it comes from, or this caller has stayed in one.
+    pub(super) fn position_in(&mut self, parent: GroupId, shrink: &Shrink) -> Option<Position> {
+        let mut position = self.groups.fetch(parent, &mut self.effects)?.position();
+        let ancestors = self.shrinks.lineages.entry(shrink.origin).or_default().ancestors();
+        for ancestor in ancestors.iter().take_while(|it| it.id != parent) {
+            let Some(group) = self.groups.fetch(ancestor.id, &mut self.effects) else { continue };
+            position.is_in_doubt |= group.may_have_been_whole_since(ancestor.since);
+            if ancestor.id == shrink.parent {
+                let earlier = group.position();
+                position.is_in_doubt |= self.groups.get(parent)?.is_overtaken_by(&earlier);
+            }
+        }
+        Some(position)
     }
 
     /// Whether this process's vote may make a majority. A replacement can join the whole job and not have read of the

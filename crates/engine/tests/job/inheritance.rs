@@ -1,0 +1,80 @@
+//! The count of calls goes on through a shrink only if all members mean the same by it.
+
+use graywire_engine::{Error, GroupId, Request};
+use graywire_wire::Rank;
+
+use crate::counting::{MOMENT, WORLD, add, assert_fails};
+use crate::harness::{DEADLINE, Job};
+use crate::shrinks::{assert_sums, outcome, regrow_without_telling, resync, shrink};
+
+#[track_caller]
+fn assert_needs_resync(job: &mut Job, group: GroupId, ranks: &[Rank]) {
+    for ticket in Vec::from_iter(ranks.iter().map(|&rank| add(job, rank, group, 1))) {
+        assert!(job.wait(ticket).result.is_err(), "different calls were added up");
+    }
+    resync(job, group, ranks);
+    assert_sums(job, group, ranks);
+}
+
+/// Each member asks on the communicator that it takes for the job.
+fn shrink_from(job: &mut Job, parents: &[(Rank, GroupId)]) -> GroupId {
+    let ranks = Vec::from_iter(parents.iter().map(|it| it.0));
+    let request = || Request::Shrink { origin: WORLD, ranks: ranks.clone() };
+    let tickets =
+        parents.iter().map(|&(rank, parent)| job.submit(rank, parent, request())).collect();
+    outcome(job, tickets).unwrap()
+}
+
+#[test]
+fn a_member_that_may_have_missed_a_resync_is_fenced_after_a_shrink() {
+    let mut job = Job::new(5, 1);
+    regrow_without_telling(&mut job, &[3, 4], &[0, 1, 2]);
+    job.set_paused(1, false);
+    job.set_paused(2, false);
+    let group = shrink(&mut job, WORLD, &[2, 3, 4]).unwrap();
+    assert_needs_resync(&mut job, group, &[2, 3, 4]);
+}
+
+#[test]
+fn so_is_one_that_has_missed_the_regrowth() {
+    let mut job = Job::new(5, 1);
+    let first = shrink(&mut job, WORLD, &[3, 4]).unwrap();
+    regrow_without_telling(&mut job, &[3, 4], &[0, 1, 2]);
+    (0..3).for_each(|rank| job.set_paused(rank, false));
+    let group = shrink_from(&mut job, &[(2, WORLD), (3, first)]);
+    assert_needs_resync(&mut job, group, &[2, 3]);
+}
+
+#[test]
+fn so_is_one_that_has_missed_the_last_shrink_and_made_calls_since() {
+    let mut job = Job::new(4, 1);
+    let request = || Request::Shrink { origin: WORLD, ranks: vec![0, 1, 2] };
+    let missed = job.submit(1, WORLD, request());
+    job.run_for(MOMENT);
+    job.set_paused(1, true);
+    let tickets = Vec::from([0, 2].map(|rank| job.submit(rank, WORLD, request())));
+    tickets.into_iter().for_each(|it| _ = job.wait(it).result.unwrap());
+    let (now, name) = (job.now, graywire_engine::shrunk_name(WORLD, 1));
+    let first = job.engine(0).open(now, &name, &[0, 1, 2]).unwrap();
+    job.run_for(DEADLINE);
+    job.set_paused(1, false);
+    assert_eq!(job.wait(missed).result, Err(Error::TimedOut(DEADLINE)));
+    job.run_for(MOMENT);
+    assert_fails(&mut job, 1, WORLD);
+    let group = shrink_from(&mut job, &[(0, first), (1, WORLD)]);
+    assert_needs_resync(&mut job, group, &[0, 1]);
+}
+
+#[test]
+fn a_recovery_that_has_timed_out_fences_nobody_after_a_shrink() {
+    let mut job = Job::new(3, 1);
+    job.set_paused(0, true);
+    for rank in [1, 2] {
+        assert_fails(&mut job, rank, WORLD);
+    }
+    for ticket in [1, 2].map(|rank| job.submit(rank, WORLD, Request::Join)) {
+        assert_eq!(job.wait(ticket).result, Err(Error::TimedOut(DEADLINE)));
+    }
+    let group = shrink(&mut job, WORLD, &[1, 2]).unwrap();
+    assert_sums(&mut job, group, &[1, 2]);
+}
