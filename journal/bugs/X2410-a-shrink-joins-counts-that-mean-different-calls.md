@@ -8,9 +8,9 @@ A winner that had missed the job's regrowth shrank together with a rank that had
 **Cause.** The new communicator takes each member's count and fence from the one that it takes for the job, and compares only the counts. A missed resync raises the fence when it is heard of, which may be after that, and in the other two cases the count
 came from a communicator that the others, or the caller, were not using.
 
-**Fix.** A member is fenced in the new communicator until all resync if it cannot rule that out: it has voted for a resync or a regrowth with no proof that it failed, or its caller has made calls on an earlier communicator (`position_in` in
+**Fix.** A member is fenced in the new communicator until all resync if it cannot rule that out: it has voted for a resync or a regrowth with no proof that it failed, or its caller has made calls on an earlier communicator, or asks on one that the job has outgrown (`position_in` in
 `engine/shrinks/succession.rs`). To compare in the join where each count comes from would fence fewer, but changes every join's messages.
 
-**Test.** `crates/engine/tests/job/inheritance.rs`. `count_fuzz.rs` has random callers whose inputs say where they belong; without the fix it added up different calls in 9 of 1,200 seeds, five of which it keeps.
+**Test.** `crates/engine/tests/job/inheritance.rs`. `count_fuzz.rs` has random callers whose inputs say where they belong; without the fix it added up different calls in 9 of 1,200 seeds, five of which it keeps. Seed 8541, one in 20,000, then showed the last case: a replacement whose first join of the whole job was a regrowth that it missed.
 
 **Cost.** Availability: a shrink needs a resync after it if a resync or a regrowth has timed out before it with an end that is unknown, as when the first rank is silent. A recovery that has timed out needs none.

@@ -306,6 +306,6 @@ fn run(seed: u64) -> usize {
 fn no_caller_has_its_call_added_to_a_different_one() {
     let seeds = std::env::var("SEEDS").map_or(20, |it| it.parse().unwrap());
     // These once added up different calls after a shrink.
-    let sums: usize = [24, 93, 166, 429, 974].into_iter().chain(0..seeds).map(run).sum();
+    let sums: usize = [24, 93, 166, 429, 974, 8541].into_iter().chain(0..seeds).map(run).sum();
     assert!(sums as u64 > 2 * seeds, "only {sums} were OK");
 }

@@ -55,11 +55,14 @@ impl Engine {
     }
 
     /// Where the caller is among the `parent`'s calls. That is in doubt if other members may have gone back to a
-    /// communicator that it comes from, or this caller has stayed in one.
+    /// communicator that it comes from, or this caller has stayed in another.
     pub(super) fn position_in(&mut self, parent: GroupId, shrink: &Shrink) -> Option<Position> {
         let mut position = self.groups.fetch(parent, &mut self.effects)?.position();
         let ancestors = self.shrinks.lineages.entry(shrink.origin).or_default().ancestors();
-        for ancestor in ancestors.iter().take_while(|it| it.id != parent) {
+        let ancestors = Vec::from_iter(ancestors.iter().take_while(|it| it.id != parent));
+        let mut in_line = ancestors.iter().map(|it| it.id).chain([parent]).chain(shrink.child);
+        position.is_in_doubt |= in_line.all(|it| it != shrink.parent);
+        for ancestor in ancestors {
             let Some(group) = self.groups.fetch(ancestor.id, &mut self.effects) else { continue };
             position.is_in_doubt |= group.may_have_been_whole_since(ancestor.since);
             if ancestor.id == shrink.parent {
