@@ -28,6 +28,8 @@ pub enum CarrierEvent {
     Delivered(u64),
     /// A packet has arrived.
     Received(Packet),
+    /// It has made or received a copy of an acknowledgement, which other endpoints are to take to this one.
+    AckCopy(EndpointId, Bytes),
 }
 
 /// One endpoint's reliable transport. It knows nothing of other NICs, and never gives up by itself.
@@ -39,6 +41,9 @@ pub trait Carrier: HealthSource {
     fn send_check(&mut self, now: Time, to: EndpointId, token: u64, packet: Packet) {
         self.send(now, to, token, packet, true);
     }
+
+    /// Sends another carrier's [`CarrierEvent::AckCopy`] to `to`, once, or takes it if that is this endpoint.
+    fn pass_ack(&mut self, _now: Time, _to: EndpointId, _copy: Bytes) {}
 
     /// Stops sending the packets whose tokens `pick` selects. They may still arrive.
     fn cancel(&mut self, pick: &mut dyn FnMut(u64) -> bool);

@@ -54,6 +54,8 @@ pub(crate) enum RelayOp {
     Relayed(MessageId, Path),
     /// Stop trying to relay it.
     Cancel(MessageId, Path),
+    /// Pass this copy of an acknowledgement along this path, which starts at an endpoint of yours.
+    Ack(Bytes, Path),
     /// Give this to the monitor of this NIC.
     Signal(u32, [u8; SIGNAL_BYTES]),
 }
@@ -88,6 +90,10 @@ impl RelayOp {
             Self::Relay(message, path) => (carry(1, message), Some(path)),
             Self::Relayed(id, path) => ((2, Some(id)), Some(path)),
             Self::Cancel(id, path) => ((3, Some(id)), Some(path)),
+            Self::Ack(copy, path) => {
+                body = copy;
+                ((5, None), Some(path))
+            }
             Self::Signal(nic, signal) => {
                 head.far.set(nic as u16);
                 head.header[..SIGNAL_BYTES].copy_from_slice(&signal);
@@ -136,6 +142,7 @@ impl RelayOp {
             2 => Self::Relayed(id, path(sender)?),
             3 => Self::Cancel(id, path(reader)?),
             4 => Self::Signal(head.far.get().into(), *head.header.first_chunk()?),
+            5 => Self::Ack(message.body, path(reader)?),
             _ => return None,
         })
     }

@@ -70,6 +70,15 @@ impl Paths {
         paths
     }
 
+    /// Every path to `to`'s server whose NICs are expected to reach each other, whatever the verdicts say.
+    pub fn direct(&self, to: Rank) -> Vec<Path> {
+        let (server, path) = (self.server_of(to), |(near, far)| self.between(near, far, to));
+        match self.cross_rail {
+            true => self.pairs(server).map(path).collect(),
+            false => self.rails(server).map(path).collect(),
+        }
+    }
+
     /// The paths to check in one `round` of a search: the rails, a few others that the verdicts favour, and a few that
     /// change with the round, so that every path has its turn whatever the verdicts say.
     pub fn candidates(&self, to: Rank, round: usize, health: &Health) -> Vec<Path> {

@@ -8,6 +8,7 @@
 //! that a copy has arrived, so what a far one has is [kept](relayed) a while longer. A *forwarder* is a rank of a third server, which routes the message onward as if
 //! it were its own, and then sends its origin a receipt. Forwarders and all other last resorts are found by a [`search`].
 
+mod acks;
 mod relayed;
 mod search;
 
@@ -119,6 +120,8 @@ pub(crate) struct Router<C> {
     relayed: Relayed,
     undelivered_bytes: FxHashMap<u64, usize>,
     next_token: u64,
+    /// Counts the acknowledgements that have been sent round, so that every way has its turn.
+    acks_routed: u16,
     transfers: FxHashMap<u64, Transfer>,
     /// Whether the carriers hold packets that are no longer among the transfers.
     has_cancelled: bool,
@@ -148,6 +151,7 @@ impl<C: Carrier> Router<C> {
             relayed: Relayed::default(),
             undelivered_bytes: FxHashMap::default(),
             next_token: 0,
+            acks_routed: 0,
             transfers: FxHashMap::default(),
             has_cancelled: false,
             local: VecDeque::new(),
@@ -216,6 +220,7 @@ impl<C: Carrier> Router<C> {
             RelayOp::Cancel(id, path) => {
                 self.drop_transfers(|it| (it.client, it.id, it.path) == (peer, id, path))
             }
+            RelayOp::Ack(copy, path) => self.pass_ack(now, path, copy),
             RelayOp::Deliver(_) | RelayOp::Signal(..) => {}
         }
     }
@@ -227,6 +232,9 @@ impl<C: Carrier> Router<C> {
                 match event {
                     CarrierEvent::Delivered(token) => {
                         self.handle_delivered(now, index, token, health)
+                    }
+                    CarrierEvent::AckCopy(to, copy) => {
+                        self.route_ack(now, index, (to, copy), health)
                     }
                     CarrierEvent::Received(packet) => {
                         self.handle_packet(now, index, packet, health)

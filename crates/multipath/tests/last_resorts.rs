@@ -89,8 +89,7 @@ fn copies_of_delivered_messages_do_not_pile_up_on_a_dead_path() {
 }
 
 #[test]
-#[should_panic(expected = "no way there and back")]
-fn known_issue_ways_out_and_in_on_different_rails_are_no_path() {
+fn ways_out_and_in_may_be_on_different_rails() {
     let (mut network, mut rng) = (network(2, 2, false), Rng::with_seed(1));
     let message = PeerMessage { peer: 1, header: [0; HEADER_BYTES], body: vec![0; 8].into() };
     network.ranks[0].send(network.now, Class::Bulk(1), message);

@@ -1,6 +1,7 @@
 //! While a path works, a message arrives and its sender knows it, whatever the verdicts say and whichever links are dead.
 //!
 //! A path works if frames pass both ways between two NICs, directly or on each side of one third server.
+//! So do two pairs of NICs that are expected to reach each other, and pass frames one way each.
 
 mod support;
 
@@ -48,6 +49,8 @@ struct Trial {
     rng: Rng,
     version: u32,
     sent: u64,
+    /// Whether paths that work one way count.
+    takes_one_way: bool,
 }
 
 impl Trial {
@@ -61,7 +64,14 @@ impl Trial {
         };
         let mut network = Network::sharing(map, rails == Rails::OneSubnet);
         network.cross_rail = rails != Rails::Separate;
-        Self { shape, network, rng: Rng::with_seed(seed), version: 0, sent: 0 }
+        Self {
+            shape,
+            network,
+            rng: Rng::with_seed(seed),
+            version: 0,
+            sent: 0,
+            takes_one_way: false,
+        }
     }
 
     /// Gives the links these states, and has a rank of each server send to one of each other that it can reach.
@@ -77,6 +87,12 @@ impl Trial {
                 .map(|(near, far)| (nic_of(a, near), nic_of(b, far)))
                 .any(|(a, b)| passes(a, b) && passes(b, a))
         };
+        let leads = |a, b| {
+            let pairs = (0..nics).flat_map(|near| (0..nics).map(move |far| (near, far)));
+            let mut pairs = pairs.filter(|(near, far)| near == far || rails == Rails::OneSubnet);
+            self.takes_one_way && pairs.any(|(near, far)| passes(nic_of(a, near), nic_of(b, far)))
+        };
+        let are_joined = |a, b| are_joined(a, b) || leads(a, b) && leads(b, a);
         let pairs = (0..servers).flat_map(|a| (0..servers).map(move |b| (a, b)));
         let reachable = Vec::from_iter(pairs.filter(|&(a, b)| {
             a != b
@@ -129,6 +145,20 @@ fn two_servers_of_two_nics_in_every_state() {
         let links = [0, 3, 6, 9].map(|shift| Link::from_bits(bits >> shift));
         (!Trial::new(shape, bits.into()).delivers(&links, 500))
             .then(|| format!("{shape:?}: {links:?}"))
+    });
+    assert_none(&Vec::from_iter(failures), cases.len());
+}
+
+#[test]
+fn two_servers_in_random_states_with_paths_that_work_one_way() {
+    let shapes = [2, 3, 4].into_iter().flat_map(|nics| shapes(2, nics));
+    let cases = Vec::from_iter(shapes.flat_map(|it| (0..40).map(move |seed| (it, seed))));
+    let failures = cases.iter().filter_map(|&(shape, seed)| {
+        let mut rng = Rng::with_seed(!seed);
+        let mut draw = |_| Link::from_bits(rng.u32(1..3) | (4 * rng.u32(..2)));
+        let links = Vec::from_iter((0..2 * shape.nics).map(&mut draw));
+        let mut trial = Trial { takes_one_way: true, ..Trial::new(shape, seed) };
+        (!trial.delivers(&links, 2000)).then(|| format!("{shape:?}: {links:?}"))
     });
     assert_none(&Vec::from_iter(failures), cases.len());
 }

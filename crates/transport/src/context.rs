@@ -7,6 +7,7 @@ use std::time::Duration;
 use graywire_wire::{Direction, Rank, Time};
 
 use crate::coupled::CoupledWindow;
+use crate::detour::Detours;
 use crate::mtu::PathMtu;
 use crate::queue_target::QueueTarget;
 use crate::shares::CreditAllocator;
@@ -31,6 +32,7 @@ pub(crate) struct FlowContext {
     pub mtus: BTreeMap<Rank, PathMtu>,
     /// When the kernel received the present frame, if the driver says.
     pub arrived_at: Time,
+    pub detours: Detours,
     pub coupled: CoupledWindow,
     pub queue_target: QueueTarget,
     /// How much longer than their paths' round trips bulk messages have lately taken, smoothed.

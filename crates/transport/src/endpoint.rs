@@ -9,12 +9,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use graywire_wire::frame::{HEADER_BYTES, TRAILER_BYTES};
 use graywire_wire::{Direction, Frame, FrameKind, Rank, Time};
 use rustc_hash::FxHashMap;
 
 use crate::ack::Ack;
 use crate::context::FlowContext;
 use crate::coupled::CoupledWindow;
+use crate::detour::AckCopy;
 use crate::held::DelayedAcks;
 use crate::outbox::{BULK, QueuedMessage, UNCOUPLED};
 use crate::receiver::{AckUrgency, Receiver};
@@ -113,6 +116,7 @@ impl Endpoint {
                 mtus: BTreeMap::new(),
                 arrived_at: Time::NEVER,
                 waiting: Duration::ZERO,
+                detours: Default::default(),
                 coupled: CoupledWindow::new(&config),
                 queue_target: Default::default(),
             },
@@ -202,7 +206,8 @@ impl Endpoint {
         let taken = match frame.kind {
             _ if frame.destination != self.context.config.rank => None,
             FrameKind::Data | FrameKind::PathCheck => self.handle_segment(now, frame),
-            FrameKind::Ack => self.handle_ack(now, frame),
+            FrameKind::Ack if AckCopy::is_marked(frame.body) => self.handle_copy(now, frame.body),
+            FrameKind::Ack => self.handle_ack(now, frame.source, frame.body, true),
             _ => None,
         };
         self.context.counters.frames_rejected += u64::from(taken.is_none());
@@ -244,14 +249,33 @@ impl Endpoint {
         Some(())
     }
 
-    fn handle_ack(&mut self, now: Time, frame: &Frame<'_>) -> Option<()> {
-        let ack = Ack::parse(frame.body)?;
-        let id = FlowId { peer: frame.source, urgent: ack.urgent };
+    fn handle_ack(&mut self, now: Time, peer: Rank, body: &[u8], is_straight: bool) -> Option<()> {
+        let ack = Ack::parse(body)?;
+        let id = FlowId { peer, urgent: ack.urgent };
         let known = self.with_sender(id, |sender, context| {
-            sender.handle_ack(now, context, &ack, frame.body);
+            if sender.handle_ack(now, context, &ack, body) && is_straight {
+                context.detours.note_straight_answer(peer);
+            }
         });
         self.context.counters.frames_discarded += u64::from(known.is_none());
         Some(())
+    }
+
+    fn handle_copy(&mut self, now: Time, body: &[u8]) -> Option<()> {
+        let AckCopy { from, to, ack } = AckCopy::parse(&self.context.signer, body)?;
+        if to == self.context.config.rank {
+            return self.handle_ack(now, from, ack, false);
+        }
+        self.context.events.push_back(TransportEvent::AckCopy(to, Bytes::copy_from_slice(body)));
+        Some(())
+    }
+
+    /// Sends another endpoint's [`TransportEvent::AckCopy`] to NIC `to`, once, or takes it if that is this one.
+    pub fn pass_ack(&mut self, now: Time, to: Rank, copy: Bytes) {
+        match to == self.context.config.rank {
+            true => _ = self.handle_copy(now, &copy),
+            false => self.context.detours.push(to, copy),
+        }
     }
 
     /// Writes the next frame into `out` and returns its destination and length; also runs the timers.
@@ -267,6 +291,9 @@ impl Endpoint {
         if let Some(id) = self.acks_due.take_next() {
             return self.write_ack(id, out);
         }
+        if let Some(frame) = self.context.detours.poll(self.context.config.rank, out) {
+            return Some(frame);
+        }
         let next = if data { self.next_sender(now) } else { None };
         // One that shares a datagram goes in front, since only a datagram's end can be sent by reference.
         if let Some(id) = self.held.due(now, next.map(|id| id.peer)) {
@@ -279,7 +306,14 @@ impl Endpoint {
 
     fn write_ack(&mut self, id: FlowId, out: &mut [u8]) -> Option<Outbound> {
         self.held.release(id);
-        Some(self.receivers.get_mut(&id)?.write_ack(&self.context, out).into())
+        let (receiver, context) = (self.receivers.get_mut(&id)?, &mut self.context);
+        let (to, length) = receiver.write_ack(context, out);
+        if receiver.wants_detour {
+            let (from, ack) = (context.config.rank, &out[HEADER_BYTES..length - TRAILER_BYTES]);
+            let copy = AckCopy { from, to, ack }.encode(&context.signer);
+            context.events.push_back(TransportEvent::AckCopy(to, copy));
+        }
+        Some((to, length).into())
     }
 
     /// Runs the timers, and returns the flow whose turn it is.
@@ -384,7 +418,8 @@ impl Endpoint {
 
     /// When `poll_frame` next has something to do with this `data`; in the past if it has now.
     pub fn next_wake(&self, data: bool) -> Time {
-        if !self.acks_due.is_empty() {
+        let has_copy = matches!(self.context.events.back(), Some(TransportEvent::AckCopy(..)));
+        if !self.acks_due.is_empty() || has_copy || self.context.detours.has_output() {
             return Time::ZERO;
         }
         let deadline = self.next_deadline().map_or(Time::NEVER, |(deadline, _)| deadline);

@@ -26,6 +26,7 @@
 //! | `mtu` | Finds the largest frame that a path carries |
 //! | `tuning` | Sizes, times and first guesses |
 //! | `path` | Leaving a faulty spine |
+//! | `detour` | Acknowledgements that return by other NICs |
 //! | `sender`, `receiver` | The two ends of a flow |
 //! | `endpoint` | Whose turn it is |
 
@@ -33,6 +34,7 @@ mod ack;
 mod base_rtt;
 mod context;
 mod coupled;
+mod detour;
 mod endpoint;
 mod flight;
 mod heap;
@@ -129,6 +131,8 @@ pub enum TransportEvent {
     Delivered(u64),
     /// A whole message arrived from this NIC.
     Received(Rank, TransportMessage),
+    /// A copy of an acknowledgement, which other NICs are to take to this one. See [`Endpoint::pass_ack`].
+    AckCopy(Rank, Bytes),
 }
 
 /// Running totals.

@@ -65,6 +65,8 @@ pub(crate) struct Receiver {
     unanswered_bytes: usize,
     claim: Claim,
     ack_due: bool,
+    /// Whether the latest frame asked for copies of acknowledgements.
+    pub wants_detour: bool,
 }
 
 impl Receiver {
@@ -84,6 +86,7 @@ impl Receiver {
             unanswered_bytes: 0,
             claim: Claim::default(),
             ack_due: false,
+            wants_detour: false,
         }
     }
 
@@ -119,7 +122,7 @@ impl Receiver {
         if skipped > 0 && !marked && self.marked == 0 {
             context.note_loss(self.stream.source, Direction::Down, skipped as u32);
         }
-        (self.echo, self.path) = (segment.serial, frame.path);
+        (self.echo, self.path, self.wants_detour) = (segment.serial, frame.path, segment.detour);
         self.arrived_at = now.min(context.arrived_at);
         self.largest_bytes = self.largest_bytes.max(segment.payload.len());
         self.arrivals = self.arrivals.saturating_add(1);

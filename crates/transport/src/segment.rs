@@ -23,6 +23,7 @@ const FIRST: u8 = 1 << 2;
 const ASK: u8 = 1 << 3;
 const BACKLOGGED: u8 = 1 << 4;
 const BARE: u8 = 1 << 5;
+const DETOUR: u8 = 1 << 6;
 
 /// All of a frame that has none of the optional fields, but for its payload.
 const LEAST_OVERHEAD_BYTES: usize = HEADER_BYTES + 11 + TRAILER_BYTES;
@@ -60,6 +61,8 @@ pub(crate) struct Segment<'a> {
     pub backlogged: bool,
     /// The contents are left out: this only asks whether the segment has arrived.
     pub bare: bool,
+    /// Acknowledgements do not reach the sender, which wants copies by other NICs.
+    pub detour: bool,
     /// The stream's origin plus the segment's place in it.
     pub number: u64,
     /// Counts the stream's transmissions, repeats included.
@@ -115,7 +118,8 @@ impl<'a> Segment<'a> {
                 | flag(self.opening.is_some(), FIRST)
                 | flag(self.ask, ASK)
                 | flag(self.backlogged, BACKLOGGED)
-                | flag(self.bare, BARE),
+                | flag(self.bare, BARE)
+                | flag(self.detour, DETOUR),
         );
         out.put_u64_le(self.number);
         out.put_u16_le(self.serial);
@@ -138,6 +142,7 @@ impl<'a> Segment<'a> {
             ask: flags & ASK != 0,
             backlogged: flags & BACKLOGGED != 0,
             bare: flags & BARE != 0,
+            detour: flags & DETOUR != 0,
             number: rest.try_get_u64_le().ok()?,
             serial: rest.try_get_u16_le().ok()?,
             stream: None,

@@ -191,6 +191,7 @@ impl Sender {
             return;
         }
         context.counters.timeouts += 1;
+        context.detours.note_probe(self.id.peer);
         self.rtt.set_crowd(context.config.kernel_flows(context.flows));
         if self.progress.flight.is_exhausted() {
             self.restart(context);
@@ -245,6 +246,7 @@ impl Sender {
             ask,
             backlogged: flight.flying_bytes() + self.backlog_bytes() > self.window.even_bytes(),
             bare,
+            detour: context.detours.is_wanted(self.id.peer),
             number: origin.wrapping_add(place),
             serial,
             stream: named.then_some(stream.id),
@@ -288,6 +290,7 @@ impl Sender {
             ask: false,
             backlogged: false,
             bare: true,
+            detour: context.detours.is_wanted(self.id.peer),
             number: origin.wrapping_add(flight.places().0),
             serial: flight.latest_serial(),
             stream: Some(stream.id),
@@ -340,8 +343,14 @@ impl Sender {
         ask
     }
 
-    /// Takes `ack`, which was parsed from `body`.
-    pub fn handle_ack(&mut self, now: Time, context: &mut FlowContext, ack: &Ack<'_>, body: &[u8]) {
+    /// Takes `ack`, which was parsed from `body`, and says whether it is of the present stream.
+    pub fn handle_ack(
+        &mut self,
+        now: Time,
+        context: &mut FlowContext,
+        ack: &Ack<'_>,
+        body: &[u8],
+    ) -> bool {
         let progress = &mut self.progress;
         let expected = ack.expected.wrapping_sub(progress.origin);
         let (first, end) = progress.flight.places();
@@ -355,7 +364,9 @@ impl Sender {
             context.counters.frames_discarded += 1;
         } else {
             self.advance(now, context, expected, ack);
+            return true;
         }
+        false
     }
 
     fn advance(&mut self, now: Time, context: &mut FlowContext, expected: u64, ack: &Ack<'_>) {

@@ -51,6 +51,11 @@ impl Signer {
         self.key.tag("segment", &parts).to_le_bytes()
     }
 
+    /// The tag of an acknowledgement's copy.
+    pub fn ack_copy(&self, fields: &[u8]) -> [u8; TAG_BYTES] {
+        self.key.tag("ack copy", &[fields]).to_le_bytes()
+    }
+
     /// The tag of an acknowledgement of `stream`.
     pub fn ack(&self, stream: StreamId, fields: &[u8]) -> [u8; TAG_BYTES] {
         let parts = [&stream.to_bytes()[..], fields];

@@ -1,10 +1,11 @@
 //! A network whose carriers are only queues.
 #![allow(dead_code)]
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use bytes::{Buf, Bytes};
 use fastrand::Rng;
 use graywire_multipath::*;
 use graywire_topology::{EndpointId, NicMap};
@@ -12,11 +13,17 @@ use graywire_wire::{Rank, Time};
 use rustc_hash::FxHashMap;
 
 const TICK: Duration = Duration::from_millis(1);
+/// How long a carrier waits before it asks for acknowledgements by other NICs.
+const DETOUR_AFTER: Duration = Duration::from_millis(180);
 
 #[derive(Default)]
 pub struct QueueCarrier {
     waiting: Vec<(Time, EndpointId, u64, Packet)>,
     events: VecDeque<CarrierEvent>,
+    /// Copies of acknowledgements, each an endpoint and its token, and where they go next.
+    copies: Vec<(EndpointId, Bytes)>,
+    /// The peers that it is asking for copies.
+    unheard: BTreeSet<EndpointId>,
 }
 
 impl QueueCarrier {
@@ -36,6 +43,10 @@ impl HealthSource for QueueCarrier {}
 impl Carrier for QueueCarrier {
     fn send(&mut self, now: Time, to: EndpointId, token: u64, packet: Packet, _: bool) {
         self.waiting.push((now, to, token, packet));
+    }
+
+    fn pass_ack(&mut self, _: Time, to: EndpointId, copy: Bytes) {
+        self.copies.push((to, copy));
     }
 
     fn cancel(&mut self, pick: &mut dyn FnMut(u64) -> bool) {
@@ -160,6 +171,17 @@ impl Network {
             let local = Vec::from_iter(std::iter::from_fn(|| own.poll_local()));
             let mut sent = Vec::new();
             for (carrier, &near) in own.carriers_mut().iter_mut().zip(self.map.endpoints_of(rank)) {
+                for (far, copy) in std::mem::take(&mut carrier.copies) {
+                    let mut fields = &copy[..];
+                    let (to, token) = (fields.get_u32(), fields.get_u64());
+                    let nics = [near, far].map(|it| self.map.nic_of(it));
+                    if to == near {
+                        carrier.waiting.retain(|it| it.2 != token);
+                        carrier.events.push_back(CarrierEvent::Delivered(token));
+                    } else if passes(nics[0], nics[1]) {
+                        sent.push((far, CarrierEvent::AckCopy(to, copy)));
+                    }
+                }
                 carrier.waiting.retain(|(at, far, token, packet)| {
                     let nics = [near, *far].map(|it| self.map.nic_of(it));
                     let [from, to] = nics.map(|nic| self.map.nics().place_of(nic));
@@ -167,7 +189,16 @@ impl Network {
                         .is_some_and(|it| self.now - *at >= it);
                     let works =
                         is_due && passes(nics[0], nics[1]) && (self.cross_rail || from == to);
-                    sent.extend(works.then(|| (*far, packet.clone())));
+                    sent.extend(works.then(|| (*far, CarrierEvent::Received(packet.clone()))));
+                    if works && passes(nics[1], nics[0]) {
+                        carrier.unheard.remove(far);
+                    } else if self.now - *at > DETOUR_AFTER {
+                        carrier.unheard.insert(*far);
+                    }
+                    if works && carrier.unheard.contains(far) {
+                        let copy = [&near.to_be_bytes()[..], &token.to_be_bytes()].concat();
+                        sent.push((*far, CarrierEvent::AckCopy(near, copy.into())));
+                    }
                     let is_acknowledged = works && passes(nics[1], nics[0]) && rng.u8(..4) > 0;
                     carrier
                         .events
@@ -178,11 +209,11 @@ impl Network {
             for (to, packet) in local.into_iter().filter(|it| Some(it.0) != self.unread) {
                 self.ranks[to as usize].handle_local(self.now, rank, packet);
             }
-            for (far, packet) in sent {
+            for (far, event) in sent {
                 let to = self.map.rank_of(far);
                 let index = self.map.endpoints_of(to).iter().position(|&it| it == far).unwrap();
                 let carrier = &mut self.ranks[to as usize].carriers_mut()[index];
-                carrier.events.push_back(CarrierEvent::Received(packet));
+                carrier.events.push_back(event);
             }
         }
     }

@@ -54,6 +54,7 @@ impl Host for Peer {
         while let Some(event) = self.endpoint.poll_event() {
             match event {
                 TransportEvent::Delivered(token) => assert!(self.delivered.insert(token)),
+                TransportEvent::AckCopy(..) => {}
                 TransportEvent::Received(_, got) => {
                     let word =
                         |at: usize| u64::from_le_bytes(got.head[at..][..8].try_into().unwrap());
