@@ -32,6 +32,8 @@ pub(super) enum Message {
     Close(u64),
     /// The session ends.
     Goodbye,
+    /// The body lists where the sender's sockets are, after so many moves.
+    Moved(u32),
 }
 
 /// A listener's number, and its sender's. A handle may be used twice, and only the first sender to be heard gets the

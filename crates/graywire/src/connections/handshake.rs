@@ -122,14 +122,16 @@ impl Terms {
         let queue_bytes = queue_bytes.max(membership::MIN_QUEUE_FRAMES * LEAST_DATAGRAM_BYTES);
         let datagram_bytes = usize::from(sender.datagram_bytes.min(receiver.datagram_bytes))
             .min(queue_bytes / membership::MIN_QUEUE_FRAMES);
-        let is_near = |it: &SocketAddr| same_subnet(it.ip(), addresses[0].ip(), sender.prefix_bits);
+        let mut known = addresses.iter().map(SocketAddr::ip).filter(|it| !it.is_unspecified());
+        let cross_rail = (known.next())
+            .is_some_and(|first| known.all(|it| same_subnet(it, first, sender.prefix_bits)));
         let network = Network {
             fabric: None,
             rate: None,
             link_delay: membership::LINK_DELAY,
             frame_bytes: net::frame_bytes(datagram_bytes),
             queue_bytes,
-            cross_rail: addresses.iter().all(is_near),
+            cross_rail,
             uplinks: Default::default(),
             has_wires: true,
             scale: Default::default(),

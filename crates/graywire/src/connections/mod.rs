@@ -59,7 +59,7 @@ pub struct Node {
 impl Node {
     /// Of the `settings`, it uses the interfaces, MTU, ports, key, deadline and policy.
     pub fn start(settings: &Settings) -> Result<Self, Error> {
-        let (interfaces, _) = interface::choose(settings)?;
+        let (interfaces, _) = interface::choose_with_dead(settings)?;
         let (heap, _) = SharedHeap::create(1).during("reserving memory")?;
         let (queue, inbox) = mpsc::channel();
         let (eventfd, is_asleep, has_stopped) =

@@ -4,6 +4,7 @@
 //! keep-alive, as with TCP's user timeout (RFC 5482).
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, Release};
@@ -47,6 +48,10 @@ pub(super) struct Session {
     leaves_by: Time,
     /// Set by a goodbye, from either side.
     ends_at: Time,
+    /// How often this side's sockets have moved, and how often the peer's are known to have.
+    moves: (u32, u32),
+    /// The peer, and where its sockets now are, if that has changed and the driver has yet to take it.
+    pub peer_addresses: Option<(Rank, Vec<SocketAddr>)>,
 }
 
 impl Session {
@@ -89,6 +94,8 @@ impl Session {
             progress: (0, now),
             leaves_by: Time::NEVER,
             ends_at: Time::NEVER,
+            moves: (0, 0),
+            peer_addresses: None,
         }
     }
 
@@ -115,9 +122,16 @@ impl Session {
             }
             Message::Close(_) => drop(self.connections.remove(&id)),
             Message::Goodbye => self.ends_at = now + LINGER,
-            Message::Open | Message::Read(_) => {}
+            Message::Open | Message::Read(_) | Message::Moved(_) => {}
         }
         self.multipath.send(now, Class::Urgent(CONTROL), packed);
+    }
+
+    /// Tells the peer where this side's sockets now are.
+    pub fn announce_move(&mut self, now: Time, addresses: &[SocketAddr]) {
+        self.moves.0 += 1;
+        let body = postcard::to_allocvec(addresses).unwrap_or_default();
+        self.send(now, (0, 0), Message::Moved(self.moves.0), body.into());
     }
 
     /// Takes this machine's agent's verdict on the interface of this index.
@@ -189,6 +203,11 @@ impl Session {
                 for stream in [PIECES, CONTROL, KEEP_ALIVE] {
                     self.multipath.cancel(stream, |_| true);
                 }
+            }
+            (Message::Moved(count), _) if count > self.moves.1 => {
+                self.moves.1 = count;
+                self.peer_addresses =
+                    postcard::from_bytes(&packed.body).ok().map(|it| (self.peer, it));
             }
             (Message::Open, None) => self.send(now, id, Message::Close(0), Bytes::new()),
             (Message::Piece { number, is_last }, Some(it)) if self.peer == SENDER => {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,6 +39,10 @@ pub enum DriverInput {
     /// A liveness connection closed, and whether after a goodbye.
     Exit(Process, bool),
     Carrier(usize, bool),
+    /// The interface of this index has lost its address, and has this one.
+    Renumbered(usize, IpAddr),
+    /// A process now listens here on its interface of this index.
+    Moved(Process, usize, SocketAddr),
     /// The fault that the agent now reports for the interface of this index, and that verdict's version.
     Agent(usize, Option<LinkFault>, u64),
     /// The engine was given a command, and may have work.

@@ -140,8 +140,6 @@ impl Ports {
     fn open(settings: &Settings) -> Result<(Self, ControlSocket), Error> {
         let (interfaces, preferred) = match settings.fabric {
             Some(_) => (Vec::new(), 0),
-            // A provider needs an address to listen on.
-            None if settings.libfabric.is_some() => interface::choose(settings)?,
             None => interface::choose_with_dead(settings)?,
         };
         let range = settings.ports.as_ref();
@@ -173,10 +171,14 @@ impl Ports {
         let (mut ofi, policy) = (Vec::new(), settings.policy_for(is_exposed));
         if let Some(provider) = settings.libfabric.as_deref().filter(|_| settings.fabric.is_none())
         {
+            // A provider needs an address to listen on, so a dead rail borrows one, and tells nobody.
+            let borrowed = nics[preferred].ip();
             for nic in &mut nics {
+                let is_dead = nic.ip().is_unspecified();
                 let open = |at| graywire_ofi::Endpoint::open(provider, at);
                 let mut endpoint =
-                    ports::bind_one(nic.ip(), range, open).during("opening libfabric")?;
+                    ports::bind_one(if is_dead { borrowed } else { nic.ip() }, range, open)
+                        .during("opening libfabric")?;
                 // Until the job's key is known, nobody may connect.
                 if policy.authenticate_data && !endpoint.require(fresh_key()?.0).during(SIGNING)? {
                     tracing::warn!(
@@ -184,7 +186,8 @@ impl Ports {
                         "anyone who can reach this provider's endpoint is trusted"
                     );
                 }
-                *nic = endpoint.address().during("opening libfabric")?;
+                let address = endpoint.address().during("opening libfabric")?;
+                *nic = if is_dead { (nic.ip(), address.port()).into() } else { address };
                 ofi.push(endpoint);
             }
             // The provider cuts datagrams to the MTU.
@@ -328,7 +331,7 @@ impl Registration {
             ),
             liveness_connections: LivenessConnections::new(key, own, ports.liveness_connections),
             agent: Agent::of(ports.interfaces.iter().map(|own| own.name.as_str())),
-            carrier: CarrierMonitor::of(ports.interfaces.iter().map(|own| own.address)),
+            carrier: CarrierMonitor::of(&ports.interfaces, ports.ofi.is_empty()),
         };
         let watch = Monitor::start(watched, inbox.clone()).during("starting the watch's thread")?;
         // Not before now, so that a process that is refused has ended no epoch.

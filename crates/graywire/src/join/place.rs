@@ -4,11 +4,12 @@
 //! membership names each rank's first process, and the log announces the others, and those are given back.
 //! If all who could do that are away, two processes may yet take the same, which the engine then tells apart.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
 use graywire_store::{Client, Notice};
-use graywire_wire::Rank;
+use graywire_wire::{Rank, Time};
 
 use super::bootstrap::Bootstrap;
 use super::identity::{LAUNCH, check_launch};
@@ -22,6 +23,7 @@ use crate::{Error, Settings};
 
 /// Sets the driver's entries apart from the engine's.
 const ARRIVAL: &[u8] = b"graywire arrival";
+const MOVE: &[u8] = b"graywire move";
 
 /// A process's place in its job.
 pub struct Place {
@@ -120,9 +122,11 @@ fn claim(
 /// Posts the log's entries.
 fn sorter(inbox: Arc<DriverInbox>) -> impl FnMut(Vec<u8>) {
     move |entry| {
-        inbox.post(match arrival(&entry) {
-            Some((process, contact)) => DriverInput::Arrival(process, contact),
-            None => DriverInput::Entry(entry),
+        let moved = entry.strip_prefix(MOVE).and_then(|it| postcard::from_bytes(it).ok());
+        inbox.post(match (arrival(&entry), moved) {
+            (Some((process, contact)), _) => DriverInput::Arrival(process, contact),
+            (_, Some((process, index, address))) => DriverInput::Moved(process, index, address),
+            (None, None) => DriverInput::Entry(entry),
         })
     }
 }
@@ -138,6 +142,16 @@ pub fn announce(store: &Client, process: Process, rank_info: RankInfo) -> Result
     let body = postcard::to_allocvec(&(process, rank_info.contact));
     store.append(name, [ARRIVAL, &body.during("writing to the store")?].concat());
     Ok(())
+}
+
+/// Tells the job where a process has come to listen on its interface of some index. `at` makes the name unique.
+pub fn announce_move(
+    store: &Client,
+    news @ (process, index, _): (Process, usize, SocketAddr),
+    at: Time,
+) {
+    let name = format!("move/{}/{}/{index}/{}", process.rank, process.incarnation, at.0);
+    store.append(name, [MOVE, &postcard::to_allocvec(&news).unwrap_or_default()].concat());
 }
 
 /// What [`announce`] wrote, if that is what this entry of the log is.

@@ -129,6 +129,15 @@ fn route_to_job(settings: &Settings) -> Result<IpAddr, Error> {
 }
 
 impl Interface {
+    /// If its address is none of those `here`, what it has now in its place.
+    pub fn renumbered<'a>(&self, here: &'a [Self]) -> Option<&'a Self> {
+        let is_kept =
+            self.address.is_loopback() || here.iter().any(|it| it.address == self.address);
+        let is_alike =
+            |it: &&Self| it.name == self.name && it.address.is_ipv4() == self.address.is_ipv4();
+        here.iter().find(is_alike).filter(|_| !is_kept)
+    }
+
     /// Whether `other` is on this interface's subnet.
     pub fn is_near(&self, other: IpAddr) -> bool {
         same_subnet(self.address, other, self.prefix_bits)

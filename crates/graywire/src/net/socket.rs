@@ -107,6 +107,15 @@ impl DatagramSocket {
         Self::new(udp.into())
     }
 
+    /// A socket like this one, on another address of its interface.
+    pub fn moved_to(&self, address: SocketAddr) -> io::Result<Self> {
+        let socket = Self::bind_freely(address)?;
+        socket.limit_unsent(getsockopt(&self.udp, sockopt::SndBuf)?)?;
+        socket.date_arrivals();
+        socket.leave_by(self.pin.lock().as_ref().map(|(name, _)| name.as_str()));
+        Ok(socket)
+    }
+
     /// Duplicates a socket that the launcher left open.
     pub fn inherit(number: RawFd) -> io::Result<Self> {
         // SAFETY: a bad number only makes the call fail, and a new descriptor has no other owner.

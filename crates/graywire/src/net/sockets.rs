@@ -3,7 +3,7 @@
 //! The preferred one is read in every turn. The others are often idle, so they wait in an epoll set, and cost one
 //! system call a turn between them.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
@@ -88,17 +88,40 @@ impl SocketSet {
 
     /// Learns where a rank's new process listens.
     pub fn readdress(&mut self, rank: Rank, news: &[SocketAddr]) {
+        for (index, &address) in news.iter().enumerate() {
+            self.readdress_one(rank, index, address);
+        }
+    }
+
+    /// Learns where a rank listens on its interface of this `index`.
+    pub fn readdress_one(&mut self, rank: Rank, index: usize, address: SocketAddr) {
         if let Destination::Direct(addresses) = &mut self.route
             && rank < self.map.ranks().size()
+            && let Some(&endpoint) = self.map.endpoints_of(rank).get(index)
         {
-            for (&endpoint, &address) in self.map.endpoints_of(rank).iter().zip(news) {
-                // A process that began while a NIC had no address takes whatever comes to its port.
-                match address.ip().is_unspecified() {
-                    true => addresses[endpoint as usize].set_port(address.port()),
-                    false => addresses[endpoint as usize] = address,
-                }
+            // A process that began while a NIC had no address takes whatever comes to its port.
+            match address.ip().is_unspecified() {
+                true => addresses[endpoint as usize].set_port(address.port()),
+                false => addresses[endpoint as usize] = address,
             }
         }
+    }
+
+    /// Moves the socket of this `index` to its interface's new address, and returns where it listens. If it is the
+    /// preferred one, it must be in no poller.
+    pub fn rebind(&mut self, index: usize, ip: IpAddr) -> std::io::Result<SocketAddr> {
+        let nic = &mut self.nics[index];
+        let old = nic.socket.address()?;
+        let address = SocketAddr::new(ip, old.port());
+        if !old.ip().is_unspecified() {
+            let socket = nic.socket.moved_to(address)?;
+            if index != self.preferred {
+                self.others.add(&socket, EpollEvent::new(EpollFlags::EPOLLIN, index as u64))?;
+                let _ = self.others.delete(&nic.socket);
+            }
+            (nic.socket, nic.overflows) = (socket, 0);
+        }
+        Ok(address)
     }
 
     /// Gives the engine what the sockets hold, and says whether there was anything. Also returns a time by

@@ -1,6 +1,5 @@
-//! Follows each real interface's carrier signal, which the kernel reports by rtnetlink.
+//! Follows each real interface's carrier signal, which the kernel reports by rtnetlink, and notices a new address.
 
-use std::net::IpAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
 use nix::sys::socket::{
@@ -8,36 +7,43 @@ use nix::sys::socket::{
 };
 
 use crate::driver::{DriverInbox, DriverInput};
-use crate::net::interface;
+use crate::net::interface::{self, Interface};
 
 pub struct CarrierMonitor {
     notices: OwnedFd,
-    /// Each interface's address, and whether it was up when last looked at.
-    links: Vec<(IpAddr, bool)>,
+    /// Each interface as it was when last looked at.
+    links: Vec<Interface>,
+    /// Whether the sockets can move to another address. If not, an interface that has one is down.
+    follows_addresses: bool,
 }
 
 impl CarrierMonitor {
-    /// Watches the interfaces that have `addresses`, if any is real and the kernel allows it.
-    pub fn of(addresses: impl Iterator<Item = IpAddr>) -> Option<Self> {
-        let links: Vec<_> = addresses.map(|address| (address, true)).collect();
-        links.iter().find(|(address, _)| !address.is_loopback())?;
+    /// Watches `interfaces`, if any is real and the kernel allows it.
+    pub fn of(interfaces: &[Interface], follows_addresses: bool) -> Option<Self> {
+        let is_up = |it: &Interface| Interface { has_carrier: true, ..it.clone() };
+        let links: Vec<_> = interfaces.iter().map(is_up).collect();
+        links.iter().find(|it| !it.address.is_loopback())?;
         let flags = SockFlag::SOCK_CLOEXEC | SockFlag::SOCK_NONBLOCK;
         let notices =
             socket(AddressFamily::Netlink, SockType::Raw, flags, SockProtocol::NetlinkRoute)
                 .ok()?;
         let groups = libc::RTMGRP_LINK | libc::RTMGRP_IPV4_IFADDR | libc::RTMGRP_IPV6_IFADDR;
         bind(notices.as_raw_fd(), &NetlinkAddr::new(0, groups as u32)).ok()?;
-        Some(Self { notices, links })
+        Some(Self { notices, links, follows_addresses })
     }
 
     /// A notice is only a prompt to look again, so that none need be parsed and none can be missed.
     pub fn serve(&mut self, inbox: &DriverInbox) {
         while recv(self.notices.as_raw_fd(), &mut [0; 1], MsgFlags::empty()).is_ok() {}
         let interfaces = interface::all();
-        for (index, (address, was_up)) in self.links.iter_mut().enumerate() {
-            let is_up = address.is_loopback()
-                || interfaces.iter().any(|it| it.address == *address && it.has_carrier);
-            if !interfaces.is_empty() && std::mem::replace(was_up, is_up) != is_up {
+        for (index, link) in self.links.iter_mut().enumerate() {
+            if let Some(new) = link.renumbered(&interfaces).filter(|_| self.follows_addresses) {
+                link.address = new.address;
+                inbox.post(DriverInput::Renumbered(index, new.address));
+            }
+            let is_up = link.address.is_loopback()
+                || interfaces.iter().any(|it| it.address == link.address && it.has_carrier);
+            if !interfaces.is_empty() && std::mem::replace(&mut link.has_carrier, is_up) != is_up {
                 inbox.post(DriverInput::Carrier(index, is_up));
             }
         }

@@ -51,6 +51,59 @@ fn a_job_uses_a_nic_that_was_made_again() {
     eventually("it carries payload", || sent().trim().parse::<u64>().unwrap() > 1 << 20);
 }
 
+fn renumber(site: &Site, nic: usize) {
+    let address = format!("10.{}.0.99/24", nic + 1);
+    site.hosts[1]
+        .shell(&format!("ip address flush dev nic{nic}; ip address add {address} dev nic{nic}"));
+}
+
+/// A test of whether the second host's NIC has since received far more than probes amount to.
+fn watch_for_payload(site: &Site, nic: usize) -> impl Fn() -> bool {
+    let counter = format!("awk '/nic{nic}/ {{ print $2 }}' /proc/net/dev");
+    let read = move || site.hosts[1].shell(&counter).trim().parse::<u64>().unwrap();
+    let before = read();
+    move || read() - before > 8 << 20
+}
+
+#[test]
+#[should_panic(expected = "stays dead")]
+fn known_issue_under_libfabric_a_nic_with_another_address_stays_dead() {
+    assert!(can_run(&["fi_info"]), "stays dead, unseen");
+    let site = Site::new(3, 2);
+    let _job = site.step(1, "GRAYWIRE_LIBFABRIC=tcp");
+    renumber(&site, 1);
+    let has_payload = watch_for_payload(&site, 1);
+    std::thread::sleep(Duration::from_secs(4));
+    assert!(has_payload(), "stays dead");
+}
+
+#[test]
+fn a_connection_follows_a_nic_to_another_address() {
+    if !can_run(&["nft"]) {
+        return;
+    }
+    for nic in [0, 1] {
+        let site = Site::new(2, 2);
+        let nodes = nodes(&site, |it| it);
+        let mut old = connect(&nodes);
+        renumber(&site, nic);
+        site.filter(&kill_link(&format!("h1-nic{}", 1 - nic)));
+        pass(&mut old);
+    }
+}
+
+#[test]
+fn a_job_uses_a_nic_that_has_another_address() {
+    if !can_run(&["nft"]) {
+        return;
+    }
+    let site = Site::new(3, 2);
+    let _job = site.step(2, "");
+    renumber(&site, 1);
+    site.filter(&kill_link("h1-nic0"));
+    eventually("it carries payload", watch_for_payload(&site, 1));
+}
+
 #[test]
 fn a_job_starts_beside_nics_that_have_no_address() {
     if !can_run(&[]) {
@@ -63,6 +116,37 @@ fn a_job_starts_beside_nics_that_have_no_address() {
     }
     site.hosts[1].shell("ip address flush dev nic1");
     assert_says(&ends(site.launch(2, [2], "", STEP_FOR_EVER))[0].1, "no interface with an address");
+}
+
+#[test]
+fn a_job_under_libfabric_starts_beside_a_nic_that_has_no_address() {
+    if !can_run(&["fi_info"]) {
+        return;
+    }
+    let site = Site::new(3, 2);
+    site.hosts[1].shell("ip address flush dev nic1");
+    let perf = "perf all-reduce -b 1M -e 1M";
+    for (status, text) in ends(site.launch(1, 0..3, "GRAYWIRE_LIBFABRIC=tcp", perf)) {
+        assert_eq!(status, 0, "{text}");
+    }
+}
+
+#[test]
+fn connections_start_beside_a_nic_that_has_no_address_and_use_it_once_it_has() {
+    if !can_run(&["nft"]) {
+        return;
+    }
+    let site = Site::new(2, 2);
+    site.hosts[1].shell("ip address flush dev nic0");
+    let [first, second] = nodes(&site, |it| it);
+    let before = [second, first];
+    pass(&mut connect(&before));
+    renumber(&site, 0);
+    let [second, _first] = before;
+    let after = [node(&site, 0, "nic0,nic1", |it| it), second];
+    let mut new = connect(&after);
+    site.filter(&kill_link("h1-nic1"));
+    pass(&mut new);
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod greeter;
 mod greetings;
 
 use std::io;
+use std::net::IpAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -28,7 +29,7 @@ use crate::net::SocketSet;
 use crate::net::interface::Interface;
 use crate::shm::heap::SharedHeap;
 use crate::tuning::{SEND_RETRY, SWEEP_INTERVAL};
-use crate::watch::Agent;
+use crate::watch::{Agent, CarrierMonitor};
 use crate::{Error, Settings, fresh_key, now, ports};
 use greeter::Greeter;
 use greetings::{GREETING_INTERVAL, Proposal};
@@ -38,6 +39,7 @@ const SPIN: Duration = Duration::from_micros(200);
 /// What the poller calls the descriptors that are no session's. A session's token is random.
 const GREETINGS: u64 = 0;
 const COMMANDS: u64 = 1;
+const ADDRESSES: u64 = 2;
 
 struct Peer {
     session: Session,
@@ -64,7 +66,8 @@ struct Driver {
     proposals: FxHashMap<u64, Proposal>,
     peers: FxHashMap<u64, Peer>,
     agent: Option<Agent>,
-    /// Where it leaves its verdicts.
+    carrier: Option<CarrierMonitor>,
+    /// Where those two leave their news.
     news: DriverInbox,
     /// The agent's latest verdict on each interface, for sessions that start later.
     verdicts: FxHashMap<usize, (Option<LinkFault>, u64)>,
@@ -79,7 +82,8 @@ pub(super) fn start(
     commands: &Commands,
     inbox: mpsc::Receiver<Command>,
 ) -> Result<Handle, Error> {
-    let addresses = Vec::from_iter(interfaces.iter().map(|it| it.address));
+    let addresses = interfaces.iter().map(|it| it.address);
+    let addresses = Vec::from_iter(addresses.filter(|it| !it.is_unspecified()));
     let bind = |address| Greeter::bind(address, &interfaces);
     let (greeters, port) =
         ports::bind_all(&addresses, settings.ports.as_ref(), bind).during("listening for peers")?;
@@ -96,13 +100,15 @@ pub(super) fn start(
         proposals: FxHashMap::default(),
         peers: FxHashMap::default(),
         agent: Agent::of(interfaces.iter().map(|it| it.name.as_str())),
+        carrier: CarrierMonitor::of(&interfaces, true),
         news: DriverInbox::new().during("making an eventfd")?,
         verdicts: FxHashMap::default(),
         flushes: Vec::new(),
         interfaces,
     };
     let sources = (driver.greeters.iter().map(|it| (it.socket.as_fd(), GREETINGS)))
-        .chain([(driver.state.eventfd.as_fd(), COMMANDS)]);
+        .chain([(driver.state.eventfd.as_fd(), COMMANDS)])
+        .chain(driver.carrier.iter().map(|it| (it.as_fd(), ADDRESSES)));
     for (source, token) in sources {
         driver.watch(source, token).during("setting up epoll")?;
     }
@@ -128,6 +134,10 @@ impl Driver {
                 match event.data() {
                     GREETINGS => self.read_greetings(),
                     COMMANDS => drop(io::Read::read(&mut &self.state.eventfd, &mut [0; 8])),
+                    ADDRESSES => {
+                        self.carrier.iter_mut().for_each(|it| it.serve(&self.news));
+                        self.read_news();
+                    }
                     token => self.peers.get_mut(&token).into_iter().for_each(Peer::hasten),
                 }
             }
@@ -183,6 +193,9 @@ impl Driver {
             if peer.wake <= start {
                 let (at, _) = sockets.receive(session, Time::NEVER);
                 session.advance(at, &self.state.listeners);
+                if let Some((rank, addresses)) = session.peer_addresses.take() {
+                    sockets.readdress(rank, &addresses);
+                }
                 peer.wake = match sockets.transmit(session, at, Time::NEVER) {
                     true => at,
                     false if sockets.is_blocked() => at + SEND_RETRY,
@@ -223,12 +236,32 @@ impl Driver {
     }
 
     fn read_news(&mut self) {
-        while let Some(DriverInput::Agent(index, fault, version)) = self.news.pop() {
-            self.verdicts.insert(index, (fault, version));
-            for peer in self.peers.values_mut() {
-                peer.session.handle_agent(now(), index, fault, version);
-                peer.hasten();
+        while let Some(news) = self.news.pop() {
+            match news {
+                DriverInput::Agent(index, fault, version) => {
+                    self.verdicts.insert(index, (fault, version));
+                    for peer in self.peers.values_mut() {
+                        peer.session.handle_agent(now(), index, fault, version);
+                        peer.hasten();
+                    }
+                }
+                DriverInput::Renumbered(index, ip) => self.renumber(index, ip),
+                _ => {}
             }
+        }
+    }
+
+    /// Moves every session's socket on the interface of this `index` to its new address.
+    fn renumber(&mut self, index: usize, ip: IpAddr) {
+        self.interfaces[index].address = ip;
+        for (&token, peer) in &mut self.peers {
+            let _ = self.poller.delete(&peer.sockets);
+            if let Ok(address) = peer.sockets.rebind(index, ip) {
+                peer.greeting.nics[index] = address;
+                peer.session.announce_move(now(), &peer.greeting.nics);
+            }
+            let _ = self.poller.add(&peer.sockets, EpollEvent::new(EpollFlags::EPOLLIN, token));
+            peer.hasten();
         }
     }
 
