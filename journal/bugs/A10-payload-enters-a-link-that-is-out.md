@@ -1,6 +1,6 @@
 # A10: Payload enters a gray link seconds after all have left it
 
-**State:** partly mended. It still does if every rail in service takes over 200 ms to answer.
+**State:** mended, but for one case that is impossible: every rail in service gives no sign at all for over 200 ms, and then answers.
 
 **How it showed.** With eight NICs of 40 Mbit/s, bursts of 40 to 90 packets entered a link that every rank had excluded.
 
@@ -10,7 +10,9 @@ that link was the only one left to try, though their answers showed that they wo
 **Fix.** A link that is out gets no payload while a clean path to the peer has an answer that is under 400 ms old. Preferring only the clean paths that the message is not yet on was tried first, and changed nothing. Counting
 answers through a third server made `reach.rs` fail, so those do not count.
 
-**What is left.** If all clean rails are silent for 200 ms while the other answers, they may as well be dead for this pair, and the step comes first.
+**What is left.** Take two networks. In one, every rail in service holds all frames of a pair for 300 ms. In the other those rails are dead for that pair, and the link that is out is its only path. For 300 ms the sender sees the same in both,
+so it does the same. P3 wants payload off the dead rails by 200 ms, which is before it can tell, and then that payload enters the link in the first network too. A longer wait only moves the case: for any wait, a longer queue exists.
+A path whose acknowledgements keep coming is not silent, however long its queue, so this takes a sudden and total silence.
 
 **Test.** `crates/multipath/tests/last_resorts.rs`: `a_link_that_is_out_gets_no_payload_while_the_others_are_only_queued` and `known_issue_queues_of_over_200_ms_on_every_rail_pass_for_dead`.
 

@@ -1,6 +1,6 @@
 # R7, R20: A re-plan gives a whole cell to one NIC, and cuts too coarsely for scattered faults
 
-**State:** partly mended. R7 is; scattered faults still cost up to 1.16 with buckets of 1 MiB. Where a call has only one piece for each owner, [R9](R9-short-calls.md) remains.
+**State:** partly mended. R7 is; scattered faults still cost 1.26 with four NICs and buckets of 512 KiB. Where a call has only one piece for each owner, [R9](R9-short-calls.md) remains.
 
 **How it showed.** One gray link cost 1.46 on 24 servers of 8 NICs with buckets of 512 KiB (R7). Six of 384 cost 1.18 with buckets of 1 MiB (R20). The bytes allow 1.02.
 
@@ -11,7 +11,8 @@
 
 **What is left.** Other shapes with six scattered faults cost 1.12 to 1.16, where they cost 1.16 to 1.20. A few NICs still carry 12% more than the mean, which was not traced.
 
-**Test.** `lab/sim/tests/gray_links.rs`: `no_one_nic_gets_the_whole_cell_of_a_lost_channel`, and `a_few_scattered_gray_links_are_cheap`. That one has little margin: with its faults a step sooner, it measures 1.157.
+**Test.** `lab/sim/tests/gray_links.rs`: `no_one_nic_gets_the_whole_cell_of_a_lost_channel`, and `a_few_scattered_gray_links_are_cheap`. With its faults a step sooner it once measured 1.157. That shape is now `they_are_cheap_too_if_they_go_gray_a_step_sooner`,
+and measures 1.137; which later change did that was not traced.
 `known_issue_scattered_gray_links_are_dear_with_four_nics` shows the rest.
 
 **Cost.** Some more, smaller messages in short calls while a link is out; their processor time was not measured. Plans differ from earlier builds', and a fixed order is the same.

@@ -16,8 +16,8 @@ const FORGIVE_AFTER: Duration = Duration::from_secs(60);
 const ALL_PPM: u32 = 1_000_000;
 /// A link that was dead has revived once it has worked for this long.
 const REVIVED_AFTER: Duration = Duration::from_millis(50);
-/// What it then counts as losing: more than most gray links, and far from all.
-const REVIVED_PPM: u32 = 60_000;
+/// What it then counts as losing: so much less than any gray link that it is preferred to one, and that going gray is news.
+const REVIVED_PPM: u32 = 100;
 
 /// Something found wrong in one tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,7 +7,7 @@
 //! A link is left at once on hearing a *fresh* verdict, which cannot have been withdrawn yet since its
 //! hold-down is still running. Any other may have been, with the withdrawal on its way: one that waited in a
 //! backlog while this rank was out of touch, or an old one that matters again because a better link is back. So
-//! that is *debounced* for a moment first, and the link is left only if it still stands.
+//! that is *debounced* for a moment first, and the link is left only if it still stands. If it is said to lose frames, messages avoid it meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -91,10 +91,12 @@ impl Health {
             && self.map.homes_of(rank).iter().any(|&nic| self.is_in_service(nic))
     }
 
-    /// Whether both of a path's links are in service, and both of its ranks are running.
+    /// Whether both of a path's links are in service and not about to be left for their loss, and both of its ranks are running.
     pub(crate) fn is_usable(&self, path: Path) -> bool {
+        let is_doubted = |nic| self.debounced.contains_key(&nic) && self.loss_ppm(nic) > Some(0);
+        let stays = |nic| self.is_in_service(nic) && !is_doubted(nic);
         self.is_attended(path)
-            && [path.near, path.far].iter().all(|&end| self.is_in_service(self.map.nic_of(end)))
+            && [path.near, path.far].iter().all(|&end| stays(self.map.nic_of(end)))
     }
 
     pub(crate) fn is_attended(&self, path: Path) -> bool {

@@ -9,6 +9,7 @@ use graywire_wire::{Direction, Rank, Time};
 use crate::coupled::CoupledWindow;
 use crate::detour::Detours;
 use crate::mtu::PathMtu;
+use crate::outage::Outage;
 use crate::queue_target::QueueTarget;
 use crate::shares::CreditAllocator;
 use crate::signer::{Signer, StreamId};
@@ -33,6 +34,7 @@ pub(crate) struct FlowContext {
     /// When the kernel received the present frame, if the driver says.
     pub arrived_at: Time,
     pub detours: Detours,
+    pub outage: Outage,
     pub coupled: CoupledWindow,
     pub queue_target: QueueTarget,
     /// How much longer than their paths' round trips bulk messages have lately taken, smoothed.

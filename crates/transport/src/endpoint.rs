@@ -117,6 +117,7 @@ impl Endpoint {
                 arrived_at: Time::NEVER,
                 waiting: Duration::ZERO,
                 detours: Default::default(),
+                outage: Default::default(),
                 coupled: CoupledWindow::new(&config),
                 queue_target: Default::default(),
             },
@@ -294,7 +295,11 @@ impl Endpoint {
         if let Some(frame) = self.context.detours.poll(self.context.config.rank, out) {
             return Some(frame);
         }
-        let next = if data { self.next_sender(now) } else { None };
+        let next = if data && now >= self.context.outage.resumes_at {
+            self.next_sender(now)
+        } else {
+            None
+        };
         // One that shares a datagram goes in front, since only a datagram's end can be sent by reference.
         if let Some(id) = self.held.due(now, next.map(|id| id.peer)) {
             return self.write_ack(id, out);
@@ -321,7 +326,7 @@ impl Endpoint {
         while let Some((deadline, id)) = self.next_deadline()
             && deadline <= now
         {
-            self.with_sender(id, Sender::expire)?;
+            self.with_sender(id, |sender, context| sender.expire(now, context))?;
         }
         let open = self.next_turns().into_iter().flatten().filter(|&(at, _)| at <= now);
         open.map(|(_, (order, id))| (order & !UNCOUPLED, id)).min().map(|(_, id)| id)
@@ -374,6 +379,12 @@ impl Endpoint {
         };
     }
 
+    /// Learns that the NIC has heard from the network, in a frame of any kind. One that is told so takes a long silence
+    /// for an outage of its own.
+    pub fn handle_heard(&mut self, now: Time) {
+        self.context.outage.handle_heard(now);
+    }
+
     /// Learns when the frames written so far will have left, in a NIC that runs ahead of its wire.
     pub fn set_link_free_at(&mut self, time: Time) {
         self.context.link_free_at = time;
@@ -409,6 +420,11 @@ impl Endpoint {
         self.context.events.take_next()
     }
 
+    /// Whether sending has left an event, which nothing that arrives will prompt anyone to take.
+    pub fn has_ack_copy(&self) -> bool {
+        matches!(self.context.events.back(), Some(TransportEvent::AckCopy(..)))
+    }
+
     /// The next peer with which frames were lost with no sign of congestion, which way they were crossing
     /// this NIC's link, and how many since it was last returned. That is grounds for a closer look at the
     /// path, never proof.
@@ -418,14 +434,13 @@ impl Endpoint {
 
     /// When `poll_frame` next has something to do with this `data`; in the past if it has now.
     pub fn next_wake(&self, data: bool) -> Time {
-        let has_copy = matches!(self.context.events.back(), Some(TransportEvent::AckCopy(..)));
-        if !self.acks_due.is_empty() || has_copy || self.context.detours.has_output() {
+        if !self.acks_due.is_empty() || self.context.detours.has_output() {
             return Time::ZERO;
         }
         let deadline = self.next_deadline().map_or(Time::NEVER, |(deadline, _)| deadline);
         let turns = self.next_turns().into_iter().flatten().map(|(at, _)| at);
         let sends_at = if data { turns.fold(deadline, Time::min) } else { Time::NEVER };
-        sends_at.min(self.held.next_wake())
+        sends_at.max(self.context.outage.resumes_at).min(self.held.next_wake())
     }
 
     /// Bytes queued and not yet sent once.

@@ -27,6 +27,7 @@
 //! | `tuning` | Sizes, times and first guesses |
 //! | `path` | Leaving a faulty spine |
 //! | `detour` | Acknowledgements that return by other NICs |
+//! | `outage` | No payload from a NIC that may have missed a verdict |
 //! | `sender`, `receiver` | The two ends of a flow |
 //! | `endpoint` | Whose turn it is |
 
@@ -41,6 +42,7 @@ mod heap;
 mod heavy_loss;
 mod held;
 mod mtu;
+mod outage;
 mod outbound;
 mod outbox;
 mod pace;

@@ -186,11 +186,12 @@ impl Sender {
     }
 
     /// Acts on the deadline.
-    pub fn expire(&mut self, context: &mut FlowContext) {
+    pub fn expire(&mut self, now: Time, context: &mut FlowContext) {
         if self.window.pace.resume() {
             return;
         }
         context.counters.timeouts += 1;
+        context.outage.handle_timeout(now);
         context.detours.note_probe(self.id.peer);
         self.rtt.set_crowd(context.config.kernel_flows(context.flows));
         if self.progress.flight.is_exhausted() {
@@ -235,9 +236,10 @@ impl Sender {
         let ask = self.should_ask(config, window_bytes, cut, reason);
         let StreamState { stream, origin, flight, receiver, unanswered_probes, .. } =
             &self.progress;
-        let bare = reason == Reason::Probe
-            && (cut.bytes as usize > config.max_probe_bytes()
-                || cut.bytes > 0 && *unanswered_probes > 2);
+        let bare = context.outage.is_on(now)
+            || reason == Reason::Probe
+                && (cut.bytes as usize > config.max_probe_bytes()
+                    || cut.bytes > 0 && *unanswered_probes > 2);
         let (opening, payload) = if bare { (None, &[][..]) } else { self.outbox.read(cut) };
         // A receiver that may not know the stream, being new or restarted, must be told its name.
         let named = opening.is_some() || receiver.is_none() || reason == Reason::Probe;
@@ -267,7 +269,7 @@ impl Sender {
                 config,
                 &context.signer,
                 *stream,
-                (self.outbox.kind(cut), path),
+                (if bare { FrameKind::PathCheck } else { self.outbox.kind(cut) }, path),
                 out,
             ),
             payload: segment.leaves_hole().then(|| self.outbox.share(cut)),

@@ -81,9 +81,16 @@ impl CongestionWindow {
     /// Starts a burst after a pause. All senders may do so in the same instant, so each begins with an even share.
     /// The throttle outlasts the pause, as in RFC 7661.
     pub fn reopen(&mut self, config: &TransportConfig) {
-        self.throttle.part = self.throttle.part.max(config.assured_part());
+        self.throttle.part = self.throttle.part.max(self.assured_part(config));
         let even_bytes = self.capacity_bytes / usize::from(self.senders.max(1));
         self.resize(config, even_bytes, even_bytes);
+    }
+
+    /// The part of its grant that it may take back without finding room. There is none while frames wait far longer than
+    /// the declared rate allows, if an overflow costs the whole window: such a link would carry little but repeats.
+    fn assured_part(&self, config: &TransportConfig) -> f32 {
+        let is_slow = self.throttle.queueing > 2 * config.queue_time();
+        if is_slow && config.recovery == Recovery::GoBackN { 0.0 } else { config.assured_part() }
     }
 
     fn resize(&mut self, config: &TransportConfig, granted_bytes: usize, even_bytes: usize) {
@@ -135,7 +142,7 @@ impl CongestionWindow {
         if self.throttle.update(now, &feedback, limit, frame) {
             let Marks { acks, marked, .. } = std::mem::take(&mut self.marks);
             self.throttle.scale(1.0 - MARK_PENALTY * marked as f32 / (255.0 * acks as f32));
-            self.throttle.part += config.assured_part() / 16.0;
+            self.throttle.part += self.assured_part(config) / 16.0;
         }
         if news.lost > 0 && self.is_congested(now, rtt) && !self.marks.is_paid {
             // A full queue drops runs of frames. Only selective repeat can see that a loss was alone.

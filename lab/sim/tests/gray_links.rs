@@ -37,6 +37,16 @@ fn a_few_scattered_gray_links_are_cheap() {
 }
 
 #[test]
+fn they_are_cheap_too_if_they_go_gray_a_step_sooner() {
+    let fabric = r#"servers = 40, nics = 8, servers_per_leaf = 20, spines = 4, frame_bytes = 4096, link_delay = "10us""#;
+    let job = r#"buckets = ["2 x i32[262144]"], steps = 5, compute = "105ms""#;
+    let links = "s8.n7,s36.n7,s4.n6,s16.n3,s7.n1,s31.n7";
+    let event = format!(r#"at = "gap 1", target = "{links}", kind = "loss", rate = 0.005"#);
+    let report = report(fabric, job, &[&event]);
+    assert!(report.faults[0].settled_comm_ratio.unwrap() <= 1.15, "over 15%: {report}");
+}
+
+#[test]
 #[should_panic(expected = "over 15%")]
 fn known_issue_scattered_gray_links_are_dear_with_four_nics() {
     let fabric = "servers = 32, nics = 4, servers_per_leaf = 16, spines = 4, frame_bytes = 4096";
@@ -107,18 +117,53 @@ fn known_issue_a_gray_link_is_kept_beside_a_slow_one() {
 }
 
 #[test]
-#[should_panic(expected = "leaked")]
-fn known_issue_a_rank_that_was_cut_off_sends_into_a_link_that_is_out() {
+fn a_rank_that_was_cut_off_sends_nothing_into_a_link_that_is_out() {
     let away = r#"at = "step 2", for = "400ms", target = "s0", kind = "partition""#;
     let loss = r#"at = "step 2 + 50ms", target = "s1.n1", kind = "loss", rate = 0.05"#;
     let report = report(SMALL, r#"steps = 5, buckets = ["f32[65536]"]"#, &[away, loss]);
     assert!(report.faults[1].leaked_ms.is_none(), "leaked: {report}");
 }
 
+#[test]
+fn nor_does_one_that_was_deaf_or_away_for_longer_or_shorter() {
+    for (direction, for_ms, detection) in [
+        ("down", 400, "switch"),
+        ("both", 150, "switch"),
+        ("both", 1200, "switch"),
+        ("both", 700, "host"),
+    ] {
+        let away = format!(
+            r#"at = "step 2 + 1ms", for = "{for_ms}ms", target = "s0", kind = "partition", direction = "{direction}""#
+        );
+        let loss = r#"at = "step 2 + 60ms", target = "s1.n1", kind = "loss", rate = 0.2"#;
+        let job = format!(r#"steps = 4, buckets = ["f32[131072]"], detection = "{detection}""#);
+        let report = report(SMALL, &job, &[&away, loss]);
+        assert!(report.faults[1].leaked_ms.is_none(), "leaked: {report}");
+    }
+}
+
+/// No pair of NICs works both ways. In the last case no rail works either way.
+#[test]
+fn no_step_fails_while_each_direction_has_some_path() {
+    for (fabric, mute, deaf) in [
+        ("servers = 2, nics = 2", "s0.n0", "s0.n1"),
+        ("servers = 3, nics = 4", "s1.n0,s1.n1,s1.n3", "s1.n2"),
+        (r#"servers = 3, nics = 2, switches = "plain", subnets = "rail""#, "s2.n1", "s2.n0"),
+        (r#"servers = 2, nics = 2, switches = "plain""#, "s0.n0,s1.n0", "s0.n1,s1.n1"),
+    ] {
+        let [mute, deaf] = [(mute, "up"), (deaf, "down")].map(|(links, way)| {
+            format!(r#"at = "step 2 + 1ms", target = "{links}", kind = "loss", rate = 1.0, direction = "{way}""#)
+        });
+        let fabric = format!(r#"{fabric}, spines = 1, link_delay = "100us""#);
+        let job = r#"steps = 5, compute = "50ms", deadline = "2s", buckets = ["i32[131072]"]"#;
+        let report = report(&fabric, job, &[&mute, &deaf]);
+        assert!(report.steps.iter().all(|it| it.failed + it.fenced == 0), "{report}");
+    }
+}
+
 /// Selective repeat takes 0.9 s for the same step.
 #[test]
-#[should_panic(expected = "could not go on")]
-fn known_issue_go_back_n_collapses_when_every_link_is_far_slower_than_declared() {
+fn go_back_n_goes_on_when_every_link_is_far_slower_than_declared() {
     let fabric = r#"servers = 6, nics = 4, servers_per_leaf = 6, spines = 4, nic_rate = "200Mbit", link_delay = "200us", queue_frames = 32"#;
     let job = r#"steps = 3, compute = "50ms", deadline = "1500ms", buckets = ["i32[349520]"], transport = "go-back-n""#;
     let slow = r#"at = "gap 2 + 1107us", target = "access", kind = "slow", fraction = 0.0515"#;
@@ -135,4 +180,16 @@ fn a_link_that_dies_in_its_hold_down_is_left_for_one_that_works() {
     let death = r#"at = "1000ms", target = "s2.n0", kind = "loss", rate = 1.0"#;
     let report = report(fabric, job, &[away, death]);
     assert!(report.faults[1].rerouted_ms.is_some_and(|ms| ms <= 200.0), "late: {report}");
+}
+
+#[test]
+fn so_is_one_that_goes_gray_in_it() {
+    let fabric = r#"servers = 4, nics = 2, servers_per_leaf = 2, spines = 2, nic_rate = "100Mbit", link_delay = "200us""#;
+    let job = r#"steps = 40, compute = "30ms", buckets = ["f32[20003]"]"#;
+    let away = r#"at = "200ms", for = "500ms", target = "s2", kind = "partition""#;
+    for rate in [0.02, 0.3] {
+        let loss = format!(r#"at = "1000ms", target = "s2.n0", kind = "loss", rate = {rate}"#);
+        let report = report(fabric, job, &[away, &loss]);
+        assert!(report.faults[1].rerouted_ms.is_some_and(|ms| ms <= 200.0), "late: {report}");
+    }
 }
