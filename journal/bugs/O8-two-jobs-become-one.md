@@ -8,8 +8,7 @@
 
 **Fix.** `Settings::launch` holds Slurm's step, Open MPI's namespace and torchrun's attempt. It is part of a keyless job's name, and a job
 with a key refuses a process of another launch. A job with no key, launcher or name refuses a rank that a live process holds, and one that
-another program started. What is left cannot be told from one job and its replacements: processes that are given the same key or name and
-have no launcher, or that one program starts with the same variables.
+another program started. Jobs that are given the same key or name and have no launcher are X2.
 
 **Test.** `python/tests/test_keys.py`: `test_two_launches_on_one_machine_are_two_jobs`, and the two after it.
 

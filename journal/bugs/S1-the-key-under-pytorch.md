@@ -16,7 +16,7 @@ the job is all here refuses any word to the contrary. Across machines rank 0 sea
 a writer is trusted. A server's sockets are named by the run's key.
 
 **Afterwards.** A stranger who copied records between the stores of two jobs that shared a key made one job of their ranks. The HMAC now covers
-the store's port too. Jobs that share a key, a port and a group's name are still alike to it, which is why a key must be fresh. And a step of
+the store's port too. Jobs that share a key, a port and a group's name are X2. And a step of
 Slurm's on one node did not know that it was all here, so it trusted the store's writers; now it does know.
 
 **Test.** `python/tests/test_keys.py`, from `test_no_key_crosses_the_store` to

@@ -1,13 +1,31 @@
 # X2: Two jobs that share a key and a port, with no launcher, become one
 
-**State:** open. It is what is left of O8 and T6.
+**State:** mended wherever anything tells the two apart; the rest is impossible.
 
-**How it showed.** It was reported while those fixes were made and attacked. Such jobs can sum each other's inputs. Two PyTorch jobs that share a key, a port and a group's name can also be joined by relaying their records.
+**How it showed.** A second job's ranks took the places of a running job's, or filled the gaps in one that was starting, and sums of both jobs' inputs returned OK. So did jobs
+with different names in `GRAYWIRE_JOB`. Two PyTorch jobs with one key, port and group's name could be joined by relaying their records.
 
-**Cause.** Nothing else tells the two apart, so the second job's ranks pass for replacements.
+**Cause.** A key was taken to identify a job, so any second claim of a rank was a replacement.
 
-**Fix.** None has been tried. A fresh `GRAYWIRE_KEY` for each job, which the documents ask for, avoids it.
+**Fix.** `GRAYWIRE_JOB` is part of the launch, with a key too. Where no launcher names the launch, each claim says who started its process, when, and with what command (`join/rivals.rs`).
+A process is refused if its launcher and the machine's first both run a process for some rank, even one that has yet to call `init`; or if its rank's holder runs and answers, and it is not that
+launcher's later repeat of that command in that directory. If any process has come to the job since it was started, that may be its fellow, so it ends the job as well, unless one launcher started all of that.
+Under PyTorch the records say at which machine each rank found the store (`_site.py`), and cover the name and the launch.
 
-**Test.** None yet.
+Three simpler rules were rejected. To ask for one launcher, as a job with no key does, refuses ranks that are started by `ssh`. To ask for one command or directory refuses `--rank 3`.
+And to refuse every running holder breaks a supervisor whose paused rank wakes while the spare is loading.
 
-**Cost.** None yet.
+**What is impossible.** A rank acts only on what it can see, so if a mixture shows it just what some ordinary launch does, to refuse the one is to refuse the other.
+
+1. Rank 0 of A and rank 1 of B run, and no other process of either exists yet. These are exactly the processes of one job that is started by hand, which must sum. Once a twin comes the job is ended, but
+   the sums until then are wrong. The same holds if the first twin has not yet called `init`, and is on another machine or of the same launcher, where it may be a spare.
+2. A's rank is dead, paused or cut off, and B's comes alone. That is exactly a replacement.
+3. The launcher of A's rank runs the same command again in the same directory. That is exactly a supervisor's spare.
+
+In each the difference is only in the user's intent, which a fresh key or name expresses. Stores at one address in two networks are likewise one site to PyTorch's ranks.
+
+**Test.** `python/tests/test_rivals.py`, where `test_the_halves_of_two_jobs_are_not_taken_for_one` shows the first case. `test_keys.py`:
+`test_records_that_are_relayed_from_another_machine_join_no_jobs_that_share_a_key_and_a_port`, and the one after it.
+
+**Cost.** New fields in claims, the roster and PyTorch's records, and a few more questions to the store for each rank that has no launcher. A replacement on another machine waits 0.4 s for the dead holder's answer.
+A running rank is replaced from elsewhere only once it has ended or been stopped. PyTorch's ranks with a key must reach its store at one address, unless one of the two is on that machine. `GRAYWIRE_LAUNCH` lifts all three.

@@ -18,7 +18,7 @@ from conftest import PATIENCE_S
 from test_rendezvous import free_port
 
 import graywire
-from graywire.torch import _rendezvous
+from graywire.torch import _rendezvous, _site
 from graywire.torch._records import FORMS, Records
 from graywire.torch._rendezvous import Rendezvous, Scope
 
@@ -105,6 +105,64 @@ def test_records_that_are_relayed_from_another_store_join_no_jobs_that_share_a_k
                 if source.check([name]):
                     target.set(name, source.get(name))
     assert all(isinstance(it.exception(), graywire.TimedOut) for it in ranks)
+
+
+class Remote:
+    """A store as a rank sees it that has reached it at ``host``, on the usual port."""
+
+    port = 29500
+
+    def __init__(self, store, host):
+        self._store, self.host = store, host
+
+    def __getattr__(self, name):
+        return getattr(self._store, name)
+
+
+@pytest.mark.parametrize(
+    ("hosts", "own", "is_one"),
+    [
+        (["192.0.2.1", "192.0.2.2"], [], False),
+        (["127.0.0.1", "192.0.2.2"], [], False),
+        (["127.0.0.1", "127.0.0.1"], [], False),
+        (["192.0.2.1", "192.0.2.1"], [], True),
+        (["127.0.0.1", "192.0.2.2"], ["192.0.2.2"], True),
+        (["192.0.2.1", "127.0.0.1"], ["192.0.2.1"], True),
+    ],
+)
+def test_records_that_are_relayed_from_another_machine_join_no_jobs_that_share_a_key_and_a_port(
+    monkeypatch, on_many_machines, hosts, own, is_one
+):
+    """One store stands for two and a relay. A machine that uses its loopback has the addresses ``own``."""
+    monkeypatch.setenv("GRAYWIRE_KEY", secrets.token_hex(16))
+    monkeypatch.setattr(_rendezvous, "_server_of", lambda store: store)
+    store, here = dist.HashStore(), threading.local()
+    monkeypatch.setattr(
+        _site, "_is_own", lambda it: it == "127.0.0.1" or (here.is_master and it in own)
+    )
+
+    def join(rank):
+        here.is_master = hosts[rank] == "127.0.0.1"
+        patience = PATIENCE if is_one else BRIEFLY / 2
+        return Rendezvous(Remote(store, hosts[rank]), rank, 2, patience, SCOPE)
+
+    with ThreadPoolExecutor() as pool:
+        errors = [it.exception() for it in [pool.submit(join, rank) for rank in range(2)]]
+    assert all(it is None if is_one else isinstance(it, graywire.TimedOut) for it in errors)
+
+
+def test_a_knock_that_is_relayed_from_another_machine_is_not_welcomed(
+    monkeypatch, on_many_machines
+):
+    monkeypatch.setenv("GRAYWIRE_KEY", secrets.token_hex(16))
+    monkeypatch.setattr(_rendezvous, "_server_of", lambda store: store)
+    ours, theirs = (
+        Remote(store, it) for store in [dist.HashStore()] for it in ("192.0.2.1", "192.0.2.2")
+    )
+    with meet(ours)[0].waiting():
+        Rendezvous(ours, 1, 2, PATIENCE, SCOPE)
+        with pytest.raises(graywire.TimedOut):
+            Rendezvous(theirs, 1, 2, BRIEFLY, SCOPE)
 
 
 @pytest.mark.parametrize("victim", [0, 1])

@@ -13,11 +13,11 @@ import torch.distributed as dist
 
 #: The types of the fields of each kind of record.
 FORMS: dict[str, tuple[type, ...]] = {
-    "offer": (str,),
-    "answer": (str, str, str),
+    "offer": (str, str),
+    "answer": (str, str, str, str),
     "job": (str, str, str, int, str),
-    "waiting": (str, str),
-    "knock": (str, str, int, str),
+    "waiting": (str, str, str),
+    "knock": (str, str, int, str, str),
     "welcome": (str, str, str, int, str),
 }
 

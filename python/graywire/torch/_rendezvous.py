@@ -6,11 +6,11 @@ process believes only what it knows to be fresh, by challenge and response:
 
 | Record | Written by | Fields |
 |---|---|---|
-| ``offer`` | Rank 0 | Its nonce |
-| ``answer/RANK`` | Each rank, whenever the offer changes | The offer, its own nonce and its host |
+| ``offer`` | Rank 0 | Its nonce and its ``Site`` |
+| ``answer/RANK`` | Each rank, whenever the offer changes | The offer, its own nonce, its host and a site |
 | ``job/RANK`` | Rank 0, once all have answered its offer | That rank's nonce, and the job |
-| ``waiting`` | Any member that is waiting for the others | A changing value, and the job's name |
-| ``knock/SLOT`` | A new process that sees ``waiting`` change | Those two, its rank and its nonce |
+| ``waiting`` | Any member that is waiting for the others | A changing value, the job's name and its site |
+| ``knock/SLOT`` | A new process that sees ``waiting`` change | Two of those, its rank, nonce and site |
 | ``welcome/RANK`` | A waiting member that sees a knock | As for ``job/RANK`` |
 
 A process that is welcomed replaces a lost member. Each job has its own key, never sent in the clear:
@@ -40,6 +40,7 @@ import torch.distributed as dist
 
 from graywire import TimedOut, _native
 from graywire.torch._records import Records
+from graywire.torch._site import Site, own_host
 
 #: How often, in seconds, a waiting member says so. It is also the longest pause between two polls.
 _PERIOD = 0.25
@@ -78,10 +79,14 @@ class Rendezvous:
         self._has_key, self._rank, self._size = bool(key), rank, size
         self._server = _server_of(store)
         self._is_confined = not key and _is_one_machine(self._server, size, scope)
-        # A writer can neither relay records from a store on another port, nor choose the name of its job.
+        # A writer can neither relay records from another store, nor choose the name of its job.
         port = self._server.port if self._server else None
+        name, launch = (os.environ.get(it) or "" for it in ("GRAYWIRE_JOB", "GRAYWIRE_LAUNCH"))
+        self._site = Site(self._server.host if self._server and key and not launch else None)
         self._records = Records(
-            store, _native.read_key(key) if key else None, f"{scope.name} {size} {port}"
+            store,
+            _native.read_key(key) if key else None,
+            f"{scope.name} {size} {port} {name} {launch}",
         )
         self._pair = _native.KeyPair()
         self._job = self._meet(timeout.total_seconds())
@@ -113,10 +118,13 @@ class Rendezvous:
             # PyTorch's store may have died with rank 0.
             with contextlib.suppress(dist.DistError):
                 while not ended.wait(_PERIOD):
-                    self._records.write("waiting", secrets.token_hex(8), self._job.name)
+                    self._records.write(
+                        "waiting", secrets.token_hex(8), self._job.name, self._site.name
+                    )
                     knocks = self._records.read(names)
-                    for _, name, rank, nonce in (it for it in knocks if it and it not in heard):
-                        if name == self._job.name:
+                    news = [it for it in knocks if it and it not in heard]
+                    for _, name, rank, nonce, site in news:
+                        if name == self._job.name and self._site.matches(site):
                             self._welcome(f"welcome/{rank}", nonce, self._job)
                     heard = knocks
 
@@ -129,15 +137,14 @@ class Rendezvous:
         thread.join(timeout=1)
 
     def _meet(self, timeout: float) -> Job:
-        records, rank, began = self._records, self._rank, time.monotonic()
+        records, rank, site, began = self._records, self._rank, self._site, time.monotonic()
         nonce = self._pair.public.hex()
-        # Ranks in different network namespaces share a name but not a loopback.
-        host = f"{socket.gethostname()} {os.stat('/proc/self/ns/net').st_ino}"
+        host = own_host()
         answer_names = [f"answer/{rank}" for rank in range(self._size)]
         polled = ["offer", "waiting", f"job/{rank}", f"welcome/{rank}"]
         (seen,) = records.read(["waiting"])
         if rank == 0:
-            records.write("offer", nonce)
+            records.write("offer", nonce, site.name)
         answered, missing = None, [0]
         while (waited := time.monotonic() - began) <= timeout:
             offer, waiting, *welcomes = records.read(polled)
@@ -145,10 +152,11 @@ class Rendezvous:
                 if welcome and welcome[0] == nonce and (job := self._accept(*welcome[1:])):
                     return job
             if waiting and waiting != seen and waiting[1] not in _joined:
-                records.write(f"knock/{rank % _KNOCK_SLOTS}", *waiting, rank, nonce)
+                knock = [*waiting[:2], rank, nonce, site.echo(waiting[2])]
+                records.write(f"knock/{rank % _KNOCK_SLOTS}", *knock)
                 seen = waiting
             if offer and offer != answered:
-                records.write(answer_names[rank], offer[0], nonce, host)
+                records.write(answer_names[rank], offer[0], nonce, host, site.echo(offer[1]))
                 answered = offer
             if not self._has_key and records.foreign & {"offer", "waiting"}:
                 raise ValueError(
@@ -156,16 +164,25 @@ class Rendezvous:
                 )
             if rank == 0:
                 answers = records.read(answer_names)
-                missing = [rank for rank, it in enumerate(answers) if not it or it[0] != nonce]
+                missing = [
+                    rank
+                    for rank, it in enumerate(answers)
+                    if not (it and it[0] == nonce and site.matches(it[3]))
+                ]
                 if not missing:
                     return self._start(nonce, answers)
             time.sleep(min(0.001 + waited / 10, _PERIOD))
         who = f"ranks {missing[:8]}" if rank == 0 else "rank 0, or a rank that it waits for,"
         hint = "; is GRAYWIRE_KEY the same on every rank?" if records.foreign else ""
+        if site.other:
+            hint += (
+                f"; a rank has reached a store at {site.other}, and this one at {site.name}: if "
+                "that is the same store, give all ranks one GRAYWIRE_LAUNCH"
+            )
         raise TimedOut(f"{who} did not reach PyTorch's store within {timeout:g} s{hint}")
 
     def _start(self, name: str, answers: list[Any]) -> Job:
-        is_local = len({host for _, _, host in answers}) == 1
+        is_local = len({host for _, _, host, _ in answers}) == 1
         if not is_local:
             self._refuse_if_confined()
         host, key = _LOOPBACK if is_local else _own_address(self._server), b""
@@ -173,7 +190,7 @@ class Rendezvous:
             key = secrets.token_bytes(16)
             _say_that_writers_are_trusted()
         job = Job(name, host, _port(host), key)
-        for rank, (_, nonce, _) in enumerate(answers):
+        for rank, (_, nonce, *_) in enumerate(answers):
             self._welcome(f"job/{rank}", nonce, job)
         return job
 

@@ -90,7 +90,7 @@ impl Job {
         job.consult(store).map(|()| job)
     }
 
-    fn new(name: String, key: Key) -> Self {
+    pub(crate) fn new(name: String, key: Key) -> Self {
         let (ranks, monitors, alternates) = Default::default();
         Self { name, ranks, monitors, store_trouble: None, alternates, key }
     }

@@ -93,7 +93,7 @@ impl Driver {
         let interfaces = ports.interfaces.iter().map(|own| own.name.clone()).collect();
         let control =
             answers::open(control_socket, &settings, &bootstrap, interfaces, driver_cell.clone())?;
-        let Place { own, membership, store, inbox } =
+        let Place { own, membership, store, inbox, clash } =
             Place::take(&settings, &bootstrap, &ports.rank_info, countdown)?;
         let Settings { rank, fabric, .. } = settings;
         let map = match (&membership, fabric) {
@@ -131,6 +131,10 @@ impl Driver {
         // This has the arrivals so far read first.
         let _ = driver.command(|_, _| ());
         driver.watch(&(0..layout.size()).collect(), PATIENCE.min(countdown.rest()));
+        if let Some(error) = clash {
+            driver.close();
+            return Err(error);
+        }
         *driver.first_join_timeout.lock() = Some(countdown.rest());
         Ok(driver)
     }
@@ -213,6 +217,7 @@ impl Ports {
             nonce: fresh_key()?.0,
             contact: Contact { nics, liveness_connection: (address, port).into() },
             control: control_socket.address(),
+            origin: join::origin::Origin::of_this_process(settings.rank),
             machine: membership::machine(),
             server: membership::server(settings),
             rail_bits: prefix_bits.filter(|_| settings.interfaces.len() > 1),

@@ -5,6 +5,8 @@
 //! | A key | That, and the master's port | A process of another [launch](Settings::launch) |
 //! | No key, but a launch | That, and its name, port and size | |
 //! | Neither | Its name, port and size | A second process for a rank, and one that [another program](Origin::may_join) started |
+//!
+//! Any job that no launcher started also looks for [rivals](super::rivals).
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -93,7 +95,7 @@ fn write(file: &File, origin: Origin) -> io::Result<()> {
 
 /// `None` if nothing has been written.
 fn read(file: &File) -> io::Result<Option<Origin>> {
-    let mut bytes = [0; 16];
+    let mut bytes = [0; 128];
     let length = file.read_at(&mut bytes, 0)?;
     Ok(postcard::from_bytes(&bytes[..length]).ok())
 }

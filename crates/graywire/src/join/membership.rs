@@ -15,6 +15,7 @@ use graywire_store::Client;
 use graywire_wire::{Key, Rank};
 use serde::{Deserialize, Serialize};
 
+use super::origin::Origin;
 use super::{Countdown, absence, decode, encode};
 use crate::error::During;
 use crate::net::{self, interface::same_subnet};
@@ -38,6 +39,7 @@ pub struct RankInfo {
     pub contact: Contact,
     /// Where it answers an operator.
     pub control: SocketAddr,
+    pub origin: Origin,
     pub machine: u64,
     pub server: u64,
     /// The length of its subnet's prefix, if it was told which interface to use.
@@ -324,6 +326,7 @@ mod tests {
             libfabric: None,
             contact: Contact { nics: vec![address], liveness_connection: address },
             control: address,
+            origin: Origin::of_this_process(0),
             machine: 0,
             server: nonce.into(),
             rail_bits: Some(24),

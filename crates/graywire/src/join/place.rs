@@ -14,6 +14,7 @@ use graywire_wire::{Rank, Time};
 use super::bootstrap::Bootstrap;
 use super::identity::{LAUNCH, check_launch};
 use super::membership::{JobMembership, ROSTER, RankInfo};
+use super::rivals::{Clash, Rivals};
 use super::{Contact, Countdown, Process, check_build, encode};
 use crate::driver::{DriverInbox, DriverInput};
 use crate::error::During;
@@ -33,6 +34,8 @@ pub struct Place {
     pub store: Arc<Client>,
     /// Where the log's entries arrive.
     pub inbox: Arc<DriverInbox>,
+    /// Why it must give the rank up as soon as the job knows that it has taken it.
+    pub clash: Clash,
 }
 
 impl Place {
@@ -58,7 +61,9 @@ impl Place {
             );
             let store = Arc::new(store.map_err(|error| Error::Settings(error.to_string()))?);
             match enter(&store, settings, bootstrap, rank_info, inbox.clone(), countdown) {
-                Ok((own, membership)) => return Ok(Self { own, membership, store, inbox }),
+                Ok((own, membership, clash)) => {
+                    return Ok(Self { own, membership, store, inbox, clash });
+                }
                 Err(_) if store.has_lapsed() => {}
                 Err(error) => return Err(error),
             }
@@ -73,18 +78,23 @@ fn enter(
     rank_info: &RankInfo,
     inbox: Arc<DriverInbox>,
     countdown: Countdown,
-) -> Result<(Process, Option<JobMembership>), Error> {
+) -> Result<(Process, Option<JobMembership>, Clash), Error> {
     let Settings { rank, size, .. } = *settings;
     let began = Instant::now();
-    let claim = |incarnation| claim(store, Process { rank, incarnation }, rank_info, countdown);
-    let own = check_launch(store, settings, countdown.rest()).and_then(|()| claim(0));
-    let mut own = own.map_err(|error| bootstrap.explain(error))?;
+    let rivals = Rivals::new(store, settings, bootstrap.key, rank_info, countdown);
+    let claim = |incarnation, rivals| {
+        claim(store, Process { rank, incarnation }, rank_info, rivals, countdown)
+    };
+    let own =
+        check_launch(store, settings, countdown.rest()).and_then(|()| claim(0, rivals.as_ref()));
+    let (mut own, clash) = own.map_err(|error| bootstrap.explain(error))?;
     let roster = match settings.fabric {
         Some(_) => check_build(store, rank, countdown.rest()).map(|()| None)?,
         None => Some(JobMembership::agree(store, rank, size, countdown)?),
     };
     let membership =
         roster.as_ref().map(|it| JobMembership::read(it, rank, rank_info)).transpose()?;
+    rivals.iter().filter(|_| clash.is_none()).try_for_each(Rivals::check_unmixed)?;
     if own.incarnation > 0 || membership.as_ref().is_some_and(|it| !it.lists(rank, rank_info)) {
         // A store that has kept this process waiting may only just be back, and the others still refilling it.
         std::thread::sleep(began.elapsed().min(SHORT_PATIENCE));
@@ -92,7 +102,7 @@ fn enter(
         let announced = entries.iter().filter_map(|(_, entry)| Some(arrival(entry)?.0.incarnation));
         let taken = Vec::from_iter(announced.chain([0]));
         if taken.contains(&own.incarnation) {
-            own = claim(taken.into_iter().max().unwrap_or(0).saturating_add(1))?;
+            own = claim(taken.into_iter().max().unwrap_or(0).saturating_add(1), None)?.0;
         }
     }
     let launch = settings.launch.as_ref().map(|it| (LAUNCH, it.as_bytes()));
@@ -100,7 +110,7 @@ fn enter(
         Vec::from_iter(launch.into_iter().chain(roster.as_deref().map(|it| (ROSTER, it))));
     let on_notice = move |notice: Notice| inbox.post(DriverInput::Store(notice));
     store.keep(&charter, Box::new(on_notice)).during("claiming a rank")?;
-    Ok((own, membership))
+    Ok((own, membership, clash))
 }
 
 /// Claims the first incarnation from that of `process` on that is free.
@@ -108,15 +118,21 @@ fn claim(
     store: &Client,
     mut process: Process,
     rank_info: &RankInfo,
+    rivals: Option<&Rivals<'_>>,
     countdown: Countdown,
-) -> Result<Process, Error> {
-    let value = encode(rank_info)?;
-    while store.claim(&process.entry(), &value, countdown.rest()).during("claiming a rank")?
-        != value
-    {
+) -> Result<(Process, Clash), Error> {
+    let (value, mut clash) = (encode(rank_info)?, rivals.map_or(Ok(None), Rivals::check)?);
+    loop {
+        let holder =
+            store.claim(&process.entry(), &value, countdown.rest()).during("claiming a rank")?;
+        if holder == value {
+            return Ok((process, clash));
+        }
+        if let Some(rivals) = rivals.filter(|_| clash.is_none()) {
+            clash = rivals.check_holder(process, &holder)?;
+        }
         process.incarnation += 1;
     }
-    Ok(process)
 }
 
 /// Posts the log's entries.

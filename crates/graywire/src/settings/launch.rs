@@ -14,10 +14,10 @@ impl Variables<'_> {
         let mut words = vec![
             step.map(|(job, step)| format!("{job}.{step}")),
             self.text("PMIX_NAMESPACE").filter(|_| started_all("OMPI_COMM_WORLD_SIZE")),
+            self.text("GRAYWIRE_JOB"),
         ];
         // A key may outlive torchrun's restarts, with a store in which the new ranks replace the old.
         if self.text("GRAYWIRE_KEY").is_none() {
-            words.push(self.text("GRAYWIRE_JOB"));
             words.push(self.torchrun_attempt().filter(|_| started_all("LOCAL_WORLD_SIZE")));
         }
         let words = Vec::from_iter(words.into_iter().flatten());

@@ -1,0 +1,180 @@
+//! Keeps apart jobs that share a key or a name, and that no launcher tells apart.
+//!
+//! Any process may be a rank that was started by hand, or a replacement. So only evidence of a second job counts:
+//!
+//! - Two launchers of one machine each run a process for some rank.
+//! - The rank's process runs and answers, and this one is not that launcher's later repeat of that command.
+//!
+//! The newcomer is then refused. If any process has come to the job since it was started, that may be one of its own
+//! fellows. So the job is ended too, unless one launcher is seen to have started all of it.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use graywire_store::Client;
+use graywire_wire::Key;
+
+use super::membership::{ROSTER, RankInfo};
+use super::origin::Origin;
+use super::{Countdown, Process, decode, encode};
+use crate::control::{Job, Question, Vitals};
+use crate::error::During;
+use crate::tuning::{PATIENCE, RETRY, SHORT_PATIENCE};
+use crate::{Error, Settings};
+
+/// The directory entry that says why the job may be a mixture of two.
+const MIXED: &str = "mixed";
+const CLAIMING: &str = "claiming a rank";
+
+/// An error to be raised once this process has taken its rank, which stops a job that has begun.
+pub type Clash = Option<Error>;
+
+/// A process's search for signs that it has come to another job than its own.
+pub struct Rivals<'a> {
+    store: &'a Client,
+    key: Key,
+    own: &'a RankInfo,
+    countdown: Countdown,
+}
+
+impl<'a> Rivals<'a> {
+    /// `None` if a launcher says which job this is.
+    pub fn new(
+        store: &'a Client,
+        settings: &Settings,
+        key: Key,
+        own: &'a RankInfo,
+        countdown: Countdown,
+    ) -> Option<Self> {
+        let is_launched = settings.launch.is_some() && settings.launch != settings.job;
+        (!is_launched && settings.fabric.is_none()).then_some(Self { store, key, own, countdown })
+    }
+
+    /// Call it before claiming anything.
+    pub fn check(&self) -> Result<Clash, Error> {
+        let (own, first) = (self.own.origin, self.other_launch()?);
+        if self.read(&Process { rank: own.rank, incarnation: 0 }.entry())?.is_some() {
+            // A second job that finds one of the first's ranks dead would otherwise pass for its replacement.
+            let (ranks, members) = (own.launched_ranks(), self.members()?);
+            let latest = BTreeMap::from_iter(members.iter().map(|(it, info)| (it.rank, info)));
+            let is_rival = |it: Origin| it.host == own.host && !own.is_kin(it);
+            for holder in ranks.iter().filter_map(|rank| latest.get(rank)) {
+                if is_rival(holder.origin)
+                    && let Some(error) = self.outwait(holder)?
+                {
+                    return Ok(Some(error));
+                }
+            }
+        } else if let Some(first) = first
+            && (first.launched_ranks().contains(&own.rank)
+                || own.launched_ranks().contains(&first.rank))
+        {
+            let (theirs, ours) = (first.launcher, own.launcher);
+            return self
+                .refuse(&format!("processes {theirs} and {ours} have started the same ranks"));
+        }
+        Ok(None)
+    }
+
+    /// Call it with each `claim` that stands in the way.
+    pub fn check_holder(&self, process: Process, claim: &[u8]) -> Result<Clash, Error> {
+        let Ok(holder) = decode::<RankInfo>(claim, "", "") else { return Ok(None) };
+        let (own, next) =
+            (self.own.origin, Process { incarnation: process.incarnation + 1, ..process });
+        if own.is_same_process(holder.origin)
+            || self.is_seen_to_have_stopped(holder.origin)
+            || self.read(&next.entry())?.is_some()
+            || own.repeats(holder.origin) && !self.has_seen_come(|it| it.incarnation == 0)?
+        {
+            return Ok(None);
+        }
+        self.outwait(&holder)
+    }
+
+    /// Call it once the job has gathered. Whoever finds it mixed after this also finds that it has begun.
+    pub fn check_unmixed(&self) -> Result<(), Error> {
+        self.read(MIXED)?.map_or(Ok(()), |it| Err(refusal(&String::from_utf8_lossy(&it))))
+    }
+
+    /// The holder may be on its way out. But a job that may be mixed must be stopped at once.
+    fn outwait(&self, holder: &RankInfo) -> Result<Clash, Error> {
+        let began = Instant::now();
+        while let Some(Vitals { rank, pid, host, .. }) = self.ask(holder) {
+            if began.elapsed() > PATIENCE || self.has_seen_come(|_| true)? {
+                return self
+                    .refuse(&format!("process {pid} on {host} is still running as rank {rank}"));
+            }
+            std::thread::sleep(RETRY);
+        }
+        Ok(None)
+    }
+
+    fn refuse(&self, problem: &str) -> Result<Clash, Error> {
+        let has_all = |it: Origin| it.launched_ranks().into_iter().eq(0..self.own.size);
+        if !self.has_seen_come(|_| true)? || self.other_launch()?.is_some_and(has_all) {
+            return Err(refusal(problem));
+        }
+        let problem = format!("{problem}, and as their ranks may be mixed, neither can go on");
+        self.store.claim(MIXED, problem.as_bytes(), self.countdown.rest()).during(CLAIMING)?;
+        match self.read(ROSTER)? {
+            Some(_) => Ok(Some(refusal(&problem))),
+            None => Err(refusal(&problem)),
+        }
+    }
+
+    /// Whether a process that `counts` has come to the job in this one's lifetime, or one has yet to.
+    fn has_seen_come(&self, counts: impl Fn(Process) -> bool) -> Result<bool, Error> {
+        let is_later = |it: &RankInfo| it.origin.arrived_at > self.own.origin.started_at;
+        Ok(self.read(ROSTER)?.is_none()
+            || self.members()?.iter().any(|(process, info)| counts(*process) && is_later(info)))
+    }
+
+    fn members(&self) -> Result<BTreeMap<Process, RankInfo>, Error> {
+        let entries = self.store.wait_all("member/", 0, self.countdown.rest()).during(CLAIMING)?;
+        let read = |(name, value): (String, Vec<u8>)| {
+            Process::of_entry(&name).zip(decode(&value, "", "").ok())
+        };
+        Ok(entries.into_iter().filter_map(read).collect())
+    }
+
+    /// The job's first process on this machine, if it is running and another launcher started it.
+    fn other_launch(&self) -> Result<Option<Origin>, Error> {
+        let own = self.own.origin;
+        let first = self.store.claim(
+            &format!("first/{:x}", own.host),
+            &encode(&own)?,
+            self.countdown.rest(),
+        );
+        let first = decode::<Origin>(&first.during(CLAIMING)?, "", "").ok();
+        Ok(first.filter(|&it| !own.is_kin(it) && it.is_running()))
+    }
+
+    /// What the holder says of itself, unless it has ended, is paused or is cut off.
+    fn ask(&self, holder: &RankInfo) -> Option<Vitals> {
+        let RankInfo { origin, control, .. } = *holder;
+        // In a new container, this process may have the holder's port, and its id too.
+        if control == self.own.control || self.is_seen_to_have_stopped(origin) {
+            return None;
+        }
+        let job = Job::new(String::new(), self.key);
+        let mut replies = job.ask::<Vitals>(&[control], Question::Vitals, SHORT_PATIENCE).ok()?;
+        let vitals = replies.remove(&control)?.answer;
+        ((vitals.rank, vitals.pid) == (origin.rank, origin.process)).then_some(vitals)
+    }
+
+    fn is_seen_to_have_stopped(&self, other: Origin) -> bool {
+        other.host == self.own.origin.host && !other.is_running()
+    }
+
+    fn read(&self, name: &str) -> Result<Option<Vec<u8>>, Error> {
+        let entries = self.store.wait_all(name, 0, self.countdown.rest()).during(CLAIMING)?;
+        Ok(entries.into_iter().find(|it| it.0 == name).map(|it| it.1))
+    }
+}
+
+fn refusal(problem: &str) -> Error {
+    Error::Settings(format!(
+        "two jobs seem to share a key or a name: {problem}; give each job a fresh GRAYWIRE_KEY, or if \
+         they are one, give all its processes one GRAYWIRE_LAUNCH"
+    ))
+}
