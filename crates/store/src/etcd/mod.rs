@@ -209,7 +209,9 @@ pub fn exercise(input: &[u8]) {
     let _ = (TxnResponse::decode(input), messages::AuthenticateResponse::decode(input));
     let events = messages::WatchResponse::decode(input).into_iter().flat_map(|it| it.events);
     let listed = RangeResponse::decode(input).into_iter().flat_map(|it| it.kvs);
-    let log = crate::seal::Keyspace::log(Key([7; 16]));
+    // The fuzzer sees what is compared, and would learn the tags of a fixed key.
+    let key = u128::from(Key([7; 16]).tag("fuzz", &[input]));
+    let log = crate::seal::Keyspace::log(Key(key.to_le_bytes()));
     for entry in root.fresh(listed.chain(events.filter_map(|it| it.kv)).collect(), &mut 0) {
         assert!(log.name(&entry.key).is_none() && log.open(&entry.key, &entry.value).is_err());
     }
