@@ -1,16 +1,16 @@
 # X1901: Agents missed an idle gray link for 600 ms
 
-**State:** open. It was seen once, and not traced.
+**State:** mended. A cause with just these signs was reproduced, but the one run that showed it kept no proof that it was the same.
 
 **How it showed.** In `agent-onsets` of `audit/check/run --seed 190417`, an idle link lost 0.5% towards its host for 600 ms. No agent gave a verdict, and payload entered it once the job went on.
-The other ten onsets of that trial took at most 84 ms, and all 22 of the two runs before were in time.
+The agents of all four hosts stopped colouring on all twelve ports, and later began again, though no core stalled. Other trials and CI were making and removing networks on the same kernel.
 
-**Cause.** Not known. Chance is unlikely, since 12,500 probes a second should have lost 37. Between the verdicts before and after it, the agents of all four hosts stopped colouring on all twelve ports, and later began again.
-They had also done so some seconds earlier, when a mended link took 4.2 s to return. That suggests that the switch's one agent was held up, but its log does not say, and the check saw no core stall.
-Other trials and CI were running on the same kernel, so a system call that waits for a lock is one thing to look for.
+**Cause.** Each round asked rtnetlink for the interface's counters. That waits for the kernel's RTNL lock, of which all namespaces share one. With the lock held for 0.7 s (by an `ethtool` call whose
+buffer was behind a `userfaultfd`), an agent stood in `rtnetlink_rcv_msg` and sent no probe for 689 ms, and its colours lapsed as in the trial. A NIC's reset or a container's exit can hold it too.
 
-**Fix.** None was tried. The agent could first log its late ticks.
+**Fix.** Counters are read from sysfs, which takes no such lock (`linux/counters.rs`), and interfaces and addresses are listed on another thread (`linux/survey.rs`). An agent that has entered a namespace without mounting its sysfs, as
+`nsenter` leaves it, still asks rtnetlink. Any agent also waits for the lock when one of its own ports comes, goes or changes.
 
-**Test.** None yet, beyond that trial, which seldom shows it.
+**Test.** `tools/cli/tests/agent/verdicts.rs`: `an_idle_link_is_judged_while_rtnetlink_does_not_answer`.
 
-**Cost.** None.
+**Cost.** Seven descriptors a port, and seven reads for one request. A lost carrier is seen up to a tick, 8 ms, later.

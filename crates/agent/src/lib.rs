@@ -22,6 +22,7 @@ mod message;
 mod meter;
 mod metrics;
 mod port;
+mod silences;
 mod standing;
 mod submission;
 mod subscribers;

@@ -35,6 +35,9 @@ pub struct Agent {
     /// Run this for each verdict, which it finds in its environment
     #[arg(long, value_name = "PROGRAM")]
     hook: Option<PathBuf>,
+    /// Where to remember which links are dead
+    #[arg(long, value_name = "DIRECTORY", default_value = "/run/graywire-agent")]
+    state: PathBuf,
 }
 
 #[derive(Args)]
@@ -65,7 +68,7 @@ struct Submit {
     /// The share of frames that its link loses, as in 0.005; 1 if it is dead
     #[arg(long, value_name = "SHARE", required_unless_present = "clear", value_parser = share)]
     loss: Option<f64>,
-    /// Withdraw the last submission
+    /// Withdraw the last submission, and any verdict of silence whose far agent has gone
     #[arg(long, conflicts_with = "loss")]
     clear: bool,
     /// Which way, as that interface sees it
@@ -100,8 +103,17 @@ impl Secret {
 
 impl Agent {
     pub fn execute(self) -> Result<u8, Failure> {
-        let Self { command, interfaces, secret, counting, probe_rate, listen, metrics, hook } =
-            self;
+        let Self {
+            command,
+            interfaces,
+            secret,
+            counting,
+            probe_rate,
+            listen,
+            metrics,
+            hook,
+            state,
+        } = self;
         if let Some(Command::Submit(submit)) = command {
             return submit.execute();
         }
@@ -115,6 +127,7 @@ impl Agent {
             listen,
             metrics,
             hook,
+            state,
         })?;
         Ok(0)
     }

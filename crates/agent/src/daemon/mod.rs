@@ -8,10 +8,12 @@ use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use graywire_wire::Key;
 use nix::poll::{PollFd, PollFlags, ppoll};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
 use self::reports::Route;
 use crate::hook::Hook;
@@ -20,8 +22,11 @@ use crate::linux::colours::MAX_PORTS;
 use crate::linux::netlink::Netlink;
 use crate::linux::nic_errors::NicErrors;
 use crate::linux::packet::Inbox;
+use crate::linux::survey::{self, Survey};
+use crate::linux::sys::namespace_cookie;
 use crate::message::MAX_BYTES;
 use crate::metrics::{self, Scrapes};
+use crate::silences::Silences;
 use crate::standing::Standing;
 use crate::subscribers::Subscribers;
 use crate::watched::STATE_BYTES;
@@ -57,6 +62,8 @@ pub struct Config {
     pub metrics: Option<SocketAddr>,
     /// A program to run for each verdict.
     pub hook: Option<PathBuf>,
+    /// A directory for the verdicts that must outlast it.
+    pub state: PathBuf,
 }
 
 struct Daemon {
@@ -66,10 +73,13 @@ struct Daemon {
     /// This machine's card, less the interface.
     card: Card,
     machine: Machine,
+    surveys: mpsc::Receiver<Survey>,
+    addresses: Vec<(String, IpAddr)>,
     inbox: Option<Inbox>,
     ports: Vec<Watched>,
     nic_errors: NicErrors,
     subscribers: Subscribers,
+    silences: Silences,
     hook: Option<Hook>,
     scrapes: Option<Scrapes>,
     /// What the next submission must carry.
@@ -83,19 +93,21 @@ pub fn run(config: Config) -> io::Result<()> {
     for signal in [libc::SIGTERM, libc::SIGINT] {
         signal_hook::low_level::pipe::register(signal, raised.try_clone()?)?;
     }
+    // Each port takes a dozen descriptors.
+    let (_, most) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, most, most)?;
     let mut daemon = Daemon::start(config)?;
     let mut tick_at = Instant::now();
     loop {
         let Daemon { machine, inbox, .. } = &daemon;
         let routed = machine.udp.as_fd();
         let direct = inbox.as_ref().map_or(routed, Inbox::as_fd);
-        let sources = [signals.as_fd(), machine.netlink.notices(), routed, direct];
+        let sources = [signals.as_fd(), routed, direct];
         let mut sources = sources.map(|source| PollFd::new(source, PollFlags::POLLIN));
         let wait = tick_at.saturating_duration_since(Instant::now());
         // An interrupted poll finds nothing ready, and is repeated.
         let _ = ppoll(&mut sources, Some(wait.into()), None);
-        let [is_stopped, has_changed, has_routed, has_direct] =
-            sources.map(|it| it.any() != Some(false));
+        let [is_stopped, has_routed, has_direct] = sources.map(|it| it.any() != Some(false));
         if is_stopped {
             log(format_args!("stopping; its verdicts end with it"));
             // Detaching waits for the kernel at each port, so first all of them stop marking.
@@ -105,9 +117,6 @@ pub fn run(config: Config) -> io::Result<()> {
             }
             drop(daemon.subscribers);
             return Ok(());
-        }
-        if has_changed {
-            daemon.review_interfaces();
         }
         if has_direct {
             daemon.read_links();
@@ -164,6 +173,7 @@ impl Daemon {
             port_config: PortConfig::new(config.probes_per_s),
             id: fresh()? as u32,
             card: Card::default(),
+            silences: Silences::open(config.state.join("silent"), namespace_cookie(&udp))?,
             machine: Machine {
                 key: config.key,
                 netlink: Netlink::open()?,
@@ -171,6 +181,8 @@ impl Daemon {
                 udp,
                 overruns: 0,
             },
+            surveys: survey::start()?,
+            addresses: Vec::new(),
             inbox,
             ports: Vec::new(),
             nic_errors: NicErrors::start("/sys/class/net".into())?,
@@ -181,7 +193,6 @@ impl Daemon {
             ticks: 0,
             config,
         };
-        daemon.review_card();
         daemon.review_interfaces();
         if daemon.ports.is_empty() {
             log(format_args!("no interface to watch is up yet"));
@@ -191,6 +202,7 @@ impl Daemon {
 
     fn tick(&mut self) {
         self.ticks += 1;
+        self.review_interfaces();
         if self.inbox.as_ref().is_some_and(Inbox::has_overrun) {
             self.machine.overruns = self.machine.overruns.wrapping_add(1);
         }
@@ -208,6 +220,7 @@ impl Daemon {
             let (port, mut device) = watched.split(&mut self.machine);
             port.tick(&mut device, liveness, submitted, &self.port_config);
             watched.trial.tick(&watched.port);
+            self.silences.set(&watched.interface, watched.port.is_silent());
         }
         if self.ticks.is_multiple_of(REPORT_TICKS) {
             self.send_reports();
@@ -223,7 +236,6 @@ impl Daemon {
             self.reclaim_port();
         }
         if self.ticks.is_multiple_of(CARD_TICKS) {
-            self.review_card();
             self.ports.iter_mut().for_each(|it| it.handles.wants_card = true);
         }
     }
@@ -335,10 +347,14 @@ impl Daemon {
     /// Returns the name of the interface, if it is one of those watched.
     fn accept(&mut self, Submission { interface, fault }: Submission) -> Option<String> {
         let name = match interface.parse::<IpAddr>() {
-            Ok(address) => roster::addresses().into_iter().find(|it| it.1 == address)?.0,
+            Ok(address) => self.addresses.iter().find(|it| it.1 == address)?.0.clone(),
             Err(_) => interface,
         };
         let watched = self.ports.iter_mut().find(|it| it.interface.name == name)?;
+        // Its neighbour may have gone for good.
+        if fault.is_none() && watched.port.silence().is_some() {
+            watched.port.forget_silence();
+        }
         watched.submitted = fault.map(|mut it| {
             it.loss_ppm = it.loss_ppm.min(1_000_000);
             (it, Instant::now() + Duration::from_millis(it.hold_ms.into()))

@@ -4,30 +4,18 @@ use std::net::{IpAddr, SocketAddr};
 
 use super::{Daemon, find};
 use crate::linux::colours::MAX_PORTS;
+use crate::linux::counters::Counters;
 use crate::linux::netlink::Interface;
 use crate::linux::nic_errors;
 use crate::linux::packet::PortSocket;
 use crate::linux::strays::Strays;
+use crate::linux::survey::Survey;
 use crate::standing::{Standing, Trial};
 use crate::watched::{Handles, Totals, Watched};
 use crate::{Address, Port, fresh, log};
 
 /// A card must fit in a packet.
 const MAX_ADDRESSES: usize = 10;
-
-/// The machine's addresses that others could reach, each with its interface.
-pub fn addresses() -> Vec<(String, IpAddr)> {
-    let entries = nix::ifaddrs::getifaddrs().into_iter().flatten();
-    let named = entries.filter_map(|entry| {
-        let address = entry.address?;
-        let v6 =
-            address.as_sockaddr_in6().map(|it| it.ip()).filter(|it| !it.is_unicast_link_local());
-        let ip = address.as_sockaddr_in().map(|it| IpAddr::from(it.ip())).or(v6.map(Into::into))?;
-        // An IPv4 address may have a label, as in `eth0:1`.
-        Some((entry.interface_name.split(':').next()?.to_owned(), ip))
-    });
-    named.filter(|(_, ip)| !ip.is_loopback()).collect()
-}
 
 impl Daemon {
     pub(super) fn review_card(&mut self) {
@@ -36,16 +24,18 @@ impl Daemon {
             any if any.is_unspecified() => any.is_ipv6() || ip.is_ipv4(),
             one => one == *ip,
         };
-        let ips = addresses().into_iter().map(|(_, ip)| ip).filter(is_served).take(MAX_ADDRESSES);
+        let ips = self.addresses.iter().map(|&(_, ip)| ip).filter(is_served).take(MAX_ADDRESSES);
         self.card.addresses = ips.map(|ip| SocketAddr::new(ip, bound.port())).collect();
         self.card.host = nix::unistd::gethostname().unwrap_or_default().to_string_lossy().into();
     }
 
+    /// Takes the next survey, if there is one.
     pub(super) fn review_interfaces(&mut self) {
-        let mut wanted = match self.machine.netlink.interfaces() {
-            Ok(all) => all,
-            Err(error) => return log(format_args!("cannot list the interfaces: {error}")),
+        let Ok(Survey { interfaces: mut wanted, addresses }) = self.surveys.try_recv() else {
+            return;
         };
+        self.addresses = addresses;
+        self.review_card();
         wanted.retain(|it| self.wants(it));
         let list = |ports: &[Watched]| -> Vec<_> {
             ports.iter().map(|it| (it.interface.index, it.interface.name.clone())).collect()
@@ -97,6 +87,7 @@ impl Daemon {
         };
         let mut handles = Handles::default();
         handles.speed = nic_errors::speed(name);
+        handles.counters = Counters::open(&interface);
         if self.inbox.is_some() {
             let say =
                 |error: &_| log(format_args!("{name}: cannot send or receive probes: {error}"));
@@ -110,8 +101,14 @@ impl Daemon {
                 |error: &_| log(format_args!("{name}: no colours, as tcx is unavailable: {error}"));
             handles.attachment = colours.attach(name, *index).inspect_err(say).ok();
         }
+        let (mut port, mut trial) =
+            (Port::new(Address { agent: self.id, port: port as u32 }), Trial::default());
+        if self.silences.contains(&interface) {
+            port.recall_silence(&self.port_config);
+            trial.has_far_agent = true;
+        }
         self.ports.push(Watched {
-            port: Port::new(Address { agent: self.id, port: port as u32 }),
+            port,
             interface,
             handles,
             submitted: None,
@@ -119,7 +116,7 @@ impl Daemon {
             report_ticket,
             told: None,
             standing: None,
-            trial: Trial::default(),
+            trial,
             totals: Totals::default(),
             said: None,
         });

@@ -1,8 +1,10 @@
 //! What the agent uses of Linux.
 
 pub mod colours;
+pub mod counters;
 pub mod netlink;
 pub mod nic_errors;
 pub mod packet;
 pub mod strays;
-mod sys;
+pub mod survey;
+pub mod sys;

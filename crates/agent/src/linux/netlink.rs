@@ -1,9 +1,7 @@
 //! The list of interfaces, and their counters, from rtnetlink.
 
 use std::io::{self, Read};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
-use nix::sys::socket::{NetlinkAddr, bind};
 use socket2::{Domain, Socket, Type};
 
 const HEADER_BYTES: usize = 16;
@@ -41,30 +39,17 @@ pub struct Statistics {
 
 pub struct Netlink {
     requests: Socket,
-    notices: Socket,
     buffer: Vec<u8>,
 }
 
 impl Netlink {
     pub fn open() -> io::Result<Self> {
-        let open = || -> io::Result<_> {
-            let socket = Socket::new(Domain::from(libc::AF_NETLINK), Type::RAW, None)?;
-            socket.set_nonblocking(true)?;
-            Ok(socket)
-        };
-        let (requests, notices) = (open()?, open()?);
-        bind(notices.as_raw_fd(), &NetlinkAddr::new(0, libc::RTMGRP_LINK as u32))?;
-        Ok(Self { requests, notices, buffer: vec![0; 32 << 10] })
+        let requests = Socket::new(Domain::from(libc::AF_NETLINK), Type::RAW, None)?;
+        requests.set_nonblocking(true)?;
+        Ok(Self { requests, buffer: vec![0; 32 << 10] })
     }
 
-    /// Becomes readable when an interface changes.
-    pub fn notices(&self) -> BorrowedFd<'_> {
-        self.notices.as_fd()
-    }
-
-    /// Lists the interfaces. A notice is only a prompt to do so, so none need be parsed.
     pub fn interfaces(&mut self) -> io::Result<Vec<Interface>> {
-        while (&self.notices).read(&mut [0]).is_ok() {}
         self.send(libc::RTM_GETLINK, libc::NLM_F_DUMP, &[0; 4])?;
         let mut all = Vec::new();
         loop {
@@ -79,6 +64,7 @@ impl Netlink {
         }
     }
 
+    /// For an interface that has no [`Counters`](super::counters::Counters).
     pub fn statistics(&mut self, index: u32) -> Option<Statistics> {
         self.send(libc::RTM_GETSTATS, 0, &[0, index, 1 << (IFLA_STATS_LINK_64 - 1)]).ok()?;
         let length = (&self.requests).read(&mut self.buffer).ok()?;

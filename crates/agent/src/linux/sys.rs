@@ -106,3 +106,20 @@ pub fn ethtool(socket: impl AsFd, interface: &str, data: &mut [u8]) -> io::Resul
         result
     }
 }
+
+/// A number that no other network namespace has had since the machine started. It is 0 before Linux 5.14.
+pub fn namespace_cookie(socket: impl AsFd) -> u64 {
+    const SO_NETNS_COOKIE: i32 = 71;
+    let (socket, mut cookie, mut length) = (socket.as_fd().as_raw_fd(), 0_u64, 8);
+    // SAFETY: the kernel writes at most `length` bytes.
+    unsafe {
+        libc::getsockopt(
+            socket,
+            libc::SOL_SOCKET,
+            SO_NETNS_COOKIE,
+            (&raw mut cookie).cast(),
+            &mut length,
+        )
+    };
+    cookie
+}

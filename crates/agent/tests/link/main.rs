@@ -149,7 +149,7 @@ fn each_count_of_traffic_fails_by_itself() {
     link.config = PortConfig::new(0);
     link.stays_fit(400);
     link.ends[0].nic.loss = 0.005;
-    link.until(1000, both_know).unwrap();
+    link.until(200, both_know).unwrap();
     assert_eq!(link.verdict(0).unwrap().1, Evidence::Counters);
 }
 
@@ -161,6 +161,26 @@ fn a_deep_queue_delays_colours_but_does_not_blind_them() {
         link.stays_fit(5000);
         link.ends[0].nic.traffic_loss = 0.005;
         assert!(link.until(900, both_know).is_some(), "{queue_ms} ms");
+    }
+}
+
+/// For its first 300 ms it looks just like the backlog of one of the receiver's cores, which is no fault.
+#[test]
+#[should_panic(expected = "it is late")]
+fn known_issue_a_loss_that_spares_probes_is_late() {
+    let mut link = settled(2, true, GIGABIT);
+    link.ends[0].nic.traffic_loss = 0.005;
+    assert!(link.until(200, both_know).is_some(), "it is late");
+}
+
+#[test]
+fn a_deep_queue_delays_no_verdict_on_a_loss_of_all_frames() {
+    for queue_ms in [5, 10, 30, 45, 80] {
+        let mut link = settled(3, true, GIGABIT);
+        link.ends[0].nic.queue_ms = queue_ms;
+        link.stays_fit(5000);
+        link.ends[0].nic.loss = 0.005;
+        assert!(link.until(200, both_know).is_some(), "{queue_ms} ms");
     }
 }
 
@@ -404,8 +424,7 @@ fn false_alarms_of_4096_links_are_far_below_one_an_hour() {
 }
 
 #[test]
-#[should_panic(expected = "the verdict was lost")]
-fn known_issue_a_dead_link_stays_condemned_when_both_its_agents_restart() {
+fn a_dead_link_stays_condemned_when_both_its_agents_restart() {
     let mut link = settled(19, true, 0);
     link.ends.iter_mut().for_each(|it| (it.nic.can_route, it.nic.loss) = (true, 1.0));
     link.until(200, both_know).unwrap();
@@ -415,8 +434,7 @@ fn known_issue_a_dead_link_stays_condemned_when_both_its_agents_restart() {
 }
 
 #[test]
-#[should_panic(expected = "they are still erased")]
-fn known_issue_no_dscp_is_erased_once_a_clash_is_known() {
+fn no_dscp_is_erased_once_a_clash_is_known() {
     let mut link = settled(20, true, 8);
     link.ends[0].nic.sent.clashes += 1;
     link.until(20, |it| it.ends[0].port.has_clashed()).unwrap();

@@ -123,7 +123,11 @@ impl Link {
     pub fn restart(&mut self, end: usize) {
         let address = Address { agent: self.random.u32(..), port: self.random.u32(..) };
         let End { port, nic, is_running, .. } = &mut self.ends[end];
+        let was_silent = port.is_silent();
         (*port, *is_running, nic.colouring) = (Port::new(address), true, Colouring::default());
+        if was_silent {
+            port.recall_silence(&self.config);
+        }
         (nic.received.probes, nic.received.colours, nic.sent.colours) = (0, None, None);
     }
 

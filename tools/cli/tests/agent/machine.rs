@@ -119,7 +119,7 @@ impl Machine {
     /// Starts an agent on the interfaces `e*`, by way of `wrapper`.
     pub fn agent(&self, wrapper: &str, options: &str) -> Process {
         let agent = self.start(&format!(
-            "{wrapper} $GRAYWIRE agent 'e*' --key-file key --metrics 127.0.0.1:9465 {options}"
+            "{wrapper} $GRAYWIRE agent 'e*' --key-file key --state . --metrics 127.0.0.1:9465 {options}"
         ));
         agent.says("serving");
         agent

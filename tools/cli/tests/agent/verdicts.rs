@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use graywire::control::{self, Question};
 use nix::sys::signal::Signal;
-use socket2::{Domain, SockAddr, Socket, Type};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+use socket2::{Domain, SockAddr, SockFilter, Socket, Type};
 
 use crate::machine::{Machine, can_run, eventually};
 use crate::{Job, has_colours, pair};
@@ -89,6 +90,57 @@ fn a_dead_link_is_never_called_fit_until_it_works() {
     eventually("it is fit again", || told().ends_with("fit\n"));
     wire.shell("ip link delete left");
     eventually("it is gone", || told().ends_with("gone\n"));
+}
+
+#[test]
+fn a_dead_link_stays_condemned_when_both_its_agents_are_killed() {
+    if !can_run(&["nft"]) {
+        return;
+    }
+    let [a, b] = [(); 2].map(|()| Machine::new());
+    a.connect("e0", &b, "e0");
+    let wire = cable([(&a, "e1"), (&b, "e1")]);
+    let start = || [&a, &b].map(|it| it.agent("", ""));
+    let are_sick = || [&a, &b].map(|it| it.metric("link_sick", "e1") == 1.0);
+    let are_kept = || [&a, &b].map(|it| it.attempt("ls silent/e1-*").0 == 0);
+    let agents = start();
+    agents.iter().for_each(|it| it.says("e1: linked to"));
+    wire.shell("nft add rule netdev t lose drop");
+    eventually("it is silent", || are_sick() == [true; 2] && are_kept() == [true; 2]);
+    drop(agents);
+    let _agents = start();
+    rounds(&a, 200.0);
+    assert_eq!(are_sick(), [true; 2]);
+    a.shell("$GRAYWIRE agent submit e1 --clear --key-file key");
+    eventually("an operator has ended it", || !are_sick()[0] && !are_kept()[0]);
+    wire.shell("nft flush chain netdev t lose");
+    eventually("it is forgotten", || are_sick() == [false; 2] && are_kept() == [false; 2]);
+}
+
+/// To hold the kernel's lock would stall every other test, so here rtnetlink's answers are dropped instead.
+#[test]
+fn an_idle_link_is_judged_while_rtnetlink_does_not_answer() {
+    if !can_run(&["nft", "unshare"]) {
+        return;
+    }
+    let [a, b] = [(); 2].map(|()| Machine::new());
+    let wire = cable([(&a, "e0"), (&b, "e0")]);
+    let with_sysfs = "unshare -m sh -ec 'mount -t sysfs none /sys; exec \"$@\"' -";
+    let agents = [&a, &b].map(|it| it.agent(with_sysfs, ""));
+    for agent in &agents {
+        agent.says("linked to");
+        let pid = Pid::from_child(&agent.child);
+        let process = pidfd_open(pid, PidfdFlags::empty()).unwrap();
+        let copies =
+            (3..100).filter_map(|it| pidfd_getfd(&process, it, PidfdGetfdFlags::empty()).ok());
+        let is_netlink =
+            |it: &Socket| it.domain().is_ok_and(|it| it == Domain::from(nix::libc::AF_NETLINK));
+        let sockets = Vec::from_iter(copies.map(Socket::from).filter(is_netlink));
+        assert!(!sockets.is_empty());
+        sockets.iter().for_each(|it| it.attach_filter(&[SockFilter::new(6, 0, 0, 0)]).unwrap());
+    }
+    wire.shell("nft add rule netdev t lose numgen random mod 200 0 drop");
+    agents[0].says("symptom=lossy");
 }
 
 #[test]
