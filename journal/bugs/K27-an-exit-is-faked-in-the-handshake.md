@@ -1,6 +1,6 @@
 # K27, and the handshake of H11: A liveness connection that never opened tells of an exit
 
-**State:** partly mended. Where a kernel cannot sign, someone who reads the traffic can still fake an exit.
+**State:** mended.
 
 **How it showed.** On a kernel that cannot sign, 3 s of loss during the handshake had a live rank logged as exited. By reading, a FIN that was forged
 before the signing began did the same on any kernel.
@@ -10,10 +10,11 @@ queued before it signs is read afterwards as if it were signed.
 
 **Fix.** The dialler confirms the listener's proof, and only then does the listener count the connection. Once it has begun signing, each end gives
 the connection up if any segment has come out of order, and the listener also if anything follows the proof. Without signatures nothing can tell a
-forged close from a real one, since the process that would vouch for it has gone.
+forged close from a real one, since the process that would vouch for it has gone. So the end of an unsigned connection is no exit, and a kernel that cannot report segments out of order counts as one that cannot sign.
+To dial again, or to ask the rank, was rejected: the stranger can reset each attempt, and a paused rank does not answer.
 
 **Test.** `crates/graywire/src/watch/liveness_connection/tests.rs`, `a_dialler_that_gives_up_in_the_handshake_has_not_exited` and
 `what_came_before_the_signing_confirms_nothing`, and for a segment out of order `a_close_that_was_forged_ahead_of_the_stream_is_no_exit`.
-`crates/graywire/tests/forgery.rs`, `known_issue_a_forged_reset_is_an_exit_where_kernels_cannot_sign`, shows what is left.
+`crates/graywire/tests/forgery.rs`: `a_forged_reset_is_no_exit_where_kernels_cannot_sign`.
 
-**Cost.** Protocol: one more byte in the handshake.
+**Cost.** Protocol: one more byte in the handshake. Availability: where a kernel cannot sign, or is older than Linux 5.4, the loss of a whole server is noticed only at the deadline, unless `GRAYWIRE_AUTHENTICATE_DATA=false`.

@@ -48,26 +48,17 @@ fn stop_signing(socket: RawFd) {
     }
 }
 
-/// It also panics where nothing can be forged.
 #[test]
-#[should_panic(expected = "rank ")]
-fn known_issue_a_forged_reset_is_an_exit_where_kernels_cannot_sign() {
-    let raw = raw_socket();
+fn a_forged_reset_is_no_exit_where_kernels_cannot_sign() {
+    let Ok(raw) = raw_socket() else { return eprintln!("skipped: forging needs root") };
     Job::of(&[1, 1]).run(|world| {
         step(&world, 0, 1000).unwrap();
         std::thread::sleep(Duration::from_secs(1));
         if world.rank() == 0 {
             (3..200).for_each(stop_signing);
-            let forged =
-                raw.map_or(0, |raw| (3..200).filter_map(|it| forge(&raw, it, RESET, 0)).count());
-            if forged == 0 {
-                std::process::exit(1);
-            }
+            (3..200).for_each(|it| _ = forge(&raw, it, RESET, 0));
         }
         std::thread::sleep(Duration::from_secs(1));
-        // To return or to panic would be judged by `should_panic` in this process too.
-        std::process::exit(
-            step(&world, 1, 1000).inspect_err(|it| eprintln!("{it}")).is_err().into(),
-        );
+        step(&world, 1, 1000).unwrap();
     });
 }

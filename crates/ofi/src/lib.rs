@@ -9,6 +9,7 @@
 #![allow(unsafe_code)]
 
 mod abi;
+mod imports;
 mod raw;
 mod signing;
 
@@ -122,14 +123,15 @@ impl Endpoint {
 
     /// Gives the provider what it will take. It takes nothing for a peer to which it is still connecting.
     pub fn flush(&mut self) {
-        let Self { raw, peers, backlogged, posted, next_context, .. } = self;
+        let Self { raw, signer, peers, backlogged, posted, next_context, .. } = self;
         backlogged.retain(|to| {
             let Some(peer) = peers.get_mut(to) else { return false };
             while peer.posted < POSTED_SENDS
                 && let Some(datagram) = peer.waiting.pop_front()
             {
                 // SAFETY: if the provider takes it, it is kept in `posted`, untouched, until it completes.
-                match peer.number.map(|to| unsafe { raw.send(&datagram, to, *next_context) }) {
+                let send = |to| unsafe { raw.send(&datagram, to, *next_context) };
+                match Signer::cover(signer.as_ref(), || peer.number.map(send)) {
                     Some(0) => {
                         peer.refused_since = None;
                         posted.insert(*next_context, Posted::Send(*to, datagram));
@@ -150,11 +152,6 @@ impl Endpoint {
             }
             !peer.waiting.is_empty()
         });
-        if let Some(signer) = &mut self.signer {
-            let is_refused =
-                |to: &SocketAddr| peers.get(to).is_some_and(|it| it.posted < POSTED_SENDS);
-            signer.sign_attempts(backlogged.iter().copied().filter(is_refused).collect());
-        }
     }
 
     /// Gives `take` a few of the datagrams that have arrived, each at the start of its own block of `heap`, and says
@@ -174,7 +171,7 @@ impl Endpoint {
             (self.next_context, self.receives) = (self.next_context + 1, self.receives + 1);
         }
         let mut ended = Default::default();
-        let count = self.raw.poll(&mut ended);
+        let count = Signer::cover(self.signer.as_ref(), || self.raw.poll(&mut ended));
         for &abi::Completion { context, bytes, .. } in &ended[..count] {
             match self.posted.remove(&context) {
                 Some(Posted::Receive(block)) => {

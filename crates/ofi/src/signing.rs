@@ -2,21 +2,24 @@
 //!
 //! A provider parses whatever reaches its listener, and one bad message can crash it. So the kernel is told to drop
 //! every segment that lacks the job's signature. libfabric has no way to ask for that, and does not show its
-//! sockets: they are found among the process's descriptors, by their addresses.
+//! sockets. So its listener is found among the process's descriptors, and its calls of `connect` are
+//! [redirected](crate::imports), to sign each socket before it sends anything.
 
-use std::collections::BTreeSet;
+use std::cell::Cell;
+use std::ffi::c_int;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
-use std::time::{Duration, Instant};
 
-use socket2::{SockAddr, SockRef, Socket};
+use socket2::{SockRef, Socket};
 
-/// How often to look for new attempts to reach a peer that has not answered.
-const SCAN_INTERVAL: Duration = Duration::from_millis(20);
-/// The kernel's states of a connection.
-const SYN_SENT: u8 = 2;
+/// The kernel's state of a listener.
 const LISTEN: u8 = 10;
+
+thread_local! {
+    /// The secret of the endpoint that this thread is driving. Others in the process may use libfabric too.
+    static SECRET: Cell<Option<[u8; 16]>> = const { Cell::new(None) };
+}
 
 /// The kernel's `tcp_md5sig`.
 #[repr(C, align(8))]
@@ -32,10 +35,6 @@ struct TcpMd5Sig {
 pub struct Signer {
     listener: Socket,
     secret: [u8; 16],
-    /// At the last scan: when it was, the peers that were being dialled, and the cookies of the sockets.
-    scanned_at: Instant,
-    peers: BTreeSet<SocketAddr>,
-    signed: BTreeSet<u64>,
 }
 
 impl Signer {
@@ -49,8 +48,9 @@ impl Signer {
         listener.set_nonblocking(true)?;
         // These came too early to be checked.
         while listener.accept().is_ok() {}
-        let (peers, signed) = Default::default();
-        Ok(Some(Self { listener, secret, scanned_at: Instant::now(), peers, signed }))
+        // SAFETY: it has the type of `connect`.
+        unsafe { crate::imports::redirect(c"connect", sign_and_connect as *const () as usize)? };
+        Ok(Some(Self { listener, secret }))
     }
 
     pub fn set_secret(&mut self, secret: [u8; 16]) -> io::Result<()> {
@@ -58,26 +58,31 @@ impl Signer {
         sign(&self.listener, secret)
     }
 
-    /// Signs the provider's attempts to connect to `peers`. Each has sent its first segment already, to no avail.
-    /// It is begun again, so as not to wait a second for that to be repeated.
-    pub fn sign_attempts(&mut self, peers: BTreeSet<SocketAddr>) {
-        let is_news = !peers.is_subset(&self.peers);
-        if is_news || !peers.is_empty() && self.scanned_at.elapsed() > SCAN_INTERVAL {
-            let wanted = |it: &Socket| dialled(it).filter(|peer| peers.contains(peer));
-            let known = std::mem::take(&mut self.signed);
-            for socket in find(|it| wanted(it).is_some()).unwrap_or_default() {
-                let Some((peer, cookie)) = wanted(&socket).zip(socket.cookie().ok()) else {
-                    continue;
-                };
-                if !known.contains(&cookie) && sign(&socket, self.secret).is_ok() {
-                    dial_again(&socket, peer);
-                }
-                self.signed.insert(cookie);
-            }
-            self.scanned_at = Instant::now();
-        }
-        self.peers = peers;
+    /// Runs `work`, which calls the provider, and signs the connections that it makes if there is a `signer`.
+    pub fn cover<T>(signer: Option<&Self>, work: impl FnOnce() -> T) -> T {
+        SECRET.set(signer.map(|it| it.secret));
+        let result = work();
+        SECRET.set(None);
+        result
     }
+}
+
+unsafe extern "C" fn sign_and_connect(
+    number: c_int,
+    to: *const libc::sockaddr,
+    length: libc::socklen_t,
+) -> c_int {
+    if let Some(secret) = SECRET.get().filter(|_| number >= 0) {
+        // SAFETY: the caller has it open.
+        let descriptor = unsafe { BorrowedFd::borrow_raw(number) };
+        let socket = SockRef::from(&descriptor);
+        // The failure has set `errno`.
+        if state(&socket).is_some() && sign(&socket, secret).is_err() {
+            return -1;
+        }
+    }
+    // SAFETY: these are the caller's own arguments.
+    unsafe { libc::connect(number, to, length) }
 }
 
 /// Duplicates of this process's sockets that are wanted.
@@ -103,29 +108,6 @@ fn state(socket: &Socket) -> Option<u8> {
         libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, state, &mut length)
     };
     (result == 0).then_some(state)
-}
-
-/// Whom a socket is trying to reach, which `getpeername` does not say until it has succeeded.
-fn dialled(socket: &Socket) -> Option<SocketAddr> {
-    state(socket).filter(|&it| it == SYN_SENT)?;
-    let own = socket.local_addr().ok()?;
-    // SAFETY: the storage holds any address. The kernel wants exactly this family's length, and writes that.
-    let found = unsafe {
-        SockAddr::try_init(|storage, length| {
-            let (level, option) = (libc::SOL_SOCKET, libc::SO_PEERNAME);
-            *length = own.len();
-            check(libc::getsockopt(socket.as_raw_fd(), level, option, storage.cast(), length))
-        })
-    };
-    found.ok()?.1.as_socket()
-}
-
-/// If this fails, the provider sees an error, and makes another socket.
-fn dial_again(socket: &Socket, peer: SocketAddr) {
-    let nobody = libc::sockaddr { sa_family: libc::AF_UNSPEC as _, sa_data: [0; 14] };
-    // SAFETY: the pointer and the length describe `nobody`.
-    unsafe { libc::connect(socket.as_raw_fd(), &nobody, size_of_val(&nobody) as _) };
-    let _ = socket.set_nonblocking(true).and_then(|()| socket.connect(&peer.into()));
 }
 
 /// For every peer of the socket's own family.

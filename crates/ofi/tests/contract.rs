@@ -157,24 +157,18 @@ fn an_endpoint_that_requires_a_secret_takes_connections_only_from_its_holders() 
     }
 }
 
-/// A connection can be signed only while it waits for an answer, and a listener that does not sign answers at once.
 #[test]
-#[should_panic(expected = "a stranger was spoken to")]
-fn known_issue_a_stranger_who_takes_a_dead_peers_port_is_spoken_to() {
-    let Some([mut from]) = open() else { panic!("with libfabric, a stranger was spoken to") };
+fn a_stranger_who_takes_a_dead_peers_port_is_not_spoken_to() {
+    let Some([mut from]) = open() else { return };
     from.require([1; 16]).unwrap();
     let stranger = TcpListener::bind(ANY_PORT).unwrap();
     stranger.set_nonblocking(true).unwrap();
-    from.send(stranger.local_addr().unwrap(), vec![1]);
-    let (began, mut connections) = (Instant::now(), Vec::new());
-    while began.elapsed() < Duration::from_secs(30) {
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_millis(2500) {
+        from.send(stranger.local_addr().unwrap(), vec![1]);
         turn(&mut from);
-        if let Ok((connection, _)) = stranger.accept() {
-            connection.set_nonblocking(true).unwrap();
-            connections.push(connection);
-        }
-        let has_heard = |mut it: &TcpStream| it.read(&mut [0]).is_ok_and(|bytes| bytes > 0);
-        assert!(!connections.iter().any(has_heard), "a stranger was spoken to");
+        assert!(stranger.accept().is_err(), "a stranger was spoken to");
+        std::thread::sleep(Duration::from_millis(1));
     }
 }
 

@@ -270,6 +270,27 @@ mod tests {
     }
 
     #[test]
+    fn a_recorded_question_is_answered_again() {
+        let (key, post) =
+            (fresh_key().unwrap(), ControlSocket::bind(Ipv4Addr::LOCALHOST.into(), "").unwrap());
+        let (address, _endpoint) = (
+            post.address(),
+            post.open(None, Some(0), key, String::new(), |_| Some(vec![7])).unwrap(),
+        );
+        let body = postcard::to_allocvec(&Question::Vitals).unwrap();
+        let recorded =
+            Packet { nonce: 1, ticket: 0, part: 0, parts: 1, body: &body }.seal(key, QUESTION);
+        for _ in 0..2 {
+            let (stranger, mut answer) =
+                (UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap(), [0; MAX_BYTES]);
+            stranger.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+            stranger.send_to(&recorded, address).unwrap();
+            let length = stranger.recv(&mut answer).unwrap();
+            assert_eq!(Packet::open(&answer[..length], key, ANSWER).unwrap().body, [7]);
+        }
+    }
+
+    #[test]
     fn a_recorded_order_is_obeyed_neither_by_this_run_nor_by_the_next() {
         let (key, (obeyed, orders)) = (fresh_key().unwrap(), std::sync::mpsc::channel());
         let runs = [(); 2].map(|()| {

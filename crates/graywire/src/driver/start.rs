@@ -177,6 +177,8 @@ impl Ports {
         {
             // A provider needs an address to listen on, so a dead rail borrows one, and tells nobody.
             let borrowed = nics[preferred].ip();
+            let trusted = provider.strip_suffix(",trusted");
+            let provider = trusted.unwrap_or(provider);
             for nic in &mut nics {
                 let is_dead = nic.ip().is_unspecified();
                 let open = |at| graywire_ofi::Endpoint::open(provider, at);
@@ -184,11 +186,13 @@ impl Ports {
                     ports::bind_one(if is_dead { borrowed } else { nic.ip() }, range, open)
                         .during("opening libfabric")?;
                 // Until the job's key is known, nobody may connect.
-                if policy.authenticate_data && !endpoint.require(fresh_key()?.0).during(SIGNING)? {
-                    tracing::warn!(
-                        provider,
-                        "anyone who can reach this provider's endpoint is trusted"
-                    );
+                let is_open = policy.authenticate_data
+                    && !endpoint.require(fresh_key()?.0).during(SIGNING)?;
+                if is_open && trusted.is_none() {
+                    return Err(Error::Settings(format!(
+                        "libfabric's {provider} cannot be closed to strangers, who could crash this rank; \
+                         if none can reach it, set GRAYWIRE_LIBFABRIC={provider},trusted"
+                    )));
                 }
                 let address = endpoint.address().during("opening libfabric")?;
                 *nic = if is_dead { (nic.ip(), address.port()).into() } else { address };
@@ -334,7 +338,8 @@ impl Registration {
                 inbox.eventfd.clone(),
                 settings.fabric.is_some(),
             ),
-            liveness_connections: LivenessConnections::new(key, own, ports.liveness_connections),
+            liveness_connections: LivenessConnections::new(key, own, ports.liveness_connections)
+                .trusting(settings.trusts_network),
             agent: Agent::of(ports.interfaces.iter().map(|own| own.name.as_str())),
             carrier: CarrierMonitor::of(&ports.interfaces, ports.ofi.is_empty()),
         };

@@ -14,16 +14,16 @@
 //!
 //! A nonce's last bit says whether that end's kernel can [sign](super::signing) segments. If both can,
 //! the dialler has it begin just after its proof, and the listener just before its own. Each then makes sure that
-//! nothing unsigned is waiting to be read, such as a forged FIN.
+//! nothing unsigned is waiting to be read, such as a forged FIN. The end of a connection that is not signed proves nothing.
 
 use std::io::{self, ErrorKind, Read};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::os::fd::AsRawFd;
 
 use graywire_wire::Key;
 use nix::sys::socket::{self, MsgFlags, sockopt};
 
-use super::signing::{can_sign, has_had_gaps, sign};
+use super::signing::{can_sign, has_had_gaps, sign, was_signed};
 use crate::fork::Unshared;
 use crate::fresh_key;
 use crate::join::Process;
@@ -48,6 +48,8 @@ pub struct Connection {
     pub socket: Unshared<TcpStream>,
     pub stage: ConnectionStage,
     heard: Vec<u8>,
+    /// A socket that has been reset no longer says.
+    peer_address: Option<SocketAddr>,
     /// Whom this end dialled, if it did, and on which rail.
     pub target: Option<(Process, usize)>,
 }
@@ -62,14 +64,15 @@ pub struct Credentials {
 impl Connection {
     pub fn dialled(socket: TcpStream, peer: Process, rail: usize) -> Self {
         let (socket, stage) = (Unshared::new(socket), ConnectionStage::Dialling(peer));
-        Self { socket, stage, heard: Vec::new(), target: Some((peer, rail)) }
+        Self { socket, stage, heard: Vec::new(), peer_address: None, target: Some((peer, rail)) }
     }
 
     pub fn accepted(socket: TcpStream) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         let nonce = nonce(&socket)?;
         let (socket, stage) = (Unshared::new(socket), ConnectionStage::Challenging(nonce));
-        let connection = Self { socket, stage, heard: Vec::new(), target: None };
+        let connection =
+            Self { socket, stage, heard: Vec::new(), peer_address: None, target: None };
         connection.say(&nonce).map(|()| connection)
     }
 
@@ -77,6 +80,11 @@ impl Connection {
         if let ConnectionStage::Confirming(_) | ConnectionStage::Established { .. } = self.stage {
             let _ = self.say(&[0]);
         }
+    }
+
+    /// Whether only the other end's kernel can have ended it. Ask once it has ended.
+    pub fn was_signed(&self) -> bool {
+        self.peer_address.is_some_and(|peer| was_signed(&self.socket, peer))
     }
 
     fn say(&self, bytes: &[u8]) -> io::Result<()> {
@@ -102,6 +110,7 @@ impl Connection {
         }
         if self.heard.len() == wanted {
             let heard = std::mem::take(&mut self.heard);
+            self.peer_address = self.peer_address.or_else(|| self.socket.peer_addr().ok());
             self.stage = self.answer(credentials, &heard)?;
         }
         Ok(())

@@ -33,6 +33,7 @@ struct Target {
 
 pub struct LivenessConnections {
     credentials: Credentials,
+    trusts_network: bool,
     /// In the order of the rails.
     listeners: Vec<Unshared<TcpListener>>,
     shortage: Shortage,
@@ -60,12 +61,18 @@ impl LivenessConnections {
         let (shortage, connections, watched, waiters) = Default::default();
         Self {
             credentials: Credentials { key, own },
+            trusts_network: false,
             listeners,
             shortage,
             connections,
             watched,
             waiters,
         }
+    }
+
+    /// Whether a close is to count though anyone who reads the traffic could have forged it.
+    pub fn trusting(self, trusts_network: bool) -> Self {
+        Self { trusts_network, ..self }
     }
 
     pub fn sockets(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
@@ -129,6 +136,7 @@ impl LivenessConnections {
     fn hung_up(&mut self, connection: &Connection, how: ErrorKind, inbox: &DriverInbox) {
         if let ConnectionStage::Established { peer, goodbye } = connection.stage
             && matches!(how, ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset)
+            && (self.trusts_network || connection.was_signed())
         {
             inbox.post(DriverInput::Exit(peer, goodbye));
         } else if let Some((peer, rail)) = connection.target

@@ -27,15 +27,25 @@ pub fn sign(socket: &TcpStream, secret: [u8; 16]) -> io::Result<()> {
     set(socket, socket.peer_addr()?, &secret)
 }
 
-/// Whether this kernel can. It is asked to forget a secret that it was never told.
+/// Whether this kernel can, and can say that nothing unsigned is waiting. It is asked to forget a secret that it was never told.
 pub fn can_sign(socket: &TcpStream) -> bool {
     let answer = socket.peer_addr().and_then(|peer| set(socket, peer, &[]));
-    answer.is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+    answer.is_err_and(|error| error.kind() == io::ErrorKind::NotFound) && gaps(socket).is_some()
+}
+
+/// Whether a connection that has ended was signed to the last. The kernel forgets its secret.
+pub fn was_signed(socket: &TcpStream, peer: SocketAddr) -> bool {
+    set(socket, peer, &[]).is_ok()
 }
 
 /// Whether any segment has come out of order. The kernel would keep such a one, unsigned or not, until the gap was filled.
 pub fn has_had_gaps(socket: &TcpStream) -> bool {
-    /// The place of `tcpi_rcv_ooopack` in the kernel's `tcp_info`. Before Linux 5.4 it stays zero.
+    gaps(socket).is_some_and(|count| count > 0)
+}
+
+/// `None` before Linux 5.4.
+fn gaps(socket: &TcpStream) -> Option<u32> {
+    /// The place of `tcpi_rcv_ooopack` in the kernel's `tcp_info`.
     const OUT_OF_ORDER: usize = 56;
     let mut info = [0_u32; OUT_OF_ORDER + 1];
     let (fd, mut length) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
@@ -49,7 +59,7 @@ pub fn has_had_gaps(socket: &TcpStream) -> bool {
             &raw mut length,
         )
     };
-    info[OUT_OF_ORDER] > 0
+    (length as usize == size_of_val(&info)).then_some(info[OUT_OF_ORDER])
 }
 
 fn set(socket: &TcpStream, peer: SocketAddr, secret: &[u8]) -> io::Result<()> {

@@ -1,9 +1,19 @@
 //! The table of "Strangers" in `docs/guarantees.md`, against someone who lacks the job's key.
+//!
+//! Each cell has a test here, or else as follows.
+//!
+//! | Cell | Test |
+//! |---|---|
+//! | A reader cannot join | `a_stranger_can_neither_write_nor_replay`, in `crates/store/tests/embedded.rs` |
+//! | A reader cannot fake an exit | `crates/graywire/tests/forgery.rs` |
+//! | A reader cannot take a link out, change a result or stall a flow by forging | `stranger`, in `lab/fuzz/tests/corpus.rs` |
+//! | A reader has a status question answered again | `a_recorded_question_is_answered_again`, in `crates/graywire/src/control/client.rs` |
+//! | Another user cannot cut the job off from its agent | `tests/agent/strangers.rs` |
 
 use std::io::Write;
-use std::net::{SocketAddr, TcpStream, UdpSocket};
+use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use socket2::{Domain, SockAddr, Socket, Type};
 
@@ -83,6 +93,50 @@ fn no_user_of_any_machine_reaches_libfabric_s_listener() {
     assert_unharmed(&site, &mut job);
 }
 
+/// `tcp` stands for one, in a process that cannot list its descriptors and so finds no listener.
+#[test]
+fn a_provider_that_cannot_be_closed_to_strangers_is_refused() {
+    if !can_run(&["fi_info", "unshare"]) {
+        return;
+    }
+    let site = Site::new(2, 1);
+    let said = |provider| {
+        let blind =
+            "unshare -m sh -ec 'mkdir -p empty; mount --bind empty /proc/$$/fd; exec \"$@\"' -";
+        let variables = format!("GRAYWIRE_LIBFABRIC={provider} GRAYWIRE_JOIN_TIMEOUT=1 {blind}");
+        ends(site.launch(1, [1], &variables, STEP_FOR_EVER)).remove(0).1
+    };
+    assert_says(&said("tcp"), "GRAYWIRE_LIBFABRIC=tcp,trusted");
+    assert_says(&said("tcp,trusted"), "rank 0 has not started");
+}
+
+#[test]
+fn who_can_also_drop_the_traffic_takes_a_link_out_and_changes_no_sum() {
+    if !can_run(&["nft"]) {
+        return;
+    }
+    let site = Site::new(2, 2);
+    let mut job = site.step(1, "");
+    site.filter(&format!("ip daddr 10.2.0.2 drop; {ALTER_PAYLOAD}"));
+    eventually("a link is left", || job.iter().any(|it| it.log().contains("link=")));
+    let step = || site.status_with(0, " at step ").lines().next().unwrap().to_owned();
+    let before = step();
+    eventually("the job goes on", || step() != before);
+    assert!(job.iter_mut().all(|it| it.child.try_wait().unwrap().is_none()));
+}
+
+#[test]
+fn another_user_who_has_a_fixed_port_first_keeps_a_job_from_starting_and_it_says_so() {
+    if !can_run(&[]) {
+        return;
+    }
+    let site = Site::new(2, 1);
+    let _held = site.hosts[0].as_nobody(|| TcpListener::bind("10.0.0.1:29501").unwrap());
+    let (status, said) = ends(site.launch(1, [0], "", STEP_FOR_EVER)).remove(0);
+    assert_ne!(status, 0);
+    assert_says(&said, "10.0.0.1:29501");
+}
+
 #[test]
 fn who_can_send_to_the_ports_can_neither_join_nor_order_nor_disturb() {
     if !can_run(&["ss"]) {
@@ -109,6 +163,25 @@ fn who_can_send_to_the_ports_can_neither_join_nor_order_nor_disturb() {
         let held = Vec::from_iter(tcp.repeat(10).into_iter().filter_map(dial));
         held.iter().step_by(2).for_each(|mut it| _ = it.write_all(&junk()));
         held
+    });
+    assert_unharmed(&site, &mut job);
+}
+
+#[test]
+fn a_flood_does_no_more_than_slow_the_job() {
+    if !can_run(&["ss"]) {
+        return;
+    }
+    let site = Site::new(3, 2);
+    let mut job = site.step(1, "");
+    let mut ports = sockets(&site.hosts[0], "-lu");
+    ports.retain(|it| it.ip().to_string() == "10.2.0.1");
+    assert!(!ports.is_empty());
+    site.hosts[2].as_nobody(|| {
+        let (socket, began) = (UdpSocket::bind("0.0.0.0:0").unwrap(), Instant::now());
+        for to in ports.iter().cycle().take_while(|_| began.elapsed() < Duration::from_secs(2)) {
+            let _ = socket.send_to(&[0x55; 1400], to);
+        }
     });
     assert_unharmed(&site, &mut job);
 }
