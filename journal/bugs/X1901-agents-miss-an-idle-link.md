@@ -8,8 +8,8 @@ The agents of all four hosts stopped colouring on all twelve ports, and later be
 **Cause.** Each round asked rtnetlink for the interface's counters. That waits for the kernel's RTNL lock, of which all namespaces share one. With the lock held for 0.7 s (by an `ethtool` call whose
 buffer was behind a `userfaultfd`), an agent stood in `rtnetlink_rcv_msg` and sent no probe for 689 ms, and its colours lapsed as in the trial. A NIC's reset or a container's exit can hold it too.
 
-**Fix.** Counters are read from sysfs, which takes no such lock (`linux/counters.rs`), and interfaces and addresses are listed on another thread (`linux/survey.rs`). An agent that has entered a namespace without mounting its sysfs, as
-`nsenter` leaves it, still asks rtnetlink. Any agent also waits for the lock when one of its own ports comes, goes or changes.
+**Fix.** Counters are read from sysfs, which takes no such lock (`linux/counters.rs`), and interfaces and addresses are listed on another thread (`linux/survey.rs`). With the lock held as before, probes then paused for 5 ms at most. An agent in a namespace that has no sysfs, as
+`nsenter` leaves it, mounts one for itself, and asks rtnetlink only if it may not. Any agent also waits for the lock when one of its own ports comes, goes or changes.
 
 **Test.** `tools/cli/tests/agent/verdicts.rs`: `an_idle_link_is_judged_while_rtnetlink_does_not_answer`.
 

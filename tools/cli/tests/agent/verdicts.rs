@@ -10,7 +10,7 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open}
 use socket2::{Domain, SockAddr, SockFilter, Socket, Type};
 
 use crate::machine::{Machine, can_run, eventually};
-use crate::{Job, has_colours, pair};
+use crate::{AS_UNIT, Job, has_colours, pair};
 
 /// Joins two interfaces by a machine that loses what its chain `netdev t lose` drops.
 fn cable(ends: [(&Machine, &str); 2]) -> Machine {
@@ -126,7 +126,7 @@ fn an_idle_link_is_judged_while_rtnetlink_does_not_answer() {
     let [a, b] = [(); 2].map(|()| Machine::new());
     let wire = cable([(&a, "e0"), (&b, "e0")]);
     let with_sysfs = "unshare -m sh -ec 'mount -t sysfs none /sys; exec \"$@\"' -";
-    let agents = [&a, &b].map(|it| it.agent(with_sysfs, ""));
+    let agents = [a.agent(&format!("{with_sysfs} {AS_UNIT}"), ""), b.agent("", "")];
     for agent in &agents {
         agent.says("linked to");
         let pid = Pid::from_child(&agent.child);
