@@ -10,7 +10,7 @@ use graywire_wire::{Key, Rank};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::join::{self, membership};
+use crate::join::{self, host, membership};
 use crate::net::{self, interface::same_subnet};
 
 /// The size of a handle, which is NCCL's limit.
@@ -35,7 +35,7 @@ pub(super) struct Handle {
 }
 
 fn own_build() -> [u8; 8] {
-    membership::digest(join::BUILD.as_bytes()).to_le_bytes()
+    host::digest(join::BUILD.as_bytes()).to_le_bytes()
 }
 
 impl Handle {

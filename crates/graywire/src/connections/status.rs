@@ -17,7 +17,7 @@ use super::commands::{Command, Commands};
 use super::session::Session;
 use crate::control::{ControlEndpoint, ControlSocket, NicPlace, Overview, Question, Vitals};
 use crate::fork::Unshared;
-use crate::join::membership;
+use crate::join::host;
 use crate::join::runtime_dir::Gate;
 use crate::net::interface::Interface;
 use crate::{Settings, fresh_key, now};
@@ -129,13 +129,9 @@ pub(super) fn serve(
 
 /// The machine's key and a number for this process, which are its own while it holds the two files.
 fn enrol(settings: &Settings) -> io::Result<(Key, Rank, [Unshared<File>; 2])> {
-    let job = format!(
-        "nccl {:?} {} {}",
-        settings.job,
-        settings.master_port,
-        membership::network_namespace()
-    );
-    let gate = Gate::enter(membership::digest(job.as_bytes()), false, settings.join_timeout)?;
+    let job =
+        format!("nccl {:?} {} {}", settings.job, settings.master_port, host::network_namespace());
+    let gate = Gate::enter(host::digest(job.as_bytes()), false, settings.join_timeout)?;
     let directory = gate.runtime_dir();
     let (file, mut key) =
         (Unshared::new(directory.open("key")?), fresh_key().map_err(io::Error::other)?);

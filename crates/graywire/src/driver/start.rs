@@ -222,7 +222,7 @@ impl Ports {
             contact: Contact { nics, liveness_connection: (address, port).into() },
             control: control_socket.address(),
             origin: join::origin::Origin::of_this_process(settings.rank),
-            machine: membership::machine(),
+            machine: join::host::machine(),
             server: membership::server(settings),
             rail_bits: prefix_bits.filter(|_| settings.interfaces.len() > 1),
             datagram_bytes,

@@ -18,7 +18,7 @@ use graywire_store::Client;
 use graywire_wire::Rank;
 use parking_lot::Mutex;
 
-use super::membership::{digest, network_namespace};
+use super::host::{digest, network_namespace};
 use super::origin::Origin;
 use super::runtime_dir::RuntimeDir;
 use crate::error::During;

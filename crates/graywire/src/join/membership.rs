@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +14,7 @@ use graywire_store::Client;
 use graywire_wire::{Key, Rank};
 use serde::{Deserialize, Serialize};
 
+use super::host::{digest, network_namespace};
 use super::origin::Origin;
 use super::{Countdown, absence, decode, encode};
 use crate::error::During;
@@ -78,27 +78,9 @@ struct RankSlot {
     server: u32,
 }
 
-/// Stands for this running kernel, and so for its cores.
-pub fn machine() -> u64 {
-    let boot = std::fs::read("/proc/sys/kernel/random/boot_id");
-    let host = || nix::unistd::gethostname().unwrap_or_default().into_encoded_bytes();
-    digest(&boot.unwrap_or_else(|_| host()))
-}
-
-/// Stands for the processes that can reach each other's abstract sockets and loopback.
-pub fn network_namespace() -> u64 {
-    let namespace = std::fs::metadata("/proc/thread-self/ns/net").map_or(0, |file| file.ino());
-    digest(&[machine().to_le_bytes(), namespace.to_le_bytes()].concat())
-}
-
 /// Stands for the ranks with which this one shares memory.
 pub fn server(settings: &Settings) -> u64 {
     settings.server.as_ref().map_or_else(network_namespace, |name| digest(name.as_bytes()))
-}
-
-pub fn digest(bytes: &[u8]) -> u64 {
-    let hash = blake3::hash(bytes);
-    u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
 }
 
 impl JobMembership {

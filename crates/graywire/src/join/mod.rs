@@ -10,6 +10,7 @@ pub mod absence;
 pub mod bootstrap;
 mod build;
 mod countdown;
+pub mod host;
 pub mod identity;
 mod lease;
 pub mod membership;

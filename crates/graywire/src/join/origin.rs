@@ -9,7 +9,7 @@ use graywire_wire::Rank;
 use nix::time::ClockId;
 use serde::{Deserialize, Serialize};
 
-use super::membership::{digest, machine};
+use super::host::{digest, machine};
 use crate::settings::RANK_NAMES;
 
 /// Processes that agree in these would meet at one store.
