@@ -1,6 +1,6 @@
 # R14: Two leaves with no clean spine in common go on using gray uplinks
 
-**State:** partly mended. Payload leaves them; the repro's steps then cost 1.16.
+**State:** mended. The repro's steps then cost 1.16, where its links allow 1.143.
 
 **How it showed.** Two leaves of a rail each had a gray uplink, to different spines. Payload never left them, and steps cost 1.65 times as much.
 
@@ -8,9 +8,11 @@
 
 **Fix.** It also does so if only a lossy uplink leads to an earlier leaf of its rail (`Switch::is_parted`). One of the two is enough. A leaf also avoids an uplink that only its spine has found faulty.
 
-**What is left.** Leaving a leaf takes 2 of the repro's 16 links, so its bytes alone cost 16/14 = 1.143. To do better, hosts would have to cross rails around the one pair of leaves. If the later leaf's uplink is
-*dead*, it has no fresh word from that spine and stays, and the earlier leaf goes on sending by its gray uplink.
+If the later leaf's uplink is *dead*, it has no fresh word from that spine, and cannot tell being parted from the earlier leaf's death. So the earlier leaf leaves, after 96 ms. A later leaf that has left
+tells every spine that it cannot be reached, which keeps the earlier from leaving too.
 
-**Test.** `lab/link/tests/detection/patterns.rs`: `a_leaf_whose_only_way_to_another_is_lossy_is_left`, and `known_issue_a_leaf_whose_only_way_to_another_is_dead_stays`.
+**What is impossible.** Leaving a leaf takes 2 of the repro's 16 links, so its bytes alone cost 16/14 = 1.143, and 15% leaves 0.6% for all else. The repro's steps cost 1.16.
+
+**Test.** `lab/link/tests/detection/patterns.rs`: `a_leaf_whose_only_way_to_another_is_lossy_is_left`, and `one_of_two_parted_leaves_is_left_whichever_has_the_dead_uplink`.
 
 **Cost.** None.

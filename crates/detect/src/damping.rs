@@ -52,6 +52,7 @@ impl Finding {
         let (now, then) = (self.loss_ppm, earlier.loss_ppm);
         match self.symptom {
             Symptom::Slow => false,
+            Symptom::VerySlow => earlier.symptom == Symptom::Slow,
             // A link is silent for a while as it becomes late, and in each stall.
             Symptom::Late => matches!(earlier.symptom, Symptom::Silent | Symptom::Stalling),
             Symptom::Stalling => earlier.symptom == Symptom::Silent,

@@ -1,37 +1,110 @@
 //! Keeps duplicates from cancelling losses, since the counters show only the difference of the two.
 //!
-//! Frames that are late are first missing and then surplus, and add up to nothing. Only copies keep bringing more
-//! frames than were ever missing. On such a link a surplus takes back no loss, and the losses that show are only
-//! those that copies did not hide.
+//! To two counters, a frame that is late also looks like a loss and then a copy. The numbers on probes tell them
+//! apart: a late probe fills a gap, and a copy does not. A port has no room for a window of numbers, so it waits for
+//! one skipped probe at a time. On a link that copies probes and delivers none late, a surplus is left uncounted,
+//! and a skipped probe is a loss whatever the counters say.
 
-use crate::Sample;
+use bitfield_struct::bitfield;
 
-/// A link duplicates while so many samples have lately shown a surplus that nothing explains.
-const LEAST_SAMPLES: u8 = 16;
-/// One of them is forgotten in this many ticks, and so all of them in a few seconds.
-const FORGET_TICKS: u32 = 8;
-const MOST_SAMPLES: u8 = 64;
-/// The losses that show are taken for this many times as frequent.
-const HIDDEN_FACTOR: u32 = 4;
+/// A skipped probe is lost if it has not come when so many ticks have begun.
+const WAIT_TICKS: u8 = 3;
+/// After one that was only late, so many in a row must be lost before the link is taken to keep order.
+const DOUBT: u8 = 3;
+/// For how long a surplus is remembered.
+const SURPLUS_TICKS: u8 = u8::MAX;
 
-/// The count of those samples, for one direction.
+/// Why more frames came than a report had counted.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Surplus {
+    Unexplained = 1,
+    /// They come twice, and in order. The copies are now left uncounted.
+    Copies,
+    /// They come late, and perhaps twice as well.
+    Late,
+}
+
+/// What the numbers on one direction's probes have shown.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Surplus(u8);
+#[repr(C, packed)]
+pub(crate) struct DuplicateFilter {
+    next: u16,
+    /// The number that is awaited, while `wait_ticks` is not zero.
+    skipped: u16,
+    surplus_ticks: u8,
+    seen: Seen,
+}
 
-impl Surplus {
-    /// Counts a sample that came with so many frames still `missing`, and returns what is to be made of it.
-    pub fn correct(&mut self, sample: Sample, missing: u32) -> Sample {
-        let is_unexplained = missing.checked_add_signed(sample.lost).is_none() && sample.lost < 0;
-        self.0 = MOST_SAMPLES.min(self.0 + u8::from(is_unexplained));
-        if self.0 < LEAST_SAMPLES {
-            return sample;
+#[bitfield(u8)]
+struct Seen {
+    #[bits(2)]
+    wait_ticks: u8,
+    /// How many more waits must be in vain.
+    #[bits(2)]
+    doubt: u8,
+    /// Whether a probe came twice, as far as is known.
+    has_copies: bool,
+    /// Whether a number has been skipped since the last report.
+    has_gap: bool,
+    /// Whether frames since the last probe crossed the link, but found no room at this end.
+    is_excused: bool,
+    __: bool,
+}
+
+impl DuplicateFilter {
+    /// Takes a probe that stands for `count`, from `number` on.
+    #[inline]
+    pub fn handle_probe(&mut self, number: u16, count: u16) {
+        let (ahead, seen) = (number.wrapping_sub(self.next) as i16, &mut self.seen);
+        if ahead >= 0 {
+            if ahead > 0 && !seen.is_excused() {
+                seen.set_has_gap(true);
+                if seen.wait_ticks() == 0 {
+                    self.skipped = self.next;
+                    seen.set_wait_ticks(WAIT_TICKS);
+                }
+            }
+            seen.set_is_excused(false);
+            self.next = number.wrapping_add(count);
+        } else if seen.wait_ticks() > 0 && number == self.skipped {
+            *seen = seen.with_wait_ticks(0).with_doubt(DOUBT).with_has_copies(false);
+            self.surplus_ticks = SURPLUS_TICKS;
+        } else if seen.doubt() == 0 {
+            seen.set_has_copies(true);
+            self.surplus_ticks = SURPLUS_TICKS;
         }
-        let lost = sample.lost.max(sample.gaps.into());
-        Sample { frames: sample.frames.div_ceil(HIDDEN_FACTOR), lost, ..sample }
     }
 
-    /// Ends tick number `tick`.
-    pub fn tick(&mut self, tick: u32) {
-        self.0 = self.0.saturating_sub(tick.is_multiple_of(FORGET_TICKS).into());
+    /// Learns that the numbers which are skipped next may not have been lost on the link.
+    pub fn excuse(&mut self) {
+        self.seen.set_is_excused(true);
+    }
+
+    /// Takes by how much a report finds the deficit `grown`, and returns how many copies to leave uncounted.
+    pub fn take_copies(&mut self, grown: i32) -> u32 {
+        let least = i32::from(self.seen.has_gap());
+        self.seen.set_has_gap(false);
+        if grown < 0 {
+            self.surplus_ticks = SURPLUS_TICKS;
+        }
+        if self.seen.has_copies() && grown < least { least.abs_diff(grown) } else { 0 }
+    }
+
+    /// Why frames have lately been in surplus, if they have.
+    pub fn surplus(&self) -> Option<Surplus> {
+        (self.surplus_ticks > 0).then_some(match (self.seen.has_copies(), self.seen.doubt()) {
+            (true, _) => Surplus::Copies,
+            (false, 0) => Surplus::Unexplained,
+            (false, _) => Surplus::Late,
+        })
+    }
+
+    pub fn tick(&mut self) {
+        let seen = self.seen;
+        self.surplus_ticks = self.surplus_ticks.saturating_sub(1);
+        self.seen = seen
+            .with_doubt(seen.doubt().saturating_sub((seen.wait_ticks() == 1).into()))
+            .with_wait_ticks(seen.wait_ticks().saturating_sub(1))
+            .with_has_copies(seen.has_copies() && self.surplus_ticks > 0);
     }
 }

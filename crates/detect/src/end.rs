@@ -1,11 +1,14 @@
 //! What either end of a link does: count, report and probe.
 
+use graywire_wire::frame::MINI_PROBE;
 use graywire_wire::{Frame, FrameKind};
 
+use crate::duplicates::{DuplicateFilter, Surplus};
 use crate::ledger::{CounterTotals, Sample};
-use crate::prober::{ProbeKind, ProbeRequest, ProbeSender, SpareCapacity, write_probe};
+use crate::prober::{ProbeKind, ProbeRequest, ProbeSender, SpareCapacity, write_numbered_probe};
 use crate::report::{
     CROWDED, CounterReport, KNOWS_PEER, Piggyback, REPORT_EVERY_FRAMES, TALLIED, TRAINS,
+    surplus_flags,
 };
 use crate::{DetectorTuning, LinkAuth, Timestamp};
 
@@ -38,6 +41,8 @@ pub struct ReportSummary {
     pub(crate) round_trip: Timestamp,
     /// Whether it left behind other frames.
     pub(crate) was_queued: bool,
+    /// Why frames have lately been in surplus, on the way in and on the way out.
+    pub(crate) surpluses: [Option<Surplus>; 2],
 }
 
 /// How far the two ends have got with each other's present boots.
@@ -53,7 +58,7 @@ enum Handshake {
 
 /// One end of a link.
 #[derive(Clone, Copy, Debug, Default)]
-#[repr(Rust, packed(4))]
+#[repr(Rust, packed(2))]
 pub struct LinkEnd {
     sent: u64,
     /// The high half of the other end's count. The tally has the low half.
@@ -67,7 +72,10 @@ pub struct LinkEnd {
     /// until it has been echoed.
     peer_offset: Timestamp,
     inbound: CounterTotals,
+    duplicates: DuplicateFilter,
     prober: ProbeSender,
+    /// The number of the next probe that has room for one.
+    probe_number: u16,
     /// Ticks until probing stops for want of anyone to count the probes.
     audience_ticks: u8,
     /// Frames that may go before the next report must.
@@ -107,6 +115,9 @@ impl LinkEnd {
     /// Counts frames that crossed the link but found no room at this end.
     pub fn count_missed(&mut self, frames: u32) {
         self.received = self.received.wrapping_add(frames);
+        if frames > 0 {
+            self.duplicates.excuse();
+        }
     }
 
     /// Counts any valid frame that arrived.
@@ -116,6 +127,9 @@ impl LinkEnd {
         let most = if self.trains { u32::MAX } else { 1 };
         let frames = frame.stands_for().min(most);
         self.received = self.received.wrapping_add(frames);
+        if frame.kind == FrameKind::Probe && frames > 0 {
+            self.duplicates.handle_probe(frame.source as u16, frames as u16);
+        }
         if tuning.is_large(frame.length()) && frame.kind != FrameKind::Report {
             self.received_large = self.received_large.wrapping_add(frames as u16);
         }
@@ -137,6 +151,7 @@ impl LinkEnd {
     /// Starts a tick: a report is due, and a batch of probes if anyone is counting.
     pub fn tick(&mut self, tuning: &DetectorTuning) {
         self.report_now();
+        self.duplicates.tick();
         self.audience_ticks = self.audience_ticks.saturating_sub(1);
         if self.audience_ticks > 0 {
             self.prober.tick(tuning);
@@ -154,6 +169,11 @@ impl LinkEnd {
     #[inline]
     pub fn wants(&self, room: SpareCapacity) -> bool {
         self.until_report == 0 || self.prober.next(room).is_some()
+    }
+
+    /// The length of the small probes that it is sending.
+    pub fn small_bytes(&self, tuning: &DetectorTuning) -> usize {
+        self.prober.small_bytes(tuning)
     }
 
     /// Whether a report is due, which goes before any other frame.
@@ -190,11 +210,15 @@ impl LinkEnd {
         if count > 1 {
             // Losses within a train cannot be told apart anyway, so it does not hasten a report.
             self.until_report = REPORT_EVERY_FRAMES as u8;
-        } else if probe == ProbeKind::Small && tuning.mini_probes {
+        } else if probe == ProbeKind::Small && tuning.mini_probes && !self.prober.needs_numbers {
             // These only look for a first loss, and a report is as long as 61 of them.
             self.until_report = until_report;
         }
-        Some(write_probe(out, length, count))
+        let number = self.probe_number;
+        if length > MINI_PROBE.len() {
+            self.probe_number = number.wrapping_add(count);
+        }
+        Some(write_numbered_probe(out, length, count, number))
     }
 
     /// Takes an order for this end, counted from the last frame in `echo`. It lasts until the next report comes.
@@ -218,7 +242,8 @@ impl LinkEnd {
         let flags = flag(KNOWS_PEER, self.has_heard())
             | flag(TALLIED, self.contact == Handshake::Mutual)
             | flag(TRAINS, self.trains)
-            | flag(CROWDED, own.is_crowded);
+            | flag(CROWDED, own.is_crowded)
+            | surplus_flags(self.duplicates.surplus());
         CounterReport {
             flags,
             boot: own.boot.into(),
@@ -257,7 +282,16 @@ impl LinkEnd {
         let comparable = !restarted && self.contact == Handshake::Mutual;
         let contact = if current { Handshake::Mutual } else { Handshake::Heard };
         let before = self.inbound;
-        self.inbound = before.after(report, received, self.received_large);
+        let mut copies = 0;
+        if restarted {
+            // Each end starts its numbers afresh when it meets the other.
+            (self.probe_number, self.duplicates) = Default::default();
+        } else if comparable {
+            let (sample, _) = before.after(report, received, self.received_large).since(before);
+            copies = self.duplicates.take_copies(sample.lost);
+        }
+        self.received = self.received.wrapping_sub(copies);
+        self.inbound = before.after(report, received.wrapping_sub(copies), self.received_large);
         // The judge hears of a loss at once, and two ends that have just met finish doing so.
         if restarted || contact != self.contact || self.inbound.gaps != before.gaps {
             self.report_now();
@@ -273,6 +307,7 @@ impl LinkEnd {
             self.audience_ticks = 32;
             self.trains |= report.has(TRAINS);
             self.prober.is_crowded = report.has(CROWDED);
+            self.prober.needs_numbers = report.surplus().is_some();
         }
         if let Some(echo) = echo {
             let (small, full) = (report.order_small.get(), report.order_full.get());
@@ -287,6 +322,7 @@ impl LinkEnd {
             received: report.received.get(),
             round_trip: arrival.minus(Timestamp(report.peer_time.get())),
             was_queued: Timestamp(report.time.get()).is_queued(),
+            surpluses: [self.duplicates.surplus(), report.surplus()],
         })
     }
 }

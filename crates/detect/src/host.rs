@@ -218,7 +218,7 @@ impl HostPort {
         // Late, so that it is the leaf's report and not the timer that normally starts a tick.
         (self.last_tick, self.next_tick) = (now, now + self.tuning.tick * 5 / 4);
         self.end.tick(&self.tuning);
-        self.lease.tick(self.end.has_heard(), &self.tuning);
+        self.lease.tick(&self.tuning);
     }
 
     fn renew_lease(&mut self, met_before: bool) {

@@ -4,7 +4,8 @@
 //! silent too, and to leave it would only add to the load. So if the host is being kept waiting too, a silence
 //! that ends just in time lengthens the lease for a while.
 //!
-//! Time for which the driver knows that an emulated link was not being carried does not count at all.
+//! Time for which the driver knows that an emulated link was not being carried does not count at all. That
+//! includes the time before its leaf has started.
 
 use core::time::Duration;
 
@@ -12,7 +13,7 @@ use graywire_wire::{Direction, LinkFault, Symptom};
 
 use crate::{Damping, DetectorTuning, Finding};
 
-/// The longest lease, which a leaf also has to be heard for the first time.
+/// The longest lease.
 const LONGEST: Duration = Duration::from_secs(1);
 /// The lease is at least this many times the longest recent stall.
 const STALL_MARGIN: u16 = 3;
@@ -70,13 +71,12 @@ impl HostLease {
     }
 
     /// Ends a tick. While the leaf is silent, a host's ticks are a quarter longer than the leaf's.
-    pub fn tick(&mut self, met_before: bool, tuning: &DetectorTuning) {
+    pub fn tick(&mut self, tuning: &DetectorTuning) {
         if core::mem::take(&mut self.excused) {
             return;
         }
         let usual = tuning.lease_ticks - tuning.lease_ticks.div_ceil(5);
-        let wanted =
-            if met_before { self.stall_ticks.saturating_mul(STALL_MARGIN) } else { u16::MAX };
+        let wanted = self.stall_ticks.saturating_mul(STALL_MARGIN);
         let heard = self.quiet_ticks == 0 && !self.no_carrier;
         if self.quiet_ticks >= wanted.min(tuning.ticks_in(LONGEST)).max(usual) {
             self.fail(Finding::dead(Symptom::Silent, Direction::Down), tuning);

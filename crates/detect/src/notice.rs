@@ -21,7 +21,7 @@ use crate::{LinkAuth, Piggyback};
 /// Few enough that a notice is a small frame, which fits any link and escapes faults by size.
 const MOST_ENTRIES: usize = 5;
 
-const SYMPTOMS: [Symptom; 8] = [
+const SYMPTOMS: [Symptom; 9] = [
     Symptom::Lossy,
     Symptom::Silent,
     Symptom::NoCarrier,
@@ -30,6 +30,7 @@ const SYMPTOMS: [Symptom; 8] = [
     Symptom::Late,
     Symptom::Stalling,
     Symptom::Degraded,
+    Symptom::VerySlow,
 ];
 const DIRECTIONS: [Direction; 3] = [Direction::Up, Direction::Down, Direction::Both];
 const FIT: u8 = u8::MAX;

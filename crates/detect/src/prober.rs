@@ -48,6 +48,16 @@ impl ProbeRequest {
 
 /// Writes a probe of `length` bytes that stands for `count` of its kind, and returns its length.
 pub fn write_probe(out: &mut [u8], length: usize, count: u16) -> usize {
+    write_numbered_probe(out, length, count, 0)
+}
+
+/// The same with a `number`, unless it is a minimal probe.
+pub(crate) fn write_numbered_probe(
+    out: &mut [u8],
+    length: usize,
+    count: u16,
+    number: u16,
+) -> usize {
     if length == MINI_PROBE.len() {
         out[..length].copy_from_slice(&MINI_PROBE);
         return length;
@@ -57,7 +67,7 @@ pub fn write_probe(out: &mut [u8], length: usize, count: u16) -> usize {
     body.fill(0);
     body[..2].copy_from_slice(&count.to_le_bytes());
     let body_bytes = body.len();
-    frame::seal(out, FrameKind::Probe, 0, 0, body_bytes)
+    frame::seal(out, FrameKind::Probe, number.into(), 0, body_bytes)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,6 +93,8 @@ pub(crate) struct ProbeSender {
     full_rest: u8,
     /// Whether the other end sees other tenants fill this direction.
     pub is_crowded: bool,
+    /// Whether it gets frames late or twice. Traffic and minimal probes have no numbers, and then hide losses.
+    pub needs_numbers: bool,
     pub order: ProbeRequest,
 }
 
@@ -92,7 +104,7 @@ impl ProbeSender {
         let large = tuning.is_large(length);
         self.full_traffic = self.full_traffic.saturating_add(large.into());
         self.full = self.full.saturating_sub(large.into());
-        self.small = self.small.saturating_sub(1);
+        self.small = self.small.saturating_sub((!self.needs_numbers).into());
     }
 
     /// Plans the next batch.
@@ -108,16 +120,22 @@ impl ProbeSender {
         let full_frames = if self.full_rest == 0 { tuning.full_frames } else { 0 };
         self.full = full_frames.saturating_sub(self.full_traffic);
         self.small = (tuning.evidence_frames)
-            .saturating_sub(self.traffic)
+            .saturating_sub(if self.needs_numbers { 0 } else { self.traffic })
             .saturating_sub(self.full)
             .min(room.try_into().unwrap_or(u16::MAX));
         (self.traffic, self.full_traffic, self.ruler) = (0, 0, true);
     }
 
+    pub fn small_bytes(&self, tuning: &DetectorTuning) -> usize {
+        if self.needs_numbers { SMALL_PROBE_BYTES } else { tuning.small_bytes() }
+    }
+
     pub fn next(&self, room: SpareCapacity) -> Option<ProbeKind> {
+        let small_needs =
+            if self.needs_numbers { SpareCapacity::Urgent } else { SpareCapacity::Small };
         [
             (self.ruler, SpareCapacity::None, ProbeKind::Ruler),
-            (self.small > 0, SpareCapacity::Small, ProbeKind::Small),
+            (self.small > 0, small_needs, ProbeKind::Small),
             (self.order.small > 0, SpareCapacity::Urgent, ProbeKind::OrderedSmall),
             (self.full > 0, SpareCapacity::Spare, ProbeKind::Full),
             (self.order.full > 0, SpareCapacity::Spare, ProbeKind::OrderedFull),
@@ -148,10 +166,14 @@ impl ProbeSender {
             ProbeKind::Ruler | ProbeKind::Small if trains => {
                 (SMALL_PROBE_BYTES, take(&mut self.small))
             }
-            ProbeKind::Small if self.is_crowded => (MINI_PROBE.len(), take(&mut self.small)),
-            ProbeKind::Ruler | ProbeKind::Small => (tuning.small_bytes(), take(&mut self.small)),
+            ProbeKind::Small if self.is_crowded && !self.needs_numbers => {
+                (MINI_PROBE.len(), take(&mut self.small))
+            }
+            ProbeKind::Ruler | ProbeKind::Small => {
+                (self.small_bytes(tuning), take(&mut self.small))
+            }
             ProbeKind::Full => (tuning.full_bytes, take(&mut self.full)),
-            ProbeKind::OrderedSmall => (tuning.small_bytes(), 1),
+            ProbeKind::OrderedSmall => (self.small_bytes(tuning), 1),
             ProbeKind::OrderedFull => (tuning.full_bytes, 1),
         }
     }

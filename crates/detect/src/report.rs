@@ -5,6 +5,7 @@ use graywire_wire::{Frame, FrameKind};
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use crate::duplicates::Surplus;
 use crate::seal::{LinkAuth, TAG_BYTES};
 
 /// A report follows at least every this many frames, so losses this far apart are seen as separate.
@@ -21,6 +22,15 @@ pub(crate) const TALLIED: u8 = 2;
 pub(crate) const TRAINS: u8 = 4;
 /// Other tenants' frames are filling the reader's direction of the link.
 pub(crate) const CROWDED: u8 = 8;
+/// The next two bits say whether the reader's frames have lately come twice or late. If so, all of its probes must
+/// be numbered, and go whatever the load.
+const SURPLUS_SHIFT: u32 = 4;
+const SURPLUSES: [Option<Surplus>; 4] =
+    [None, Some(Surplus::Unexplained), Some(Surplus::Copies), Some(Surplus::Late)];
+
+pub(crate) fn surplus_flags(surplus: Option<Surplus>) -> u8 {
+    surplus.map_or(0, |it| it as u8) << SURPLUS_SHIFT
+}
 
 /// What a report carries for the layer above, as state that every report repeats: from a host, how far
 /// it has read the notices; from a spine, the leaves that it cannot reach; from a leaf, whether it holds
@@ -51,6 +61,10 @@ pub(crate) struct CounterReport {
 impl CounterReport {
     pub fn has(&self, flag: u8) -> bool {
         self.flags & flag != 0
+    }
+
+    pub fn surplus(&self) -> Option<Surplus> {
+        SURPLUSES[usize::from(self.flags >> SURPLUS_SHIFT) % SURPLUSES.len()]
     }
 
     pub fn write(&self, piggyback: &Piggyback, seal: &LinkAuth<'_>, out: &mut [u8]) -> usize {

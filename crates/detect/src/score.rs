@@ -11,8 +11,11 @@
 //! keep it open, and so number under 0.7 for each other frame. Above it they find further losses, which
 //! order further probes, and the verdict takes milliseconds. They change how soon a case ends, not how.
 
+use bitfield_struct::bitfield;
+
 use crate::counts::Counts;
 use crate::cusum::{Cusum, FAULTY_PPM, LONGEST_RUN, TOLERATED_PPM, Weights};
+use crate::duplicates::Surplus;
 use crate::{DetectorTuning, ProbeRequest, Sample};
 
 /// After a loss, so many frames and so many large ones are probed even if its case closes. At 0.5% they hold
@@ -21,6 +24,8 @@ const SEARCH_FRAMES: [u32; 2] = [12_288, 1_024];
 /// A verdict waits until half of its evidence is a whole tick old, so that frames which are only late can
 /// turn up.
 const SETTLE_TICKS: u8 = 3;
+/// Where some are known to be late, it also waits for the report that shows them, and for the echo of that.
+const DISORDERLY_SETTLE_TICKS: u8 = SETTLE_TICKS + 2;
 /// What is known of a link's reordering is halved this often.
 const FORGET_TICKS: u32 = 32;
 /// How many losses are doubted for each frame of reordering.
@@ -42,6 +47,29 @@ enum Level {
     Mild,
 }
 
+impl Level {
+    const fn into_bits(self) -> u8 {
+        self as u8
+    }
+
+    const fn from_bits(bits: u8) -> Self {
+        [Self::Unknown, Self::Failed, Self::Mild][bits as usize % 3]
+    }
+}
+
+/// A score's small fields, in one byte.
+#[bitfield(u8)]
+struct State {
+    #[bits(2)]
+    level: Level,
+    /// Whether the average is of large frames, since they alone were lost.
+    by_size: bool,
+    /// Whether a case has held three losses since the search began.
+    is_pressing: bool,
+    #[bits(4)]
+    settle_ticks: u8,
+}
+
 /// The evidence against one direction of a link.
 #[derive(Clone, Copy, Debug, Default)]
 #[repr(Rust, packed)]
@@ -51,19 +79,14 @@ pub struct Score {
     past: Counts,
     /// The frames of its class since the last loss.
     clean: u16,
-    level: Level,
-    /// Whether the average is of large frames, since they alone were lost.
-    by_size: bool,
+    state: State,
     /// The most frames that lately turned up late or twice at once. A link that does that shows gaps
     /// with no loss.
     disorder: u8,
     /// A surplus of frames in the last sample, which the next is expected to cancel.
     surplus: u8,
-    settle_ticks: u8,
     /// The gaps since one that held a small frame.
     large_streak: u8,
-    /// Whether a case has held three losses since the search began.
-    is_pressing: bool,
     /// A token bucket for searches: how many 255ths of one are spent. Each tick gives one back.
     search_debt: u8,
 }
@@ -91,15 +114,19 @@ impl Score {
         let samples = [all, Sample { frames: large.frames.saturating_sub(untried), lost, ..large }];
         for (class, sample) in samples.into_iter().enumerate() {
             let frames_per_loss = self.weights(class).frames_per_loss;
-            let is_averaged = class == usize::from(self.by_size);
+            let is_averaged = class == usize::from(self.state.by_size());
             let past = if is_averaged { &mut self.past } else { &mut Counts::default() };
             self.tests[class].add(sample, frames_per_loss, past);
         }
-        let clean = samples[usize::from(self.by_size)].frames.try_into().unwrap_or(u16::MAX);
+        let clean =
+            samples[usize::from(self.state.by_size())].frames.try_into().unwrap_or(u16::MAX);
         self.clean = if all.lost > 0 { 0 } else { self.clean.saturating_add(clean) };
-        let is_pressing = |it: &Cusum| it.case.lost >= 3 || (self.is_pressing && it.search > 0);
-        self.is_pressing = is_pressing(&self.tests[ALL])
-            || (self.large_streak >= 3 && is_pressing(&self.tests[LARGE]));
+        let is_pressing =
+            |it: &Cusum| it.case.lost >= 3 || (self.state.is_pressing() && it.search > 0);
+        self.state.set_is_pressing(
+            is_pressing(&self.tests[ALL])
+                || (self.large_streak >= 3 && is_pressing(&self.tests[LARGE])),
+        );
         if all.lost > 0 {
             self.large_streak =
                 if lost < all.lost { 0 } else { self.large_streak.saturating_add(1) };
@@ -123,8 +150,10 @@ impl Score {
         self.review_average();
         let (height, threshold) = (self.height(), u32::from(threshold));
         let is_settling = height + self.lead(threshold) >= threshold && self.surplus == 0;
-        self.settle_ticks = if is_settling { self.settle_ticks.saturating_add(1) } else { 0 };
-        (height >= threshold && self.settle_ticks >= SETTLE_TICKS).then(|| self.fail())
+        let settle_ticks = if is_settling { self.state.settle_ticks() + 1 } else { 0 };
+        let needed = if self.disorder > 0 { DISORDERLY_SETTLE_TICKS } else { SETTLE_TICKS };
+        self.state.set_settle_ticks(settle_ticks.min(needed));
+        (height >= threshold && settle_ticks >= needed).then(|| self.fail())
     }
 
     /// The probes that would settle the open cases. While the link `is_busy` with payload, one or two losses
@@ -144,7 +173,7 @@ impl Score {
                 _ => allowance.min(frames_per_loss) as u16,
             }
         };
-        let yields = is_busy && !self.is_pressing;
+        let yields = is_busy && !self.state.is_pressing();
         ProbeRequest {
             small: frames_for(ALL, !yields || tuning.mini_probes),
             full: if yields { 0 } else { frames_for(LARGE, true) },
@@ -153,13 +182,23 @@ impl Score {
 
     /// The small probes to send at a time, if routine ones would take long to show that a failure is over.
     pub fn proof_frames(&self) -> u16 {
-        let (most, is_failed) = (SEARCH_FRAMES[ALL], self.level == Level::Failed && !self.by_size);
+        let (most, is_failed) =
+            (SEARCH_FRAMES[ALL], self.state.level() == Level::Failed && !self.state.by_size());
         if is_failed && self.frames_to_forget() > most.into() { most as u16 } else { 0 }
     }
 
     /// Drops the open cases and their searches, and keeps the average.
     pub(crate) fn close_cases(&mut self) {
         self.tests = Default::default();
+    }
+
+    /// Learns from the probes' numbers what the counters show only in time, or cannot tell.
+    pub(crate) fn handle_surplus(&mut self, cause: Option<Surplus>) {
+        self.disorder = match cause {
+            Some(Surplus::Copies) => 0,
+            Some(Surplus::Late) => self.disorder.max(1),
+            Some(Surplus::Unexplained) | None => self.disorder,
+        };
     }
 
     /// The frames since the last loss, as far as they are counted, or none if a gap may be only disorder.
@@ -175,7 +214,8 @@ impl Score {
     /// Whether the last loss was of large frames alone, or the last failure.
     pub(crate) fn suspects_large_frames(&self) -> bool {
         let is_followed_up = self.tests[LARGE].is_open() || self.tests[LARGE].search > 0;
-        (self.large_streak > 0 && is_followed_up) || (self.by_size && self.level == Level::Failed)
+        (self.large_streak > 0 && is_followed_up)
+            || (self.state.by_size() && self.state.level() == Level::Failed)
     }
 
     /// How many separate losses the larger open case holds; zero if there is none.
@@ -194,12 +234,12 @@ impl Score {
 
     /// Whether no case has grown, and any failure has since been shown to be over or below 0.5%.
     pub fn is_clear(&self) -> bool {
-        self.height() <= 1 && self.level != Level::Failed
+        self.height() <= 1 && self.state.level() != Level::Failed
     }
 
     /// The share lost in millionths, if it is known to be below 0.5%.
     pub fn mild_loss_ppm(&self) -> Option<u32> {
-        (self.level == Level::Mild).then(|| self.past.loss_ppm())
+        (self.state.level() == Level::Mild).then(|| self.past.loss_ppm())
     }
 
     /// How far short of `threshold` a case begins to settle, and how far beyond it probes go on. Where frames are
@@ -212,7 +252,7 @@ impl Score {
         let known = self.mild_loss_ppm().filter(|_| class == ALL || !self.is_diluted());
         let reference_ppm = known.unwrap_or(TOLERATED_PPM);
         // The finer test takes many probes, which are cheap only if they are small.
-        match class == usize::from(self.by_size) {
+        match class == usize::from(self.state.by_size()) {
             true => Weights::to_faulty(reference_ppm),
             false => Weights::fivefold(reference_ppm),
         }
@@ -224,50 +264,52 @@ impl Score {
         let expected = u64::from(SIGNIFICANT_GAPS) * u64::from(frames);
         let expected = expected.checked_div(gaps.into()).unwrap_or(u64::MAX);
         // A failure is believed for however long that is, since long runs of losses come far apart.
-        let is_believed = self.level == Level::Failed && gaps > 0;
+        let is_believed = self.state.level() == Level::Failed && gaps > 0;
         if is_believed { expected } else { expected.min(u64::from(u16::MAX) - 1) }
     }
 
     /// Whether the average is of all frames, though only large ones seem to be lost.
     fn is_diluted(&self) -> bool {
-        !self.by_size && self.large_streak >= SIGNIFICANT_GAPS / 2
+        !self.state.by_size() && self.large_streak >= SIGNIFICANT_GAPS / 2
     }
 
     /// Closes both cases, and starts the average afresh unless it is of the same fault.
     fn fail(&mut self) -> u32 {
         let [all, large] = core::mem::take(&mut self.tests).map(|test| test.case);
-        let is_again = self.level == Level::Failed;
+        let is_again = self.state.level() == Level::Failed;
         let by_size = large.lost >= all.lost - all.lost / 8;
         let case = if by_size { large } else { all };
         let (now, before) = (case.loss_ppm(), self.past.loss_ppm());
-        if !is_again || by_size != self.by_size || now.max(before) > 4 * now.min(before) {
+        if !is_again || by_size != self.state.by_size() || now.max(before) > 4 * now.min(before) {
             self.past = Counts::default();
         }
         self.past.add(case);
-        (self.level, self.by_size, self.settle_ticks) = (Level::Failed, by_size, 0);
+        self.state =
+            self.state.with_level(Level::Failed).with_by_size(by_size).with_settle_ticks(0);
         self.past.loss_ppm()
     }
 
     fn review_average(&mut self) {
         let (gaps, ppm) = (self.past.gaps, self.past.loss_ppm());
-        let test = self.tests[usize::from(self.by_size)];
+        let test = self.tests[usize::from(self.state.by_size())];
         let since_case = if test.is_open() || self.clean < u16::MAX { 0 } else { test.case.frames };
         if u64::from(since_case.max(self.clean.into())) > self.frames_to_forget() {
             // Whatever was losing frames has stopped.
-            (self.past, self.level, self.by_size, self.clean) = Default::default();
+            (self.past, self.clean) = Default::default();
+            self.state = self.state.with_level(Level::Unknown).with_by_size(false);
             self.tests.iter_mut().for_each(|test| test.case = Counts::default());
-        } else if self.level == Level::Mild {
+        } else if self.state.level() == Level::Mild {
             // The way out lies well above the way in, so that no steady rate crosses both.
             if ppm >= FAULTY_PPM / 10 * 9 {
-                self.level = Level::Unknown;
+                self.state.set_level(Level::Unknown);
             }
         } else if gaps >= SIGNIFICANT_GAPS && self.disorder == 0 && !self.is_diluted() {
             // Eight standard errors, since it is looked at in every tick and runs may vary in length.
             let is_mild = ppm + 8 * ppm / u32::from(gaps).isqrt() < FAULTY_PPM;
             // Long runs are not counted in full, so their average cannot show that a failure was mild.
             let has_long_runs = u32::from(self.past.lost) > LONGEST_RUN * u32::from(gaps);
-            if is_mild && !(has_long_runs && self.level == Level::Failed) {
-                self.level = Level::Mild;
+            if is_mild && !(has_long_runs && self.state.level() == Level::Failed) {
+                self.state.set_level(Level::Mild);
             }
         }
     }

@@ -4,7 +4,6 @@ use graywire_wire::{Direction, Frame, LinkFault, Symptom, Time};
 
 use crate::cusum::FAULTY_PPM;
 use crate::delay::DelayMonitor;
-use crate::duplicates::Surplus;
 use crate::ledger::CounterTotals;
 use crate::outages::OutageBucket;
 use crate::pace::RateMonitor;
@@ -25,8 +24,6 @@ pub struct LinkMonitor {
     outbound: Score,
     /// The far end's latest tally of what this end sent.
     echo: CounterTotals,
-    surplus_in: Surplus,
-    surplus_out: Surplus,
     outages: OutageBucket,
     silence: SilenceDetector,
     pace: RateMonitor,
@@ -130,9 +127,11 @@ impl LinkMonitor {
     /// Weighs a report.
     pub fn handle_report(&mut self, heard: &ReportSummary, tuning: &DetectorTuning) {
         let lost_before = self.lost();
+        self.inbound.handle_surplus(heard.surpluses[0]);
+        self.outbound.handle_surplus(heard.surpluses[1]);
         if let Some((sample, large)) = heard.inbound {
             self.count_outage(sample, tuning);
-            self.inbound.add_with_large(self.surplus_in.correct(sample, self.lost_in), large);
+            self.inbound.add_with_large(sample, large);
             self.lost_in = self.lost_in.saturating_add_signed(sample.lost);
         }
         let comparable = self.has_echo && !heard.restarted;
@@ -147,8 +146,7 @@ impl LinkMonitor {
                 // A host that wakes tells of losses that may be long over. If not, there will be more.
                 if !self.silence.was_away() {
                     self.count_outage(sample, tuning);
-                    self.outbound
-                        .add_with_large(self.surplus_out.correct(sample, self.lost_out), large);
+                    self.outbound.add_with_large(sample, large);
                 }
                 self.lost_out = self.lost_out.saturating_add_signed(sample.lost);
             }
@@ -183,7 +181,7 @@ impl LinkMonitor {
         self.unused_ticks = self.unused_ticks.saturating_add(1);
         self.foreign_frames /= 2;
         let finding = |symptom, direction| Finding { symptom, direction, loss_ppm: 0 };
-        let slow = self.pace.tick(working, outward).map(|way| finding(Symptom::Slow, way));
+        let slow = self.pace.tick(working, outward).map(|(symptom, way)| finding(symptom, way));
         let late = self.delay.tick().then(|| finding(Symptom::Late, Direction::Both));
         let stalling =
             (stalling || was_stall).then(|| finding(Symptom::Stalling, outward.reversed()));
@@ -235,8 +233,6 @@ impl LinkMonitor {
         let both = self.inbound.height().min(self.outbound.height()) >= u32::from(threshold / 2);
         let lost_out = self.outbound.tick(tick, threshold);
         let lost_in = self.inbound.tick(tick, threshold);
-        self.surplus_in.tick(tick);
-        self.surplus_out.tick(tick);
         let one_way = if lost_out > lost_in { outward } else { outward.reversed() };
         let lossy = |direction, loss_ppm| Finding { symptom: Symptom::Lossy, direction, loss_ppm };
         let outages = self.outages.tick(tick).then(|| lossy(Direction::Both, FAULTY_PPM));
@@ -253,7 +249,7 @@ impl LinkMonitor {
 
     /// What this end's reports say of the way in.
     pub fn report_fields(&self, tuning: &DetectorTuning) -> ReportFields {
-        let is_slow = self.symptom() == Some(Symptom::Slow);
+        let is_slow = self.symptom().is_some_and(Symptom::is_slow);
         let is_crowded = self.foreign_frames > tuning.busy_frames / 4 || is_slow;
         let mut order = self.order(&self.inbound, tuning);
         // Probes are budgeted by the link's nominal rate, and could fill a slow one. Other tenants give way to

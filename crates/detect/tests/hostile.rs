@@ -34,6 +34,8 @@ proptest! {
             let kind = [FrameKind::Report, FrameKind::Notice, FrameKind::Probe][kind];
             let length = frame::seal(&mut bytes, kind, 0, 0, body.len());
             port.handle_frame(now, &Frame::parse(&bytes[..length]).unwrap());
+            // There is no leaf, and its silence is not to count.
+            port.handle_stall();
             while port.poll_frame(now, true, &mut bytes).is_some() {}
             prop_assert_eq!(port.poll_verdict(), None);
         }

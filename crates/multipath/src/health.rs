@@ -23,7 +23,7 @@ use crate::LinkEvent;
 const LEAST_FAULTY_FACTOR: u32 = 4;
 /// A link that has failed is no culprit unless it loses this many times as much as its server's best.
 const ALIKE_FACTOR: u32 = 3;
-/// A slow link, which may have almost none of its rate left, is no better than one that loses this much.
+/// A very slow link, which may have almost none of its rate left, is no better than one that loses this much.
 const SLOW_PPM: u32 = 5_000;
 /// Under go-back-N, a degraded link that loses this much slows a step more than its absence would.
 const GO_BACK_N_PPM: u32 = 2_000;
@@ -299,7 +299,7 @@ impl Health {
     fn mild_loss_ppm(&self, link: NicId) -> u32 {
         let faults = self.heard(link).filter_map(|it| it.verdict.fault);
         let losses =
-            faults.map(|it| if it.symptom == Symptom::Slow { SLOW_PPM } else { it.loss_ppm });
+            faults.map(|it| if it.symptom == Symptom::VerySlow { SLOW_PPM } else { it.loss_ppm });
         losses.max().unwrap_or(0).min(HOPELESS_PPM)
     }
 
@@ -404,10 +404,14 @@ mod tests {
     }
 
     #[test]
-    fn a_slow_link_is_not_clearly_better_than_one_that_loses_a_little() {
-        for (loss_ppm, is_left) in [(5000, false), (50_000, true)] {
+    fn a_very_slow_link_is_not_clearly_better_than_one_that_loses_a_little() {
+        for (slow, loss_ppm, is_left) in [
+            (Symptom::VerySlow, 5000, false),
+            (Symptom::VerySlow, 50_000, true),
+            (Symptom::Slow, 5000, true),
+        ] {
             let mut health = health();
-            for (link, symptom) in (0..).zip([Symptom::Lossy, Symptom::Slow, Symptom::Slow]) {
+            for (link, symptom) in (0..).zip([Symptom::Lossy, slow, slow]) {
                 let (direction, loss_ppm) = (Direction::Both, if link == 0 { loss_ppm } else { 0 });
                 let fault =
                     Some(LinkFault { symptom, direction, loss_ppm, delay_us: 0, hold_ms: 0 });

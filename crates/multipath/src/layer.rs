@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use graywire_topology::{NicId, NicMap};
-use graywire_wire::{Rank, Symptom, Time, Verdict, VerdictSource};
+use graywire_wire::{Rank, Time, Verdict, VerdictSource};
 
 use crate::gossip::{self};
 use crate::health::HealthUpdate;
@@ -340,7 +340,7 @@ impl<C: Carrier> Multipath<C> {
                 usage.retain(|it| it.nic != link);
                 stands && fault.is_none()
             } else if are_few
-                && fault.is_some_and(|(it, is_fresh)| is_fresh && it.symptom == Symptom::Slow)
+                && fault.is_some_and(|(it, is_fresh)| is_fresh && it.symptom.is_slow())
             {
                 // Its monitor has just found that it cannot carry its share. An older finding may have ended.
                 true

@@ -10,12 +10,14 @@
 
 use std::time::Duration;
 
-use graywire_wire::{Rate, Time};
+use graywire_wire::{Rate, Symptom, Time};
 
 /// So many slow trains fail, if no quick one comes between,
 const TRAINS_TO_FAIL: u32 = 12;
 /// and no idle gap as long as this.
 const FORGOTTEN_AFTER: Duration = Duration::from_millis(200);
+/// A very slow train takes this many times as long as a slow one.
+const VERY_SLOW_FACTOR: u32 = 4;
 /// A measure may miss one frame that is half way in, and one that the leaf stores before it forwards.
 const SLACK_FRAMES: u64 = 2;
 
@@ -46,6 +48,8 @@ pub(crate) struct RateEstimator {
     ended: Option<[Reading; 2]>,
     slow_trains: u32,
     slow_at: Time,
+    /// Whether all of those were very slow.
+    are_very_slow: bool,
 }
 
 impl RateEstimator {
@@ -59,6 +63,7 @@ impl RateEstimator {
             ended: None,
             slow_trains: 0,
             slow_at: Time::ZERO,
+            are_very_slow: false,
         }
     }
 
@@ -77,13 +82,13 @@ impl RateEstimator {
     }
 
     /// Learns that the last frame to arrive was the loopback's, and whether it `follows` the one before
-    /// in a train. Says whether the link is slow.
-    pub fn note_probe(&mut self, number: u32, follows: bool) -> bool {
+    /// in a train. Says how slow the link is, if it is.
+    pub fn note_probe(&mut self, number: u32, follows: bool) -> Option<Symptom> {
         let follows =
             std::mem::replace(&mut self.number, number).wrapping_add(1) == number && follows;
         if let Some(train) = self.train.as_mut().filter(|_| follows) {
             (train.whole[1], train.batches) = (self.latest, self.ended);
-            return false;
+            return None;
         }
         self.ended = None;
         if let Some(train) =
@@ -95,7 +100,7 @@ impl RateEstimator {
         if is_slow {
             self.slow_trains = 0;
         }
-        is_slow
+        is_slow.then_some(if self.are_very_slow { Symptom::VerySlow } else { Symptom::Slow })
     }
 
     fn weigh(&mut self, train: &ProbeTrain) {
@@ -108,6 +113,11 @@ impl RateEstimator {
             let is_recent = last.at - self.slow_at < FORGOTTEN_AFTER;
             self.slow_trains = if is_recent { self.slow_trains + 1 } else { 1 };
             self.slow_at = last.at;
+            let is_very_slow = train.batches.is_some_and(|[from, to]| {
+                to.at - from.at
+                    > VERY_SLOW_FACTOR * self.least_rate.time_for((to.bytes - from.bytes) as usize)
+            });
+            self.are_very_slow = is_very_slow && (self.are_very_slow || self.slow_trains == 1);
         } else if last.bytes - first.bytes > self.slack_bytes && !is_slow(train.whole, 0) {
             self.slow_trains = 0;
         }

@@ -169,7 +169,9 @@ impl Switch {
         let length = match news {
             Some(length) => length,
             None if self.ports[port as usize].end.owes_report() => {
-                self.write_report(Timestamp::new(now + self.lag, queued > 1), port, &tuning, out)
+                // An emulator that is far behind can only guess when the report will leave.
+                let is_queued = queued > 1 || self.lag > self.access.tick;
+                self.write_report(Timestamp::new(now + self.lag, is_queued), port, &tuning, out)
             }
             None => self.ports[port as usize].end.poll_probe(room, &tuning, out)?,
         };
@@ -206,7 +208,7 @@ impl Switch {
         }
         let tuning = self.tuning(port);
         let drain_bytes = if cut_short {
-            2 * usize::from(TURN_FRAMES) * tuning.small_bytes()
+            2 * usize::from(TURN_FRAMES) * self.ports[port as usize].end.small_bytes(&tuning)
         } else {
             SPARE_FRAMES as usize / 2 * tuning.full_bytes
         };

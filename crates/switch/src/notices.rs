@@ -1,6 +1,7 @@
 //! A leaf's verdicts, and the *notices* that carry them to its own hosts. Verdicts are numbered and
 //! sent again from the last one acknowledged (go-back-N), so a host needs only a cursor and no queue.
 
+use core::cmp::Ordering;
 use core::time::Duration;
 
 use graywire_detect::Finding;
@@ -14,6 +15,8 @@ use crate::{Change, Role, Switch};
 const CLEAR_AFTER: Duration = Duration::from_secs(1);
 /// How long a leaf with no clean uplink waits to hear whether the other leaves are any better off.
 const CUT_OFF_TICKS: u8 = 6;
+/// How long the earlier of two parted leaves waits for the later to leave instead.
+const PARTED_TICKS: u8 = 2 * CUT_OFF_TICKS;
 
 impl Switch {
     /// The next link that has left service or returned since this was last asked.
@@ -53,10 +56,14 @@ impl Switch {
 
     /// Ends a tick for the switch as a whole. If it is faulty, so are all the links that depend on it.
     pub(crate) fn judge_self(&mut self, now: Time) {
-        let cut_off = self.is_cut_off().or_else(|| self.is_parted());
+        let (cut_off, patience) = match self.is_cut_off().or_else(|| self.is_parted(Ordering::Less))
+        {
+            None => (self.is_parted(Ordering::Greater), PARTED_TICKS),
+            cut_off => (cut_off, CUT_OFF_TICKS),
+        };
         self.cut_off_ticks =
             if cut_off.is_some() { self.cut_off_ticks.saturating_add(1) } else { 0 };
-        let cut_off = cut_off.filter(|_| self.cut_off_ticks >= CUT_OFF_TICKS);
+        let cut_off = cut_off.filter(|_| self.cut_off_ticks >= patience);
         let changed = self.crossbar.tick(self.ticks, self.ports_each_way(), &self.access);
         let fault = self.crossbar.fault().or(cut_off);
         if changed || fault.is_some() != self.own_fault.is_some() {
@@ -149,9 +156,15 @@ impl Switch {
         Some(Finding { symptom, direction, loss_ppm: least.loss_ppm }.with_hold(least.hold_ms))
     }
 
-    /// Nor is a leaf of use if only its lossy uplinks lead to another leaf of its rail. That one is in the same
-    /// state, and it is enough for the later of the two to be left.
-    fn is_parted(&self) -> Option<LinkFault> {
+    /// Whether its hosts have been told to leave it, as the later of two parted leaves.
+    pub(crate) fn is_left_as_parted(&self) -> bool {
+        self.own_fault.is_some() && self.is_parted(Ordering::Less).is_some()
+    }
+
+    /// Nor is a leaf of use if only its lossy uplinks lead to another leaf of its rail. It is enough for one of the two
+    /// to be left, so the caller says in which `order` to this leaf the other must be. The later leaves first, but
+    /// cannot if its uplink is dead, for then it hears nothing of the earlier.
+    fn is_parted(&self, order: Ordering) -> Option<LinkFault> {
         let (Role::Leaf(own), topology) = (self.config.role, &self.config.topology) else {
             return None;
         };
@@ -163,11 +176,13 @@ impl Switch {
         };
         let clean = self.uplinks().iter().filter(|it| it.is_usable());
         let is_only_way = |lossy: &&Port| {
-            let earlier = (own % topology.nics..own).step_by(topology.nics as usize);
-            earlier.map(|leaf| leaf / topology.planes()).any(|leaf| {
-                !lossy.unreachable().contains(leaf)
-                    && clean.clone().all(|it| it.unreachable().contains(leaf))
-            })
+            let rail = (own % topology.nics..topology.leaves()).step_by(topology.nics as usize);
+            rail.filter(|leaf| leaf.cmp(&own) == order).map(|leaf| leaf / topology.planes()).any(
+                |leaf| {
+                    !lossy.unreachable().contains(leaf)
+                        && clean.clone().all(|it| it.unreachable().contains(leaf))
+                },
+            )
         };
         let is_possible = topology.wiring == Wiring::Rail && clean.clone().next().is_some();
         let mut ways = self.uplinks().iter().filter(|_| is_possible).filter(is_lossy);

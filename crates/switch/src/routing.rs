@@ -80,10 +80,11 @@ impl Switch {
     }
 
     /// What the reports on `port` carry. A leaf tells a spine whether it holds their link out of
-    /// service, which the spine may not have seen for itself, or may have forgotten in a restart.
+    /// service, which the spine may not have seen for itself, or may have forgotten in a restart. One that has
+    /// left for want of a way to an earlier leaf holds them all out, so that the earlier need not leave too.
     pub(crate) fn piggyback(&self, port: u32) -> Piggyback {
-        let is_held_out =
-            port >= self.host_ports && !self.ports[port as usize].watch.damping().is_healthy();
+        let is_healthy = self.ports[port as usize].watch.damping().is_healthy();
+        let is_held_out = port >= self.host_ports && (!is_healthy || self.is_left_as_parted());
         match self.config.role {
             Role::Leaf(_) => PortSet::first(is_held_out.into()).to_bytes(),
             Role::Spine(_) => self.unreachable.to_bytes(),

@@ -89,12 +89,19 @@ pub enum Symptom {
     Stalling,
     /// It loses frames, but is known to lose under 0.5%. This alone takes no link out of service.
     Degraded,
+    /// As `Slow`, with under a fifth of the rate left.
+    VerySlow,
 }
 
 impl Symptom {
     /// Whether the link loses nothing, but is slow, late or stalling. What that costs depends on the job.
     pub fn is_impairment(self) -> bool {
-        matches!(self, Self::Slow | Self::Late | Self::Stalling)
+        self.is_slow() || matches!(self, Self::Late | Self::Stalling)
+    }
+
+    /// Whether the link runs below its rate, by however much.
+    pub fn is_slow(self) -> bool {
+        matches!(self, Self::Slow | Self::VerySlow)
     }
 
     /// Whether this alone takes a link out of service.

@@ -108,12 +108,25 @@ fn known_issue_loss_of_large_frames_beside_a_tenant_is_late() {
 }
 
 #[test]
-#[should_panic(expected = "kept")]
-fn known_issue_a_gray_link_is_kept_beside_a_slow_one() {
-    let slow = r#"target = "s1.n0", kind = "slow", fraction = 0.75"#;
-    let loss = r#"at = "500ms", target = "s1.n1", kind = "loss", rate = 0.01"#;
-    let report = report(SMALL, r#"steps = 6, buckets = ["f32[262144]"]"#, &[slow, loss]);
-    assert_eq!(report.steps[5].nic_bytes[3], 0, "kept: {report}");
+fn a_gray_link_is_left_for_a_slow_one_unless_that_is_very_slow() {
+    for (fraction, direction, detection, is_left) in [
+        (0.75, "both", "switch", true),
+        (0.4, "up", "switch", true),
+        (0.4, "down", "switch", true),
+        (0.5, "both", "host", true),
+        (0.1, "up", "switch", false),
+        (0.1, "down", "switch", false),
+        (0.1, "both", "host", false),
+    ] {
+        let slow = format!(
+            r#"target = "s1.n0", kind = "slow", fraction = {fraction}, direction = "{direction}""#
+        );
+        let loss =
+            r#"at = "500ms", target = "s1.n1", kind = "loss", rate = 0.005, direction = "up""#;
+        let job = format!(r#"steps = 8, buckets = ["f32[262144]"], detection = "{detection}""#);
+        let report = report(SMALL, &job, &[&slow, loss]);
+        assert_eq!(report.steps[7].nic_bytes[3] == 0, is_left, "{slow} {detection}: {report}");
+    }
 }
 
 #[test]

@@ -122,6 +122,28 @@ fn a_slow_link_is_found_and_stays_out_until_it_is_fast_again() {
 }
 
 #[test]
+fn a_very_slow_link_is_told_from_a_slow_one() {
+    let cases = [
+        (0.75, Symptom::Slow),
+        (0.3, Symptom::Slow),
+        (0.1, Symptom::VerySlow),
+        (0.02, Symptom::VerySlow),
+    ];
+    for (fraction, symptom) in cases {
+        // An idle link's queue may be too short to time.
+        for seed in [0, 2, 3, 4, 6, 7] {
+            let nic_rate = Rate([400, 50][seed as usize / 4] * MBIT);
+            let mut rig = Rig::new(Config { nic_rate, ..pair(seed) });
+            rig.load(1, (seed / 2 % 2) as f64 * fraction);
+            rig.inject(Site::Access(0), [Up, Down][seed as usize % 2], Effect::Slow { fraction });
+            rig.run(ms(2000));
+            let found = (rig.view(1, 0).map(|it| it.symptom), rig.changes.len());
+            assert_eq!(found, (Some(symptom), 1), "{fraction}, seed {seed}");
+        }
+    }
+}
+
+#[test]
 fn a_lossy_link_stays_out_until_it_heals() {
     for effect in
         [Effect::loss(0.005), loss_by_size(0.005, 1000, u32::MAX), Effect::CUT, Effect::Down]

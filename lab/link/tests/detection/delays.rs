@@ -44,6 +44,7 @@ fn late_frames_are_not_lost() {
         rig.run(ms(200));
         let symptoms = rig.heard.iter().filter_map(|it| Some(it.verdict.fault?.symptom));
         assert!(symptoms.clone().all(|it| it == Symptom::Late), "{:?}", rig.heard);
+        assert!(!rig.blamed().contains(&1) && rig.removals() <= 1, "{:?}", rig.changes);
         let counted = rig.switch(SwitchId::Leaf(0)).telemetry(0).unwrap();
         assert_eq!((counted.lost_in, counted.lost_out), (0, 0));
     }

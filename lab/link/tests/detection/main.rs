@@ -3,6 +3,7 @@
 mod access;
 mod broadcasts;
 mod delays;
+mod duplicates;
 mod healthy;
 mod patterns;
 mod rates;

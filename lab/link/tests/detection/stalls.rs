@@ -1,8 +1,8 @@
 //! Silence does not count while the driver knows that the carrier is stalled, and does as soon as it is not.
 
 use graywire_link::SwitchId::{Leaf, Spine};
-use graywire_link::{Effect, Site};
-use graywire_wire::Direction;
+use graywire_link::{Config, Effect, Site};
+use graywire_wire::{Direction, Rate, Topology};
 
 use crate::rig::*;
 
@@ -44,5 +44,25 @@ fn keepalives_are_as_late_as_any_frame_so_a_stalled_link_is_no_paused_host() {
         rig.inject(Site::Access(0), Direction::Up, effect);
         rig.run(ms(200));
         assert_eq!(rig.removals(), 1, "{effect:?}");
+    }
+}
+
+/// It may be less behind when its reports leave than it had feared, or more.
+#[test]
+fn a_switch_that_is_far_behind_its_clock_makes_no_link_late() {
+    // The spine has as many leaves as at 4,096 ranks.
+    for (id, leaves) in [(Leaf(1), 3), (Spine(0), 128)] {
+        let (nic_rate, uplink_rate) = (Rate(12 * MBIT), Rate(48 * MBIT));
+        let mut config = Config { nic_rate, uplink_rate, frame_bytes: 512, ..fabric(0) };
+        config.topology =
+            Topology { servers: leaves, servers_per_leaf: 1, spines: 1, ..config.topology };
+        let mut rig = Rig::new(config);
+        rig.switch(Spine(0)).send_trains();
+        for _ in 0..300 {
+            let now = rig.now;
+            rig.switch(id).handle_wake(now + ms(400));
+            rig.run(ms(1));
+        }
+        assert_eq!(rig.changes, []);
     }
 }

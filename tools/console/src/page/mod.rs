@@ -137,7 +137,7 @@ fn links(report: &Report) -> Markup {
             (_, Some(Symptom::Lossy | Symptom::Degraded)) => "out of service: it lost frames",
             (_, Some(Symptom::Silent)) => "out of service: it carried nothing",
             (_, Some(Symptom::NoCarrier)) => "out of service: it had no carrier",
-            (_, Some(Symptom::Slow)) => "out of service: it ran below its rate",
+            (_, Some(Symptom::Slow | Symptom::VerySlow)) => "out of service: it ran below its rate",
             (_, Some(Symptom::Late)) => "out of service: it was late",
             (_, Some(Symptom::Stalling)) => "out of service: it stalled",
             (_, Some(Symptom::FaultySwitch)) => "out of service: its switch was faulty",

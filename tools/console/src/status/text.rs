@@ -138,6 +138,7 @@ fn of_link(link: &FaultyLink) -> Problem {
         }
         Symptom::Silent => format!("carries nothing {way}"),
         Symptom::Slow => format!("runs below its rate {way}"),
+        Symptom::VerySlow => format!("runs at under a fifth of its rate {way}"),
         Symptom::Late => format!("adds {:.1} ms to a round trip", link_problem.delay_ms),
         Symptom::Stalling => format!("stalls for about {:.0} ms {way}", link_problem.delay_ms),
         Symptom::NoCarrier => "has no carrier".into(),
