@@ -12,6 +12,9 @@ use crate::recording::{ActiveInterval, faulted};
 /// P3 speaks of links that lose at least this share of their frames.
 pub(crate) const GRAY_LOSS: f64 = 0.005;
 
+/// A link that is gray again within this time has not healed in between.
+const LEAST_RESPITE: Duration = Duration::from_millis(10);
+
 /// A time for which some links were gray.
 #[derive(Clone, Debug)]
 pub(crate) struct GrayInterval<'a> {
@@ -44,7 +47,38 @@ pub(crate) fn list<'a>(scenario: &Scenario, all: &[ActiveInterval<'a>]) -> Vec<G
         }
         grays.push(GrayInterval { interval, links });
     }
+    let joined = Vec::from_iter(grays.iter().flat_map(|first| prolonged(first, &grays)));
+    grays.extend(joined);
     grays
+}
+
+/// The times for which some of `first`'s links stayed gray after it, by other faults that followed without a break.
+fn prolonged<'a>(first: &GrayInterval<'a>, all: &[GrayInterval<'a>]) -> Vec<GrayInterval<'a>> {
+    let ActiveInterval { index, from, until: own_until, .. } = first.interval;
+    let is_other = |it: &&GrayInterval<'_>| it.interval.index != index && it.interval.from >= from;
+    let later = Vec::from_iter(all.iter().filter(is_other));
+    let ends = first.links.iter().map(|&link| {
+        let own = later.iter().filter(|it| it.links.contains(&link)).map(|it| it.interval);
+        let until = own.fold(own_until, |until, next| match next.from - until < LEAST_RESPITE {
+            true => until.max(next.until),
+            false => until,
+        });
+        (link, until)
+    });
+    by_end(first.interval, ends.filter(|&(_, until)| until > own_until))
+}
+
+/// One interval that begins with `first` for each time at which some links' ends.
+fn by_end(
+    first: ActiveInterval<'_>,
+    ends: impl Iterator<Item = (Link, Time)>,
+) -> Vec<GrayInterval<'_>> {
+    let mut groups = BTreeMap::<_, BTreeSet<_>>::new();
+    for (link, until) in ends {
+        groups.entry(until).or_default().insert(link);
+    }
+    let gray = |(until, links)| GrayInterval { interval: ActiveInterval { until, ..first }, links };
+    groups.into_iter().map(gray).collect()
 }
 
 /// The share of full frames that `event` takes from a loaded link.
@@ -70,27 +104,31 @@ fn is_gray_on_average(event: &Event, scenario: &Scenario) -> bool {
     !all.is_zero() && loss(event, scenario) * on.div_duration_f64(all) >= GRAY_LOSS
 }
 
-/// The links that a mild fault makes gray by adding to `earlier` ones, until the first of those ends.
+/// The links that a mild fault makes gray by adding to `earlier` ones, until too few of them are left.
 fn together<'a>(
     scenario: &Scenario,
     latest: ActiveInterval<'a>,
     earlier: &[ActiveInterval<'a>],
-) -> Option<GrayInterval<'a>> {
+) -> Vec<GrayInterval<'a>> {
     let is_mild =
         |it: &&ActiveInterval<'_>| loss(it.event, scenario) > 0.0 && !is_gray(it.event, scenario);
-    let own = faulted(Some(&latest).filter(is_mild)?.event, &scenario.fabric.topology);
-    let mut totals = BTreeMap::<_, (f64, Time)>::new();
+    if !is_mild(&&latest) {
+        return Vec::new();
+    }
+    let own = faulted(latest.event, &scenario.fabric.topology);
+    let mut losses = BTreeMap::<_, Vec<(Time, f64)>>::new();
     for it in earlier.iter().filter(|it| it.until > latest.from).filter(is_mild).chain([&latest]) {
         let ways = [Direction::Up, Direction::Down].into_iter().enumerate();
         for (way, _) in ways.filter(|&(_, way)| it.event.direction != way.reversed()) {
             for &link in faulted(it.event, &scenario.fabric.topology).intersection(&own) {
-                let (total, until) = totals.entry((link, way)).or_insert((0.0, Time::NEVER));
-                (*total, *until) = (*total + loss(it.event, scenario), it.until.min(*until));
+                losses.entry((link, way)).or_default().push((it.until, loss(it.event, scenario)));
             }
         }
     }
-    totals.retain(|_, &mut (total, _)| total >= GRAY_LOSS);
-    let until = totals.values().map(|&(_, until)| until).min()?;
-    let links = totals.keys().map(|&(link, _)| link).collect();
-    Some(GrayInterval { interval: ActiveInterval { until, ..latest }, links })
+    let ends = losses.iter().filter_map(|(&(link, _), losses)| {
+        let total_until = |end| losses.iter().filter(|it| it.0 >= end).map(|it| it.1).sum::<f64>();
+        let gray_ends = losses.iter().map(|it| it.0).filter(|&end| total_until(end) >= GRAY_LOSS);
+        Some((link, gray_ends.max()?))
+    });
+    by_end(latest, ends)
 }

@@ -22,6 +22,8 @@ struct Impairment {
     capacity: f64,
     /// Whether a fault that P3 speaks of is behind it.
     is_gray: bool,
+    /// Whether the job chose to do without links that were neither gray nor drained.
+    is_by_choice: bool,
 }
 
 /// Every time that a link was gray, slow, cut off, or out of service with cause.
@@ -54,6 +56,7 @@ impl Impairments {
                 links,
                 capacity,
                 is_gray: false,
+                is_by_choice: false,
             })
         };
         // The twin has the conditions too, so only faults change a ratio.
@@ -66,6 +69,7 @@ impl Impairments {
             links: links.clone(),
             capacity: 0.0,
             is_gray: true,
+            is_by_choice: false,
         }));
         let of_outage = |outage: &Outage| {
             let until = outage.until.unwrap_or(Time::NEVER);
@@ -73,7 +77,15 @@ impl Impairments {
             let is_gray = all.iter().filter(is_cause).map(|cause| cause.is_gray).max();
             let is_gray = is_gray.or(outage.is_drain.then_some(false))?;
             let links = BTreeSet::from([outage.link]);
-            Some(Impairment { from: outage.from, until, links, capacity: 0.0, is_gray })
+            let is_by_choice = !is_gray && !outage.is_drain;
+            Some(Impairment {
+                from: outage.from,
+                until,
+                links,
+                capacity: 0.0,
+                is_gray,
+                is_by_choice,
+            })
         };
         let out_of_service: Vec<_> = outages.iter().filter_map(of_outage).collect();
         all.extend(out_of_service);
@@ -86,20 +98,29 @@ impl Impairments {
 
     /// The least that each link had at any time between the two.
     pub fn capacities(&self, from: Time, until: Time) -> Capacities {
-        let mut capacities = Capacities::new();
-        for impairment in self.during(from, until) {
-            for &link in &impairment.links {
-                let capacity = capacities.entry(link).or_insert(1.0);
-                *capacity = capacity.min(impairment.capacity);
-            }
-        }
-        capacities
+        least(self.during(from, until))
+    }
+
+    /// The same, had the job taken back the links that it left by choice.
+    pub fn available(&self, from: Time, until: Time) -> Capacities {
+        least(self.during(from, until).filter(|it| !it.is_by_choice))
     }
 
     /// Whether a link was gray between the two, or still out of service for having been.
     pub fn any_gray(&self, from: Time, until: Time) -> bool {
         self.during(from, until).any(|it| it.is_gray && !it.links.is_empty())
     }
+}
+
+fn least<'a>(impairments: impl Iterator<Item = &'a Impairment>) -> Capacities {
+    let mut capacities = Capacities::new();
+    for impairment in impairments {
+        for &link in &impairment.links {
+            let capacity = capacities.entry(link).or_insert(1.0);
+            *capacity = capacity.min(impairment.capacity);
+        }
+    }
+    capacities
 }
 
 /// Whether `active_interval` leaves a rank unable to run, so that no link sets the pace.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use graywire_engine::Event as Seen;
-use graywire_scenario::{Event, Link};
+use graywire_scenario::{Effect, Event, Kind, Link};
 use graywire_wire::{Rank, Time, Topology, VerdictSource};
 
 use crate::envelope::is_stranded;
@@ -14,6 +14,9 @@ use crate::{Disturbance, Harm, Recording};
 
 /// A verdict may come this long after its fault has ended, since evidence and notices take time.
 pub(crate) const AFTERMATH: Duration = Duration::from_secs(1);
+
+/// A frame that is later than this is as good as lost.
+const HARMLESS_LATENESS: Duration = Duration::from_millis(5);
 
 /// One time that one link was out of service.
 #[derive(Clone, Copy, Debug)]
@@ -206,7 +209,8 @@ impl Outage {
             .collect()
     }
 
-    /// Whether the link was healthy, and so were its leaf and a way from there to its rail's other leaves.
+    /// Whether the link was healthy, and so were its leaf and a way from there to its rail's other leaves. Frames
+    /// that come twice or a little late are no reason to leave a link.
     pub fn is_false(
         &self,
         topology: &Topology,
@@ -214,6 +218,11 @@ impl Outage {
         slack: Duration,
     ) -> bool {
         let suspects = self.suspects(active_intervals, slack).into_iter();
+        let suspects = suspects.filter(|event| match event.kind {
+            Kind::Wire(Effect::Duplicate { .. }) => false,
+            Kind::Wire(Effect::Reorder { by, .. }) => by > HARMLESS_LATENESS,
+            _ => true,
+        });
         let faulty: BTreeSet<_> = suspects.flat_map(|event| faulted(event, topology)).collect();
         let (leaf, _) = self.link.leaf_port(topology);
         let has_way_up = !is_stranded(topology, leaf, |link| !faulty.contains(&link));

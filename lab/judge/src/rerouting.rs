@@ -132,7 +132,7 @@ impl<'a> FaultWindow<'a> {
         if !is_in_time && (lasted < REROUTE_LIMIT || !self.was_loaded()) {
             return None;
         }
-        let capacities = case.impairments.capacities(onset, onset + REROUTE_LIMIT);
+        let capacities = case.impairments.available(onset, onset + REROUTE_LIMIT);
         if !self.links.iter().all(|&it| envelope::has_detour(case.scenario, &capacities, it)) {
             let end = if self.stalled() { ", and the job could not go on" } else { "" };
             let why = format!("{name} left no clean path to move to{end}");

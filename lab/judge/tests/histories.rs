@@ -237,6 +237,12 @@ fn a_recovery_that_hangs_is_not_its_own_cause() {
 }
 
 #[test]
+#[should_panic(expected = "Findings")]
+fn known_issue_a_death_also_excuses_a_failure_long_after_the_recovery() {
+    fails_at_once(rank_2_dies().errs(&[0, 1], 120, failed()), 1, 3000).breaks("explains");
+}
+
+#[test]
 fn an_old_disturbance_does_not_explain_a_failed_first_attempt() {
     let fails = || fails_at_once(Story(History { ended: at(5000), ..History::default() }), 0, 3000);
     for harm in [Harm::Network, Harm::CutOff(vec![1]), Harm::StoreOut, Harm::Paused(vec![1])] {

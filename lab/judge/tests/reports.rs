@@ -394,3 +394,11 @@ fn a_few_very_slow_steps_do_not_hide_behind_the_median() {
         assert_eq!(report.rulings.rerouted, ruling, "{report}");
     }
 }
+
+#[test]
+fn frames_that_come_twice_or_a_little_late_excuse_no_reroute() {
+    for (kind, by, count) in [("duplicate", 30, 1), ("reorder", 2, 1), ("reorder", 30, 0)] {
+        let event = format!("target = \"s1.n2\"\nkind = \"{kind}\"\nrate = 0.01\nby = \"{by}ms\"");
+        assert_eq!(judge(&event, 100, LINK, 20, |_| {}).false_reroutes, count, "{kind}");
+    }
+}

@@ -1,4 +1,4 @@
-//! The campaign's seeds that are known to miss P3, to leave a healthy link idle, or to name the wrong rank. The
+//! The campaign's seeds that are known to miss P3, or to name the wrong rank. The
 //! judge makes no allowance for them.
 //!
 //! The lists are exact. A seed that joins them, leaves them or fails in another way fails the test, so take one off
@@ -17,7 +17,8 @@ fn replay(family: Family, known: &[(u64, &str)]) {
     assert!(changes.is_empty(), "{family:?}: {changes:#?}");
 }
 
-/// `graywire campaign --speed --seeds 0..999` lists them.
+/// `graywire campaign --speed --seeds 0..999` lists them. In the first, the only spine is dead, so one server can
+/// neither hear the verdict nor send anything into the link. In the second, hosts alone face a gray uplink.
 #[test]
 fn exactly_these_seeds_miss_the_200_ms() {
     let misses = campaign::run(Family::Short, 0..1000, &|_| {}).speed_misses;
@@ -25,20 +26,28 @@ fn exactly_these_seeds_miss_the_200_ms() {
     assert_eq!(seeds, [121, 301], "{misses:#?}");
 }
 
-/// All that failed among seeds 0 to 99,999, and one more. In that, the store is down and all other ranks are
+/// No other is known. In this one, the store is down and all other ranks are
 /// paused, and the one that runs finds that it reaches nobody.
 #[test]
 fn the_rare_failures_of_the_campaign_are_as_listed() {
-    let (idle, misnamed) = ("was given no payload", "was wrongly put down to");
-    replay(Family::Short, &[(31_062, idle), (44_637, idle), (112_206, misnamed)]);
+    replay(Family::Short, &[(112_206, "was wrongly put down to")]);
 }
 
-/// Those that are known to fail among leisurely seeds 0 to 15,999. In the last two, a lone rank is killed and
+/// Those that are known to fail among leisurely seeds 0 to 15,999. In both, a lone rank is killed and
 /// repeats its steps, which the simulator does not take for progress.
 #[test]
 fn the_rare_leisurely_failures_are_as_listed() {
-    let (idle, stuck) = ("was given no payload", "never got past");
-    replay(Family::Leisurely, &[(12_366, idle), (7121, stuck), (15_715, stuck)]);
+    replay(Family::Leisurely, &[7121, 15_715].map(|seed| (seed, "never got past")));
+}
+
+/// Their calls are too small for a plan to use every link, and too few to take turns at all of them.
+#[test]
+fn a_link_that_no_plan_needs_is_not_passed_over() {
+    for (family, seed) in
+        [(Family::Short, 31_062), (Family::Short, 44_637), (Family::Leisurely, 12_366)]
+    {
+        assert_eq!(campaign::run_seed(family, seed).violations, []);
+    }
 }
 
 /// Those that are known to fail among forgetful seeds 0 to 15,999 and 20,000 to 32,000. The first six pass if what the store has lost

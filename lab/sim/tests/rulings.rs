@@ -90,3 +90,44 @@ fn a_step_too_small_for_every_rail_is_no_reroute() {
     );
     assert_eq!(report.false_reroutes, 0, "{report}");
 }
+
+/// With detection off, so that no link is ever left.
+fn third_ruling(events: &[&str]) -> String {
+    let events = events.iter().map(|it| format!(r#"{{ target = "s1.n1", kind = "loss", {it} }}"#));
+    let report = report(&format!(
+        r#"fabric = {{ servers = 2, nics = 2, servers_per_leaf = 2, spines = 1 }}
+        job = {{ steps = 3, buckets = ["f32[1024]"], detection = "off" }}
+        event = [{}]"#,
+        Vec::from_iter(events).join(", ")
+    ));
+    line(&report, "P3")
+}
+
+#[test]
+fn short_faults_that_follow_each_other_are_one_long_one() {
+    let first = r#"at = "10ms", for = "150ms", rate = 0.01"#;
+    for (at, is_broken) in [("100ms", true), ("161ms", true), ("200ms", false)] {
+        let ruling = third_ruling(&[first, &format!(r#"at = "{at}", for = "150ms", rate = 0.02"#)]);
+        assert_eq!(ruling.contains("never routed around"), is_broken, "{ruling}");
+    }
+}
+
+#[test]
+fn a_mild_loss_that_ends_does_not_end_the_sum_of_two_others() {
+    let ruling = third_ruling(&[
+        r#"at = "10ms", for = "50ms", rate = 0.001"#,
+        r#"at = "20ms", rate = 0.003"#,
+        r#"at = "30ms", rate = 0.003"#,
+    ]);
+    assert!(ruling.contains("never routed around"), "{ruling}");
+}
+
+#[test]
+fn a_slow_link_that_the_job_left_is_still_a_path_to_move_to() {
+    let report = report(
+        r#"fabric = { servers = 3, nics = 2, servers_per_leaf = 3, spines = 1, link_delay = "100us" }
+        job = { steps = 6, buckets = ["f32[262144]"] }
+        event = [{ target = "s1.n0", kind = "slow", fraction = 0.75 }, { at = "500ms", target = "s1.n1", kind = "loss", rate = 0.01 }]"#,
+    );
+    assert!(line(&report, "P3").contains("s1.n1 left in"), "{report}");
+}
