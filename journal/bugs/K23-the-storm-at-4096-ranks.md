@@ -10,6 +10,7 @@ delay is not judged, so the run at 4,096 ranks can have had this only on a machi
 
 **Fix.** A switch that is over a tick behind marks its reports as having waited, so their round trips count against nobody. The same trial then had no removal, though the spine missed three million frames.
 Nor had 128 leaves with stops of 1 s, or 60 leaves and four spines with stops of 0.5 s, each on one core. Nor had a job of 66 ranks on 66 leaves, on three cores that fell behind it.
+With 128 ranks and 128 leaves on those cores no link left either, but no step ended: that is more than they can carry. Before the fix, such a run had 606 removals and never began, though on a machine with other load.
 
 **Test.** `lab/link/tests/detection/stalls.rs`, `a_switch_that_is_far_behind_its_clock_makes_no_link_late`, with a spine of 128 leaves.
 

@@ -7,7 +7,7 @@
 **Cause.** The counters show only frames sent less frames received.
 
 **Fix.** `crates/detect/src/duplicates.rs`. Probes are numbered. Once one has come twice and none late, the receiving end leaves every surplus uncounted, and a skipped number is a loss. Any surplus makes the sender
-number all of its probes, and send them whatever the load. With 0.2 to 5% of copies, begun with the loss or before it, at 12, 50 and 400 Mbit/s, idle or busy, 599 onsets of 600 were found within 200 ms. The other took 204, at 12 Mbit/s.
+number all of its probes, and send them whatever the load. With 0.2 to 5% of copies, begun with the loss or before it, at 12, 50 and 400 Mbit/s, idle or busy, 599 onsets of 600 were found within 200 ms. The other took 204, at 12 Mbit/s. That was before the fix for [X2701](X2701-sudden-reordering-passes-for-loss.md).
 
 Guessing from the counters failed four times. A running balance in one byte, and one that capped each sample, took heavy reordering for duplicates. Counting surpluses that no earlier loss explained missed rare copies,
 and caused [X1602](X1602-duplicates-and-reordering-pass-for-loss.md). The same, allowed only while probes were being lost, was sound but late in over half of those onsets.

@@ -20,3 +20,4 @@ Leaving on the second, within half a second, would allow 3.7.
 **False alarms,** with this and the other changes to the detector of R1 to R15. `healthy_hours 0.1 1e-5 8 0 64` ran 4,096 congested links for six minutes: 422,300 frames lost on wires, 82 million dropped by queues, and no reroute.
 The full three hours were not run again. In `false_alarms`, no case passed 3 in 0.1 h of independent loss, or 4 in 0.3 h of runs of 50; the threshold is 18. That example has no bucket; `outages.rs` has its own test, of 8,192 links for four hours at each of four lengths of outage.
 A full switch's high-water mark was 31,512 bytes of the 32,768.
+Since probes have had numbers, the same six minutes have again had no reroute, and the mark is 31,504.
