@@ -8,6 +8,6 @@
 
 **Fix.** `comm.failure` is native (`crates/python/src/standing.rs`), and the errors have no Python constructor. One native call, `interrupt`, abandons the communicator, counts the call if it had not started, puts it on the fenced list with its end, and sets the failure. The recovery before a retry is inside the same guard. So a call that is interrupted has been counted if and only if `comm.failure` is `Fenced`. `comm.calls` gives the count itself.
 
-**Test.** `python/tests/test_signals.py`, `test_so_has_a_call_that_fails_or_follows_a_failure`.
+**Test.** `python/tests/test_signals.py`, `test_so_has_a_call_that_fails_or_follows_a_failure`. It fails if `interrupt` does not count the call, or leaves an earlier failure standing.
 
 **Cost.** `comm.failure` is read-only, and is a new exception each time that it is read.

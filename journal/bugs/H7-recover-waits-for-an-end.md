@@ -10,4 +10,6 @@
 
 **Test.** `crates/engine/tests/job/joins.rs`, `a_recovery_returns_though_a_late_commit_is_being_settled`. The rank that hears nothing must not be a witness, or the call fails. The rank that recovers must be no decider, or nothing is ever open for it to wait on: only with that case does the test fail when a recovery is put off until the commit is settled.
 
+The first repro no longer runs, as its deaf rank is one of three and so a witness. With four ranks it held in 3 trials of 3.
+
 **Cost.** None.

@@ -10,4 +10,4 @@
 
 **Test.** `crates/engine/tests/job/messages.rs`: `a_message_that_is_awaited_passes_a_full_window`, `members_that_all_send_first_do_not_wait_for_each_others_windows`.
 
-**Cost.** Protocol: three messages, sent only behind a full window. Ranks that all send and never receive are bounded only by their memory.
+**Cost.** Protocol: three messages, sent only behind a full window. Ranks that all send and never receive are bounded only by their memory: a rank cannot tell them from ranks that will receive once they have sent, so any bound would bring K31 back at that size. That takes a cycle of senders. A lone sender's memory did not grow in 20,000 messages that were received, of one tag or of as many.
