@@ -128,7 +128,8 @@ fn a_signal_to_all_of_the_launchers_processes_leaves_no_descendant() {
 #[test]
 fn a_launchers_death_leaves_no_process_and_no_file() {
     let launch = ["launch s.toml -- sh -c", "sleep 1000 & sleep 1000"];
-    let run = ["run s.toml --set job.steps=100000 --seed", "1"];
+    // At its deadline a run with a rank that stays paused would end by itself.
+    let run = ["run s.toml --set job.steps=100000 --set job.deadline=10m --seed", "1"];
     for ([words, last], signal) in [(launch, "-KILL"), (run, "-KILL"), (run, "-INT")] {
         let bench = Bench::new(&[
             r#"target = ["rank1", "leaf0", "store"], kind = "pause", background = true"#,
@@ -140,7 +141,7 @@ fn a_launchers_death_leaves_no_process_and_no_file() {
             assert!(bench.output("fault rank1,leaf0,store pause").status.success());
         }
         eventually("some are paused", || count(|it| it.state == "T") >= 3);
-        assert_eq!(count(|it| it.name == "graywire-switch"), 6);
+        assert_eq!(count(is_switch), 6);
 
         let processes = bench.processes();
         Command::new("kill").args([signal, &launcher.0.id().to_string()]).status().unwrap();
@@ -148,6 +149,12 @@ fn a_launchers_death_leaves_no_process_and_no_file() {
         eventually("all are dead", || processes.iter().all(|it| Process::with_id(it.id).is_none()));
         assert_eq!(std::fs::read_dir(bench.path("tmp")).unwrap().count(), 0);
     }
+}
+
+/// Not by its name, which a switch takes only once it has had a processor.
+fn is_switch(process: &Process) -> bool {
+    let program = std::fs::read_link(format!("/proc/{}/exe", process.id));
+    program.is_ok_and(|it| it.to_string_lossy().starts_with("/memfd:graywire-switch"))
 }
 
 /// When a shell ends, the kernel hangs up on any group that it leaves with a stopped process in it.
