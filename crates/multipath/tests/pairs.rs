@@ -18,7 +18,8 @@ const SIZES: [usize; 2] = [8, 1200];
 enum Pair {
     Sound,
     Long,
-    LosesLarge,
+    /// It loses packets of more bytes than this.
+    LosesOver(usize),
     Cut,
 }
 
@@ -28,8 +29,8 @@ fn round_trip([a, b]: [u32; 2], bytes: usize) -> Option<Duration> {
     match PAIRS.with_borrow(|pairs| pairs[&[a.min(b), a.max(b)]]) {
         Pair::Long => Some(Duration::from_millis(80)),
         Pair::Cut => None,
-        Pair::LosesLarge if bytes > 1000 => None,
-        Pair::Sound | Pair::LosesLarge => Some(Duration::ZERO),
+        Pair::LosesOver(most) if bytes > most => None,
+        Pair::Sound | Pair::LosesOver(_) => Some(Duration::ZERO),
     }
 }
 
@@ -43,7 +44,8 @@ fn has_path(map: &NicMap, bytes: usize) -> bool {
 }
 
 /// Server 0 sends server 1 urgent messages that are small, and others that are large. Returns one that is missed.
-fn trial(servers: u32, nics: u32, seed: u64) -> Option<String> {
+/// If sizes vary, so do the pairs' limits, and two messages may be on either side of one.
+fn trial(servers: u32, nics: u32, seed: u64, sizes_vary: bool) -> Option<String> {
     let all = Interfaces { names: (0..nics as _).collect(), preferred: 0 };
     let layout = Arc::new(Layout::uniform(servers, 1, 8));
     let map = NicMap::new(layout, &vec![all; servers as usize]);
@@ -52,20 +54,25 @@ fn trial(servers: u32, nics: u32, seed: u64) -> Option<String> {
     let kinds = [
         Pair::Sound,
         Pair::Long,
-        Pair::LosesLarge,
-        Pair::LosesLarge,
+        Pair::LosesOver(1000),
+        Pair::LosesOver(1000),
         Pair::Cut,
         Pair::Cut,
         Pair::Cut,
     ];
     let pairs = (0..servers * nics).flat_map(|b| (0..=b).map(move |a| [a, b]));
-    PAIRS.set(pairs.map(|pair| (pair, rng.choice(kinds).unwrap())).collect());
+    let mut draw = || match rng.choice(kinds).unwrap() {
+        Pair::LosesOver(_) if sizes_vary => Pair::LosesOver(rng.usize(150..1000)),
+        kind => kind,
+    };
+    PAIRS.set(pairs.map(|pair| (pair, draw())).collect());
     (0..8_u64).find_map(|number| {
         let is_large = rng.bool();
         let (bytes, class) = (
             SIZES[usize::from(is_large)],
             if is_large { Class::Bulk(1) } else { Class::Urgent(1) },
         );
+        let bytes = if sizes_vary && is_large { 8 * rng.usize(10..150) } else { bytes };
         let body = number.to_le_bytes().repeat(bytes / 8).into();
         let message = PeerMessage { peer: 1, header: [0; HEADER_BYTES], body };
         network.ranks[0].send(network.now, class, message);
@@ -83,13 +90,23 @@ fn trial(servers: u32, nics: u32, seed: u64) -> Option<String> {
     })
 }
 
-#[test]
-fn pairs_that_are_cut_long_or_lose_large_packets() {
+fn assert_none_is_missed(sizes_vary: bool) {
     let seeds = std::env::var("SEEDS").map_or(40, |it| it.parse().unwrap());
     let shapes = [(2, 2), (2, 3), (3, 1), (3, 2), (4, 1), (4, 2)].into_iter();
     let cases =
         shapes.flat_map(|(servers, nics)| (0..seeds).map(move |seed| (servers, nics, seed)));
-    let missed =
-        Vec::from_iter(cases.filter_map(|(servers, nics, seed)| trial(servers, nics, seed)));
+    let missed = Vec::from_iter(
+        cases.filter_map(|(servers, nics, seed)| trial(servers, nics, seed, sizes_vary)),
+    );
     assert!(missed.is_empty(), "{missed:#?}");
+}
+
+#[test]
+fn pairs_that_are_cut_long_or_lose_large_packets() {
+    assert_none_is_missed(false);
+}
+
+#[test]
+fn pairs_whose_limits_lie_between_the_messages_sizes() {
+    assert_none_is_missed(true);
 }
