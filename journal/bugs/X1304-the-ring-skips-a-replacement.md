@@ -7,8 +7,8 @@ then went together, the nearer one's exit was seen by nobody.
 
 **Cause.** A successor was chosen again only when it exited.
 
-**Fix.** A rank goes back to its proper successor as soon as that has been replaced.
+**Fix.** A rank watches the nearest server that runs, and chooses again after each exit and replacement. At first it went back only to its proper successor, and so still skipped the second of two that were away.
 
-**Test.** `crates/graywire/src/driver/ring.rs`, `a_rank_that_began_while_its_successor_was_away_watches_the_replacement`.
+**Test.** `crates/graywire/src/driver/ring.rs`, `a_rank_that_began_while_its_successor_was_away_watches_the_replacement` and `whichever_servers_go_and_come_the_next_one_that_runs_is_watched`.
 
 **Cost.** None.

@@ -15,19 +15,13 @@ use crate::join::Process;
 pub struct Ring {
     own: Rank,
     layout: Arc<Layout>,
-    successors: BTreeMap<Arc<[Rank]>, Successor>,
+    /// For each list of members, whom this rank watches while all of them run.
+    successors: BTreeMap<Arc<[Rank]>, Option<Rank>>,
     watched: BTreeSet<Rank>,
     /// Each rank's latest process that is known, and where it listens.
     contacts: BTreeMap<Rank, (Process, Vec<SocketAddr>)>,
     /// The ranks that are newly watched, or have a new process.
     due: Vec<Rank>,
-}
-
-/// Whom this rank watches for one list of members.
-struct Successor {
-    /// Who that is while all of them run.
-    proper: Option<Rank>,
-    present: Option<Rank>,
 }
 
 pub enum RingOutput {
@@ -59,22 +53,27 @@ impl Ring {
             return None;
         }
         let proper = successor(self.own, &self.layout, members.iter().copied());
-        self.successors.insert(members.clone(), Successor { proper, present: None });
-        self.repair(has_exited);
-        self.successors[members].present
+        self.successors.insert(members.clone(), proper);
+        self.repair(&has_exited);
+        self.nearest(members, proper, has_exited)
     }
 
-    /// Finds other successors for those that have exited, and goes back to the proper ones once those are replaced.
+    /// Watches the nearest member that runs, which changes with each exit and each replacement.
     pub fn repair(&mut self, has_exited: impl Fn(Rank) -> bool) {
-        for (members, Successor { proper, present }) in &mut self.successors {
-            let running = members.iter().copied().filter(|&it| !has_exited(it));
-            if !proper.is_some_and(&has_exited) {
-                *present = *proper;
-            } else if present.is_none_or(&has_exited) {
-                *present = successor(self.own, &self.layout, running);
-            }
-            self.due.extend(present.filter(|&rank| self.watched.insert(rank)));
+        for (members, &proper) in &self.successors {
+            let nearest = self.nearest(members, proper, &has_exited);
+            self.due.extend(nearest.filter(|&rank| self.watched.insert(rank)));
         }
+    }
+
+    fn nearest(
+        &self,
+        members: &[Rank],
+        proper: Option<Rank>,
+        has_exited: impl Fn(Rank) -> bool,
+    ) -> Option<Rank> {
+        let running = members.iter().copied().filter(|&it| !has_exited(it));
+        if has_exited(proper?) { successor(self.own, &self.layout, running) } else { proper }
     }
 
     pub fn poll(&mut self) -> Option<RingOutput> {
@@ -109,4 +108,17 @@ fn a_rank_that_began_while_its_successor_was_away_watches_the_replacement() {
     ring.meet(Process { rank: 1, incarnation: 1 }, Vec::new());
     ring.repair(|_| false);
     assert_eq!([dialled(&mut ring), dialled(&mut ring)], [Some(1), None]);
+}
+
+#[test]
+fn whichever_servers_go_and_come_the_next_one_that_runs_is_watched() {
+    // The bits of each are the ranks that are away.
+    for (first, second) in (0..32).step_by(2).flat_map(|a| (0..32).step_by(2).map(move |b| (a, b)))
+    {
+        let mut ring = Ring::new(0, Arc::new(Layout::uniform(5, 1, 5)));
+        ring.add(&(0..5).collect(), |rank| first >> rank & 1 == 1);
+        ring.repair(|rank| second >> rank & 1 == 1);
+        let next = (1..5).find(|rank| second >> rank & 1 == 0);
+        assert!(next.is_none_or(|it| ring.watched.contains(&it)), "{first:05b}, {second:05b}");
+    }
 }
