@@ -48,8 +48,12 @@ impl OpenRequest {
     /// A collective's deadline if the rank may have to `wait` so long for a core: once to end the call, and once to return.
     fn deadline_if(&self, wait: Duration) -> Option<Duration> {
         let reserve = self.copy_reserve? + 2 * wait;
+        let margin = settling_margin(self.given);
         // The engine leaves a tenth of the margin unused anyway.
-        Some(less(self.given, reserve.saturating_sub(settling_margin(self.given) / 10)))
+        let usual = less(self.given, reserve.saturating_sub(margin / 10));
+        // A rank that sleeps after `given - wait` may wake too late. No deadline helps with a wait of nearly all of it.
+        let is_long = (self.given / 2..=self.given - margin).contains(&wait);
+        Some(if is_long { self.given - wait } else { usual })
     }
 }
 
@@ -219,12 +223,19 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it may return late")]
-    fn known_issue_a_long_wait_for_a_core_is_not_wholly_allowed_for() {
+    fn a_wait_of_most_of_the_deadline_is_allowed_for() {
         let (deadlines, wait) = (&mut Deadlines::default(), GIVEN * 2 / 3);
         add(deadlines, 0, vec![1]);
         deadlines.bring_forward(Time::ZERO, wait);
         assert!(deadlines.of(Ticket(0)).unwrap() + wait <= GIVEN, "it may return late");
+    }
+
+    /// Until the wait has begun, the rank cannot tell this from a run in which it has a core and a peer is merely late.
+    #[test]
+    #[should_panic(expected = "it may return late")]
+    fn known_issue_the_first_long_wait_for_a_core_is_not_foreseen() {
+        let deadline = add(&mut Deadlines::default(), 0, vec![1]);
+        assert!(deadline + (GIVEN / 4).as_millis() <= GIVEN.as_millis(), "it may return late");
     }
 
     #[test]
@@ -233,7 +244,9 @@ mod tests {
         for (at, wait, expected) in [
             (1000, 10, 6000),
             (1000, 200, 5625),
-            (1000, 5000, 3000),
+            (1000, 2500, 3000),
+            (1000, 5000, 1250),
+            (1000, 7000, 3000),
             (5500, 200, 5750),
             (5900, 200, 6000),
         ] {
