@@ -1,16 +1,21 @@
 # K33: Memory grows for good, with names, failures and an idle communicator's re-plans
 
-**State:** partly mended. Re-plans are; the half KB for each name and the few KB for each failure are not.
+**State:** partly mended. Re-plans are, and the engine keeps a fifth of what it did for each failure. A name cannot be forgotten, and the log of failures is still never cut.
 
-**How it showed.** An idle communicator kept one plan for each change of the links, so a flapping link grew it with no action of the caller's.
+**How it showed.** An idle communicator kept one plan for each change of the links, so a flapping link grew it with no action of the caller's. Each name kept half a KB, and each failure a few KB.
 
-**Cause.** Agreed versions waited in a queue until the next call was planned.
+**Cause.** Agreed versions waited in a queue until the next call was planned. The engine kept every entry of the log, for communicators that might be opened later.
 
-**Fix.** A version is dropped as soon as a later one begins at the same call. A name is still kept, since a rank that forgot one could meet an old
-call's pieces when it is opened again, and forgetting safely needs all members to agree that none holds it. A failure's entries are kept because a
-communicator that is opened later must read them, and because the ranks' copies are what refill a store that has lost them. Neither was attempted.
+**Fix.** A version is dropped as soon as a later one begins at the same call. An entry about a communicator that has read it is not kept. That took a failed step of three ranks from 2,620 bytes a rank to 568,
+with the rig's own copy of the log.
 
-**Test.** `crates/engine/tests/job/costs.rs`, `an_idle_communicator_keeps_only_the_last_of_its_re_plans`, and
-`known_issue_a_dropped_subgroup_is_never_forgotten` for what is left.
+**Names: impossible.** A dropped subgroup is promised to go on where it was when it is opened again, with its count of calls and its unread messages. A caller can make one call or two on each of n names, and read all
+n choices back later, so the job must hold n bits. We tried forgetting a communicator once it is dropped and idle: ten of the engine's tests then failed, two on that promise and eight on shrinks. A call that frees a name for good would be a new feature.
+
+**Failures: open.** The engine still keeps each epoch's close, since a member that is behind must be given the same cause for any earlier call, and each exit and replacement. The store and each rank's client keep the whole log, from which a replacement
+learns the present epoch and a store is refilled. To cut it takes a checkpoint that all of those accept, and a store whose entries can be deleted, where a missing entry now means a loss. That was not tried.
+
+**Test.** `crates/engine/tests/job/costs.rs`, `an_idle_communicator_keeps_only_the_last_of_its_re_plans` and `a_failure_keeps_little_memory`;
+`known_issue_a_dropped_subgroup_is_never_forgotten` and `known_issue_a_failure_is_never_forgotten` for what is left.
 
 **Cost.** None.

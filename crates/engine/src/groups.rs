@@ -22,7 +22,7 @@ pub(crate) struct Groups {
     dormant: BTreeMap<GroupId, (usize, Dormant)>,
     /// How many times each communicator has been opened and not released.
     holders: BTreeMap<GroupId, u64>,
-    /// The log so far, without repeats, by the communicator that it concerns (`None` for all) and position.
+    /// The entries that a communicator may yet have to read, by the communicator that it concerns (`None` for all) and position.
     log: BTreeMap<(Option<GroupId>, usize), LogEntry>,
 }
 
@@ -83,10 +83,12 @@ impl Groups {
         }
     }
 
-    /// Keeps the log's next entry, which the communicators that it concerns have read unless they are dormant.
+    /// Keeps the log's next entry for those that have not read it: the dormant, and those that have yet to be opened.
     pub fn record(&mut self, entry: LogEntry) {
         let group = if let LogEntry::LogRecord { group, .. } = entry { Some(group) } else { None };
-        self.log.insert((group, self.log.len()), entry);
+        if group.is_none_or(|id| self.get(id).is_none()) {
+            self.log.insert((group, self.log.len()), entry);
+        }
     }
 
     /// Shows a communicator the entries that concern it, from position `first` on, and makes it active.

@@ -231,6 +231,34 @@ fn known_issue_a_dropped_subgroup_is_never_forgotten() {
     assert!(each < 50, "{each} bytes for each name");
 }
 
+/// What each rank keeps of a step that has failed and been recovered from.
+fn bytes_for_each_failure() -> isize {
+    let mut job = Job::new(3, 1);
+    let [early, late] = [16, 112].map(|failures| {
+        for _ in 0..failures {
+            let calls = [0, 1, 2].map(|rank| job.all_reduce(rank, 1 + rank as usize));
+            calls.into_iter().for_each(|call| _ = job.wait(call).result.unwrap_err());
+            job.join(WORLD, &[0, 1, 2]);
+        }
+        job.events = Vec::new();
+        allocated_bytes() as isize
+    });
+    (late - early) / (3 * 112)
+}
+
+#[test]
+fn a_failure_keeps_little_memory() {
+    let each = bytes_for_each_failure();
+    assert!(each < 1000, "{each} bytes");
+}
+
+#[test]
+#[should_panic(expected = "bytes for each failure")]
+fn known_issue_a_failure_is_never_forgotten() {
+    let each = bytes_for_each_failure();
+    assert!(each < 20, "{each} bytes for each failure");
+}
+
 #[test]
 fn an_idle_communicator_keeps_only_the_last_of_its_re_plans() {
     let (mut job, mut version) = (Job::new(3, 3), 0);
