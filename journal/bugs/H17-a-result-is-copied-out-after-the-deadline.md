@@ -10,6 +10,6 @@
 if `mincore` finds the output's pages missing, and by half the deadline at most. A receive gets the same. A commit cannot be undone, so a rank that is
 paused or starved in mid-copy still finishes it.
 
-**Test.** `crates/graywire/src/driver/deadlines.rs`, `results_that_are_long_to_copy_bring_the_deadline_forward`.
+**Test.** `crates/graywire/src/driver/deadlines.rs`, `results_that_are_long_to_copy_bring_the_deadline_forward`; `crates/graywire/tests/stalls.rs`, `the_engine_keeps_a_deadline_that_leaves_time_to_copy`.
 
 **Cost.** Availability: a straggler must come 1 s sooner for each 2 GB of results. With a deadline of 5 s, up to 50 MB costs nothing.

@@ -15,9 +15,6 @@ pub trait Neighbours: Board {
         false
     }
 
-    /// Brings `memory`'s pages in before it is offered, so that a slow one holds up its owner and not a reader.
-    fn page_in(&self, _memory: &[u8]) {}
-
     /// Fills `out` from `address` in `peer`'s process, and says whether the word at `guard` there was still
     /// `secret` *afterwards*.
     fn read(&self, _peer: Rank, _address: u64, _out: &mut [u8], _guard: u64, _secret: u64) -> bool {

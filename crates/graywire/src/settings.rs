@@ -89,6 +89,10 @@ pub struct Attachment {
     pub port: u32,
     /// Where the leaf sends to.
     pub socket: Socket,
+    /// Whether the ranks of a server read each other's inputs where they lie. A read waits for the owner's page
+    /// faults, so this is only for programs none of whose pages can be evicted.
+    #[serde(default)]
+    pub reads_in_place: bool,
 }
 
 /// A rank's UDP socket on the emulated fabric.

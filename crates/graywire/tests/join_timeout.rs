@@ -1,7 +1,8 @@
-//! All the phases of a start share one join timeout.
+//! All the phases of a start share one join timeout, whatever becomes of the store meanwhile.
 
+use std::net::SocketAddr;
 use std::thread::{scope, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use graywire::{Communicator, Error, Key, Settings};
 use graywire_store::{Client, Server};
@@ -10,25 +11,71 @@ const KEY: Key = Key([5; 16]);
 const TIMEOUT: Duration = Duration::from_secs(12);
 const LATE: Duration = Duration::from_secs(3);
 
+fn serve(address: SocketAddr) -> Server {
+    Server::start(address, KEY, tempfile::tempfile().unwrap()).unwrap()
+}
+
+/// No other socket has this host, so the port stays free when the server has gone.
+fn serve_apart(number: u8) -> Server {
+    let [_, _, high, low] = std::process::id().to_be_bytes();
+    serve(([127, high, low, number], 0).into())
+}
+
+fn settings(rank: u32, store: SocketAddr, join_timeout: Duration) -> Settings {
+    let (key, store) = (Some(KEY), Some(store.to_string()));
+    Settings { key, store, join_timeout, ..Settings::new(rank, 2) }
+}
+
+/// Whether the rank has claimed its place by then.
+fn arrives(rank: u32, store: SocketAddr, timeout: Duration) -> bool {
+    let store = Client::connect(&store.to_string(), KEY, Box::new(drop)).unwrap();
+    store.wait(&format!("member/0/{rank}"), timeout).is_ok()
+}
+
 #[test]
 fn the_first_join_has_only_what_the_wait_for_the_ranks_has_left() {
-    let server = Server::start(([127, 0, 0, 1], 0).into(), KEY, tempfile::tempfile().unwrap());
-    let server = server.unwrap();
-    let address = server.address().to_string();
-    let settings = |rank| Settings {
-        key: Some(KEY),
-        store: Some(address.clone()),
-        join_timeout: TIMEOUT,
-        ..Settings::new(rank, 2)
-    };
+    let server = serve_apart(2);
+    let settings = |rank| settings(rank, server.address(), TIMEOUT);
     scope(|scope| {
         let first = scope.spawn(|| Communicator::init(settings(0)).map(drop));
-        let store = Client::connect(&address, KEY, Box::new(drop)).unwrap();
-        store.wait("member/0/0", TIMEOUT).unwrap();
+        assert!(arrives(0, server.address(), TIMEOUT));
         sleep(LATE);
         let _late = Communicator::connect(settings(1)).unwrap();
         // The error says how long the join was given, so no clock is read here.
         let Err(Error::TimedOut(given)) = first.join().unwrap() else { panic!("no timeout") };
         assert!(given <= TIMEOUT - LATE, "the join alone was given {given:?}");
     });
+}
+
+/// To ask such a store who is missing, once the time was up, never took less than 2 s more. A busy machine gets several tries.
+#[test]
+fn a_start_whose_store_is_lost_ends_at_its_timeout() {
+    let timeout = Duration::from_secs(2);
+    let excess = |rank| {
+        let server = serve_apart(3);
+        let (settings, began) = (settings(rank, server.address(), timeout), Instant::now());
+        let start = std::thread::spawn(|| Communicator::init(settings).map(drop));
+        arrives(rank, server.address(), timeout);
+        sleep(timeout / 10);
+        drop(server);
+        assert!(matches!(start.join().unwrap(), Err(Error::Start(_))));
+        began.elapsed() - timeout
+    };
+    for rank in 0..2 {
+        assert!((0..10).any(|_| excess(rank) < Duration::from_millis(1900)), "rank {rank}");
+    }
+}
+
+#[test]
+fn a_rank_that_met_the_last_jobs_store_starts_with_the_next() {
+    let (last, patience) = (serve_apart(4), Duration::from_secs(60));
+    let address = last.address();
+    let start = move |rank| Communicator::init(settings(rank, address, patience)).unwrap();
+    let early = std::thread::spawn(move || start(1));
+    assert!(arrives(1, address, patience));
+    // So that it has heard that the claim is its own.
+    sleep(Duration::from_millis(300));
+    drop(last);
+    let _next = serve(address);
+    assert!(![start(0), early.join().unwrap()].iter().any(Communicator::is_replacement));
 }

@@ -10,7 +10,7 @@ use std::io::Write;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::mpsc;
 use std::thread::{ThreadId, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use graywire::{Buffers, Call, Collective, Communicator, Dtype, Error, Event, Op, Request};
 use job::{Job, die, is_rank, step};
@@ -55,9 +55,10 @@ fn a_full_standard_error_holds_up_no_breakdown() {
 
 #[test]
 fn a_neighbours_stalled_input_holds_up_only_its_owner() {
-    let Some((stalled, _faults)) = paging::stalled_memory(8 << 20) else {
+    let Some((stalled, _faults)) = paging::evictable_memory(8 << 20) else {
         return eprintln!("skipped: there is no userfaultfd");
     };
+    paging::evict(stalled.as_ptr().addr(), stalled.len());
     Job { replaces: false, ..Job::of(&[2, 1]) }.run(|world| {
         step(&world, 0, 1000).unwrap();
         let hurried = world.with_deadline(Duration::from_secs(2));
@@ -90,6 +91,24 @@ fn callbacks_run_when_no_thread_can_be_started() {
         let (done, heard) = mpsc::channel();
         world.start_all_reduce(vec![1], Op::Sum).on_done(move |it| done.send(it).unwrap());
         heard.recv_timeout(Duration::from_secs(30)).unwrap().unwrap();
+    });
+}
+
+/// The pages are never touched, and so 4 s are kept for filling them. A busy machine gets several tries.
+#[test]
+fn the_engine_keeps_a_deadline_that_leaves_time_to_copy() {
+    Job::of(&[1]).run(|world| {
+        let (world, mut output) =
+            (world.with_deadline(Duration::from_secs(8)), vec![0_u8; 2 << 30]);
+        let mut wait = |tag| {
+            let began = Instant::now();
+            assert_eq!(
+                world.receive(&mut output, None, tag),
+                Err(Error::TimedOut(world.deadline()))
+            );
+            began.elapsed()
+        };
+        assert!((0..5).any(|tag| wait(tag) < Duration::from_millis(7500)));
     });
 }
 

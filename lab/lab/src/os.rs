@@ -84,3 +84,9 @@ pub fn memory_bytes() -> u64 {
     let allowed = read("/sys/fs/cgroup/memory.max").trim().parse().unwrap_or(u64::MAX);
     total_kib.map_or(u64::MAX, |kib: u64| kib << 10).min(allowed)
 }
+
+/// A command would otherwise inherit its parent's mask.
+pub fn unblock_signals(command: &mut Command, signals: SigSet) {
+    // SAFETY: the closure makes one system call, and neither allocates nor locks.
+    unsafe { command.pre_exec(move || Ok(signals.thread_unblock()?)) };
+}

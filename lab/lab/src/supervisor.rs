@@ -15,16 +15,22 @@ use nix::unistd::{Pid, getpid};
 use crate::os;
 use crate::process::Program;
 
+const PASSED_ON: [Signal; 6] = {
+    use Signal::*;
+    [SIGTERM, SIGINT, SIGHUP, SIGQUIT, SIGUSR1, SIGUSR2]
+};
+
 /// Runs `program`, and ends as that does.
 pub fn serve(program: &Program) -> io::Result<()> {
     nix::sys::prctl::set_child_subreaper(true)?;
     let mut command = program.command();
     os::die_with_parent(&mut command);
     os::give_way_to_switches(&mut command);
-    let leader = Pid::from_raw(crate::process::spawn(&mut command)?.id() as i32);
     // These may be meant for every process of the launcher's name, and must not end this one first.
-    let passed_on = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT, Signal::SIGHUP]);
+    let passed_on = SigSet::from_iter(PASSED_ON);
     passed_on.thread_block()?;
+    os::unblock_signals(&mut command, passed_on);
+    let leader = Pid::from_raw(crate::process::spawn(&mut command)?.id() as i32);
     std::thread::spawn(move || {
         std::iter::from_fn(|| passed_on.wait().ok()).for_each(signal_descendants)
     });

@@ -1,8 +1,12 @@
 //! `graywire launch`, and what is left when a launcher dies.
 
 mod common;
+#[path = "../../../crates/graywire/tests/paging/mod.rs"]
+mod paging;
 
 use std::process::{Command, Stdio};
+use std::thread::sleep;
+use std::time::Duration;
 
 use common::{Bench, Process, eventually};
 use graywire::{Communicator, Error, Op};
@@ -60,6 +64,45 @@ fn as_a_rank() {
     }
 }
 
+/// Rank 1's input is evicted in mid-call, and its neighbour comes to the call after that.
+#[test]
+#[ignore = "the test below runs it as each rank"]
+fn as_a_rank_beside_an_evicted_input() {
+    let (Ok(world), Some((input, _faults))) =
+        (Communicator::from_env(), paging::evictable_memory(1 << 20))
+    else {
+        return;
+    };
+    let (address, bytes) = (input.as_ptr().addr(), input.len());
+    world.with_deadline(Duration::from_secs(60)).barrier().unwrap();
+    std::thread::scope(|scope| {
+        if world.rank() == 1 {
+            scope.spawn(|| {
+                sleep(Duration::from_millis(500));
+                paging::evict(address, bytes);
+                std::fs::write("evicted", "").unwrap();
+                eventually("its neighbour has returned", || std::fs::exists("returned").unwrap());
+                std::process::exit(0);
+            });
+        } else {
+            eventually("it is evicted", || std::fs::exists("evicted").unwrap());
+        }
+        let _ = world.with_deadline(Duration::from_secs(3)).all_reduce(input, Op::Sum);
+        if world.rank() == 0 {
+            std::fs::write("returned", "").unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_neighbours_evicted_input_holds_up_only_its_owner() {
+    let bench = Bench::new(&[]);
+    let mut command = bench.command("launch s.toml --");
+    command.arg(std::env::current_exe().unwrap());
+    command.args(["--exact", "as_a_rank_beside_an_evicted_input", "--ignored"]);
+    assert_eq!(bench.start(&mut command, "log").status(), Some(0), "{}", bench.read("log"));
+}
+
 /// The last rank fails after the job's last call, as when it cannot save the result.
 #[test]
 #[ignore = "the test below runs it as each rank"]
@@ -114,15 +157,17 @@ fn events_and_the_launchers_death_reach_descendants_that_left_their_group() {
 /// As `killall graywire` does.
 #[test]
 fn a_signal_to_all_of_the_launchers_processes_leaves_no_descendant() {
-    let bench = Bench::new(&[]);
-    let script = "(setsid sleep 1000 &); sleep 1000";
-    let _launcher = bench.start(bench.command("launch s.toml -- sh -c").arg(script), "log");
-    let sleepers = || bench.processes().into_iter().filter(|it| it.name == "sleep");
-    eventually("all have children", || sleepers().count() == 12);
-    for process in bench.processes().into_iter().filter(|it| it.name == "graywire") {
-        let _ = kill(Pid::from_raw(process.id as i32), Signal::SIGTERM);
+    for signal in [Signal::SIGTERM, Signal::SIGUSR1] {
+        let bench = Bench::new(&[]);
+        let script = "(setsid sleep 1000 &); sleep 1000";
+        let _launcher = bench.start(bench.command("launch s.toml -- sh -c").arg(script), "log");
+        let sleepers = || bench.processes().into_iter().filter(|it| it.name == "sleep");
+        eventually("all have children", || sleepers().count() == 12);
+        for process in bench.processes().into_iter().filter(|it| it.name == "graywire") {
+            let _ = kill(Pid::from_raw(process.id as i32), signal);
+        }
+        eventually("all are dead", || bench.processes().is_empty());
     }
-    eventually("all are dead", || bench.processes().is_empty());
 }
 
 #[test]

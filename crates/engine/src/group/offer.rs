@@ -45,7 +45,6 @@ impl InputLease {
         tasks: &mut Vec<Task>,
         input: &[u8],
         element_bytes: usize,
-        neighbours: &dyn Neighbours,
         takes: impl Fn(Member, usize) -> bool,
     ) -> BTreeMap<Member, Offer> {
         let mut totals = BTreeMap::<Member, usize>::new();
@@ -59,7 +58,6 @@ impl InputLease {
             let Some((peer, elements)) = staging(task) else { return true };
             let Some(offer) = offers.get_mut(&peer) else { return true };
             let slice = &input[elements.start * element_bytes..elements.end * element_bytes];
-            neighbours.page_in(slice);
             offer.slices.push((task.tag, slice.as_ptr() as u64, slice.len()));
             false
         });

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::During;
 use crate::join::bootstrap::Bootstrap;
-use crate::join::{absence, decode, encode, membership};
+use crate::join::{Countdown, absence, decode, encode, membership};
 use crate::net::interface;
 use crate::tuning::PATIENCE;
 use crate::{Error, Settings, fresh_key};
@@ -67,7 +67,7 @@ pub fn examine(settings: &Settings, show: impl FnOnce(&Report)) -> Result<bool, 
         name: nix::unistd::gethostname().unwrap_or_default().to_string_lossy().into(),
         nics: rails.iter().map(|rail| rail.nic.clone()).collect(),
     };
-    let mut bootstrap = Bootstrap::find(settings)?;
+    let mut bootstrap = Bootstrap::find(settings, Countdown::start(settings.join_timeout))?;
     let store = Client::connect(&bootstrap.store, bootstrap.key, Box::new(drop));
     let store = store.map_err(|error| Error::Settings(error.to_string()))?;
     let (run, plan) = Run::join(&store, &own, settings).map_err(|it| bootstrap.explain(it))?;

@@ -87,7 +87,8 @@ impl Driver {
         let countdown = Countdown::start(settings.join_timeout);
         let (mut ports, control_socket) = Ports::open(&settings)?;
         settings.policy = ports.rank_info.policy;
-        let (bootstrap, driver_cell) = (Bootstrap::find(&settings)?, DriverCell::default());
+        let (bootstrap, driver_cell) =
+            (Bootstrap::find(&settings, countdown)?, DriverCell::default());
         (settings.key, settings.store) = (Some(bootstrap.key), Some(bootstrap.store.clone()));
         ports.admit(bootstrap.key)?;
         let interfaces = ports.interfaces.iter().map(|own| own.name.clone()).collect();
@@ -336,7 +337,7 @@ impl Registration {
                 heap.clone(),
                 heap_file,
                 inbox.eventfd.clone(),
-                settings.fabric.is_some(),
+                settings.fabric.is_some_and(|it| it.reads_in_place),
             ),
             liveness_connections: LivenessConnections::new(key, own, ports.liveness_connections)
                 .trusting(settings.trusts_network),

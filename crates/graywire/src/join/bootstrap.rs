@@ -12,9 +12,9 @@ use std::time::Instant;
 use graywire_store::Client;
 use graywire_wire::{Key, Rank};
 
-use super::Process;
 use super::identity::job_name;
 use super::lease::Lease;
+use super::{Countdown, Process};
 use crate::error::During;
 use crate::net::interface::resolve;
 use crate::tuning::{LINGER, PATIENCE, POLL_INTERVAL};
@@ -30,7 +30,7 @@ pub struct Bootstrap {
 }
 
 impl Bootstrap {
-    pub fn find(settings: &Settings) -> Result<Self, Error> {
+    pub fn find(settings: &Settings, countdown: Countdown) -> Result<Self, Error> {
         if let (Some(key), Some(store)) = (settings.key, settings.store.clone()) {
             return Ok(Self { key, store, is_spread: false, lease: None });
         }
@@ -48,10 +48,10 @@ impl Bootstrap {
         }
         let (name, began) = (job_name(settings), Instant::now());
         loop {
-            match Self::take_lease(settings, name, address, is_spread) {
+            match Self::take_lease(settings, name, address, is_spread, countdown) {
                 // The process that is in the way may be on its way out.
                 Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
-                    if began.elapsed() > PATIENCE {
+                    if began.elapsed() > PATIENCE || countdown.rest().is_zero() {
                         return Err(Error::Settings(error.to_string()));
                     }
                     std::thread::sleep(POLL_INTERVAL);
@@ -66,8 +66,9 @@ impl Bootstrap {
         name: u64,
         address: SocketAddr,
         is_spread: bool,
+        countdown: Countdown,
     ) -> io::Result<Self> {
-        let lease = Lease::take(settings, name, address, is_spread)?;
+        let lease = Lease::take(settings, name, address, is_spread, countdown)?;
         let store = settings.store.clone().unwrap_or_else(|| lease.address.to_string());
         Ok(Self { key: lease.key, store, is_spread, lease: Some(lease) })
     }
@@ -143,9 +144,14 @@ mod tests {
     #[test]
     fn other_jobs_can_start_while_the_last_rank_here_waits_for_those_elsewhere() {
         let settings = Settings { key: Some(fresh_key().unwrap()), ..Settings::new(0, 2) };
-        let mut here =
-            Bootstrap::take_lease(&settings, job_name(&settings), ([127, 0, 0, 1], 0).into(), true)
-                .unwrap();
+        let mut here = Bootstrap::take_lease(
+            &settings,
+            job_name(&settings),
+            ([127, 0, 0, 1], 0).into(),
+            true,
+            Countdown::start(settings.join_timeout),
+        )
+        .unwrap();
         let runtime_dir =
             Gate::enter(job_name(&settings), true, PATIENCE).unwrap().runtime_dir().clone();
         let [ours, theirs] =

@@ -54,10 +54,11 @@ impl Lease {
         name: u64,
         address: SocketAddr,
         is_spread: bool,
+        countdown: Countdown,
     ) -> io::Result<Self> {
         spawn::refuse_recursion()?;
         let terms = Terms { settings: settings.clone(), name, is_spread, address };
-        let (locks, key, address) = terms.take(settings.key)?;
+        let (locks, key, address) = terms.take(settings.key, countdown)?;
         let locks = Arc::new(Mutex::new(locks));
         if settings.store.is_none() {
             let (terms, duty) = (Terms { address, ..terms }, Arc::downgrade(&locks));
@@ -92,10 +93,9 @@ impl Locks {
 }
 
 impl Terms {
-    fn take(&self, key: Option<Key>) -> io::Result<(Locks, Key, SocketAddr)> {
+    fn take(&self, key: Option<Key>, countdown: Countdown) -> io::Result<(Locks, Key, SocketAddr)> {
         let (Self { settings, name, is_spread, .. }, mut address) = (self, self.address);
-        let countdown = Countdown::start(settings.join_timeout);
-        let gate = Gate::enter(*name, *is_spread, countdown.whole)?;
+        let gate = Gate::enter(*name, *is_spread, countdown.rest())?;
         let runtime_dir = gate.runtime_dir().clone();
         let lease = Unshared::new(runtime_dir.open("lease")?);
         lock_within(countdown.rest(), || lease.try_lock_shared())?;
@@ -172,7 +172,8 @@ impl Terms {
         if let Some(locks) = duty.upgrade() {
             locks.lock().rank = None;
         }
-        let (fresh, found, address) = self.take(Some(key))?;
+        let (fresh, found, address) =
+            self.take(Some(key), Countdown::start(self.settings.join_timeout))?;
         if (found, address) != (key, self.address) {
             return Err(io::Error::other("another job has taken the name of its directory"));
         }

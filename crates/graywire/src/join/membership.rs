@@ -14,12 +14,12 @@ use graywire_store::Client;
 use graywire_wire::{Key, Rank};
 use serde::{Deserialize, Serialize};
 
+use super::absence::{self, Absence};
 use super::host::{digest, network_namespace};
 use super::origin::Origin;
-use super::{Countdown, absence, decode, encode};
+use super::{Countdown, decode, encode};
 use crate::error::During;
 use crate::net::{self, interface::same_subnet};
-use crate::tuning::PATIENCE;
 use crate::{Error, Settings};
 
 /// A first guess, until the transport has measured.
@@ -28,8 +28,8 @@ pub const LINK_DELAY: Duration = Duration::from_micros(25);
 pub const MIN_QUEUE_FRAMES: usize = 16;
 
 pub const ROSTER: &str = "roster";
-/// Rank 0's word on who did not arrive. It begins as the membership's name does, so that one wait covers both.
-const ABSENCE: &str = "roster-absence";
+/// Rank 0's words on who has not arrived. Their names go on with how many have, so that the latest comes last.
+const ABSENCE: &str = "absence/";
 
 /// What a process says of itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,14 +94,16 @@ impl JobMembership {
         if rank != 0 {
             return Self::wait(store, size, countdown);
         }
+        // The store may end with this process, and the others could then name nobody.
+        let tell = |Absence { count, text }: &Absence| {
+            let name = format!("{ABSENCE}{:010}", size as usize - count);
+            let _ = store.claim(&name, text.as_bytes(), countdown.rest());
+        };
         // A store that has been refilled has the entry, but not the claims of processes that are gone.
-        let entries = store.wait_all_or("member/0/", size as usize, ROSTER, countdown.rest());
-        if entries.is_err()
-            && let Some(absence) = absence::describe(store, "member/0/", size, countdown.whole)
-        {
-            // The store may end with this process, and the others could then name nobody.
-            let _ = store.claim(ABSENCE, absence.as_bytes(), PATIENCE);
-            return Err(Error::Start(absence));
+        let wait = || store.wait_all_or("member/0/", size as usize, ROSTER, countdown.rest());
+        let (entries, absence) = absence::during(store, size, countdown, tell, wait);
+        if let (Err(_), Some(absence)) = (&entries, absence) {
+            return Err(Error::Start(absence.text));
         }
         let mut rank_infos = BTreeMap::new();
         for (name, value) in entries.during("waiting for the other ranks")? {
@@ -132,17 +134,18 @@ impl JobMembership {
 
     /// Waits for rank 0's entry. It goes on waiting if rank 0 gives up, since that may be started again.
     fn wait(store: &Client, size: u32, countdown: Countdown) -> Result<Vec<u8>, Error> {
-        let (entries, mut told) = (store.wait_all(ROSTER, 1, countdown.rest()), None);
-        let roster = entries.and_then(|entries| {
-            let mut entries = BTreeMap::from_iter(entries);
-            told = entries.remove(ABSENCE).map(|it| String::from_utf8_lossy(&it).into_owned());
-            entries.remove(ROSTER).map_or_else(|| store.wait(ROSTER, countdown.rest()), Ok)
-        });
-        roster.or_else(|error| {
-            match told.or_else(|| absence::describe(store, "member/0/", size, countdown.whole)) {
-                Some(absence) => Err(Error::Start(absence)),
-                None => Err(error).during("waiting for rank 0's list of the ranks"),
+        let mut told = Vec::new();
+        let wait = || loop {
+            match store.wait_all_or(ABSENCE, told.len() + 1, ROSTER, countdown.rest())? {
+                mut entries if entries[0].0 == ROSTER => return Ok(entries.remove(0).1),
+                entries => told = entries,
             }
+        };
+        let (roster, seen) = absence::during(store, size, countdown, |_| {}, wait);
+        let told = told.pop().map(|(_, text)| String::from_utf8_lossy(&text).into_owned());
+        roster.or_else(|error: graywire_store::Error| match seen.map(|it| it.text).or(told) {
+            Some(absence) => Err(Error::Start(absence)),
+            None => Err(error).during("waiting for rank 0's list of the ranks"),
         })
     }
 

@@ -97,7 +97,7 @@ fn enter(
     rivals.iter().filter(|_| clash.is_none()).try_for_each(Rivals::check_unmixed)?;
     if own.incarnation > 0 || membership.as_ref().is_some_and(|it| !it.lists(rank, rank_info)) {
         // A store that has kept this process waiting may only just be back, and the others still refilling it.
-        std::thread::sleep(began.elapsed().min(SHORT_PATIENCE));
+        std::thread::sleep(began.elapsed().min(SHORT_PATIENCE).min(countdown.rest()));
         let entries = store.logged(&arrivals(rank), countdown.rest()).during("claiming a rank")?;
         let announced = entries.iter().filter_map(|(_, entry)| Some(arrival(entry)?.0.incarnation));
         let taken = Vec::from_iter(announced.chain([0]));

@@ -155,14 +155,6 @@ impl Neighbours for PeerView {
         CmaHandle::is_readable(memory)
     }
 
-    fn page_in(&self, memory: &[u8]) {
-        memory
-            .iter()
-            .step_by(4096)
-            .chain(memory.last())
-            .for_each(|&byte| _ = std::hint::black_box(byte));
-    }
-
     fn read(&self, peer: Rank, address: u64, out: &mut [u8], guard: u64, secret: u64) -> bool {
         self.reach(peer).and_then(|it| it.read(address, out, guard)) == Some(secret)
     }

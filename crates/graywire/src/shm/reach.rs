@@ -2,7 +2,8 @@
 //! kernel allows it.
 //!
 //! A read waits for the other process's page faults and for the lock on its address space, and nothing can interrupt it.
-//! So only the emulated fabric uses this, where ranks outnumber cores and cannot wait for each other to stage.
+//! So only the lab's own workers use this, whose pages cannot be evicted. They outnumber the cores, and cannot wait for
+//! each other to stage.
 
 use std::io::IoSliceMut;
 
@@ -53,20 +54,4 @@ impl CmaHandle {
         (process_vm_readv(self.0, &mut local, &remote) == Ok(wanted))
             .then(|| u64::from_ne_bytes(word))
     }
-}
-
-#[cfg(test)]
-#[path = "../../tests/paging/mod.rs"]
-mod paging;
-
-/// It also panics where no page can be stalled.
-#[test]
-#[should_panic(expected = "the read is held up")]
-fn known_issue_a_page_that_was_evicted_after_its_offer_holds_up_the_reader() {
-    let (stalled, _faults) = paging::stalled_memory(1 << 20).expect("the read is held up, untried");
-    let (address, (done, heard)) = (stalled.as_ptr() as u64, std::sync::mpsc::channel());
-    std::thread::spawn(move || {
-        done.send(CmaHandle(getpid()).read(address, &mut vec![0; 1 << 20], address))
-    });
-    heard.recv_timeout(std::time::Duration::from_secs(1)).expect("the read is held up");
 }

@@ -86,8 +86,7 @@ impl Executor {
         });
         if let Some(lease) = pending.run.as_ref().map_or(&lease, |run| &run.lease) {
             let takes = |peer, bytes| bytes >= least_bytes && self.readers.contains(&peer);
-            let (element_bytes, neighbours) = (call.dtype.bytes(), &*self.resources.neighbours);
-            for (peer, offer) in lease.offer(&mut tasks, input, element_bytes, neighbours, takes) {
+            for (peer, offer) in lease.offer(&mut tasks, input, call.dtype.bytes(), takes) {
                 context.send(peer, MessageKind::Offer { number, signature }, encode(&offer).into());
             }
         }
