@@ -6,7 +6,7 @@ waits here keeps rejoining all the others. That hides no failure, as a recovery 
 """
 
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from datetime import timedelta
 
 from graywire import _native
@@ -32,8 +32,9 @@ def open_subgroup(
 
 def shrink_to(parent: Communicator, members: list[int], timeout: timedelta | None) -> Communicator:
     """Like ``parent.shrink``, for callers that go on from here whichever calls each had made."""
-    shrunk = Communicator(parent._native.shrink(members, timeout))
-    shrunk.resync()
+    rest = _countdown(timeout or parent._native.join_timeout)
+    shrunk = Communicator(parent._native.shrink(members, rest()))
+    shrunk._native.resync(rest()).result()
     return shrunk
 
 
@@ -43,8 +44,7 @@ def recover_all(communicators: Sequence[Communicator]) -> None:
     All of them go on from here, whichever calls each had made, so every communicator is resynced.
     """
     world, others = communicators[0], communicators[1:]
-    patience = world._native.join_timeout.total_seconds()
-    give_up = time.monotonic() + patience
+    rest = _countdown(world._native.join_timeout)
     while True:
         # A peer may be waiting in a group that has not failed, on a call that this rank will now never
         # make. Worse, that call could be paired with one from the retry.
@@ -53,27 +53,33 @@ def recover_all(communicators: Sequence[Communicator]) -> None:
                 communicator.abandon()
         try:
             rejoiner = _Rejoiner(others)
-            rejoiner.wait(world._native.resync()).result()
+            rejoiner.wait(world._native.resync(rest())).result()
             # A replacement's first join has answered that, and it comes here only once it has made its
             # groups, which may take longer than a step. Its own resync then fails this barrier.
-            _meet(world, patience, rejoiner)
-            resyncs = [each._native.resync() for each in others]
+            _meet(world, rest(), rejoiner)
+            resyncs = [each._native.resync(rest()) for each in others]
             if all(_ends_while_whole(resync, world) for resync in resyncs):
                 for resync in resyncs:
                     resync.result()
             # Nobody leaves before all are through, not even a rank that is in no other communicator.
             # If the world has failed, so does this.
-            _meet(world, patience, _Rejoiner(()))
+            _meet(world, rest(), _Rejoiner(()))
             return
         except (StepFailed, Fenced):
-            if time.monotonic() > give_up:
+            if not rest():
                 raise
 
 
-def _meet(world: Communicator, patience: float, rejoiner: "_Rejoiner") -> None:
+def _countdown(timeout: timedelta) -> Callable[[], timedelta]:
+    """What is left of one ``timeout``, for waits that follow one another."""
+    began = time.monotonic()
+    return lambda: max(timeout - timedelta(seconds=time.monotonic() - began), timedelta())
+
+
+def _meet(world: Communicator, patience: timedelta, rejoiner: "_Rejoiner") -> None:
     # Ranks may be at different steps, and a replacement at none. No caller's barrier may pair with this.
     call = describe("barrier", _ABSENT, _ABSENT)._replace(meaning="in a recovery")
-    barrier = world.start.within(patience)._make(call, 0)
+    barrier = world.start.within(patience.total_seconds())._make(call, 0)
     rejoiner.wait(barrier._native)
     barrier.wait()
 

@@ -123,8 +123,10 @@ impl Communicator {
         handle
     }
 
-    fn resync(&self, py: Python<'_>) -> Handle {
+    #[pyo3(signature = (timeout = None))]
+    fn resync(&self, py: Python<'_>, timeout: Option<Duration>) -> Handle {
         let handle = self.prepare(Request::Resync, None);
+        timeout.inspect(|&time| handle.allow(time));
         handle.start(py, false);
         handle
     }

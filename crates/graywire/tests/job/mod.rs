@@ -20,7 +20,7 @@ pub struct Job {
     pub servers: &'static [u32],
     /// Whether a killed rank is started again.
     pub replaces: bool,
-    /// How long a rank that stops itself stays stopped.
+    /// How long a rank that stops itself stays stopped. `Duration::MAX` is for good.
     pub pause: Duration,
     /// A rank that starts ahead of the rest, and so starts the store.
     pub first: Option<usize>,
@@ -107,6 +107,7 @@ impl Job {
         let pid = Pid::from_raw(ranks.0[index].1.id() as i32);
         match waitpid(pid, Some(WaitPidFlag::WNOHANG | WaitPidFlag::WUNTRACED)).unwrap() {
             WaitStatus::StillAlive => {}
+            WaitStatus::Stopped(..) if self.pause == Duration::MAX => {}
             WaitStatus::Stopped(..) => {
                 std::thread::sleep(self.pause);
                 kill(pid, Signal::SIGCONT).unwrap();
