@@ -928,3 +928,24 @@ These rulings come from reading the changes. The tests were not run for them.
 - **`strangers_are_counted_and_change_nothing`:** its assertions and datagrams are the same, and it never required a dial to succeed. It first tried three dials of 2 s and required an answer, which was stricter. It now gives one dial 100 ms, since a port that signs never answers.
   A port that listens answers at once on the loopback, so it gets the same noise. That is as strict, but for a SYN that is dropped by chance, which is no longer sent again.
 - **`another_user_misleads_no_status`:** as strict. Only the squatter waits, and it must still hold both names before `status` is asked.
+
+### The cases that no longer ran, and tests that had never been seen to fail, read by a second person
+
+Five of the cases that first showed a bug stopped at their own control or filter. Each was run again with the least change, and compared with the test that replaces it.
+
+| Case | Why it stopped | With the least change | Its replacement |
+|---|---|---|---|
+| A5 | Its filter picks no judgement now | Without the filter, 464 judgements and none broken | As strict: every survivor must get Failed, with the lost rank's name, in four jobs |
+| H7, O10 | Of three ranks the deaf one is now a witness, so the first call fails | With four ranks both hold, and both show the bug at `5ce9171` | It was looser: it bounded neither the recovery's time nor made a call afterwards. It now does both |
+| H14 | Its replacement resynced a second time, alone | Without that it holds, and shows both shortages at `5ce9171` | Sound, with the new test below. For threads it asserts that none is started, which is stricter than one shortage |
+| O6 | It waits for a full disk to stop the store, which no longer happens | After 60 failures on a full disk there is one daemon, where `5ce9171` had 296 | As strict: the store must serve throughout, so none is started beside it |
+
+The key line of each of these fixes was undone, and its test failed: X401, X801, N3, N11, N2's start, L7, L6's store, both halves of K9, all three of H1, H9, H15, M5, M8, and X1302 to X1305.
+Five fixes had a part that could be undone with the tests still passing, or that no test reached. Each now has a test that was seen to fail:
+
+- **H8:** that a socket's reading obeys its allowance. **H17:** that the engine is given the earlier deadline.
+- **H14:** a shortage that stops only the answer to a neighbour's offer, with three descriptors to spare.
+- **M9:** a lone rank must leave its file unused; private blocks had hidden that. **M10:** the library's own threads must have no traps.
+
+**Changed, and yet to be read by someone else.** In `waits_for_a_core_bring_it_forward_but_leave_the_margin`, a wait of 5 s in 6 now leaves 1.25 s in place of 3, by H2's fix, and two new rows keep the bound of a half.
+H2's and H6's expected failures became `a_wait_of_most_of_the_deadline_is_allowed_for`, with the same assertion, and a test of real ranks. `a_neighbours_stalled_input_holds_up_only_its_owner` evicts the same half that it never filled before.

@@ -17,5 +17,7 @@ These jobs are on loopback, so they do not pay for authenticated payload, which 
 
 On a quiet host, four runs of `link-bound.toml` at `7342c6b` took 690 to 696 ms a step, against 690 to 695, and the gray link then cost 1.016 to 1.027, against 1.014 to 1.023.
 One of three runs at `8a05270` exited with 1, though its link was left in 46 ms and then cost 1.017. Its rulings were not kept, and the seven runs since have not repeated that.
+Its likely cause is a switch that lost its processor, which the guarantees list among P4's limits. In a copy of the scenario with four servers, we stopped processes every 2.3 s, for one run each. One switch for 200 ms gave that symptom:
+status 1, by 44 false reroutes, with the gray link left in 61 ms. One switch for 80 ms, three other processes for 200 ms or the coordinator for 900 ms did not. All of them together for 200 ms broke the 15% instead. That is no proof of what happened in the first run.
 
 The README's own figures have not been measured again.

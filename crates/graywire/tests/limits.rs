@@ -18,7 +18,10 @@ fn limit_files(bytes: u64) {
 #[test]
 fn a_limit_on_files_is_nothing_to_a_lone_rank() {
     limit_files(8 << 20);
-    Job::of(&[1, 1]).run(|world| step(&world, 0, 4 << 20).unwrap());
+    Job::of(&[1, 1]).run(|world| {
+        step(&world, 0, 4 << 20).unwrap();
+        assert!(status_of("RssShmem:", 10) < 1 << 10, "it has used its file");
+    });
 }
 
 #[test]
@@ -94,7 +97,13 @@ fn floating_point_traps_are_the_callers_alone() {
     if is_rank() {
         feenableexcept(INVALID_AND_DIVISION_BY_ZERO);
     }
-    Job::of(&[1, 1]).run(|world| (0..5).for_each(|number| step(&world, number, 1 << 20).unwrap()));
+    Job::of(&[1, 1]).run(|world| {
+        (0..5).for_each(|number| step(&world, number, 1 << 20).unwrap());
+        let (tell, quotient) = std::sync::mpsc::channel();
+        let call = world.start_all_reduce(vec![1], graywire::Op::Sum);
+        call.on_done(move |_| tell.send(1.0 / std::hint::black_box(0.0)).unwrap());
+        assert_eq!(quotient.recv(), Ok(f64::INFINITY));
+    });
 }
 
 /// Rank 0 has `spare` descriptors while its neighbour's replacement greets it.
@@ -131,4 +140,9 @@ fn a_neighbour_is_met_after_there_was_room_only_for_its_socket() {
 #[test]
 fn a_neighbour_is_met_after_there_was_room_for_half_of_its_offer() {
     lack_descriptors(2);
+}
+
+#[test]
+fn a_neighbour_is_met_after_there_was_room_for_its_offer_but_not_for_the_answer() {
+    lack_descriptors(3);
 }

@@ -241,7 +241,7 @@ fn bytes_for_each_failure() -> isize {
             job.join(WORLD, &[0, 1, 2]);
         }
         job.events = Vec::new();
-        allocated_bytes() as isize
+        allocated_bytes()
     });
     (late - early) / (3 * 112)
 }

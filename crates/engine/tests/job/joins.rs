@@ -133,10 +133,17 @@ fn recover_beside_a_late_commit(size: u32, [deaf, recovering]: [u32; 2], is_unhe
     }
     job.dead_links.extend(is_unheard.then_some(deaf));
     while !job.has_ended(late) {
+        let began = job.now;
         job.join(WORLD, &[recovering]);
+        assert!(job.now - began < DEADLINE / 2);
         job.run_for(MOMENT / 100);
     }
     job.wait(late).result.unwrap();
+    job.deaf.clear();
+    job.dead_links.clear();
+    for ticket in Vec::from_iter((0..size).map(|rank| add(&mut job, rank, WORLD, 1))) {
+        assert_eq!(job.wait(ticket).output, [size as i32]);
+    }
 }
 
 #[test]

@@ -258,3 +258,43 @@ fn from_peer(carrier: &mut FrameCarrier, now: Time, datagram: &[u8]) {
         carrier.handle_frame(now, if frame.len() < KEEPALIVE_BYTES { &[] } else { frame });
     }
 }
+
+#[test]
+fn a_socket_is_left_unread_once_its_time_is_up() {
+    use graywire_engine::{Config, Network, NicMap};
+    use std::sync::Arc;
+
+    struct Alone;
+    impl graywire_engine::Neighbours for Alone {}
+    impl graywire_engine::Board for Alone {
+        fn publish(&self, _: usize, _: u64) {}
+        fn word_of(&self, _: Rank, _: usize) -> u64 {
+            0
+        }
+    }
+
+    let (key, (heap, _file)) = (Key([1; 16]), SharedHeap::create(1).unwrap());
+    let map = Arc::new(NicMap::one_each(Arc::new(graywire_plan::Layout::uniform(2, 1, 2))));
+    let network = Network {
+        fabric: None,
+        rate: None,
+        link_delay: std::time::Duration::from_micros(25),
+        frame_bytes: 1024,
+        queue_bytes: 1 << 20,
+        cross_rail: true,
+        uplinks: Default::default(),
+        has_wires: false,
+        scale: Default::default(),
+    };
+    let config = Config { rank: 0, incarnation: 0, map, key, policy: Default::default(), network };
+    let mut engine = Engine::new(config, Arc::new(heap.clone()), Arc::new(Alone), now());
+    let socket = DatagramSocket::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let stranger = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    (0..50).for_each(|_| _ = stranger.send_to(&[0], socket.address().unwrap()).unwrap());
+    let wiring =
+        NicConfig { key, endpoint: 0, incarnation: 0, datagram_bytes: 1400, frame_bytes: 1024 };
+    let route = Destination::Direct(Vec::new());
+    let no_time = ReadAllowance { shares: u32::MAX, hurry_at: Time::ZERO };
+    UdpNic::new(socket, &route, wiring, heap).receive(&route, engine.carrier(0), no_time);
+    assert!(engine.carrier(0).frames_invalid < 25);
+}
