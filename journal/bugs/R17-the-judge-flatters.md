@@ -17,4 +17,6 @@ uplink's payload is no leak, which took seed 534 off the known failures. An idle
 **Test.** `lab/judge/tests/reports.rs`, from `a_link_that_flaps_quickly_is_gray_if_it_is_on_average` on; the last three of `lab/sim/tests/rulings.rs`;
 `tools/cli/tests/rulings.rs`, `a_campaign_whose_links_alone_missed_a_promise_has_a_status_of_its_own`.
 
+A second reading found [more](X2702-the-judge-misses-more.md).
+
 **Cost.** A new exit status of `campaign`. In a real run, a mean over the limit beside a median within it is "unsure", since one hiccup of the machine can do that.

@@ -11,6 +11,8 @@
 **What is left.** An idle link carries 12,500 frames a second, so 2,100 in the 170 ms that a verdict leaves for the first loss. Runs of `n` begin once in `200 n` frames, and none comes in that time with
 a chance of `exp(-10.6 / n)`: 27% for runs of 8, and 90% for runs of 100. No detector can act on a link that has lost nothing. To miss 1 onset in 100 takes `5,400 n` frames a second:
 3.5 times today's probes for runs of 8, and 43 times for runs of 100. Any rate is beaten by some length of run, and routine probes are already most of what an idle emulated fabric costs. So the rate was left as it is.
+44,000 frames a second were tried: all 30 onsets in runs of 8 were then in time, but `a_link_that_the_job_still_uses_gets_no_load_test` failed on the probes' number, and the emulated switches of
+[K23](K23-the-storm-at-4096-ranks.md) would have 3.5 times as many to make.
 
 **Test.** `lab/link/tests/detection/patterns.rs`: `a_link_that_loses_in_long_runs_stays_out_until_it_heals`, and `known_issue_loss_in_runs_is_late_from_its_onset`.
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use graywire_topology::{NicId, NicMap};
-use graywire_wire::{Rank, Time, Verdict, VerdictSource};
+use graywire_wire::{LinkFault, Rank, Symptom, Time, Verdict, VerdictSource};
 
 use crate::gossip::{self};
 use crate::health::HealthUpdate;
@@ -327,6 +327,11 @@ impl<C: Carrier> Multipath<C> {
         let (rails, unsound) = (nics.len(), nics.iter().filter(|it| !is_sound(it)).count());
         // A slow link has lost a fifth of its rate or more, so the others must have about that much left.
         let are_few = unsound <= (rails / 4).max(1);
+        let is_dispensable = |it: LinkFault| match it.symptom {
+            Symptom::Slow => unsound <= rails / 4,
+            Symptom::VerySlow => are_few,
+            _ => false,
+        };
         let mut updates = Vec::new();
         for &link in homes.iter().filter(|&&it| self.map.rank_of(it) == self.rank) {
             let is_needed = unsound == rails
@@ -339,9 +344,7 @@ impl<C: Carrier> Multipath<C> {
             let has_changed = if stands || fault.is_none() {
                 usage.retain(|it| it.nic != link);
                 stands && fault.is_none()
-            } else if are_few
-                && fault.is_some_and(|(it, is_fresh)| is_fresh && it.symptom.is_slow())
-            {
+            } else if fault.is_some_and(|(it, is_fresh)| is_fresh && is_dispensable(it)) {
                 // Its monitor has just found that it cannot carry its share. An older finding may have ended.
                 true
             } else if let Some(usage) = usage.iter_mut().find(|it| it.nic == link) {

@@ -81,6 +81,29 @@ fn slow_links_are_kept_if_the_others_could_not_make_up_for_them() {
     }
 }
 
+#[test]
+fn a_link_at_one_percent_is_left_for_one_at_three_quarters_of_its_rate() {
+    let slow = r#"target = "s1.n0", kind = "slow", fraction = 0.75"#;
+    let loss = r#"at = "500ms", target = "s1.n1", kind = "loss", rate = 0.01"#;
+    let report = report(SMALL, r#"steps = 6, buckets = ["f32[262144]"]"#, &[slow, loss]);
+    assert_eq!(report.steps[5].nic_bytes[3], 0, "kept: {report}");
+}
+
+#[test]
+fn one_slow_link_of_two_or_three_is_left_only_if_that_pays() {
+    for (nics, fraction) in [(2, 0.75), (3, 0.75), (2, 0.1)] {
+        let event = format!(
+            r#"at = "gap 2", target = "s0.n0,s1.n1,s2.n0", kind = "slow", fraction = {fraction}"#
+        );
+        let fabric = format!(r#"servers = 3, nics = {nics}, link_delay = "100us""#);
+        let [on, off] = ["switch", "off"].map(|detection| {
+            let job = format!(r#"steps = 8, buckets = ["f32[262144]"], detection = "{detection}""#);
+            report(&fabric, &job, &[&event]).faults[0].settled_comm_ratio.unwrap()
+        });
+        assert!(on < 1.15 * off, "{nics} at {fraction}: {on} against {off}");
+    }
+}
+
 const SMALL: &str =
     r#"servers = 3, nics = 2, servers_per_leaf = 3, spines = 1, link_delay = "100us""#;
 

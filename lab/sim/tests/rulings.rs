@@ -127,7 +127,7 @@ fn a_slow_link_that_the_job_left_is_still_a_path_to_move_to() {
     let report = report(
         r#"fabric = { servers = 3, nics = 2, servers_per_leaf = 3, spines = 1, link_delay = "100us" }
         job = { steps = 6, buckets = ["f32[262144]"] }
-        event = [{ target = "s1.n0", kind = "slow", fraction = 0.75 }, { at = "500ms", target = "s1.n1", kind = "loss", rate = 0.01 }]"#,
+        event = [{ target = "s1.n0", kind = "slow", fraction = 0.1 }, { at = "500ms", target = "s1.n1", kind = "loss", rate = 0.05 }]"#,
     );
     assert!(line(&report, "P3").contains("s1.n1 left in"), "{report}");
 }
