@@ -1,6 +1,6 @@
 # R14: Two leaves with no clean spine in common go on using gray uplinks
 
-**State:** mended. The repro's steps then cost 1.16, where its links allow 1.143.
+**State:** partly mended. Payload leaves them, dead or lossy, but the repro's steps then cost 1.155.
 
 **How it showed.** Two leaves of a rail each had a gray uplink, to different spines. Payload never left them, and steps cost 1.65 times as much.
 
@@ -11,8 +11,8 @@
 If the later leaf's uplink is *dead*, it has no fresh word from that spine, and cannot tell being parted from the earlier leaf's death. So the earlier leaf leaves, after 96 ms. A later leaf that has left
 tells every spine that it cannot be reached, which keeps the earlier from leaving too.
 
-**What is impossible.** Leaving a leaf takes 2 of the repro's 16 links, so its bytes alone cost 16/14 = 1.143, and 15% leaves 0.6% for all else. The repro's steps cost 1.16.
+**What is left.** Leaving a leaf takes 2 of the repro's 16 links, so its bytes alone cost 16/14 = 1.143, and 15% leaves 0.6% for all else. To do better, hosts would have to cross rails around the one pair of leaves, which was not tried.
 
-**Test.** `lab/link/tests/detection/patterns.rs`: `a_leaf_whose_only_way_to_another_is_lossy_is_left`, and `one_of_two_parted_leaves_is_left_whichever_has_the_dead_uplink`.
+**Test.** `lab/link/tests/detection/patterns.rs`: `a_leaf_whose_only_way_to_another_is_lossy_is_left`, and `one_of_two_parted_leaves_is_left_whichever_has_the_dead_uplink`; `lab/sim/tests/gray_links.rs`, `known_issue_leaving_a_parted_leaf_is_dear`.
 
 **Cost.** None.

@@ -104,6 +104,15 @@ fn one_slow_link_of_two_or_three_is_left_only_if_that_pays() {
     }
 }
 
+#[test]
+#[should_panic(expected = "over 15%")]
+fn known_issue_leaving_a_parted_leaf_is_dear() {
+    let fabric = r#"servers = 4, nics = 4, servers_per_leaf = 2, spines = 2, link_delay = "100us""#;
+    let loss = r#"at = "500ms", target = "leaf1-spine0,leaf5-spine1", kind = "loss", rate = 0.02"#;
+    let report = report(fabric, r#"steps = 12, buckets = ["f32[262144]"]"#, &[loss]);
+    assert!(report.faults[0].settled_comm_ratio.unwrap() <= 1.15, "over 15%: {report}");
+}
+
 const SMALL: &str =
     r#"servers = 3, nics = 2, servers_per_leaf = 3, spines = 1, link_delay = "100us""#;
 
