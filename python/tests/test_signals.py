@@ -269,9 +269,6 @@ def test_so_has_a_call_that_fails_or_follows_a_failure(job, is_retry):
     job.run(main)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="K25: PyTorch's own lines run after the backend has returned"
-)
 def test_so_has_a_call_that_is_interrupted_in_pytorchs_own_code(job):
     job.size = 1
 

@@ -281,7 +281,6 @@ def test_a_timeout_of_a_calls_own_is_kept(job, call):
 
 
 @needs_2_16
-@pytest.mark.xfail(reason="W4: PyTorch's flight recorder drops what a handler raises inside it")
 def test_nor_is_one_that_comes_while_pytorch_runs_no_python(job):
     job.size = 1
 

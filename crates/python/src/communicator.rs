@@ -12,6 +12,7 @@ use crate::error::{parse, raise};
 use crate::handle::{Handle, SIGNAL_PERIOD, interruptibly};
 use crate::memory::{Memory, PinnedBuffers};
 use crate::standing::Standing;
+use crate::watch;
 
 /// One rank's end of a group of ranks.
 #[pyclass(frozen)]
@@ -77,22 +78,26 @@ impl Communicator {
     }
 
     #[getter]
-    fn failure(&self) -> Option<PyErr> {
-        self.1.failure().map(raise)
+    fn failure(&self, py: Python<'_>) -> PyResult<Option<PyErr>> {
+        watch::settle(py)?;
+        Ok(self.1.failure().map(raise))
     }
 
     #[getter]
     fn calls(&self, py: Python<'_>) -> PyResult<u64> {
+        watch::settle(py)?;
         py.detach(|| self.0.calls()).map_err(raise)
     }
 
     #[getter]
     fn fenced_calls(&self, py: Python<'_>) -> PyResult<Vec<Fenced>> {
+        watch::settle(py)?;
         let calls = py.detach(|| self.0.fenced_calls()).map_err(raise)?;
         Ok(plain(calls.unwrap_or_default()))
     }
 
     fn acknowledge(&self, py: Python<'_>) -> PyResult<Vec<Fenced>> {
+        watch::settle(py)?;
         let calls = py.detach(|| self.0.acknowledge()).map_err(raise)?;
         self.1.note_acknowledgement();
         Ok(plain(calls))
@@ -116,19 +121,19 @@ impl Communicator {
 
     /// Unlike the other requests, a join has started when this returns.
     #[pyo3(signature = (timeout = None))]
-    fn join(&self, py: Python<'_>, timeout: Option<Duration>) -> Handle {
-        let handle = self.prepare(Request::Join, None);
+    fn join(&self, py: Python<'_>, timeout: Option<Duration>) -> PyResult<Handle> {
+        let handle = self.prepare(Request::Join, None)?;
         timeout.inspect(|&time| handle.allow(time));
         handle.start(py, false);
-        handle
+        Ok(handle)
     }
 
     #[pyo3(signature = (timeout = None))]
-    fn resync(&self, py: Python<'_>, timeout: Option<Duration>) -> Handle {
-        let handle = self.prepare(Request::Resync, None);
+    fn resync(&self, py: Python<'_>, timeout: Option<Duration>) -> PyResult<Handle> {
+        let handle = self.prepare(Request::Resync, None)?;
         timeout.inspect(|&time| handle.allow(time));
         handle.start(py, false);
-        handle
+        Ok(handle)
     }
 
     fn collective(
@@ -207,7 +212,7 @@ impl Communicator {
         members: Vec<Member>,
         timeout: Option<Duration>,
     ) -> PyResult<Self> {
-        let request = self.prepare(self.0.shrink_request(&members).map_err(raise)?, None);
+        let request = self.prepare(self.0.shrink_request(&members).map_err(raise)?, None)?;
         timeout.inspect(|&time| request.allow(time));
         let done = request.outcome(py)?.map_err(raise)?;
         let shrunk = py.detach(|| self.0.shrunk(&members, done)).map(Self::of).map_err(raise)?;
@@ -246,8 +251,9 @@ impl Communicator {
     }
 
     /// It does not wait for messages.
-    fn close(&self, py: Python<'_>) {
+    fn close(&self, py: Python<'_>) -> PyResult<()> {
         py.detach(|| self.0.abort());
+        watch::settle(py)
     }
 }
 
@@ -259,13 +265,14 @@ impl Communicator {
     /// An invalid request raises now, before the caller can make another that would take its place.
     fn checked(&self, mut request: Request, deadline: Option<Duration>) -> PyResult<Handle> {
         self.0.check(&mut request).map_err(raise)?;
-        Ok(self.prepare(request, deadline))
+        self.prepare(request, deadline)
     }
 
-    fn prepare(&self, request: Request, deadline: Option<Duration>) -> Handle {
+    fn prepare(&self, request: Request, deadline: Option<Duration>) -> PyResult<Handle> {
+        Python::attach(watch::settle)?;
         let communicator =
             deadline.map_or_else(|| self.0.clone(), |deadline| self.0.with_deadline(deadline));
-        Handle::new(communicator, Arc::clone(&self.1), request)
+        Ok(Handle::new(communicator, Arc::clone(&self.1), request))
     }
 }
 

@@ -8,7 +8,10 @@ mod error;
 mod handle;
 mod keys;
 mod memory;
+mod pending;
+mod shelter;
 mod standing;
+mod watch;
 
 use pyo3::prelude::*;
 
@@ -23,6 +26,12 @@ mod native {
 
     #[pymodule_export]
     use crate::keys::{KeyPair, read_key, seal};
+
+    #[pymodule_export]
+    use crate::{
+        shelter::shelter,
+        watch::{watch, watcher},
+    };
 
     /// Names the command that serves the store of a job that is given none.
     #[pyfunction]

@@ -53,8 +53,13 @@ class _Thread:
 
 
 #: The threads of `run_apart`, and those that are stuck, that are still running, and so hold themselves.
-_apart: weakref.WeakSet[_Thread] = weakref.WeakSet()
+_apart: set[weakref.ref[_Thread]] = set()
 os.register_at_fork(after_in_child=_apart.clear)
+
+
+def _set_apart(thread: _Thread) -> None:
+    # The callback of a `WeakSet` is written in Python, and would swallow a signal handler's exception.
+    _apart.add(weakref.ref(thread, _apart.discard))
 
 
 class _Worker:
@@ -146,7 +151,7 @@ class _Lane:
             while self._jobs.qsize() > self._is_stopping:
                 if (stuck := self._worker).is_stuck():
                     stuck.is_replaced = True
-                    _apart.add(stuck.thread)
+                    _set_apart(stuck.thread)
                     self._worker = _Worker(stuck.depth, self._jobs)
 
 
@@ -193,11 +198,12 @@ def await_calls(wait: Callable[..., T], *args: Any) -> T:
 
 def run_apart(job: Callable[[], None]) -> _Thread:
     """Gives a thread of its own to a job that may end at any time, as the wait for a receive may."""
-    _apart.add(thread := _Thread(job))
+    _set_apart(thread := _Thread(job))
     return thread
 
 
 def join_apart() -> None:
     """For the interpreter's exit, once the engines have closed and so ended those jobs' waits."""
-    for thread in list(_apart):
-        thread.join()
+    for reference in list(_apart):
+        if thread := reference():
+            thread.join()

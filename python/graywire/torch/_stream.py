@@ -9,6 +9,7 @@ copies the input, while the caller runs ahead and earlier calls are being exchan
 """
 
 import contextlib
+import functools
 import itertools
 import time
 from collections import deque
@@ -18,6 +19,7 @@ from typing import TypeVar
 from graywire import Communicator
 from graywire.torch._completer import Completer, await_calls, run_apart
 from graywire.torch._operation import AT_ONCE, NEVER, Operation
+from graywire.torch._unwinding import on_unwinding
 
 T = TypeVar("T")
 
@@ -37,10 +39,7 @@ class Stream:
         blocking: bool,
         then: Callable[[], None] = lambda: None,
     ) -> None:
-        """A blocking call waits here, as no guard covers PyTorch's code between the call and its wait.
-
-        For the same reason, whatever else belongs to making the call is done by ``then``.
-        """
+        """A blocking call waits here. Whatever else belongs to making the call is done by ``then``."""
 
         def run() -> None:
             waits = blocking or self._is_interrupted()
@@ -61,6 +60,7 @@ class Stream:
             elif any(map(_needs_attention, operations)):
                 self._attend(operations)
             then()
+            on_unwinding(functools.partial(self._fence, operations))
 
         self._guard(run, operations)
 
@@ -163,16 +163,24 @@ class Stream:
                 pass  # Another thread has removed it.
 
     def _guard(self, action: Callable[[], T], operations: Sequence[Operation]) -> T:
-        def settle() -> None:
-            # The engine has ended these calls. One that had committed lands now, and not later.
-            self._release()
-            self.see_through(operations)
-            for operation in operations:
-                operation.is_abandoned = True
-                operation.finish_or_fail()
-
         calls = [it.handle._native for it in operations]
+        settle = functools.partial(self._settle, operations)
         return await_calls(lambda: self._communicator._guard(action, calls, settle))
+
+    def _fence(self, operations: Sequence[Operation]) -> None:
+        """Does what the guard would have done, for an exception that came after it."""
+        calls = [it.handle._native for it in operations]
+        self._communicator._native.interrupt(calls, False)
+        self._settle(operations)
+        self._communicator._native.interrupt(calls, False)
+
+    def _settle(self, operations: Sequence[Operation]) -> None:
+        """The engine has ended these calls. One that had committed lands now, and not later."""
+        self._release()
+        self.see_through(operations)
+        for operation in operations:
+            operation.is_abandoned = True
+            operation.finish_or_fail()
 
 
 def have_finished(operations: Sequence[Operation]) -> bool:

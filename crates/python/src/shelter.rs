@@ -1,0 +1,114 @@
+//! Carries a signal handler's exception past native code that would drop it.
+//!
+//! Until the interpreter next runs, each handler has a stand-in, which calls it and keeps what it raises.
+
+#![allow(unsafe_code)]
+
+use std::ffi::c_int;
+use std::mem::MaybeUninit;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use pyo3::exceptions::PyKeyboardInterrupt;
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::PyTuple;
+
+use crate::pending::soon;
+
+/// Gives `value` back. No handler raises until the interpreter next runs.
+#[pyfunction]
+pub fn shelter(py: Python<'_>, value: Py<PyAny>) -> PyResult<Py<PyAny>> {
+    stand_in(py, None)?;
+    Ok(value)
+}
+
+#[pyclass(frozen)]
+struct StandIn {
+    handler: Py<PyAny>,
+    /// A handler may be given its stand-in by `signal.signal`, and set it again later. It then keeps nothing.
+    is_relieved: AtomicBool,
+}
+
+#[pymethods]
+impl StandIn {
+    /// A handler that is written in Python ends the shelter as it begins, so another is put up after it.
+    #[pyo3(signature = (*args))]
+    fn __call__(&self, args: &Bound<'_, PyTuple>) -> PyResult<()> {
+        let is_relieved = self.is_relieved.load(Relaxed);
+        let done = self.handler.call1(args.py(), args).map(drop);
+        if is_relieved { done } else { stand_in(args.py(), done.err()) }
+    }
+}
+
+fn stand_in(py: Python<'_>, mut raised: Option<PyErr>) -> PyResult<()> {
+    let mut stand_ins = Vec::new();
+    for signal in 1..=libc::SIGRTMAX() {
+        let old = handler_of(py, signal)?;
+        let handler = match old.cast::<StandIn>().map(Bound::get) {
+            Ok(it) if it.is_relieved.load(Relaxed) => it.handler.clone_ref(py),
+            Err(_) if old.is_callable() => old.clone().unbind(),
+            _ => continue,
+        };
+        let stand_in = Bound::new(py, StandIn { handler, is_relieved: false.into() })?;
+        if replace(signal, &old, &stand_in, &mut raised).is_err() {
+            break;
+        }
+        stand_ins.push((signal, stand_in.unbind()));
+    }
+    if stand_ins.is_empty() && raised.is_none() {
+        return Ok(());
+    }
+    let relieve = move |py: Python<'_>| {
+        for (signal, stand_in) in stand_ins {
+            let handler = stand_in.get().handler.bind(py);
+            stand_in.get().is_relieved.store(true, Relaxed);
+            if handler_of(py, signal)?.is(&stand_in) {
+                replace(signal, stand_in.bind(py), handler, &mut raised)?;
+            }
+        }
+        raised.map_or(Ok(()), Err)
+    };
+    soon(relieve).or_else(|relieve| relieve(py))
+}
+
+/// `_signal` is `signal` without the wrappers, which are written in Python.
+fn handler_of(py: Python<'_>, signal: c_int) -> PyResult<Bound<'_, PyAny>> {
+    static GET: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    GET.import(py, "_signal", "getsignal")?.call1((signal,))
+}
+
+/// Python first runs any handlers that are due, which may raise, or may set another in the `old` one's place.
+///
+/// It fails on any thread but the main one.
+fn replace(
+    signal: c_int,
+    old: &Bound<'_, PyAny>,
+    new: &Bound<'_, PyAny>,
+    raised: &mut Option<PyErr>,
+) -> PyResult<()> {
+    static SET: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    let py = old.py();
+    let mut set = |handler: &Bound<'_, PyAny>| loop {
+        match SET.import(py, "_signal", "signal")?.call1((signal, handler)) {
+            Err(error) if is_a_handlers(py, &error) => drop(raised.get_or_insert(error)),
+            previous => return previous.map(Bound::unbind),
+        }
+    };
+    // Python also sets the kernel's action, which `siginterrupt` or a library may have changed since.
+    let mut action = MaybeUninit::<libc::sigaction>::uninit();
+    // SAFETY: It only fills in `action`.
+    let is_known = unsafe { libc::sigaction(signal, std::ptr::null(), action.as_mut_ptr()) } == 0;
+    let previous = set(new)?;
+    if !previous.is(old) {
+        set(previous.bind(py))?;
+    } else if is_known {
+        // SAFETY: The action is the one that the kernel gave.
+        unsafe { libc::sigaction(signal, action.as_ptr(), std::ptr::null_mut()) };
+    }
+    Ok(())
+}
+
+/// Python's own handler is the one that has no frame.
+fn is_a_handlers(py: Python<'_>, error: &PyErr) -> bool {
+    error.traceback(py).is_some() || error.is_instance_of::<PyKeyboardInterrupt>(py)
+}

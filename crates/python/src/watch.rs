@@ -1,0 +1,113 @@
+//! Learns how a frame of the main thread ends, before its caller can do anything more with a communicator.
+//!
+//! A frame that is held keeps its last instruction, which is a return unless an exception took it off the stack.
+//! It also keeps its callers' variables alive. So for a while it is looked at wherever a handler could run, and
+//! after that whenever the thread comes back to a communicator.
+
+#![allow(unsafe_code)]
+
+use std::cell::{Cell, RefCell};
+
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::PyBytes;
+use pyo3::{ffi, intern};
+
+use crate::pending::soon;
+
+/// The interpreter takes 32 at each point. They must end, as under a profiler Python 3.11 stays there until they do.
+const MOST_POLLS: u32 = 32 * 128;
+
+/// A watcher that raises this often is taken to do so of itself.
+const MOST_TRIES: u32 = 100;
+
+thread_local! {
+    /// Each frame with its watcher. The innermost is last.
+    static WATCHES: RefCell<Vec<(Py<PyAny>, Py<PyAny>)>> = const { RefCell::new(Vec::new()) };
+    /// A poll is queued unless this is 0.
+    static POLLS_LEFT: Cell<u32> = const { Cell::new(0) };
+}
+
+/// Calls `watcher` if an exception ends `frame`, and again if a second exception cuts that short.
+///
+/// It takes the place of any watcher that the frame had.
+#[pyfunction]
+pub fn watch(frame: Py<PyAny>, watcher: Py<PyAny>) {
+    let old = WATCHES.with_borrow_mut(|watches| {
+        let old = watches.pop_if(|(it, _)| it.is(&frame));
+        watches.push((frame, watcher));
+        old
+    });
+    if POLLS_LEFT.replace(MOST_POLLS) == 0 {
+        poll_soon(None);
+    }
+    drop(old);
+}
+
+/// That of the innermost frame that this thread has had watched.
+#[pyfunction]
+pub fn watcher(py: Python<'_>) -> Option<Py<PyAny>> {
+    WATCHES.with_borrow(|watches| watches.last().map(|(_, watcher)| watcher.clone_ref(py)))
+}
+
+/// Ends the watches of the frames that have left the stack.
+pub fn settle(py: Python<'_>) -> PyResult<()> {
+    let mut done = Ok(());
+    while let Some(frame) = WATCHES.with_borrow(|it| it.last().map(|it| it.0.bind(py).clone())) {
+        if is_on_stack(&frame)? {
+            break;
+        }
+        let Some((_, watcher)) = WATCHES.with_borrow_mut(Vec::pop) else { break };
+        if has_returned(&frame)? {
+            continue;
+        }
+        for _ in 0..MOST_TRIES {
+            match watcher.call0(py) {
+                Ok(_) => break,
+                Err(error) => done = Err(error),
+            }
+        }
+    }
+    done
+}
+
+/// Nothing has ended while the frame that was running at the last poll still is.
+fn poll_soon(last: Option<Py<PyAny>>) {
+    let poll = move |py: Python<'_>| {
+        let running = running(py).map(Bound::unbind);
+        let is_as_it_was = last.zip(running.as_ref()).is_some_and(|(last, it)| last.is(it));
+        let done = if is_as_it_was { Ok(()) } else { settle(py) };
+        let is_over = WATCHES.with_borrow(Vec::is_empty);
+        POLLS_LEFT.set(if is_over { 0 } else { POLLS_LEFT.get().saturating_sub(1) });
+        if POLLS_LEFT.get() > 0 {
+            poll_soon(running);
+        }
+        done
+    };
+    if soon(poll).is_err() {
+        POLLS_LEFT.set(0);
+    }
+}
+
+fn running(py: Python<'_>) -> Option<Bound<'_, PyAny>> {
+    // SAFETY: The interpreter's lock is held, and the result is a borrowed frame or null.
+    unsafe { Bound::from_borrowed_ptr_or_opt(py, ffi::PyEval_GetFrame().cast()) }
+}
+
+fn is_on_stack(frame: &Bound<'_, PyAny>) -> PyResult<bool> {
+    let Some(mut it) = running(frame.py()) else { return Ok(false) };
+    while !it.is(frame) && !it.is_none() {
+        it = it.getattr(intern!(frame.py(), "f_back"))?;
+    }
+    Ok(it.is(frame))
+}
+
+fn has_returned(frame: &Bound<'_, PyAny>) -> PyResult<bool> {
+    static NAMES: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    let py = frame.py();
+    let code = frame.getattr(intern!(py, "f_code"))?.getattr(intern!(py, "co_code"))?;
+    let last: usize = frame.getattr(intern!(py, "f_lasti"))?.extract()?;
+    let instruction = code.cast::<PyBytes>()?.as_bytes()[last];
+    let name = NAMES.import(py, "opcode", "opname")?.get_item(instruction)?;
+    Ok(matches!(name.extract()?, "RETURN_VALUE" | "RETURN_CONST"))
+}

@@ -1,0 +1,78 @@
+"""Fences a rank if an exception comes out of PyTorch's function after the backend has made its call.
+
+PyTorch runs lines of its own once the backend has returned, and a signal handler may raise in them. The
+caller could not tell that from an exception before the call, and might make it twice. No ``try`` of ours
+can cover those lines, so the frame that the caller entered is watched until it ends.
+"""
+
+import inspect
+import opcode
+import sys
+import threading
+from collections.abc import Callable
+from types import FrameType
+
+from graywire import GraywireError, _native
+from graywire.torch._untraced import untraced
+
+#: The modules whose frames can lie between a caller and a stream.
+_BETWEEN = {
+    *(f"{__package__}.{name}" for name in ("_stream", "_group", "_process_group", "_completer")),
+    "graywire._communicator",
+    *(f"torch.distributed.{name}" for name in ("distributed_c10d", "c10d_logger")),
+    *("torch.distributed._functional_collectives", "torch._ops"),
+    *("torch.overrides", "torch.utils._device"),
+    # Those of `@deprecated`.
+    *("typing_extensions", "warnings", "_py_warnings"),
+}
+
+
+@untraced
+class _Watcher:
+    def __init__(self, frame: FrameType) -> None:
+        self.frame = frame
+        self.fences: list[Callable[[], None]] = []
+        #: The latest error that a call has raised under the frame.
+        self.error: GraywireError | None = None
+
+    def __call__(self) -> None:
+        if not self._has_told_caller():
+            for fence in self.fences:
+                fence()
+
+    def _has_told_caller(self) -> bool:
+        """Whether it was that error which came out, and no other took its place on the way."""
+        step, last = self.error and self.error.__traceback__, self.frame.f_lasti
+        raises_again = opcode.opname[self.frame.f_code.co_code[last]] in (
+            "RAISE_VARARGS",
+            "RERAISE",
+        )
+        while step:
+            if step.tb_frame is self.frame and (raises_again or step.tb_lasti == last):
+                return True
+            step = step.tb_next
+        return False
+
+
+def on_unwinding(fence: Callable[[], None]) -> None:
+    """Runs ``fence`` unless the function that the caller called returns, or raises a call's own error."""
+    # No other thread runs handlers.
+    if threading.get_ident() != threading.main_thread().ident:
+        return
+    frame = sys._getframe(1)
+    while frame.f_back and (
+        frame.f_back.f_globals.get("__name__") in _BETWEEN
+        # This is a context manager, whose exit the caller called.
+        or frame.f_code.co_flags & inspect.CO_GENERATOR
+    ):
+        frame = frame.f_back
+    watcher = _native.watcher()
+    if watcher is None or watcher.frame is not frame:
+        watcher = _Watcher(frame)
+    watcher.fences.append(fence)
+    _native.watch(frame, watcher)
+
+
+def note_raised(error: GraywireError) -> None:
+    if watcher := _native.watcher():
+        watcher.error = error

@@ -1,0 +1,178 @@
+"""Exceptions from signal handlers that land in PyTorch's own code, after the backend has returned."""
+
+import itertools
+import random
+import signal
+import sys
+import threading
+import weakref
+
+import pytest
+import torch
+import torch.distributed as dist
+from test_signals import Interruption, interrupt
+from test_torch_extras import init, needs_2_16
+from test_torch_waits import as_before_2_16
+
+import graywire.torch
+from graywire.torch._completer import run_apart
+
+
+def is_fenced() -> bool:
+    return isinstance(graywire.torch.communicator().failure, graywire.Fenced)
+
+
+def raise_inside_pytorch(_signal, frame):
+    """One in the caller's own lines is beyond any library."""
+    while frame:
+        if frame.f_globals["__name__"].startswith("torch.distributed."):
+            raise Interruption
+        frame = frame.f_back
+
+
+def on_a_default_device(tensor):
+    torch.set_default_device("cpu")
+    return lambda: dist.all_reduce(tensor)
+
+
+CALLS = {
+    "async": lambda tensor: lambda: dist.all_reduce(tensor.t(), async_op=True),
+    "two calls": lambda _: lambda: dist.all_gather_object([None], 1),
+    "deprecated": lambda tensor: lambda: dist.all_reduce_coalesced([tensor]),
+    "default device": on_a_default_device,
+}
+
+
+@pytest.mark.parametrize("is_called_directly", [False, True])
+@pytest.mark.parametrize("kind", CALLS)
+@pytest.mark.filterwarnings("ignore::FutureWarning")
+def test_a_call_that_was_counted_is_fenced_and_listed(job, kind, is_called_directly):
+    job.size = 1
+
+    def main():
+        if is_called_directly:
+            as_before_2_16()
+        init()
+        comm, call = graywire.torch.communicator(), CALLS[kind](torch.ones(2, 2))
+        call()
+        for point in itertools.count():
+            graywire.torch._job._groups[0].stream.drain()
+            before = comm.calls
+            if not interrupt(call, point):
+                break
+            assert is_fenced() or comm.calls == before, f"at point {point}"
+            listed = {it.place for it in comm.fenced_calls}
+            assert listed >= set(range(before, comm.calls)), f"at point {point}"
+            graywire.torch.recover()
+        assert comm.failure is None
+
+    job.run(main)
+
+
+def test_an_exception_that_takes_a_failures_place_fences_and_the_failure_itself_does_not(job):
+    job.size = 2
+
+    def main():
+        rank, comm = init(), graywire.torch.communicator()
+
+        def fail():
+            try:
+                dist.all_reduce(torch.ones(1))
+            except graywire.StepFailed:
+                sys.setprofile(None)
+                told.append(True)
+
+        for point in itertools.count():
+            with pytest.raises(graywire.StepFailed):
+                dist.all_reduce(torch.ones(1 + rank))
+            assert not is_fenced()
+            before, told = comm.calls, []
+            goes_on = rank == 0 and interrupt(fail, point)
+            # PyTorch logs the failure, and Python's logging swallows some exceptions.
+            assert is_fenced() == (comm.calls > before and not told), f"at point {point}"
+            comm.resync()
+            dist.broadcast(verdict := torch.tensor(goes_on), 0)
+            if not verdict:
+                return
+
+    job.run(main)
+
+
+def test_a_loop_that_calls_again_unless_it_is_fenced_adds_once(job):
+    job.size = 1
+
+    def main():
+        init()
+        comm, tensor, interrupted = graywire.torch.communicator(), torch.ones(1), 0
+        signal.signal(signal.SIGALRM, raise_inside_pytorch)
+        while interrupted < 500:
+            before = comm.calls
+            try:
+                signal.setitimer(signal.ITIMER_REAL, random.uniform(1e-5, 1e-3))
+                while True:
+                    dist.all_reduce(tensor)
+                    before += 1
+                    if not signal.getitimer(signal.ITIMER_REAL)[0]:
+                        break
+            except Interruption:
+                interrupted += 1
+                assert is_fenced() or comm.calls == before
+            # A signal that has yet to be handled must not land in the recovery.
+            signal.signal(signal.SIGALRM, lambda *_: None)
+            graywire.torch.recover()
+            signal.signal(signal.SIGALRM, raise_inside_pytorch)
+
+    job.run(main)
+
+
+def test_no_python_runs_as_a_futures_thread_is_dropped():
+    """An exception there would be swallowed."""
+    thread, called = run_apart(lambda: None), []
+    while sys.getrefcount(thread) > 2:
+        thread.join()
+    sys.setprofile(lambda _frame, event, _: event == "call" and called.append(True))
+    del thread
+    sys.setprofile(None)
+    assert not called
+
+
+def test_the_callers_variables_are_not_kept(job):
+    job.size = 1
+
+    def main():
+        init()
+
+        def step():
+            activations = threading.Event()
+            dist.all_reduce(torch.ones(1))
+            return weakref.ref(activations)
+
+        def is_gone(reference):
+            return reference() is None
+
+        assert is_gone(step())
+
+    job.run(main)
+
+
+@needs_2_16
+def test_handlers_are_left_as_they_were(job):
+    job.size = 1
+
+    def main():
+        init()
+
+        def once(*_):
+            signal.signal(signal.SIGALRM, signal.SIG_IGN)
+            rung.append(True)
+
+        for _ in range(300):
+            rung = []
+            signal.signal(signal.SIGALRM, once)
+            signal.setitimer(signal.ITIMER_REAL, random.uniform(1e-5, 1e-3))
+            while not rung:
+                dist.all_reduce(torch.ones(1))
+            assert signal.getsignal(signal.SIGALRM) == signal.SIG_IGN
+            assert signal.getsignal(signal.SIGINT) is signal.default_int_handler
+
+    job.run(main)
