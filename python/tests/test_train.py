@@ -176,6 +176,22 @@ def test_buffers_are_handed_over_and_rolled_back_whatever_becomes_of_them(fault,
     changes_nothing(plain_script(Adaptive, at), fault)
 
 
+def test_gradients_that_are_kept_stay_views_of_ddps_buckets():
+    """DDP divides such a gradient by the three ranks, and would multiply any other by a third."""
+
+    def script(rank, stumble):
+        model = nn.Sequential(nn.Linear(8, 64), nn.Linear(64, 1))
+        first, second = (torch.optim.SGD(layer.parameters(), 0.01) for layer in model)
+
+        def wrap(module):
+            return DistributedDataParallel(module, gradient_as_bucket_view=True)
+
+        train(model, first, fitting(rank, stumble, 3), 4, also=[second], wrap=wrap)
+        return model[1].weight.grad.tolist()
+
+    changes_nothing(script, give_up)
+
+
 @pytest.mark.parametrize("fault", [die, give_up])
 def test_what_backward_changes_beside_the_optimizers_gradients_is_rolled_back(fault):
     """The head has an optimizer of its own, which steps half as often, and the loss has a buffer."""

@@ -96,7 +96,8 @@ class Replica:
     def note_wrapped(self, wrapped: DistributedDataParallel) -> None:
         if self._has_wrapped:
             # DDP may begin by handing out rank 0's buffers, which a run with no fault has once only.
-            self._snapshot.restore()
+            # The gradients stay as it left them: it rounds otherwise if they are not views of its buckets.
+            self._snapshot.restore_modules()
         else:
             self._snapshot = Snapshot(self._holders)
         names = set(_state.buffers_of(self._model)) - set(wrapped.parameters_to_ignore)

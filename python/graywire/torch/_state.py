@@ -33,10 +33,13 @@ class Snapshot:
         ]
 
     def restore(self) -> None:
-        for buffer, value in self._values:
-            _overwrite(buffer, value)
         for parameter, gradient in self._gradients:
             parameter.grad = _copy_of(gradient)
+        self.restore_modules()
+
+    def restore_modules(self) -> None:
+        for buffer, value in self._values:
+            _overwrite(buffer, value)
         for module, buffers, attributes in self._modules:
             if _identities(module._buffers) != _identities(buffers):
                 # A table that has been replaced often has its length in a plain attribute.
