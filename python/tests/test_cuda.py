@@ -2,6 +2,7 @@
 
 import os
 import signal
+import sys
 import time
 
 import pytest
@@ -99,6 +100,20 @@ def test_a_call_follows_its_stream_and_does_not_hold_up_its_caller(job):
                 assert (output == (16 if dist.get_rank() else -1)).all()
             del works
         assert has_run_ahead
+
+    job.run(main)
+
+
+def test_a_signal_handler_finds_the_callers_stream(job):
+    def main():
+        init()
+        value, seen = torch.ones(1000, device="cuda"), set()
+        with torch.cuda.stream(own := torch.cuda.Stream()):
+            own.wait_stream(torch.cuda.default_stream())
+            sys.setprofile(lambda *_: seen.add(torch.cuda.current_stream()))
+            dist.all_reduce(value)
+            sys.setprofile(None)
+            assert seen == {own} and (value == 4).all()
 
     job.run(main)
 

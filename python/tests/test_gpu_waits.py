@@ -1,6 +1,7 @@
 """Waiting for a GPU, with a stand-in for its streams and events. CPU tensors take the place of its own."""
 
-import contextlib
+import itertools
+import sys
 import threading
 import time
 from datetime import timedelta
@@ -10,6 +11,7 @@ import pytest
 import torch
 import torch.distributed as dist
 from conftest import PATIENCE_S, fork
+from test_signals import interrupt
 from test_torch_extras import init
 
 import graywire.torch
@@ -21,6 +23,7 @@ class Stream:
 
     def __init__(self, *_, kernels=(), **__):
         self.kernels = list(kernels)
+        self.stream_id, self.device_index, self.device_type = self, 0, 1
 
     def record_event(self):
         return Stream(kernels=self.kernels)
@@ -40,24 +43,27 @@ class Gpu:
     Stream = Stream
 
     def __init__(self):
-        self.current = Stream()
+        # As in PyTorch, a change of stream runs no Python.
+        self.stream_id, self._maybe_exchange_device = Stream(), abs
+        native = SimpleNamespace(
+            _cuda_setStream=vars(self).update, DisableTorchFunction=torch._C.DisableTorchFunction
+        )
+        self.torch = SimpleNamespace(cuda=self, _C=native)
 
     def install(self):
         """For the rest of the process's life."""
-        _cuda.torch = SimpleNamespace(cuda=self)
+        _cuda.torch = self.torch
         _tensors._staging_for = lambda tensor: _cuda.Staging(tensor.device)
         return self
 
     def current_stream(self, _):
-        return self.current
+        return self.stream_id
 
-    def device(self, _):
-        return contextlib.nullcontext()
-
-    stream = device
+    def current_device(self):
+        return 0
 
     def launch(self):
-        self.current.kernels.append(kernel := threading.Event())
+        self.stream_id.kernels.append(kernel := threading.Event())
         return kernel
 
 
@@ -121,7 +127,7 @@ def test_one_groups_wait_for_the_gpu_holds_up_no_other_group(job):
         kernel = gpu.launch()
         work = dist.all_reduce(first := torch.zeros(1), group=slow, async_op=True)
         time.sleep(0.2)
-        gpu.current = Stream()
+        gpu.stream_id = Stream()
         dist.all_reduce(second := torch.ones(1), group=quick)
         has_ended.wait()
         first += 3
@@ -147,9 +153,37 @@ def test_a_receive_that_waits_for_the_gpu_keeps_its_callers_timeout(job):
 def test_a_views_sign_is_resolved_before_it_is_copied(monkeypatch):
     """PyTorch's asynchronous copy to the host loses a sign that the view has only as a flag."""
     gpu, copied = Gpu(), []
-    monkeypatch.setattr(_cuda, "torch", SimpleNamespace(cuda=gpu))
+    monkeypatch.setattr(_cuda, "torch", gpu.torch)
     monkeypatch.setattr(_cuda, "_stream", Stream)
-    host, plain = SimpleNamespace(copy_=lambda it, **_: copied.append(it)), torch.tensor(1 + 2j)
-    pairs = [(host, plain.conj()), (host, torch._neg_view(plain))]
+    monkeypatch.setattr(_cuda, "_copy", lambda _, it, **__: copied.append(it))
+    plain = torch.tensor(1 + 2j)
+    pairs = [(None, plain.conj()), (None, torch._neg_view(plain))]
     _cuda.Staging(plain.device).copy(pairs, to_host=True)
     assert copied == [1 - 2j, -1 - 2j] and not any(it.is_conj() or it.is_neg() for it in copied)
+
+
+@pytest.mark.parametrize("to_host", [False, True])
+def test_a_signal_handler_never_finds_or_leaves_its_thread_on_the_side_stream(monkeypatch, to_host):
+    gpu, side, seen = Gpu(), Stream(), set()
+    monkeypatch.setattr(_cuda, "torch", gpu.torch)
+    monkeypatch.setattr(_cuda, "_stream", lambda *_: side)
+    own, staging = gpu.stream_id, _cuda.Staging(torch.device("cpu"))
+
+    def copy(length=2):
+        staging.copy([(torch.zeros(2), torch.ones(length))], to_host=to_host)
+
+    with torch.device("cpu"):
+        sys.setprofile(lambda *_: seen.add(gpu.stream_id))
+        copy()
+        sys.setprofile(None)
+    assert seen == {own}
+    for point in itertools.count():
+        if not interrupt(copy, point):
+            break
+        assert gpu.stream_id is own, f"at point {point}"
+    with pytest.raises(RuntimeError, match="size"):
+        copy(3)
+    assert gpu.stream_id is own
+    monkeypatch.setattr(_cuda, "_copy", lambda *_, **__: seen.add(gpu.stream_id))
+    copy()
+    assert side in seen

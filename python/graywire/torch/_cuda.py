@@ -9,10 +9,15 @@ there would hold up the others.
 
 import functools
 import itertools
-from collections.abc import Iterable
+import operator
+from collections.abc import Iterator
 
 import torch
 from torch import Tensor
+
+Pairs = list[tuple[Tensor, Tensor]]
+
+_copy = Tensor.copy_
 
 
 class Staging:
@@ -26,27 +31,40 @@ class Staging:
         """Whether the GPU has reached the call, and has made any copy to the host."""
         return bool(self._awaited.query())
 
-    def copy(self, pairs: Iterable[tuple[Tensor, Tensor]], *, to_host: bool) -> None:
+    def copy(self, pairs: Pairs, *, to_host: bool) -> None:
         """Takes each target with its source, once it is settled. A copy to the host has yet to end."""
-        # Without the first of these, leaving the second could make a context on device 0.
-        with torch.cuda.device(self._device):
-            stream = _stream(self._device, to_host)
-            with torch.cuda.stream(stream):
-                if to_host:
-                    for target, source in pairs:
-                        # PyTorch would change a view's sign on the host, before the bytes have come.
-                        target.copy_(source.resolve_conj().resolve_neg(), non_blocking=True)
-                else:
-                    copy_all(pairs, non_blocking=True)
-            self._awaited = stream.record_event()
-            # A copy into the caller's tensor cannot be called off, so it must not be left under way.
-            if not to_host:
-                self._awaited.synchronize()
+        stream = _stream(self._device, to_host)
+        targets, sources = (map(operator.itemgetter(side), pairs) for side in (0, 1))
+        # PyTorch would change a view's sign on the host, before the bytes have come.
+        sources = map(Tensor.resolve_neg, map(Tensor.resolve_conj, sources))
+        copies = map(functools.partial(_copy, non_blocking=True), targets, sources)
+        back = itertools.chain(
+            _selecting(torch.cuda.current_stream(self._device)),
+            # Unlike `set_device`, this makes no context on device 0.
+            map(torch.cuda._maybe_exchange_device, [torch.cuda.current_device()]),
+        )
+        # No Python runs while the stream is ours, so a signal handler neither finds it nor leaves it so.
+        try:
+            # A mode, such as that of `set_default_device`, is written in Python.
+            with torch._C.DisableTorchFunction():
+                list(itertools.chain(_selecting(stream), copies, back))
+        finally:
+            list(back)
+        self._awaited = stream.record_event()
+        # A copy into the caller's tensor cannot be called off, so it must not be left under way.
+        if not to_host:
+            self._awaited.synchronize()
 
 
-def copy_all(pairs: Iterable[tuple[Tensor, Tensor]], *, non_blocking: bool = False) -> None:
+def copy_all(pairs: Pairs) -> None:
     """Takes each target with its source. The loop runs no Python, and so no signal handler."""
-    list(itertools.starmap(functools.partial(Tensor.copy_, non_blocking=non_blocking), pairs))
+    list(itertools.starmap(_copy, pairs))
+
+
+def _selecting(stream: torch.cuda.Stream) -> Iterator[None]:
+    """Its one step is ``torch.cuda.set_stream`` without the Python, and selects the device too."""
+    names = {name: getattr(stream, name) for name in ("stream_id", "device_index", "device_type")}
+    return itertools.starmap(functools.partial(torch._C._cuda_setStream, **names), [()])
 
 
 @functools.cache
