@@ -394,3 +394,33 @@ def test_a_rank_that_is_fenced_in_the_last_barrier_ends_though_the_others_have_l
 
     first, *others = job.run(main)
     assert others == [first] * 2
+
+
+@pytest.mark.parametrize("has_straggler", [False, True])
+def test_a_replacement_whose_checkpoint_ends_a_call_waits_in_the_next(tmp_path, has_straggler):
+    """Rank 0 saves in the last step of a call, and dies before the others can leave that."""
+
+    def script(rank, stumble):
+        model = nn.Linear(8, 1)
+        optimizer = torch.optim.SGD(model.parameters(), 0.01, momentum=0.5)
+        is_replacement, first = graywire.torch.communicator().is_replacement, 0
+        if is_replacement:
+            first = 3
+            model.load_state_dict(torch.load(tmp_path / "saved"))
+
+        def after_step(step):
+            if (rank, step) == (0, 2):
+                torch.save(model.state_dict(), tmp_path / "saved")
+                stumble()
+            if (rank, step, has_straggler) == (2, 2, True):
+                # If this fails, the rank must take a peer's state before it leaves.
+                dist.recv(torch.zeros(1), 0)
+            if (rank, step, has_straggler) == (0, 2, True):
+                dist.send(torch.zeros(1), 2)
+
+        for start in range(first, 9, 3):
+            backward = fitting(rank, stumble, None)
+            train(model, optimizer, backward, start + 3, start=start, after_step=after_step)
+        return weights(model)
+
+    changes_nothing(script)

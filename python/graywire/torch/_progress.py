@@ -47,6 +47,8 @@ class Decision(NamedTuple):
     takers: list[int]
     #: Those that are in a call of ``train`` that the job has left. The others wait for them.
     late: list[int]
+    #: Replacements whose checkpoint is of the end of this call. They wait in the next for the others.
+    early: list[int]
 
 
 def decide(ranks: Sequence[Progress]) -> Decision:
@@ -60,18 +62,26 @@ def decide(ranks: Sequence[Progress]) -> Decision:
     # Until training has begun, a replacement's script gives it the state that its predecessor had.
     source = max(whole or everyone, key=lambda rank: (ranks[rank].call, ranks[rank].done))
     origins = {ranks[rank].origin for rank in whole}
-    late = [rank for rank in everyone if _is_late(rank, ranks[rank], ranks[source], origins)]
+    early = [rank for rank in everyone if _is_early(ranks[rank], ranks[source])]
+    rest = [rank for rank in everyone if rank not in early]
+    late = [rank for rank in rest if _is_late(rank, ranks[rank], ranks[source], origins)]
     if late:
         return Decision(
-            source, [it for it in late if ranks[it].standing == Standing.NEWCOMER], late
+            source, [it for it in late if ranks[it].standing == Standing.NEWCOMER], late, early
         )
     worthless = (Standing.NEWCOMER, Standing.TORN) if whole else ()
     takers = [
         rank
-        for rank in everyone
+        for rank in rest
         if ranks[rank].standing in worthless or ranks[rank].done != ranks[source].done
     ]
-    return Decision(source, takers, [])
+    return Decision(source, takers, [], early)
+
+
+def _is_early(own: Progress, job: Progress) -> bool:
+    has_ended = job.standing == Standing.WHOLE and job.done >= job.steps
+    is_next = bool(job.is_numbered) and own.steps > job.steps and own.done >= job.steps
+    return own.standing == Standing.NEWCOMER and has_ended and is_next
 
 
 def _is_late(rank: int, own: Progress, job: Progress, origins: set[int]) -> bool:

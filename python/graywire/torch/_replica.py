@@ -71,7 +71,7 @@ class Replica:
         A rank leaves a call that the job has left, and the others meet it again in its next.
         """
         ranks = [Progress(*row) for row in _gather(self._progress(), "of train's progress")]
-        (source, takers, late), rank = decide(ranks), self._world.rank
+        (source, takers, late, early), rank = decide(ranks), self._world.rank
         job = ranks[source]
         if all(it.standing == Standing.NEWCOMER for it in ranks):
             _log.warning("every rank was replaced, so training begins again at step %d", job.done)
@@ -91,6 +91,8 @@ class Replica:
         if has_taken or any(it.has_failed for it in ranks):
             trained = [at for at, it in enumerate(ranks) if it.standing == Standing.WHOLE]
             self._compare(source, [at for at in trained if at not in takers], takers, has_taken)
+        if early:
+            return "again" if rank in early else "leave"
         return "train"
 
     def note_wrapped(self, wrapped: DistributedDataParallel) -> None:
