@@ -117,6 +117,8 @@ pub struct Options {
     pub schedule: Schedule,
     /// The size of piece to aim for.
     pub piece_bytes: usize,
+    /// What that would be with standard frames, where it can be under 16 KiB. A fixed order follows only this.
+    pub standard_piece_bytes: Option<usize>,
     /// How much a member has in flight at once.
     pub window_bytes: usize,
     /// Whether the uplinks could carry all that the NICs can.

@@ -29,6 +29,7 @@ impl Job {
                 schedule,
                 piece_bytes: 128 << 10,
                 // Bytes decide the time only in a long pipeline.
+                standard_piece_bytes: None,
                 window_bytes: 0,
                 non_blocking: false,
                 spines: 0,

@@ -17,6 +17,7 @@ fn digest() -> u64 {
         let options = Options {
             schedule: random.choice([Schedule::Auto, Schedule::Ring, Schedule::Tree]).unwrap(),
             piece_bytes: random.usize(16 << 10..256 << 10),
+            standard_piece_bytes: None,
             window_bytes: 1 << 20,
             non_blocking: random.bool(),
             spines: 0,

@@ -138,6 +138,7 @@ impl Group {
         let options = Options {
             schedule: config.policy.schedule,
             piece_bytes: config.network.scale.grow(config.network.piece_bytes()),
+            standard_piece_bytes: config.network.standard_piece_bytes(),
             window_bytes: config.network.scale.grow(config.network.window_bytes()),
             non_blocking: config.network.uplinks == crate::Uplinks::NonBlocking,
             spines: config.network.fabric.map_or(0, |it| it.spines),

@@ -86,6 +86,7 @@ fn jobs(most_elements: usize) -> impl Strategy<Value = Job> {
                 options: Options {
                     schedule,
                     piece_bytes,
+                    standard_piece_bytes: None,
                     window_bytes: piece_bytes,
                     non_blocking,
                     spines: piece_bytes as u32 % 8,
@@ -171,6 +172,7 @@ proptest! {
 const TINY_PIECES: Options = Options {
     schedule: Schedule::Auto,
     piece_bytes: 16,
+    standard_piece_bytes: None,
     window_bytes: 0,
     non_blocking: true,
     spines: 0,
@@ -212,6 +214,31 @@ fn a_fixed_order_does_not_follow_the_size_of_a_frame() {
                     },
                 };
                 job.run(|_| Collective::AllReduce)
+            });
+            assert!(orders.iter().all(|it| *it == orders[0]), "{schedule:?} of {elements}");
+        }
+    }
+}
+
+#[test]
+fn nor_does_it_on_a_slow_fabric_whose_pieces_are_a_few_frames() {
+    for schedule in [Schedule::Auto, Schedule::Ring, Schedule::Tree] {
+        for elements in [700, 2500, 5000] {
+            let orders = [64, 1024, 1400, 8192].map(|frame_bytes| {
+                let options = Options {
+                    schedule,
+                    piece_bytes: 8 * frame_bytes,
+                    standard_piece_bytes: Some(8 << 10),
+                    window_bytes: 32 * frame_bytes,
+                    ..TINY_PIECES
+                };
+                let shape =
+                    Shape { fixed_order: true, ..common::shape(Collective::AllReduce, elements) };
+                [Collective::AllReduce, Collective::Reduce(1)].map(|collective| {
+                    let layout = Layout::uniform(4, 2, 2);
+                    let shape = Shape { collective: collective.clone(), ..shape.clone() };
+                    Job { layout, options, degraded: Vec::new(), shape }.run(|_| collective.clone())
+                })
             });
             assert!(orders.iter().all(|it| *it == orders[0]), "{schedule:?} of {elements}");
         }
