@@ -949,3 +949,9 @@ Five fixes had a part that could be undone with the tests still passing, or that
 
 **Changed, and yet to be read by someone else.** In `waits_for_a_core_bring_it_forward_but_leave_the_margin`, a wait of 5 s in 6 now leaves 1.25 s in place of 3, by H2's fix, and two new rows keep the bound of a half.
 H2's and H6's expected failures became `a_wait_of_most_of_the_deadline_is_allowed_for`, with the same assertion, and a test of real ranks. `a_neighbours_stalled_input_holds_up_only_its_owner` evicts the same half that it never filled before.
+
+### The flight recorder's test, read by another
+
+**`test_the_flight_recorder_tells_a_call_that_hangs_from_one_that_ended`:** the test was wrong, and its replacement is as strict. PyTorch's `Future::markCompleted` wakes the waiters and only then runs the callbacks,
+of which the recorder's is one, so a waiter may read the entry first, with any backend. No document promises otherwise. Both assertions are unchanged: the entry must read "scheduled" while
+the peers have not called, and "completed" afterwards. One that is never completed still fails, after a minute. The first entry needs no wait, as a blocking call's future is complete before the recorder sees it.

@@ -19,11 +19,13 @@ import graywire.torch
 def test_a_handler_that_raises_early_in_a_call_ends_it(job):
     interrupted = fork.Event()
 
-    def ring(*_):
-        # The library raises this type too, for a call that it has not started.
-        raise ValueError("the alarm")
-
     def main():
+        def ring(*_):
+            if not comm.calls:
+                return signal.setitimer(signal.ITIMER_REAL, 0.02)
+            # The library raises this type too, for a call that it has not started.
+            raise ValueError("the alarm")
+
         comm, data = graywire.init(), np.ones(4)
         if comm.rank == 0:
             signal.signal(signal.SIGALRM, ring)

@@ -177,6 +177,9 @@ def test_kills_during_recovery_with_overlapping_groups_change_no_bit(job):
         def after_step(step):
             progress[rank] = step
             time.sleep(0.02 if killing.value else 0)
+            # The job must not end before the last kill, however late that is.
+            while killing.value and step >= 110:
+                time.sleep(0.02)
 
         graywire.torch.train(
             model, torch.optim.Adam(model.parameters()), backward, 120, after_step=after_step
@@ -235,7 +238,7 @@ def test_a_rank_paused_past_the_deadline_catches_up(job):
 
 
 def test_with_only_pytorchs_store_groups_come_and_go_and_outlive_rank_0(job, tmp_path):
-    job.variables = {}
+    job.variables, has_sent = {}, fork.Event()
 
     def main():
         rank = int(os.environ["RANK"])
@@ -250,10 +253,13 @@ def test_with_only_pytorchs_store_groups_come_and_go_and_outlive_rank_0(job, tmp
             dist.barrier()
         if rank == 0:
             dist.recv(torch.empty(1), 1)
+            # A send fails if its receiver dies before it has confirmed the message.
+            assert has_sent.wait(PATIENCE_S)
             os.kill(os.getpid(), signal.SIGKILL)
         dist.barrier(group)
         if rank == 1:
             dist.send(torch.empty(1), 0)
+            has_sent.set()
         with pytest.raises(graywire.StepFailed, match=r"rank 0 .* exited"):
             dist.barrier()
 

@@ -190,12 +190,19 @@ def test_the_exit_lets_calls_end_that_nobody_waited_for(job):
 
 
 def test_the_profiler_shows_each_call_until_it_ends(job):
+    has_called = fork.Event()
+
     def main():
         rank = init()
         with torch.profiler.profile(activities=[torch.profiler.ProfilerActivity.CPU]) as profile:
             dist.barrier()
-            time.sleep(0.5 * (rank == 3))
-            dist.all_reduce(torch.ones(1), async_op=True).wait()
+            if rank == 3:
+                assert has_called.wait(PATIENCE_S)
+                time.sleep(0.5)
+            work = dist.all_reduce(torch.ones(1), async_op=True)
+            if rank == 0:
+                has_called.set()
+            work.wait()
         spans = {event.name: event.time_range.elapsed_us() for event in profile.events()}
         assert {"graywire:barrier", "graywire:all_reduce"} <= set(spans)
         return spans["graywire:all_reduce"]
