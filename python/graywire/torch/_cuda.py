@@ -10,12 +10,10 @@ there would hold up the others.
 import functools
 import itertools
 import operator
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import torch
 from torch import Tensor
-
-Pairs = list[tuple[Tensor, Tensor]]
 
 _copy = Tensor.copy_
 
@@ -31,7 +29,7 @@ class Staging:
         """Whether the GPU has reached the call, and has made any copy to the host."""
         return bool(self._awaited.query())
 
-    def copy(self, pairs: Pairs, *, to_host: bool) -> None:
+    def copy(self, pairs: list[tuple[Tensor, Tensor]], *, to_host: bool) -> None:
         """Takes each target with its source, once it is settled. A copy to the host has yet to end."""
         stream = _stream(self._device, to_host)
         targets, sources = (map(operator.itemgetter(side), pairs) for side in (0, 1))
@@ -56,7 +54,7 @@ class Staging:
             self._awaited.synchronize()
 
 
-def copy_all(pairs: Pairs) -> None:
+def copy_all(pairs: Iterable[tuple[Tensor, Tensor]]) -> None:
     """Takes each target with its source. The loop runs no Python, and so no signal handler."""
     list(itertools.starmap(_copy, pairs))
 
