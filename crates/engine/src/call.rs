@@ -137,8 +137,9 @@ pub enum Request {
         /// The message.
         buffers: Box<dyn Buffers>,
     },
-    /// Like `Send`, but it completes only once the message is whole in the receiver's process, or the communicator
-    /// has failed. So this process may then end in any way. If it times out, its message may still be received.
+    /// Like `Send`, but it completes only once the message is whole in the receiver's process, even if the communicator
+    /// fails meanwhile. So this process may then end in any way. If it times out or is abandoned, its message may still
+    /// be received, and its stream is broken.
     Deliver {
         /// The receiver.
         to: Member,

@@ -397,3 +397,25 @@ fn a_call_that_failed_for_another_cause_is_no_warning_of_a_replacement() {
     assert!(has_failed_for(job.receive(1, 0, 0), 0));
     assert_eq!(job.receive(1, 0, 0), Ok(10));
 }
+
+#[test]
+fn a_send_that_is_to_be_confirmed_is_never_ok_before_its_message_has_arrived() {
+    for abandoned_by in [2, 0] {
+        let mut job = Job::new(3, 1);
+        job.set_paused(1, true);
+        let request = Request::Deliver { to: 1, tag: 0, buffers: buffers(&[7], 0) };
+        let send = job.submit(0, WORLD, request);
+        job.run_for(MOMENT);
+        let now = job.now;
+        job.engine(abandoned_by).abandon(now, WORLD);
+        job.run_for(4 * MOMENT);
+        assert_eq!(job.has_ended(send), abandoned_by == 0);
+        job.set_paused(1, false);
+        assert_eq!(job.wait(send).result.is_ok(), abandoned_by == 2);
+        job.recover();
+        // One that was given up may still be received, so it cannot be sent again.
+        assert_eq!(job.send(0, 1, 0, 8).is_ok(), abandoned_by == 2);
+        assert_eq!(job.receive(1, 0, 0), Ok(7));
+        assert_eq!(job.receive(1, 0, 0).is_ok(), abandoned_by == 2);
+    }
+}

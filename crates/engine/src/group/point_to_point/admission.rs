@@ -167,6 +167,9 @@ impl Group {
     pub(in crate::group) fn abandon_transfers(&mut self, effects: &mut Effects) {
         self.point_to_point.is_disturbed = true;
         self.follow_state(effects);
+        let error = self.refusal(self.participant.calls(), None);
+        let PointToPoint { outbox, streams, .. } = &mut self.point_to_point;
+        outbox.give_up(&error, streams, effects);
     }
 
     /// Discards the messages from before `epoch`, in which the members have resynced.
@@ -179,6 +182,7 @@ impl Group {
         self.point_to_point.refuse(|_| Some(error.clone()), effects);
         let context = &mut SendContext { membership: &self.membership, epoch, effects };
         let PointToPoint { outbox, streams, mailbox, .. } = &mut self.point_to_point;
+        outbox.give_up(&error, streams, context.effects);
         outbox.resync();
         streams.resync(epoch);
         mailbox.resync(epoch, streams, context);

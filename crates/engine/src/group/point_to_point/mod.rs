@@ -197,8 +197,8 @@ impl PointToPoint {
         error: impl Fn(Option<Member>) -> Option<Error>,
         effects: &mut Effects,
     ) -> bool {
-        let Self { outbox, streams, mailbox, departures, .. } = self;
-        let any = outbox.refuse(|to| error(Some(to)), streams, departures, effects)
+        let Self { outbox, mailbox, departures, .. } = self;
+        let any = outbox.refuse(|to| error(Some(to)), departures, effects)
             | mailbox.refuse(error, effects);
         departures.values_mut().for_each(|it| it.is_known |= any);
         any

@@ -122,24 +122,21 @@ impl Outbox {
 
     /// Fails the sends to the members for which there is an `error`, and says whether there were any.
     ///
-    /// One whose message is on its way cannot be taken back. It ends OK, unless its receiver has gone.
+    /// One whose message is on its way cannot be taken back. It goes on waiting to be confirmed, unless that cannot be.
     pub fn refuse(
         &mut self,
         error: impl Fn(Member) -> Option<Error>,
-        streams: &mut Streams,
         departures: &Departures,
         effects: &mut Effects,
     ) -> bool {
-        let mut any = false;
-        for (sender, number) in extract(&mut self.confirming, |it| error(it.0.peer).is_some()) {
-            let is_lost =
-                |it: &Error| departures.contains_key(&sender.peer) || *it == Error::Superseded;
-            match error(sender.peer).filter(is_lost) {
-                Some(error) => {
-                    any = true;
-                    sender.fail(error, effects);
-                }
-                None => sender.hand_over(number, streams, effects),
+        let loss = |peer| {
+            error(peer).filter(|it| departures.contains_key(&peer) || *it == Error::Superseded)
+        };
+        let lost = extract(&mut self.confirming, |it| loss(it.0.peer).is_some());
+        let mut any = !lost.is_empty();
+        for (sender, _) in lost {
+            if let Some(error) = loss(sender.peer) {
+                sender.fail(error, effects);
             }
         }
         let refused = extract(&mut self.copying, |it| error(it.sender.peer).is_some());
@@ -152,6 +149,16 @@ impl Outbox {
             }
         }
         any
+    }
+
+    /// Fails the sends that wait to be confirmed. Their messages may still be received, so their streams break.
+    pub fn give_up(&mut self, error: &Error, streams: &mut Streams, effects: &mut Effects) {
+        for (sender, _) in std::mem::take(&mut self.confirming) {
+            if self.broken.insert(sender.stream()) {
+                streams.send(sender.peer, sender.tag, Content::Gap, VecDeque::new());
+            }
+            sender.fail(error.clone(), effects);
+        }
     }
 
     /// The new process numbers its probes afresh, and its streams are whole.
