@@ -10,6 +10,8 @@
 32 servers in groups of 16, with pieces of 4 KiB, went from 1.73 to 1.22.
 
 **What is left.** Other shapes with six scattered faults cost 1.12 to 1.16, where they cost 1.16 to 1.20. A few NICs still carry 12% more than the mean, which was not traced.
+With four NICs it is 1.26, though in some steps no NIC has over 1.10 times the bytes, so balance alone would not do. Pipelining jobs of over 16 servers left it at 1.26, and so did chunks of half the size.
+Chunks of a quarter, sliced among all relays, made it 1.41.
 
 **Test.** `lab/sim/tests/gray_links.rs`: `no_one_nic_gets_the_whole_cell_of_a_lost_channel`, and `a_few_scattered_gray_links_are_cheap`. With its faults a step sooner it once measured 1.157. That shape is now `they_are_cheap_too_if_they_go_gray_a_step_sooner`,
 and measures 1.137; which later change did that was not traced.

@@ -10,7 +10,7 @@
 a first attempt added three terms at once, which rounds half-precision floats differently, and the campaign caught it. Hanging in the other channels too was slower, by its slivers, and so was pipelining.
 
 **What is left.** Of six servers, each moves 1.67 for a chunk, and one that hangs moves 1. With three NICs of four left, each carries 1.67 + 1/3, which is 1.2 times as much. Hanging in those too, and widening
-the lost channel, would bring the bytes to about 1.14, which leaves nothing for the relays' delay. Neighbours that have lost the same channel do not hang, so a lost leaf is not relieved.
+the lost channel, would bring the bytes to about 1.14, which leaves nothing for the relays' delay. Neighbours that have lost the same channel do not hang, so a lost leaf is not relieved. Smaller chunks, and slicing the lost channel among all relays, changed nothing.
 
 **Test.** `lab/sim/tests/gray_links.rs`: `an_ordered_ring_relieves_a_degraded_server`, and `known_issue_an_ordered_ring_of_four_nics_is_dear`. The order is held by `crates/plan/tests/dataflow`.
 

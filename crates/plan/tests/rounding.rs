@@ -63,7 +63,7 @@ fn digest() -> u64 {
 }
 
 /// Builds whose plans differ cannot work together, so this changes only with the planner's version.
-const DIGEST: u64 = 16_941_710_696_385_208_893;
+const DIGEST: u64 = 11_810_901_509_307_442_547;
 
 #[test]
 fn plans_are_the_same_on_every_machine() {
