@@ -1,6 +1,6 @@
 # A8: Among three hosts, a link that receives nothing is never left
 
-**State:** partly mended. It still stays while one of the other two is paused or out of service.
+**State:** partly mended. Beside a paused rank, one that only loses part of what it receives still stays.
 
 **How it showed.** 16 onsets of 18 were still in service after 4 s. With four hosts, or in the other direction, all were left.
 
@@ -10,11 +10,15 @@ probe left by the deaf link and the echo came in by a sound one.
 **Fix.** Such an echo now shows only that the link sends. The link is dead all the same if both reflectors on its rail are running and silent, for one grace longer than usual. If they are the dead ones, they have said so by then.
 Nor is the silence of another rail's NIC evidence any more, since there may be no route to it. That took about five wrong verdicts out of 1,500 seeds of `campaign --direct`, and one right one out of seed 3000260, whose rail had no other link left.
 
-**What is left.** With one reflector, a deaf link sees just what a healthy one sees when that reflector's link is dead. The kernel could say by which NIC an echo came, but for both it would be the other one. A loss of 90% is X1001.
-If two of the rail's three links die together, the third cannot tell that from being deaf, and may be left before their verdicts come, as in `campaign --direct` seed 7170398. One of the dead may then stay, with no partner on its rail.
-Beside a paused rank, a link that loses 5% both ways also stayed for all of its 600 ms, in 4 of the check's onsets over three runs (`direct-paused`). That was not traced, and has no test of its own.
+With one reflector paused, the other is enough if it is silent for that long while its server's other NIC echoes, for then its link hears this one. Were it dead the other way, it would have said so a grace sooner.
+And a paused rank's kernel still takes datagrams for its server's other NIC, so that NIC stands in for it in a test of the way up. A link that lost 5% both ways had stayed because its test had only one reflector (`direct-paused`).
+
+**What is left.** Nothing that runs sends on the paused rank's link, so the way down has one reflector, and cannot tell its own loss from that one's. It could be inferred from that one's test of its way up, which was not tried.
+
+**What cannot be met.** If two of the rail's three links die together, all three NICs hear nothing, from any rail, and all get their liveness checks answered. The third sees just what it would if it alone could not send, and must then be left.
+It has no partner left on its rail, but one of the dead may stay.
 
 **Test.** `crates/probe/tests/blame.rs`: `among_three_servers_an_echo_by_another_nic_does_not_clear_a_deaf_link`, `it_still_clears_a_link_whose_reflectors_are_dead_or_paused`,
-`known_issue_among_three_servers_a_deaf_link_stays_while_a_reflector_is_paused` and `known_issue_among_three_servers_two_dead_links_take_the_third_with_them`.
+`among_three_servers_a_paused_reflector_hides_no_link_that_is_deaf_or_loses_what_it_sends`, `known_issue_among_three_servers_a_paused_reflector_hides_a_loss_on_the_way_in` and `known_issue_among_three_servers_two_dead_links_take_the_third_with_them`.
 
 **Cost.** Such a link takes 40 ms longer to leave than other dead ones: 120 to 150 ms with real ranks.

@@ -1,19 +1,49 @@
 # A9: Hosts alone miss the 200 ms
 
-**State:** partly mended. An idle link is now watched by default. A busy slow link, one that another tenant fills, and one among others that lose 0.1% are still late.
+**State:** partly mended. A job that never pauses and a network that loses 0.1% are now mostly in time, and not always. A link that a tenant keeps full cannot be, and one that it nearly fills is still late.
 
 **How it showed.** At 0.5% on links of 40 to 200 Mbit/s, the misses were 4 onsets of 9 when idle, 23 of 30 in a job that never pauses, 11 of 48 in one that does, 9 of 9 beside a tenant, and 9 of 9 when all other links lost 0.1%.
+In the check those are `direct-nonstop`, `direct-onsets` and `direct-noisy`.
 
-**Cause.** An idle NIC sent 530 probes a second, so that its first loss took 375 ms on average. The other causes were read and not traced. A verdict takes about 2,800 probes. In a job that never pauses they wait behind its payload, a window at a time,
-and a late train counts only once a prompt one has lost a probe too, since a managed queue drops single frames just as a wire does. Beside a tenant only probes that met an empty queue count. And among lossy links the budget falls to 0.4%.
+**Cause and fix.** An idle NIC sent too few probes, so `watch_idle_links` is on by default (see K34). For the rest every train was traced, in the simulator and in the check.
 
-**Fix.** `watch_idle_links` is on by default (see K34). Nothing was tried for the others. More probes would not mend the first two, where what is lacking is an empty queue. The job could be made to empty its own, but a detector that did so once failed steps.
+| What held a verdict back | Fix |
+|---|---|
+| The job's own queues, of 4 to 30 ms, raised the alarm for a dead link. That stops all tests, and its single probes lengthened the queues | The alarm waits for the recent queueing, up to 20 ms |
+| Late trains made a test blind, though they counted | Only discarded ones do. A blind test goes on sampling, in a 24th of the time |
+| No loss counted until a train under 4 ms late had one, for fear of CoDel | Twice the delay of the server's other NICs serves as well. They measure it when asked for a control |
+| Beside payload only 1,100 probes went in a second | After 40 ms without a pause, the link gets what it is owed, in up to 6% of the time |
+| Reordering between cores opened test after test. Those used up the ration and the budget, and made the real one slow and strict | Lone losses open a test whatever the ration. A test that has lost a probe hurries, and has half of the budget to itself. Only such a one makes the next strict |
+| Half of a train came late, which passed for a full queue and blinded its session for 500 ms | The late echo ends that |
+| A loss of 10 to 20% passed for a full queue too | Short runs all along a train do not |
+| A rank that got a core every 25 ms sent four trains each time | It sends eight, within a window of six for each reflector |
+| Among lossy links the budget fell to 0.4%, and a link had to lose 1% to stand out from paths that lose 0.2% | The budget stays. After a second of such loss, 0.7% stands out. Tests follow each other as a CUSUM |
 
-With real ranks on three shared cores, 8 idle onsets of 9 were then in time, and the other took 252 ms. In a job that pauses, 12 of 33 were late.
+| Late onsets at 0.5% | Before | After |
+|---|---|---|
+| The check, a job that never pauses (real ranks, four on three busy cores) | 9 of 10; four not left in 800 ms | 3 of 20; 270 ms at worst |
+| The same, one that pauses | 6 of 16 | 1 of 11; 289 ms |
+| The same, all others losing 0.1% | 3 of 3 | 2 of 3; 220 ms |
+| The same, beside a tenant that fills the link | 3 of 3 | 3 of 3 |
+| Simulated, never pausing, at 100 and at 40 Mbit/s | 3 and 7 of 10 | 0 and 6 of 10 |
 
-**What cannot be met.** A queue that another tenant keeps full all the time drops some share of the probes itself, at the same delay as those that it admits. If that share is 10%, and known exactly, a further 0.5% stands out by three standard deviations
-only after 32,000 probes. With their headers those take all of a 100 Mbit/s link for about 200 ms. The share is not known, and changes. That does not excuse a tenant that leaves gaps. Agents count past the queue, and missed 0 of 33.
+The real runs vary much with the machine's load: earlier ones, of nearly the same code, had 2 to 4 of 10 late.
 
-**Test.** `lab/sim/tests/hosts_alone.rs`: `an_idle_link_is_left_in_time`, `known_issue_a_job_that_never_pauses_is_late`, `known_issue_a_link_that_another_tenant_fills_is_late` and `known_issue_a_gray_link_among_links_that_all_lose_a_little_is_late`.
+In 2,500 seeds of `campaign --direct`, 32 miss the 200 ms and 26 leave a healthy link or name a wrong rank, against 37 and 23. The five new ones that were read are jobs of two or three servers, most with one reflector, which is faulty (limit 12).
 
-**Cost.** An idle rank in direct mode takes 10 to 14% of a core, where it took about 1%. Ranks that share only loopback take what they did.
+**Failed attempts.** Waiting 20 ms for a train's missing tail held up every later train, and some tails came later still. A window that grows with the latest round trip slowed the tests. Among lossy links, a margin 30% of their loss
+smaller than the present one took six sound links out in 96 s, and the present one, if used from the first second, took links out that all lost 0.5%.
+
+Seed 751 of the campaign now counts as a miss. Both links of one server lose 30% of their small frames and are left, and the step, which used to fail, now finishes over them.
+
+**What is left.** At 40 Mbit/s the job keeps up to 100 ms of its own frames queued, and a verdict needs two round trips. Among lossy links the first 100 ms give 640 probes, which lose 1.3 if the link is sound and 4.5 if not, so one onset in five or six
+does not stand out in time; more probes would mend that only at a cost to every such network. Once a queue has overflowed, only probes that met empty queues count for 500 ms, and a tenant at 90% or a busy job leaves too few.
+
+**What cannot be met.** Take a link whose queue a tenant never lets fall under 4 ms. If that queue is RED's or PIE's and drops 0.5%, it does so singly, at random, and at the delay of the frames that it admits. The link is healthy, and P4 forbids a verdict.
+If the queue only drops its tail and the wire loses 0.5%, hosts see the very same. The server's other NICs meet neither. No rule on what hosts see keeps both promises there, and this one keeps P4. Agents count past the queue, and missed 0 of 33.
+
+**Test.** `lab/sim/tests/hosts_alone.rs`: `an_idle_link_is_left_in_time`, `so_is_one_in_a_job_that_never_pauses`, `known_issue_a_job_that_never_pauses_is_late_on_slower_links` and `known_issue_a_link_that_another_tenant_fills_is_late`.
+In `crates/probe/tests`: `a_trickle_of_payload_that_never_pauses_does_not_keep_the_probes_away`, `among_links_that_all_lose_a_little_a_gray_one_is_mostly_left_in_time` and `known_issue_among_links_that_all_lose_a_little_a_gray_one_is_sometimes_late`.
+
+**Cost.** An idle rank in direct mode takes 10 to 14% of a core, where it took about 1%. A job of small calls that never pauses is now probed as hard, which [on one shared core](../payload-as-evidence.md#what-was-not-kept) once doubled its calls' time.
+A network that loses 0.1% gets about 1.4 times a clean one's probes, where it got fewer. In 200 simulated jobs on healthy links, calls took 1.01 times as long at the median; beside a tenant, one job in ten took 1.2 times or more, and the worst 1.43. A dead link in a busy job is left up to 20 ms later. The NICs of a server tell each other one more byte.

@@ -154,6 +154,7 @@ impl Activity {
 
     /// Notes that one has.
     pub fn note_test(&mut self, now: Time) {
-        self.rationed_until = self.rationed_until.max(now) + REPORT_INTERVAL;
+        self.rationed_until = (self.rationed_until.max(now) + REPORT_INTERVAL)
+            .min(now + (REPORT_BURST + 1) * REPORT_INTERVAL);
     }
 }

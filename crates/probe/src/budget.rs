@@ -19,9 +19,9 @@ const LEAST_COST: Duration = Duration::from_micros(5);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Share {
     BesidePayload,
+    /// Beside payload that has left no pause in which to make up for that.
+    Unbroken,
     BetweenCalls,
-    /// A first loss is no news, and retransmissions put the ranks out of step, so some peer is always in a call.
-    LossyNetwork,
     /// The link is out of service, and they cross no other.
     Unused,
 }
@@ -58,9 +58,9 @@ impl Budget {
     pub fn refill(&mut self, now: Time, share: Share) {
         // A processor also sends the echoes of others' probes and wakes for them, which takes as much again and more.
         self.share = match (share, self.is_measured) {
-            (Share::LossyNetwork, _) => 0.004,
             (Share::BesidePayload, true) => 0.007,
             (Share::BesidePayload, false) => 0.02,
+            (Share::Unbroken, _) => 0.06,
             (Share::BetweenCalls, true) => 0.12,
             (Share::BetweenCalls, false) => 0.08,
             (Share::Unused, _) => 0.5,

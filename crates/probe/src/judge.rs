@@ -36,6 +36,8 @@ pub(crate) struct Judge {
     credited_until: Time,
     /// For each size, until when a suspicion is likely to be another false alarm.
     doubts_until: [Time; 2],
+    /// Likewise, after a test that lost probes and passed. Only such a one was a chance of error.
+    strict_until: [Time; 2],
     latest: Verdict,
     pub verdicts: VecDeque<Verdict>,
 }
@@ -60,6 +62,7 @@ impl Judge {
             damping: Damping::default(),
             credited_until: Time::ZERO,
             doubts_until: [Time::ZERO; 2],
+            strict_until: [Time::ZERO; 2],
             latest,
             // An earlier process may have left the link declared faulty, and only this one can lift that.
             verdicts: (config.incarnation > 0).then_some(latest).into_iter().collect(),
@@ -88,8 +91,7 @@ impl Judge {
     }
 
     fn hypotheses(&self, kind: usize) -> Hypotheses {
-        let (usual, credit) = (self.siblings.usual_loss(kind), self.traffic.credit(kind % 2));
-        Hypotheses::new(usual, self.siblings.is_network_lossy(), credit)
+        Hypotheses::new(&self.siblings, kind, self.traffic.credit(kind % 2))
     }
 
     /// The directions in which `size` is under test.
@@ -102,22 +104,37 @@ impl Judge {
         self.open_tests(size).any(|(_, test, rates)| test.is_promising(rates))
     }
 
+    pub fn has_lost(&self, size: Size) -> bool {
+        self.open_tests(size).any(|(_, test, _)| test.has_lost())
+    }
+
     /// Whether a verdict is likely to hang on the tests of `size`, or the link's return does.
     pub fn is_urgent(&self, size: Size) -> bool {
         self.open_tests(size).any(|(_, test, rates)| match self.is_in_service() {
-            true => test.owed_probes > 0.0 || !rates.expects_loss || test.is_promising(rates),
+            true => {
+                test.owed_probes > 0.0
+                    || !rates.expects_loss
+                    || size == Size::Small && test.has_stood_out
+                    || test.is_promising(rates)
+            }
             false => self.damping.returns_within(self.tuning.proof_ticks),
         })
     }
 
     /// Whether the tests of `size` are likely to pass, as the last one did, and nobody waits for them.
     pub fn is_routine(&self, now: Time, size: Size) -> bool {
-        let matters = |(_, test, rates): (_, &SequentialTest, _)| {
-            test.owed_probes > 0.0 || test.is_promising(rates)
+        now < self.doubts_until[size as usize] && !self.matters(size)
+    }
+
+    /// Whether the tests of `size` have more behind them than a suspicion, or somebody waits for them.
+    pub fn matters(&self, size: Size) -> bool {
+        let matters = |(_, test, rates): (_, &SequentialTest, Hypotheses)| {
+            test.owed_probes > 0.0
+                || test.is_promising(rates)
+                || !rates.expects_loss && test.has_lost()
+                || size == Size::Small && test.has_stood_out
         };
-        now < self.doubts_until[size as usize]
-            && self.is_in_service()
-            && !self.open_tests(size).any(matters)
+        !self.is_in_service() || self.open_tests(size).any(matters)
     }
 
     /// Who is to get the next train of `size`, for the test that has come furthest.
@@ -152,11 +169,16 @@ impl Judge {
     }
 
     fn open_kind(&mut self, now: Time, kind: usize) -> bool {
-        let targets = targets::for_a_test(now, &self.sessions, self.is_in_service());
+        let targets =
+            targets::for_a_test(now, &self.sessions, WAYS[kind % 2], self.is_in_service());
         let earlier = self.tests[kind].take();
         self.tests[kind] = (!targets.is_empty()).then(|| match earlier {
             Some(test) => test.with_targets(&targets),
-            None => SequentialTest::new(&targets, now >= self.doubts_until[kind / 2]),
+            None => SequentialTest::new(
+                &targets,
+                now >= self.strict_until[kind / 2],
+                now >= self.doubts_until[kind / 2],
+            ),
         });
         self.tests[kind].is_some()
     }
@@ -172,19 +194,23 @@ impl Judge {
         if session.is_excluded && self.is_in_service() || self.has_loopback() && target > 0 {
             return None;
         }
+        outcome.delay.into_iter().for_each(|it| self.siblings.note_delay(it));
+        let is_stray = session.is_last_resort;
         if outcome.shows_congestion {
             self.forget(target);
         }
-        for kind in self.kinds(outcome.size, outcome.focus) {
+        for kind in
+            self.kinds(outcome.size, outcome.focus).filter(|kind| !is_stray || kind % 2 == 0)
+        {
             let counts = outcome.counts[kind % 2];
             self.siblings.add(kind, target, counts);
             if counts.lost > 0.0 && self.tests[kind].is_none() && self.open_kind(now, kind) {
                 opened = Some(WAYS[kind % 2]);
             }
             let rates = self.hypotheses(kind);
-            self.tests[kind]
-                .iter_mut()
-                .for_each(|test| test.add(now, target, counts, outcome.is_prompt, rates));
+            self.tests[kind].iter_mut().for_each(|test| {
+                test.add(now, target, counts, outcome.delay.unwrap_or_default(), rates)
+            });
             self.decide(now, kind);
         }
         opened
@@ -195,22 +221,28 @@ impl Judge {
         let wait = CONTROL_WAIT + 4 * self.sessions[0].base_round_trip().min(CONTROL_WAIT / 4);
         let Some(test) = &mut self.tests[kind] else { return };
         test.expire(now);
-        if test.asked_at.is_none() && test.is_promising(rates) {
+        if test.asked_at.is_none() && test.is_promising(rates.however_late()) {
             test.asked_at = Some(now);
             if self.damping.is_healthy() {
                 self.siblings.ask(kind);
             }
         }
         if let Some(loss_ppm) =
-            test.failure(rates).filter(|_| test.asked_at.is_some_and(|at| now >= at + wait))
+            test.failure(now, rates).filter(|_| test.asked_at.is_some_and(|at| now >= at + wait))
         {
             self.fail(Finding { symptom: Symptom::Lossy, direction, loss_ppm });
             self.owed[kind] = true;
-        } else if test.has_passed(rates, if self.owed[kind] { TO_RETURN } else { TO_PASS }) {
+        } else if test.has_passed(rates, if self.owed[kind] { TO_RETURN } else { TO_PASS })
+            || !self.owed[kind] && test.has_faded(rates)
+        {
             if !test.is_precaution {
                 self.doubts_until[kind / 2] = now + FALSE_ALARM_MEMORY;
             }
+            if test.has_lost() {
+                self.strict_until[kind / 2] = now + FALSE_ALARM_MEMORY;
+            }
             (self.tests[kind], self.owed[kind]) = (None, false);
+            self.traffic.clear(kind % 2);
             self.siblings.blame_network(now, kind);
         }
     }

@@ -5,13 +5,15 @@
 //! a faulty reflector gets few.
 //!
 //! A train that was late may have met a managed queue, or only a busy processor. It counts once the same reflector's
-//! prompt trains, or two others', have lost a probe too, which a queue's never do.
+//! prompt trains, or two others', have lost a probe too, which a queue's never do. A job that never pauses may leave no
+//! train prompt. But it loads all of a server's links alike, so a train that is no later than theirs serves as well.
 
 use std::time::Duration;
 
 use graywire_wire::Time;
 
 use crate::session::Counts;
+use crate::siblings::{LIGHT_LOSS, Siblings};
 
 /// A link that loses no more than this is left alone, and one that loses `EXCESS` more is not.
 pub(crate) const TOLERATED: f32 = 0.001;
@@ -29,6 +31,12 @@ const PROMISING: [f32; 2] = [3.0, 6.0];
 /// The ratio that passes a link in service, after 1,400 clean probes, and one that is to return, after 3,000.
 pub(crate) const TO_PASS: f32 = 5.6;
 pub(crate) const TO_RETURN: f32 = 12.0;
+/// Where loss is expected, tests follow each other as in Page's CUSUM. One hurries once the reflectors' ratios add up to
+/// this, and ends when they fall to the first bound below zero, or to the second if it has hurried.
+const TO_STAND_OUT: f32 = 1.1;
+const TO_FADE: [f32; 2] = [0.3, 1.5];
+/// From about this delay on, active queue management drops single frames (CoDel, RFC 8289).
+const MANAGED_QUEUE: Duration = Duration::from_millis(4);
 /// The most losses of one run that count against a pass.
 const LONGEST_RUN: f32 = 3.0;
 
@@ -41,19 +49,30 @@ pub(crate) struct Hypotheses {
     pub expects_loss: bool,
     /// The ratio that the job's own frames have shown.
     credit: f32,
+    /// The longest delay that explains no loss.
+    prompt: Duration,
 }
 
 impl Hypotheses {
-    /// For a link whose server's other links lose `usual`. It must stand out from those, even if that is a low guess.
-    pub fn new(usual: f32, is_network_lossy: bool, credit: f32) -> Self {
-        let sound = (TOLERATED + 2.0 * usual).min(0.5);
-        let expects_loss = is_network_lossy || sound > 2.0 * TOLERATED;
+    /// For a link that must stand out from what its server's others lose, even if that is a low guess,
+    /// as it is until they are known to have been losing for a while.
+    pub fn new(siblings: &Siblings, kind: usize, credit: f32) -> Self {
+        let usual = siblings.usual_loss(kind);
+        let margin = if siblings.is_settled() { (usual - LIGHT_LOSS).max(0.0) } else { usual };
+        let sound = (TOLERATED + usual + margin).min(0.5);
+        let expects_loss = siblings.is_network_lossy() || sound > 2.0 * TOLERATED;
         Self {
             sound,
             lossy: sound + sound.max(EXCESS),
             expects_loss,
             credit: if expects_loss { 0.0 } else { credit },
+            prompt: MANAGED_QUEUE.max(2 * siblings.usual_delay()),
         }
+    }
+
+    /// The same, if no delay explained any loss.
+    pub fn however_late(self) -> Self {
+        Self { prompt: Duration::MAX, ..self }
     }
 
     /// A run of losses is one event, so the evidence is divided by the runs' mean length.
@@ -68,6 +87,8 @@ impl Hypotheses {
 struct Evidence {
     all: Counts,
     prompt: Counts,
+    /// The least delay of a train that lost a probe.
+    loss_delay: Option<Duration>,
     /// What `all` was when it said most against the link. Wald's test ends when it reaches its bound, so the trains that
     /// were on their way by then do not undo that.
     worst: Counts,
@@ -79,6 +100,11 @@ pub(crate) struct SequentialTest {
     /// The index of each reflector's session, and what its trains have shown.
     targets: Vec<(usize, Evidence)>,
     to_fail: f32,
+    /// Whether the job's own losses count toward it.
+    has_credit: bool,
+    /// Whether it has lost more than it was expected to, at any time.
+    pub has_stood_out: bool,
+    lost_at: Time,
     /// When the server's other NICs were asked to measure too.
     pub asked_at: Option<Time>,
     /// The probes that it still owes to another NIC, as that one's control.
@@ -88,10 +114,13 @@ pub(crate) struct SequentialTest {
 }
 
 impl SequentialTest {
-    pub fn new(targets: &[usize], is_first: bool) -> Self {
+    pub fn new(targets: &[usize], is_first: bool, has_credit: bool) -> Self {
         Self {
+            has_credit,
+            has_stood_out: false,
             to_fail: if is_first && targets.len() > 1 { TO_FAIL_FIRST } else { TO_FAIL },
             targets: targets.iter().map(|&target| (target, Default::default())).collect(),
+            lost_at: Time::ZERO,
             asked_at: None,
             owed_probes: 0.0,
             is_precaution: false,
@@ -117,20 +146,25 @@ impl SequentialTest {
         now: Time,
         target: usize,
         counts: Counts,
-        is_prompt: bool,
+        delay: Duration,
         rates: Hypotheses,
     ) {
         self.owed_probes -= counts.probes;
         self.is_precaution &= counts.lost == 0.0;
         for (_, it) in self.targets.iter_mut().filter(|it| it.0 == target) {
             it.all += counts;
-            if is_prompt {
+            if counts.lost > 0.0 {
+                self.lost_at = now;
+                it.loss_delay = Some(it.loss_delay.map_or(delay, |least| least.min(delay)));
+            }
+            if delay <= MANAGED_QUEUE {
                 it.prompt += counts;
             }
             if rates.log_ratio(it.all) > rates.log_ratio(it.worst) {
                 (it.worst, it.worst_at) = (it.all, now);
             }
         }
+        self.has_stood_out |= rates.expects_loss && self.pooled_ratio(rates) >= TO_STAND_OUT;
     }
 
     /// Lets later trains count against the decisions that have stood for long, since that loss may have ended.
@@ -162,11 +196,25 @@ impl SequentialTest {
         self.ratios(rates).filter(|it| it.1 < self.part(rates)).count()
     }
 
+    pub fn has_lost(&self) -> bool {
+        self.targets.iter().any(|it| it.1.all.lost > 0.0)
+    }
+
     /// Whether the evidence is well on the way to a verdict.
     pub fn is_promising(&self, rates: Hypotheses) -> bool {
         let sum: f32 = self.ratios(rates).map(|(_, ratio)| ratio.min(self.part(rates))).sum();
         let to_fail = self.part(rates) * self.targets.len() as f32;
         sum >= PROMISING[usize::from(rates.expects_loss)] * to_fail / TO_FAIL
+    }
+
+    /// Where loss is expected, whether the test is to start again, so that old clean probes do not hide an onset.
+    pub fn has_faded(&self, rates: Hypotheses) -> bool {
+        let bound = TO_FADE[usize::from(self.has_stood_out)];
+        rates.expects_loss && self.owed_probes <= 0.0 && self.pooled_ratio(rates) < -bound
+    }
+
+    fn pooled_ratio(&self, rates: Hypotheses) -> f32 {
+        self.targets.iter().map(|it| rates.log_ratio(it.1.all)).sum()
     }
 
     pub fn has_passed(&self, rates: Hypotheses, bound: f32) -> bool {
@@ -181,26 +229,28 @@ impl SequentialTest {
                 .any(|it| rates.log_ratio(singly(it)) <= -bound)
     }
 
-    /// If the link has failed, the share that it lost in millionths.
-    pub fn failure(&self, rates: Hypotheses) -> Option<u32> {
+    /// If the link has failed, the share that it lost in millionths. Old losses do not fail it when their excuse lapses.
+    pub fn failure(&self, now: Time, rates: Hypotheses) -> Option<u32> {
         let mut all = Counts::default();
         self.targets.iter().for_each(|it| all += it.1.all);
-        let has_failed = self.ratios(rates).all(|(_, ratio)| ratio >= self.part(rates));
+        let has_failed = now - self.lost_at <= DECISION_STANDS
+            && self.ratios(rates).all(|(_, ratio)| ratio >= self.part(rates));
         has_failed.then(|| (all.lost / all.probes * 1e6) as u32)
     }
 
     /// What each reflector must show. Congestion opens test after test, so only the first has credit.
     fn part(&self, rates: Hypotheses) -> f32 {
-        let credit = if self.to_fail < TO_FAIL { rates.credit } else { 0.0 };
+        let credit = if self.has_credit && self.to_fail < TO_FAIL { rates.credit } else { 0.0 };
         (self.to_fail - credit) / self.targets.len() as f32
     }
 
     fn ratios(&self, rates: Hypotheses) -> impl Iterator<Item = (usize, f32)> {
-        let prompt_losers = self.targets.iter().filter(|it| it.1.prompt.lost > 0.0).count();
-        self.targets.iter().map(move |&(target, Evidence { all, prompt, worst, .. })| {
+        let lost_promptly = move |it: &Evidence| it.loss_delay.is_some_and(|it| it <= rates.prompt);
+        let prompt_losers = self.targets.iter().filter(|it| lost_promptly(&it.1)).count();
+        self.targets.iter().map(move |&(target, ref it @ Evidence { all, worst, .. })| {
             let ratio = Some(rates.log_ratio(worst)).filter(|&it| it >= self.part(rates));
             let ratio = ratio.unwrap_or(rates.log_ratio(all));
-            (target, if prompt.lost > 0.0 || prompt_losers >= 2 { ratio } else { ratio.min(0.0) })
+            (target, if lost_promptly(it) || prompt_losers >= 2 { ratio } else { ratio.min(0.0) })
         })
     }
 }

@@ -30,12 +30,12 @@ const RUN: usize = 3;
 const CONGESTED_FOR: Duration = Duration::from_millis(500);
 /// A delay of this much is no sign of a queue.
 const EMPTY_QUEUE: Duration = Duration::from_micros(100);
-/// From about this delay on, active queue management drops single frames (CoDel, RFC 8289).
-const MANAGED_QUEUE: Duration = Duration::from_millis(4);
 /// A reflector that has owed an echo for so long is taken to be absent.
 const MUTE_AFTER: Duration = Duration::from_millis(100);
 /// The least round trip is that of the last one or two such periods, as in LEDBAT (RFC 6817).
 const BASE_PERIOD: Duration = Duration::from_secs(30);
+/// An echo is sparse if fewer of the last 32 probes have had one.
+const DENSE: u32 = 20;
 /// Bounds the memory for a reflector that never answers.
 const MOST_TRAINS: usize = 1024;
 
@@ -68,6 +68,19 @@ struct Train {
     overtaken_at: Option<Time>,
 }
 
+impl Train {
+    /// Whether its losses are many, short and spread from its first half on, as a wire's are and a full queue's are not.
+    fn has_scattered_losses(&self) -> bool {
+        let (length, lost) =
+            (self.replies.len(), self.replies.iter().filter(|it| it.is_none()).count());
+        let runs = self.replies.windows(2).filter(|it| it[0].is_none() && it[1].is_some()).count();
+        runs > RUN
+            && 5 * lost < 8 * runs
+            && 3 * lost <= length
+            && self.replies[..length / 2].iter().any(Option::is_none)
+    }
+}
+
 /// Probes that tried one direction, how many were lost, and in how many runs.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Counts {
@@ -91,8 +104,8 @@ pub(crate) struct Outcome {
     pub length: usize,
     /// For each of [`WAYS`]. A loopback's losses all count as the first's.
     pub counts: [Counts; 2],
-    /// Whether it met no queue so long that it might drop single frames.
-    pub is_prompt: bool,
+    /// The least time that any of its probes spent in queues that do not mark, if any was echoed.
+    pub delay: Option<Duration>,
     /// Whether it lost probes that could not be counted, and that no mark explains.
     pub is_unexplained: bool,
     /// Whether it is the first to show that the path is congested.
@@ -110,17 +123,23 @@ pub(crate) struct Session {
     pub location: Location,
     /// Whether its link is known to be faulty, or its process gone.
     pub is_excluded: bool,
-    /// Whether there may be no route to it, so that it is asked only in a silence.
+    /// Whether there may be no route to it, so that it is asked only in a silence, or in a silent one's place.
     pub is_last_resort: bool,
     queues_mark: bool,
     next_number: u32,
     trains: VecDeque<Train>,
     owed_since: Option<Time>,
+    /// The last probe to be echoed, and a bit for it and each of those before that was not.
+    unechoed: (u32, u32),
     /// The least round trip in this period and the last, and when this one began.
     base: ([Duration; 2], Time),
     congested_until: Time,
+    /// The last probe that was missing from the train which began that.
+    crowded_out: Option<u32>,
     /// A moving average of the delay at which short trains have lost several probes, in this spell of congestion.
     overflow_delay: Option<Duration>,
+    /// The least time by which one large probe has held up the small one behind it.
+    large_time: Duration,
     /// The last probes that were taken for lost, with when they were overtaken, and how late such ones have come.
     missing: VecDeque<(u32, Time)>,
     reordering: Stalls,
@@ -138,9 +157,12 @@ impl Session {
             next_number: 0,
             trains: VecDeque::new(),
             owed_since: None,
+            unechoed: (0, 0),
             base: ([Duration::MAX; 2], Time::ZERO),
             congested_until: Time::ZERO,
+            crowded_out: None,
             overflow_delay: None,
+            large_time: Duration::MAX,
             missing: VecDeque::new(),
             reordering: Stalls::default(),
         }
@@ -223,12 +245,25 @@ impl Session {
         }
         least[0] = least[0].min(round_trip);
         self.owed_since = None;
+        let (last, bits) = self.unechoed;
+        let step = echo.probe.number.wrapping_sub(last).min(32);
+        self.unechoed = (echo.probe.number, !(u64::from(!bits) << step | 1) as u32);
         Some(round_trip)
+    }
+
+    /// If most probes before the last echo had none, says whether that one, which took `round_trip`, met empty queues.
+    pub fn sparse_echo(&self, round_trip: Duration) -> Option<bool> {
+        let base = self.base_round_trip();
+        (self.unechoed.1.count_zeros() < DENSE).then(|| round_trip - base <= EMPTY_QUEUE + base / 8)
     }
 
     /// Says whether this echo's probe was taken for lost. If so, the next ones are waited for longer, as in RACK
     /// (RFC 8985).
     pub fn handle_late_echo(&mut self, now: Time, echo: &Echo) -> bool {
+        // On a busy host, half of a train may wait for one core while later trains pass on another.
+        if self.crowded_out.take_if(|it| *it == echo.probe.number).is_some() {
+            self.congested_until = now;
+        }
         let index = self.missing.iter().position(|&(number, _)| number == echo.probe.number);
         let late = index.and_then(|index| self.missing.remove(index));
         late.inspect(|&(_, since)| self.reordering.note(now, now - since)).is_some()
@@ -252,24 +287,34 @@ impl Session {
         let (base, lost) = (self.base_round_trip(), length - echoed.len());
         let delay = |reply: &Reply| reply.round_trip.saturating_sub(base);
 
-        let is_prompt = self.queues_mark || echoed.iter().any(|it| delay(&it.1) <= MANAGED_QUEUE);
+        let least_delay = echoed.iter().map(|it| delay(&it.1)).min();
         let pairs = || echoed.iter().zip(echoed.iter().skip(1));
         let is_overflow = |(from, to): (&(usize, Reply), &(usize, Reply))| {
             to.0 - from.0 > RUN && delay(&to.1) > 2 * EMPTY_QUEUE
         };
         let was_congested = now < self.congested_until;
         let is_crowded = !self.queues_mark
+            && !train.has_scattered_losses()
             && (length > SHORT_TRAIN || *size == Size::Full && !was_congested)
             && (pairs().any(is_overflow)
                 || echoed.last().is_some_and(|it| CROWD * lost > length || it.0 + RUN < length));
         if !was_congested {
             self.overflow_delay = None;
-        } else if let Some(met) = echoed.iter().map(|it| delay(&it.1)).min().filter(|_| lost > 1) {
+        } else if let Some(met) = least_delay.filter(|_| lost > 1) {
             self.overflow_delay = Some(self.overflow_delay.map_or(met, |it| (3 * it + met) / 4));
         }
         let jitter = self.overflow_delay.map_or(base / 8, |it| (it / 3).min(base / 8));
         let is_empty = |place: usize, reply: &Reply| {
             delay(reply) <= EMPTY_QUEUE + jitter + costs[*size as usize] * place as u32
+        };
+        // On a slow link a large probe is itself a queue, and cannot be timed by its echo if it is always lost.
+        let is_alone = match (size, &train.replies[..]) {
+            (Size::Full, [Some(head), _, Some(last)]) if is_empty(0, head) => {
+                let time = last.round_trip.saturating_sub(head.round_trip);
+                self.large_time = self.large_time.min(time);
+                time.saturating_sub(EMPTY_QUEUE / 2) <= self.large_time
+            }
+            _ => false,
         };
         let tail = length - 1 - usize::from(*size == Size::Full && !self.queues_mark && length > 2);
         // No empty queue is too short for the first large probe.
@@ -283,7 +328,9 @@ impl Session {
             Size::Full if self.queues_mark => {
                 delay(reply) <= 2 * MS + base + costs[1] * place as u32
             }
-            _ if was_congested => is_empty(place.min(tail), reply),
+            // A long train that was on its way by then can overflow a queue that is shorter than the allowance for it.
+            _ if was_congested && length > SHORT_TRAIN => false,
+            _ if was_congested => is_alone || is_empty(place.min(tail), reply),
             _ => true,
         };
 
@@ -313,6 +360,10 @@ impl Session {
         {
             self.congested_until = now + CONGESTED_FOR;
         }
+        if is_crowded && !was_congested {
+            let place = train.replies.iter().rposition(Option::is_none);
+            self.crowded_out = place.map(|it| train.first.wrapping_add(it as u32));
+        }
         let spread = echoed.first().zip(echoed.last()).filter(|_| lost == 0 && length >= 6);
         let spread =
             spread.map(|(first, last)| last.1.round_trip.saturating_sub(first.1.round_trip));
@@ -321,7 +372,7 @@ impl Session {
             focus: *focus,
             length,
             counts,
-            is_prompt,
+            delay: least_delay.map(|it| if self.queues_mark { Duration::ZERO } else { it }),
             is_unexplained,
             shows_congestion: is_crowded && !was_congested,
             came_whole: *focus == Direction::Both

@@ -2,9 +2,10 @@
 //!
 //! Leaving a link pays only if those are clearly better. So each NIC keeps a moving average of what its probes lose,
 //! and tells the others when that changes. One whose own test is promising also *asks* them to measure at once, as a
-//! control. On a clean network nothing is ever said.
+//! control. On a clean network with short queues nothing is ever said.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
@@ -15,28 +16,41 @@ use crate::signal::{KINDS, LIVENESS_CHECK_BYTES};
 
 /// The averages are over about this many probes, and none much older than `MEMORY`. The first follows an onset, the
 /// second is steadier, and the greater counts.
-const WINDOWS: [f32; 2] = [1000.0, 6000.0];
+const WINDOWS: [f32; 2] = [1000.0, 20_000.0];
+/// On a network that has long been lossy, the first counts for less, since it is often high by chance.
+const QUICK_WEIGHT: f32 = 0.6;
 const MEMORY: Duration = Duration::from_secs(2);
 /// Every average starts from so many clean probes.
 const PRIOR: f32 = 200.0;
-const LIGHT_LOSS: f32 = 0.003;
+pub(crate) const LIGHT_LOSS: f32 = 0.003;
 /// A smaller change, in the share lost, is not worth telling.
 const RESOLUTION: f32 = 0.0002;
+/// Delays are told in these units, and a change of under two is not worth telling.
+const DELAY_UNIT: Duration = Duration::from_millis(1);
 /// The last byte of a report. A liveness check's is the top of a clock, and never this.
 const REPORT: u8 = 0xff;
+
+/// What a NIC's probes have met.
+#[derive(Clone, Copy, Default)]
+struct Report {
+    rates: [f32; KINDS],
+    delay: u8,
+}
 
 #[derive(Default)]
 pub(crate) struct Siblings {
     /// For each kind of test and each window, by session.
     own: [[BTreeMap<usize, Counts>; 2]; KINDS],
-    /// Until when the network is taken to be lossy, whatever the averages say by luck.
-    lossy_until: Time,
+    /// From when and until when the network is taken to be lossy, whatever the averages say by luck.
+    lossy: Range<Time>,
     aged_at: Time,
-    told: [f32; KINDS],
+    /// A moving average of how long its trains have queued.
+    delay: Duration,
+    told: Report,
     /// The kinds for which the others are to be asked, one bit each.
     asks: u8,
     /// What the other NICs last said, and whether each is excluded.
-    others: BTreeMap<Rank, ([f32; KINDS], bool)>,
+    others: BTreeMap<Rank, (Report, bool)>,
 }
 
 impl Siblings {
@@ -55,25 +69,43 @@ impl Siblings {
     /// The lower quartile of what the others in service lose. A few thousand probes may show nothing by luck,
     /// so light loss of any other kind counts too.
     pub fn usual_loss(&self, kind: usize) -> f32 {
-        let rate = |rates: [f32; KINDS]| {
+        self.lower_quartile(|Report { rates, .. }| {
             rates[kind].max(rates.into_iter().fold(0.0, f32::max).min(LIGHT_LOSS) / 2.0)
-        };
-        let mut rates: Vec<_> =
-            self.others.values().filter(|it| !it.1).map(|it| rate(it.0)).collect();
-        rates.sort_by(f32::total_cmp);
-        rates.get(rates.len().saturating_sub(1) / 4).copied().unwrap_or(0.0)
+        })
+    }
+
+    /// Likewise, how long their trains queue.
+    pub fn usual_delay(&self) -> Duration {
+        DELAY_UNIT * self.lower_quartile(|it| it.delay.into()) as u32
+    }
+
+    fn lower_quartile(&self, of: impl Fn(Report) -> f32) -> f32 {
+        let mut all: Vec<_> = self.others.values().filter(|it| !it.1).map(|it| of(it.0)).collect();
+        all.sort_by(f32::total_cmp);
+        all.get(all.len().saturating_sub(1) / 4).copied().unwrap_or(0.0)
+    }
+
+    pub fn note_delay(&mut self, delay: Duration) {
+        self.delay = (7 * self.delay + delay) / 8;
     }
 
     /// Takes what the others lose, if this link loses too, for the network's doing. That is known once a test has passed.
     pub fn blame_network(&mut self, now: Time, kind: usize) {
-        let loses_too = self.is_network_lossy() || self.told.iter().any(|&it| it > RESOLUTION);
+        let loses_too =
+            self.is_network_lossy() || self.told.rates.iter().any(|&it| it > RESOLUTION);
         if loses_too && self.usual_loss(kind) > RESOLUTION {
-            self.lossy_until = now + 2 * MEMORY;
+            let start = if self.is_network_lossy() { self.lossy.start } else { now };
+            self.lossy = start..now + 2 * MEMORY;
         }
     }
 
     pub fn is_network_lossy(&self) -> bool {
-        self.aged_at < self.lossy_until
+        self.aged_at < self.lossy.end
+    }
+
+    /// Whether it has been so for long enough that the averages are good.
+    pub fn is_settled(&self) -> bool {
+        self.is_network_lossy() && self.aged_at - self.lossy.start >= MEMORY / 2
     }
 
     /// Drops what this link lost before it mended, which the others would take for the network's doing.
@@ -102,27 +134,36 @@ impl Siblings {
         let kept =
             (-(now - std::mem::replace(&mut self.aged_at, now)).div_duration_f32(MEMORY)).exp();
         self.own.iter_mut().flatten().flat_map(BTreeMap::values_mut).for_each(|it| scale(it, kept));
-        let rates =
-            self.own.each_ref().map(|[quick, steady]| loss_rate(quick).max(loss_rate(steady)));
+        let weight = if self.is_settled() { QUICK_WEIGHT } else { 1.0 };
+        let rates = self
+            .own
+            .each_ref()
+            .map(|[quick, steady]| loss_rate(steady).max(weight * loss_rate(quick)));
         let is_news = |(rate, told): (&f32, f32)| (rate - told).abs() >= RESOLUTION.max(told / 4.0);
-        if self.asks == 0 && !rates.iter().zip(self.told).any(is_news) {
+        let delay = self.delay.div_duration_f32(DELAY_UNIT) as u8;
+        if self.asks == 0
+            && !rates.iter().zip(self.told.rates).any(is_news)
+            && delay.abs_diff(self.told.delay) < 2
+        {
             return None;
         }
-        self.told = rates;
+        self.told = Report { rates, delay };
         let mut bytes = [REPORT; LIVENESS_CHECK_BYTES];
         let mut out = &mut bytes[..];
         out.put_u32_le(own);
         rates.into_iter().for_each(|rate| out.put_u32_le((rate * 1e6) as u32));
         out.put_u8(std::mem::take(&mut self.asks));
+        out.put_u8(delay);
         Some(bytes)
     }
 
     /// Takes `bytes` if they are another NIC's report, and returns the kinds that it asks for, one bit each.
     pub fn handle_report(&mut self, bytes: [u8; LIVENESS_CHECK_BYTES]) -> Option<u8> {
         let mut rest = Some(&bytes[..]).filter(|it| it.last() == Some(&REPORT))?;
-        let (rates, _) = self.others.get_mut(&rest.get_u32_le())?;
+        let (Report { rates, delay }, _) = self.others.get_mut(&rest.get_u32_le())?;
         rates.fill_with(|| rest.get_u32_le() as f32 / 1e6);
         let asks = rest.get_u8();
+        *delay = rest.get_u8();
         if self.is_network_lossy() {
             self.blame_network(self.aged_at, 0);
         }

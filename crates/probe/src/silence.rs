@@ -7,9 +7,14 @@
 //! A queue that another tenant keeps full has room only at moments, which a round every few milliseconds can miss for
 //! seconds on end. So throughout the grace, single probes go about as often as a frame can leave.
 //!
+//! A link that loses nearly everything is as good as dead, and gives too few echoes for a test of its rate. So sparse
+//! echoes do not end a silence, as long as some of them met empty queues.
+//!
 //! A host takes datagrams for any of its addresses on any of its NICs. So where no router joins the rails, an echo from
-//! another rail shows only that the link sends. It may still be deaf, which takes two silent reflectors to show.
+//! another rail shows only that the link sends. It may still be deaf. That takes two silent reflectors to show, or one
+//! whose server sends such echoes, and so hears this link.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use graywire_transport::TransportConfig;
@@ -28,6 +33,8 @@ const GRACE: Duration = Duration::from_millis(40);
 const GRACE_ROUNDS: usize = 6;
 /// A prime, so that single probes do not keep step with whatever fills the queue.
 const LEAST_QUEUE_PROBE_INTERVAL: Duration = Duration::from_micros(37);
+/// A sparse echo that met empty queues outweighs so many that did not, which may only have waited for a core.
+const TRICKLE_CREDIT: i32 = 16;
 
 /// When a reflector was first known to be running, and in which round.
 struct Sighting {
@@ -51,8 +58,10 @@ pub(crate) struct EchoTimeout {
     round_at: Time,
     queue_probe_at: Option<Time>,
     sightings: Vec<Sighting>,
-    /// When an echo last came from another rail.
-    sent_out_at: Time,
+    /// When an echo last came from another rail of each server.
+    sent_out_at: BTreeMap<u32, Time>,
+    /// Who sent this silence's last sparse echo, and how many more may come that have queued.
+    trickle: Option<(Rank, u32)>,
     queueing: Stalls,
     stalls: Stalls,
 }
@@ -72,9 +81,9 @@ impl EchoTimeout {
 
     pub fn handle_probe(&mut self, now: Time) {
         if self.alarm_at.is_none() {
-            // Where processes often wait for a core, alarms would only add to the load.
-            let alarm_at =
-                now + INTERVAL + self.longest_round_trip() + self.stalls.worst(now).min(GRACE / 2);
+            // Where processes often wait for a core, or frames in a queue, alarms would only add to the load.
+            let wait = self.stalls.worst(now).max(self.queueing.worst(now)).min(GRACE / 2);
+            let alarm_at = now + INTERVAL + self.longest_round_trip() + wait;
             (self.alarm_at, self.round_at) = (Some(alarm_at), alarm_at);
         }
     }
@@ -87,13 +96,23 @@ impl EchoTimeout {
         if self.drain_times.is_none() {
             self.round_trip = base.min(GRACE / 4);
         }
-        (self.rounds, self.queue_probe_at) = (0, None);
+        (self.rounds, self.queue_probe_at, self.trickle) = (0, None, None);
         self.sightings.clear();
     }
 
     /// Takes an echo that may have come in by another NIC.
-    pub fn handle_stray_echo(&mut self, now: Time) {
-        self.sent_out_at = now;
+    pub fn handle_stray_echo(&mut self, now: Time, server: u32) {
+        self.sent_out_at.insert(server, now);
+    }
+
+    /// Takes a sparse echo, and says whether the silence goes on. If so the single probes go to that reflector, whose
+    /// echoes will soon be dense if the link is sound.
+    pub fn outlasts(&mut self, now: Time, reflector: Rank, met_empty_queues: bool) -> bool {
+        let credit = self.trickle.map_or(0, |it| it.1);
+        let credit = credit.checked_add_signed(if met_empty_queues { TRICKLE_CREDIT } else { -1 });
+        self.trickle = credit.filter(|_| self.rounds < HURRIED_ROUNDS).map(|it| (reflector, it));
+        self.queue_probe_at = self.queue_probe_at.or(self.alarm_at.map(|at| at.max(now)));
+        self.trickle.is_some()
     }
 
     /// Learns how long a probe stood in queues that may be this link's own.
@@ -134,11 +153,12 @@ impl EchoTimeout {
             self.round_at =
                 now + INTERVAL.max(frame_time) * if self.rounds < HURRIED_ROUNDS { 1 } else { 5 };
         }
-        Some((self.rounds, self.sightings.last().filter(|_| !is_whole).map(|it| it.reflector)))
+        let only = self.trickle.map(|it| it.0).or(self.sightings.last().map(|it| it.reflector));
+        Some((self.rounds, only.filter(|_| !is_whole)))
     }
 
-    /// Takes the answer to a liveness check, and says whether the link is dead.
-    pub fn handle_answer(&mut self, now: Time, check: &LivenessCheck) -> bool {
+    /// Takes the answer to a liveness check from `server`, and says whether the link is dead.
+    pub fn handle_answer(&mut self, now: Time, check: &LivenessCheck, server: u32) -> bool {
         if !self.is_alarmed(check.sent) {
             return false;
         }
@@ -162,7 +182,10 @@ impl EchoTimeout {
         let sighting = &mut self.sightings[sighting];
         let has_had_rounds = self.rounds >= sighting.round + GRACE_ROUNDS;
         sighting.is_overdue = has_had_rounds && check.sent >= sighting.at + grace + GRACE;
-        let is_dead = has_had_rounds && check.sent >= sighting.at.max(self.sent_out_at) + grace
+        let since = self.sent_out_at.values().copied().fold(sighting.at, Time::max);
+        let hears_us = self.sent_out_at.get(&server).is_some_and(|&at| at > sighting.at + grace);
+        let is_dead = has_had_rounds && check.sent >= since + grace
+            || sighting.is_overdue && hears_us && self.trickle.is_none()
             || self.sightings.iter().filter(|it| it.is_overdue).count() >= 2;
         self.queue_probe_at.take_if(|_| is_dead);
         is_dead

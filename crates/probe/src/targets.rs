@@ -15,7 +15,7 @@
 use std::collections::BTreeSet;
 
 use graywire_topology::Layout;
-use graywire_wire::{Rank, Time};
+use graywire_wire::{Direction, Rank, Time};
 
 use crate::session::{Location, Session};
 
@@ -144,9 +144,14 @@ pub(crate) fn usual(sessions: &[Session]) -> usize {
 /// no other.
 ///
 /// A faulty reflector could get a healthy link declared faulty, so one serves only a link that is already
-/// out of service.
-pub(crate) fn for_a_test(now: Time, reflectors: &[Session], is_in_service: bool) -> Vec<usize> {
-    let reflectors = &reflectors[..usual(reflectors)];
+/// out of service. One on another rail may answer by another NIC, so it can stand in only on the `way` up.
+pub(crate) fn for_a_test(
+    now: Time,
+    all: &[Session],
+    way: Direction,
+    is_in_service: bool,
+) -> Vec<usize> {
+    let reflectors = &all[..usual(all)];
     let answering = |excluded: bool| {
         (0..reflectors.len()).filter(move |&index| {
             reflectors[index].is_excluded == excluded && !reflectors[index].is_mute(now)
@@ -161,7 +166,11 @@ pub(crate) fn for_a_test(now: Time, reflectors: &[Session], is_in_service: bool)
     let fit = || reflectors.iter().filter(|it| !it.is_excluded);
     let has_choice = fit().any(|one| fit().any(|other| one.server != other.server));
     let mut seated = BTreeSet::new();
-    let is_independent = |index: &usize| seated.insert(reflectors[*index].server) || !has_choice;
-    let targets: Vec<_> = answering(false).filter(is_independent).take(TARGETS).collect();
+    let is_independent = |index: &usize| seated.insert(all[*index].server) || !has_choice;
+    let stand_ins = (reflectors.len()..all.len()).filter(|&index| {
+        way == Direction::Up && has_choice && !all[index].is_excluded && !all[index].is_mute(now)
+    });
+    let targets: Vec<_> =
+        answering(false).chain(stand_ins).filter(is_independent).take(TARGETS).collect();
     if targets.len() >= fit().count().min(2) { targets } else { Vec::new() }
 }

@@ -35,6 +35,16 @@ impl TrafficEvidence {
         }
     }
 
+    /// Whether it has shown all that it may.
+    pub fn is_alarming(&self, direction: Direction) -> bool {
+        (0..2).any(|way| direction == WAYS[way] && self.ratios[way] >= MOST)
+    }
+
+    /// Starts again, since probes have cleared this one of [`WAYS`].
+    pub fn clear(&mut self, way: usize) {
+        self.ratios[way] = 0.0;
+    }
+
     /// What a test of this one of [`WAYS`] may take as shown already.
     pub fn credit(&self, way: usize) -> f32 {
         self.ratios[way].min(MOST)

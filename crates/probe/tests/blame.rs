@@ -62,11 +62,25 @@ fn it_still_clears_a_link_whose_reflectors_are_dead_or_paused() {
 }
 
 #[test]
+fn among_three_servers_a_paused_reflector_hides_no_link_that_is_deaf_or_loses_what_it_sends() {
+    for (seed, fault) in (0..12)
+        .zip([down(1.0), up(0.05), Fault { loss_up: 0.05, ..down(0.05) }].into_iter().cycle())
+    {
+        let mut job = unrouted(seed);
+        job.star.faults[2 + 2 * (seed as usize % 2)].paused_until = job.star.now + 9000 * MS;
+        let took = job.detect(fault);
+        assert!(took < 200, "seed {seed}: {took} ms");
+        job.run(300 * MS);
+        assert_eq!(job.blamed(), [0].into(), "seed {seed}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "was missed")]
-fn known_issue_among_three_servers_a_deaf_link_stays_while_a_reflector_is_paused() {
+fn known_issue_among_three_servers_a_paused_reflector_hides_a_loss_on_the_way_in() {
     let mut job = unrouted(0);
     job.star.faults[2].paused_until = job.star.now + 9000 * MS;
-    job.detect(down(1.0));
+    job.detect(down(0.05));
 }
 
 /// The queues hold three or four packets. The job overflows them by itself, and in three runs a tenant helps.
@@ -89,15 +103,34 @@ fn shallow_queues_that_count_bytes_take_no_link_out() {
     }
 }
 
+/// The one reflector that comes back has a long run of probes unanswered, as if this link had lost them.
 #[test]
-#[should_panic(expected = "late")]
-fn known_issue_a_link_that_loses_nearly_everything_is_late() {
-    for seed in 0..4 {
+fn the_first_echoes_after_the_reflectors_outage_take_no_link_out() {
+    for (seed, outage) in (0..12).zip([20, 35, 300, 900].into_iter().cycle()) {
         let mut job = watched(4, seed);
         job.run(100 * MS);
-        job.star.faults[0] = down(0.97);
-        job.run(200 * MS);
-        assert_eq!(job.blamed(), [0].into(), "late on seed {seed}");
+        for reflector in [2, 4, 6] {
+            job.star.faults[reflector] =
+                Fault { paused_until: job.star.now + outage * MS, ..down(1.0) };
+        }
+        job.run(outage * MS);
+        job.star.faults[2 + 2 * (seed as usize % 3)] = Fault::default();
+        job.run(400 * MS);
+        assert!(!job.blamed().contains(&0), "seed {seed}: {:?}", job.verdicts);
+    }
+}
+
+#[test]
+fn a_link_that_loses_nearly_everything_is_left_in_time() {
+    for loss in [0.97, 0.7, 0.8, 0.9, 0.995] {
+        for (seed, fault) in
+            (0..8).zip([down(loss), down(loss), up(loss), up(loss)].into_iter().cycle())
+        {
+            let mut job = if seed < 4 { watched(4, seed) } else { unrouted(seed) };
+            let took = job.detect(fault);
+            assert!(took < 200, "seed {seed}, {fault:?}: {took} ms");
+            assert_eq!(job.blamed(), [0].into());
+        }
     }
 }
 

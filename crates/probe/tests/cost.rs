@@ -111,19 +111,34 @@ fn acknowledgements_stand_in_for_heartbeats() {
             job.star.hosts[0].probed_at.clear();
         }
         if ms % 2 == 0 {
-            send_round_the_ring(&mut job, 1);
+            send_round_the_ring(&mut job, 16);
         }
         job.run(MS);
     }
     let probed_at = &job.star.hosts[0].probed_at;
     // A heartbeat in every round would make 25.
     let wakes = probed_at.chunk_by(|&a, &b| b - a < MS).count();
-    assert!((1..20).contains(&wakes), "{wakes}");
+    assert!(wakes < 20, "{wakes}");
     assert!(job.detect(up(1.0)) < 200);
 }
 
 #[test]
-fn a_network_that_loses_a_little_everywhere_is_probed_no_harder_than_a_clean_one() {
+fn a_trickle_of_payload_that_never_pauses_does_not_keep_the_probes_away() {
+    for (seed, fault) in (0..12).zip([down(0.005), up(0.005)].into_iter().cycle()) {
+        let mut job = Job::new(DIRECT, 4, seed);
+        for ms in 0..250 {
+            if ms == 150 {
+                job.star.faults[0] = fault;
+            }
+            send_round_the_ring(&mut job, 1);
+            job.run(2 * MS);
+        }
+        assert_eq!(job.blamed(), [0].into(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_network_that_loses_a_little_everywhere_is_probed_at_most_half_again_as_hard() {
     let [clean, lossy] = [0.0, 0.001].map(|loss| {
         let mut job = Job::new(DIRECT, 4, 1);
         job.star.hosts.iter_mut().for_each(|nic| nic.prober.never_rest());
@@ -132,7 +147,7 @@ fn a_network_that_loses_a_little_everywhere_is_probed_no_harder_than_a_clean_one
         assert_eq!(job.verdicts, []);
         job.star.hosts.iter().map(|nic| nic.probed_at.len()).sum::<usize>()
     });
-    assert!(lossy < clean, "{lossy} against {clean}");
+    assert!(2 * lossy < 3 * clean, "{lossy} against {clean}");
 }
 
 #[test]

@@ -121,7 +121,7 @@ fn short_queues_that_drop_without_marking_take_no_link_out() {
     }
     assert!(job.star.queue_drops > 10_000, "{}", job.star.queue_drops);
     assert_eq!(job.verdicts, []);
-    assert!(job.detect(down(0.005)) < 500);
+    assert!(job.detect(down(0.005)) < 200);
     assert_eq!(job.blamed(), [0].into());
 }
 

@@ -108,13 +108,37 @@ fn a_link_is_left_only_if_it_is_worse_than_its_siblings() {
     job.star.faults.fill(down(0.005));
     job.run(2000 * MS);
     assert_eq!(job.verdicts, []);
-    job.detect(down(0.05));
+    assert!(job.detect(down(0.05)) < 200);
     // Its sibling then has no control, and reports its own rate so that the job can choose between the two.
     assert!(
         job.verdicts[0].1.link == 0 && job.blamed().is_subset(&[0, 1].into()),
         "{:?}",
         job.verdicts
     );
+}
+
+/// How long a link takes to be left once it loses 0.5% more than the 0.1% that all others lose each way.
+fn onset_in_a_lossy_network((seed, fault): (u64, Fault)) -> u128 {
+    let mut job = watched(DIRECT, 4, seed);
+    job.star.faults.fill(Fault { loss_up: 0.001, ..down(0.001) });
+    job.run(1500 * MS);
+    let took =
+        job.detect(Fault { loss_up: fault.loss_up + 0.001, ..down(fault.loss_down + 0.001) });
+    assert_eq!(job.blamed(), [0].into(), "seed {seed}");
+    took
+}
+
+#[test]
+fn among_links_that_all_lose_a_little_a_gray_one_is_mostly_left_in_time() {
+    let mut times: Vec<_> = gray_links().take(12).map(onset_in_a_lossy_network).collect();
+    times.sort_unstable();
+    assert!(times[8] < 200 && times[11] < 1000, "{times:?}");
+}
+
+#[test]
+#[should_panic(expected = "late")]
+fn known_issue_among_links_that_all_lose_a_little_a_gray_one_is_sometimes_late() {
+    assert!(gray_links().map(onset_in_a_lossy_network).all(|took| took < 200), "late");
 }
 
 #[test]

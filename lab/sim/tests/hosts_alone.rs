@@ -19,10 +19,14 @@ fn report(seed: u64, fabric: &str, job: &str, events: &[&str]) -> Report {
 
 /// Holds the last of `events` to the 200 ms, on several seeds.
 fn assert_in_time(job: &str, events: &[&str]) {
+    assert_left(SMALL, job, events, 200.0);
+}
+
+fn assert_left(fabric: &str, job: &str, events: &[&str], within_ms: f64) {
     for seed in 1..=6 {
-        let report = report(seed, SMALL, job, events);
+        let report = report(seed, fabric, job, events);
         let took_ms = report.faults.last().unwrap().rerouted_ms;
-        assert!(took_ms.is_some_and(|ms| ms <= 200.0), "late on seed {seed}: {report}");
+        assert!(took_ms.is_some_and(|ms| ms <= within_ms), "late on seed {seed}: {report}");
     }
 }
 
@@ -32,8 +36,7 @@ fn an_idle_link_is_left_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "late")]
-fn known_issue_a_job_that_never_pauses_is_late() {
+fn so_is_one_in_a_job_that_never_pauses() {
     assert_in_time(r#"steps = 16, compute = "0ms", buckets = ["2 x f32[262144]"]"#, &[GRAY]);
 }
 
@@ -44,11 +47,35 @@ fn known_issue_a_link_that_another_tenant_fills_is_late() {
     assert_in_time(r#"steps = 25, compute = "60ms", buckets = ["f32[32768]"]"#, &[tenant, GRAY]);
 }
 
+/// Its queues hold 100 ms of the job's own frames.
 #[test]
 #[should_panic(expected = "late")]
-fn known_issue_a_gray_link_among_links_that_all_lose_a_little_is_late() {
-    let noise = r#"target = "access", kind = "loss", rate = 0.001"#;
-    assert_in_time(r#"steps = 25, compute = "60ms", buckets = ["f32[32768]"]"#, &[noise, GRAY]);
+fn known_issue_a_job_that_never_pauses_is_late_on_slower_links() {
+    let job = r#"steps = 4, compute = "0ms", buckets = ["2 x f32[262144]"]"#;
+    assert_left(&SMALL.replace("100Mbit", "40Mbit"), job, &[GRAY], 200.0);
+}
+
+const NONSTOP: &str = r#"steps = 7, compute = "0ms", buckets = ["2 x f32[524288]"]"#;
+const LARGE: &str = r#"at = "350ms", target = "s1.n1", kind = "loss", rate = 1.0, min_bytes = 1200, direction = "down""#;
+
+#[test]
+fn a_busy_link_that_loses_its_large_frames_is_left() {
+    assert_left(SMALL, NONSTOP, &[LARGE], f64::MAX);
+}
+
+#[test]
+#[should_panic(expected = "late")]
+fn known_issue_a_busy_link_that_loses_its_large_frames_is_late() {
+    assert_in_time(NONSTOP, &[LARGE]);
+}
+
+#[test]
+#[should_panic(expected = "a healthy link")]
+fn known_issue_a_jobs_first_burst_silences_a_slow_link() {
+    let fabric = r#"servers = 4, nics = 2, nic_rate = "40Mbit", queue_frames = 280"#;
+    let job = r#"steps = 2, compute = "20ms", buckets = ["f32[131072]"]"#;
+    let report = report(23, fabric, job, &[]);
+    assert!(report.reroutes.is_empty(), "a healthy link was left: {report}");
 }
 
 #[test]

@@ -128,6 +128,8 @@ pub struct Job {
     pub verdicts: Vec<(Time, Verdict)>,
     /// Whether the even ranks keep their links full.
     pub busy: bool,
+    /// Loses the frames that go astray.
+    pub random: fastrand::Rng,
 }
 
 impl Job {
@@ -157,7 +159,7 @@ impl Job {
             }
         };
         let star = Star::new(links, (0..2 * servers).map(nic).collect(), seed);
-        Self { star, verdicts: Vec::new(), busy: false }
+        Self { star, verdicts: Vec::new(), busy: false, random: fastrand::Rng::with_seed(!seed) }
     }
 
     /// Does the engine's part each millisecond: sends traffic, passes liveness checks on, and floods
@@ -190,7 +192,7 @@ impl Job {
         let now = self.star.now;
         for (to, frame) in self.star.hosts[rank].astray.as_mut().map_or(vec![], std::mem::take) {
             let [from, by] = [rank, to as usize ^ 1].map(|nic| self.star.faults[nic]);
-            if from.loss_up < 1.0 && by.loss_down < 1.0 {
+            if self.random.f64() < (1.0 - from.loss_up) * (1.0 - by.loss_down) {
                 self.star.inject(to, frame);
             }
         }
