@@ -335,3 +335,15 @@ def two_servers(*where):
 def two_servers_head(*where):
     """With the default store, which is lost with the first host."""
     return beheadings(Direct(*where, 2, 2, 2, habit="skip", **dict(ALIKE, pause=0, join_timeout=4)), 8)
+
+
+@trial(2)
+def two_of_five(*where):
+    """The first host and one other are lost at one instant, in mid-commit: at times they are two of the three that decide."""
+    w = Direct(*where, 5, 1, 2, store="own", habit="retry", **dict(ALIKE, pause=0, join_timeout=3))
+    w.start()
+    for other in [1, 2, 3, 4] * 4:
+        hold(lambda: w.kill([0, other], exits=False), 0.1, w.dice.uniform(0.02, 0.1))
+        if not w.whole():
+            break
+    return w
