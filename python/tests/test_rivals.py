@@ -7,6 +7,7 @@ import select
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -130,11 +131,21 @@ def test_a_second_script_does_not_replace_the_dead_beside_an_orphan(launch, dead
 
 
 def test_twins_end_a_job_that_may_be_a_mixture(launch):
-    (a0, a1), (_, b1) = launch(0, 1, form=None), launch(0, 1, form=None)
+    [a0], [b1], [a1] = launch(0), launch(1), launch(1)
     running([a0, b1])
     assert REFUSED in ask([a1], "init")[0]
     a0.tell(1)
     assert "Superseded" in ask([b1], 1000)[0]
+
+
+def test_two_jobs_that_one_program_starts_together_do_not_begin(launch):
+    (a0, a1), (_, b1) = launch(0, 1, form=None), launch(0, 1, form=None)
+    a0.tell("init")
+    b1.tell("init")
+    # Long enough for those two to have begun, if they did not wait.
+    time.sleep(0.5)
+    a1.tell("init")
+    assert all(REFUSED in it.answer() for it in (a0, b1, a1))
 
 
 def test_jobs_of_different_names_stay_apart(launch):

@@ -106,6 +106,18 @@ impl Origin {
     /// The ranks of this process's job for which its launcher runs a process, even one that has yet to
     /// join. It must be of this host.
     pub fn launched_ranks(self) -> BTreeSet<Rank> {
+        self.launched().into_iter().map(|(_, rank)| rank).chain([self.rank]).collect()
+    }
+
+    /// Whether its launcher runs a second process with the variables of its rank, which is no wrapper or child of it.
+    pub fn has_double(self) -> bool {
+        let root = |pid| lineage(pid).take_while(|&it| it != self.launcher).last();
+        self.launched()
+            .into_iter()
+            .any(|(pid, rank)| rank == self.rank && root(pid) != root(self.process))
+    }
+
+    fn launched(self) -> Vec<(u32, Rank)> {
         let job = |variables: &[String]| {
             JOB_VARIABLES.map(|name| value_of(variables, name).map(String::from))
         };
@@ -115,11 +127,12 @@ impl Origin {
             let variables = strings(pid, "environ");
             let rank =
                 RANK_NAMES.iter().find_map(|name| value_of(&variables, name))?.parse().ok()?;
-            (job(&variables) == own && launcher_of(pid, rank) == self.launcher).then_some(rank)
+            (job(&variables) == own && launcher_of(pid, rank) == self.launcher)
+                .then_some((pid, rank))
         };
         let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
         let processes = entries.filter_map(|it| it.file_name().to_str()?.parse().ok());
-        processes.filter_map(rank_of).chain([self.rank]).collect()
+        processes.filter_map(rank_of).collect()
     }
 }
 

@@ -94,7 +94,7 @@ fn enter(
     };
     let membership =
         roster.as_ref().map(|it| JobMembership::read(it, rank, rank_info)).transpose()?;
-    rivals.iter().filter(|_| clash.is_none()).try_for_each(Rivals::check_unmixed)?;
+    rivals.iter().filter(|_| clash.is_none()).try_for_each(|it| it.check_unmixed(own))?;
     if own.incarnation > 0 || membership.as_ref().is_some_and(|it| !it.lists(rank, rank_info)) {
         // A store that has kept this process waiting may only just be back, and the others still refilling it.
         std::thread::sleep(began.elapsed().min(SHORT_PATIENCE).min(countdown.rest()));

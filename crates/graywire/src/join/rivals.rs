@@ -9,7 +9,7 @@
 //! fellows. So the job is ended too, unless one launcher is seen to have started all of it.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use graywire_store::Client;
 use graywire_wire::Key;
@@ -24,6 +24,8 @@ use crate::{Error, Settings};
 
 /// The directory entry that says why the job may be a mixture of two.
 const MIXED: &str = "mixed";
+/// How long a job waits to begin if a rank has a double, which may be a spare, or a twin that is still loading.
+const DOUBLE_PATIENCE: Duration = Duration::from_secs(5);
 const CLAIMING: &str = "claiming a rank";
 
 /// An error to be raised once this process has taken its rank, which stops a job that has begun.
@@ -92,7 +94,10 @@ impl<'a> Rivals<'a> {
     }
 
     /// Call it once the job has gathered. Whoever finds it mixed after this also finds that it has begun.
-    pub fn check_unmixed(&self) -> Result<(), Error> {
+    pub fn check_unmixed(&self, process: Process) -> Result<(), Error> {
+        if process.incarnation == 0 && self.own.origin.has_double() {
+            let _ = self.store.wait(MIXED, DOUBLE_PATIENCE.min(self.countdown.rest() / 2));
+        }
         self.read(MIXED)?.map_or(Ok(()), |it| Err(refusal(&String::from_utf8_lossy(&it))))
     }
 
