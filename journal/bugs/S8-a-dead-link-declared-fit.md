@@ -12,7 +12,8 @@ the card's addresses and over its other links to that machine,
 with a ticket, so a restarted agent learns of it. The hook is told `fit` only after 32 ticks of answers, and otherwise
 `unknown` or `gone`, for which `slurm-drain` resumes no node. A port that has no carrier at a restart is still taken to be unused, and the
 hook is told nothing of it, so its drain stands. A lossy link whose far agent has gone becomes `unknown`, and jobs use it again.
-A verdict of silence is also kept on disk (`silences.rs`), for when both agents restart.
+A verdict of silence is also kept on disk (`silences.rs`), for when both agents restart. A report was at first believed for only 2 s, so a far agent that stood still (X1901) left the link `unknown`, and
+failed a test now and then. The port now takes the verdict for its own.
 
 **Test.** `crates/agent/tests/link`: `a_dead_link_stays_condemned_while_its_neighbour_is_away`. `tools/cli/tests/agent/verdicts.rs`:
 `a_dead_link_is_never_called_fit_until_it_works`. `slurm.rs`: `a_node_is_not_resumed_for_a_link_that_nobody_has_seen_to_work`.

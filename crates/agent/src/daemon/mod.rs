@@ -188,7 +188,7 @@ impl Daemon {
             nic_errors: NicErrors::start("/sys/class/net".into())?,
             subscribers,
             hook: config.hook.clone().map(Hook::start).transpose()?,
-            scrapes: config.metrics.map(serve).transpose()?,
+            scrapes: None,
             ticket: fresh()?,
             ticks: 0,
             config,
@@ -197,6 +197,8 @@ impl Daemon {
         if daemon.ports.is_empty() {
             log(format_args!("no interface to watch is up yet"));
         }
+        // Last, since it says so, and taking up the ports may have waited long for the kernel.
+        daemon.scrapes = daemon.config.metrics.map(serve).transpose()?;
         Ok(daemon)
     }
 
@@ -289,7 +291,6 @@ impl Daemon {
                         port.handle_response(&mut device, &response, submitted, &self.port_config);
                     let Some(round) = round else { continue };
                     watched.totals.add(&round);
-                    watched.reported = None;
                     watched.handles.wants_card |= known != Some(response.from);
                     if let Some(card) = response.card {
                         (watched.handles.card, watched.handles.wants_card) = (card, false);

@@ -4,13 +4,9 @@
 //! interface, by UDP and by its other links to that machine. A report counts only with a ticket, which is good once.
 
 use std::net::SocketAddr;
-use std::time::{Duration, Instant};
 
 use super::Daemon;
 use crate::{Address, Card, Message, Report};
-
-/// Many times the interval between two.
-const REPORT_LASTS: Duration = Duration::from_secs(2);
 
 /// A way to another agent.
 #[derive(Clone, Copy)]
@@ -46,7 +42,7 @@ impl Daemon {
     }
 
     pub(super) fn handle_report(&mut self, report: Report, route: Route) {
-        let Report { from, ticket, interface, mac, mut fault } = report;
+        let Report { from, ticket, interface, mac, fault } = report;
         let named = self
             .ports
             .iter_mut()
@@ -54,8 +50,7 @@ impl Daemon {
         let Some(watched) = named.filter(|it| it.port.neighbour().is_none()) else { return };
         let due = watched.report_ticket;
         if ticket == Some(due) {
-            fault.direction = fault.direction.reversed();
-            watched.reported = Some((fault, Instant::now() + REPORT_LASTS));
+            watched.port.recall_silence(fault.direction.reversed(), &self.port_config);
             (watched.report_ticket, watched.trial.has_far_agent) = (due.wrapping_add(1), true);
         } else if ticket.is_none() {
             self.send(&Message::ReportTicket { to: from, ticket: due }, route);

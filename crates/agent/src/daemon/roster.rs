@@ -2,6 +2,8 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+use graywire_wire::Direction;
+
 use super::{Daemon, find};
 use crate::linux::colours::MAX_PORTS;
 use crate::linux::counters::Counters;
@@ -104,7 +106,7 @@ impl Daemon {
         let (mut port, mut trial) =
             (Port::new(Address { agent: self.id, port: port as u32 }), Trial::default());
         if self.silences.contains(&interface) {
-            port.recall_silence(&self.port_config);
+            port.recall_silence(Direction::Both, &self.port_config);
             trial.has_far_agent = true;
         }
         self.ports.push(Watched {
@@ -112,7 +114,6 @@ impl Daemon {
             interface,
             handles,
             submitted: None,
-            reported: None,
             report_ticket,
             told: None,
             standing: None,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use graywire_agent::{
     Address, Colouring, Counts, Device, Evidence, Port, PortConfig, Query, Response, Sent, TICK,
 };
-use graywire_wire::LinkFault;
+use graywire_wire::{Direction, LinkFault};
 
 /// The model's step, in microseconds.
 const STEP_US: u64 = 250;
@@ -126,7 +126,7 @@ impl Link {
         let was_silent = port.is_silent();
         (*port, *is_running, nic.colouring) = (Port::new(address), true, Colouring::default());
         if was_silent {
-            port.recall_silence(&self.config);
+            port.recall_silence(Direction::Both, &self.config);
         }
         (nic.received.probes, nic.received.colours, nic.sent.colours) = (0, None, None);
     }

@@ -81,8 +81,13 @@ fn a_dead_link_is_never_called_fit_until_it_works() {
 
     drop(near);
     eventually("the far end is alone", || b.metric("neighbour", "") == 0.0);
+    a.shell("rm -rf silent");
     let _near = a.agent("", "--hook ./hook");
     eventually("a new agent is told", || told().ends_with("sick\n"));
+    far.signal(Signal::SIGSTOP);
+    std::thread::sleep(Duration::from_millis(2500));
+    assert!(is_sick(&a), "it was forgotten while the far agent stood still");
+    far.signal(Signal::SIGCONT);
     rounds(&b, 250.0);
     assert!(is_sick(&a) && is_sick(&b) && !told().contains("fit"), "{}", told());
 
