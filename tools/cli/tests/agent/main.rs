@@ -119,6 +119,10 @@ fn loss_is_found_with_and_without_ebpf_and_the_hook_is_told() {
         first.says("linked to");
         second.says("linked to");
         assert!(wrapper == AS_UNIT || first.log().contains("eBPF is unavailable"));
+        // On a busy kernel a new wire may carry nothing for seconds, and is rightly `unknown` until then.
+        let told = || b.shell("touch told; cat told").replacen("e7 unknown\n", "", 1);
+        eventually("it is fit", || told() == "e7 fit\n");
+        b.shell("echo e7 fit >told");
         wire.shell("nft add rule netdev t lose_left numgen random mod 1000 lt 5 drop");
         first.says("interface=e0 verdict=sick symptom=lossy direction=sending");
         second.says("interface=e7 verdict=sick symptom=lossy direction=receiving");
