@@ -11,6 +11,8 @@ also ended the sum of two others of 0.3%. A gray link had "no clean path to move
 **Fix.** A link stays gray through faults that follow within 10 ms, and while the mild ones that are left add up. The other three are as above. A link with no payload counts only if one call is large enough for
 every link, or there are as many calls as NICs. A gray link that has no clean neighbour in its first 200 ms is still "beyond the promise", even if one mends later.
 
+At first that also counted a link whose *every* frame was held back for 2 ms, and campaign seed 1563 failed. Nothing is reordered there: the run is that of a `delay` to the digit, and the link is rightly found late.
+
 **Test.** The last three of `lab/sim/tests/rulings.rs`; `lab/judge/tests/reports.rs`, `frames_that_come_twice_or_a_little_late_excuse_no_reroute`; `lab/sim/tests/known_failures.rs`, `a_link_that_no_plan_needs_is_not_passed_over`.
 
 **Cost.** None.

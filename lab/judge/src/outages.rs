@@ -210,7 +210,7 @@ impl Outage {
     }
 
     /// Whether the link was healthy, and so were its leaf and a way from there to its rail's other leaves. Frames
-    /// that come twice or a little late are no reason to leave a link.
+    /// that come twice or a little out of order are no reason to leave a link. One that holds back every frame is late.
     pub fn is_false(
         &self,
         topology: &Topology,
@@ -220,7 +220,7 @@ impl Outage {
         let suspects = self.suspects(active_intervals, slack).into_iter();
         let suspects = suspects.filter(|event| match event.kind {
             Kind::Wire(Effect::Duplicate { .. }) => false,
-            Kind::Wire(Effect::Reorder { by, .. }) => by > HARMLESS_LATENESS,
+            Kind::Wire(Effect::Reorder { rate, by }) => by > HARMLESS_LATENESS || rate >= 1.0,
             _ => true,
         });
         let faulty: BTreeSet<_> = suspects.flat_map(|event| faulted(event, topology)).collect();

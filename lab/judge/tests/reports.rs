@@ -397,8 +397,17 @@ fn a_few_very_slow_steps_do_not_hide_behind_the_median() {
 
 #[test]
 fn frames_that_come_twice_or_a_little_late_excuse_no_reroute() {
-    for (kind, by, count) in [("duplicate", 30, 1), ("reorder", 2, 1), ("reorder", 30, 0)] {
-        let event = format!("target = \"s1.n2\"\nkind = \"{kind}\"\nrate = 0.01\nby = \"{by}ms\"");
+    for (kind, rate, by, count) in [
+        ("duplicate", 0.01, 30, 1),
+        ("duplicate", 1.0, 30, 1),
+        ("reorder", 0.01, 2, 1),
+        ("reorder", 0.9, 2, 1),
+        ("reorder", 0.01, 30, 0),
+        // This reorders nothing, and is a `delay` by another name.
+        ("reorder", 1.0, 2, 0),
+    ] {
+        let event =
+            format!("target = \"s1.n2\"\nkind = \"{kind}\"\nrate = {rate:?}\nby = \"{by}ms\"");
         assert_eq!(judge(&event, 100, LINK, 20, |_| {}).false_reroutes, count, "{kind}");
     }
 }
