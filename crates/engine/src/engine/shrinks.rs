@@ -21,6 +21,7 @@ use graywire_wire::{Rank, Time};
 use self::election::Candidacy;
 use super::Engine;
 use crate::entry::{Ancestor, Claim, Runs};
+use crate::group::Place;
 use crate::outcome::Intent;
 use crate::outcome::paxos::Acceptor;
 use crate::{Done, Error, GroupId, Ticket};
@@ -37,6 +38,8 @@ pub(super) struct Shrinks {
     requests: Vec<Shrink>,
     /// Winners that have had a successor, and cannot be joined again.
     retired: BTreeSet<GroupId>,
+    /// Where the caller was when it asked to join each shrunk communicator.
+    inherited: BTreeMap<GroupId, Place>,
 }
 
 #[derive(Default)]
@@ -319,9 +322,10 @@ impl Engine {
             self.drop_child(shrink);
             shrink.generation = generation;
             shrink.child = Some(self.open(self.effects.now, &name, &shrink.ranks)?);
-            let position = parent.and_then(|it| self.position_in(it, shrink));
+            if let Some(position) = parent.and_then(|it| self.position_in(it, shrink)) {
+                self.bequeath(position, id);
+            }
             if let Some(child) = self.groups.get_mut(id) {
-                position.into_iter().for_each(|it| child.inherit(it));
                 child.join(
                     None,
                     Intent::Recover,

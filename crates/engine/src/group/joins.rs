@@ -14,7 +14,7 @@ use super::timing::settling_margin;
 use crate::effects::Effects;
 use crate::entry::FaultReport;
 use crate::outcome::{Intent, MemberState, Start};
-use crate::{Done, Error, Event, Ticket};
+use crate::{Done, Error, Event, GroupId, Ticket};
 
 /// How often the others may answer a resync with a recovery before it begins to back off, and the most that it waits.
 const FREE_ROUNDS: u32 = 8;
@@ -36,9 +36,17 @@ pub(super) struct Joiner {
     resumes_at: Option<Time>,
 }
 
+/// A count of calls, with what it counts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Place {
+    group: GroupId,
+    resynced_in: u32,
+    count: Option<u64>,
+}
+
 /// Where a caller is among its calls.
 pub(crate) struct Position {
-    count: Option<u64>,
+    pub place: Place,
     fence: Fence,
     /// Whether other callers may be counting from another place.
     pub is_in_doubt: bool,
@@ -142,22 +150,25 @@ impl Group {
     pub fn position(&self) -> Position {
         let is_in_doubt =
             self.doubts.resynced_in.is_some_and(|it| self.may_have_been_whole_since(it));
-        Position { count: self.participant.count(), fence: self.fence.clone(), is_in_doubt }
+        let (resynced_in, count) = (self.participant.generation(), self.participant.count());
+        let place = Place { group: self.membership.id, resynced_in, count };
+        Position { place, fence: self.fence.clone(), is_in_doubt }
     }
 
     /// Whether the request for this communicator timed out, though it took effect, and the caller has made calls on the
     /// `earlier` one since.
     pub fn is_overtaken_by(&self, earlier: &Position) -> bool {
-        self.is_unused() && earlier.count > self.participant.count()
+        self.is_unused() && earlier.place.count > self.participant.count()
     }
 
     /// Goes on from where the communicator that it is shrunk from had got to, unless it has been used already.
     pub fn inherit(&mut self, position: Position) {
         if !self.has_joined() {
-            self.participant.inherit(position.count);
+            self.participant.inherit(position.place.count);
             self.fence = position.fence.clone();
         }
-        let is_in_doubt = position.is_in_doubt && position.count.is_some() && self.is_unused();
+        let is_in_doubt =
+            position.is_in_doubt && position.place.count.is_some() && self.is_unused();
         if is_in_doubt || self.is_overtaken_by(&position) {
             self.fence.require_resync();
         }

@@ -5,7 +5,7 @@ use graywire_wire::Rank;
 
 use crate::counting::{MOMENT, WORLD, add, assert_fails};
 use crate::harness::{DEADLINE, Job};
-use crate::shrinks::{assert_sums, outcome, regrow_without_telling, resync, shrink};
+use crate::shrinks::{assert_sums, cut_apart, outcome, regrow_without_telling, resync, shrink};
 
 #[track_caller]
 fn assert_needs_resync(job: &mut Job, group: GroupId, ranks: &[Rank]) {
@@ -77,4 +77,43 @@ fn a_recovery_that_has_timed_out_fences_nobody_after_a_shrink() {
     }
     let group = shrink(&mut job, WORLD, &[1, 2]).unwrap();
     assert_sums(&mut job, group, &[1, 2]);
+}
+
+/// Ranks 3 and 4 join a shrunk communicator, and find no quorum for it.
+fn shrink_in_vain(job: &mut Job, parent: GroupId) {
+    cut_apart(job, &[3, 4], &[0, 1, 2]);
+    assert_eq!(shrink(job, parent, &[3, 4]), Err(Error::TimedOut(DEADLINE)));
+    job.cut.clear();
+}
+
+#[test]
+fn a_shrink_that_is_tried_again_at_once_fences_nobody() {
+    let mut job = Job::new(5, 1);
+    shrink_in_vain(&mut job, WORLD);
+    let group = shrink(&mut job, WORLD, &[3, 4]).unwrap();
+    assert_sums(&mut job, group, &[3, 4]);
+}
+
+#[test]
+fn a_shrink_that_once_timed_out_does_not_forget_a_resync_that_was_missed_since() {
+    let mut job = Job::new(5, 1);
+    shrink_in_vain(&mut job, WORLD);
+    regrow_without_telling(&mut job, &[4], &[0, 1, 2, 3]);
+    (0..4).for_each(|rank| job.set_paused(rank, false));
+    job.run_for(DEADLINE);
+    let group = shrink(&mut job, WORLD, &[3, 4]).unwrap();
+    assert_needs_resync(&mut job, group, &[3, 4]);
+}
+
+/// The whole job's count is far below the one that the first try took from the shrunk job.
+#[test]
+fn nor_that_its_members_have_stopped_at_different_calls_of_another_communicator() {
+    let mut job = Job::new(6, 1);
+    let first = shrink(&mut job, WORLD, &[0, 1, 2, 3, 4]).unwrap();
+    (0..3).for_each(|_| assert_sums(&mut job, first, &[0, 1, 2, 3, 4]));
+    shrink_in_vain(&mut job, first);
+    resync(&mut job, WORLD, &[0, 1, 2, 3, 4, 5]);
+    assert_fails(&mut job, 3, WORLD);
+    let group = shrink(&mut job, WORLD, &[3, 4]).unwrap();
+    assert_needs_resync(&mut job, group, &[3, 4]);
 }

@@ -419,3 +419,36 @@ fn a_send_that_is_to_be_confirmed_is_never_ok_before_its_message_has_arrived() {
         assert_eq!(job.receive(1, 0, 0).is_ok(), abandoned_by == 2);
     }
 }
+
+/// Ranks 1 and 2 do not reach each other, and the resync goes by way of rank 0.
+#[test]
+fn a_resync_mends_the_stream_of_a_send_that_it_fails() {
+    let mut job = Job::new(3, 1);
+    job.cut.insert((1, 2));
+    let request = Request::Deliver { to: 2, tag: 0, buffers: buffers(&[7], 0) };
+    let send = job.submit(1, WORLD, request);
+    job.resync_all();
+    assert!(job.wait(send).result.is_err());
+    job.cut.clear();
+    job.send(1, 2, 0, 8).unwrap();
+    assert_eq!(job.receive(2, 1, 0), Ok(8));
+}
+
+#[test]
+fn a_send_that_waits_through_a_failure_ends_with_its_receiver() {
+    for store_is_down in [false, true] {
+        let mut job = Job::new(5, 1);
+        job.set_paused(4, true);
+        let request = Request::Deliver { to: 4, tag: 0, buffers: buffers(&[7], 0) };
+        let send = job.submit(1, WORLD, request);
+        job.run_for(MOMENT);
+        let now = job.now;
+        job.engine(2).abandon(now, WORLD);
+        job.run_for(4 * MOMENT);
+        job.store_is_down = store_is_down;
+        job.kill(4);
+        job.run_for(10 * MOMENT);
+        assert!(job.has_ended(send), "{store_is_down}");
+        assert!(matches!(job.wait(send).result, Err(Error::Failed { .. })));
+    }
+}

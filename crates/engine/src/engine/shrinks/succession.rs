@@ -73,6 +73,18 @@ impl Engine {
         Some(position)
     }
 
+    /// Has the `child` go on from there. One that was joined for a shrink which then timed out keeps the count that it
+    /// had, and that says nothing of a caller who has moved on since.
+    pub(super) fn bequeath(&mut self, mut position: Position, child: GroupId) {
+        let Some(group) = self.groups.get_mut(child) else { return };
+        if group.has_joined() {
+            position.is_in_doubt |= self.shrinks.inherited.get(&child) != Some(&position.place);
+        } else {
+            self.shrinks.inherited.insert(child, position.place);
+        }
+        group.inherit(position);
+    }
+
     /// Whether this process's vote may make a majority. A replacement can join the whole job and not have read of the
     /// last shrink. If it has then voted for that generation again, the winner may be running until the next join.
     pub(super) fn remembers(&mut self, origin: GroupId) -> bool {

@@ -182,8 +182,7 @@ impl Group {
         self.point_to_point.refuse(|_| Some(error.clone()), effects);
         let context = &mut SendContext { membership: &self.membership, epoch, effects };
         let PointToPoint { outbox, streams, mailbox, .. } = &mut self.point_to_point;
-        outbox.give_up(&error, streams, context.effects);
-        outbox.resync();
+        outbox.resync(&error, context.effects);
         streams.resync(epoch);
         mailbox.resync(epoch, streams, context);
     }

@@ -167,7 +167,9 @@ impl Outbox {
         self.broken.retain(|&(peer, _)| peer != member);
     }
 
-    pub fn resync(&mut self) {
+    /// Fails the sends that wait to be confirmed. Their messages are discarded, so they leave no gap.
+    pub fn resync(&mut self, error: &Error, effects: &mut Effects) {
+        self.confirming.drain(..).for_each(|(sender, _)| sender.fail(error.clone(), effects));
         self.broken.clear();
     }
 
