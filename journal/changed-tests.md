@@ -236,7 +236,7 @@ The third auditor's changes to `audit/` (`13b8ae0`, `a56c244`) were read by some
 | In direct mode every lossy link is `promised` | Stricter. It was a dead link alone, then also 5% or any loss under traffic, and is now all. The 200 ms and their measurement are unchanged |
 
 Two weaknesses are as old as the check. It allows one needless reroute in each *trial*, which lasts minutes at most, where the promise is one
-an hour; the counts in [docs/audit.md](../docs/audit.md) are the evidence, and not the pass. And a link that never returns to service is not counted.
+an hour; the counts in [the audits](audits.md) are the evidence, and not the pass. And a link that never returns to service is not counted.
 
 ## Two checks that could pass for the wrong reason
 

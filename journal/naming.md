@@ -5,7 +5,7 @@
 "Step 812 failed: rank 1207 (server 150) stopped answering" is acted on: a caller shrinks the job by that server. But in an
 all-reduce everybody waits for everybody, silence looks the same from both ends of a path, a letter may go by any NIC of either
 server, and whoever used up the deadline may be back when it runs out. The campaign checks every name against the faults that
-it applied, and so does the [audit](../docs/audit.md).
+it applied, and so does the [audit](audits.md).
 
 ## First design: accusations, and rules for weighing them
 

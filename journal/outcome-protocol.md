@@ -131,7 +131,7 @@ cause is known has slots of at most 16 ms.
 
 ## On time on a crowded machine
 
-The [audit](../docs/audit.md) saw two cut-off ranks fenced 89 and 12 ms late. A rank gave up 25 ms before its deadline, and `graywire launch` runs ranks at nice 10, so beside
+The [audit](audits.md) saw two cut-off ranks fenced 89 and 12 ms late. A rank gave up 25 ms before its deadline, and `graywire launch` runs ranks at nice 10, so beside
 busy processes a thread that has just used its share waits 100 ms and more for a core. The deadline was also counted from when the engine read the request, and not from the call.
 
 | Cure | Verdict |
