@@ -9,6 +9,7 @@ use graywire_wire::{Rank, Time};
 use crate::entry::LogEntry;
 use crate::garbage::Garbage;
 use crate::message::{Message, MessageKind};
+use crate::outcome::Instance;
 use crate::{Buffers, Completion, Done, Error, Event, GroupId, Ticket};
 
 /// What the engine's parts have produced, and the engine has yet to pass on.
@@ -18,6 +19,8 @@ pub(crate) struct Effects {
     pub now: Time,
     /// Since when the store has not answered, as the driver last reported.
     pub store_silent_since: Option<Time>,
+    /// The instance of the store that entries now come from, if it is one process.
+    pub store_instance: Option<Instance>,
     pub messages: VecDeque<Message>,
     pub entries: VecDeque<LogEntry>,
     /// Communicators in which a join has turned out to have committed, after the caller was told that it had not.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use graywire_wire::{Key, Rank, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::outcome::{Evidence, Start};
+use crate::outcome::{Evidence, Motion, Ruling, Start};
 use crate::{Cause, GroupId};
 
 const PURPOSE: &str = "log entry";
@@ -99,6 +99,8 @@ pub(crate) enum LogRecord {
     /// Evidence of who is stalling a call. It ends nothing.
     Report(Report),
     Close(Close),
+    /// It means something only by its place in the log.
+    Motion(Motion),
 }
 
 /// How an epoch ended. It says all that a member needs, whatever else that one has read.
@@ -208,7 +210,7 @@ impl LogRecord {
     pub fn start(&self) -> Option<Start> {
         match *self {
             Self::Known { start, .. } | Self::Close(Close { start, .. }) => start,
-            Self::ReportCall { .. } | Self::Report(_) => None,
+            Self::ReportCall { .. } | Self::Report(_) | Self::Motion(_) => None,
         }
     }
 
@@ -217,7 +219,7 @@ impl LogRecord {
             // The log needs each piece of evidence once, whoever has it. So however many ranks freeze
             // at the same moment, the store has only a few entries to tell everyone of.
             LogRecord::Known { evidence, report, .. } => {
-                let Evidence { roster, committed, proposed, limit, refused: [a, b], due } =
+                let Evidence { roster, committed, proposed, limit, refused: [a, b], due, .. } =
                     evidence;
                 let about = report.as_ref().map_or(String::new(), |(rank, _)| format!("/{rank}"));
                 format!("known/{roster:x}/{committed}/{proposed}/{limit:x}/{a}/{b}/{due:x}{about}")
@@ -234,6 +236,7 @@ impl LogRecord {
             LogRecord::Report(it) => format!("report/{}/{}/{by}", it.round, it.is_reply),
             LogRecord::ReportCall { .. } => format!("testify/{by}"),
             LogRecord::Close(_) => "close".into(),
+            LogRecord::Motion(it) => format!("motion/{:x}/{:?}", it.roster, it.ruling),
         }
     }
 
@@ -245,6 +248,7 @@ impl LogRecord {
             {
                 false
             }
+            Self::Motion(Motion { ruling: Ruling::Commit(count), .. }) => count < MAX_VOTE,
             Self::Close(ref it) => it.cause.culprit().is_none_or(|it| it.rank < ranks),
             Self::Known { report: Some((by, FaultReport::Disagrees { with, .. })), .. } => {
                 by.max(with) < ranks

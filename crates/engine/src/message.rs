@@ -10,7 +10,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::GroupId;
 use crate::entry::encode;
-use crate::outcome::{CallDigest, CommitMessage};
+use crate::outcome::{CallDigest, CommitMessage, Instance};
 
 /// One rank's message to another, by whatever route.
 #[derive(Clone, Debug)]
@@ -201,13 +201,15 @@ impl MessageKind {
         let ms = |time: Duration| u32::try_from(time.as_millis()).unwrap_or(u32::MAX);
         match self {
             Self::Credit(bytes) => (0, 0, bytes, 0),
-            Self::CommitMessage(CommitMessage::Vote(number, digest)) => {
+            Self::CommitMessage(CommitMessage::Vote(number, digest, _)) => {
                 (1, digest.balance, number, digest.signature)
             }
             Self::CommitMessage(CommitMessage::Commit(count)) => (2, 0, count, 0),
             Self::CommitMessage(CommitMessage::Join(_, roster)) => (0x30, 0, 0, roster),
             Self::CommitMessage(CommitMessage::Start(_)) => (0x31, 0, 0, 0),
-            Self::CommitMessage(CommitMessage::Propose(count)) => (11, 0, count, 0),
+            Self::CommitMessage(CommitMessage::Propose(count, arbiter)) => {
+                (11, 0, count, arbiter.map_or(0, Instance::get))
+            }
             Self::CommitMessage(CommitMessage::Made(count)) => (0x3f, 0, count, 0),
             Self::Entry(purpose) => (12, purpose as u32, 0, 0),
             Self::Ask { number, signature, overdue } => {
@@ -238,6 +240,7 @@ impl MessageKind {
             1 => Self::CommitMessage(CommitMessage::Vote(
                 first,
                 CallDigest { signature: second, balance: small },
+                postcard::from_bytes(body).ok(),
             )),
             2 => Self::CommitMessage(CommitMessage::Commit(first)),
             3 => Self::Ask { number: first, signature: second, overdue: (small > 0).then(time) },
@@ -245,7 +248,7 @@ impl MessageKind {
             5 => Self::Replan(ReplanPhase::Hold { version: small }),
             6 => Self::Replan(ReplanPhase::Holding { version: small, next: first }),
             7 => Self::Replan(ReplanPhase::Adopt { version: small, first }),
-            11 => Self::CommitMessage(CommitMessage::Propose(first)),
+            11 => Self::CommitMessage(CommitMessage::Propose(first, Instance::new(second))),
             12 => {
                 Self::Entry(*[Purpose::Ask, Purpose::Tell, Purpose::Propose].get(small as usize)?)
             }
@@ -296,10 +299,13 @@ impl Message {
             first: first.into(),
             second: second.into(),
         };
-        // These two do not fit in the header.
+        // These do not fit in the header.
         let body = match self.kind {
             MessageKind::CommitMessage(CommitMessage::Join(ballot, _)) => encode(&ballot).into(),
             MessageKind::CommitMessage(CommitMessage::Start(start)) => encode(&start).into(),
+            MessageKind::CommitMessage(CommitMessage::Vote(.., Some(arbiter))) => {
+                encode(&arbiter).into()
+            }
             _ => self.body,
         };
         PeerMessage { peer: self.to, header: zerocopy::transmute!(head), body }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::ops::ControlFlow;
 use std::rc::Rc;
 
@@ -30,6 +31,8 @@ pub struct Batch {
     pub is_from_start: bool,
     /// Where to resume.
     pub reached: Cursor,
+    /// Names the process whose memory they come from, if the store is only one.
+    pub instance: Option<NonZeroU64>,
 }
 
 /// Why an entry is written. A store that knows that it has been restarted lets refills go first.

@@ -269,10 +269,9 @@ async fn obey<B: Backend>(
             Command::Retire => replica.update(|history| history.role = Role::Retired),
             Command::Keep { charter, on_notice, answer } => {
                 let _ = replica.on_notice.replace(on_notice);
-                let _ = answer.send(replica.update(|history| {
-                    check(history)
-                        .inspect(|_| (history.role, history.charter) = (Role::Keeper, charter))
-                }));
+                let _ = answer.send(
+                    replica.update(|history| check(history).inspect(|_| history.keep(charter))),
+                );
             }
             Command::Check(answer) => drop(answer.send(replica.update(|history| check(history)))),
             Command::Ask { name, question, patience, answer } => {

@@ -6,6 +6,7 @@
 //! and the branches are merged: every client gets every entry, but not all in the same order.
 
 use std::collections::{HashMap, HashSet, VecDeque};
+use std::num::NonZeroU64;
 
 use crate::backend::{Batch, Cursor, StoreEntry};
 use crate::seal::{Keyspace, tag_of};
@@ -15,6 +16,9 @@ use crate::seal::{Keyspace, tag_of};
 pub enum Notice {
     /// The store had lost this many entries, and has been given them back.
     Refilled(usize),
+    /// The entries that follow come from this one process, which cannot forget while it runs. Each comes after all
+    /// that are before it in that process's log. A store of several servers, like etcd, never says this.
+    Instance(NonZeroU64),
     /// Something is wrong with the store, which may yet mend.
     Impaired(String),
     /// The client's thread has panicked, and nothing more will be read.
@@ -65,6 +69,7 @@ pub struct History {
     /// The entries that stood when this client claimed their names.
     pub claims: Vec<StoreEntry>,
     is_following: bool,
+    instance: Option<NonZeroU64>,
     /// Whether the store lost something while this client was a guest.
     pub has_lapsed: bool,
     has_met_other_job: bool,
@@ -84,10 +89,17 @@ impl History {
             charter,
             claims,
             is_following: true,
+            instance: None,
             has_lapsed: false,
             has_met_other_job: false,
             outputs,
         }
+    }
+
+    /// Becomes a keeper, whose notices begin here.
+    pub fn keep(&mut self, charter: Vec<StoreEntry>) {
+        (self.role, self.charter) = (Role::Keeper, charter);
+        self.tell_instance();
     }
 
     pub fn length(&self) -> usize {
@@ -140,6 +152,9 @@ impl History {
         if batch.is_from_start {
             reader.confirmed.clear();
         }
+        if std::mem::replace(&mut self.instance, batch.instance) != batch.instance {
+            self.tell_instance();
+        }
         let read = batch.entries.into_iter().try_for_each(|entry| self.read(reader, entry));
         reader.cursor = if read.is_ok() { batch.reached } else { Cursor::default() };
         self.outbox.retain(|entry| !self.places.contains_key(&entry.key));
@@ -152,6 +167,10 @@ impl History {
 
     pub fn poll_output(&mut self) -> Option<Output> {
         self.outputs.pop_front()
+    }
+
+    fn tell_instance(&mut self) {
+        self.outputs.extend(self.instance.map(|it| Output::Notice(Notice::Instance(it))));
     }
 
     fn read(&mut self, reader: &mut Reader, entry: StoreEntry) -> Result<(), Distrusted> {

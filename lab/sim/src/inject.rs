@@ -28,6 +28,12 @@ impl World {
                     chassis.clear_fault(now, change.event as u32);
                 }
             }
+            if change.on
+                && event.kind == Kind::Kill
+                && event.processes(&topology).contains(&Process::Store)
+            {
+                self.store.restart(now);
+            }
             let lives = self.lives();
             self.settle_switches(&lives)?;
             self.settle_ranks(&lives);

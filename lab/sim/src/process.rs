@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use graywire_engine::outcome::Instance;
 use graywire_engine::{Append, Block, Completion, Engine, GroupId, Heap, Packet};
 use graywire_judge::Observation;
 use graywire_scenario::Milestone;
@@ -25,6 +26,7 @@ const MOST_TURNS: u32 = 1_000_000;
 pub(crate) enum Input {
     Local(Rank, Packet),
     Entry(Arc<[u8]>),
+    StoreInstance(Instance),
     StoreSilence(Option<Time>),
     Exit { rank: Rank, incarnation: u32 },
     Carrier(bool),
@@ -193,6 +195,7 @@ impl Process {
             match input {
                 Input::Local(from, message) => self.engine.handle_local(now, from, message),
                 Input::StoreSilence(since) => self.engine.handle_store_silence(since),
+                Input::StoreInstance(it) => self.engine.handle_store_instance(it),
                 Input::Entry(value) => self.engine.handle_entry(now, &value),
                 Input::Exit { rank, incarnation } => {
                     self.engine.handle_exit(now, rank, incarnation, false)

@@ -1,7 +1,7 @@
 //! The job's log: one order for all, reached over connections that are slow, and may be cut.
 //!
-//! It is durable, so a store that is killed and one that is paused look alike, unless it is told to
-//! [forget](Store::forget).
+//! It is durable, so a store that is killed differs from one that is paused only by its next instance, unless it is
+//! told to [forget](Store::forget).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -9,9 +9,11 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use graywire_engine::Append;
+use graywire_engine::outcome::Instance;
 use graywire_scenario::Cut;
 use graywire_wire::{Rank, Time};
 
+use crate::process::Input;
 use crate::rng;
 
 /// How long a write takes to be synced, and how long word of it takes to reach a rank.
@@ -30,6 +32,8 @@ struct Session {
     unwritten: VecDeque<Append>,
     /// When the first of those will be in the log.
     writes_at: Time,
+    /// The instance that it has been told of.
+    instance: Option<Instance>,
     /// How many entries it has been given.
     read: usize,
     /// When it will be given the rest.
@@ -46,6 +50,8 @@ struct Stored {
 
 #[derive(Debug)]
 pub(crate) struct Store {
+    /// When each instance but the last ended.
+    pub restarts: Vec<Time>,
     log: Vec<Stored>,
     /// Where each key is in the log.
     places: BTreeMap<String, usize>,
@@ -62,15 +68,17 @@ impl Store {
             cut: Cut::default(),
             unwritten: VecDeque::new(),
             writes_at: Time::NEVER,
+            instance: None,
             read: 0,
             reads_at: Time::NEVER,
         };
         Self {
+            restarts: Vec::new(),
             log: Vec::new(),
             places: BTreeMap::new(),
             sessions: (0..ranks).map(session).collect(),
             orphans: Vec::new(),
-            wake: Time::NEVER,
+            wake: Time::ZERO,
             rng: rng::stream(seed, "store", &[]),
         }
     }
@@ -102,9 +110,15 @@ impl Store {
             self.orphans.push((at, append));
             self.wake = self.wake.min(at);
         }
-        session.read = 0;
+        (session.instance, session.read) = (None, 0);
         self.log.iter_mut().for_each(|entry| entry.writers.retain(|&it| it != rank));
         self.schedule(now, rank as usize);
+    }
+
+    /// Begins a new instance.
+    pub fn restart(&mut self, now: Time) {
+        self.restarts.push(now);
+        self.wake = now;
     }
 
     /// As likely as not, loses any suffix of the log. What a living process has read or written of that is
@@ -113,6 +127,7 @@ impl Store {
         if self.rng.bool() {
             return;
         }
+        self.restart(now);
         let kept = self.rng.usize(0..=self.log.len());
         let read = self.sessions.iter().map(|session| session.read).max().unwrap_or(0);
         let mut at = now + rng::between(&mut self.rng, LATENCY[0], within);
@@ -140,17 +155,21 @@ impl Store {
     }
 
     /// Makes the writes that are due, and hands ranks the entries that have reached them.
-    pub fn advance(&mut self, now: Time, mut deliver: impl FnMut(Rank, Arc<[u8]>)) {
+    pub fn advance(&mut self, now: Time, mut deliver: impl FnMut(Rank, Input)) {
         if self.wake > now {
             return;
         }
         let orphans = self.orphans.extract_if(.., |(at, _)| *at <= now);
         let mut writes: Vec<_> = orphans.map(|(at, append)| (at, None, append)).collect();
+        let instance = self.instance();
         for (rank, session) in (0..).zip(&mut self.sessions) {
+            if !session.cut.from_store && session.instance.replace(instance) != Some(instance) {
+                deliver(rank, Input::StoreInstance(instance));
+            }
             if session.reads_at <= now {
                 self.log[session.read..]
                     .iter()
-                    .for_each(|entry| deliver(rank, entry.value.clone()));
+                    .for_each(|entry| deliver(rank, Input::Entry(entry.value.clone())));
                 (session.read, session.reads_at) = (self.log.len(), Time::NEVER);
             }
             if session.writes_at <= now {
@@ -170,8 +189,15 @@ impl Store {
         (0..self.sessions.len()).for_each(|rank| self.schedule(now, rank));
     }
 
+    fn instance(&self) -> Instance {
+        Instance::MIN.saturating_add(self.restarts.len() as u64)
+    }
+
     fn schedule(&mut self, now: Time, rank: usize) {
-        let session = &mut self.sessions[rank];
+        let (instance, session) = (self.instance(), &mut self.sessions[rank]);
+        if !session.cut.from_store && session.instance != Some(instance) {
+            self.wake = now;
+        }
         let writes = !session.cut.to_store && !session.unwritten.is_empty();
         let reads = !session.cut.from_store && session.read < self.log.len();
         for (has_work, at) in [(writes, &mut session.writes_at), (reads, &mut session.reads_at)] {

@@ -158,7 +158,7 @@ impl World {
         self.share_cores(end - start);
         self.collect();
         let servers = &mut self.servers;
-        self.store.advance(end, |rank, entry| post(servers, rank, end, Input::Entry(entry)));
+        self.store.advance(end, |rank, input| post(servers, rank, end, input));
         self.inject()
     }
 

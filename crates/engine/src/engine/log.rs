@@ -7,6 +7,7 @@ use super::Engine;
 use crate::entry::{LogEntry, LogRecord};
 use crate::group::store_patience;
 use crate::message::Purpose;
+use crate::outcome::Instance;
 use crate::processes::ProcessStage;
 use crate::{Append, GroupId};
 
@@ -17,10 +18,21 @@ impl Engine {
     /// them in another order. But the job recovers only once every rank has had every entry that any has read.
     pub fn handle_entry(&mut self, now: Time, value: &[u8]) {
         self.effects.now = now;
-        if let Some(entry) = self.open_entry(value) {
+        if let Some(mut entry) = self.open_entry(value) {
             self.unconfirmed.confirm(&entry);
+            if let LogEntry::LogRecord { log_record: LogRecord::Motion(motion), .. } = &mut entry {
+                motion.arbiter.take_if(|it| Some(*it) != self.effects.store_instance);
+            }
             self.apply(entry);
         }
+    }
+
+    /// Learns that the entries from now on come from this instance of the store. Outcomes do depend on that: it must
+    /// be one process, which shows all ranks one log, and this rank must have had all that comes earlier in that log.
+    ///
+    /// A driver need not say. Two ranks or servers are then left in doubt if the first is lost in mid-commit.
+    pub fn handle_store_instance(&mut self, instance: Instance) {
+        self.effects.store_instance = Some(instance);
     }
 
     /// The next entry for the log. The driver must retry it until the store has it.
@@ -34,6 +46,8 @@ impl Engine {
         }
         match entry {
             LogEntry::Exited { .. } => self.unconfirmed.add(self.effects.now, patience, entry),
+            // Only the store can rule on it.
+            LogEntry::LogRecord { log_record: LogRecord::Motion(_), .. } => {}
             LogEntry::LogRecord { .. } => {
                 self.unconfirmed.add(self.effects.now, patience / 2, entry)
             }

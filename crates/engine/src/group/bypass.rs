@@ -136,10 +136,9 @@ impl Group {
         }
     }
 
-    /// Those that are not known to be gone. Of two members, the second stands in for the witnesses.
+    /// Those that are not known to be gone.
     fn deciders(&self) -> impl Iterator<Item = Member> {
-        let deciders =
-            [0].into_iter().chain(self.participant.tree().seconds(self.membership.size()));
+        let deciders = self.participant.tree().deciders();
         deciders.filter(|&member| !self.participant.ledger().is_gone(member))
     }
 

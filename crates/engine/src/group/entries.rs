@@ -60,6 +60,7 @@ impl Group {
                     close = Some(it.clone());
                     Some(Fact::Closed(number, it.evidence))
                 }
+                LogRecord::Motion(motion) => is_logged.then_some(Fact::Moved(number, motion)),
                 LogRecord::ReportCall { .. } | LogRecord::Report(_) => None,
             },
         };

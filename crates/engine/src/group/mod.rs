@@ -251,6 +251,7 @@ impl Group {
 
     pub fn advance(&mut self, budget: &mut Budget, self_test: &SelfTest, effects: &mut Effects) {
         let turn_bytes = budget.work_bytes;
+        self.offer_arbiter(effects);
         self.plan(budget, effects);
         loop {
             let context = &mut SendContext {

@@ -10,7 +10,7 @@ use graywire_wire::Time;
 
 use super::Group;
 use super::membership::SendContext;
-use super::timing::{CROWD, LATE_VOTES, Slots};
+use super::timing::{CROWD, LATE_VOTES, Slots, store_patience};
 use crate::effects::Effects;
 use crate::entry::{Close, FaultReport, LogRecord};
 use crate::message::Purpose;
@@ -73,8 +73,13 @@ impl Group {
                 self.write_evidence(effects);
             }
         }
-        if refuse <= now && self.participant.may_refuse() {
-            self.participant.refuse();
+        if refuse <= now {
+            if self.participant.motion().is_none() {
+                self.participant.refuse();
+            }
+            if let Some(motion) = self.participant.make_motion() {
+                self.context(effects).append(LogRecord::Motion(motion));
+            }
         }
         self.observe(now);
         if self.write_at() <= now {
@@ -88,6 +93,13 @@ impl Group {
         if fence <= now {
             self.participant.fence();
         }
+    }
+
+    /// Offers the store for an arbiter, unless it has stopped answering.
+    pub(super) fn offer_arbiter(&mut self, effects: &Effects) {
+        let patience = store_patience(None);
+        let is_out = effects.store_silent_since.is_some_and(|since| since + patience < effects.now);
+        self.participant.offer_arbiter(effects.store_instance.filter(|_| !is_out));
     }
 
     /// When [`terminate`](Self::terminate) next has something to do.
@@ -210,7 +222,9 @@ impl Group {
     }
 
     fn deadlines(&self) -> Deadlines {
-        let refuse = self.epoch.termination.unsettled_at.filter(|_| self.participant.may_refuse());
+        let may_settle =
+            |_: &Time| self.participant.may_refuse() || self.participant.motion().is_some();
+        let refuse = self.epoch.termination.unsettled_at.filter(may_settle);
         Deadlines {
             freeze: self.freeze_at(),
             // The root is given a moment to settle the matter first.

@@ -3,6 +3,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::Instance;
+
 /// What some members have done in one epoch, or have promised never to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Evidence {
@@ -12,6 +14,8 @@ pub struct Evidence {
     pub committed: u64,
     /// Every member has voted for the numbers below this, so a witness may commit them.
     pub proposed: u64,
+    /// Whose ruling the second witness needs in order to commit them, while any is open.
+    pub arbiter: Option<Instance>,
     /// The numbers from this on will never commit. `u64::MAX` until somebody has promised that.
     pub limit: u64,
     /// The last number that each witness has promised not to be the first to commit, or 0.
@@ -23,7 +27,15 @@ pub struct Evidence {
 impl Evidence {
     /// Says nothing.
     pub fn none(roster: u64) -> Self {
-        Self { roster, committed: 0, proposed: 0, limit: u64::MAX, refused: [0; 2], due: 0 }
+        Self {
+            roster,
+            committed: 0,
+            proposed: 0,
+            arbiter: None,
+            limit: u64::MAX,
+            refused: [0; 2],
+            due: 0,
+        }
     }
 
     /// Says only that the epoch has to end.
@@ -58,10 +70,13 @@ impl Evidence {
         if refused[0] == refused[1] && refused[0] > 0 {
             limit = limit.min(refused[0]);
         }
+        let (proposed, arbiter) =
+            (self.proposed, self.arbiter).max((other.proposed, other.arbiter));
         Self {
             roster: self.roster,
             committed,
-            proposed: self.proposed.max(other.proposed).max(committed),
+            proposed: proposed.max(committed),
+            arbiter: arbiter.filter(|_| proposed > committed),
             limit,
             refused,
             due: if limit == u64::MAX { self.due.max(other.due) } else { u64::MAX },

@@ -11,7 +11,7 @@ use graywire_plan::Member;
 use graywire_wire::Time;
 use rustc_hash::FxBuildHasher;
 
-use super::Evidence;
+use super::{Evidence, Motion};
 
 /// More than any job commits, and too few for a count to overflow.
 const MOST_COLLECTIVES: u64 = 1 << 62;
@@ -32,6 +32,8 @@ pub enum Fact {
     },
     /// A member knew this much of this epoch.
     Known(u32, Evidence),
+    /// A witness asked for a ruling in this epoch.
+    Moved(u32, Motion),
     /// This epoch is over, and whoever closed it knew this much.
     Closed(u32, Evidence),
 }
@@ -75,10 +77,6 @@ impl Ledger {
             committed: 0,
             gone: BTreeMap::new(),
         }
-    }
-
-    pub(super) fn size(&self) -> u32 {
-        self.size
     }
 
     /// The first epoch that has no record.
@@ -147,7 +145,7 @@ impl Ledger {
             Fact::Closed(epoch, evidence) if epoch == self.epoch => {
                 return Some(self.end(evidence));
             }
-            Fact::Replaced { .. } | Fact::Known(..) | Fact::Closed(..) => {}
+            Fact::Replaced { .. } | Fact::Known(..) | Fact::Moved(..) | Fact::Closed(..) => {}
         }
         None
     }

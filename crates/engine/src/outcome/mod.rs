@@ -6,13 +6,14 @@
 //!
 //! A communicator lives in *epochs*. Within one, its collectives are numbered from 1; number 0 is the
 //! join. A member votes for a number once it and its whole subtree hold the result of the same call. The
-//! root's vote *proposes* the number, and **it commits when either witness accepts that.** With fewer than
-//! three members there are no witnesses, and the root's vote is the commit.
+//! root's vote *proposes* the number, and **it commits when either witness accepts that.** Two ranks or two
+//! servers have no third party among them, and one process of the store stands in for it: see [`Motion`].
 //!
 //! Outcomes rest on [`Evidence`] alone, which only members make, and which none ever takes back:
 //!
 //! - A collective is OK if it is known to have committed. Every member then has its result.
-//! - It has failed if some member has *frozen* its vote below it, or if both witnesses have *refused* it.
+//! - It has failed if some member has *frozen* its vote below it, or if both witnesses have *refused* it,
+//!   or one and the arbiter.
 //! - A member that can prove neither is *fenced*: it claims neither.
 //!
 //! So a call whose outcome is due is settled by any member that has not voted for it, or else by any two of
@@ -43,6 +44,6 @@ mod voter;
 pub use evidence::Evidence;
 pub use join::{Ballot, Intent, Start};
 pub use ledger::{Fact, Ledger, Record};
-pub use participant::{Admission, MemberState, Output, Participant};
+pub use participant::{Admission, Instance, MemberState, Motion, Output, Participant, Ruling};
 pub use tree::Tree;
 pub use voter::{CallDigest, CommitMessage};

@@ -1,6 +1,7 @@
 //! A participant in the commit protocol: how one member joins an epoch, votes, freezes its vote and
 //! learns the record.
 
+mod arbitration;
 mod joining;
 
 use std::collections::VecDeque;
@@ -8,6 +9,8 @@ use std::sync::Arc;
 
 use graywire_plan::Member;
 
+use self::arbitration::{Arbitration, FAR, NEAR};
+pub use self::arbitration::{Instance, Motion, Ruling};
 pub use self::joining::Admission;
 use self::joining::Joining;
 use super::voter::{VoteCount, Voter};
@@ -61,6 +64,8 @@ pub struct Participant {
     ledger: Ledger,
     voter: Voter,
     evidence: Evidence,
+    /// Unless there are more than two sides.
+    arbitration: Option<Box<Arbitration>>,
     member_state: MemberState,
     /// Whether the log has announced this process; a rank's first needs no announcement.
     announced: bool,
@@ -74,6 +79,7 @@ impl Participant {
         Self {
             member,
             incarnation,
+            arbitration: tree.has_two_sides.then(Box::default),
             tree,
             ledger: Ledger::new(size),
             voter: Voter::default(),
@@ -121,23 +127,28 @@ impl Participant {
     pub fn is_stalemate(&self) -> bool {
         let (evidence, open) = (self.evidence, self.evidence.first_open());
         let mut witnesses = self.tree.witnesses.into_iter().flatten().zip(evidence.refused);
+        let has_moved = |witness| witness == self.member && self.has_moved();
         (self.ledger.is_gone(0) || evidence.proposed > open)
-            && witnesses.all(|(witness, refused)| self.ledger.is_gone(witness) || refused == open)
+            && witnesses
+                .all(|(it, refused)| self.ledger.is_gone(it) || refused == open || has_moved(it))
     }
 
     /// Whether it is a witness, and its refusal would help to settle what is due. Once the other witness is
-    /// gone it waits for a root that lives, whose proposal it could not accept after refusing.
+    /// gone it waits for a root that lives, whose proposal it could not accept after refusing, unless there is an arbiter.
     pub fn may_refuse(&self) -> bool {
+        let (known, open) = (self.evidence, self.evidence.first_open());
+        let has_arbiter = known.arbiter.or(self.named_arbiter()).is_some();
         self.witness().zip(self.tree.witnesses).is_some_and(|(me, both)| {
-            !self.evidence.is_settled()
-                && self.evidence.refused[me] != self.evidence.first_open()
-                && (self.ledger.is_gone(0) || !self.ledger.is_gone(both[1 - me]))
+            !known.is_settled()
+                && known.refused[me] != open
+                && !self.has_moved()
+                && (has_arbiter || self.ledger.is_gone(0) || !self.ledger.is_gone(both[1 - me]))
         })
     }
 
-    /// Promises, if it is a witness, not to be the first to commit the next collective.
+    /// Promises, if it [may](Self::may_refuse), not to be the first to commit the next collective.
     pub fn refuse(&mut self) {
-        if let Some(me) = self.witness() {
+        if let Some(me) = self.witness().filter(|_| self.may_refuse()) {
             let mut news = self.evidence;
             news.refused[me] = news.first_open();
             self.learn(news);
@@ -146,25 +157,21 @@ impl Participant {
 
     /// Notes that this member has the whole result of its call `number`.
     pub fn hold(&mut self, number: u64, digest: CallDigest) {
-        self.voter.hold(number, digest);
+        self.voter.hold(number, digest, false);
         self.vote();
     }
 
     /// As [`hold`](Self::hold), for a result that does not show that the root has made the call. A witness
     /// saves its vote until the root says so, and can thus prove that the call failed if the root never does.
     pub fn hold_once_made(&mut self, number: u64, digest: CallDigest) {
-        let mut seconds = self.tree.seconds(self.ledger.size());
-        if number >= self.voter.made && seconds.any(|it| it == self.member) {
-            self.voter.early.insert(number, digest);
-        } else {
-            self.hold(number, digest);
-        }
+        self.voter.hold(number, digest, self.tree.seconds().any(|it| it == self.member));
+        self.vote();
     }
 
     /// Notes that this member has made such a call.
     pub fn announce(&mut self, number: u64) {
         let (epoch, made) = (self.ledger.epoch(), CommitMessage::Made(number + 1));
-        let seconds = self.tree.seconds(self.ledger.size()).filter(|_| self.member == 0);
+        let seconds = self.tree.seconds().filter(|_| self.member == 0);
         self.outputs.extend(seconds.map(|to| Output::Send(to, epoch, made)));
     }
 
@@ -192,17 +199,19 @@ impl Participant {
             }
             CommitMessage::Made(count) if from == 0 => {
                 self.voter.made = self.voter.made.max(count);
-                while let Some(it) = self.voter.early.first_entry().filter(|it| *it.key() < count) {
-                    let (number, digest) = it.remove_entry();
-                    self.hold(number, digest);
-                }
+                self.vote();
             }
-            CommitMessage::Vote(number @ 1.., digest) if self.tree.children.contains(&from) => {
+            CommitMessage::Vote(number @ 1.., digest, arbiter)
+                if self.tree.children.contains(&from) =>
+            {
+                self.note_arbiter(from, number, arbiter);
                 self.voter.handle_vote(from, number, digest);
                 self.vote();
             }
-            CommitMessage::Propose(proposed @ 2..) if from == 0 && proposed <= self.voter.voted => {
-                self.learn(Evidence { proposed, ..self.evidence })
+            CommitMessage::Propose(proposed @ 2.., arbiter)
+                if from == 0 && proposed <= self.voter.voted =>
+            {
+                self.learn(Evidence { proposed, arbiter, ..self.evidence })
             }
             CommitMessage::Commit(committed @ 2..) if committed <= self.voter.voted => {
                 self.learn(Evidence { committed, ..self.evidence })
@@ -233,6 +242,7 @@ impl Participant {
         let Some(last) = self.ledger.apply(fact) else {
             match fact {
                 Fact::Known(about, evidence) if about == epoch => self.learn(evidence),
+                Fact::Moved(about, motion) if about == epoch => self.handle_motion(motion),
                 _ if self.ledger.is_troubled() => self.learn(Evidence::trouble(roster)),
                 _ => {}
             }
@@ -246,6 +256,7 @@ impl Participant {
             self.obey(record);
         }
         (self.voter, self.evidence) = (Voter::default(), Evidence::none(self.ledger.roster()));
+        self.arbitration.iter_mut().for_each(|it| it.begin_epoch());
         self.outputs.push_back(Output::Ended(record));
         self.join_next_epoch(record.committed);
     }
@@ -286,10 +297,12 @@ impl Participant {
             known = known.merge(Evidence { limit: self.voter.voted, ..known });
         }
         let open = known.first_open();
-        if self.witness().is_some_and(|me| known.proposed > open && known.refused[me] != open) {
+        let may_accept = |me| known.refused[me] != open && (me == FAR || known.arbiter.is_none());
+        if known.proposed > open && self.witness().is_some_and(may_accept) {
             known = known.merge(Evidence { committed: known.proposed, ..known });
-            let accepted = CommitMessage::Commit(known.committed);
-            self.outputs.push_back(Output::Send(0, self.ledger.epoch(), accepted));
+            let accepted =
+                Output::Send(0, self.ledger.epoch(), CommitMessage::Commit(known.committed));
+            self.outputs.extend((self.member != 0).then_some(accepted));
         }
         self.evidence = known;
         if self.voter.committed > 0 {
@@ -306,7 +319,8 @@ impl Participant {
                 }
                 VoteCount::Cast(0, _) => self.cast_ballot(),
                 VoteCount::Cast(number, digest) => {
-                    self.send_up(CommitMessage::Vote(number, digest))
+                    let arbiter = self.name_arbiter(number);
+                    self.send_up(CommitMessage::Vote(number, digest, arbiter))
                 }
             }
         }
@@ -317,12 +331,13 @@ impl Participant {
     }
 
     fn propose(&mut self, proposed: u64) {
-        let Some(witnesses) = self.tree.witnesses else {
+        if self.tree.witnesses.is_none() {
             return self.learn(Evidence { committed: proposed, ..self.evidence });
-        };
-        let (epoch, proposal) = (self.ledger.epoch(), CommitMessage::Propose(proposed));
-        self.outputs.extend(witnesses.map(|to| Output::Send(to, epoch, proposal)));
-        self.learn(Evidence { proposed, ..self.evidence });
+        }
+        let (epoch, arbiter) = (self.ledger.epoch(), self.named_arbiter());
+        let proposal = CommitMessage::Propose(proposed, arbiter);
+        self.outputs.extend(self.tree.seconds().map(|to| Output::Send(to, epoch, proposal)));
+        self.learn(Evidence { proposed, arbiter, ..self.evidence });
     }
 
     fn commit(&mut self, count: u64) {
@@ -330,9 +345,13 @@ impl Participant {
             return;
         }
         self.voter.committed = count;
-        // The witnesses have had the proposal.
+        // The witnesses have had the proposal, but the near one of two sides may not have been free to accept it.
         let witnesses = self.tree.witnesses.filter(|_| self.tree.parent.is_none());
-        self.send_down(CommitMessage::Commit(count), witnesses.as_slice().as_flattened());
+        let informed = match witnesses.as_slice().as_flattened() {
+            both @ [_, _] if self.tree.has_two_sides => &both[..NEAR],
+            any => any,
+        };
+        self.send_down(CommitMessage::Commit(count), informed);
         if self.member_state == MemberState::Joined {
             self.outputs.push_back(Output::Committed(count));
         }

@@ -13,8 +13,10 @@ pub struct Tree {
     pub parent: Option<Member>,
     /// Whose votes it waits for.
     pub children: Vec<Member>,
-    /// The two that share the root's decisions, unless there are fewer than three members.
+    /// The two that share the root's decisions, unless it is alone. Of two members, the second is the root itself.
     pub witnesses: Option<[Member; 2]>,
+    /// Whether one loss takes both the root and the second witness, so that the first needs an arbiter.
+    pub has_two_sides: bool,
 }
 
 impl Tree {
@@ -28,8 +30,15 @@ impl Tree {
             others => (others.isqrt() + 1).min(MOST_FAN_OUT),
         };
         let witnesses = witnesses(layout, fan_out);
+        let has_two_sides =
+            layout.size() == 2 || layout.servers() == 2 && layout.members_of(0).len() > 1;
         if member != speaker(server) {
-            return Self { parent: Some(speaker(server)), children: Vec::new(), witnesses };
+            return Self {
+                parent: Some(speaker(server)),
+                children: Vec::new(),
+                witnesses,
+                has_two_sides,
+            };
         }
         let first_child = server * fan_out + 1;
         let remote = (first_child..layout.servers().min(first_child + fan_out)).map(speaker);
@@ -37,17 +46,18 @@ impl Tree {
             parent: server.checked_sub(1).map(|before| speaker(before / fan_out)),
             children: remote.chain(layout.members_of(server)[1..].iter().copied()).collect(),
             witnesses,
+            has_two_sides,
         }
     }
 
-    /// The witnesses, or else the root's only child.
-    pub fn seconds(&self, size: u32) -> impl Iterator<Item = Member> + use<> {
-        self.witnesses.into_iter().flatten().chain((size == 2).then_some(1))
+    /// The witnesses other than the root.
+    pub fn seconds(&self) -> impl Iterator<Item = Member> + use<> {
+        self.witnesses.into_iter().flatten().filter(|&it| it != 0)
     }
 
     /// The root and the witnesses.
     pub fn deciders(&self) -> impl Iterator<Item = Member> + use<> {
-        [0].into_iter().chain(self.witnesses.into_iter().flatten())
+        [0].into_iter().chain(self.seconds())
     }
 
     /// The parent and the children.
@@ -59,7 +69,7 @@ impl Tree {
 /// As unlikely to be lost together with the root, or with each other, as its children can be.
 fn witnesses(layout: &Layout, fan_out: u32) -> Option<[Member; 2]> {
     match (layout.servers() - 1).min(fan_out) {
-        _ if layout.size() < 3 => None,
+        _ if layout.size() < 3 => (layout.size() == 2).then_some([1, 0]),
         0 => Some([1, 2]),
         1 => {
             let (near, far) = (layout.members_of(0), layout.members_of(1));

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use graywire_plan::Member;
 
-use super::{Ballot, Start};
+use super::{Ballot, Instance, Start};
 
 /// What a vote says of the call that it is for, so that unlike calls never commit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -25,10 +25,10 @@ pub enum CommitMessage {
     Start(Start),
     /// From the root to those who decide with it: it has made the calls numbered below this.
     Made(u64),
-    /// The sender's subtree holds this number's result.
-    Vote(u64, CallDigest),
-    /// From the root to a witness: every member has voted for the numbers below this.
-    Propose(u64),
+    /// The sender's subtree holds this number's result. The far witness of two sides may name an arbiter.
+    Vote(u64, CallDigest, Option<Instance>),
+    /// From the root to a witness: every member has voted for the numbers below this, with this arbiter.
+    Propose(u64, Option<Instance>),
     /// The numbers below this have committed.
     Commit(u64),
 }
@@ -50,17 +50,16 @@ pub(super) struct Voter {
     pub frozen: bool,
     /// The root is known to have made the calls below this.
     pub made: u64,
-    /// Results that get no vote until it has.
-    pub early: BTreeMap<u64, CallDigest>,
-    own: BTreeMap<u64, CallDigest>,
+    /// Its results, each with whether it gets no vote until the root has.
+    own: BTreeMap<u64, (CallDigest, bool)>,
     children: BTreeMap<u64, BTreeMap<Member, CallDigest>>,
     disputed: bool,
 }
 
 impl Voter {
-    pub fn hold(&mut self, number: u64, digest: CallDigest) {
+    pub fn hold(&mut self, number: u64, digest: CallDigest, awaits_root: bool) {
         if number >= self.held {
-            self.own.insert(number, digest);
+            self.own.insert(number, (digest, awaits_root));
         }
         while self.own.contains_key(&self.held) {
             self.held += 1;
@@ -76,7 +75,9 @@ impl Voter {
     /// Casts the next vote if this member and all its `children` are ready for it.
     pub fn tally(&mut self, children: usize, is_root: bool) -> VoteCount {
         let number = self.voted;
-        let Some(&(mut digest)) = self.own.get(&number) else {
+        let own =
+            self.own.get(&number).filter(|&&(_, awaits_root)| !awaits_root || number < self.made);
+        let Some(&(mut digest, _)) = own else {
             return VoteCount::Waiting;
         };
         let votes = self.children.get(&number);

@@ -220,15 +220,15 @@ fn known_issue_the_loss_of_two_deciders_of_seven_servers_fences_nobody() {
 }
 
 #[test]
-#[should_panic(expected = "a healthy rank was fenced")]
-fn known_issue_the_loss_of_the_first_of_two_ranks_fences_nobody() {
+fn the_loss_of_the_first_of_two_ranks_or_servers_fences_nobody() {
     assert_nobody_is_fenced_for(Job::new(2, 1), &[0], 1);
+    assert_nobody_is_fenced_for(Job::new(2, 2), &[0, 1], 3);
 }
 
 #[test]
 #[should_panic(expected = "a healthy rank was fenced")]
-fn known_issue_the_loss_of_the_first_of_two_servers_fences_nobody() {
-    assert_nobody_is_fenced_for(Job::new(2, 2), &[0, 1], 3);
+fn known_issue_nor_does_it_with_etcd() {
+    assert_nobody_is_fenced_for(Job::adjusted(2, 1, |job| job.store_instance = None), &[0], 1);
 }
 
 #[test]

@@ -13,7 +13,8 @@ const MOMENT: Duration = Duration::from_millis(20);
 /// The second process knows nothing of the first one's vote, and must not take it back.
 #[test]
 fn an_incarnation_that_is_taken_twice_decides_no_call_again() {
-    let mut job = Job::new(2, 1);
+    // With an arbiter, rank 0 could not be OK before rank 1 had answered.
+    let mut job = Job::adjusted(2, 1, |job| job.store_instance = None);
     job.kill(0);
     job.start(0);
     job.run_for(DEADLINE / 4);

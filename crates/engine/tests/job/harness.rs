@@ -7,6 +7,7 @@ use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
 
+use graywire_engine::outcome::Instance;
 use graywire_engine::*;
 use graywire_plan::{Collective, Layout};
 use graywire_sum::{Dtype, Op, SumMode};
@@ -40,6 +41,8 @@ pub struct Job {
     log: Vec<(Time, Append)>,
     /// Writes asked of the store, repeats included.
     pub appends: usize,
+    /// The store's present process, unless it is like etcd.
+    pub store_instance: Option<Instance>,
     /// Loses every write to the store.
     pub store_is_down: bool,
     /// Ranks that read the log this much later than the rest.
@@ -134,6 +137,7 @@ impl Job {
             incarnations: vec![0; (servers * nics) as usize],
             log: Vec::new(),
             appends: 0,
+            store_instance: Some(Instance::MIN),
             store_is_down: false,
             lagging: BTreeMap::new(),
             deaf: BTreeSet::new(),
@@ -212,6 +216,7 @@ impl Job {
     /// The store comes back with none of its entries, and returns them.
     pub fn wipe_store(&mut self) -> Vec<Append> {
         self.processes.iter_mut().flatten().for_each(|process| process.entries_read = 0);
+        self.store_instance = self.store_instance.map(|it| it.saturating_add(1));
         self.log.drain(..).map(|(_, append)| append).collect()
     }
 
@@ -325,6 +330,7 @@ impl Job {
                 Input::Local(from, message) => engine.handle_local(now, from, message),
             }
         }
+        self.store_instance.into_iter().for_each(|it| engine.handle_store_instance(it));
         let unread = self.log[process.entries_read..].iter();
         for (_, entry) in unread.take_while(|entry| entry.0 + self.lag(rank) <= now) {
             engine.handle_entry(now, &entry.value);

@@ -1,5 +1,6 @@
 //! What callers of a whole job of engines see.
 
+mod arbiter;
 mod calls;
 mod costs;
 mod count_fuzz;

@@ -16,6 +16,7 @@ fn protocol(servers: &[u32], calls: u64, epochs: u32, freezes: u8, takeover: boo
         forgets: false,
         takeover,
         asks: false,
+        arbiter: None,
         bug: None,
     }
 }
@@ -113,6 +114,40 @@ fn an_epoch_of_three_that_goes_on() {
     for servers in [[0, 1, 1], [0, 1, 2]] {
         assert_eq!(asking(&servers, 2, 1).check(), [""; 0]);
     }
+}
+
+fn arbitrated(servers: &[u32], calls: u64, freezes: u8, offers: u8) -> Protocol {
+    Protocol { arbiter: Some(offers), ..asking(servers, calls, freezes) }
+}
+
+#[test]
+fn two_ranks_and_an_arbiter_that_comes_and_goes() {
+    assert_eq!(arbitrated(&[0, 1], 2, 1, 1).check(), [""; 0]);
+}
+
+#[test]
+fn an_arbiter_that_is_restarted() {
+    let model = Protocol { forgets: true, ..arbitrated(&[0, 1], 1, 1, 0) };
+    assert_eq!(model.clone().check(), [""; 0]);
+    assert!(Protocol { bug: Some(Bug::AnyInstanceMayRule), ..model }.check().contains(&AGREED));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn an_arbiter_of_two_servers() {
+    assert_eq!(arbitrated(&[0, 0, 1], 1, 1, 0).check(), [""; 0]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn an_arbiter_of_an_epoch_that_goes_on() {
+    assert_eq!(arbitrated(&[0, 1], 2, 2, 1).check(), [""; 0]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn an_arbiter_and_a_restart() {
+    assert_eq!(Protocol { takeover: true, ..arbitrated(&[0, 1], 1, 1, 0) }.check(), [""; 0]);
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //! not others have made them, commit messages are delayed, reordered or never delivered, each process reads the
 //! log at its own pace, writes reach the log late or never, the log loses any suffix and may be given it back,
 //! evidence passes straight from one process to another, any process freezes, refuses, closes or gives up at any
-//! moment, members rejoin and retry, and a rank is taken over while its old process runs on. A crash or a pause
+//! moment, a witness turns to an arbiter that may be restarted, members rejoin and retry, and a rank is taken over while its old process runs on. A crash or a pause
 //! is a process that takes no further step, which the interleavings already include.
 //!
 //! Callers are of two kinds. Some resync and make all their calls on joining. The others call, rejoin and
@@ -17,7 +17,8 @@ mod checks;
 use std::collections::BTreeSet;
 
 use graywire_engine::outcome::{
-    Admission, CallDigest, CommitMessage, Evidence, Fact, MemberState, Output, Participant, Tree,
+    Admission, CallDigest, CommitMessage, Evidence, Fact, Instance, MemberState, Output,
+    Participant, Ruling, Tree,
 };
 use graywire_plan::{Layout, Member};
 use stateright::{Checker, Model, Property};
@@ -44,6 +45,8 @@ struct Protocol {
     /// Whether a process may ask for the outcome of its oldest call only, so that the epoch may go on, and
     /// whether evidence is exchanged to settle a call that is in doubt.
     asks: bool,
+    /// Whether the store is offered for an arbiter, and how many times in all a process may change its mind on that.
+    arbiter: Option<u8>,
     bug: Option<Bug>,
 }
 
@@ -57,6 +60,7 @@ enum Bug {
     OneResyncsAlone,
     CloseCommitsWhatWasVoted,
     OneRefusalIsEnough,
+    AnyInstanceMayRule,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -79,6 +83,8 @@ struct Process {
     /// Whether its caller is waiting for a resync, and whether one has happened after it gave up, which fences it.
     resyncs: bool,
     is_lost: bool,
+    /// The instance of the store that it offers.
+    offered: Option<Instance>,
     /// The first epoch whose join it voted for, and those whose joins it has been told of.
     first_vote: Option<u32>,
     joins: BTreeSet<u32>,
@@ -91,6 +97,7 @@ struct State {
     /// Sender, receiver, epoch and commit message, in one fixed order so that equal states look equal.
     network: Vec<(Member, Member, u32, CommitMessage)>,
     freezes: u8,
+    offers: u8,
     /// What the log has lost and not been given back, once it has lost anything.
     forgotten: Option<Vec<Fact>>,
     /// Each epoch and number, with the members that have had its result.
@@ -103,6 +110,13 @@ struct State {
     calls: Calls,
 }
 
+impl State {
+    /// The store forgets only when it is restarted.
+    fn instance(&self) -> Instance {
+        Instance::MIN.saturating_add(self.forgotten.is_some().into())
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
     Call,
@@ -113,6 +127,9 @@ enum Step {
     /// With the number below which calls are due.
     Freeze(u64),
     Refuse,
+    Move,
+    /// Offers the store's present instance, or none if it has been offering that.
+    Offer,
     /// Writes what it knows.
     Tell,
     /// Reads what this process is writing, past the log.
@@ -134,6 +151,8 @@ impl Protocol {
         let mut participant =
             Participant::new(member, incarnation, self.layout.size(), tree.into());
         self.join(&mut participant);
+        let offered = self.arbiter.map(|_| Instance::MIN);
+        participant.offer_arbiter(offered);
         let announcement = Fact::Replaced { member, incarnation, started: Default::default() };
         let writing = (incarnation > 0).then_some(announcement);
         let (held, caller) = (BTreeSet::new(), Caller::new(member, incarnation));
@@ -150,6 +169,7 @@ impl Protocol {
             caller,
             resyncs: false,
             is_lost: false,
+            offered,
             first_vote: None,
             joins: BTreeSet::new(),
         }
@@ -202,6 +222,8 @@ impl Protocol {
         let may_call =
             self.unruly && participant.member_state() != MemberState::New && !process.is_lost;
         let is_joining = participant.has_voted_to_join() && participant.present_start().is_none();
+        let is_witness =
+            participant.tree().witnesses.is_some_and(|it| it.contains(&process.member));
         let optional = [
             (Step::Call, may_call && process.writing.is_none() && process.caller.made < self.calls),
             (Step::Read, process.read < state.log.len()),
@@ -209,6 +231,8 @@ impl Protocol {
             (Step::Freeze(u64::MAX), may_freeze),
             (Step::Freeze(oldest + 1), may_freeze && self.asks && known.due <= oldest),
             (Step::Refuse, may_write && self.asks && participant.may_refuse()),
+            (Step::Move, may_write && participant.motion().is_some()),
+            (Step::Offer, is_witness && self.arbiter > Some(state.offers)),
             (Step::Tell, may_act && self.asks && !known.is_settled()),
             (
                 Step::GiveUp,
@@ -238,6 +262,7 @@ impl Protocol {
     }
 
     fn take(&self, state: &mut State, index: usize, step: Step) {
+        let instance = state.instance();
         let process = &mut state.processes[index];
         let (member, epoch) = (process.member, process.participant.ledger().epoch());
         match step {
@@ -263,6 +288,11 @@ impl Protocol {
                     process.has_evidence |= about == epoch;
                     fact = if it.limit == 0 { Fact::Closed(about, it) } else { fact };
                 }
+                if let Fact::Moved(_, motion) = &mut fact {
+                    motion
+                        .arbiter
+                        .take_if(|it| *it != instance && self.bug != Some(Bug::AnyInstanceMayRule));
+                }
                 process.participant.handle_fact(fact);
                 process.read += 1;
             }
@@ -287,6 +317,15 @@ impl Protocol {
                     known.refused = [known.first_open(); 2];
                 }
                 process.writing = Some(Fact::Known(epoch, known));
+            }
+            Step::Move => {
+                process.writing =
+                    process.participant.make_motion().map(|it| Fact::Moved(epoch, it));
+            }
+            Step::Offer => {
+                state.offers += 1;
+                process.offered = Some(instance).filter(|&it| process.offered != Some(it));
+                process.participant.offer_arbiter(process.offered);
             }
             Step::Tell => {
                 state.freezes += 1;
@@ -439,7 +478,7 @@ impl Protocol {
         }
         network.retain(|&(_, to, epoch, message)| {
             let is_news = |it: &Process| match message {
-                CommitMessage::Propose(count) | CommitMessage::Commit(count) => {
+                CommitMessage::Propose(count, _) | CommitMessage::Commit(count) => {
                     count > it.participant.evidence().committed
                 }
                 CommitMessage::Vote(..) | CommitMessage::Join(..) => !it.participant.has_quit(),
@@ -537,6 +576,14 @@ impl Model for Protocol {
                     !model.asks || model.layout.size() < 3 || state.processes.iter().any(is_refused)
                 },
             ),
+            Property::<Self>::sometimes("the arbiter is asked both ways", |model, state| {
+                let moves = |it: &Process| match it.writing {
+                    Some(Fact::Moved(_, motion)) => Some(matches!(motion.ruling, Ruling::Fail(_))),
+                    _ => None,
+                };
+                let rulings = BTreeSet::from_iter(state.processes.iter().filter_map(moves));
+                model.arbiter.is_none() || rulings.len() == 2
+            }),
             Property::<Self>::sometimes("the last call commits", |model, state| {
                 let last = if model.unruly { 1 } else { model.calls };
                 state.ok.contains(&(model.epochs - 1, last))

@@ -126,9 +126,10 @@ impl Backend for EmbeddedConnection {
         let mut batch = Vec::new();
         while let WireReply::Entries { entries, end } = exchange.reply().await? {
             batch.extend(entries);
-            let Some((is_from_start, reached)) = end else { continue };
+            let Some((is_from_start, reached, instance)) = end else { continue };
             let entries = std::mem::take(&mut batch);
-            if sink(Batch { entries, is_from_start, reached }).is_break() {
+            if sink(Batch { entries, is_from_start, reached, instance: Some(instance) }).is_break()
+            {
                 return Ok(());
             }
         }

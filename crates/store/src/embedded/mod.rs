@@ -9,6 +9,8 @@ mod server;
 mod service;
 mod table;
 
+use std::num::NonZeroU64;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -37,10 +39,10 @@ enum WireReply {
     Pong(Status),
     Tag(Option<u64>),
     Stored(Bytes),
-    /// Part of a watch's batch. The last part says whether it is from the start, and where it reaches.
+    /// Part of a watch's batch. The last part says whether it is from the start, where it reaches, and which instance sends it.
     Entries {
         entries: Vec<StoreEntry>,
-        end: Option<(bool, Cursor)>,
+        end: Option<(bool, Cursor, NonZeroU64)>,
     },
 }
 
@@ -48,6 +50,11 @@ fn random() -> std::io::Result<[u8; 16]> {
     let mut bytes = [0; 16];
     getrandom::fill(&mut bytes)?;
     Ok(bytes)
+}
+
+/// Names a server for as long as it runs, and so has forgotten nothing.
+fn new_instance() -> std::io::Result<NonZeroU64> {
+    Ok(NonZeroU64::MIN | getrandom::u64()?)
 }
 
 fn invalid(what: &str) -> std::io::Error {

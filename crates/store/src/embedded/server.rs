@@ -82,9 +82,11 @@ impl Server {
             is_complete,
             trouble: None,
         });
+        let instance = super::new_instance()?;
         let worker = Worker::start("graywire-stored", async move |stop| {
             let table = Table::new(key, entries);
-            let service = Rc::new(Service::new(key, table, others, options.grace, publish));
+            let service =
+                Rc::new(Service::new(key, instance, table, others, options.grace, publish));
             tokio::select! {
                 Err(error) = accept(&service, listeners) => tracing::error!(%error, "the store has stopped"),
                 () = service.commit(disk, options.disk_patience) => {}

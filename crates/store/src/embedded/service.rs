@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use graywire_wire::Key;
@@ -45,6 +46,7 @@ pub struct Census {
 
 pub struct Service {
     key: Key,
+    instance: NonZeroU64,
     table: RefCell<Table>,
     addresses: Vec<SocketAddr>,
     census: watch::Sender<Census>,
@@ -68,6 +70,7 @@ struct Subscription {
 impl Service {
     pub fn new(
         key: Key,
+        instance: NonZeroU64,
         table: Table,
         addresses: Vec<SocketAddr>,
         grace: Duration,
@@ -75,6 +78,7 @@ impl Service {
     ) -> Self {
         Self {
             key,
+            instance,
             addresses,
             census,
             grace,
@@ -257,7 +261,7 @@ impl Service {
                 (entries, bytes) = (Vec::new(), 0);
             }
         }
-        let end = Some((is_from_start, self.table.borrow().cursor(watch.after)));
+        let end = Some((is_from_start, self.table.borrow().cursor(watch.after), self.instance));
         writer.push(&(number, WireReply::Entries { entries, end })).await
     }
 }
@@ -279,7 +283,14 @@ mod tests {
         let census =
             watch::Sender::new(Census { clients: 0, heard_at, is_complete: true, trouble: None });
         let table = Table::new(key, Vec::new());
-        let store = std::rc::Rc::new(Service::new(key, table, Vec::new(), Duration::ZERO, census));
+        let store = std::rc::Rc::new(Service::new(
+            key,
+            NonZeroU64::MIN,
+            table,
+            Vec::new(),
+            Duration::ZERO,
+            census,
+        ));
         let clients = async {
             let mut clients = Vec::new();
             for _ in 0..200 {

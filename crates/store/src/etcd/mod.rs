@@ -187,7 +187,9 @@ impl Backend for EtcdConnection {
         let (mut revision, mut is_from_start) = (0, true);
         loop {
             let entries = self.root.fresh(pairs, &mut revision);
-            if sink(Batch { entries, is_from_start, reached: Cursor::default() }).is_break() {
+            if sink(Batch { entries, is_from_start, reached: Cursor::default(), instance: None })
+                .is_break()
+            {
                 return Ok(());
             }
             (pairs, is_from_start) = (next_events().await?.collect(), false);

@@ -11,11 +11,10 @@ use graywire_wire::{Rank, Time};
 
 use super::SeedRun;
 
-/// The root and the witnesses of a communicator of these ranks, by their places in it.
-pub(super) fn deciders(scenario: &Scenario, members: &[Rank]) -> Vec<Rank> {
+/// The root's place in a communicator of these ranks.
+pub(super) fn tree(scenario: &Scenario, members: &[Rank]) -> Tree {
     let topology = &scenario.fabric.topology;
-    let layout = Layout::uniform(topology.servers, topology.nics, 1).subset(members);
-    Tree::new(&layout, 0).deciders().collect()
+    Tree::new(&Layout::uniform(topology.servers, topology.nics, 1).subset(members), 0)
 }
 
 impl SeedRun {
@@ -36,7 +35,7 @@ impl SeedRun {
     }
 
     /// Whether the `fenced` rank had the result of a call that had not returned, and most of those who decide
-    /// were lost: two of the root and its witnesses, or the root if it has none.
+    /// were lost: two of the root and its witnesses, or with two sides, one of them and the arbiter.
     fn was_in_doubt(&self, fenced: &Observation, group: GroupId) -> bool {
         let topology = &self.scenario.fabric.topology;
         let mut unreturned = 0;
@@ -58,14 +57,25 @@ impl SeedRun {
             Some(index) => self.beside[index].0.members.clone(),
             None => (0..topology.ranks()).collect(),
         };
-        let deciders = deciders(&self.scenario, &members);
+        let tree = tree(&self.scenario, &members);
+        let deciders = Vec::from_iter(tree.deciders());
         let is_lost = |&&member: &&u32| {
             let rank = members[member as usize];
             let mut events = self.in_force(fenced.at - 2 * self.scenario.job.deadline, fenced.at);
             events.any(|(it, _)| it.kind == Kind::Kill && self.strikes(it, Process::Rank(rank)))
                 || self.lasted(fenced.at, |event| self.isolates(event, rank))
         };
-        unreturned > 0 && 2 * deciders.iter().filter(is_lost).count() > deciders.len()
+        let lost = deciders.iter().filter(is_lost).count();
+        let lately = fenced.at - 2 * self.scenario.job.deadline..=fenced.at;
+        let is_restarted = self.store_restarts.iter().any(|at| lately.contains(at));
+        unreturned > 0
+            && match tree.has_two_sides {
+                true => {
+                    lost > 0 && is_restarted
+                        || lost > 1 && deciders[1..].iter().all(|it| is_lost(&it))
+                }
+                false => 2 * lost > deciders.len(),
+            }
     }
 
     fn strikes(&self, event: &Event, process: Process) -> bool {

@@ -45,6 +45,8 @@ const SETTLING_DEADLINES: u32 = 100;
 
 /// How the judge begins its complaint of a failure without a cause.
 const UNEXPLAINED: &str = "nothing that was done to the job explains";
+/// And of a fence without one.
+const FENCED: &str = "was fenced, though";
 
 /// The scenario file of `seed`.
 pub fn scenario(family: Family, seed: u64) -> String {
@@ -123,6 +125,8 @@ struct SeedRun {
     script: Option<Script>,
     /// How often a rank used what it read from a buffer whose call had ended.
     late_reads: u64,
+    /// When the store lost an instance.
+    store_restarts: Vec<Time>,
 }
 
 impl SeedRun {
@@ -146,10 +150,21 @@ impl SeedRun {
         let (groups, stuck) = (world.groups(), world.stuck());
         let patience = SETTLING_DEADLINES * scenario.job.deadline;
         let unruly = is_unruly.then(|| world.settle(patience)).transpose()?;
+        let store_restarts = world.store.restarts.clone();
         let (recording, histories) = world.finish();
         let beside = beside.into_iter().zip(histories).collect();
         let late_reads = memory.map_or(0, |it| it.late_reads());
-        Ok(Self { scenario, recording, beside, groups, stuck, unruly, script, late_reads })
+        Ok(Self {
+            scenario,
+            recording,
+            beside,
+            groups,
+            stuck,
+            unruly,
+            script,
+            late_reads,
+            store_restarts,
+        })
     }
 
     fn judge(self, tally: &mut Tally) -> Result<(), String> {
@@ -159,7 +174,9 @@ impl SeedRun {
         let breach = breach.or_else(|| (self.late_reads > 0).then(late_read));
         let injustice = self.needless_fencing().or_else(|| self.needless_failure());
         let mistakes = [self.false_reroute(), self.lost_link(), self.misnaming()];
-        let Self { scenario, recording, beside, groups, stuck, unruly, script, .. } = self;
+        let Self {
+            scenario, recording, beside, groups, stuck, unruly, script, store_restarts, ..
+        } = self;
         tally.simulated = recording.ended - recording.launched;
         let is_return = |it: &&Observation| matches!(it.event, Seen::Restored { .. });
         tally.returns = recording.observations.iter().filter(is_return).count() as u64;
@@ -173,22 +190,33 @@ impl SeedRun {
         let doomed = |index: usize, entries: &[Entry]| {
             early_fence(&scenario, &recording, *groups.get(&index)?, entries)
         };
+        // Whether a fence may be due to a lost arbiter. `needless_fencing` has judged those.
+        let lost_arbiter = |members: &[Rank]| {
+            fencing::tree(&scenario, members).has_two_sides && !store_restarts.is_empty()
+        };
         let history = recording.history(&scenario);
-        tally.admit(&history, doomed(0, &history.entries), recording.slack)?;
+        let everyone = Vec::from_iter(0..scenario.fabric.topology.ranks());
+        tally.admit(
+            &history,
+            doomed(0, &history.entries),
+            lost_arbiter(&everyone),
+            recording.slack,
+        )?;
         for (index, (workload, entries)) in (1..).zip(beside) {
             let disturbances =
                 history.disturbances.iter().flat_map(|it| as_seen_by(&workload.members, it));
             let mismatch = workload.prelude.mismatch.and_then(|_| mismatch(&recording));
             let disturbances = disturbances.chain(mismatch);
-            let deciders = fencing::deciders(&scenario, &workload.members);
+            let tree = fencing::tree(&scenario, &workload.members);
             let history = History {
                 entries,
                 disturbances: disturbances.collect(),
                 ended: history.ended,
-                deciders,
+                deciders: tree.deciders().collect(),
             };
             let doomed = doomed(index, &history.entries);
-            let admitted = tally.admit(&history, doomed, recording.slack);
+            let admitted =
+                tally.admit(&history, doomed, lost_arbiter(&workload.members), recording.slack);
             admitted.map_err(|what| format!("communicator {index}, {what}"))?;
         }
         if let Some((index, step)) = stuck {
@@ -269,10 +297,12 @@ impl Tally {
         &mut self,
         history: &History,
         doomed: Option<CallId>,
+        lost_arbiter: bool,
         slack: Duration,
     ) -> Result<(), String> {
         let mut findings = check(history, slack);
         findings.disagreed.retain(|it| Some(it.id) != doomed || !it.what.starts_with(UNEXPLAINED));
+        findings.disagreed.retain(|it| !lost_arbiter || !it.what.contains(FENCED));
         findings.inexact.extend(overtakings(history));
         self.calls += findings.calls;
         self.failed += findings.failed;
