@@ -77,6 +77,8 @@ pub(crate) enum Purpose {
     Ask,
     /// The receiver is to read it.
     Tell,
+    /// It is a close, which the receiver writes to the log if it seconds it.
+    Nominate,
     /// It is a close, which takes effect if the receiver seconds it.
     Propose,
 }
@@ -249,9 +251,10 @@ impl MessageKind {
             6 => Self::Replan(ReplanPhase::Holding { version: small, next: first }),
             7 => Self::Replan(ReplanPhase::Adopt { version: small, first }),
             11 => Self::CommitMessage(CommitMessage::Propose(first, Instance::new(second))),
-            12 => {
-                Self::Entry(*[Purpose::Ask, Purpose::Tell, Purpose::Propose].get(small as usize)?)
-            }
+            12 => Self::Entry(
+                *[Purpose::Ask, Purpose::Tell, Purpose::Nominate, Purpose::Propose]
+                    .get(small as usize)?,
+            ),
             0x30 => {
                 Self::CommitMessage(CommitMessage::Join(postcard::from_bytes(body).ok()?, second))
             }

@@ -3,9 +3,14 @@
 //! Evidence is as good from a peer as from the log, so members send theirs to the three *deciders*, the root
 //! and the witnesses, who answer with what they know. A decider that has left the epoch answers with its close.
 //!
-//! What the store adds is that all take the *same* close, and so give the same cause. If none comes from it in
-//! time, a decider that is in touch with another server proposes one, and a second makes it take effect. Each stands by
-//! one cause only, and so two of three never carry two. Whoever learns of a close by this way tells every member.
+//! All should take the *same* close, and so give the same cause. The deciders choose it, since they outlast the store.
+//! Each stands by one cause only, and so two of three never carry two. One *nominates* a close, and a second writes it
+//! to the log. Another member writes a close of its own only if they have not, and the first in the log stands.
+//!
+//! If none comes from the store in time, a decider that is in touch with another server *proposes* the close again, and
+//! a second makes it take effect. Whoever learns of a close by this way tells every member.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use graywire_plan::Member;
@@ -28,8 +33,8 @@ pub(super) struct Bypass {
     asked_at: Time,
     questions: u32,
     has_proposed: bool,
-    /// The cause that this member has proposed or seconded.
-    cause: Option<Cause>,
+    /// The cause that this member has nominated, proposed or seconded.
+    pub cause: Option<Cause>,
 }
 
 impl Bypass {
@@ -76,7 +81,13 @@ impl Group {
                 }
                 return epoch != self.epoch.number;
             }
-            (Purpose::Propose, _) => {}
+            (Purpose::Nominate, LogRecord::Close(close)) if is_current => {
+                if self.stands_by(&close.cause) {
+                    self.write_close(close.clone(), effects);
+                }
+                return false;
+            }
+            (Purpose::Nominate | Purpose::Propose, _) => {}
             (_, LogRecord::Close(close)) if is_current && self.is_decider() => {
                 self.spread(close.clone(), effects)
             }
@@ -93,7 +104,7 @@ impl Group {
         self.tell(self.running(), Purpose::Tell, entry, effects);
     }
 
-    /// Asks again, or proposes a close, if it is time to.
+    /// Asks again, or nominates or proposes a close, if it is time to.
     pub(super) fn bypass(&mut self, effects: &mut Effects) {
         let now = effects.now;
         if self.ask_at() <= now {
@@ -101,10 +112,17 @@ impl Group {
             self.epoch.bypass.questions += 1;
             self.tell_deciders(Purpose::Ask, self.knowledge(), effects);
         }
+        if self.nominate_at() <= now {
+            let close = self.closing();
+            self.epoch.bypass.cause = Some(close.cause.clone());
+            match self.is_last_decider() {
+                true => self.write_close(close, effects),
+                false => self.tell_deciders(Purpose::Nominate, LogRecord::Close(close), effects),
+            }
+        }
         if self.propose_at() <= now {
             self.epoch.bypass.has_proposed = true;
-            let written = self.epoch.termination.close.clone();
-            let close = written.unwrap_or_else(|| self.closing());
+            let close = self.closing();
             self.epoch.bypass.cause = Some(close.cause.clone());
             if self.is_last_decider() {
                 return self.spread(close, effects);
@@ -115,7 +133,21 @@ impl Group {
 
     /// When [`bypass`](Self::bypass) next has something to do.
     pub(super) fn bypass_at(&self) -> Time {
-        self.ask_at().min(self.propose_at())
+        self.ask_at().min(self.nominate_at()).min(self.propose_at())
+    }
+
+    /// How long after it knew of the trouble this member leaves the close to the deciders. They may need all the time
+    /// that it takes to go round the store, unless it has asked them and had no answer.
+    pub(super) fn deference(&self) -> Duration {
+        let termination = &self.epoch.termination;
+        let patience = store_patience(termination.deadline);
+        let is_unanswered =
+            termination.has_written && self.epoch.bypass.heard_at < termination.troubled_at;
+        match self.deciders().next() {
+            None => Duration::ZERO,
+            Some(_) if is_unanswered => patience / 2,
+            Some(_) => 2 * patience,
+        }
     }
 
     pub(super) fn tell_deciders(&self, purpose: Purpose, record: LogRecord, effects: &mut Effects) {
@@ -189,6 +221,16 @@ impl Group {
         let from = if is_involved { at } else { at.max(self.alarm_at()) };
         from.max(bypass.asked_at)
             + store_patience(termination.deadline) / 2 * (1 << bypass.questions)
+    }
+
+    /// A decider first reads the log up to the trouble, and so has the reports that led to it.
+    fn nominate_at(&self) -> Time {
+        let turn = self.deciders().position(|member| member == self.membership.me);
+        let (Some(at), Some(turn), None) = (self.first_read_at(), turn, &self.epoch.bypass.cause)
+        else {
+            return Time::NEVER;
+        };
+        self.ripe_at(at) + self.slots().least_grace() * turn as u32
     }
 
     /// The deciders take turns, each leaving time for the last one's proposal to come. One that has been

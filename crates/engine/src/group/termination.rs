@@ -26,14 +26,15 @@ pub(super) struct Termination {
     pub unsettled_at: Option<Time>,
     /// When it first knew that the epoch has to end.
     pub troubled_at: Option<Time>,
+    /// When it then first knew the outcome of every call. Turns to close begin no sooner.
+    settled_at: Option<Time>,
     /// When the store first showed it evidence of the present trouble, and whose that was. That member was
     /// running and could write a moment ago, so turns to close begin with it.
     first_read: Option<(Time, Member)>,
     /// Whether it has written of the present trouble.
     pub has_written: bool,
     store_silent_since: Option<Time>,
-    /// The close that it has written.
-    pub close: Option<Close>,
+    has_closed: bool,
 }
 
 /// When each step is due.
@@ -86,9 +87,7 @@ impl Group {
             self.write_evidence(effects);
         }
         if close <= now {
-            let close = self.closing();
-            self.context(effects).append(LogRecord::Close(close.clone()));
-            self.epoch.termination.close = Some(close);
+            self.write_close(self.closing(), effects);
         }
         if fence <= now {
             self.participant.fence();
@@ -123,6 +122,7 @@ impl Group {
         let (known, termination) = (self.participant.evidence(), &mut self.epoch.termination);
         if known.is_troubled() {
             termination.troubled_at.get_or_insert(now);
+            termination.settled_at = termination.settled_at.or(known.is_settled().then_some(now));
         } else if known.is_settled() && termination.logged(known.roster).is_settled() {
             (termination.unsettled_at, termination.first_read) = (None, None);
             termination.has_written = false;
@@ -148,7 +148,16 @@ impl Group {
         Close {
             evidence: self.participant.evidence(),
             start: self.start(),
-            cause: self.epoch.diagnosis.cause(&self.membership),
+            cause: (self.epoch.bypass.cause.clone())
+                .unwrap_or_else(|| self.epoch.diagnosis.cause(&self.membership)),
+        }
+    }
+
+    /// Writes this close, unless it has written one. It stands by that cause from then on.
+    pub(super) fn write_close(&mut self, close: Close, effects: &mut Effects) {
+        if !std::mem::replace(&mut self.epoch.termination.has_closed, true) {
+            self.epoch.bypass.cause = Some(close.cause.clone());
+            self.context(effects).append(LogRecord::Close(close));
         }
     }
 
@@ -162,6 +171,7 @@ impl Group {
         if !known.is_settled() {
             return if self.participant.is_stalemate() { at + LATE_VOTES } else { Time::NEVER };
         }
+        let at = self.epoch.termination.settled_at.map_or(at, |it| it.max(at));
         let diagnosis = &self.epoch.diagnosis;
         let awaits_calls_from = diagnosis.awaits_calls_from();
         let Some(from) = awaits_calls_from.filter(|_| !diagnosis.is_certain(&self.membership))
@@ -274,21 +284,29 @@ impl Group {
         }
     }
 
+    /// When to close the epoch itself, since the deciders have not.
     fn close_at(&self) -> Time {
         let termination = &self.epoch.termination;
-        let (Some(at), Some((_, first)), None) =
-            (self.first_read_at(), termination.first_read, &termination.close)
-        else {
+        let (Some(at), Some(troubled_at), Some((_, first)), false) = (
+            self.first_read_at(),
+            termination.troubled_at,
+            termination.first_read,
+            termination.has_closed,
+        ) else {
             return Time::NEVER;
         };
+        // A call that stays in doubt has waited for the deciders already.
+        let is_settled = self.participant.evidence().is_settled();
+        let deference = if is_settled { self.deference() } else { Duration::ZERO };
+        let ripe_at = self.ripe_at(at).max(self.ripe_at(troubled_at) + deference);
         let size = self.membership.size();
         if size <= CROWD && termination.has_written {
-            return self.ripe_at(at);
+            return ripe_at;
         }
         // Those before the first writer have let one turn go by already, and so come last.
         let before = |member| self.participant.ledger().survivors_before(member);
         let lap = if self.membership.me < first { before(size) } else { 0 };
-        self.ripe_at(at) + self.slots().reserve(self.turn() + lap - before(first))
+        ripe_at + self.slots().reserve(self.turn() + lap - before(first))
     }
 
     fn fence_at(&self) -> Time {

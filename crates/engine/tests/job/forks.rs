@@ -6,7 +6,7 @@ use graywire_engine::{Done, Error, GroupId, Request};
 
 use crate::failures::{assert_all_fail, assert_recovers, start_all_but};
 use crate::harness::{DEADLINE, Job};
-use crate::settling::empty_broadcast;
+use crate::settling::{empty_broadcast, silent};
 
 const MOMENT: Duration = Duration::from_millis(20);
 
@@ -110,10 +110,9 @@ fn an_epoch_that_has_lost_all_its_members_ends_for_those_who_read_otherwise() {
     assert_recovers(&mut job);
 }
 
-/// The store closes the epoch for rank 4, and is too slow for the deciders, who have heard of another reason first.
+/// The store could close the epoch for rank 4, and is too slow for the deciders, who have heard of another reason first.
 #[test]
-#[should_panic(expected = "two causes")]
-fn known_issue_all_give_one_cause_though_the_store_is_slow_for_some() {
+fn all_give_one_cause_though_the_store_is_slow_for_some() {
     let mut job = Job::new(6, 1);
     job.lagging.extend([0, 2, 5].map(|decider| (decider, DEADLINE / 4)));
     let tickets = [2, 4].map(|rank| job.all_reduce(rank, 1));
@@ -122,6 +121,38 @@ fn known_issue_all_give_one_cause_though_the_store_is_slow_for_some() {
     let now = job.now;
     job.engine(0).abandon(now, GroupId::WORLD);
     let [one, other] = tickets.map(|ticket| job.wait(ticket).result.unwrap_err());
+    assert!(matches!([&one, &other], [Error::Failed { .. }, Error::Failed { .. }]));
+    assert_eq!(one, other, "two causes");
+}
+
+/// Rank 3 has read the close when the store loses it, and the rest have a fresher reason by the time that they close.
+#[test]
+fn or_forgets_the_close() {
+    let mut job = Job::new(6, 1);
+    job.set_paused(4, true);
+    let tickets = start_all_but(&mut job, &[4]);
+    while !job.has_ended(tickets[3]) {
+        let lag = if job.has_logged("close") { MOMENT } else { Duration::ZERO };
+        job.lagging.extend([0, 1, 2, 5].map(|rank| (rank, lag)));
+        job.run_for(Duration::from_micros(500));
+    }
+    job.wipe_store();
+    job.kill(1);
+    let tickets = tickets.into_iter().filter(|&(rank, _)| rank != 1).collect();
+    assert_all_fail(&mut job, tickets, &silent(4));
+}
+
+/// One side has two deciders and the other has the store. Each would see the same if the other were dead.
+#[test]
+#[should_panic(expected = "two causes")]
+fn known_issue_both_sides_of_a_cut_give_one_cause() {
+    let mut job = Job::new(4, 1);
+    let pairs = [0, 2].into_iter().flat_map(|near| [1, 3].map(|far| (near, far)));
+    job.cut.extend(pairs.flat_map(|(near, far)| [(near, far), (far, near)]));
+    job.storeless.extend([1, 3]);
+    job.lagging.extend([1, 3].map(|rank| (rank, 2 * DEADLINE)));
+    let tickets = start_all_but(&mut job, &[]);
+    let [one, other] = [tickets[0], tickets[1]].map(|ticket| job.wait(ticket).result.unwrap_err());
     assert!(matches!([&one, &other], [Error::Failed { .. }, Error::Failed { .. }]));
     assert_eq!(one, other, "two causes");
 }

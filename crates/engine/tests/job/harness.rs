@@ -45,6 +45,8 @@ pub struct Job {
     pub store_instance: Option<Instance>,
     /// Loses every write to the store.
     pub store_is_down: bool,
+    /// Loses these ranks' writes.
+    pub storeless: BTreeSet<Rank>,
     /// Ranks that read the log this much later than the rest.
     pub lagging: BTreeMap<Rank, Duration>,
     /// Ranks that get no frame.
@@ -139,6 +141,7 @@ impl Job {
             appends: 0,
             store_instance: Some(Instance::MIN),
             store_is_down: false,
+            storeless: BTreeSet::new(),
             lagging: BTreeMap::new(),
             deaf: BTreeSet::new(),
             dead_links: BTreeSet::new(),
@@ -227,6 +230,10 @@ impl Job {
                 self.log.push((self.now + STORE, append));
             }
         }
+    }
+
+    pub fn has_logged(&self, name: &str) -> bool {
+        self.log.iter().any(|(_, entry)| entry.key.ends_with(name))
     }
 
     pub fn set_paused(&mut self, rank: Rank, paused: bool) {
@@ -352,7 +359,8 @@ impl Job {
         }
         while let Some(append) = engine.poll_append() {
             self.appends += 1;
-            self.write((!self.store_is_down).then_some(append));
+            let is_lost = self.store_is_down || self.storeless.contains(&rank);
+            self.write((!is_lost).then_some(append));
         }
         while let Some(Completion { ticket, result, buffers }) = engine.poll_completion() {
             let pair = buffers.map(|buffers| (buffers as Box<dyn Any>).downcast::<Pair>().unwrap());

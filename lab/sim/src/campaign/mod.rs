@@ -173,7 +173,8 @@ impl SeedRun {
         let breach = self.changed_bits().map_err(|error| error.to_string())?;
         let breach = breach.or_else(|| (self.late_reads > 0).then(late_read));
         let injustice = self.needless_fencing().or_else(|| self.needless_failure());
-        let mistakes = [self.false_reroute(), self.lost_link(), self.misnaming()];
+        let mistakes =
+            [self.false_reroute(), self.lost_link(), self.misnaming(), self.two_causes()];
         let Self {
             scenario, recording, beside, groups, stuck, unruly, script, store_restarts, ..
         } = self;

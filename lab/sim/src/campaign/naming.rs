@@ -82,6 +82,22 @@ impl SeedRun {
         })
     }
 
+    /// The first epoch to which ranks that had joined it gave different causes, though none was cut off.
+    pub(super) fn two_causes(&self) -> Option<String> {
+        let (mut joined, mut causes) = (BTreeSet::new(), BTreeMap::new());
+        self.recording.observations.iter().find_map(|seen| match seen.event {
+            Seen::Joined { group, epoch, .. } => {
+                joined.insert((group, epoch, seen.rank));
+                None
+            }
+            Seen::Failed { group, epoch, ref cause, .. } if joined.contains(&(group, epoch, seen.rank)) => {
+                let (first, GroupId(group)) = (*causes.entry((group, epoch)).or_insert(cause), group);
+                (first != cause).then(|| format!("epoch {epoch} of communicator {group:x} had two causes: {first}, and {cause}"))
+            }
+            _ => None,
+        })
+    }
+
     fn is_just(&self, failure: &Failure<'_>) -> bool {
         let topology = &self.scenario.fabric.topology;
         let facts = self.facts(failure);
