@@ -374,6 +374,9 @@ pub enum Cause {
     /// A rank took back its vote for a join, which may have committed at that very moment.
     #[error("{0} had stopped waiting for the others to join")]
     Withdrew(FailedRank),
+    /// Two ranks made different calls, and there was no time to find out which was the odd one.
+    #[error("{0} and {1} made calls that do not match, and either may be the odd one out")]
+    Unlike(FailedRank, FailedRank),
 }
 
 impl Cause {
@@ -393,7 +396,7 @@ impl Cause {
             | Self::Withdrew(who)
             | Self::Invalid(who, _)
             | Self::Mismatch { odd: who, .. } => Some(who),
-            Self::Deadline => None,
+            Self::Deadline | Self::Unlike(..) => None,
         }
     }
 }

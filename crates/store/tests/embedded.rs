@@ -137,7 +137,28 @@ fn a_client_whose_thread_panics_says_so() {
     let (tell, notices) = std::sync::mpsc::channel();
     client.keep(&[], Box::new(move |notice| tell.send(notice).unwrap())).unwrap();
     client.append("a".into(), Vec::new());
-    assert_eq!(notices.recv_timeout(FOREVER), Ok(Notice::Died));
+    let mut notices = std::iter::from_fn(|| notices.recv_timeout(FOREVER).ok());
+    assert_eq!(notices.find(|it| !matches!(it, Notice::Instance(_))), Some(Notice::Died));
+}
+
+#[test]
+fn each_run_of_the_store_is_another_instance_to_all_its_clients() {
+    let instances = |member: &Member| {
+        let instance =
+            |notice: &Notice| if let Notice::Instance(it) = notice { Some(*it) } else { None };
+        Vec::from_iter(member.notices.lock().unwrap().iter().filter_map(instance))
+    };
+    let mut store = Embedded::start().unwrap();
+    let members = [(); 2].map(|()| Member::keep(&store.address(), "run"));
+    members[0].say("a");
+    members.iter().for_each(|member| drop(member.read(1)));
+    let contents = store.contents();
+    store.restart_from(&contents);
+    members[0].say("b");
+    members.iter().for_each(|member| drop(member.read(2)));
+    let [one, other] = members.each_ref().map(instances);
+    assert_eq!(one, other);
+    assert!(matches!(one[..], [first, second] if first != second), "{one:?}");
 }
 
 #[test]

@@ -50,6 +50,8 @@ pub(crate) struct World {
     passed: BTreeMap<(Milestone, u32), u32>,
     /// For each workload, the most steps that any rank has behind it, and since when.
     furthest: Vec<(u64, Time)>,
+    /// The step of each workload's foremost process. One that has lost them all begins again.
+    foremost: Vec<u64>,
     frames_moved: usize,
     landmarks: Landmarks,
 }
@@ -74,6 +76,7 @@ impl World {
             },
             switched: Work::default(),
             passed: BTreeMap::new(),
+            foremost: vec![0; setup.workloads.len()],
             furthest: vec![(0, Time::ZERO); setup.workloads.len()],
             frames_moved: 0,
             landmarks: Landmarks::default(),
@@ -238,11 +241,13 @@ impl World {
     fn review(&mut self) -> bool {
         let job = &self.setup.scenario.job;
         let mut slowest = vec![u64::MAX; self.furthest.len()];
+        let before = std::mem::replace(&mut self.foremost, vec![0; self.furthest.len()]);
         let hosts = self.servers.iter().flat_map(|server| &server.hosts);
-        for (index, worker) in hosts.flat_map(Host::workers) {
-            slowest[*index] = slowest[*index].min(worker.step());
-            if worker.step() > self.furthest[*index].0 {
-                self.furthest[*index] = (worker.step(), self.now);
+        for &(index, ref worker) in hosts.flat_map(Host::workers) {
+            slowest[index] = slowest[index].min(worker.step());
+            self.foremost[index] = self.foremost[index].max(worker.step());
+            if worker.step() > before[index] {
+                self.furthest[index] = (worker.step().max(self.furthest[index].0), self.now);
             }
         }
         let events = self.timeline.events();

@@ -10,8 +10,6 @@
 //! If none comes from the store in time, a decider that is in touch with another server *proposes* the close again, and
 //! a second makes it take effect. Whoever learns of a close by this way tells every member.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use graywire_plan::Member;
 use graywire_wire::{Rank, Time};
@@ -136,17 +134,22 @@ impl Group {
         self.ask_at().min(self.nominate_at()).min(self.propose_at())
     }
 
-    /// How long after it knew of the trouble this member leaves the close to the deciders. They may need all the time
-    /// that it takes to go round the store, unless it has asked them and had no answer.
-    pub(super) fn deference(&self) -> Duration {
-        let termination = &self.epoch.termination;
+    /// Until when this member leaves the close to the deciders, given when it `knew` of the trouble and when it `read` of it.
+    pub(super) fn defers_until(&self, knew: Time, read: Time) -> Time {
+        let (termination, bypass) = (&self.epoch.termination, &self.epoch.bypass);
         let patience = store_patience(termination.deadline);
-        let is_unanswered =
-            termination.has_written && self.epoch.bypass.heard_at < termination.troubled_at;
-        match self.deciders().next() {
-            None => Duration::ZERO,
-            Some(_) if is_unanswered => patience / 2,
-            Some(_) => 2 * patience,
+        let is_unanswered = termination.has_written && bypass.heard_at < Some(knew);
+        // A call that stays in doubt has waited for the deciders already.
+        if self.deciders().next().is_none() || !self.participant.evidence().is_settled() {
+            Time::ZERO
+        } else if self.epoch.executor.pressing().is_none() {
+            // It may only just be back, and the others may have a close that the store has lost.
+            self.ripe_at(read) + 2 * patience
+        } else if is_unanswered || self.is_decider() && bypass.cause.is_some() {
+            self.ripe_at(knew) + patience / 2
+        } else {
+            // They may need that long to go round the store.
+            self.ripe_at(knew) + 2 * patience
         }
     }
 

@@ -51,7 +51,9 @@ impl Group {
                         self.epoch.termination.read(effects.now, by, roster, evidence);
                     }
                     // A join that will never commit leaves nothing for a close to add.
-                    Some(match evidence.limit == 0 && is_logged {
+                    // If this member has seen it commit, the writer has another roster, and its own idea of the cause.
+                    let is_joined = self.participant.present_start().is_some();
+                    Some(match evidence.limit == 0 && is_logged && !is_joined {
                         true => Fact::Closed(number, evidence),
                         false => Fact::Known(number, evidence),
                     })

@@ -295,10 +295,7 @@ impl Group {
         ) else {
             return Time::NEVER;
         };
-        // A call that stays in doubt has waited for the deciders already.
-        let is_settled = self.participant.evidence().is_settled();
-        let deference = if is_settled { self.deference() } else { Duration::ZERO };
-        let ripe_at = self.ripe_at(at).max(self.ripe_at(troubled_at) + deference);
+        let ripe_at = self.ripe_at(at).max(self.defers_until(troubled_at, at));
         let size = self.membership.size();
         if size <= CROWD && termination.has_written {
             return ripe_at;

@@ -319,3 +319,17 @@ fn the_one_rank_that_runs_does_not_name_itself() {
     let ticket = job.submit(1, pair, barrier);
     assert_all_fail(&mut job, vec![ticket], &silent(0));
 }
+
+/// Nobody answers its NIC, and nobody writes to the store when that is back.
+#[test]
+fn nor_does_one_that_had_lost_the_store_too() {
+    let mut job = Job::new(3, 1);
+    job.lagging.insert(1, DEADLINE);
+    job.set_paused(0, true);
+    job.set_paused(2, true);
+    let ticket = job.all_reduce(1, 1000);
+    job.run_for(DEADLINE - settling_margin(DEADLINE) / 2);
+    job.lagging.clear();
+    let Err(Error::Failed { cause, .. }) = job.wait(ticket).result else { panic!() };
+    assert_ne!(cause.culprit().map(|it| it.rank), Some(1), "{cause}");
+}

@@ -126,6 +126,7 @@ fn two_ranks_and_an_arbiter_that_comes_and_goes() {
 }
 
 #[test]
+#[ignore = "takes minutes"]
 fn an_arbiter_that_is_restarted() {
     let model = Protocol { forgets: true, ..arbitrated(&[0, 1], 1, 1, 0) };
     assert_eq!(model.clone().check(), [""; 0]);

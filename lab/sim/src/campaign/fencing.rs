@@ -35,7 +35,7 @@ impl SeedRun {
     }
 
     /// Whether the `fenced` rank had the result of a call that had not returned, and most of those who decide
-    /// were lost: two of the root and its witnesses, or with two sides, one of them and the arbiter.
+    /// were lost: two of the root and its witnesses, which with two sides must include the far witness, or else one of them and the arbiter.
     fn was_in_doubt(&self, fenced: &Observation, group: GroupId) -> bool {
         let topology = &self.scenario.fabric.topology;
         let mut unreturned = 0;
@@ -70,10 +70,7 @@ impl SeedRun {
         let is_restarted = self.store_restarts.iter().any(|at| lately.contains(at));
         unreturned > 0
             && match tree.has_two_sides {
-                true => {
-                    lost > 0 && is_restarted
-                        || lost > 1 && deciders[1..].iter().all(|it| is_lost(&it))
-                }
+                true => lost > 0 && is_restarted || lost > 1 && is_lost(&&deciders[1]),
                 false => 2 * lost > deciders.len(),
             }
     }

@@ -112,6 +112,7 @@ pub fn run_seed(family: Family, seed: u64) -> Tally {
 
 /// One seed's run.
 struct SeedRun {
+    family: Family,
     scenario: Scenario,
     recording: Recording,
     /// The other communicators' workloads, each with its history.
@@ -155,6 +156,7 @@ impl SeedRun {
         let beside = beside.into_iter().zip(histories).collect();
         let late_reads = memory.map_or(0, |it| it.late_reads());
         Ok(Self {
+            family,
             scenario,
             recording,
             beside,
@@ -173,8 +175,9 @@ impl SeedRun {
         let breach = self.changed_bits().map_err(|error| error.to_string())?;
         let breach = breach.or_else(|| (self.late_reads > 0).then(late_read));
         let injustice = self.needless_fencing().or_else(|| self.needless_failure());
-        let mistakes =
-            [self.false_reroute(), self.lost_link(), self.misnaming(), self.two_causes()];
+        // A store that forgets may take a second close from a rank that reaches nobody who had the first.
+        let two_causes = self.two_causes().filter(|_| self.family != Family::Forgetful);
+        let mistakes = [self.false_reroute(), self.lost_link(), self.misnaming(), two_causes];
         let Self {
             scenario, recording, beside, groups, stuck, unruly, script, store_restarts, ..
         } = self;
@@ -248,7 +251,10 @@ fn mismatch(recording: &Recording) -> Option<Disturbance> {
     let failures = recording.observations.iter().filter(|seen| {
         matches!(
             seen.event,
-            Seen::Failed { cause: Cause::Mismatch { .. } | Cause::SizeMismatch(_), .. }
+            Seen::Failed {
+                cause: Cause::Mismatch { .. } | Cause::SizeMismatch(_) | Cause::Unlike(..),
+                ..
+            }
         )
     });
     let at = failures.map(|seen| seen.at).min()?;

@@ -82,20 +82,36 @@ impl SeedRun {
         })
     }
 
-    /// The first epoch to which ranks that had joined it gave different causes, though none was cut off.
+    /// The first epoch whose end had two causes, among the processes that had joined it and were not fenced.
     pub(super) fn two_causes(&self) -> Option<String> {
-        let (mut joined, mut causes) = (BTreeSet::new(), BTreeMap::new());
-        self.recording.observations.iter().find_map(|seen| match seen.event {
-            Seen::Joined { group, epoch, .. } => {
-                joined.insert((group, epoch, seen.rank));
-                None
+        let (mut joined, mut causes) = (BTreeMap::new(), BTreeMap::new());
+        let was_killed = |rank, from, until| {
+            let mut kills = self.in_force(from, until).filter(|(it, _)| it.kind == Kind::Kill);
+            kills.any(|(it, _)| it.names_rank(rank, &self.scenario.fabric.topology))
+        };
+        for seen in &self.recording.observations {
+            match seen.event {
+                Seen::Joined { group, epoch } => {
+                    _ = joined.insert((group, epoch, seen.rank), seen.at)
+                }
+                Seen::Fenced { group, epoch } => _ = joined.remove(&(group, epoch, seen.rank)),
+                Seen::Failed { group, epoch, ref cause, .. }
+                    if joined
+                        .get(&(group, epoch, seen.rank))
+                        .is_some_and(|&at| !was_killed(seen.rank, at, seen.at)) =>
+                {
+                    let (first, GroupId(group)) =
+                        (*causes.entry((group, epoch)).or_insert(cause), group);
+                    if first != cause {
+                        return Some(format!(
+                            "epoch {epoch} of communicator {group:x} had two causes: {first}, and {cause}"
+                        ));
+                    }
+                }
+                _ => {}
             }
-            Seen::Failed { group, epoch, ref cause, .. } if joined.contains(&(group, epoch, seen.rank)) => {
-                let (first, GroupId(group)) = (*causes.entry((group, epoch)).or_insert(cause), group);
-                (first != cause).then(|| format!("epoch {epoch} of communicator {group:x} had two causes: {first}, and {cause}"))
-            }
-            _ => None,
-        })
+        }
+        None
     }
 
     fn is_just(&self, failure: &Failure<'_>) -> bool {
@@ -137,10 +153,11 @@ impl SeedRun {
                 rank == odd.rank
                     || rank == other.rank && (failure.members.len() == 2 || lacks_observer)
             }),
-            // Testimony goes through the store, so without that the name may be all there is.
-            Cause::SizeMismatch(who) => self
-                .odd_one()
-                .is_some_and(|odd| lacks_observer || facts.is_store_out && odd == who.rank),
+            Cause::SizeMismatch(_) => self.odd_one().is_some() && lacks_observer,
+            // Descriptions go through the store, so without that the two names may be all there is.
+            Cause::Unlike(one, other) => self.odd_one().is_some_and(|odd| {
+                lacks_observer || facts.is_store_out && [one.rank, other.rank].contains(&odd)
+            }),
             Cause::Abandoned(_) | Cause::OutOfStep(_) => false,
             Cause::Unacknowledged(_)
             | Cause::Invalid(..)

@@ -27,6 +27,15 @@ impl Mismatch {
         sample.chain(self.parties).filter(|rank| !self.calls.contains_key(rank))
     }
 
+    /// If no two descriptions differ. Only the sizes can be at fault once both parties' are there, and until then either may be.
+    pub fn cause_without_majority(&self, membership: &Membership) -> Cause {
+        let [one, other] = self.parties.map(|rank| membership.culprit(rank));
+        match one == other || self.parties.iter().all(|rank| self.calls.contains_key(rank)) {
+            true => Cause::SizeMismatch(other),
+            false => Cause::Unlike(one, other),
+        }
+    }
+
     pub fn cause(&self, membership: &Membership) -> Option<Cause> {
         let alike = |signature| self.calls.values().filter(|it| it.0 == signature).count();
         let (&other, usual) =

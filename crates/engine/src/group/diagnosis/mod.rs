@@ -141,7 +141,7 @@ impl Diagnosis {
         let mismatch = self.mismatch.as_ref();
         (mismatch.and_then(|it| it.cause(membership)))
             .or_else(|| self.certain.clone())
-            .or_else(|| mismatch.map(|it| Cause::SizeMismatch(membership.culprit(it.parties[1]))))
+            .or_else(|| mismatch.map(|it| it.cause_without_majority(membership)))
             .or_else(|| self.earlier.as_ref().unwrap_or(&self.reports).cause(membership))
             .unwrap_or(Cause::Deadline)
     }

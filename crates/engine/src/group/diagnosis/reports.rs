@@ -5,7 +5,7 @@
 //! wrong in its own server. The silence is put down to a stall that is long enough to explain it, or to an
 //! end that did not reply, which takes both reading the log and writing to it. Failing that, both are named.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use graywire_wire::Rank;
@@ -22,6 +22,8 @@ const MOST_CROSS_CHECKS: usize = 8;
 pub(super) struct Reports {
     /// Each with the rank that reported it.
     stalls: Vec<(Rank, Stall)>,
+    /// The ranks that have written anything.
+    writers: BTreeSet<Rank>,
     /// A reply's stall may be slight, so it can explain a silence but names nobody by itself.
     replies: BTreeMap<Rank, Option<Stall>>,
     /// The ranks that had replied when the first vote was frozen. Later replies race with the close.
@@ -47,6 +49,7 @@ pub(super) fn weight(&Stall { rank, kind, lasted }: &Stall, membership: &Members
 
 impl Reports {
     pub fn add(&mut self, by: Rank, report: Report) {
+        self.writers.insert(by);
         if report.is_reply {
             self.replies.insert(by, report.local);
         } else {
@@ -75,13 +78,21 @@ impl Reports {
     /// The heaviest stall decides, and of equals the first.
     pub fn cause(&self, membership: &Membership) -> Option<Cause> {
         let name = |rank| membership.culprit(rank);
-        let causes = self.stalls.iter().map(|&(by, stall)| match stall.kind {
+        let causes = self.stalls.iter().filter(|(_, it)| self.is_telling(it, membership));
+        let causes = causes.map(|&(by, stall)| match stall.kind {
             StallKind::Silent => self.explain(by, stall, membership),
             StallKind::Late => (weight(&stall, membership), Cause::Late(name(stall.rank))),
             StallKind::Behind => (weight(&stall, membership), Cause::Deadline),
             _ => (weight(&stall, membership), Cause::Silent(name(stall.rank))),
         });
         causes.rev().max_by_key(|&(weight, _)| weight).map(|(_, cause)| cause)
+    }
+
+    /// Whether it is any evidence against its rank. A sound NIC too reaches nobody, if no other server is running.
+    fn is_telling(&self, stall: &Stall, membership: &Membership) -> bool {
+        let server = |rank| membership.culprit(rank).server;
+        stall.kind != StallKind::Unreachable
+            || self.writers.iter().any(|&it| server(it) != server(stall.rank))
     }
 
     /// Each one's reporter, and the rank that it could not hear.
@@ -96,7 +107,7 @@ impl Reports {
         let server = |rank| membership.culprit(rank).server;
         let worst_near = |rank| {
             let known = self.stalls.iter().map(|(_, it)| it).chain(self.replies.values().flatten());
-            let local = known.filter(|it| it.kind.is_local());
+            let local = known.filter(|it| it.kind.is_local() && self.is_telling(it, membership));
             local
                 .filter(|it| server(it.rank) == server(rank))
                 .map(|it| (weight(it, membership), it.rank))
