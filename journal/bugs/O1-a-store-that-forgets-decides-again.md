@@ -20,5 +20,5 @@ So that it is as short as can be, a witness does not vote for a call before it k
 
 **Test.** `crates/engine/tests/job/evidence.rs`: `a_store_that_forgets_a_close_does_not_decide_the_call_again` and the two after it. The model's `a_store_that_forgets`, and `graywire campaign --forgetful`, with the planted bug `silence-is-agreement`, which splits an outcome in 3 of the first 3,000 seeds, and fences needlessly in more.
 
-**Cost.** Availability: a rank that has voted is fenced if two of the three deciders are lost in mid-commit, or the root of two ranks, or the first of two servers. The old protocol guessed OK there ([X1406](X1406-the-loss-of-two-deciders-fences.md), [X1407](X1407-the-loss-of-the-first-of-two-fences.md)). Of the campaign's first 2,000 seeds, which aim their faults at commits, about 50 had a healthy rank fenced so, before witnesses waited for the root's call.
+**Cost.** Availability: a rank that has voted is fenced if two of the three deciders are lost in mid-commit, or, without an arbiter, the root of two ranks or the first of two servers. The old protocol guessed OK there ([X1406](X1406-the-loss-of-two-deciders-fences.md), [X1407](X1407-the-loss-of-the-first-of-two-fences.md)). Of the campaign's first 2,000 seeds, which aim their faults at commits, about 50 had a healthy rank fenced so, before witnesses waited for the root's call.
 Such a call's end may stay unknown, and then only `resync` goes on. Speed: see O7. The log's entries and the commit messages have changed.

@@ -1,13 +1,17 @@
 # X1408: A job of two servers that loses one of them and the store is fenced
 
-**State:** open. It was so before A5's fix too. It can be mended only at the price of [X1405](X1405-two-causes-for-one-failure.md) at every cut between two servers.
+**State:** impossible. That is, without breaking another promise; it was so before A5's fix too.
 
-**How it showed.** The first of two servers is lost with the default store. The second's ranks get Fenced, even those that have not voted, and so know that the call failed. Once the host is back, `acknowledge` tells them so, and the job goes on.
+**How it showed.** The first of two servers loses power or its network, with the default store. The second's ranks get Fenced, even those that have not voted, and so know that the call failed. Once the host is back, `acknowledge` tells them so, and the job goes on.
 
-**Cause.** Failed promises the same cause on every rank. The second server sees the same if it is itself cut off, and then the first closes the epoch through the store, for a cause that the second cannot know:
-its silence, or an exit or a mismatch that only the first has seen. So it cannot both say Failed and keep that promise.
+**Cause.** Three runs matter: the first server is lost; the second is lost; and the two are cut apart. The first server cannot tell the last from the second, and the second cannot tell it from the first.
 
-**Fix.** None was tried. A rank could say Failed with a cause of its own when its time is up. Every cut would then give two names, and a caller that drops the server which is named would act differently on each side.
+In mid-commit no design helps. The store is on one of the two sides, so there is no third party, and the proof in [X1407](X1407-the-loss-of-the-first-of-two-fences.md) applies.
+
+At other times the second knows the outcome, but not the cause. If each server, when it loses the other, says Failed and names the other, then at a cut they give two causes. So one of three promises has to go: that healthy ranks are told Failed, that all are told one cause,
+or that the error names the rank that was lost. Graywire fences the side that has lost both its peer and the store, since it may well be the one that is cut off, and cannot shrink the job either.
+
+**Fix.** None within the job. A store on a third machine (`graywire store`) removes it, and so does a third server. It does not arise if the first server's processes are seen to exit outside a commit.
 
 **Test.** `crates/engine/tests/job/evidence.rs`, `known_issue_the_loss_of_one_of_two_servers_with_the_store_fences_nobody`.
 

@@ -227,7 +227,7 @@ fn the_loss_of_the_first_of_two_ranks_or_servers_fences_nobody() {
 
 #[test]
 #[should_panic(expected = "a healthy rank was fenced")]
-fn known_issue_nor_does_it_with_etcd() {
+fn known_issue_the_loss_of_the_first_of_two_ranks_fences_nobody_with_etcd() {
     assert_nobody_is_fenced_for(Job::adjusted(2, 1, |job| job.store_instance = None), &[0], 1);
 }
 
