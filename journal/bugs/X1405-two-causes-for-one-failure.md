@@ -16,4 +16,6 @@ The same holds for a rank that comes back to a store that has forgotten the clos
 **Test.** `crates/engine/tests/job/forks.rs`: `all_give_one_cause_though_the_store_is_slow_for_some` and `or_forgets_the_close`, and for the rest `known_issue_both_sides_of_a_cut_give_one_cause`. The campaign now compares the causes of all ranks that were not fenced, except where the store forgets.
 With that rule on there too, 4 of 5,000 forgetful seeds had two causes, before the last part of the fix.
 
+The unruly families compare causes too, and in about one seed of 10,000 still find two, as they did before; rejoining seed 3945 is one, and has not been traced.
+
 **Cost.** A failure is known one message later. If the first member is silent, add 15 ms, and if two deciders are, 25 to 100 ms (at a margin of 250 ms).

@@ -1,13 +1,15 @@
 # X1409: A store that forgets now and then costs a name, or fences a rank
 
-**State:** open. Sums and outcomes are right in all of these seeds.
+**State:** partly mended. Sums and outcomes are right in all of these seeds.
 
-**How it showed.** Nine of 28,000 forgetful seeds. In 4199, 4895, 10691 and 29605 a rank is fenced, and in 3997, 11741, 22691, 25879 and 27234 the error names a healthy rank or nobody.
+**How it showed.** Nine of 28,000 forgetful seeds, and later 50942 and 52536. In five a rank was fenced, and in six the error named a healthy rank or nobody.
 
-**Cause.** The simulator's store may go on without what it has lost for half a deadline, while no fault is in force. The four fenced seeds, 25879 and 27234 pass if it is refilled at once; in 4199 and 10691 the rank has lost its way to the
-other server, and so depends on the store alone. In 3997 and 11741 a cut or a pause ends under 6 ms before the close, which leaves no time for the cross-check of a silence; that is read from their traces, and not proved. 22691 was not traced, nor were 50942 and 52536, from 10,000 more seeds, which fail in the same two ways.
+**Cause.** The simulator's store may go on without what it has lost for half a deadline, while no fault is in force. A rank that has lost its way to the other server depends on the store alone, and the reports that name a rank are in the log too.
 
-**Fix.** None. Seeds 11250, 22969, 29017 and 30527 were another matter, and are mended: a replacement reported a failure for a join that had only been begun again, since it judged by its own evidence and not the close's.
+**Fix.** Nothing was aimed at these. Ten of the eleven pass since the changes for [X1405](X1405-two-causes-for-one-failure.md), [X1407](X1407-the-loss-of-the-first-of-two-fences.md) and [K30](K30-an-error-names-a-healthy-rank.md), which may be only because those shift the timing.
+Two others among the first 10,000 now fail. In 9447 the store forgets while two ranks that cannot hear each other are settling a call. In 3694 and 27234 it may forget just before a close, which then names nobody.
+
+Seeds 11250, 22969, 29017 and 30527 were another matter, and are mended: a replacement reported a failure for a join that had only been begun again, since it judged by its own evidence and not the close's.
 
 **Test.** `lab/sim/tests/known_failures.rs`, `the_rare_failures_with_a_store_that_forgets_are_as_listed`.
 

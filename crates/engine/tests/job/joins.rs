@@ -206,3 +206,21 @@ fn a_resync_that_the_others_only_recover_from_backs_off() {
     assert_eq!(job.wait(own).result.unwrap(), job.wait(resync).result.unwrap());
     assert_in_step(&mut job, WORLD);
 }
+
+/// Each is absent for an eighth of its timeout, and there are ten of them.
+#[test]
+#[should_panic(expected = "never met")]
+fn known_issue_callers_whose_joins_time_out_in_turn_meet() {
+    let mut job = Job::new(10, 1);
+    job.kill(0);
+    job.start(0);
+    let mut joins = std::collections::VecDeque::new();
+    for rank in (0..10).cycle().take(40) {
+        if joins.len() == 10 && job.wait(joins.pop_front().unwrap()).result.is_ok() {
+            return;
+        }
+        joins.push_back(job.submit(rank, GroupId::WORLD, Request::Join));
+        job.run_for(DEADLINE / 10);
+    }
+    panic!("they never met");
+}
