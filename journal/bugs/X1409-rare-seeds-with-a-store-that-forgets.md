@@ -6,8 +6,8 @@
 
 **Cause.** The simulator's store may go on without what it has lost for half a deadline, while no fault is in force. A rank that has lost its way to the other server depends on the store alone, and the reports that name a rank are in the log too.
 
-**Fix.** Nothing was aimed at these. Ten of the eleven pass since the changes for [X1405](X1405-two-causes-for-one-failure.md), [X1407](X1407-the-loss-of-the-first-of-two-fences.md) and [K30](K30-an-error-names-a-healthy-rank.md), which may be only because those shift the timing.
-Two others among the first 10,000 now fail. In 9447 the store forgets while two ranks that cannot hear each other are settling a call. In 3694 and 27234 it may forget just before a close, which then names nobody.
+**Fix.** Nothing was aimed at these. All eleven passed when last run, since the changes for [X1405](X1405-two-causes-for-one-failure.md), [X1407](X1407-the-loss-of-the-first-of-two-fences.md) and [K30](K30-an-error-names-a-healthy-rank.md), which may be only because those shift the timing.
+Two others among the first 10,000 now fail. In 9447 the store forgets while two ranks that cannot hear each other are settling a call. In 3694 it may forget just before a close, which then names nobody.
 
 Seeds 11250, 22969, 29017 and 30527 were another matter, and are mended: a replacement reported a failure for a join that had only been begun again, since it judged by its own evidence and not the close's.
 

@@ -26,18 +26,19 @@ fn exactly_these_seeds_miss_the_200_ms() {
     assert_eq!(seeds, [121, 301, 751], "{misses:#?}");
 }
 
-/// No other is known. In this one, the store is down and all other ranks are
-/// paused, and the one that runs finds that it reaches nobody.
+/// In the first, the store is down and all ranks but one are paused. In the second, two calls differ while it is cut off.
 #[test]
-fn the_rare_failures_of_the_campaign_are_as_listed() {
-    replay(Family::Short, &[(112_206, "was wrongly put down to")]);
+fn those_that_named_a_healthy_rank_pass() {
+    for seed in [112_206, 9_002_009] {
+        assert_eq!(campaign::run_seed(Family::Short, seed).violations, []);
+    }
 }
 
-/// Those that are known to fail among leisurely seeds 0 to 15,999. In both, a lone rank is killed and
-/// repeats its steps, which the simulator does not take for progress.
 #[test]
-fn the_rare_leisurely_failures_are_as_listed() {
-    replay(Family::Leisurely, &[7121, 15_715].map(|seed| (seed, "never got past")));
+fn a_lone_rank_that_is_killed_and_repeats_its_steps_is_not_stuck() {
+    for seed in [7121, 15_715, 20_603] {
+        assert_eq!(campaign::run_seed(Family::Leisurely, seed).violations, []);
+    }
 }
 
 /// Their calls are too small for a plan to use every link, and too few to take turns at all of them.
@@ -50,13 +51,11 @@ fn a_link_that_no_plan_needs_is_not_passed_over() {
     }
 }
 
-/// Those that are known to fail among forgetful seeds 0 to 15,999 and 20,000 to 32,000. The first six pass if what the store has lost
-/// is given back at once. In the rest, a cut or a pause ends just before a close, which then names a healthy rank.
+/// Those that are known to fail among forgetful seeds 0 to 9,999. The store forgets as a call is being settled.
 #[test]
 fn the_rare_failures_with_a_store_that_forgets_are_as_listed() {
     let (misnamed, fenced) = ("was wrongly put down to", "fenced");
-    replay(Family::Forgetful, &[4199, 4895, 10_691, 29_605].map(|seed| (seed, fenced)));
-    replay(Family::Forgetful, &[25_879, 27_234, 3997, 11_741, 22_691].map(|seed| (seed, misnamed)));
+    replay(Family::Forgetful, &[(3694, misnamed), (9447, fenced)]);
 }
 
 /// These did not finish, or named nobody, until a close that missed the store and a replacement's streams were mended.

@@ -219,7 +219,7 @@ fn known_issue_callers_whose_joins_time_out_in_turn_meet() {
         if joins.len() == 10 && job.wait(joins.pop_front().unwrap()).result.is_ok() {
             return;
         }
-        joins.push_back(job.submit(rank, GroupId::WORLD, Request::Join));
+        joins.push_back(job.submit(rank, graywire_engine::GroupId::WORLD, Request::Join));
         job.run_for(DEADLINE / 10);
     }
     panic!("they never met");
