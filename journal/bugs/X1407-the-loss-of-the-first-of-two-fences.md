@@ -17,7 +17,7 @@ A side that hears nothing writes a motion to the log: the first side to commit, 
 Another acknowledgement only moves k. etcd cannot be an arbiter, since a member that returns with an empty disk can undo what was confirmed while every connection to the others stays open, as in L1. There the first side still decides alone.
 Where the first of two servers has only one member, both witnesses are on the second, whose loss in mid-commit fences that member; an arbiter on the first server would only move the doubt.
 
-**Test.** `crates/engine/tests/job/arbiter.rs`, which loses either side at each hop of a commit, and `the_loss_of_the_first_of_two_ranks_or_servers_fences_nobody` in `evidence.rs`. The model's checks with `arbiter` in their names, and the planted bug `both-motions-carry`.
+**Test.** `crates/engine/tests/job/arbiter.rs`, which loses either side at each hop of a commit, and `the_loss_of_the_first_of_two_ranks_or_servers_fences_nobody` in `evidence.rs`. The model's checks with `arbiter` in their names, of which `an_arbiter_of_an_epoch_that_goes_on` has not yet been run to its end. The planted bug `both-motions-carry` has not yet been seen caught.
 For what remains, `known_issue_the_loss_of_the_first_of_two_ranks_fences_nobody_with_etcd`.
 
 **Cost.** With two ranks or two servers, the first side learns of each commit one round trip later. If the store's process is lost in the very commit in which a side is, the other is fenced, and that may now be the first.
