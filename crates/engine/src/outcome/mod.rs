@@ -36,6 +36,7 @@
 mod evidence;
 mod join;
 mod ledger;
+mod motion;
 mod participant;
 pub(crate) mod paxos;
 mod tree;
@@ -44,6 +45,7 @@ mod voter;
 pub use evidence::Evidence;
 pub use join::{Ballot, Intent, Start};
 pub use ledger::{Fact, Ledger, Record};
-pub use participant::{Admission, Instance, MemberState, Motion, Output, Participant, Ruling};
+pub use motion::{Instance, Motion, Ruling};
+pub use participant::{Admission, MemberState, Output, Participant};
 pub use tree::Tree;
 pub use voter::{CallDigest, CommitMessage};

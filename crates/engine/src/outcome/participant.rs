@@ -10,7 +10,6 @@ use std::sync::Arc;
 use graywire_plan::Member;
 
 use self::arbitration::{Arbitration, FAR, NEAR};
-pub use self::arbitration::{Instance, Motion, Ruling};
 pub use self::joining::Admission;
 use self::joining::Joining;
 use super::voter::{VoteCount, Voter};

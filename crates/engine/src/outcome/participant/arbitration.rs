@@ -11,40 +11,14 @@
 //! is in its memory and only grows. A motion that is read from any other does not carry. An arbiter that is restarted is
 //! thus lost, like a witness, and the next vote names another.
 
-use std::num::NonZeroU64;
-
 use graywire_plan::Member;
-use serde::{Deserialize, Serialize};
 
 use super::Participant;
-use crate::outcome::Evidence;
+use crate::outcome::{Evidence, Instance, Motion, Ruling};
 
 /// The places of the two witnesses.
 pub(super) const FAR: usize = 0;
 pub(super) const NEAR: usize = 1;
-
-/// Names one process of the store, which chooses it at random.
-pub type Instance = NonZeroU64;
-
-/// What a witness asks of the arbiter.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Motion {
-    /// The [roster](crate::outcome::Ledger::roster) of those whose votes it is about.
-    pub roster: u64,
-    /// Whom it asks. A reader clears this unless it has read the motion from that very instance.
-    pub arbiter: Option<Instance>,
-    /// What it asks for.
-    pub ruling: Ruling,
-}
-
-/// What follows if a [`Motion`] carries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Ruling {
-    /// The numbers below this have committed.
-    Commit(u64),
-    /// The numbers from this on never will.
-    Fail(u64),
-}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Arbitration {
