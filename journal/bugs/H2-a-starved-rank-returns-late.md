@@ -24,4 +24,4 @@ A known wait within a margin of D, or over it, would leave a call no time at all
 `a_call_whose_deadline_is_brought_forward_fails_by_then`. `known_issue_the_first_long_wait_for_a_core_is_not_foreseen`, in `deadlines.rs`, shows what is left.
 
 **Cost.** Availability: on a starved machine a step fails sooner, and a straggler has less time. With a deadline of 5 s, waits under 12 ms cost
-nothing, and one of 4 s leaves the calls of the next 15 s only 1 s each. The engine's thread is woken after a call more often than it was.
+nothing, and one of 4 s leaves the calls of the next 15 s only 1 s each. Healthy steps that need longer then fail, and ten failures in a row end `train`, unless it is given more `most_retries`. The engine's thread is woken after a call more often than it was.

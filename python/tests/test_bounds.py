@@ -3,18 +3,22 @@
 import os
 import re
 import signal
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
+from importlib.util import find_spec
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
-from conftest import PATIENCE_S, fork
+from conftest import PATIENCE_S, Job, fork
 from test_torch_extras import init
 from torch import nn
+from torch.distributed.device_mesh import DeviceMesh
+from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
 
 import graywire
@@ -217,6 +221,90 @@ def test_pytorchs_calls(job):
     run_beside_a_paused_rank(job, prepare, act)
 
 
+def test_fsdps_passes(job):
+    del job.variables["GRAYWIRE_DEADLINE"]
+
+    def sharded():
+        group = dist.new_group()
+        model = fully_shard(nn.Linear(3, 3), mesh=DeviceMesh.from_group(group, "cpu"))
+        return group._get_backend(torch.device("cpu")), model
+
+    def prepare():
+        init()
+        backends, models = zip(sharded(), sharded(), strict=True)
+        loss = models[1](one(3)).sum()
+        for backend in backends:
+            backend.set_timeout(DEADLINE)
+        return {"forward": lambda: models[0](one(3)), "backward": loss.backward}
+
+    def act(passes):
+        for name, call in passes.items():
+            check(name, DEADLINE_S, call)
+
+    run_beside_a_paused_rank(job, prepare, act)
+
+
+class Wrapper:
+    """Stands in for torchft's ``ProcessGroupWrapper``, where that is not installed."""
+
+    def __init__(self, timeout):
+        self._timeout, self._pg = timeout, None
+
+    def configure(self, address, _replica, rank, size):
+        if group := self._pg:
+            self._pg = None
+            group.abort()
+        host, port, prefix = re.split("[:/]", address)
+        store = dist.TCPStore(host, int(port), wait_for_workers=False, timeout=self._timeout)
+        self._pg = self._create_pg(dist.PrefixStore(prefix, store), rank, size)
+
+    def set_timeout(self, timeout):
+        self._timeout = timeout
+
+    def allreduce(self, tensors, options):
+        return self._pg.allreduce(tensors, options)
+
+
+def test_torchfts_calls(job):
+    del job.variables["GRAYWIRE_DEADLINE"]
+    port, is_served = fork.Value("i", lock=False), fork.Event()
+
+    def configure(group, quorum):
+        group.configure(f"127.0.0.1:{port.value}/{quorum}", "", int(os.environ["RANK"]), 3)
+
+    def prepare():
+        if not find_spec("torchft"):
+            sys.modules["torchft.process_group"] = SimpleNamespace(ProcessGroupWrapper=Wrapper)
+        from graywire.torchft import ProcessGroupGraywire
+
+        if os.environ["RANK"] == "0":
+            job.server = dist.TCPStore("127.0.0.1", 0, is_master=True, wait_for_workers=False)
+            port.value = job.server.port
+            is_served.set()
+        assert is_served.wait(PATIENCE_S)
+        groups = [ProcessGroupGraywire(timedelta(seconds=PATIENCE_S)) for _ in range(3)]
+        for quorum, group in enumerate(groups):
+            configure(group, quorum)
+        return groups
+
+    def reduce(group):
+        return group.allreduce([one()], dist.AllreduceOptions())
+
+    def act(groups):
+        hasty, reconfigured, closed = groups
+        hasty._pg.set_timeout(DEADLINE)
+        check("allreduce", DEADLINE_S, lambda: reduce(hasty).wait())
+        assert hasty.errored()
+        # These have the longer deadline, which nothing that follows may wait for.
+        reduce(reconfigured), reduce(closed)
+        reconfigured.set_timeout(DEADLINE)
+        os.environ["GRAYWIRE_JOIN_TIMEOUT"] = str(DEADLINE_S)
+        check("configure", DEADLINE_S, configure, reconfigured, "next")
+        check("shutdown", DEADLINE_S, closed.shutdown, must_fail=False)
+
+    run_beside_a_paused_rank(job, prepare, act)
+
+
 @pytest.mark.parametrize("start", ["graywire", "torch", "torch's store"])
 def test_the_start(job, start, tmp_path):
     def act(_):
@@ -228,9 +316,93 @@ def test_the_start(job, start, tmp_path):
             del os.environ["GRAYWIRE_STORE"]
             store = dist.FileStore(str(tmp_path / "store"), 3)
             options |= {"store": store, "rank": int(os.environ["RANK"]), "world_size": 3}
-        return check(start, 2 * DEADLINE_S, lambda: graywire.torch.init_process_group(**options))
+        return check(start, DEADLINE_S, lambda: graywire.torch.init_process_group(**options))
 
     run_beside_a_paused_rank(job, lambda: None, act)
+
+
+def test_the_start_while_pytorchs_store_is_paused(job):
+    job.size = 2
+    del job.variables["GRAYWIRE_STORE"]
+    port, pid, is_served = fork.Value("i", lock=False), fork.Value("i", lock=False), fork.Event()
+    is_connected, is_paused = fork.Event(), fork.Event()
+
+    def serve():
+        job.server = dist.TCPStore("127.0.0.1", 0, is_master=True, wait_for_workers=False)
+        port.value, pid.value = job.server.port, os.getpid()
+        is_served.set()
+
+    def start():
+        assert is_served.wait(PATIENCE_S)
+        options = {"store": dist.TCPStore("127.0.0.1", port.value), "rank": 1, "world_size": 2}
+        is_connected.set()
+        assert is_paused.wait(PATIENCE_S)
+        check(
+            "init",
+            DEADLINE_S,
+            lambda: dist.init_process_group("graywire", timeout=DEADLINE, **options),
+        )
+
+    job.start(serve, 0)
+    job.start(start, 1)
+    job.results(0)
+    assert is_connected.wait(PATIENCE_S)
+    job.signal(0, signal.SIGSTOP)
+    os.waitid(os.P_PID, pid.value, os.WSTOPPED | os.WNOWAIT)
+    is_paused.set()
+    job.results(1)
+
+
+def is_ever_in_time(start, peer, timeout_s, excess_s):
+    """Whether rank 0's ``start`` fails within ``excess_s`` of its timeout. A busy machine gets several tries."""
+
+    def main():
+        began = time.monotonic()
+        with pytest.raises(graywire.GraywireError):
+            start()
+        return time.monotonic() - began
+
+    def attempt():
+        job = Job()
+        try:
+            job.size = 2
+            job.start(main, 0)
+            job.start(lambda: peer(job), 1)
+            return job.results(0)[0] < timeout_s + excess_s
+        finally:
+            job.end()
+
+    return any(attempt() for _ in range(10))
+
+
+def test_a_start_that_fails_does_not_linger_for_a_paused_peer_and_store():
+    """That took 1.25 s more."""
+    variables = {"GRAYWIRE_JOIN_TIMEOUT": "3"}
+
+    def peer(job):
+        _connected = graywire._native.Communicator(
+            os.environ | variables | {"GRAYWIRE_SERVER": "1"}
+        )
+        time.sleep(0.5)
+        os.kill(job._store.pid, signal.SIGSTOP)
+        signal.raise_signal(signal.SIGSTOP)
+
+    assert is_ever_in_time(lambda: graywire.init(variables=variables), peer, 3, 1)
+
+
+def test_the_meeting_in_pytorchs_store_and_the_start_share_one_timeout(tmp_path):
+    def start():
+        store = dist.FileStore(str(tmp_path / os.environ.pop("GRAYWIRE_STORE")), 2)
+        options = {"store": store, "rank": int(os.environ["RANK"]), "world_size": 2}
+        dist.init_process_group("graywire", timeout=timedelta(seconds=5), **options)
+
+    def peer(_job):
+        """It comes late, and goes no further."""
+        graywire._native.Communicator = lambda *_: signal.raise_signal(signal.SIGSTOP)
+        time.sleep(3)
+        start()
+
+    assert is_ever_in_time(start, peer, 5, 2)
 
 
 def test_the_waits_of_a_recovery_share_one_timeout(job):

@@ -69,7 +69,7 @@ impl Communicator {
     /// survivors have called [`recover`](Self::recover).
     pub fn init(settings: Settings) -> Result<Self, Error> {
         let world = Self::connect(settings)?;
-        world.recover()?;
+        world.recover().inspect_err(|_| world.give_up())?;
         Ok(world)
     }
 
@@ -77,6 +77,12 @@ impl Communicator {
     /// [`recover`](Self::recover) to the caller, who can thus observe or interrupt it. That has what
     /// this call has left of the settings' `join_timeout`.
     pub fn connect(settings: Settings) -> Result<Self, Error> {
+        let timeout = settings.join_timeout;
+        Self::connect_within(settings, timeout)
+    }
+
+    /// The same, with `timeout` for the start. Later joins have the settings' own.
+    pub fn connect_within(settings: Settings, timeout: Duration) -> Result<Self, Error> {
         settings.check()?;
         let world = Self {
             group: GroupId::WORLD,
@@ -87,7 +93,7 @@ impl Communicator {
             deadline: settings.deadline,
             sum: settings.sum,
             step: None,
-            process: Arc::new(DriverGuard(Driver::start(settings)?)),
+            process: Arc::new(DriverGuard(Driver::start(settings, timeout)?)),
         };
         if let Some(feed) = crate::feed::observer(world.rank(), world.settings().key) {
             world.observe(feed);
@@ -404,6 +410,11 @@ impl Communicator {
     /// other ranks still need from this one gets out. Unfinished calls end with an error.
     pub fn abort(&self) {
         self.driver().close();
+    }
+
+    /// Leaves after a first join that has failed. It lingers only for what is left of the start's timeout.
+    pub fn give_up(&self) {
+        self.driver().give_up();
     }
 
     /// Lets the send or the receive that this communicator has started as `handle` last `time` more at most. It then

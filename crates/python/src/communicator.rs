@@ -39,10 +39,19 @@ struct Described {
 #[pymethods]
 impl Communicator {
     /// Starts this rank's engine from the launcher's `variables`. It has yet to `join`.
+    ///
+    /// If it is to `share` a timeout of which some is spent, all ends within that or the join timeout, whichever is longer.
     #[new]
-    fn new(py: Python<'_>, variables: BTreeMap<String, String>) -> PyResult<Self> {
+    #[pyo3(signature = (variables, share = None))]
+    fn new(
+        py: Python<'_>,
+        variables: BTreeMap<String, String>,
+        share: Option<(Duration, Duration)>,
+    ) -> PyResult<Self> {
         let settings = Settings::from_variables(&variables).map_err(raise)?;
-        interruptibly(py, || graywire::Communicator::connect(settings))?
+        let (whole, (timeout, spent)) = (settings.join_timeout, share.unwrap_or_default());
+        let rest = whole.max(timeout).saturating_sub(spent).min(whole);
+        interruptibly(py, move || graywire::Communicator::connect_within(settings, rest))?
             .map(Self::of)
             .map_err(raise)
     }
@@ -248,6 +257,10 @@ impl Communicator {
                 None => py.check_signals()?,
             }
         }
+    }
+
+    fn give_up(&self, py: Python<'_>) {
+        py.detach(|| self.0.give_up());
     }
 
     /// It does not wait for messages.

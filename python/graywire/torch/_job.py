@@ -4,6 +4,7 @@ import atexit
 import contextlib
 import os
 import sys
+import time
 from collections.abc import Iterator
 from datetime import timedelta
 from typing import Any
@@ -12,6 +13,7 @@ import torch
 import torch.distributed as dist
 
 import graywire
+from graywire._communicator import start_world
 from graywire._plugin import NAME, torch_version
 from graywire._recovery import open_subgroup, recover_all, shrink_to
 from graywire.torch._backend import GraywireBackend, label_shrunk_groups
@@ -184,12 +186,13 @@ def start_job(
     variables = {"RANK": str(rank), "WORLD_SIZE": str(size)}
     if not os.environ.get("GRAYWIRE_JOIN_TIMEOUT"):
         variables["GRAYWIRE_JOIN_TIMEOUT"] = str(timeout.total_seconds())
-    rendezvous = None
+    rendezvous, began = None, time.monotonic()
     if not (is_default and os.environ.get("GRAYWIRE_STORE")):
         rendezvous = Rendezvous(dist.PrefixStore("graywire", store), rank, size, timeout, scope)
         variables |= {**rendezvous.variables(), "GRAYWIRE_FABRIC": ""}
     with rendezvous.waiting() if rendezvous else contextlib.nullcontext():
-        world = graywire.init(variables=variables)
+        spent = timedelta(seconds=time.monotonic() - began)
+        world = start_world({**os.environ, **variables}, share=(timeout, spent))
     _leave_at_exit()
     group = Group(world, timeout, is_default=is_default)
     group.rendezvous = rendezvous

@@ -4,13 +4,21 @@ A record is a tag, a space and a JSON list. The tag is an HMAC under ``GRAYWIRE_
 the record's name and scope, so that none can be moved to another rank or group. With no key it is empty.
 """
 
+import contextlib
 import hmac
 import json
-from collections.abc import Sequence
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future
 from typing import Any
 
 import torch.distributed as dist
 
+from graywire import TimedOut
+
+#: The seconds that a healthy store on a busy machine may take to answer.
+_PATIENCE = 2
 #: The types of the fields of each kind of record.
 FORMS: dict[str, tuple[type, ...]] = {
     "offer": (str, str),
@@ -30,24 +38,57 @@ class Records:
         self._present: set[str] = set()
         #: The names under which something has been found that was written with another key, or with none.
         self.foreign: set[str] = set()
+        self._ends_at: float | None = None
+
+    @contextlib.contextmanager
+    def within(self, timeout: float) -> Iterator[None]:
+        """Meanwhile, a store that is silent when ``timeout`` is over is given up."""
+        self._ends_at = time.monotonic() + timeout
+        try:
+            yield
+        finally:
+            self._ends_at = None
 
     def write(self, name: str, *fields: str | int) -> None:
         body = json.dumps(fields)
-        self._store.set(name, f"{self._tag(name, body)} {body}")
+        self._ask(self._store.set, name, f"{self._tag(name, body)} {body}")
         self._present.add(name)
 
     def read(self, names: Sequence[str]) -> list[list[Any] | None]:
         # To read a name that is absent would block.
         for name in set(names) - self._present:
-            self._store.compare_set(name, "", "-")
+            self._ask(self._store.compare_set, name, "", "-")
             self._present.add(name)
-        values = self._store.multi_get(list(names))
+        values = self._ask(self._store.multi_get, list(names))
         return [self._open(name, it) for name, it in zip(names, values, strict=True)]
 
     def derive(self, *words: str) -> str:
         """32 hexadecimal digits that depend on the key, the scope and ``words``."""
         message = json.dumps([self._scope, *words]).encode()
         return hmac.digest(self._key or b"", message, "sha256").hex()[:32]
+
+    def _ask(self, method: Callable[..., Any], *arguments: Any) -> Any:
+        """PyTorch waits without end for a store whose process is paused, so a thread does the waiting."""
+        if self._ends_at is None:
+            return method(*arguments)
+        answer: Future[Any] = Future()
+
+        def ask() -> None:
+            try:
+                answer.set_result(method(*arguments))
+            except Exception as error:
+                answer.set_exception(error)
+
+        thread, due_at = threading.Thread(target=ask, daemon=True), time.monotonic() + _PATIENCE
+        thread.start()
+        try:
+            thread.join(max(self._ends_at, due_at) - time.monotonic())
+        finally:
+            # After Ctrl-C too: a thread that comes back as the interpreter ends would abort the process.
+            thread.join(due_at - time.monotonic())
+        if not answer.done():
+            raise TimedOut("PyTorch's store has stopped answering, and the timeout is over")
+        return answer.result()
 
     def _tag(self, name: str, body: str) -> str:
         return self.derive("record", name, body) if self._key else ""

@@ -89,7 +89,8 @@ class Rendezvous:
             f"{scope.name} {size} {port} {name} {launch}",
         )
         self._pair = _native.KeyPair()
-        self._job = self._meet(timeout.total_seconds())
+        with self._records.within(timeout.total_seconds()):
+            self._job = self._meet(timeout.total_seconds())
         _joined.add(self._job.name)
 
     def variables(self) -> dict[str, str]:
@@ -171,7 +172,7 @@ class Rendezvous:
                 ]
                 if not missing:
                     return self._start(nonce, answers)
-            time.sleep(min(0.001 + waited / 10, _PERIOD))
+            time.sleep(min(0.001 + waited / 10, _PERIOD, timeout - waited))
         who = f"ranks {missing[:8]}" if rank == 0 else "rank 0, or a rank that it waits for,"
         hint = "; is GRAYWIRE_KEY the same on every rank?" if records.foreign else ""
         if site.other:

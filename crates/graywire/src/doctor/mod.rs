@@ -75,7 +75,7 @@ pub fn examine(settings: &Settings, show: impl FnOnce(&Report)) -> Result<bool, 
         return Err(Error::Start(absence));
     }
     let outcome = run.carry_out(&plan.hosts, settings.rank, &rails, show);
-    bootstrap.leave(&store, settings.rank, settings.size);
+    bootstrap.leave(&store, settings.rank, settings.size, Countdown::endless());
     outcome
 }
 

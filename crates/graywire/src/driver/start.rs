@@ -32,7 +32,7 @@ use crate::net::socket::DatagramSocket;
 use crate::net::{self, Destination, NicConfig, SocketSet};
 use crate::shm::heap::SharedHeap;
 use crate::shm::peers::Peers;
-use crate::tuning::PATIENCE;
+use crate::tuning::{LINGER, PATIENCE};
 use crate::watch::liveness_connection::{self, LivenessConnections};
 use crate::watch::neighbours::{LocalPeers, PeerListener};
 use crate::watch::{Agent, CarrierMonitor, Monitor, Monitored};
@@ -71,20 +71,20 @@ struct Registration {
     inbox: Arc<DriverInbox>,
     store: Arc<Client>,
     bootstrap: Bootstrap,
+    countdown: Countdown,
 }
 
 impl Driver {
     /// The library's threads inherit the default floating-point mode, and not the caller's traps.
-    pub fn start(settings: Settings) -> Result<Arc<Self>, Error> {
+    pub fn start(settings: Settings, timeout: Duration) -> Result<Arc<Self>, Error> {
         panics::install_hook();
-        with_default_floats(|| Self::join_job(settings))
+        with_default_floats(|| Self::join_job(settings, Countdown::start(timeout)))
     }
 
-    fn join_job(mut settings: Settings) -> Result<Arc<Self>, Error> {
+    fn join_job(mut settings: Settings, countdown: Countdown) -> Result<Arc<Self>, Error> {
         if settings.fabric.is_none() && settings.policy.detection == Detection::Switch {
             settings.policy.detection = Detection::Host;
         }
-        let countdown = Countdown::start(settings.join_timeout);
         let (mut ports, control_socket) = Ports::open(&settings)?;
         settings.policy = ports.rank_info.policy;
         let (bootstrap, driver_cell) =
@@ -105,7 +105,8 @@ impl Driver {
             }
             (None, attachment) => Map::of_fabric(attachment, &ports.rank_info, rank)?,
         };
-        let member = Registration { settings, own, inbox, store: store.clone(), bootstrap };
+        let member =
+            Registration { settings, own, inbox, store: store.clone(), bootstrap, countdown };
         let layout = map.nics.ranks().clone();
         let mut ring = Ring::new(rank, layout.clone());
         for (rank, contact) in (0..).zip(membership.iter().flat_map(|it| it.contacts())) {
@@ -126,7 +127,7 @@ impl Driver {
         {
             let first = Process { rank, incarnation: 0 };
             let contact = join::contact_of(&store, first, countdown.rest())
-                .inspect_err(|_| driver.close())?;
+                .inspect_err(|_| driver.give_up())?;
             driver.inbox.post(DriverInput::Arrival(first, contact));
         }
         // This has the arrivals so far read first.
@@ -136,7 +137,9 @@ impl Driver {
             driver.close();
             return Err(error);
         }
-        *driver.first_join_timeout.lock() = Some(countdown.rest());
+        // A join that fails leaves some time for the others to be told.
+        let rest = countdown.rest();
+        *driver.first_join_timeout.lock() = Some(rest - LINGER.min(rest / 10));
         Ok(driver)
     }
 }
@@ -321,7 +324,7 @@ impl Registration {
         control: ControlEndpoint,
         run_key: Key,
     ) -> Result<Driver, Error> {
-        let Self { settings, own, inbox, store, bootstrap } = self;
+        let Self { settings, own, inbox, store, bootstrap, countdown } = self;
         let listener = PeerListener::open(run_key, own).during("listening for neighbours")?;
         let Map { nics, network, route, datagram_bytes, spin } = map;
         let layout = nics.ranks().clone();
@@ -401,6 +404,7 @@ impl Registration {
             completions: ProcessLocal::new(Arc::new(completions)),
             writers,
             spin,
+            start: countdown,
             first_join_timeout: Mutex::new(None),
         })
     }

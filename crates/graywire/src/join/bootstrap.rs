@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{SocketAddr, TcpListener};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use graywire_store::Client;
 use graywire_wire::{Key, Rank};
@@ -86,26 +86,28 @@ impl Bootstrap {
     }
 
     /// Leaves as a process that has held a rank, and may be replaced.
-    pub fn close(&mut self, store: &Client, process: Process, size: u32) {
+    pub fn close(&mut self, store: &Client, process: Process, size: u32, countdown: Countdown) {
         store.retire();
         if self.is_spread {
-            let _ = store.claim(&format!("closed/{}", process.entry()), &[], LINGER);
+            let _ = store.claim(&format!("closed/{}", process.entry()), &[], linger(countdown));
         }
-        self.leave(store, process.rank, size);
+        self.leave(store, process.rank, size, countdown);
     }
 
     /// Leaves on purpose. The last rank to do so removes the job's files.
-    pub fn leave(&mut self, store: &Client, rank: Rank, size: u32) {
+    pub fn leave(&mut self, store: &Client, rank: Rank, size: u32, countdown: Countdown) {
         if self.is_spread {
-            let _ = store.claim(&format!("left/{rank}"), &[], LINGER);
+            let _ = store.claim(&format!("left/{rank}"), &[], linger(countdown));
         }
         let Some(lease) = &self.lease else { return };
         if self.is_spread {
-            if !lease.is_last() || store.wait_all("left/", size as usize, LINGER).is_err() {
+            if !lease.is_last()
+                || store.wait_all("left/", size as usize, linger(countdown)).is_err()
+            {
                 return;
             }
             // Every rank has left at some time, but may have been replaced since.
-            if wait_for_latest_processes(store).is_none() {
+            if wait_for_latest_processes(store, linger(countdown)).is_none() {
                 return;
             }
         }
@@ -113,9 +115,13 @@ impl Bootstrap {
     }
 }
 
-/// Waits until the latest process of every rank has closed, or gives up after [`LINGER`].
-fn wait_for_latest_processes(store: &Client) -> Option<()> {
-    let (deadline, mut count) = (Instant::now() + LINGER, 0);
+fn linger(countdown: Countdown) -> Duration {
+    LINGER.min(countdown.rest())
+}
+
+/// Waits until the latest process of every rank has closed, or gives up after `patience`.
+fn wait_for_latest_processes(store: &Client, patience: Duration) -> Option<()> {
+    let (deadline, mut count) = (Instant::now() + patience, 0);
     let names = |prefix, count| -> Option<BTreeSet<String>> {
         let rest = deadline.checked_duration_since(Instant::now())?;
         Some(store.wait_all(prefix, count, rest).ok()?.into_iter().map(|(name, _)| name).collect())
@@ -158,7 +164,7 @@ mod tests {
             [(); 2].map(|()| Client::connect(&here.store, here.key, Box::new(drop)).unwrap());
         let patience = std::time::Duration::from_secs(60);
         std::thread::scope(|scope| {
-            scope.spawn(|| here.leave(&ours, 0, 2));
+            scope.spawn(|| here.leave(&ours, 0, 2, Countdown::endless()));
             theirs.wait("left/0", patience).unwrap();
             std::thread::sleep(LINGER / 20);
             let _gate = runtime_dir.gate(patience).unwrap();

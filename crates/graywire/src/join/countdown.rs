@@ -14,6 +14,10 @@ impl Countdown {
         Self { whole, began: Instant::now() }
     }
 
+    pub fn endless() -> Self {
+        Self::start(Duration::MAX)
+    }
+
     pub fn rest(self) -> Duration {
         self.whole.saturating_sub(self.began.elapsed())
     }
