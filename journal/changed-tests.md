@@ -947,7 +947,7 @@ Five fixes had a part that could be undone with the tests still passing, or that
 - **H14:** a shortage that stops only the answer to a neighbour's offer, with three descriptors to spare.
 - **M9:** a lone rank must leave its file unused; private blocks had hidden that. **M10:** the library's own threads must have no traps.
 
-**Changed, and yet to be read by someone else.** In `waits_for_a_core_bring_it_forward_but_leave_the_margin`, a wait of 5 s in 6 now leaves 1.25 s in place of 3, by H2's fix, and two new rows keep the bound of a half.
+**Changed, and read by someone else below.** In `waits_for_a_core_bring_it_forward_but_leave_the_margin`, a wait of 5 s in 6 now leaves 1.25 s in place of 3, by H2's fix, and two new rows keep the bound of a half.
 H2's and H6's expected failures became `a_wait_of_most_of_the_deadline_is_allowed_for`, with the same assertion, and a test of real ranks. `a_neighbours_stalled_input_holds_up_only_its_owner` evicts the same half that it never filled before.
 
 ### The flight recorder's test, read by another
@@ -955,3 +955,14 @@ H2's and H6's expected failures became `a_wait_of_most_of_the_deadline_is_allowe
 **`test_the_flight_recorder_tells_a_call_that_hangs_from_one_that_ended`:** the test was wrong, and its replacement is as strict. PyTorch's `Future::markCompleted` wakes the waiters and only then runs the callbacks,
 of which the recorder's is one, so a waiter may read the entry first, with any backend. No document promises otherwise. Both assertions are unchanged: the entry must read "scheduled" while
 the peers have not called, and "completed" afterwards. One that is never completed still fails, after a minute. The first entry needs no wait, as a blocking call's future is complete before the recorder sees it.
+
+### The changes for hangs, read by another
+
+- **`waits_for_a_core_bring_it_forward_but_leave_the_margin`:** as strict, and exact as before. The changed row is H2 itself: a deadline of 3 s and a wait of 5 overrun 6. The new rows hold both sides of the new range.
+  **`a_wait_of_most_of_the_deadline_is_allowed_for`** has the same assertion, and must now pass.
+- **H6's expected failure** showed only that `process_vm_readv` blocks, which no fix can change. Its replacement is stricter, as real ranks must return. It hangs when launched programs read in place.
+  **`a_neighbours_stalled_input_holds_up_only_its_owner`** stalls the same pages as before.
+- **`pairs.rs` and `join_timeout.rs`:** as strict. The old test draws the same numbers, and only the server's address moved.
+- **`a_signal_to_all_of_the_launchers_processes_leaves_no_descendant`** and **`test_the_start`** are stricter: one adds a signal, and the other allows one timeout in place of two.
+
+With its fix's key line undone, the test of each of these failed or hung: H2, H4, H6, H11, H12, H13, K31, K33, L8, N10, W6 and X1301. Those of M4, T7, T10, T11, W4, W7, W8 and W9 fail at `5ce9171`.

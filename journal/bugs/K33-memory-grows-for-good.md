@@ -13,7 +13,15 @@ with the rig's own copy of the log.
 n choices back later, so the job must hold n bits. We tried forgetting a communicator once it is dropped and idle: ten of the engine's tests then failed, two on that promise and eight on shrinks. A call that frees a name for good would be a new feature.
 
 **Failures: open.** The engine still keeps each epoch's close, since a member that is behind must be given the same cause for any earlier call, and each exit and replacement. The store and each rank's client keep the whole log, from which a replacement
-learns the present epoch and a store is refilled. To cut it takes a checkpoint that all of those accept, and a store whose entries can be deleted, where a missing entry now means a loss. That was not tried.
+learns the present epoch and a store is refilled. To cut it takes a checkpoint that all of those accept, and a store whose entries can be deleted, where a missing entry now means a loss.
+
+**An attempt to cut the log.** A close that shows its epoch's join to have committed can be the checkpoint, since no member is then in an earlier epoch. We had the engine's rig and the simulator's store delete a communicator's
+earlier records whenever such a close came. With that alone, jobs stuck in two of the engine's 178 tests, and 2 of 300 seeds broke a promise with `--forgetful`. Once a process that has never joined skipped to such a close,
+all 178 passed, and so did 1,500 seeds each of `--forgetful` and `--rejoining`. So the engine's half can work. It was not kept, since alone it saves nothing, and these are left:
+
+- The real stores cannot delete, and each rank's client would put back whatever they did delete. The clients need the same rule as the store, though the store cannot read the entries. This half was not built.
+- The simulator's ranks keep no copy of the log, and refill no entry that was cut. So the campaign says nothing of a rank that refills from an uncut copy. The model has no skip, and was not run.
+- It would not bound the log. Each exit, replacement and claim of a rank stays, as do the epochs of joins that never commit, and the engine's closes.
 
 **Test.** `crates/engine/tests/job/costs.rs`, `an_idle_communicator_keeps_only_the_last_of_its_re_plans` and `a_failure_keeps_little_memory`;
 `known_issue_a_dropped_subgroup_is_never_forgotten` and `known_issue_a_failure_is_never_forgotten` for what is left.

@@ -354,7 +354,7 @@ def test_the_start_while_pytorchs_store_is_paused(job):
 
 
 def is_ever_in_time(start, peer, timeout_s, excess_s):
-    """Whether rank 0's ``start`` fails within ``excess_s`` of its timeout. A busy machine gets several tries."""
+    """Whether rank 0's ``start`` fails within ``excess_s`` of its timeout, in one of several tries."""
 
     def main():
         began = time.monotonic()
