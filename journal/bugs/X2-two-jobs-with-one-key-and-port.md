@@ -15,6 +15,13 @@ Under PyTorch the records say at which machine each rank found the store (`_site
 Three simpler rules were rejected. To ask for one launcher, as a job with no key does, refuses ranks that are started by `ssh`. To ask for one command or directory refuses `--rank 3`.
 And to refuse every running holder breaks a supervisor whose paused rank wakes while the spare is loading.
 
+**Afterwards.** Two ordinary launches were refused. When a script ends before its ranks, process 1 adopts them, and so seemed to have started the same ranks again: a rank that
+called `init` after that ended the job, and a replacement that was itself an orphan was turned away. The store's daemon is an orphan too, with a rank's variables. Only a process that is not
+the holder, its wrapper or its child, or a store, now counts. A job with no key or name still refuses such a script, since an earlier run's orphan looks the same (O8).
+
+Whether a process has come in another's lifetime is judged by their machines' clocks. One that is ahead by more than the job's age turns a spare for a running rank into the job's end.
+One that is behind by more than a process takes to load can let a mixture of the first kind below go on, though its twin is refused. Neither was run.
+
 **What is impossible.** A rank acts only on what it can see, so if a mixture shows it just what some ordinary launch does, to refuse the one is to refuse the other.
 
 1. Rank 0 of A and rank 1 of B run, and no other process of either exists yet. These are exactly the processes of one job that is started by hand, which must sum. Once a twin comes the job is ended, but
@@ -24,7 +31,7 @@ And to refuse every running holder breaks a supervisor whose paused rank wakes w
 
 In each the difference is only in the user's intent, which a fresh key or name expresses. Stores at one address in two networks are likewise one site to PyTorch's ranks.
 
-**Test.** `python/tests/test_rivals.py`, where `test_the_halves_of_two_jobs_are_not_taken_for_one` shows the first case. `test_keys.py`:
+**Test.** `python/tests/test_rivals.py`, where `test_the_halves_of_two_jobs_are_not_taken_for_one` shows the first case, and `test_a_script_need_not_wait_for_its_ranks` and the two after it cover orphans. `test_keys.py`:
 `test_records_that_are_relayed_from_another_machine_join_no_jobs_that_share_a_key_and_a_port`, and the one after it.
 
 **Cost.** New fields in claims, the roster and PyTorch's records, and a few more questions to the store for each rank that has no launcher. A job that is started with its spares begins 5 s late. A replacement on another machine waits 0.4 s for the dead holder's answer.

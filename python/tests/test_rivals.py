@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 
@@ -164,6 +165,51 @@ def test_a_rank_can_still_be_replaced(launch, how):
     assert ask([new], "init") == ["joined"]
     kept.answer()
     assert ask([kept, new], 1) == ["2", "2"]
+
+
+def orphan(rank):
+    """Kills its script, which leaves it to whoever adopts orphans."""
+
+    def parent():
+        return int(Path(f"/proc/{rank.pid}/stat").read_text().rsplit(")")[-1].split()[1])
+
+    script = parent()
+    os.kill(script, signal.SIGKILL)
+    while parent() == script:
+        time.sleep(0.01)
+    return rank
+
+
+def test_a_script_need_not_wait_for_its_ranks(launch):
+    early, late = launch(0, 1)
+    early.tell("init")
+    # Usually long enough for the first to have met its script.
+    time.sleep(2)
+    assert ask([orphan(late)], "init") == ["joined"] == [early.answer()]
+
+
+@pytest.mark.parametrize("is_script_gone", [False, True])
+def test_a_replacement_may_be_an_orphan_as_the_store_or_other_ranks_are(launch, is_script_gone):
+    kept, old = launch(0) + launch(1)
+    kept.tell("init")
+    # Usually long enough for it to have started the store.
+    time.sleep(1)
+    assert ask([old], "init") == ["joined"] == [kept.answer()]
+    if is_script_gone:
+        orphan(kept)
+    os.kill(old.pid, signal.SIGKILL)
+    new = orphan(*launch(1))
+    kept.tell("outlast")
+    assert ask([new], "init") == ["joined"]
+    kept.answer()
+    assert ask([kept, new], 1) == ["2", "2"]
+
+
+def test_a_second_job_of_orphans_does_not_replace_the_dead_beside_an_orphan(launch):
+    kept, old = running(launch(0, 1))
+    os.kill(old.pid, signal.SIGKILL)
+    orphan(kept)
+    assert REFUSED in ask([orphan(launch(0, 1)[1])], "init")[0]
 
 
 def test_each_rank_of_a_job_with_a_key_may_have_a_script_of_its_own(launch):

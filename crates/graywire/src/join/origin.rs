@@ -10,6 +10,7 @@ use nix::time::ClockId;
 use serde::{Deserialize, Serialize};
 
 use super::host::{digest, machine};
+use super::spawn::IS_STORE;
 use crate::settings::RANK_NAMES;
 
 /// Processes that agree in these would meet at one store.
@@ -109,12 +110,12 @@ impl Origin {
         self.launched().into_iter().map(|(_, rank)| rank).chain([self.rank]).collect()
     }
 
-    /// Whether its launcher runs a second process with the variables of its rank, which is no wrapper or child of it.
-    pub fn has_double(self) -> bool {
-        let root = |pid| lineage(pid).take_while(|&it| it != self.launcher).last();
-        self.launched()
-            .into_iter()
-            .any(|(pid, rank)| rank == self.rank && root(pid) != root(self.process))
+    /// Whether its launcher runs a process with the variables of `other`'s rank, which is not that, or a wrapper
+    /// or child of it. It may have adopted `other`, whose own launcher has ended. Both must be of this host.
+    pub fn has_double_of(self, other: Self) -> bool {
+        let root = |pid| lineage(pid).find(|&it| number(it, PARENT) == Some(self.launcher.into()));
+        let alike = self.launched().into_iter().filter(|&(_, rank)| rank == other.rank);
+        alike.filter_map(|(pid, _)| root(pid)).any(|it| Some(it) != root(other.process))
     }
 
     fn launched(self) -> Vec<(u32, Rank)> {
@@ -125,6 +126,8 @@ impl Origin {
         let rank_of = |pid| {
             lineage(pid).skip(1).find(|&it| it == self.launcher).filter(|_| is_running(pid))?;
             let variables = strings(pid, "environ");
+            // A store has the variables of the rank that started it.
+            value_of(&variables, IS_STORE).is_none().then_some(())?;
             let rank =
                 RANK_NAMES.iter().find_map(|name| value_of(&variables, name))?.parse().ok()?;
             (job(&variables) == own && launcher_of(pid, rank) == self.launcher)

@@ -59,7 +59,11 @@ impl<'a> Rivals<'a> {
             // A second job that finds one of the first's ranks dead would otherwise pass for its replacement.
             let (ranks, members) = (own.launched_ranks(), self.members()?);
             let latest = BTreeMap::from_iter(members.iter().map(|(it, info)| (it.rank, info)));
-            let is_rival = |it: Origin| it.host == own.host && !own.is_kin(it);
+            let is_rival = |it: Origin| {
+                it.host == own.host
+                    && !own.is_kin(it)
+                    && (it.rank == own.rank || own.has_double_of(it))
+            };
             for holder in ranks.iter().filter_map(|rank| latest.get(rank)) {
                 if is_rival(holder.origin)
                     && let Some(error) = self.outwait(holder)?
@@ -68,8 +72,7 @@ impl<'a> Rivals<'a> {
                 }
             }
         } else if let Some(first) = first
-            && (first.launched_ranks().contains(&own.rank)
-                || own.launched_ranks().contains(&first.rank))
+            && (first.rank == own.rank || first.has_double_of(own) || own.has_double_of(first))
         {
             let (theirs, ours) = (first.launcher, own.launcher);
             return self
@@ -95,7 +98,7 @@ impl<'a> Rivals<'a> {
 
     /// Call it once the job has gathered. Whoever finds it mixed after this also finds that it has begun.
     pub fn check_unmixed(&self, process: Process) -> Result<(), Error> {
-        if process.incarnation == 0 && self.own.origin.has_double() {
+        if process.incarnation == 0 && self.own.origin.has_double_of(self.own.origin) {
             let _ = self.store.wait(MIXED, DOUBLE_PATIENCE.min(self.countdown.rest() / 2));
         }
         self.read(MIXED)?.map_or(Ok(()), |it| Err(refusal(&String::from_utf8_lossy(&it))))
