@@ -14,6 +14,9 @@ with no TCP listener is refused, since nothing outside it can see its connection
 At first the attempts to connect were found among the descriptors too, signed and begun again. But a stranger on a dead rank's port, or on the path, answered before that, and the provider
 then talked to it. Closing such connections would not do, as the provider dials again by itself.
 
+The redirection at first replaced any other, so a second copy of this library in the process would have left the first's connections unsigned. Each now passes the call on
+(`signing.rs`: `whoever_redirected_connect_before_is_still_called`). The code that holds the library must never be unloaded, and neither Python's module nor the plugin is.
+
 **Test.** `crates/ofi/tests/contract.rs`: `an_endpoint_that_requires_a_secret_takes_connections_only_from_its_holders`, `a_stranger_who_takes_a_dead_peers_port_is_not_spoken_to` and
 `signed_endpoints_of_many_threads_reach_one_peer_over_either_family`. `tools/cli/tests/network/strangers.rs`: `no_user_of_any_machine_reaches_libfabric_s_listener`, and the one after it.
 

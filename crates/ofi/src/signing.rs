@@ -13,6 +13,12 @@ use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 
 use socket2::{SockRef, Socket};
 
+use crate::imports::Import;
+
+type Connect = unsafe extern "C" fn(c_int, *const libc::sockaddr, libc::socklen_t) -> c_int;
+
+static CONNECT: Import = Import::new(c"connect");
+
 /// The kernel's state of a listener.
 const LISTEN: u8 = 10;
 
@@ -49,7 +55,7 @@ impl Signer {
         // These came too early to be checked.
         while listener.accept().is_ok() {}
         // SAFETY: it has the type of `connect`.
-        unsafe { crate::imports::redirect(c"connect", sign_and_connect as *const () as usize)? };
+        unsafe { CONNECT.redirect(sign_and_connect as Connect as usize)? };
         Ok(Some(Self { listener, secret }))
     }
 
@@ -81,8 +87,11 @@ unsafe extern "C" fn sign_and_connect(
             return -1;
         }
     }
-    // SAFETY: these are the caller's own arguments.
-    unsafe { libc::connect(number, to, length) }
+    // SAFETY: that is where the caller would have gone, and these are its own arguments.
+    unsafe {
+        let next = CONNECT.next().map(|it| std::mem::transmute::<usize, Connect>(it));
+        next.unwrap_or(libc::connect)(number, to, length)
+    }
 }
 
 /// Duplicates of this process's sockets that are wanted.
@@ -137,4 +146,42 @@ fn sign(socket: &Socket, secret: [u8; 16]) -> io::Result<()> {
 
 fn check(result: i32) -> io::Result<()> {
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+    use std::time::{Duration, Instant};
+
+    use graywire_transport::PrivateHeap;
+
+    use super::*;
+    use crate::Endpoint;
+
+    #[test]
+    fn whoever_redirected_connect_before_is_still_called() {
+        static OTHER: Import = Import::new(c"connect");
+        static IS_CALLED: AtomicBool = AtomicBool::new(false);
+        unsafe extern "C" fn note(number: c_int, to: *const libc::sockaddr, length: u32) -> c_int {
+            IS_CALLED.store(true, SeqCst);
+            // SAFETY: these are the caller's own arguments.
+            unsafe { libc::connect(number, to, length) }
+        }
+        // SAFETY: it has the type of `connect`.
+        let redirect = || unsafe { OTHER.redirect(note as Connect as usize).unwrap() };
+        let open = || Endpoint::open("tcp", ([127, 0, 0, 1], 0).into());
+        let [Ok(mut from), Ok(mut to)] = [open(), open()] else { return };
+        redirect();
+        assert!(from.require([1; 16]).unwrap() && to.require([1; 16]).unwrap());
+        redirect();
+        let (began, mut has_arrived) = (Instant::now(), false);
+        while !has_arrived {
+            assert!(began.elapsed() < Duration::from_secs(60), "the connection was not signed");
+            from.send(to.address().unwrap(), vec![1]);
+            from.flush();
+            from.receive(&PrivateHeap, |_, _| {});
+            to.receive(&PrivateHeap, |_, _| has_arrived = true);
+        }
+        assert!(IS_CALLED.load(SeqCst));
+    }
 }

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use graywire_ofi::{Endpoint, MAX_BYTES, QUEUE_BYTES};
 use graywire_transport::PrivateHeap;
+use socket2::{Domain, Socket, Type};
 
 const ANY_PORT: SocketAddr =
     SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 0);
@@ -57,7 +58,10 @@ fn peers_that_never_answer_hold_up_no_other() {
     from.send(stopped.address().unwrap(), vec![1]);
     until(&mut from, &mut stopped, &[1]);
     let mute = TcpListener::bind(ANY_PORT).unwrap();
-    let gone = TcpListener::bind(ANY_PORT).unwrap().local_addr().unwrap();
+    // It refuses connections, and keeps the port from the other tests.
+    let closed = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    closed.bind(&ANY_PORT.into()).unwrap();
+    let gone = closed.local_addr().unwrap().as_socket().unwrap();
     for peer in [stopped.address().unwrap(), mute.local_addr().unwrap(), gone].repeat(500) {
         from.send(peer, vec![2; MAX_BYTES]);
         turn(&mut from);
