@@ -15,6 +15,9 @@ hook is told nothing of it, so its drain stands. A lossy link whose far agent ha
 A verdict of silence is also kept on disk (`silences.rs`), for when both agents restart. A report was at first believed for only 2 s, so a far agent that stood still (X1901) left the link `unknown`, and
 failed a test now and then. The port now takes the verdict for its own.
 
+If `--state` was where another user could write, as in `/tmp`, a file there condemned a sound link, and root would empty whatever a symbolic link there led to. The directory is now used only if it is
+the agent's alone (`strangers.rs`: `another_user_who_may_write_its_state_condemns_no_link_and_empties_no_file`).
+
 **Test.** `crates/agent/tests/link`: `a_dead_link_stays_condemned_while_its_neighbour_is_away`. `tools/cli/tests/agent/verdicts.rs`:
 `a_dead_link_is_never_called_fit_until_it_works`. `slurm.rs`: `a_node_is_not_resumed_for_a_link_that_nobody_has_seen_to_work`.
 For the disk, `a_dead_link_stays_condemned_when_both_its_agents_restart` in the first file, and `..._are_killed` in the second.

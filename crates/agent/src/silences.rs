@@ -2,9 +2,12 @@
 //! if both restart while it is dead, nothing else would say that it ever worked.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
-use std::{fs, io};
 
 use crate::linux::netlink::Interface;
 use crate::log;
@@ -19,18 +22,26 @@ pub struct Silences {
 
 impl Silences {
     pub fn open(directory: PathBuf, namespace: u64) -> io::Result<Self> {
-        let files = fs::read_dir(&directory).into_iter().flatten().flatten();
-        let names = files.filter_map(|it| it.file_name().into_string().ok()).collect();
+        let list = |own: &Path| {
+            let files = fs::read_dir(own)?.flatten();
+            Ok(files.filter_map(|it| it.file_name().into_string().ok()).collect())
+        };
+        let names = within(&directory, list).unwrap_or_else(|error| {
+            if error.kind() != io::ErrorKind::NotFound {
+                log(format_args!("cannot read the verdicts in {}: {error}", directory.display()));
+            }
+            BTreeSet::new()
+        });
         let (changes, waiting) = mpsc::channel::<(String, bool)>();
         let write = move || {
             for (name, is_silent) in waiting {
-                let path = directory.join(name);
                 let result = match is_silent {
-                    true => fs::create_dir_all(&directory).and_then(|()| fs::write(&path, "")),
-                    false => fs::remove_file(&path),
+                    true => (DirBuilder::new().recursive(true).mode(0o755).create(&directory))
+                        .and_then(|()| within(&directory, |own| fs::write(own.join(name), ""))),
+                    false => within(&directory, |own| fs::remove_file(own.join(name))),
                 };
                 if let Err(error) = result {
-                    log(format_args!("cannot keep a verdict in {}: {error}", path.display()));
+                    log(format_args!("cannot keep a verdict in {}: {error}", directory.display()));
                 }
             }
         };
@@ -57,4 +68,16 @@ impl Silences {
     fn name(&self, Interface { name, address, .. }: &Interface) -> String {
         format!("{name}-{}-{}", address.map(|it| format!("{it:02x}")).concat(), self.namespace)
     }
+}
+
+/// Gives `work` a path that leads to `directory` whatever is renamed meanwhile, unless another user may write there,
+/// and so could condemn a link, or plant a symbolic link for root to write through.
+fn within<T>(directory: &Path, work: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+    let flags = libc::O_DIRECTORY | libc::O_NOFOLLOW;
+    let held = File::options().read(true).custom_flags(flags).open(directory)?;
+    let metadata = held.metadata()?;
+    if metadata.uid() != nix::unistd::geteuid().as_raw() || metadata.mode() & 0o022 != 0 {
+        return Err(io::Error::other("another user may write there"));
+    }
+    work(format!("/proc/self/fd/{}", held.as_raw_fd()).as_ref())
 }

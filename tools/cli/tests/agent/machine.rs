@@ -131,6 +131,11 @@ impl Machine {
         let path = format!("/proc/{}/fd/{fd}", std::process::id());
         self.shell(&format!("ip link add name {own} up type veth peer name {theirs} netns {path}"));
         other.shell(&format!("ip link set dev {theirs} up"));
+        // It carries nothing until the kernel has got round to its carrier.
+        for (machine, name) in [(self, own), (other, theirs)] {
+            let show = format!("ip link show dev {name}");
+            eventually("the link is up", || machine.shell(&show).contains("state UP"));
+        }
     }
 
     pub fn metrics(&self) -> String {

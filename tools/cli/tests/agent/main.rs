@@ -18,8 +18,19 @@ use job::Job;
 use machine::{Machine, Process, can_run, eventually};
 use nix::sys::signal::Signal;
 
+/// Leaves an agent some capabilities, and the sysfs that a real machine has. Without one it would ask rtnetlink for its
+/// counters, and stand still whenever another test changes a network.
+macro_rules! only_with {
+    ($capabilities:literal) => {
+        concat!(
+            "unshare -m sh -ec 'mount -t sysfs none /sys; exec \"$@\"' - setpriv --bounding-set=-all,",
+            $capabilities
+        )
+    };
+}
+
 /// What the systemd unit leaves the agent.
-const AS_UNIT: &str = "setpriv --bounding-set=-all,+net_raw,+net_admin,+bpf,+perfmon";
+const AS_UNIT: &str = only_with!("+net_raw,+net_admin,+bpf,+perfmon");
 
 /// Whether the agent could load its programs. They need Linux 6.6 with BTF.
 fn has_colours(agent: &Process) -> bool {
@@ -104,7 +115,7 @@ fn loss_is_found_with_and_without_ebpf_and_the_hook_is_told() {
     if !can_run(&["setpriv", "nft"]) {
         return;
     }
-    for wrapper in [AS_UNIT, "setpriv --bounding-set=-all,+net_raw"] {
+    for wrapper in [AS_UNIT, only_with!("+net_raw")] {
         let [a, wire, b] = [(); 3].map(|()| Machine::new());
         a.connect("e0", &wire, "left");
         b.connect("e7", &wire, "right");
@@ -136,6 +147,18 @@ fn loss_is_found_with_and_without_ebpf_and_the_hook_is_told() {
         wire.shell("ip link delete left");
         first.says("e0: gone");
     }
+}
+
+#[test]
+fn loss_is_found_by_agents_that_have_no_sysfs() {
+    if !can_run(&["setpriv", "nft"]) {
+        return;
+    }
+    let [a, b] = [(); 2].map(|()| Machine::new());
+    let wire = verdicts::cable([(&a, "e0"), (&b, "e0")]);
+    let agents = [&a, &b].map(|it| it.agent("setpriv --bounding-set=-all,+net_raw", ""));
+    wire.shell("nft add rule netdev t lose numgen random mod 200 0 drop");
+    agents.iter().for_each(|it| it.says("symptom=lossy"));
 }
 
 #[test]

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use socket2::{Domain, SockAddr, Socket, Type};
 
-use crate::machine::{can_run, eventually};
+use crate::machine::{Machine, can_run, eventually};
+use crate::verdicts::cable;
 use crate::{Job, pair};
 
 fn agent_s_socket() -> (Socket, SockAddr) {
@@ -76,4 +77,30 @@ fn another_user_who_has_its_name_and_ports_keeps_no_agent_from_serving() {
     assert!(
         host.attempt("$GRAYWIRE agent e0 --key-file key").1.contains("is another agent running?")
     );
+}
+
+#[test]
+fn another_user_who_may_write_its_state_condemns_no_link_and_empties_no_file() {
+    if !can_run(&["nft"]) {
+        return;
+    }
+    let [a, b] = [(); 2].map(|()| Machine::new());
+    a.connect("e0", &b, "e0");
+    let wire = cable([(&a, "e1"), (&b, "e1")]);
+    let (near, far) = (a.agent("", ""), b.agent("", ""));
+    near.says("e1: linked to");
+    wire.shell("nft add rule netdev t lose drop");
+    eventually("it is kept", || a.attempt("ls silent/e1-*").0 == 0);
+    drop((near, far));
+    wire.shell("nft flush chain netdev t lose");
+    let path = a.shell("chown 65534 silent; ls silent/e1-*");
+    let near = a.agent("", "");
+    assert_eq!(a.metric("link_sick", ""), 0.0);
+
+    a.shell(&format!("ln -sf ../other {path}"));
+    let _far = b.agent("", "");
+    near.says("e1: linked to");
+    wire.shell("nft add rule netdev t lose drop");
+    near.says("cannot keep a verdict");
+    a.shell("test -s other");
 }

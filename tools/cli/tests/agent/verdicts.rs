@@ -13,7 +13,7 @@ use crate::machine::{Machine, can_run, eventually};
 use crate::{AS_UNIT, Job, has_colours, pair};
 
 /// Joins two interfaces by a machine that loses what its chain `netdev t lose` drops.
-fn cable(ends: [(&Machine, &str); 2]) -> Machine {
+pub fn cable(ends: [(&Machine, &str); 2]) -> Machine {
     let wire = Machine::new();
     for ((machine, name), side) in ends.into_iter().zip(["left", "right"]) {
         machine.connect(name, &wire, side);
@@ -130,8 +130,7 @@ fn an_idle_link_is_judged_while_rtnetlink_does_not_answer() {
     }
     let [a, b] = [(); 2].map(|()| Machine::new());
     let wire = cable([(&a, "e0"), (&b, "e0")]);
-    let with_sysfs = "unshare -m sh -ec 'mount -t sysfs none /sys; exec \"$@\"' -";
-    let agents = [a.agent(&format!("{with_sysfs} {AS_UNIT}"), ""), b.agent("", "")];
+    let agents = [a.agent(AS_UNIT, ""), b.agent("", "")];
     for agent in &agents {
         agent.says("linked to");
         let pid = Pid::from_child(&agent.child);
