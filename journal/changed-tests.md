@@ -966,3 +966,14 @@ the peers have not called, and "completed" afterwards. One that is never complet
 - **`a_signal_to_all_of_the_launchers_processes_leaves_no_descendant`** and **`test_the_start`** are stricter: one adds a signal, and the other allows one timeout in place of two.
 
 With its fix's key line undone, the test of each of these failed or hung: H2, H4, H6, H11, H12, H13, K31, K33, L8, N10, W6 and X1301. Those of M4, T7, T10, T11, W4, W7, W8 and W9 fail at `5ce9171`.
+
+### The tests of strangers and of the agent, read by another
+
+- **`a_stranger_who_takes_a_dead_peers_port_is_not_spoken_to`:** stricter, since even a connection with no bytes fails it. Its 2.5 s cover the first attempt to connect, where the bug showed, and the kernel's repeat.
+- **`a_forged_reset_is_no_exit_where_kernels_cannot_sign`:** as strict. The steps are the same, and both it and the expected failure pass where the kernel lets nothing be forged.
+- **The two expected failures of `crates/agent/tests/link`:** as strict, with the same bodies. The model's `restart` now stands in for the disk, so only `a_dead_link_stays_condemned_when_both_its_agents_are_killed` tests that.
+  **`each_count_of_traffic_fails_by_itself`:** stricter. The two limits of 900 ms are X2201, which is open.
+- **`a_dead_link_is_never_called_fit_until_it_works`:** stricter. It lost no assertion, and gained a pause and an erased disk.
+- **`loss_is_found_with_and_without_ebpf_and_the_hook_is_told`:** as strict once the link is fit. It allows one `unknown` before that, which is what the agent promises for a port that has yet to find its neighbour.
+  That did not cover its failure under load, in which `unknown` came between two verdicts: the rig's agents with few capabilities had no sysfs, asked rtnetlink, and stood still for over a second while other tests held the kernel's lock (X1901).
+  They now have one, as on a real machine, and `loss_is_found_by_agents_that_have_no_sysfs` covers the other way. The rig also waits for a new link to be up. No assertion or limit changed.

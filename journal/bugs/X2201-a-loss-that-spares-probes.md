@@ -6,7 +6,17 @@
 
 **Cause.** Traffic that is missing with no probe lost must stay missing for 80 rounds, because frames that wait for one busy core of the receiver are missing in just the same way.
 
-**Fix.** None was tried. A verdict within 200 ms would also condemn a sound link whose receiver is 300 ms behind, which `a_backlog_in_the_receiver_is_not_loss` forbids. It takes a reading of the receiver's backlog, or probes that are more like the traffic.
+**Fix.** None. A verdict within 200 ms would also condemn a sound link whose receiver is 300 ms behind, which `a_backlog_in_the_receiver_is_not_loss` forbids.
+Two ways to make the probes more like the traffic were tried, in the burst that follows a loss of traffic. The table has the onsets, of 200 in the model, that took over 200 ms, at a loss of 0.5% of 1 Gbit/s of traffic.
+
+| The burst | Large frames, on a link of 1 Gbit/s | of 10 Gbit/s | All frames |
+|---|---|---|---|
+| As it is: one probe in 8 is full-size | 79 | 79 | 0 |
+| All full-size, and as many bytes | 8 | 8 | 9 |
+| As many probes, full-size up to a quarter of the link's speed | 52 | 0 | 0 |
+
+The second row makes the commoner fault late. The third takes five times the bytes, and trusts the interface's speed. Between real agents, on a veth that says 10 Gbit/s and a wire that carries 300 Mbit/s, it condemned
+a sound link in both of two runs, and the present burst in neither; at 500 Mbit/s neither did. It may suit physical NICs, but none was at hand. Neither helps with a loss that spares probes of every size. That takes a reading of the receiver's backlog, which was not tried.
 
 **Test.** `crates/agent/tests/link`: `known_issue_a_loss_that_spares_probes_is_late`. A loss of all frames is now held to 200 ms behind a deep queue, and by counters alone.
 
