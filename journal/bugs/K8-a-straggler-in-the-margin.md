@@ -9,6 +9,6 @@ The waiting rank then sees by its deadline just what it would see had the call n
 
 **Fix.** None. To put the margin after the deadline would only break the other promise, on which callers' own timeouts rest. A caller that wants to wait a given time for stragglers adds `settling_margin` to it.
 
-**Test.** `a_straggler_fails_nothing_inside_the_deadline_and_is_named_beyond_it`, in `crates/engine/tests/job/failures.rs`, holds the margin to what is stated.
+**Test.** `a_straggler_fails_nothing_inside_the_deadline_and_is_named_beyond_it`, in `crates/engine/tests/job/failures.rs`, holds the margin to what is stated. `known_issue_a_straggler_in_the_margin_fails_the_step`, beside it, shows the bug.
 
 **Cost.** None.

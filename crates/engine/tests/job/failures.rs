@@ -112,6 +112,16 @@ fn a_straggler_fails_nothing_inside_the_deadline_and_is_named_beyond_it() {
 }
 
 #[test]
+#[should_panic(expected = "it came before the deadline")]
+fn known_issue_a_straggler_in_the_margin_fails_the_step() {
+    let mut job = Job::new(3, 3);
+    let tickets = start_all_but(&mut job, &[5]);
+    job.run_for(DEADLINE - settling_margin(DEADLINE) / 2);
+    job.all_reduce(5, N);
+    assert_eq!(job.wait(tickets[0]).result, Ok(Done::Finished), "it came before the deadline");
+}
+
+#[test]
 fn a_rank_paused_past_the_deadline_is_named() {
     for victim in [0, 3, 5] {
         let mut job = Job::new(3, 3);
