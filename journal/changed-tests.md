@@ -977,3 +977,17 @@ With its fix's key line undone, the test of each of these failed or hung: H2, H4
 - **`loss_is_found_with_and_without_ebpf_and_the_hook_is_told`:** as strict once the link is fit. It allows one `unknown` before that, which is what the agent promises for a port that has yet to find its neighbour.
   That did not cover its failure under load, in which `unknown` came between two verdicts: the rig's agents with few capabilities had no sysfs, asked rtnetlink, and stood still for over a second while other tests held the kernel's lock (X1901).
   They now have one, as on a real machine, and `loss_is_found_by_agents_that_have_no_sysfs` covers the other way. The rig also waits for a new link to be up. No assertion or limit changed.
+
+### The tests that changed with the hosts' detector, read by another
+
+| Test | Ruling |
+|---|---|
+| `acknowledgements_stand_in_for_heartbeats` | Looser: its workload grew sixteen times. The old one, with the old limit of 20, is back as the expected failure `known_issue_a_trickle_of_payload_is_woken_for_probes` (K34). That no wake at all is now allowed is harmless, since a dead link must still be found |
+| `a_network_that_loses_a_little_everywhere_...` | Looser, from 1.0 to 1.5 times. The old limit is back as `known_issue_it_is_probed_harder_than_a_clean_one`, and the new one stays as a bound |
+| `known_issue_a_gray_link_among_links_that_all_lose_a_little_is_late` | As strict. Its replacement holds 40 seeds to the same 200 ms at the same losses, though on the model and a faster link, and is still an expected failure |
+| Seed 751 among the misses | Accepted, and it stays listed. Both builds leave s2's two links at 124 ms. Before, the step failed, which put off a later fault on one of them. Now the step finishes, that fault comes while both are out, and the server has no other link |
+| `time_to_a_verdict` | A record, and no limit. No row went from under 200 ms to over. The six that are over are now X3504, with two expected failures |
+| `short_queues_that_drop_...`, `a_link_is_left_only_if_...` | Stricter |
+| The model's stray frames | Harder: they now suffer the loss of the links that they cross |
+
+`known_issue_a_jobs_first_burst_silences_a_slow_link` became an ordinary test with the same body.

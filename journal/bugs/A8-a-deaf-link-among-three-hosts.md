@@ -1,6 +1,6 @@
 # A8: Among three hosts, a link that receives nothing is never left
 
-**State:** partly mended. Beside a paused rank, one that only loses part of what it receives still stays.
+**State:** partly mended. Beside a paused rank, one that only loses part of what it receives still stays. Two deaf links take the third with them.
 
 **How it showed.** 16 onsets of 18 were still in service after 4 s. With four hosts, or in the other direction, all were left.
 
@@ -17,6 +17,9 @@ And a paused rank's kernel still takes datagrams for its server's other NIC, so 
 
 **What cannot be met.** If two of the rail's three links die together, all three NICs hear nothing, from any rail, and all get their liveness checks answered. The third sees just what it would if it alone could not send, and must then be left.
 It has no partner left on its rail, but one of the dead may stay.
+
+A second reader holds that proof only for two links that are dead both ways, with no route between rails, where all three see the same. **If they are only deaf, as in the test, it is open, and not impossible.**
+Had the third alone been unable to send, the other two would still hear each other. The answer to a liveness check could say whether they do, and does not. That was not tried.
 
 **Test.** `crates/probe/tests/blame.rs`: `among_three_servers_an_echo_by_another_nic_does_not_clear_a_deaf_link`, `it_still_clears_a_link_whose_reflectors_are_dead_or_paused`,
 `among_three_servers_a_paused_reflector_hides_no_link_that_is_deaf_or_loses_what_it_sends`, `known_issue_among_three_servers_a_paused_reflector_hides_a_loss_on_the_way_in` and `known_issue_among_three_servers_two_dead_links_take_the_third_with_them`.

@@ -1,6 +1,6 @@
 # A9: Hosts alone miss the 200 ms
 
-**State:** partly mended. A job that never pauses and a network that loses 0.1% are now mostly in time, and not always. A link that a tenant keeps full cannot be, and one that it nearly fills is still late.
+**State:** partly mended. A job that never pauses and a network that loses 0.1% are now mostly in time, and not always. A light loss in the direction that a tenant keeps full cannot be, and a link that it nearly fills is still late.
 
 **How it showed.** At 0.5% on links of 40 to 200 Mbit/s, the misses were 4 onsets of 9 when idle, 23 of 30 in a job that never pauses, 11 of 48 in one that does, 9 of 9 beside a tenant, and 9 of 9 when all other links lost 0.1%.
 In the check those are `direct-nonstop`, `direct-onsets` and `direct-noisy`.
@@ -30,6 +30,7 @@ In the check those are `direct-nonstop`, `direct-onsets` and `direct-noisy`.
 The real runs vary much with the machine's load: earlier ones, of nearly the same code, had 2 to 4 of 10 late.
 
 In 2,500 seeds of `campaign --direct`, 32 miss the 200 ms and 26 leave a healthy link or name a wrong rank, against 37 and 23. The five new ones that were read are jobs of two or three servers, most with one reflector, which is faulty (limit 12).
+[X3501](X3501-reordering-passes-for-silence.md) and [X3502](X3502-a-lone-reflectors-loss.md) trace them.
 
 **Failed attempts.** Waiting 20 ms for a train's missing tail held up every later train, and some tails came later still. A window that grows with the latest round trip slowed the tests. Among lossy links, a margin 30% of their loss
 smaller than the present one took six sound links out in 96 s, and the present one, if used from the first second, took links out that all lost 0.5%.
@@ -41,6 +42,9 @@ does not stand out in time; more probes would mend that only at a cost to every 
 
 **What cannot be met.** Take a link whose queue a tenant never lets fall under 4 ms. If that queue is RED's or PIE's and drops 0.5%, it does so singly, at random, and at the delay of the frames that it admits. The link is healthy, and P4 forbids a verdict.
 If the queue only drops its tail and the wire loses 0.5%, hosts see the very same. The server's other NICs meet neither. No rule on what hosts see keeps both promises there, and this one keeps P4. Agents count past the queue, and missed 0 of 33.
+
+A second reader holds that proof to a random loss, on the way in, of a size that such a queue could cause. It does not cover a dead link, or a loss on the way out while the tenant fills only the way in, which the echoes' counts tell apart.
+Nor does it cover a tenant whose bursts let the queue empty. Whatever is late there is open, and not impossible.
 
 **Test.** `lab/sim/tests/hosts_alone.rs`: `an_idle_link_is_left_in_time`, `so_is_one_in_a_job_that_never_pauses`, `known_issue_a_job_that_never_pauses_is_late_on_slower_links` and `known_issue_a_link_that_another_tenant_fills_is_late`.
 In `crates/probe/tests`: `a_trickle_of_payload_that_never_pauses_does_not_keep_the_probes_away`, `among_links_that_all_lose_a_little_a_gray_one_is_mostly_left_in_time` and `known_issue_among_links_that_all_lose_a_little_a_gray_one_is_sometimes_late`.

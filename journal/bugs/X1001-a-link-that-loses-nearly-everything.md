@@ -13,4 +13,4 @@ so a sound link's echoes are dense within a millisecond. Such a link is reported
 
 **Test.** `crates/probe/tests/blame.rs`: `a_link_that_loses_nearly_everything_is_left_in_time`, from 70 to 99.5%, and `the_first_echoes_after_the_reflectors_outage_take_no_link_out`.
 
-**Cost.** None.
+**Cost.** It first took a link that reorders for silent ([X3501](X3501-reordering-passes-for-silence.md)).

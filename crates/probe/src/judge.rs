@@ -191,10 +191,16 @@ impl Judge {
         outcome: &Outcome,
     ) -> Option<Direction> {
         let (mut opened, session) = (None, &self.sessions[target]);
-        if session.is_excluded && self.is_in_service() || self.has_loopback() && target > 0 {
+        if self.has_loopback() && target > 0 {
             return None;
         }
-        outcome.delay.into_iter().for_each(|it| self.siblings.note_delay(it));
+        // One that is known to be faulty speaks only in a test that has asked it.
+        let is_trusted = !(session.is_excluded && self.is_in_service());
+        outcome
+            .delay
+            .filter(|_| is_trusted)
+            .into_iter()
+            .for_each(|it| self.siblings.note_delay(it));
         let is_stray = session.is_last_resort;
         if outcome.shows_congestion {
             self.forget(target);
@@ -203,9 +209,13 @@ impl Judge {
             self.kinds(outcome.size, outcome.focus).filter(|kind| !is_stray || kind % 2 == 0)
         {
             let counts = outcome.counts[kind % 2];
-            self.siblings.add(kind, target, counts);
-            if counts.lost > 0.0 && self.tests[kind].is_none() && self.open_kind(now, kind) {
-                opened = Some(WAYS[kind % 2]);
+            if is_trusted {
+                self.siblings.add(kind, target, counts);
+                if counts.lost > 0.0 && self.tests[kind].is_none() && self.open_kind(now, kind) {
+                    opened = Some(WAYS[kind % 2]);
+                }
+            } else if !self.tests[kind].iter().flat_map(|it| it.targets()).any(|it| it == target) {
+                continue;
             }
             let rates = self.hypotheses(kind);
             self.tests[kind].iter_mut().for_each(|test| {

@@ -129,7 +129,7 @@ pub(crate) struct Session {
     next_number: u32,
     trains: VecDeque<Train>,
     owed_since: Option<Time>,
-    /// The last probe to be echoed, and a bit for it and each of those before that was not.
+    /// The newest probe that was echoed, and a bit for it and each of those before that was not.
     unechoed: (u32, u32),
     /// The least round trip in this period and the last, and when this one began.
     base: ([Duration; 2], Time),
@@ -223,6 +223,7 @@ impl Session {
         echo: &Echo,
         is_first: bool,
     ) -> Option<Duration> {
+        self.note_echoed(echo.probe.number);
         let place = |train: &Train| echo.probe.number.wrapping_sub(train.first) as usize;
         let index = self.trains.iter().rposition(|train| place(train) < train.replies.len())?;
         let train = &mut self.trains[index];
@@ -245,10 +246,16 @@ impl Session {
         }
         least[0] = least[0].min(round_trip);
         self.owed_since = None;
-        let (last, bits) = self.unechoed;
-        let step = echo.probe.number.wrapping_sub(last).min(32);
-        self.unechoed = (echo.probe.number, !(u64::from(!bits) << step | 1) as u32);
         Some(round_trip)
+    }
+
+    /// An echo that was overtaken, however far, makes up for one that is missing. So reordering leaves them dense.
+    fn note_echoed(&mut self, number: u32) {
+        let (last, bits) = self.unechoed;
+        self.unechoed = match number.wrapping_sub(last) as i32 {
+            ..0 => (last, bits & bits.wrapping_sub(1)),
+            step => (number, !(u64::from(!bits) << step.min(32) | 1) as u32),
+        };
     }
 
     /// If most probes before the last echo had none, says whether that one, which took `round_trip`, met empty queues.

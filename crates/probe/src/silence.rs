@@ -60,6 +60,8 @@ pub(crate) struct EchoTimeout {
     sightings: Vec<Sighting>,
     /// When an echo last came from another rail of each server.
     sent_out_at: BTreeMap<u32, Time>,
+    /// When payload was last acknowledged.
+    acknowledged_at: Time,
     /// Who sent this silence's last sparse echo, and how many more may come that have queued.
     trickle: Option<(Rank, u32)>,
     queueing: Stalls,
@@ -103,6 +105,11 @@ impl EchoTimeout {
     /// Takes an echo that may have come in by another NIC.
     pub fn handle_stray_echo(&mut self, now: Time, server: u32) {
         self.sent_out_at.insert(server, now);
+    }
+
+    /// Learns that payload gets through, so that the probes may only be queued behind it. Sparse echoes outweigh that.
+    pub fn handle_acknowledgement(&mut self, now: Time) {
+        self.acknowledged_at = now;
     }
 
     /// Takes a sparse echo, and says whether the silence goes on. If so the single probes go to that reflector, whose
@@ -179,6 +186,10 @@ impl EchoTimeout {
         let stall = self.stalls.worst(now) * if self.drain_times.is_some() { 4 } else { 1 };
         // What gets into a full queue still has to get out of it.
         let grace = stall.max(GRACE + self.longest_round_trip()) + self.queueing.worst(now);
+        let may_be_queued = self.trickle.is_none() && self.rounds < HURRIED_ROUNDS;
+        if may_be_queued && check.sent < self.acknowledged_at + GRACE {
+            return false;
+        }
         let sighting = &mut self.sightings[sighting];
         let has_had_rounds = self.rounds >= sighting.round + GRACE_ROUNDS;
         sighting.is_overdue = has_had_rounds && check.sent >= sighting.at + grace + GRACE;

@@ -144,7 +144,7 @@ pub(crate) fn usual(sessions: &[Session]) -> usize {
 /// no other.
 ///
 /// A faulty reflector could get a healthy link declared faulty, so one serves only a link that is already
-/// out of service. One on another rail may answer by another NIC, so it can stand in only on the `way` up.
+/// out of service, or beside the last that is fit, whose own fault it can expose. One on another rail may answer by another NIC, so it can stand in only on the `way` up.
 pub(crate) fn for_a_test(
     now: Time,
     all: &[Session],
@@ -172,5 +172,9 @@ pub(crate) fn for_a_test(
     });
     let targets: Vec<_> =
         answering(false).chain(stand_ins).filter(is_independent).take(TARGETS).collect();
-    if targets.len() >= fit().count().min(2) { targets } else { Vec::new() }
+    match targets[..] {
+        [_] if fit().count() > 1 => Vec::new(),
+        [only] => [only].into_iter().chain(answering(true)).take(TARGETS).collect(),
+        _ => targets,
+    }
 }

@@ -144,3 +144,31 @@ fn known_issue_among_three_servers_two_dead_links_take_the_third_with_them() {
         assert!(!job.blamed().contains(&4), "the healthy link was left on seed {seed}");
     }
 }
+
+fn one_way_losses() -> impl Iterator<Item = (u64, Fault)> {
+    (0..12).zip([down(0.05), up(0.05), down(0.005), up(0.005)].into_iter().cycle())
+}
+
+/// The others have mended, and are serving their hold-downs.
+#[test]
+fn of_a_rails_last_two_links_only_the_gray_one_is_left() {
+    for (seed, fault) in one_way_losses() {
+        let mut job = watched(4, seed);
+        for (nic, out) in (0..8).flat_map(|nic| [(nic, 2), (nic, 4)]) {
+            job.star.hosts[nic].prober.set_excluded(out, true);
+        }
+        let took = job.detect(fault);
+        assert_eq!(job.blamed(), [0].into(), "seed {seed}");
+        assert!(took < 200, "seed {seed}: {took} ms");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the healthy end")]
+fn known_issue_a_lone_reflectors_loss_takes_the_healthy_end_out() {
+    for (seed, fault) in one_way_losses() {
+        let mut job = watched(2, seed);
+        job.detect(fault);
+        assert_eq!(job.blamed(), [0].into(), "the healthy end was left on seed {seed}");
+    }
+}

@@ -103,23 +103,34 @@ fn a_little_payload_does_not_displace_more_probes_than_it_is_worth() {
     assert!((180..330).contains(&each_step), "{each_step}");
 }
 
-#[test]
-fn acknowledgements_stand_in_for_heartbeats() {
+/// Returns a job that has sent so many frames every 2 ms, once it has checked how often rank 0 woke to probe.
+fn assert_few_wakes(frames: usize) -> Job {
     let mut job = Job::new(DIRECT, 4, 1);
     for ms in 0..2000 {
         if ms == 1000 {
             job.star.hosts[0].probed_at.clear();
         }
         if ms % 2 == 0 {
-            send_round_the_ring(&mut job, 16);
+            send_round_the_ring(&mut job, frames);
         }
         job.run(MS);
     }
     let probed_at = &job.star.hosts[0].probed_at;
     // A heartbeat in every round would make 25.
     let wakes = probed_at.chunk_by(|&a, &b| b - a < MS).count();
-    assert!(wakes < 20, "{wakes}");
-    assert!(job.detect(up(1.0)) < 200);
+    assert!(wakes < 20, "{wakes} wakes");
+    job
+}
+
+#[test]
+fn acknowledgements_stand_in_for_heartbeats() {
+    assert!(assert_few_wakes(16).detect(up(1.0)) < 200);
+}
+
+#[test]
+#[should_panic(expected = "wakes")]
+fn known_issue_a_trickle_of_payload_is_woken_for_probes() {
+    assert_few_wakes(1);
 }
 
 #[test]
@@ -137,17 +148,28 @@ fn a_trickle_of_payload_that_never_pauses_does_not_keep_the_probes_away() {
     }
 }
 
-#[test]
-fn a_network_that_loses_a_little_everywhere_is_probed_at_most_half_again_as_hard() {
-    let [clean, lossy] = [0.0, 0.001].map(|loss| {
+fn probes_in_a_clean_and_a_lossy_network() -> [usize; 2] {
+    [0.0, 0.001].map(|loss| {
         let mut job = Job::new(DIRECT, 4, 1);
         job.star.hosts.iter_mut().for_each(|nic| nic.prober.never_rest());
         job.star.faults.fill(down(loss));
         job.run(10_000 * MS);
         assert_eq!(job.verdicts, []);
         job.star.hosts.iter().map(|nic| nic.probed_at.len()).sum::<usize>()
-    });
+    })
+}
+
+#[test]
+fn a_network_that_loses_a_little_everywhere_is_probed_at_most_half_again_as_hard() {
+    let [clean, lossy] = probes_in_a_clean_and_a_lossy_network();
     assert!(2 * lossy < 3 * clean, "{lossy} against {clean}");
+}
+
+#[test]
+#[should_panic(expected = "against")]
+fn known_issue_it_is_probed_harder_than_a_clean_one() {
+    let [clean, lossy] = probes_in_a_clean_and_a_lossy_network();
+    assert!(lossy < clean, "{lossy} against {clean}");
 }
 
 #[test]

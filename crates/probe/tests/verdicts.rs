@@ -57,6 +57,24 @@ fn time_to_a_verdict() {
 }
 
 #[test]
+#[should_panic(expected = "late")]
+fn known_issue_on_a_managed_fabric_a_light_loss_of_large_frames_is_late() {
+    for seed in 0..7 {
+        let took = Job::new(Links::LONG, 4, seed).detect(Fault { min_bytes: 1000, ..down(0.005) });
+        assert!(took < 200, "late on seed {seed}: {took} ms");
+    }
+}
+
+#[test]
+#[should_panic(expected = "late")]
+fn known_issue_a_resting_link_that_is_not_watched_is_late() {
+    for seed in 0..7 {
+        let took = Job::new(DIRECT, 4, seed).detect(up(0.005));
+        assert!(took < 200, "late on seed {seed}: {took} ms");
+    }
+}
+
+#[test]
 fn with_two_servers_only_the_ends_of_the_faulty_path_are_blamed() {
     for fault in [down(0.005), up(1.0)] {
         let mut job = Job { busy: true, ..Job::new(DIRECT, 2, 1) };

@@ -25,6 +25,11 @@ const PATIENT_PROBES: u32 = 16;
 /// Copies beyond so many are dropped, as a full queue would.
 const MOST_WAITING: usize = 1024;
 
+/// Whether the body of an `Ack` frame is a copy, and so says nothing of what the NIC that got it has sent.
+pub fn is_ack_copy(body: &[u8]) -> bool {
+    body.first() == Some(&MARK)
+}
+
 /// A copy of an acknowledgement, and the two ends of its flow.
 pub(crate) struct AckCopy<'a> {
     pub from: Rank,
@@ -33,10 +38,6 @@ pub(crate) struct AckCopy<'a> {
 }
 
 impl<'a> AckCopy<'a> {
-    pub fn is_marked(body: &[u8]) -> bool {
-        body.first() == Some(&MARK)
-    }
-
     /// It has a tag of its own, since the NICs that pass it on do not know its stream.
     pub fn encode(&self, signer: &Signer) -> Bytes {
         let [from, to] = [self.from, self.to].map(|it| (it as u16).to_le_bytes());

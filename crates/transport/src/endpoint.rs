@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use crate::ack::Ack;
 use crate::context::FlowContext;
 use crate::coupled::CoupledWindow;
-use crate::detour::AckCopy;
+use crate::detour::{AckCopy, is_ack_copy};
 use crate::held::DelayedAcks;
 use crate::outbox::{BULK, QueuedMessage, UNCOUPLED};
 use crate::receiver::{AckUrgency, Receiver};
@@ -207,7 +207,7 @@ impl Endpoint {
         let taken = match frame.kind {
             _ if frame.destination != self.context.config.rank => None,
             FrameKind::Data | FrameKind::PathCheck => self.handle_segment(now, frame),
-            FrameKind::Ack if AckCopy::is_marked(frame.body) => self.handle_copy(now, frame.body),
+            FrameKind::Ack if is_ack_copy(frame.body) => self.handle_copy(now, frame.body),
             FrameKind::Ack => self.handle_ack(now, frame.source, frame.body, true),
             _ => None,
         };

@@ -65,6 +65,7 @@ use bytes::Bytes;
 use graywire_wire::{Key, Rank, Rate, Scale, Topology};
 use serde::{Deserialize, Serialize};
 
+pub use detour::is_ack_copy;
 pub use endpoint::Endpoint;
 pub use heap::{Block, Heap, PrivateHeap};
 pub use outbound::Outbound;

@@ -69,9 +69,39 @@ fn known_issue_a_busy_link_that_loses_its_large_frames_is_late() {
     assert_in_time(NONSTOP, &[LARGE]);
 }
 
+const IDLE: &str = r#"steps = 6, compute = "60ms", buckets = ["f32[1024]"]"#;
+
+fn assert_none_left(seed: u64, fabric: &str, event: &str) {
+    let report = report(seed, fabric, IDLE, &[event]);
+    assert!(report.reroutes.is_empty(), "a link was left for {event}: {report}");
+}
+
 #[test]
-#[should_panic(expected = "a healthy link")]
-fn known_issue_a_jobs_first_burst_silences_a_slow_link() {
+fn a_link_that_only_reorders_is_not_taken_for_silent() {
+    for (seed, (rate, by_us)) in (1..).zip([(0.3, 100), (0.3, 2000), (0.7, 500), (0.9, 3000)]) {
+        let event = format!(
+            r#"at = "50ms", target = "s1.n1", kind = "reorder", rate = {rate}, by = "{by_us}us""#
+        );
+        assert_none_left(seed, SMALL, &event);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a link was left")]
+fn known_issue_a_tenant_that_floods_a_shallow_queue_silences_its_link() {
+    let tenant = r#"at = "20ms", target = "s1.n1", kind = "incast", senders = 2, every = "1ms""#;
+    (1..=3).for_each(|seed| assert_none_left(seed, &SMALL.replace("280", "16"), tenant));
+}
+
+#[test]
+#[should_panic(expected = "a link was left")]
+fn known_issue_links_that_all_begin_to_lose_alike_are_left() {
+    let loss = r#"at = "100ms", target = "access", kind = "loss", rate = 0.1"#;
+    (1..=6).for_each(|seed| assert_none_left(seed, SMALL, loss));
+}
+
+#[test]
+fn a_jobs_first_burst_silences_no_slow_link() {
     let fabric = r#"servers = 4, nics = 2, nic_rate = "40Mbit", queue_frames = 280"#;
     let job = r#"steps = 2, compute = "20ms", buckets = ["f32[131072]"]"#;
     let report = report(23, fabric, job, &[]);
