@@ -991,3 +991,17 @@ With its fix's key line undone, the test of each of these failed or hung: H2, H4
 | The model's stray frames | Harder: they now suffer the loss of the links that they cross |
 
 `known_issue_a_jobs_first_burst_silences_a_slow_link` became an ordinary test with the same body.
+
+### The backend's tests of signals and of the GPU, read by another
+
+All are as strict as they were.
+
+- **`test_the_profiler_shows_each_call_until_it_ends`:** the span must still be over 0.1 s. The 0.5 s that make it so could have passed before the call began.
+- **`test_a_handler_that_raises_early_in_a_call_ends_it`:** an alarm before the call is counted rightly fences nothing, so the test was wrong. The first alarm is still at 20 ms, and so is the next.
+- **`test_with_only_pytorchs_store_groups_come_and_go_and_outlive_rank_0`:** a send is promised to be OK only once it is confirmed. The kill, and all that is asserted after it, are the same.
+- **`test_kills_during_recovery_with_overlapping_groups_change_no_bit`:** the same seed, kills and comparison. The hold at step 110 only keeps the job from ending before they are over.
+- **`test_gpu_waits.py`:** the stand-in has other names, and now does change its stream. The test of a view's sign asserts the same of the same two views.
+- **The expected failures of K25 and W4** lost their marks, and nothing else.
+
+Of the 13 cases that `test_torch_signals.py` first had, nine fail on the Python code of `b4d23c4`. The other four pass there: two guard against what the fixes could break, and two are of an asynchronous call.
+X2102's test fails with each of three parts of its fix undone: the native change of stream, the modes' being off, and the change back after an error.

@@ -48,6 +48,37 @@ class Interruption(Exception):
     pass
 
 
+def test_a_second_exception_on_the_way_to_the_guards_clause_still_fences(job):
+    """Python 3.10 runs a handler there. A trace function takes its place on any version."""
+    job.size, has_ended = 2, fork.Event()
+
+    def main():
+        comm, has_raised = graywire.init(), []
+
+        def ring(*_):
+            if comm.calls:
+                signal.setitimer(signal.ITIMER_REAL, 0)
+                raise TimeoutError
+
+        def trace(frame, event, _):
+            if has_raised and event == "line":
+                raise Interruption
+            has_raised.extend([True] * (event == "exception"))
+            return trace if frame.f_code.co_name == "_guard" else None
+
+        if comm.rank == 1:
+            return has_ended.wait(PATIENCE_S)
+        signal.signal(signal.SIGALRM, ring)
+        with pytest.raises(Interruption):
+            sys.settrace(trace)
+            signal.setitimer(signal.ITIMER_REAL, 0.2, 0.2)
+            comm.all_reduce(np.ones(4))
+        assert isinstance(comm.failure, graywire.Fenced)
+        has_ended.set()
+
+    job.run(main)
+
+
 def interrupt(call, point):
     """Raises at the given one of the points where CPython runs handlers. Says whether there was one.
 

@@ -1,6 +1,7 @@
 """Exceptions from signal handlers that land in PyTorch's own code, after the backend has returned."""
 
 import itertools
+import queue
 import random
 import signal
 import sys
@@ -10,11 +11,14 @@ import weakref
 import pytest
 import torch
 import torch.distributed as dist
+import torch.distributed._functional_collectives as functional
 from test_signals import Interruption, interrupt
 from test_torch_extras import init, needs_2_16
 from test_torch_waits import as_before_2_16
+from torch.utils._python_dispatch import TorchDispatchMode
 
 import graywire.torch
+from graywire import _native
 from graywire.torch._completer import run_apart
 
 
@@ -35,11 +39,31 @@ def on_a_default_device(tensor):
     return lambda: dist.all_reduce(tensor)
 
 
+class Subclass(torch.Tensor):
+    pass
+
+
+class Mode(TorchDispatchMode):
+    def __torch_dispatch__(self, function, types, args=(), kwargs=None):
+        return self.run(function, args, kwargs or {})
+
+    def run(self, function, args, kwargs):
+        return function(*args, **kwargs)
+
+
+def in_a_mode(tensor):
+    Mode().__enter__()
+    return lambda: dist.all_reduce(tensor)
+
+
 CALLS = {
     "async": lambda tensor: lambda: dist.all_reduce(tensor.t(), async_op=True),
     "two calls": lambda _: lambda: dist.all_gather_object([None], 1),
     "deprecated": lambda tensor: lambda: dist.all_reduce_coalesced([tensor]),
     "default device": on_a_default_device,
+    "subclass": lambda tensor: lambda: dist.all_reduce(tensor.as_subclass(Subclass)),
+    "mode": in_a_mode,
+    "functional": lambda tensor: lambda: functional.all_reduce(tensor, "sum", dist.group.WORLD),
 }
 
 
@@ -125,6 +149,29 @@ def test_a_loop_that_calls_again_unless_it_is_fenced_adds_once(job):
     job.run(main)
 
 
+def test_a_handlers_own_call_is_watched_apart_from_the_one_that_it_interrupted(job):
+    job.size = 1
+
+    def main():
+        init()
+        comm, tensor = graywire.torch.communicator(), torch.ones(1).as_subclass(Subclass)
+
+        class Handler:
+            """It runs inside one of PyTorch's functions, as a signal handler may."""
+
+            def __reduce__(self):
+                for point in itertools.count():
+                    before = comm.calls
+                    if not interrupt(lambda: dist.all_reduce(tensor), point):
+                        return int, ()
+                    assert is_fenced() or comm.calls == before, f"at point {point}"
+                    graywire.torch.recover()
+
+        dist.all_gather_object([None], Handler())
+
+    job.run(main)
+
+
 def test_no_python_runs_as_a_futures_thread_is_dropped():
     """An exception there would be swallowed."""
     thread, called = run_apart(lambda: None), []
@@ -134,6 +181,31 @@ def test_no_python_runs_as_a_futures_thread_is_dropped():
     del thread
     sys.setprofile(None)
     assert not called
+
+
+def test_a_frame_that_is_only_off_the_stack_fences_nothing_and_hides_no_other(job):
+    """Such is that of a greenlet which has switched to another. A thread's takes its place."""
+    job.size = 1
+
+    def main():
+        init()
+        frames, ended = queue.SimpleQueue(), []
+
+        def pause():
+            frames.put(sys._getframe())
+            threading.Event().wait()
+
+        def fail():
+            _native.watch(sys._getframe(), lambda: ended.append("failed"))
+            _native.watch(frames.get(), lambda: ended.append("paused"))
+            raise Interruption
+
+        threading.Thread(target=pause, daemon=True).start()
+        with pytest.raises(Interruption):
+            fail()
+        assert not is_fenced() and ended == ["failed"]
+
+    job.run(main)
 
 
 def test_the_callers_variables_are_not_kept(job):

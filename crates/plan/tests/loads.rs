@@ -28,8 +28,8 @@ impl Job {
             options: Options {
                 schedule,
                 piece_bytes: 128 << 10,
-                // Bytes decide the time only in a long pipeline.
                 standard_piece_bytes: None,
+                // Bytes decide the time only in a long pipeline.
                 window_bytes: 0,
                 non_blocking: false,
                 spines: 0,

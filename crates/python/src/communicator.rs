@@ -128,6 +128,19 @@ impl Communicator {
         self.1.note_error(&Error::Fenced { step: step.unwrap_or(0) });
     }
 
+    /// Runs `action`, and interrupts the calls if it raises, before a second handler can run.
+    fn guard(
+        &self,
+        action: &Bound<'_, PyAny>,
+        calls: Vec<Py<Handle>>,
+        counts: bool,
+    ) -> PyResult<Py<PyAny>> {
+        action
+            .call0()
+            .map(Bound::unbind)
+            .inspect_err(|_| self.interrupt(action.py(), calls, counts))
+    }
+
     /// Unlike the other requests, a join has started when this returns.
     #[pyo3(signature = (timeout = None))]
     fn join(&self, py: Python<'_>, timeout: Option<Duration>) -> PyResult<Handle> {

@@ -13,12 +13,12 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::PyTuple;
 
-use crate::pending::soon;
+use crate::pending::{raise_soon, soon, take_kept};
 
 /// Gives `value` back. No handler raises until the interpreter next runs.
 #[pyfunction]
 pub fn shelter(py: Python<'_>, value: Py<PyAny>) -> PyResult<Py<PyAny>> {
-    stand_in(py, None)?;
+    stand_in(py, take_kept())?;
     Ok(value)
 }
 
@@ -32,15 +32,20 @@ struct StandIn {
 #[pymethods]
 impl StandIn {
     /// A handler that is written in Python ends the shelter as it begins, so another is put up after it.
+    /// An earlier handler's exception must not be raised there, or this one would never run.
     #[pyo3(signature = (*args))]
     fn __call__(&self, args: &Bound<'_, PyTuple>) -> PyResult<()> {
-        let is_relieved = self.is_relieved.load(Relaxed);
-        let done = self.handler.call1(args.py(), args).map(drop);
-        if is_relieved { done } else { stand_in(args.py(), done.err()) }
+        let call = || self.handler.call1(args.py(), args).map(drop);
+        if self.is_relieved.load(Relaxed) {
+            return call();
+        }
+        let mut raised = take_kept();
+        raised.extend(call().err());
+        stand_in(args.py(), raised)
     }
 }
 
-fn stand_in(py: Python<'_>, mut raised: Option<PyErr>) -> PyResult<()> {
+fn stand_in(py: Python<'_>, mut raised: Vec<PyErr>) -> PyResult<()> {
     let mut stand_ins = Vec::new();
     for signal in 1..=libc::SIGRTMAX() {
         let old = handler_of(py, signal)?;
@@ -49,26 +54,42 @@ fn stand_in(py: Python<'_>, mut raised: Option<PyErr>) -> PyResult<()> {
             Err(_) if old.is_callable() => old.clone().unbind(),
             _ => continue,
         };
+        if action_of(signal).is_none() {
+            continue;
+        }
         let stand_in = Bound::new(py, StandIn { handler, is_relieved: false.into() })?;
         if replace(signal, &old, &stand_in, &mut raised).is_err() {
             break;
         }
         stand_ins.push((signal, stand_in.unbind()));
     }
-    if stand_ins.is_empty() && raised.is_none() {
-        return Ok(());
+    if !stand_ins.is_empty() {
+        soon(|py| relieve(py, stand_ins)).or_else(|relieve| relieve(py))?;
     }
-    let relieve = move |py: Python<'_>| {
-        for (signal, stand_in) in stand_ins {
-            let handler = stand_in.get().handler.bind(py);
-            stand_in.get().is_relieved.store(true, Relaxed);
-            if handler_of(py, signal)?.is(&stand_in) {
-                replace(signal, stand_in.bind(py), handler, &mut raised)?;
-            }
+    raise_soon(py, raised)
+}
+
+fn relieve(py: Python<'_>, stand_ins: Vec<(c_int, Py<StandIn>)>) -> PyResult<()> {
+    let mut raised = Vec::new();
+    for (signal, stand_in) in stand_ins {
+        let handler = stand_in.get().handler.bind(py);
+        stand_in.get().is_relieved.store(true, Relaxed);
+        if handler_of(py, signal)?.is(&stand_in) {
+            replace(signal, stand_in.bind(py), handler, &mut raised)?;
         }
-        raised.map_or(Ok(()), Err)
+    }
+    raise_soon(py, raised)
+}
+
+/// The kernel's, unless that is to ignore the signal. `system` ignores Ctrl-C for a while, on any thread, and to
+/// put that back after it has ended would ignore Ctrl-C for good.
+fn action_of(signal: c_int) -> Option<libc::sigaction> {
+    let mut action = MaybeUninit::<libc::sigaction>::zeroed();
+    // SAFETY: It only fills in `action`, for which zeros are valid.
+    let (status, action) = unsafe {
+        (libc::sigaction(signal, std::ptr::null(), action.as_mut_ptr()), action.assume_init())
     };
-    soon(relieve).or_else(|relieve| relieve(py))
+    (status == 0 && action.sa_sigaction != libc::SIG_IGN).then_some(action)
 }
 
 /// `_signal` is `signal` without the wrappers, which are written in Python.
@@ -84,26 +105,27 @@ fn replace(
     signal: c_int,
     old: &Bound<'_, PyAny>,
     new: &Bound<'_, PyAny>,
-    raised: &mut Option<PyErr>,
+    raised: &mut Vec<PyErr>,
 ) -> PyResult<()> {
     static SET: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     let py = old.py();
     let mut set = |handler: &Bound<'_, PyAny>| loop {
         match SET.import(py, "_signal", "signal")?.call1((signal, handler)) {
-            Err(error) if is_a_handlers(py, &error) => drop(raised.get_or_insert(error)),
+            Err(error) if is_a_handlers(py, &error) => raised.push(error),
             previous => return previous.map(Bound::unbind),
         }
     };
     // Python also sets the kernel's action, which `siginterrupt` or a library may have changed since.
-    let mut action = MaybeUninit::<libc::sigaction>::uninit();
-    // SAFETY: It only fills in `action`.
-    let is_known = unsafe { libc::sigaction(signal, std::ptr::null(), action.as_mut_ptr()) } == 0;
+    let action = action_of(signal);
     let previous = set(new)?;
     if !previous.is(old) {
         set(previous.bind(py))?;
-    } else if is_known {
+    }
+    if let Some(action) = action
+        && (previous.is(old) || previous.bind(py).is_instance_of::<StandIn>())
+    {
         // SAFETY: The action is the one that the kernel gave.
-        unsafe { libc::sigaction(signal, action.as_ptr(), std::ptr::null_mut()) };
+        unsafe { libc::sigaction(signal, &raw const action, std::ptr::null_mut()) };
     }
     Ok(())
 }

@@ -50,17 +50,19 @@ pub fn watcher(py: Python<'_>) -> Option<Py<PyAny>> {
     WATCHES.with_borrow(|watches| watches.last().map(|(_, watcher)| watcher.clone_ref(py)))
 }
 
-/// Ends the watches of the frames that have left the stack.
+/// Ends the watches of the frames that have ended.
 pub fn settle(py: Python<'_>) -> PyResult<()> {
     let mut done = Ok(());
-    while let Some(frame) = WATCHES.with_borrow(|it| it.last().map(|it| it.0.bind(py).clone())) {
-        if is_on_stack(&frame)? {
-            break;
-        }
-        let Some((_, watcher)) = WATCHES.with_borrow_mut(Vec::pop) else { break };
-        if has_returned(&frame)? {
+    let frames: Vec<_> =
+        WATCHES.with_borrow(|watches| watches.iter().map(|it| it.0.bind(py).clone()).collect());
+    for frame in frames.into_iter().rev() {
+        if !has_ended(&frame)? {
             continue;
         }
+        // An audit hook may run here, and so may a handler that raises, or that settles this watch itself.
+        let has_returned = has_returned(&frame)?;
+        let watch = WATCHES.with_borrow_mut(|it| it.extract_if(.., |it| it.0.is(&frame)).next());
+        let Some((_, watcher)) = watch.filter(|_| !has_returned) else { continue };
         for _ in 0..MOST_TRIES {
             match watcher.call0(py) {
                 Ok(_) => break,
@@ -92,6 +94,13 @@ fn poll_soon(last: Option<Py<PyAny>>) {
 fn running(py: Python<'_>) -> Option<Bound<'_, PyAny>> {
     // SAFETY: The interpreter's lock is held, and the result is a borrowed frame or null.
     unsafe { Bound::from_borrowed_ptr_or_opt(py, ffi::PyEval_GetFrame().cast()) }
+}
+
+/// A greenlet's frame is off the stack while another runs. The collector is told of a frame once that has ended.
+fn has_ended(frame: &Bound<'_, PyAny>) -> PyResult<bool> {
+    // SAFETY: The interpreter's lock is held, and the object is alive.
+    let is_tracked = unsafe { ffi::PyObject_GC_IsTracked(frame.as_ptr()) } != 0;
+    Ok(is_tracked && !is_on_stack(frame)?)
 }
 
 fn is_on_stack(frame: &Bound<'_, PyAny>) -> PyResult<bool> {

@@ -15,13 +15,18 @@ from types import FrameType
 from graywire import GraywireError, _native
 from graywire.torch._untraced import untraced
 
+#: The modules whose functions make calls.
+_ENTRIES = {
+    f"torch.distributed.{name}"
+    for name in ("distributed_c10d", "c10d_logger", "_functional_collectives")
+}
+
 #: The modules whose frames can lie between a caller and a stream.
 _BETWEEN = {
     *(f"{__package__}.{name}" for name in ("_stream", "_group", "_process_group", "_completer")),
     "graywire._communicator",
-    *(f"torch.distributed.{name}" for name in ("distributed_c10d", "c10d_logger")),
-    *("torch.distributed._functional_collectives", "torch._ops"),
-    *("torch.overrides", "torch.utils._device"),
+    *_ENTRIES,
+    *("torch._ops", "torch.overrides", "torch.utils._device"),
     # Those of `@deprecated`.
     *("typing_extensions", "warnings", "_py_warnings"),
 }
@@ -59,18 +64,31 @@ def on_unwinding(fence: Callable[[], None]) -> None:
     # No other thread runs handlers.
     if threading.get_ident() != threading.main_thread().ident:
         return
-    frame = sys._getframe(1)
-    while frame.f_back and (
-        frame.f_back.f_globals.get("__name__") in _BETWEEN
-        # This is a context manager, whose exit the caller called.
-        or frame.f_code.co_flags & inspect.CO_GENERATOR
-    ):
-        frame = frame.f_back
+    frame = _entered(sys._getframe(1))
     watcher = _native.watcher()
     if watcher is None or watcher.frame is not frame:
         watcher = _Watcher(frame)
     watcher.fences.append(fence)
     _native.watch(frame, watcher)
+
+
+def _entered(frame: FrameType) -> FrameType:
+    """A tensor's class, a mode or autograd may put frames of its own between an entry and the backend."""
+    entered, is_foreign = frame, False
+    while caller := frame.f_back:
+        module = str(caller.f_globals.get("__name__"))
+        if is_foreign and module in _BETWEEN:
+            break  # A signal handler has interrupted that frame.
+        # A generator is a context manager, whose exit the caller called.
+        is_between = module in _BETWEEN or frame.f_code.co_flags & inspect.CO_GENERATOR
+        if module in _ENTRIES or (is_between and frame is entered):
+            entered = caller
+        elif caller.f_code.co_name in ("__torch_function__", "__torch_dispatch__"):
+            is_foreign = False
+        elif not module.startswith("torch."):
+            is_foreign = True
+        frame = caller
+    return entered
 
 
 def note_raised(error: GraywireError) -> None:
