@@ -965,7 +965,7 @@ the peers have not called, and "completed" afterwards. One that is never complet
 - **`pairs.rs` and `join_timeout.rs`:** as strict. The old test draws the same numbers, and only the server's address moved.
 - **`a_signal_to_all_of_the_launchers_processes_leaves_no_descendant`** and **`test_the_start`** are stricter: one adds a signal, and the other allows one timeout in place of two.
 
-With its fix's key line undone, the test of each of these failed or hung: H2, H4, H6, H11, H12, H13, K31, K33, L8, N10, W6 and X1301. Those of M4, T7, T10, T11, W4, W7, W8 and W9 fail at `5ce9171`.
+With its fix's key line undone, the test of each of these failed or hung: C2, C3, H2, H4, H6, H11, H12, H13, H16, K31, K33, L8, N10, W6 and X1301. Those of M4, T7, T10, T11, W4, W7, W8 and W9 fail at `5ce9171`.
 
 ### The tests of strangers and of the agent, read by another
 

@@ -137,7 +137,8 @@ A second campaign, from seed 0 at `def55ad`, **did not pass**. No result was wro
   failure came 966 ms into a deadline of 1 s, where about 840 ms is usual, and ranks fence at 975 ms. So 135 ms of delay in the
   store or the scheduler is enough to break P2's letter at that deadline.
 
-These are open.
+The fence is [mended](bugs/A5-failed-needs-the-store.md), and calls on a starved machine are [H2](bugs/H2-a-starved-rank-returns-late.md). Seed 42 has since run three times on a busy machine, with no promise broken.
+`leaf0`'s death has not come again, and so was never traced.
 
 ## A restarted rank's port
 
