@@ -160,6 +160,9 @@ impl Engine {
         let ticket = Ticket(self.next_ticket);
         self.self_test.keep_time(now, deadline);
         self.links.multipath.carriers_mut().iter_mut().for_each(|it| it.handle_call(now));
+        if let Request::Collective(..) = request {
+            self.end_detours(group);
+        }
         match (self.groups.get_mut(group), request) {
             (Some(_), Request::Shrink { origin, ranks }) => {
                 self.shrinks.add(Shrink::new(ticket, [origin, group], ranks, called_at, deadline));

@@ -9,6 +9,7 @@
 //! since. A process that has taken over a rank and joined nothing yet may take part, but cannot claim. What else
 //! holds for replacements is in [`enquiry`].
 
+mod detours;
 mod election;
 mod enquiry;
 mod succession;
@@ -18,6 +19,7 @@ use std::time::Duration;
 
 use graywire_wire::{Rank, Time};
 
+use self::detours::Detour;
 use self::election::Candidacy;
 use super::Engine;
 use crate::entry::{Ancestor, Claim, Runs};
@@ -40,6 +42,8 @@ pub(super) struct Shrinks {
     retired: BTreeSet<GroupId>,
     /// Where the caller was when it asked to join each shrunk communicator.
     inherited: BTreeMap<GroupId, Place>,
+    /// By the communicator that was left, and then by the shrunk one.
+    detours: BTreeMap<GroupId, BTreeMap<GroupId, Detour>>,
 }
 
 #[derive(Default)]
@@ -340,6 +344,9 @@ impl Engine {
     }
 
     fn end_shrink(&mut self, mut shrink: Shrink, result: Result<Done, Error>) {
+        if result.is_ok() {
+            self.begin_detours(shrink.origin);
+        }
         self.stop_enquiring(&mut shrink);
         self.drop_child(&mut shrink);
         self.effects.complete(shrink.ticket, result, None);

@@ -115,7 +115,12 @@ impl Group {
 
     /// Whether this process has ever been through a join.
     pub fn has_joined(&self) -> bool {
-        self.participant.latest_start().is_some()
+        self.latest_start().is_some()
+    }
+
+    /// The latest of those that it knows to have committed.
+    pub fn latest_start(&self) -> Option<Start> {
+        self.participant.latest_start()
     }
 
     /// Whether a join is known to have committed in this `epoch` or a later one.
@@ -174,7 +179,8 @@ impl Group {
         }
     }
 
-    fn is_unused(&self) -> bool {
+    /// Whether its caller has neither made a call on it nor resynced it.
+    pub fn is_unused(&self) -> bool {
         let has_resynced =
             self.participant.latest_start().is_some_and(|it| it.resynced_in.is_some());
         self.last_step.is_none() && !has_resynced

@@ -57,6 +57,15 @@ impl Group {
         self.participant.calls()
     }
 
+    /// By how much its count is ahead of the collectives that have committed. Each call that is not OK adds one.
+    pub fn uncommitted_calls(&self) -> u64 {
+        self.calls().wrapping_sub(self.snapshot().committed)
+    }
+
+    pub fn require_resync(&mut self) {
+        self.fence.require_resync();
+    }
+
     pub fn fenced_calls(&self) -> Option<Vec<FencedCall>> {
         self.fence.is_up().then(|| self.fence.calls())
     }

@@ -117,3 +117,48 @@ fn nor_that_its_members_have_stopped_at_different_calls_of_another_communicator(
     let group = shrink(&mut job, WORLD, &[3, 4]).unwrap();
     assert_needs_resync(&mut job, group, &[3, 4]);
 }
+
+/// Ranks 0 and 1 have gone on without rank 2 for so many calls.
+fn job_without_rank_2(calls: usize) -> Job {
+    let mut job = Job::new(3, 1);
+    let group = shrink(&mut job, WORLD, &[0, 1]).unwrap();
+    (0..calls).for_each(|_| assert_sums(&mut job, group, &[0, 1]));
+    job
+}
+
+#[test]
+fn winners_that_have_gone_on_cannot_come_back_by_a_recovery() {
+    for shrinks_again in [false, true] {
+        let mut job = job_without_rank_2(2);
+        job.join(WORLD, &[0, 1, 2]);
+        let ranks = &[0, 1, 2][usize::from(shrinks_again)..];
+        let group = if shrinks_again { shrink(&mut job, WORLD, ranks).unwrap() } else { WORLD };
+        assert_needs_resync(&mut job, group, ranks);
+    }
+}
+
+#[test]
+fn they_can_if_they_have_made_no_call_or_the_rest_are_replacements() {
+    for calls in [0, 2] {
+        let mut job = job_without_rank_2(calls);
+        if calls > 0 {
+            job.kill(2);
+            job.start(2);
+            job.run_for(MOMENT);
+        }
+        job.join(WORLD, &[0, 1, 2]);
+        assert_sums(&mut job, WORLD, &[0, 1, 2]);
+    }
+}
+
+#[test]
+fn but_not_if_they_may_have_stopped_at_different_calls() {
+    let mut job = Job::new(3, 1);
+    job.kill(2);
+    let group = shrink(&mut job, WORLD, &[0, 1]).unwrap();
+    assert_fails(&mut job, 0, group);
+    job.start(2);
+    job.run_for(MOMENT);
+    job.join(WORLD, &[0, 1, 2]);
+    assert_needs_resync(&mut job, WORLD, &[0, 1, 2]);
+}

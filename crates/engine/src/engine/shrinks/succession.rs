@@ -57,6 +57,7 @@ impl Engine {
     /// Where the caller is among the `parent`'s calls. That is in doubt if other members may have gone back to a
     /// communicator that it comes from, or this caller has stayed in another.
     pub(super) fn position_in(&mut self, parent: GroupId, shrink: &Shrink) -> Option<Position> {
+        self.end_detours(parent);
         let mut position = self.groups.fetch(parent, &mut self.effects)?.position();
         let ancestors = self.shrinks.lineages.entry(shrink.origin).or_default().ancestors();
         let ancestors = Vec::from_iter(ancestors.iter().take_while(|it| it.id != parent));
