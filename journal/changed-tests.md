@@ -950,6 +950,13 @@ Five fixes had a part that could be undone with the tests still passing, or that
 **Changed, and read by someone else below.** In `waits_for_a_core_bring_it_forward_but_leave_the_margin`, a wait of 5 s in 6 now leaves 1.25 s in place of 3, by H2's fix, and two new rows keep the bound of a half.
 H2's and H6's expected failures became `a_wait_of_most_of_the_deadline_is_allowed_for`, with the same assertion, and a test of real ranks. `a_neighbours_stalled_input_holds_up_only_its_owner` evicts the same half that it never filled before.
 
+### The tests of shrinks, and of a launcher's death, read by another
+
+- **`a_recovery_returns_though_a_late_commit_is_being_settled`:** stricter. Its first case has the same four ranks and the same steps, and a second is added. H7's own case is ruled on above.
+- **`callers_never_go_on_as_two_jobs`:** as strict. It has the same seeds and the same assertion, and with `churns` off it makes no further draw.
+- **`a_launchers_death_leaves_no_process_and_no_file`:** stricter. It still requires six switches, and knows them by their program. With the old deadline a run that ignored its launcher's death would have ended by itself, and passed; now only the signal can end it in time.
+  It no longer shows that a switch takes its name.
+
 ### The flight recorder's test, read by another
 
 **`test_the_flight_recorder_tells_a_call_that_hangs_from_one_that_ended`:** the test was wrong, and its replacement is as strict. PyTorch's `Future::markCompleted` wakes the waiters and only then runs the callbacks,
