@@ -19,7 +19,6 @@ use std::time::Duration;
 
 use graywire_wire::{Rank, Time};
 
-use self::detours::Detour;
 use self::election::Candidacy;
 use super::Engine;
 use crate::entry::{Ancestor, Claim, Runs};
@@ -74,6 +73,16 @@ impl Lineage {
     fn ancestors(&self) -> Vec<Ancestor> {
         self.latest.as_ref().map_or(Vec::new(), |it| it.ancestors.clone())
     }
+}
+
+/// This process's stay in a communicator that was shrunk from another.
+struct Detour {
+    /// The epoch at which it left that one.
+    since: u32,
+    /// Those of the shrunk one, when the caller was given it.
+    uncommitted_calls: u64,
+    /// The ranks that were left out, each with its incarnation. A replacement has no count, and takes any.
+    left_out: Vec<(Rank, u32)>,
 }
 
 /// A request that has not been answered.

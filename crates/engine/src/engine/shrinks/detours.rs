@@ -6,18 +6,9 @@
 
 use graywire_wire::Rank;
 
+use super::Detour;
 use crate::group::Group;
 use crate::{Engine, GroupId};
-
-/// This process's stay in a communicator that was shrunk from another.
-pub(super) struct Detour {
-    /// The epoch at which it left that one.
-    since: u32,
-    /// Those of the shrunk one, when the caller was given it.
-    uncommitted_calls: u64,
-    /// The ranks that were left out, each with its incarnation. A replacement has no count, and takes any.
-    left_out: Vec<(Rank, u32)>,
-}
 
 impl Engine {
     /// Notes that the caller has been given the last winner.
