@@ -12,6 +12,8 @@ Avoiding a drained link in its debounce as well made campaign seed 72 count an i
 
 A rank that had nothing to send during the cut, or was cut off for under 100 ms, cannot tell, and may use the link until the news is repeated. So may a rank in direct mode on a NIC that another rank monitors.
 
-**Test.** `lab/sim/tests/gray_links.rs`: `a_rank_that_was_cut_off_sends_nothing_into_a_link_that_is_out` and `nor_does_one_that_was_deaf_or_away_for_longer_or_shorter`.
+At first two servers in direct mode waited too, where one paused rank silences its rail. The wait then failed a call that had time to end (direct seed 2420). They no longer do, so they cannot tell either.
+
+**Test.** `lab/sim/tests/gray_links.rs`: `a_rank_that_was_cut_off_sends_nothing_into_a_link_that_is_out` and `nor_does_one_that_was_deaf_or_away_for_longer_or_shorter`. `lab/sim/tests/direct.rs`: `a_pause_on_the_only_other_server_is_no_outage`.
 
 **Cost.** A step that spans a partition takes 10 to 25 ms longer. In 2,000 campaign seeds 12,901 calls failed, where 12,793 had. A segment with no contents is now a `PathCheck` frame.

@@ -98,3 +98,10 @@ fn only_routed_rails_reach_each_other() {
         assert_eq!(no_step_failed(&alone), is_joined, "{subnets}: {alone}");
     }
 }
+
+/// A rank is paused for nearly as long as the call can wait. The only NIC that it talks to once took that for an outage
+/// of its own, and held its payload back until the call had failed.
+#[test]
+fn a_pause_on_the_only_other_server_is_no_outage() {
+    assert_eq!(campaign::run_seed(Family::Direct, 2420).violations, []);
+}
