@@ -100,7 +100,6 @@ impl Driver {
         let map = match (&membership, fabric) {
             (Some(membership), _) => {
                 ports.pin(membership, rank);
-                ports.expect_addresses(membership, rank);
                 Map::of_membership(membership, rank)
             }
             (None, attachment) => Map::of_fabric(attachment, &ports.rank_info, rank)?,
@@ -245,16 +244,6 @@ impl Ports {
             endpoint.require((half(0) << 64 | half(1)).to_le_bytes()).during(SIGNING)?;
         }
         Ok(())
-    }
-
-    /// A dead rail is back once it has the address that the job knows it by.
-    fn expect_addresses(&mut self, membership: &JobMembership, rank: Rank) {
-        let known = membership.contacts().nth(rank as usize).into_iter().flat_map(|it| &it.nics);
-        for (own, known) in self.interfaces.iter_mut().zip(known) {
-            if own.address.is_unspecified() {
-                own.address = known.ip();
-            }
-        }
     }
 
     /// Keeps a rail's traffic on its own interface, unless this host poses as several servers, whose

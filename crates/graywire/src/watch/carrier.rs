@@ -32,15 +32,26 @@ impl CarrierMonitor {
         Some(Self { notices, links, follows_addresses })
     }
 
+    /// Finds the addresses that changed before there were notices of that, as while the process waited for its job.
+    pub fn catch_up(&mut self, inbox: &DriverInbox) {
+        self.follow_addresses(&interface::all(), inbox);
+    }
+
+    fn follow_addresses(&mut self, interfaces: &[Interface], inbox: &DriverInbox) {
+        for (index, link) in self.links.iter_mut().enumerate() {
+            if let Some(new) = link.renumbered(interfaces).filter(|_| self.follows_addresses) {
+                link.address = new.address;
+                inbox.post(DriverInput::Renumbered(index, new.address));
+            }
+        }
+    }
+
     /// A notice is only a prompt to look again, so that none need be parsed and none can be missed.
     pub fn serve(&mut self, inbox: &DriverInbox) {
         while recv(self.notices.as_raw_fd(), &mut [0; 1], MsgFlags::empty()).is_ok() {}
         let interfaces = interface::all();
+        self.follow_addresses(&interfaces, inbox);
         for (index, link) in self.links.iter_mut().enumerate() {
-            if let Some(new) = link.renumbered(&interfaces).filter(|_| self.follows_addresses) {
-                link.address = new.address;
-                inbox.post(DriverInput::Renumbered(index, new.address));
-            }
             let is_up = link.address.is_loopback()
                 || interfaces.iter().any(|it| it.address == link.address && it.has_carrier);
             if !interfaces.is_empty() && std::mem::replace(&mut link.has_carrier, is_up) != is_up {

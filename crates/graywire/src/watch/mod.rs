@@ -116,6 +116,7 @@ impl Monitored {
         inbox: &DriverInbox,
     ) {
         self.neighbours.greet_all();
+        self.carrier.iter_mut().for_each(|it| it.catch_up(inbox));
         loop {
             let ready = self.wait(eventfd);
             let is_ready = |socket: &dyn AsFd| ready.contains(&socket.as_fd().as_raw_fd());

@@ -3,8 +3,8 @@
 use std::io::{ErrorKind, Result};
 use std::time::Duration;
 
-use graywire::Settings;
 use graywire::connections::{Node, Receiver, Sender};
+use graywire::{Communicator, Settings};
 
 use crate::machine::{can_run, eventually};
 use crate::site::{STEP_FOR_EVER, Site, ends};
@@ -102,6 +102,62 @@ fn a_job_uses_a_nic_that_has_another_address() {
     renumber(&site, 1);
     site.filter(&kill_link("h1-nic0"));
     eventually("it carries payload", watch_for_payload(&site, 1));
+}
+
+#[test]
+fn and_one_that_got_it_while_the_job_was_gathering() {
+    if !can_run(&["nft", "ss"]) {
+        return;
+    }
+    let site = Site::new(3, 2);
+    // Any notice makes a rank look at its addresses again, and IPv6 gives some a while after a link has come up.
+    site.hosts[1].shell("echo 1 > /proc/sys/net/ipv6/conf/all/disable_ipv6 || true");
+    let _early = site.launch(1, 0..2, "", STEP_FOR_EVER);
+    eventually("it listens", || site.hosts[1].shell("ss -uan").contains("10.2.0.2"));
+    renumber(&site, 1);
+    let _late = site.launch(1, [2], "", STEP_FOR_EVER);
+    site.status_with(0, "at step");
+    site.filter(&kill_link("h1-nic0"));
+    eventually("it carries payload", watch_for_payload(&site, 1));
+}
+
+/// The job last knew the NIC by a second address, of which the replacement that starts without any knows nothing.
+#[test]
+fn a_replacement_tells_of_a_nic_that_has_its_first_address_again() {
+    if !can_run(&["nft"]) {
+        return;
+    }
+    let (site, deadline) = (Site::new(2, 2), Duration::from_secs(60));
+    let key = graywire::fresh_key().ok();
+    let join = |rank: u32| {
+        let settings = Settings {
+            key,
+            deadline,
+            join_timeout: deadline,
+            master: "10.0.0.1".into(),
+            interfaces: vec!["nic0".into(), "nic1".into()],
+            local_rank: Some(0),
+            ..Settings::new(rank, 2)
+        };
+        site.hosts[rank as usize].within(|| Communicator::init(settings).unwrap())
+    };
+    let (first, mut second) = together(|| join(0), || join(1));
+    for change in ["add 10.2.0.99/24 dev nic1", "flush dev nic1"] {
+        drop(second);
+        site.hosts[1].shell(&format!("ip address flush dev nic1; ip address {change}"));
+        let recover = || first.barrier().or_else(|_| first.recover().map(drop)).unwrap();
+        ((), second) = together(recover, || join(1));
+    }
+    site.hosts[1].shell("ip address add 10.2.0.2/24 dev nic1");
+    site.filter(&kill_link("h1-nic0"));
+    together(|| first.barrier().unwrap(), || second.barrier().unwrap());
+}
+
+fn together<A: Send, B>(first: impl FnOnce() -> A + Send, second: impl FnOnce() -> B) -> (A, B) {
+    std::thread::scope(|scope| {
+        let (first, second) = (scope.spawn(first), second());
+        (first.join().unwrap(), second)
+    })
 }
 
 #[test]
