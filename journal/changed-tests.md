@@ -1012,3 +1012,21 @@ All are as strict as they were.
 
 Of the 13 cases that `test_torch_signals.py` first had, nine fail on the Python code of `b4d23c4`. The other four pass there: two guard against what the fixes could break, and two are of an asynchronous call.
 X2102's test fails with each of three parts of its fix undone: the native change of stream, the modes' being off, and the change back after an error.
+
+### The switches' and the paths' tests, read by another
+
+| Change | Ruling |
+|---|---|
+| The judge's idle links (`passed_over`), so that seeds 31062, 44637 and leisurely 12366 passed | **Looser, and taken back.** It only excused more runs, the system had not changed, and the guarantees count such a link against P4. The seeds are known failures again ([X3203](bugs/X3203-small-calls-leave-a-link-idle.md)) |
+| The judge's faults that follow each other, and copies, reordering and slow links as excuses | Stricter |
+| `a_host_ignores_forgeries` excuses its absent leaf | As strict. That stops only the lease, and a forged notice would still give a verdict |
+| `a_very_slow_link_is_not_clearly_better_than_one_that_loses_a_little` | As strict for a very slow link. For a merely slow one the expectation is reversed, since it was R13's bug |
+| R13's expected failure became seven cases | As strict. Its own scenario and assertion are in `a_link_at_one_percent_is_left_for_one_at_three_quarters_of_its_rate` |
+| The expected failures of R11, R14 and R15 became ordinary tests | As strict |
+| X1602's runs for 0.8 s on 40 seeds, where it ran for 2 s on one | It was shorter. The case of 2 s is back beside it |
+| `a_slow_link_that_the_job_left_is_still_a_path_to_move_to` uses a link at 10% | It needs a link that the job leaves, and one at 75% of two no longer is. It was new |
+| The expected failures of K5, K24 and R16 became ordinary tests | As strict, with the same bodies |
+| The multipath tests' carrier asks for copies of acknowledgements | It goes on asking as the transport does, and no limit changed. Its 180 ms are the model's own: the transport counts 16 probes, which take longer among many flows |
+| `they_are_cheap_too_if_they_go_gray_a_step_sooner` | An addition |
+
+**Changed, and yet to be read by someone else.** The judge takes a `reorder` of every frame for a `delay`, which excuses a reroute. No `reorder` counted against P4 before [X2702](bugs/X2702-the-judge-misses-more.md), so it is still stricter than it was then.

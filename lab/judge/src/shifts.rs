@@ -23,9 +23,7 @@ const WHOLE_PERMILLE: u16 = 1000;
 /// round trip across a leaf.
 const LEAST_FRAMES: u64 = 64;
 const LEAST_TIME: Duration = Duration::from_millis(1);
-/// Nor does a plan use a link until it has a piece for each server: four frames or what a link carries in this
-/// time, or so many bytes if that is less.
-const LEAST_PIECE_TIME: Duration = Duration::from_micros(325);
+/// Nor does a plan use a link until it has a piece for each server: four frames, or this if it is less.
 const LEAST_PIECE_BYTES: u64 = 4096;
 /// A link has room if it drops nothing, and neither direction is busy for more than this share of the time.
 const MOST_LOAD: f64 = 0.5;
@@ -99,14 +97,9 @@ fn passed_over(case: &Case<'_>, attempt: &Attempt, until: Time) -> BTreeSet<Rank
     let payload = |rank| carried(rank).iter().map(|way| way.data_bytes).sum::<u64>();
     let busy_bytes = fabric.nic_rate.bytes_in(LEAST_TIME + 4 * fabric.link_delay) as u64;
     let least_bytes = busy_bytes.max(LEAST_FRAMES * frame_bytes) * u64::from(topology.nics);
-    let piece_bytes = (4 * frame_bytes).max(fabric.nic_rate.bytes_in(LEAST_PIECE_TIME) as u64);
-    let piece_each_bytes = LEAST_PIECE_BYTES.min(piece_bytes) * u64::from(topology.ranks());
-    // Smaller calls take turns at the links, and use them all only if there are enough of them.
-    let calls = case.scenario.job.buckets.iter().map(|it| it.bytes() as u64).filter(|&it| it > 0);
-    let uses_all = calls.clone().any(|bytes| bytes >= piece_each_bytes)
-        || calls.count() >= topology.nics as usize;
+    let piece_each_bytes = LEAST_PIECE_BYTES.min(4 * frame_bytes) * u64::from(topology.ranks());
     // The counters alone would take other communicators' small calls for one large step.
-    if case.scenario.job.step_bytes() < least_bytes.max(piece_each_bytes) || !uses_all {
+    if case.scenario.job.step_bytes() < least_bytes.max(piece_each_bytes) {
         return BTreeSet::new();
     }
     let is_large =

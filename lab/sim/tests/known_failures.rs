@@ -1,4 +1,4 @@
-//! The campaign's seeds that are known to miss P3, or to name the wrong rank. The
+//! The campaign's seeds that are known to miss P3, to leave a healthy link idle, or to name the wrong rank. The
 //! judge makes no allowance for them.
 //!
 //! The lists are exact. A seed that joins them, leaves them or fails in another way fails the test, so take one off
@@ -43,12 +43,10 @@ fn a_lone_rank_that_is_killed_and_repeats_its_steps_is_not_stuck() {
 
 /// Their calls are too small for a plan to use every link, and too few to take turns at all of them.
 #[test]
-fn a_link_that_no_plan_needs_is_not_passed_over() {
-    for (family, seed) in
-        [(Family::Short, 31_062), (Family::Short, 44_637), (Family::Leisurely, 12_366)]
-    {
-        assert_eq!(campaign::run_seed(family, seed).violations, []);
-    }
+fn the_seeds_that_leave_a_healthy_link_idle_are_as_listed() {
+    let idle = "was given no payload";
+    replay(Family::Short, &[(31_062, idle), (44_637, idle)]);
+    replay(Family::Leisurely, &[(12_366, idle)]);
 }
 
 /// Those that are known to fail among forgetful seeds 0 to 9,999. The store forgets as a call is being settled.

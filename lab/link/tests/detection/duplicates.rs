@@ -56,6 +56,14 @@ fn a_link_that_duplicates_and_reorders_is_not_taken_for_lossy() {
 }
 
 #[test]
+fn nor_is_it_after_two_seconds() {
+    let mut rig = Rig::new(pair(0));
+    rig.inject(Site::Access(0), Up, Effect::Duplicate { rate: 0.01, by: ms(1) });
+    rig.inject(Site::Access(0), Up, Effect::Reorder { rate: 0.01, by: ms(1) });
+    assert_eq!(rig.run_until(ms(2000), is_out), None);
+}
+
+#[test]
 fn probes_that_a_full_queue_drops_are_no_loss_on_a_link_that_duplicates() {
     for seed in 0..8 {
         let mut rig = rig(seed);
