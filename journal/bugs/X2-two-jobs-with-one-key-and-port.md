@@ -35,4 +35,5 @@ In each the difference is only in the user's intent, which a fresh key or name e
 `test_records_that_are_relayed_from_another_machine_join_no_jobs_that_share_a_key_and_a_port`, and the one after it.
 
 **Cost.** New fields in claims, the roster and PyTorch's records, and a few more questions to the store for each rank that has no launcher. A job that is started with its spares begins 5 s late. A replacement on another machine waits 0.4 s for the dead holder's answer.
-A running rank is replaced from elsewhere only once it has ended or been stopped. PyTorch's ranks with a key must reach its store at one address, unless one of the two is on that machine. `GRAYWIRE_LAUNCH` lifts all three.
+A running rank is replaced from elsewhere only once it has ended or been stopped. Its replacement waits 2 s for that, and is then refused, so a longer grace period takes a second try.
+Two replacements that are started together for one dead rank look like two jobs, and end the job for good. PyTorch's ranks with a key must reach its store at one address, unless one of the two is on that machine. `GRAYWIRE_LAUNCH` lifts all of these.
