@@ -80,6 +80,33 @@ fn a_cut_between_servers_that_exchange_no_votes_names_both() {
     }
 }
 
+/// The other two cuts are silences too until their pairs have found forwarders, and a rank may be held up for a moment.
+#[test]
+fn shorter_troubles_beside_that_cut_single_out_neither_end() {
+    for (first, held_up) in (0..4).flat_map(|first| [None, Some(1), Some(2)].map(|it| (first, it)))
+    {
+        let (mut job, deadline) = (Job::new(4, 1), 2 * DEADLINE);
+        let all_reduce = |job: &mut Job, rank| {
+            let (now, buffers) = (job.now, buffers(&[1; 1 << 14], 1 << 14));
+            let request = Request::Collective(call(Collective::AllReduce, 1 << 14), buffers);
+            (rank, job.engine(rank).submit(now, GroupId::WORLD, request, deadline))
+        };
+        let ticket = all_reduce(&mut job, first);
+        job.run_for(Duration::from_millis(1));
+        job.cut.extend([(1, 2), (1, 3), (0, 2)].into_iter().flat_map(|(a, b)| [(a, b), (b, a)]));
+        (0..4).filter(|&it| it != first).for_each(|rank| _ = all_reduce(&mut job, rank));
+        job.run_for(deadline / 2);
+        held_up.into_iter().for_each(|rank| job.set_paused(rank, true));
+        job.run_for(deadline / 12);
+        held_up.into_iter().for_each(|rank| job.set_paused(rank, false));
+        let error = job.wait(ticket).result.unwrap_err();
+        let Error::Failed { cause: Cause::Partitioned(x, y), .. } = error else {
+            panic!("{error}, with {first} first and {held_up:?} held up")
+        };
+        assert_eq!((x.rank.min(y.rank), x.rank.max(y.rank)), (1, 2));
+    }
+}
+
 #[test]
 fn a_root_that_dies_having_told_only_some_leaves_the_step_ok_everywhere() {
     let mut job = Job::new(2, 3);

@@ -154,11 +154,9 @@ fn a_cut_between_two_machines_names_both() {
     };
     site.filter(&[(2, 3), (2, 4), (1, 3)].map(cut).join("; "));
     for (_, text) in ends(job) {
-        // An end whose reply is late, as on a busy machine, is taken to be deaf and is named alone.
-        let ends = ["rank 1 (server 1)", "rank 2 (server 2)"];
-        if !ends.iter().any(|it| text.contains(&format!("{it} stopped answering"))) {
-            ends.iter().chain(&["lost touch with"]).for_each(|it| assert_says(&text, it));
-        }
+        ["rank 1 (server 1)", "lost touch with", "rank 2 (server 2)"]
+            .iter()
+            .for_each(|it| assert_says(&text, it));
     }
 }
 

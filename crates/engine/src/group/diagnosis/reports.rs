@@ -105,9 +105,9 @@ impl Reports {
     fn explain(&self, by: Rank, silence: Stall, membership: &Membership) -> (Duration, Cause) {
         let Stall { rank: silent, lasted, .. } = silence;
         let server = |rank| membership.culprit(rank).server;
+        let known = || self.stalls.iter().map(|(_, it)| it).chain(self.replies.values().flatten());
         let worst_near = |rank| {
-            let known = self.stalls.iter().map(|(_, it)| it).chain(self.replies.values().flatten());
-            let local = known.filter(|it| it.kind.is_local() && self.is_telling(it, membership));
+            let local = known().filter(|it| it.kind.is_local() && self.is_telling(it, membership));
             local
                 .filter(|it| server(it.rank) == server(rank))
                 .map(|it| (weight(it, membership), it.rank))
@@ -143,8 +143,12 @@ impl Reports {
         let [likelier, other] =
             if suspicion(by) > suspicion(silent) { [by, silent] } else { [silent, by] };
         // One report against a rank that replies and is well says as much against the reporter.
-        let is_clear =
-            matches!(suspicion(other), (_, None, 0)) && suspicion(likelier) > (false, None, 1);
+        // A brief stall adds too little to that, and so does a much shorter silence.
+        let is_like = |it: &&Stall| it.kind == StallKind::Silent && it.lasted >= lasted / 2;
+        let is_borne_out = self.wants_reply(likelier)
+            || known().any(|it| it.kind == StallKind::Lossy && server(it.rank) == server(likelier))
+            || known().filter(is_like).filter(|it| it.rank == likelier).count() > 1;
+        let is_clear = matches!(suspicion(other), (_, None, 0)) && is_borne_out;
         let [likelier, other] = [likelier, other].map(|rank| membership.culprit(rank));
         let cause =
             if is_clear { Cause::Silent(likelier) } else { Cause::Partitioned(likelier, other) };
