@@ -47,6 +47,8 @@ pub struct Job {
     pub store_is_down: bool,
     /// Loses these ranks' writes.
     pub storeless: BTreeSet<Rank>,
+    /// The writes that have been lost in either way, and whose they were.
+    pub lost_appends: Vec<(Rank, Append)>,
     /// Ranks that read the log this much later than the rest.
     pub lagging: BTreeMap<Rank, Duration>,
     /// Ranks that get no frame.
@@ -142,6 +144,7 @@ impl Job {
             store_instance: Some(Instance::MIN),
             store_is_down: false,
             storeless: BTreeSet::new(),
+            lost_appends: Vec::new(),
             lagging: BTreeMap::new(),
             deaf: BTreeSet::new(),
             dead_links: BTreeSet::new(),
@@ -359,8 +362,10 @@ impl Job {
         }
         while let Some(append) = engine.poll_append() {
             self.appends += 1;
-            let is_lost = self.store_is_down || self.storeless.contains(&rank);
-            self.write((!is_lost).then_some(append));
+            match self.store_is_down || self.storeless.contains(&rank) {
+                true => self.lost_appends.push((rank, append)),
+                false => self.write([append]),
+            }
         }
         while let Some(Completion { ticket, result, buffers }) = engine.poll_completion() {
             let pair = buffers.map(|buffers| (buffers as Box<dyn Any>).downcast::<Pair>().unwrap());

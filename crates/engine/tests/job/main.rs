@@ -1,6 +1,7 @@
 //! What callers of a whole job of engines see.
 
 mod arbiter;
+mod arbiter_fuzz;
 mod calls;
 mod costs;
 mod count_fuzz;
