@@ -2,6 +2,9 @@
 //!
 //! A member cannot simply stop waiting, since its vote would still count. So it withdraws a margin before its
 //! deadline, by ending the epoch, and the join succeeds after all if it hears meanwhile that it had committed.
+//!
+//! No join can commit while it waits out that margin. Callers that retry in turn could thus keep each other apart for
+//! good, so a retry ends as soon as it is known to have failed.
 
 use std::time::Duration;
 
@@ -30,6 +33,8 @@ pub(super) struct Joiner {
     called_at: Time,
     deadline: Duration,
     is_withdrawn: bool,
+    /// Whether the request before it timed out.
+    is_retry: bool,
     /// How many joins have committed without answering it.
     rounds: u32,
     /// When it votes again, if it is backing off.
@@ -103,6 +108,7 @@ impl Group {
             called_at,
             deadline,
             is_withdrawn: false,
+            is_retry: self.has_timed_out,
             rounds: 0,
             resumes_at: None,
         });
@@ -225,6 +231,7 @@ impl Group {
     /// Follows a join of this member's, which may have committed some epochs ago.
     pub(super) fn finish_joining(&mut self, start: Start, is_first: bool, effects: &mut Effects) {
         self.joined_in = [self.joined_in[1], Some(start.epoch)];
+        self.has_timed_out = false;
         self.epoch.first_seq = self.participant.ledger().earlier_collectives();
         if start.epoch == self.epoch.number {
             self.epoch.diagnosis.probe.free_since = Some(effects.now);
@@ -285,8 +292,14 @@ impl Group {
         if resumes {
             self.pursue_joins(effects);
         }
-        for joiner in self.joiners.extract_if(.., |it| it.expires_at() <= now) {
+        let (has_voted, doubt) = (self.participant.has_voted_to_join(), self.doubts.joined_in);
+        let has_failed = |it: &Joiner| it.is_withdrawn && !has_voted && doubt < Some(it.epoch);
+        let is_over = |it: &mut Joiner| {
+            it.expires_at() <= now || it.is_retry && it.ticket.is_some() && has_failed(it)
+        };
+        for joiner in self.joiners.extract_if(.., is_over) {
             if let Some(ticket) = joiner.ticket {
+                self.has_timed_out = true;
                 effects.complete(ticket, Err(Error::TimedOut(joiner.deadline)), None);
             }
         }

@@ -118,6 +118,8 @@ pub(crate) struct Group {
     copy_out: CopyOut,
     point_to_point: PointToPoint,
     joiners: Vec<Joiner>,
+    /// Whether a request to join has timed out since the last join.
+    has_timed_out: bool,
     /// The epochs of its last two joins, as far as it remembers. Every member has heard of the first.
     joined_in: [Option<u32>; 2],
     doubts: Doubts,
@@ -163,6 +165,7 @@ impl Group {
             premature_entries: Vec::new(),
             copy_out: CopyOut::default(),
             joiners: Vec::new(),
+            has_timed_out: false,
             joined_in: [None; 2],
             doubts: Doubts::default(),
             causes: Causes::default(),

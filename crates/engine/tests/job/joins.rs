@@ -1,5 +1,7 @@
 //! A join or a resync takes effect for all its members or for none, at one place in the count.
 
+use std::time::Duration;
+
 use graywire_engine::{Cause, Done, Error, Request};
 
 use crate::counting::{MOMENT, WORLD, add, assert_fails, assert_in_step};
@@ -207,20 +209,28 @@ fn a_resync_that_the_others_only_recover_from_backs_off() {
     assert_in_step(&mut job, WORLD);
 }
 
-/// Each is absent for an eighth of its timeout, and there are ten of them.
+/// Their timeouts are spread evenly, so that one of them is always in its margin. Each retries at once.
 #[test]
-#[should_panic(expected = "never met")]
-fn known_issue_callers_whose_joins_time_out_in_turn_meet() {
-    let mut job = Job::new(10, 1);
-    job.kill(0);
-    job.start(0);
-    let mut joins = std::collections::VecDeque::new();
-    for rank in (0..10).cycle().take(40) {
-        if joins.len() == 10 && job.wait(joins.pop_front().unwrap()).result.is_ok() {
-            return;
+fn callers_whose_joins_time_out_in_turn_meet() {
+    for (size, resyncs) in [(10, false), (10, true), (40, false)] {
+        let mut job = Job::new(size, 1);
+        job.kill(0);
+        job.start(0);
+        let request = || if resyncs { Request::Resync } else { Request::Join };
+        let (began, mut joins, mut joined) = (job.now, Vec::new(), 0);
+        while joined < size {
+            assert!(job.now < began + 4 * DEADLINE, "{size} never met");
+            let next = joins.len() as u32 + joined;
+            if next < size && job.now >= began + DEADLINE * next / size {
+                joins.push(job.submit(next, WORLD, request()));
+            }
+            job.run_for(Duration::from_millis(1));
+            for join in Vec::from_iter(joins.extract_if(.., |it| job.has_ended(*it))) {
+                match job.wait(join).result {
+                    Ok(_) => joined += 1,
+                    Err(_) => joins.push(job.submit(join.0, WORLD, request())),
+                }
+            }
         }
-        joins.push_back(job.submit(rank, graywire_engine::GroupId::WORLD, Request::Join));
-        job.run_for(DEADLINE / 10);
     }
-    panic!("they never met");
 }
