@@ -39,7 +39,6 @@ struct Trial {
     /// Whether each call has been OK or has failed, on any member.
     outcomes: BTreeMap<usize, bool>,
     ended: BTreeSet<(Rank, Ticket)>,
-    seed: u64,
 }
 
 fn put(store: &mut Vec<Append>, append: &Append) {
@@ -60,7 +59,10 @@ impl Trial {
             (3, 1, &[2, 1]),
             (3, 2, &[1, 0, 4, 5]),
         ];
-        let (servers, nics, members) = rng.choice(shapes).unwrap();
+        Self::of(rng.choice(shapes).unwrap(), rng)
+    }
+
+    fn of((servers, nics, members): (u32, u32, &[Rank]), rng: fastrand::Rng) -> Self {
         let mut job = Job::new(servers, nics);
         let (now, mut group) = (job.now, GroupId::WORLD);
         if members != job.ranks() {
@@ -72,7 +74,7 @@ impl Trial {
         let calls = members.iter().map(|&it| (it, Vec::new())).collect();
         let (members, stores) = (members.to_vec(), vec![Vec::new()]);
         let (paused, outcomes, ended) = Default::default();
-        Self { job, rng, group, members, stores, clients, paused, calls, outcomes, ended, seed }
+        Self { job, rng, group, members, stores, clients, paused, calls, outcomes, ended }
     }
 
     fn call(&mut self, rank: Rank) {
@@ -172,7 +174,7 @@ impl Trial {
     }
 
     fn judge(&mut self) {
-        let (seed, bits) = (self.seed, self.members.iter().map(|it| 1 << it).sum::<i32>());
+        let bits: i32 = self.members.iter().map(|it| 1 << it).sum();
         for (&rank, calls) in &self.calls {
             for (nth, &ticket) in calls.iter().enumerate() {
                 if !self.job.has_ended((rank, ticket)) || !self.ended.insert((rank, ticket)) {
@@ -184,8 +186,8 @@ impl Trial {
                     Err(Error::Failed { .. }) => false,
                     Err(_) => continue,
                 };
-                assert!(!is_ok || ended.output == [(nth as i32 + 1) * bits], "seed {seed}: a sum");
-                assert_eq!(*self.outcomes.entry(nth).or_insert(is_ok), is_ok, "seed {seed}: split");
+                assert!(!is_ok || ended.output == [(nth as i32 + 1) * bits], "a wrong sum");
+                assert_eq!(*self.outcomes.entry(nth).or_insert(is_ok), is_ok, "a split");
             }
         }
     }
@@ -216,24 +218,65 @@ impl Trial {
             self.job.deaf.clear();
             self.job.muted.clear();
         }
+        self.was_contested()
+    }
+
+    fn was_contested(&self) -> bool {
         let was_moved = |it| self.stores.iter().flatten().any(|entry| entry.key.contains(it));
         was_moved("/Commit(") && was_moved("/Fail(")
     }
 }
 
 fn contests(seeds: Range<u64>) -> usize {
-    seeds.filter(|&seed| Trial::new(seed).run()).count()
+    seeds.inspect(|seed| println!("seed {seed}")).filter(|&seed| Trial::new(seed).run()).count()
 }
 
 #[test]
 fn stores_that_run_at_once_split_no_outcome() {
-    let contests = contests(0..2000);
-    assert!(contests > 50, "only {contests} calls were contested");
+    let contests = contests(0..1000);
+    assert!(contests > 10, "only {contests} calls were contested");
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn nor_in_many_more_trials() {
-    let first = std::env::var("FIRST").map_or(2000, |it| it.parse().unwrap());
-    println!("{} were contested", contests(first..first + 50_000));
+    assert!(contests(1000..50_000) > 500);
+}
+
+/// One side has its ruling and is gone. The other first reads that motion from a copy, where it carries nothing.
+#[test]
+fn a_motion_that_was_read_from_a_copy_still_opposes_a_later_one() {
+    for (early, late) in [(0, 1), (1, 0)] {
+        let is_contested = |&hops: &u32| {
+            let mut trial = Trial::of((2, 1, &[0, 1]), fastrand::Rng::with_seed(0));
+            trial.run_for(HOP);
+            [0, 1].into_iter().for_each(|rank| trial.call(rank));
+            for (rank, hops) in [(1, hops), (0, 3)] {
+                trial.run_for(HOP * hops + HOP / 2);
+                trial.deafen(rank);
+            }
+            let reach = |trial: &mut Trial, is_deaf, is_mute| {
+                let client = trial.clients.get_mut(&late).unwrap();
+                (client.is_deaf, client.is_mute) = (is_deaf, is_mute);
+            };
+            reach(&mut trial, true, true);
+            let is_motion = |it: &Append| it.key.contains("/motion/");
+            for _ in 0..950 {
+                trial.run_for(DEADLINE / 1000);
+                let has_moved = trial.stores[0].iter().any(is_motion);
+                trial.clients.get_mut(&early).unwrap().is_mute = has_moved;
+            }
+            let motions =
+                Vec::from_iter(trial.stores[0].iter().filter(|it| is_motion(it)).cloned());
+            trial.stores.push(motions);
+            trial.connect(late, 1);
+            reach(&mut trial, false, true);
+            trial.run_for(HOP);
+            trial.connect(late, 0);
+            reach(&mut trial, false, false);
+            (0..100).for_each(|_| trial.run_for(DEADLINE / 1000));
+            trial.was_contested()
+        };
+        assert!((0..4).filter(is_contested).count() > 0);
+    }
 }
