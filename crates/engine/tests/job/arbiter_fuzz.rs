@@ -275,6 +275,8 @@ fn a_motion_that_was_read_from_a_copy_still_opposes_a_later_one() {
             trial.connect(late, 0);
             reach(&mut trial, false, false);
             (0..100).for_each(|_| trial.run_for(DEADLINE / 1000));
+            let has_late_won = trial.outcomes.get(&0) == Some(&(late == 0));
+            assert!(!(trial.was_contested() && has_late_won), "the later motion carried");
             trial.was_contested()
         };
         assert!((0..4).filter(is_contested).count() > 0);
