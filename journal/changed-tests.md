@@ -1030,3 +1030,19 @@ X2102's test fails with each of three parts of its fix undone: the native change
 | `they_are_cheap_too_if_they_go_gray_a_step_sooner` | An addition |
 
 **Changed, and yet to be read by someone else.** The judge takes a `reorder` of every frame for a `delay`, which excuses a reroute. No `reorder` counted against P4 before [X2702](bugs/X2702-the-judge-misses-more.md), so it is still stricter than it was then.
+
+### The tests that changed with the arbiter, read by another
+
+| Test | Ruling |
+|---|---|
+| `a_cut_between_two_machines_names_both` | It had been made looser, on a wrong guess at the cause. It is back as it was, and [the system is mended](bugs/X3601-one-end-of-a-cut-is-named-alone.md) |
+| `an_incarnation_that_is_taken_twice_decides_no_call_again` | As strict. It needs a first rank that commits alone, which now takes a store like etcd. No assertion changed |
+| The campaign's `fencing.rs`, with two sides | Stricter for the loss of one side, and looser for that of the second together with a restart of the store. That is the cost which [X1407](bugs/X1407-the-loss-of-the-first-of-two-fences.md) records. Sums and splits are judged as before |
+| `naming.rs` | Stricter: `Unlike` is excused only where `SizeMismatch` was, and causes are compared |
+| `World::review` | The test was wrong. A workload that begins again is making progress, and one that stands still or stays at one step is still stuck |
+| `a_client_whose_thread_panics_says_so` | As strict: the first notice other than an instance's name must be `Died` |
+| Forgetful seeds 3694 and 9447, newly listed | They are [X1409](bugs/X1409-rare-seeds-with-a-store-that-forgets.md), and involve no wrong sum or split. It is no more common than it was: 4 of 12,000 fresh seeds, against 9 of 28,000. So the eight that came off the list show a shift of timing, and no mending |
+| The expected failures of X1405 and X1407 | Ordinary tests now, with the same assertions |
+
+**Changed, and yet to be read by someone else.** X2301's expected failure became `callers_whose_joins_time_out_in_turn_meet`. Its callers now retry as soon as they are told, where they had kept to a timetable,
+and all must join, where one had sufficed. It fails without the fix. The planted bug `both-motions-carry`, which no campaign can show, made way for `arbiter-passed-over` and a test of its own.

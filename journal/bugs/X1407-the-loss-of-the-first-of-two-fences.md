@@ -17,8 +17,13 @@ A side that hears nothing writes a motion to the log: the first side to commit, 
 Another acknowledgement only moves k. etcd cannot be an arbiter, since a member that returns with an empty disk can undo what was confirmed while every connection to the others stays open, as in L1. There the first side still decides alone.
 Where the first of two servers has only one member, both witnesses are on the second, whose loss in mid-commit fences that member; an arbiter on the first server would only move the doubt.
 
-**Test.** `crates/engine/tests/job/arbiter.rs`, which loses either side at each hop of a commit, and `the_loss_of_the_first_of_two_ranks_or_servers_fences_nobody` in `evidence.rs`. The model's checks with `arbiter` in their names, of which `an_arbiter_of_an_epoch_that_goes_on` has not yet been run to its end. The planted bug `both-motions-carry` has not yet been seen caught.
+**Test.** `crates/engine/tests/job/arbiter.rs`, which loses either side at each hop of a commit, and `the_loss_of_the_first_of_two_ranks_or_servers_fences_nobody` in `evidence.rs`. The model's checks with `arbiter` in their names, of which `an_arbiter_of_an_epoch_that_goes_on` has not yet been run to its end. The planted bug `arbiter-passed-over`.
+`arbiter_fuzz.rs` has several processes of the store run at once, each begun from any part of another's log, while ranks go from one to another, are paused, and are replaced.
 For what remains, `known_issue_the_loss_of_the_first_of_two_ranks_fences_nobody_with_etcd`.
+
+**Tried by another.** No split was found. In 200,000 of those trials the two sides made opposite motions 3,802 times. Real processes met some 540 cuts in mid-call, most of them with a store that was restarted, paused or doubled, from an empty, old or damaged file.
+But the quick tests had been too weak. All those of `arbiter.rs` passed when any instance could rule, and when either motion carried after its opposite. Each of those now fails a test.
+The first planted bug, `both-motions-carry`, was not caught in 20,000 seeds, and has been dropped: it shows only to a reader that had the earlier motion from another instance, and then returns to the one that was named. The simulator's store never returns.
 
 **Cost.** With two ranks or two servers, the first side learns of each commit one round trip later. If the store's process is lost in the very commit in which a side is, the other is fenced, and that may now be the first.
 A side that is paused between its vote and the commit holds the other's call until its margin, and that call is then OK. The votes, the log's entries and the embedded store's protocol have changed.
