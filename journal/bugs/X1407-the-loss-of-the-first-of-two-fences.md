@@ -21,7 +21,7 @@ Where the first of two servers has only one member, both witnesses are on the se
 `arbiter_fuzz.rs` has several processes of the store run at once, each begun from any part of another's log, while ranks go from one to another, are paused, and are replaced.
 For what remains, `known_issue_the_loss_of_the_first_of_two_ranks_fences_nobody_with_etcd`.
 
-**Tried by another.** No split was found. In 200,000 of those trials the two sides made opposite motions 3,802 times. Real processes met some 540 cuts in mid-call, most of them with a store that was restarted, paused or doubled, from an empty, old or damaged file.
+**Tried by another.** No split was found. In 200,000 of those trials the two sides made opposite motions 3,802 times. Real processes met some 900 cuts in mid-call, most of them with a store that was restarted, paused or doubled, from an empty, old or damaged file.
 But the quick tests had been too weak. All those of `arbiter.rs` passed when any instance could rule, and when either motion carried after its opposite. Each of those now fails a test.
 The first planted bug, `both-motions-carry`, was not caught in 20,000 seeds, and has been dropped: it shows only to a reader that had the earlier motion from another instance, and then returns to the one that was named. The simulator's store never returns.
 
