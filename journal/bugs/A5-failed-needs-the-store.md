@@ -3,7 +3,7 @@
 **State:** mended. A job of two servers that loses one of them and the store is still fenced ([X1408](X1408-two-servers-lose-one-and-the-store.md)), and ranks may be given different causes ([X1405](X1405-two-causes-for-one-failure.md)). K3's shrink has [a file of its own](K3-no-shrink-while-the-first-host-is-away.md).
 
 **How it showed.** Ranks that reached each other got Fenced in place of Failed when rank 0's host was lost with the store (A5, K3), when their way to the store was dead (K2), or when it was slow for one margin: a busy disk (K4),
-an election (L4), a crowd (K19), a delay (K20), or a paused thread (K21). K19, K20 and K21 were not run again as they were first seen; the tests have a store that is slow or down in their place.
+an election (L4), a crowd (K19), a delay (K20), or a paused thread (K21). K20's [seed](../lab.md#chaos) has run again and held. K19 and K21 were not run again as they were first seen; the tests have a store that is slow or down in their place.
 
 **Cause.** Only a close in the log could fail a call, and that took two writes in turn.
 
