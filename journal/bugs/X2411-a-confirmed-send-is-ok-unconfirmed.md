@@ -11,3 +11,7 @@
 **Test.** `crates/engine/tests/job/messages.rs`, `a_send_that_is_to_be_confirmed_is_never_ok_before_its_message_has_arrived`.
 
 **Cost.** A rank that is sending to a silent one hears of another's failure only at that send's deadline.
+
+**Tried by another.** The fix brought [X3002](X3002-a-resync-breaks-the-stream-of-a-send.md). A ring of four real PyTorch ranks was then put through some 2,000 pauses and replacements, and gave no wrong message or sum.
+It stalled once, for the minute that it was watched, after one rank had been paused for about a deadline while another was replaced. That run kept no stacks, and no errors of ranks 1 to 3, so the cause is unknown and may be the driver's.
+The same faults did not show it again, nor did 37,824 like them in jobs of engines.
