@@ -989,7 +989,7 @@ With its fix's key line undone, the test of each of these failed or hung: C2, C3
 
 | Test | Ruling |
 |---|---|
-| `acknowledgements_stand_in_for_heartbeats` | Looser: its workload grew sixteen times. The old one, with the old limit of 20, is back as the expected failure `known_issue_a_trickle_of_payload_is_woken_for_probes` (K34). That no wake at all is now allowed is harmless, since a dead link must still be found |
+| `acknowledgements_stand_in_for_heartbeats` | Looser: its workload grew sixteen times. It is back as it was, and passes, since the fix that broke it was undone (X2902) |
 | `a_network_that_loses_a_little_everywhere_...` | Looser, from 1.0 to 1.5 times. The old limit is back as `known_issue_it_is_probed_harder_than_a_clean_one`, and the new one stays as a bound |
 | `known_issue_a_gray_link_among_links_that_all_lose_a_little_is_late` | As strict. Its replacement holds 40 seeds to the same 200 ms at the same losses, though on the model and a faster link, and is still an expected failure |
 | Seed 751 among the misses | Accepted, and it stays listed. Both builds leave s2's two links at 124 ms. Before, the step failed, which put off a later fault on one of them. Now the step finishes, that fault comes while both are out, and the server has no other link |
@@ -998,6 +998,7 @@ With its fix's key line undone, the test of each of these failed or hung: C2, C3
 | The model's stray frames | Harder: they now suffer the loss of the links that they cross |
 
 `known_issue_a_jobs_first_burst_silences_a_slow_link` became an ordinary test with the same body.
+With that undoing, the two tests of a job that never pauses became expected failures with the same bodies, and the direct rows of `time_to_a_verdict` were stored again, all under 200 ms. That is yet to be read by someone else.
 
 ### The backend's tests of signals and of the GPU, read by another
 

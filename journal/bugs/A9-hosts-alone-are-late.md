@@ -1,9 +1,11 @@
 # A9: Hosts alone miss the 200 ms
 
-**State:** partly mended. A job that never pauses and a network that loses 0.1% are now mostly in time, and not always. A light loss in the direction that a tenant keeps full cannot be, and a link that it nearly fills is still late.
+**State:** partly mended. A network that loses 0.1% is now mostly in time, and not always. A job that never pauses is often late, since its fix was undone. A light loss in the direction that a tenant keeps full cannot be, and a link that it nearly fills is still late.
 
 **How it showed.** At 0.5% on links of 40 to 200 Mbit/s, the misses were 4 onsets of 9 when idle, 23 of 30 in a job that never pauses, 11 of 48 in one that does, 9 of 9 beside a tenant, and 9 of 9 when all other links lost 0.1%.
 In the check those are `direct-nonstop`, `direct-onsets` and `direct-noisy`.
+
+**Undone.** The table's second and fourth rows made healthy jobs several times slower ([X2902](X2902-probes-slow-a-healthy-job.md)), and are gone. The measurements below were made with them, and have not been repeated.
 
 **Cause and fix.** An idle NIC sent too few probes, so `watch_idle_links` is on by default (see K34). For the rest every train was traced, in the simulator and in the check.
 
@@ -46,8 +48,8 @@ If the queue only drops its tail and the wire loses 0.5%, hosts see the very sam
 A second reader holds that proof to a random loss, on the way in, of a size that such a queue could cause. It does not cover a dead link, or a loss on the way out while the tenant fills only the way in, which the echoes' counts tell apart.
 Nor does it cover a tenant whose bursts let the queue empty. Whatever is late there is open, and not impossible.
 
-**Test.** `lab/sim/tests/hosts_alone.rs`: `an_idle_link_is_left_in_time`, `so_is_one_in_a_job_that_never_pauses`, `known_issue_a_job_that_never_pauses_is_late_on_slower_links` and `known_issue_a_link_that_another_tenant_fills_is_late`.
-In `crates/probe/tests`: `a_trickle_of_payload_that_never_pauses_does_not_keep_the_probes_away`, `among_links_that_all_lose_a_little_a_gray_one_is_mostly_left_in_time` and `known_issue_among_links_that_all_lose_a_little_a_gray_one_is_sometimes_late`.
+**Test.** `lab/sim/tests/hosts_alone.rs`: `an_idle_link_is_left_in_time`, `known_issue_a_job_that_never_pauses_is_late`, `known_issue_a_job_that_never_pauses_is_late_on_slower_links` and `known_issue_a_link_that_another_tenant_fills_is_late`.
+In `crates/probe/tests`: `known_issue_a_trickle_of_payload_that_never_pauses_keeps_the_probes_away`, `among_links_that_all_lose_a_little_a_gray_one_is_mostly_left_in_time` and `known_issue_among_links_that_all_lose_a_little_a_gray_one_is_sometimes_late`.
 
-**Cost.** An idle rank in direct mode takes 10 to 14% of a core, where it took about 1%. A job of small calls that never pauses is now probed as hard, which [on one shared core](../payload-as-evidence.md#what-was-not-kept) once doubled its calls' time.
+**Cost.** An idle rank in direct mode takes 10 to 14% of a core, where it took about 1%.
 A network that loses 0.1% gets about 1.4 times a clean one's probes, where it got fewer. In 200 simulated jobs on healthy links, calls took 1.01 times as long at the median; beside a tenant, one job in ten took 1.2 times or more, and the worst 1.43. A dead link in a busy job is left up to 20 ms later. The NICs of a server tell each other one more byte.

@@ -13,6 +13,6 @@ That bound is for a datagram's cost on these processors, and says nothing of a N
 takes up to 100 ms more on a crowded machine. At 7,700 it would be one in 47, and the rank would still take 6 to 8%. Turning `watch_idle_links` off gives the old cost and the old delay.
 
 **Test.** `crates/probe/tests/cost.rs`, `known_issue_an_idle_nic_that_keeps_the_200_ms_is_not_cheap`. It counts frames, since a share of a core depends on the machine.
-Two older limits on probes fell to A9's fixes, and are kept there too: `known_issue_a_trickle_of_payload_is_woken_for_probes`, and, for a network that loses 0.1%, `known_issue_it_is_probed_harder_than_a_clean_one`. The second is open, and not impossible.
+An older limit on probes, for a network that loses 0.1%, fell to A9's fixes and is kept there too, as `known_issue_it_is_probed_harder_than_a_clean_one`. That is open, and not impossible.
 
 **Cost.** An idle rank takes 10 to 14% of a core by default.

@@ -19,8 +19,6 @@ const LEAST_COST: Duration = Duration::from_micros(5);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Share {
     BesidePayload,
-    /// Beside payload that has left no pause in which to make up for that.
-    Unbroken,
     BetweenCalls,
     /// The link is out of service, and they cross no other.
     Unused,
@@ -60,7 +58,6 @@ impl Budget {
         self.share = match (share, self.is_measured) {
             (Share::BesidePayload, true) => 0.007,
             (Share::BesidePayload, false) => 0.02,
-            (Share::Unbroken, _) => 0.06,
             (Share::BetweenCalls, true) => 0.12,
             (Share::BetweenCalls, false) => 0.08,
             (Share::Unused, _) => 0.5,

@@ -36,7 +36,7 @@ pub(crate) const TO_RETURN: f32 = 12.0;
 const TO_STAND_OUT: f32 = 1.1;
 const TO_FADE: [f32; 2] = [0.3, 1.5];
 /// From about this delay on, active queue management drops single frames (CoDel, RFC 8289).
-const MANAGED_QUEUE: Duration = Duration::from_millis(4);
+pub(crate) const MANAGED_QUEUE: Duration = Duration::from_millis(4);
 /// The most losses of one run that count against a pass.
 const LONGEST_RUN: f32 = 3.0;
 
