@@ -5,7 +5,7 @@
 **How it showed.** At 0.5% on links of 40 to 200 Mbit/s, the misses were 4 onsets of 9 when idle, 23 of 30 in a job that never pauses, 11 of 48 in one that does, 9 of 9 beside a tenant, and 9 of 9 when all other links lost 0.1%.
 In the check those are `direct-nonstop`, `direct-onsets` and `direct-noisy`.
 
-**Undone.** The table's second and fourth rows made healthy jobs several times slower ([X2902](X2902-probes-slow-a-healthy-job.md)), and are gone. The measurements below were made with them, and have not been repeated.
+**Undone.** The table's second and fourth rows made healthy jobs several times slower ([X2902](X2902-hosts-probes-slow-a-healthy-job.md)), and are gone. The measurements below were made with them, and have not been repeated.
 
 **Cause and fix.** An idle NIC sent too few probes, so `watch_idle_links` is on by default (see K34). For the rest every train was traced, in the simulator and in the check.
 

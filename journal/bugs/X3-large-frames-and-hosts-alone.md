@@ -9,7 +9,7 @@ The second was not looked at here.
 lost nothing. The test then went blind, and stopped. It had also waited over 100 ms for a test of small frames.
 
 **Fix.** A train of one large probe counts if its head met empty queues and its tail was held up no longer than the least that has been seen. While the transport loses heavily, large probes wait only for a test that has lost small ones.
-A blind test also went on sampling, until that was undone for [X2902](X2902-probes-slow-a-healthy-job.md). The times below were measured with it.
+A blind test also went on sampling, until that was undone for [X2902](X2902-hosts-probes-slow-a-healthy-job.md). The times below were measured with it.
 
 **What is left.** A queue that counts bytes also refuses large frames and admits small ones, so only trains that met empty queues can count, and a job that never pauses leaves few. With half or all of the large frames lost, the median was 530 to 630 ms (simulated, 10 onsets each), and some were not found before the job ended, a second later.
 
