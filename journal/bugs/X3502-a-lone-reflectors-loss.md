@@ -9,9 +9,9 @@ The gray one then had no reflector and stayed, and the first two were left again
 **Cause.** The two ends of one path see the same loss, and each races to leave its own link. That race is older than A9's fixes. They made both ends quicker, and moved the seeds in which the wrong one wins, or both finish.
 
 **Fix.** A link that is out of service but answers now serves as a further reflector beside the last that is fit. Every reflector must show the loss, so it can clear this link and cannot condemn it alone. Its trains count for nothing else.
-With that and X3501, 24 of the first 2,500 seeds leave a healthy link, against 26 after A9's fixes and 23 before. 31 miss the 200 ms, against 34 and 34.
+With that, X3501 and X2902, 25 of the first 2,500 seeds leave a healthy link, against 26 after A9's fixes and 23 before. 33 miss the 200 ms, against 34 and 34.
 
-**Failed attempt.** NICs of other rails were tried as further reflectors on the way up, which gave 22. But where no route joins the rails each takes 100 ms to prove mute, and the other end's test of its way down then always wins, right or wrong (seed 420).
+**Failed attempt.** NICs of other rails were tried as further reflectors on the way up, which gave two fewer. But where no route joins the rails each takes 100 ms to prove mute, and the other end's test of its way down then always wins, right or wrong (seed 420).
 
 **What is left.** Without a third link or a route between rails, a loss from A to B is the same to every host whether A's link or B's is at fault. So one end must be left by chance, or both, or neither. With a route it could be told, and is not.
 
