@@ -998,7 +998,7 @@ With its fix's key line undone, the test of each of these failed or hung: C2, C3
 | The model's stray frames | Harder: they now suffer the loss of the links that they cross |
 
 `known_issue_a_jobs_first_burst_silences_a_slow_link` became an ordinary test with the same body.
-With that undoing, the two tests of a job that never pauses became expected failures with the same bodies, and the direct rows of `time_to_a_verdict` were stored again, all under 200 ms. That is yet to be read by someone else.
+With that undoing, the two tests of a job that never pauses became expected failures with the same bodies, and the direct rows of `time_to_a_verdict` were stored again, all under 200 ms. That is ruled on below.
 
 ### The backend's tests of signals and of the GPU, read by another
 
@@ -1030,7 +1030,7 @@ X2102's test fails with each of three parts of its fix undone: the native change
 | The multipath tests' carrier asks for copies of acknowledgements | It goes on asking as the transport does, and no limit changed. Its 180 ms are the model's own: the transport counts 16 probes, which take longer among many flows |
 | `they_are_cheap_too_if_they_go_gray_a_step_sooner` | An addition |
 
-**Changed, and yet to be read by someone else.** The judge takes a `reorder` of every frame for a `delay`, which excuses a reroute. No `reorder` counted against P4 before [X2702](bugs/X2702-the-judge-misses-more.md), so it is still stricter than it was then.
+**Changed, and read by someone else below.** The judge takes a `reorder` of every frame for a `delay`, which excuses a reroute. No `reorder` counted against P4 before [X2702](bugs/X2702-the-judge-misses-more.md), so it is still stricter than it was then.
 
 ### The tests that changed with the arbiter, read by another
 
@@ -1045,5 +1045,29 @@ X2102's test fails with each of three parts of its fix undone: the native change
 | Forgetful seeds 3694 and 9447, newly listed | They are [X1409](bugs/X1409-rare-seeds-with-a-store-that-forgets.md), and involve no wrong sum or split. It is no more common than it was: 4 of 12,000 fresh seeds, against 9 of 28,000. So the eight that came off the list show a shift of timing, and no mending |
 | The expected failures of X1405 and X1407 | Ordinary tests now, with the same assertions |
 
-**Changed, and yet to be read by someone else.** X2301's expected failure became `callers_whose_joins_time_out_in_turn_meet`. Its callers now retry as soon as they are told, where they had kept to a timetable,
+**Changed, and read by someone else below.** X2301's expected failure became `callers_whose_joins_time_out_in_turn_meet`. Its callers now retry as soon as they are told, where they had kept to a timetable,
 and all must join, where one had sufficed. It fails without the fix. The planted bug `both-motions-carry`, which no campaign can show, made way for `arbiter-passed-over` and a test of its own.
+
+### The check's changes, the readers' own, and those that had no entry
+
+These were read by someone who wrote none of them, against the whole difference from `b4d23c4`. Nothing was run.
+
+| Change | Ruling |
+|---|---|
+| The check's `one_rank_fails_a_good_call` | The test was wrong: a call that only one rank saw end cannot show a split. The rule that must catch the lie is the same |
+| The check accepts `Fenced` after that process's own collective timed out in its recovery | The rule was wrong, since D12 allowed that fence at `5ce9171`. The excuse ends with the next good recovery, resync, acknowledgement or collective, and the `TimedOut` still needs a grave fault |
+| The check's new trials and lies | Additions. PyTorch's messages are now judged through grave faults too |
+| The judge takes a `reorder` of every frame for a `delay` | As strict. Such a link is late and reorders nothing, and at `b4d23c4` every `reorder` was an excuse |
+| `callers_whose_joins_time_out_in_turn_meet` | Stricter: all must join, within the same four timeouts, and there are two more cases. The timetable stood for callers who retry at once, and with the fix would itself have kept them away. Callers who pause so that one is always absent still never meet |
+| The planted bug `both-motions-carry` | No campaign could show it. A test now sets up its case from both sides, and another planted bug takes its place |
+| `stores_that_run_at_once_split_no_outcome` | **Looser than its first form,** which was as new: 1,000 seeds where it had 2,000, and over 10 contested calls where it asked over 50. The other seeds are in the test that is ignored. Its assertions on sums and splits are the same |
+| The two tests of a job that never pauses are expected failures | The same bodies, and A9 is open for them. `acknowledgements_stand_in_for_heartbeats` is as it was at `b4d23c4` |
+| `time_to_a_verdict`, stored again | No row has crossed 200 ms upward. In direct mode the worst for 0.5% of large frames went from 111 to 171 ms |
+| The agents' rig: a sysfs, and a wait for the link | As strict. No assertion or limit changed, and the way without a sysfs has a test of its own |
+| `peers_that_never_answer_hold_up_no_other` | As strict. The port still refuses, and no other test can now take it |
+| A8's expected failure has a loss of 5%, where it had a deaf link | As strict. The deaf link, with the same seed and the same paused rank, must now be left in 200 ms |
+| X1001's and X1604's expected failures | Ordinary tests now, with their old cases and limits |
+| The engine's rig offers an arbiter by default | No assertion changed. But its jobs of two sides now commit as with the embedded store, so the way of etcd is left to the model and to the tests that ask for it |
+| The two tests of `limits.rs`, and `late_frames_are_not_lost` | Stricter: each gained an assertion |
+| The digest in `rounding.rs` | Plans changed on purpose, and every rounding mode must give the new value |
+| `scripts/test` runs with `--no-fail-fast` | As strict: any failure still fails it |

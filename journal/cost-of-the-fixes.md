@@ -21,3 +21,37 @@ Its likely cause is a switch that lost its processor, which the guarantees list 
 status 1, by 44 false reroutes, with the gray link left in 61 ms. One switch for 80 ms, three other processes for 200 ms or the coordinator for 900 ms did not. All of them together for 200 ms broke the 15% instead. That is no proof of what happened in the first run.
 
 The README's own figures have not been measured again.
+
+## The later fixes
+
+These came after the table above, which has not been run with them. Each figure is from its bug's file.
+
+| Fix | Time and processor |
+|---|---|
+| [X1407](bugs/X1407-the-loss-of-the-first-of-two-fences.md) | With two ranks or two servers, the first side learns of each commit one round trip later |
+| [X1405](bugs/X1405-two-causes-for-one-failure.md) | A failure is known one message later; 15 ms more if the first member is silent, and 25 to 100 ms if two deciders are |
+| [K10](bugs/K10-the-count-after-an-error.md), [W4](bugs/W4-ctrl-c-is-swallowed.md) | About 0.1 ms of the main thread in each call of PyTorch's: 78 µs became 177 for one rank. The fixes to those fixes add a system call for each handler, a native call and a walk of the stack |
+| [H6](bugs/H6-a-neighbours-page-fault-holds-a-reader.md) | One more copy of each input under `graywire launch` too, which was not measured there |
+| [X2](bugs/X2-two-jobs-with-one-key-and-port.md) | A job that starts with its spares begins 5 s late, and a replacement on another machine waits 0.4 s |
+| [X2403](bugs/X2403-a-win-is-read-after-its-voters-have-exited.md), [X2408](bugs/X2408-a-lone-resync-fills-the-log.md) | One more round trip in a shrink after half the ranks have exited. Up to 1 s more for a resync that the others come to late |
+| [A9](bugs/A9-hosts-alone-are-late.md) | A network that loses 0.1% gets 1.4 times a clean one's probes. Simulated calls took 1.01 times as long at the median, and up to 1.43 beside a tenant, before part of the fix was undone. A dead link in a busy job is left up to 20 ms later |
+| [R15](bugs/R15-duplicates-hide-loss.md), [X2701](bugs/X2701-sudden-reordering-passes-for-loss.md) | Up to 1.2 Mbit/s of probes for 2 s after a late or doubled frame. Loss on a link that reorders is found 16 ms later |
+| [R16](bugs/R16-stale-sender.md) | A step that spans a partition takes 10 to 25 ms longer. In 2,000 seeds 12,901 calls failed, where 12,793 had |
+| [R13](bugs/R13-gray-kept-beside-slow.md), [X2704](bugs/X2704-one-slow-link-of-two-is-left.md) | A server whose other link has a quarter of its rate is slower than it was with the gray one. One link of two at half its rate costs 1.90, and had cost 1.57 |
+| [R9](bugs/R9-short-calls.md), [K5](bugs/K5-one-way-rails.md) | Twice the messages in some short direct calls. Up to eight more small frames for each acknowledgement on a path that works one way |
+| [X1901](bugs/X1901-agents-miss-an-idle-link.md), [S4](bugs/S4-dscp-erased.md) | An agent takes seven descriptors a port, sees a lost carrier up to 8 ms later, and begins to colour one round later |
+
+| Fix | Availability |
+|---|---|
+| [X1407](bugs/X1407-the-loss-of-the-first-of-two-fences.md) | If the store's process is lost in the same commit as one of two sides, the other is fenced, and that may now be the first |
+| [X2410](bugs/X2410-a-shrink-joins-counts-that-mean-different-calls.md), [X3001](bugs/X3001-a-shrink-that-timed-out-keeps-its-count.md), [X3003](bugs/X3003-a-regrowth-by-recover-adds-up-different-steps.md) | Some shrinks, and most regrowths, need a `resync` where none was needed |
+| [X2401](bugs/X2401-replacements-go-on-beside-a-rank-that-saw-only-exits.md) | While a rank that was left out is silent, a shrunk job ends with the last of its founders |
+| [X2](bugs/X2-two-jobs-with-one-key-and-port.md) | Without `GRAYWIRE_LAUNCH`, a running rank cannot be replaced from elsewhere, and two replacements for one rank that start together end the job |
+| [X1104](bugs/X1104-init-outlasts-its-timeout.md), [X2501](bugs/X2501-a-recovery-takes-several-timeouts.md), [X2301](bugs/X2301-staggered-joins-never-meet.md) | A start or a recovery that fitted only by overrunning its timeout fails. A retry may time out a margin early |
+| [X2411](bugs/X2411-a-confirmed-send-is-ok-unconfirmed.md), [X2409](bugs/X2409-any-error-passes-for-news-of-a-replacement.md) | A rank that is sending to a silent one hears of another's failure only at that send's deadline. After several losses at once, the first receive from each rank that was not named fails |
+| [K10](bugs/K10-the-count-after-an-error.md) | Any other exception that leaves one of PyTorch's calls fences, as from unpickling an object |
+| [K27](bugs/K27-an-exit-is-faked-in-the-handshake.md) | Where a kernel cannot sign, or is older than Linux 5.4, a lost server is noticed only at the deadline |
+| [K23](bugs/K23-the-storm-at-4096-ranks.md) | A late link is not found while its emulator is over a tick behind |
+| [X2902](bugs/X2902-hosts-probes-slow-a-healthy-job.md) | With three fixes undone, hosts alone again often miss the 200 ms in a job that never pauses |
+
+Formats changed too: votes, the log's entries, claims, the embedded store's protocol, the liveness handshake, acknowledgements, probes and reports. So builds from before and after cannot join each other.

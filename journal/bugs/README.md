@@ -6,53 +6,47 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 
 ## Open
 
-- [K5: Two servers whose ways out and in are on different rails have no path](K5-one-way-rails.md).
-- [K23: At 4,096 ranks and 12 Mbit/s, uplinks left service 2,521 times](K23-the-storm-at-4096-ranks.md). Open. It has not been tried again.
-- [K24: With every link far slower than declared, go-back-N collapses](K24-collapse-on-slow-links.md).
-- [K30: An error may name a healthy rank](K30-an-error-names-a-healthy-rank.md).
-- [K34: An idle rank takes more than 1% of a core](K34-an-idle-rank-is-not-cheap.md). Open. By default it now takes more, since the 200 ms come first, and no rate of probes keeps both promises.
 - [R6: Hosts alone never leave a gray uplink or spine](R6-a-gray-spine-is-never-left.md).
-- [R13: A link at 1% is kept beside a slow one that loses nothing](R13-gray-kept-beside-slow.md).
-- [R16: A rank that was out of touch sends into a link that has been left](R16-stale-sender.md).
-- [X2: Two jobs that share a key and a port, with no launcher, become one](X2-two-jobs-with-one-key-and-port.md). Open. It is what is left of O8 and T6.
-- [X3: Hosts alone miss some losses of large frames](X3-large-frames-and-hosts-alone.md). Open. It has been seen only on models, and has not been traced.
-- [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md).
-- [X1405: One failure is given two causes](X1405-two-causes-for-one-failure.md). Open. It is a cost of A5's fix, and of O1's. The outcome and the step are the same on every rank, but the rank that the error names may not be.
 - [X1406: Healthy ranks are fenced when two of the three deciders are lost in mid-commit](X1406-the-loss-of-two-deciders-fences.md). Open. It is a cost of O1's fix: the store used to settle such a call.
-- [X1408: A job of two servers that loses one of them and the store is fenced](X1408-two-servers-lose-one-and-the-store.md). Open. It was so before A5's fix too. It can be mended only at the price of [X1405](X1405-two-causes-for-one-failure.md) at every cut between two servers.
-- [X1409: A store that forgets now and then costs a name, or fences a rank](X1409-rare-seeds-with-a-store-that-forgets.md). Open. Sums and outcomes are right in all of these seeds.
-- [X1602: A link that both duplicates and reorders is left, though it loses nothing](X1602-duplicates-and-reordering-pass-for-loss.md). Open. It came with the fix for [R15](R15-duplicates-hide-loss.md).
-- [X1604: Hosts alone leave a link a second after its loss has ended](X1604-a-link-is-left-on-old-evidence.md).
-- [X1901: Agents missed an idle gray link for 600 ms](X1901-agents-miss-an-idle-link.md). Open. It was seen once, and not traced.
+- [X2201: Agents are late for a loss that spares their probes](X2201-a-loss-that-spares-probes.md).
+- [X2404: A rank that was left out goes on once every witness and the store are lost](X2404-every-witness-of-a-shrink-is-lost.md). Open. It was thought impossible, but there is a fix left to try.
+- [X2405: Most of a job that is cut off shrinks, and goes on beside its replacements](X2405-a-majority-goes-on-beside-its-replacements.md). Open. No fix is free, and the one that would cost only availability has not been tried.
+- [X2703: The judge takes one death for the cause of two failed attempts](X2703-one-cause-excuses-two-failures.md). Open. It is a blind spot of the judge's, and no run is known to have failed so.
+- [X3203: A few small calls leave a healthy link without payload](X3203-small-calls-leave-a-link-idle.md). Open. No sum or outcome is touched, and no link leaves service.
+- [X3204: Hosts alone no longer leave all of a slow rail](X3204-a-slow-rail-is-not-all-left.md). Open. It costs time only, and has no test yet.
+- [X3503: Hosts alone leave some links when all begin to lose alike](X3503-loss-that-rises-everywhere.md).
+- [X3504: Hosts alone are late for a light loss of large frames, and on a link that is not watched](X3504-late-rows-of-the-table.md).
 
 ## Partly mended
 
-- [A8: Among three hosts, a link that receives nothing is never left](A8-a-deaf-link-among-three-hosts.md). Partly mended. It still stays while one of the other two is paused or out of service.
-- [A9: Hosts alone miss the 200 ms](A9-hosts-alone-are-late.md). Partly mended. An idle link is now watched by default. A busy slow link, one that another tenant fills, and one among others that lose 0.1% are still late.
-- [A10: Payload enters a gray link seconds after all have left it](A10-payload-enters-a-link-that-is-out.md). Partly mended. It still does if every rail in service takes over 200 ms to answer.
-- [H2 = A7 = K17: A starved rank returns long after its deadline](H2-a-starved-rank-returns-late.md). Partly mended. A rank that is suddenly starved, or that waits for a core for more than a quarter of its deadline at a time, can still be late.
-- [H6: A healthy rank hangs in its neighbour's page fault](H6-a-neighbours-page-fault-holds-a-reader.md). Partly mended. Direct mode is, but on the emulated fabric a page that is evicted after it was offered can still hold a reader.
-- [K10 = K25: Steps are mixed after a fence, a resync, a replacement or a late interrupt](K10-the-count-after-an-error.md). Partly mended. What is left cannot be known to the library.
-- [K27, and the handshake of H11: A liveness connection that never opened tells of an exit](K27-an-exit-is-faked-in-the-handshake.md). Partly mended. Where a kernel cannot sign, someone who reads the traffic can still fake an exit.
-- [K33: Memory grows for good, with names, failures and an idle communicator's re-plans](K33-memory-grows-for-good.md). Partly mended. Re-plans are; the half KB for each name and the few KB for each failure are not.
+- [A8: Among three hosts, a link that receives nothing is never left](A8-a-deaf-link-among-three-hosts.md). Partly mended. Beside a paused rank, one that only loses part of what it receives still stays. Two deaf links take the third with them.
+- [A9: Hosts alone miss the 200 ms](A9-hosts-alone-are-late.md). Partly mended. A network that loses 0.1% is now mostly in time, and not always. A job that never pauses is often late, since its fix was undone. A light loss in the direction that a tenant keeps full cannot be, and a link that it nearly fills is still late.
+- [H2 = A7 = K17: A starved rank returns long after its deadline](H2-a-starved-rank-returns-late.md). Partly mended, and the rest is impossible: a wait for a core that is longer than any of the last 15 s, or nearly as long as the deadline, can make a call late.
+- [K30: An error may name a healthy rank](K30-an-error-names-a-healthy-rank.md). Partly mended. Of several late ranks, one that was not the latest may still be named.
+- [K33: Memory grows for good, with names, failures and an idle communicator's re-plans](K33-memory-grows-for-good.md). Partly mended. Re-plans are, and the engine keeps a fifth of what it did for each failure. A name cannot be forgotten, and the log of failures is still never cut.
+- [N1: A NIC that is deleted and made again is never used again](N1-remade-interface.md). Partly mended. With another address it is still not used by a running rank under libfabric.
 - [R2: A link with short, repeated outages is never left](R2-short-outages.md). Partly mended. It is left at the third outage; 200 ms from the first is impossible when they are further apart than that.
 - [R3 = A11: A link that loses in long runs is found late, and taken back while it is still gray](R3-loss-in-runs.md). Partly mended. It stays out (R3). It is still late from its onset (A11).
-- [R7, R20: A re-plan gives a whole cell to one NIC, and cuts too coarsely for scattered faults](R7-coarse-cuts.md). Partly mended. R7 is; scattered faults still cost up to 1.16 with buckets of 1 MiB. Where a call has only one piece for each owner, [R9](R9-short-calls.md) remains.
+- [R7, R20: A re-plan gives a whole cell to one NIC, and cuts too coarsely for scattered faults](R7-coarse-cuts.md). Partly mended. R7 is; scattered faults still cost 1.26 with four NICs and buckets of 512 KiB. Where a call has only one piece for each owner, [R9](R9-short-calls.md) remains.
 - [R8: An `ordered` ring is never relieved](R8-ordered-ring.md). Partly mended. Eight NICs cost 1.11 to 1.12, where they cost 1.15 to 1.16. Four cost 1.24, where they cost 1.34.
-- [R9: Short calls miss the 15%](R9-short-calls.md). Partly mended. Rings are; direct mode, and two levels with eight NICs, are not.
+- [R9: Short calls miss the 15%](R9-short-calls.md). Partly mended. Rings are, and most shapes in direct mode; some there, and two levels with eight NICs, are not.
 - [R10: Loss of large frames alone is never found beside another tenant](R10-large-frames-beside-a-tenant.md). Partly mended. It is found, in 0.3 to 2 s.
-- [R11: A dead or nearly dead leaf is left late](R11-dead-leaf-left-late.md). Partly mended. A leaf that is dead from the launch still gets 1 s.
-- [R14: Two leaves with no clean spine in common go on using gray uplinks](R14-crossed-uplinks.md). Partly mended. Payload leaves them; the repro's steps then cost 1.16.
-- [R15: Duplicates hide loss](R15-duplicates-hide-loss.md). Partly mended. Copies that are no more frequent than the losses, and began no sooner, still hide some of them.
-- [S4: The agent erases DSCP 5 and 7 from other people's traffic](S4-dscp-erased.md). Partly mended. In the second after a clash begins they are still erased, as they cannot be told from colours.
-- [S8: A link that is still dead is declared fit](S8-a-dead-link-declared-fit.md). Partly mended. If both agents of a dead link restart, it is `unknown`, and jobs have only their own detection.
-- [S13: Under libfabric, one message from a stranger kills a rank](S13-libfabric-open-to-strangers.md). Partly mended. It is open under `verbs`, which has never been run, and for a stranger whom a rank dials.
-- [W4: Ctrl-C is swallowed](W4-ctrl-c-is-swallowed.md). Partly mended. From PyTorch 2.16, with its flight recorder on, under 1% of the exceptions that land inside a call are still lost; `TORCH_FR_BUFFER_SIZE=0` avoids that.
+- [R14: Two leaves with no clean spine in common go on using gray uplinks](R14-crossed-uplinks.md). Partly mended. Payload leaves them, dead or lossy, but the repro's steps then cost 1.155.
+- [R15: Duplicates hide loss](R15-duplicates-hide-loss.md). Partly mended. Copies still hide loss on a link that also reorders.
+- [X3: Hosts alone miss some losses of large frames](X3-large-frames-and-hosts-alone.md). Partly mended. Such a link is now mostly found, but late.
+- [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md). Partly mended. It is in time on the model. With real ranks on busy cores it is now left, but may be late.
+- [X1405: One failure is given two causes](X1405-two-causes-for-one-failure.md). Partly mended. Ranks that reach two of the three deciders are given one cause; across a cut that is impossible. The outcome and the step are always the same.
+- [X1409: A store that forgets now and then costs a name, or fences a rank](X1409-rare-seeds-with-a-store-that-forgets.md). Partly mended. Sums and outcomes are right in all of these seeds.
+- [X2701: Heavy reordering that begins on a slow link can pass for loss](X2701-sudden-reordering-passes-for-loss.md). Partly mended. It still happened in 1 onset of 1,280.
+- [X2801: Hosts alone leave a healthy link whose queue is very long or very short](X2801-queues-that-pass-for-faults.md). Partly mended. The job's own burst no longer does it. A tenant on a shallow queue still may.
+- [X3502: A link with one reflector is left for that one's fault](X3502-a-lone-reflectors-loss.md). Partly mended. It remains where no third link of the rail answers: among two servers, or when the others are dead.
 
 ## Impossible
 
 - [K8: A straggler in the last part of the deadline fails the step](K8-a-straggler-in-the-margin.md). Impossible. The margin is stated, and is limit 2.
-- [X1407: The loss of the first of two ranks, or of two servers, in mid-commit fences the second](X1407-the-loss-of-the-first-of-two-fences.md). Impossible. It is a cost of O1's fix: the store used to settle such a call, by a guess that its own loss could turn into a split.
+- [K34: An idle rank takes more than 1% of a core](K34-an-idle-rank-is-not-cheap.md). Impossible. With a kernel's sockets, no rate of probes keeps both that and the 200 ms, which come first.
+- [X1408: A job of two servers that loses one of them and the store is fenced](X1408-two-servers-lose-one-and-the-store.md). Impossible. That is, without breaking another promise; it was so before A5's fix too.
+- [X2406: Half of a job or less cannot leave out ranks that are silent](X2406-a-minority-cannot-leave-out-the-silent.md). Impossible. It is a cost of [X1501](X1501-a-store-that-forgets-lets-two-shrinks-win.md)'s fix, and narrows D24: at 5ce9171 any ranks could shrink, and so both sides of a cut did.
 
 ## By design
 
@@ -62,12 +56,14 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 
 - [A1 = A2: The caller cannot tell whether an interrupted call was counted](A1-an-interrupted-call-is-counted.md).
 - [A5 = K3, K2, K4, L4, K19, K20, K21: Healthy ranks are fenced because the store is lost or slow](A5-failed-needs-the-store.md). Mended. A job of two servers that loses one of them and the store is still fenced ([X1408](X1408-two-servers-lose-one-and-the-store.md)), and ranks may be given different causes ([X1405](X1405-two-causes-for-one-failure.md)). K3's shrink has [a file of its own](K3-no-shrink-while-the-first-host-is-away.md).
+- [A10: Payload enters a gray link seconds after all have left it](A10-payload-enters-a-link-that-is-out.md). Mended, but for one case that is impossible: every rail in service gives no sign at all for over 200 ms, and then answers.
 - [A12: Congestion on a shallow queue takes healthy links out](A12-shallow-queues.md).
 - [C1: A conjugate or negative CUDA view is sent with the wrong sign](C1-conjugate-cuda-views.md). Mended. It was tested with a stand-in only, as no GPU could be had.
 - [C2, C3: A call has no deadline while it waits for the GPU, and holds up other groups](C2-no-deadline-while-waiting-for-the-gpu.md). Mended. It was tested with a stand-in only, as no GPU could be had.
 - [H1 = H10: A full pipe or a stalled directory holds a rank for ever](H1-a-log-line-blocks-the-engine.md).
 - [H4: A rank paused in `init` hangs every job of that user on the machine](H4-a-paused-rank-holds-the-gate.md).
 - [H5: The store outlives its job, and the next cannot start](H5-the-store-outlives-its-job.md).
+- [H6: A healthy rank hangs in its neighbour's page fault](H6-a-neighbours-page-fault-holds-a-reader.md).
 - [H7 = O10: `recover` hangs while a late commit is settled](H7-recover-waits-for-an-end.md).
 - [H8 = S9: A stranger's flood makes calls late](H8-a-flood-makes-calls-late.md).
 - [H9: Many open calls end late](H9-many-open-calls-end-late.md).
@@ -81,9 +77,14 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [K1: By default, someone on the path changes a sum](K1-payload-altered-in-transit.md).
 - [K2: One dead NIC on the master's network cuts a rank off from the store](K2-the-store-behind-a-dead-nic.md).
 - [K3 (the shrink): Survivors cannot go on while the default store's host stays away](K3-no-shrink-while-the-first-host-is-away.md). Mended, for survivors that are most of the job. For half or fewer it is impossible.
+- [K5: Two servers whose ways out and in are on different rails have no path](K5-one-way-rails.md).
 - [K7: After a replacement, a new subgroup needs the store](K7-a-new-subgroup-needs-the-store.md).
 - [K9: After `shrink`, `status` calls a stepping job blocked for good](K9-status-after-shrink.md).
+- [K10 = K25: Steps are mixed after a fence, a resync, a replacement or a late interrupt](K10-the-count-after-an-error.md).
 - [K21: A Rust program with no store command serves it on a thread, whose pause fences all](K21-the-store-on-a-ranks-thread.md). Mended. A rank that is alone on one of two servers takes that server with it, which is A5's unavoidable case.
+- [K23: At 4,096 ranks and 12 Mbit/s, uplinks left service 2,521 times](K23-the-storm-at-4096-ranks.md). Mended as far as one machine shows. A storm like it was reproduced, and its cause is gone. 4,096 real ranks have not been run again.
+- [K24: With every link far slower than declared, go-back-N collapses](K24-collapse-on-slow-links.md). Mended. The job goes on, though the step in which the links slow down takes twice as long as the later ones.
+- [K27, and the handshake of H11: A liveness connection that never opened tells of an exit](K27-an-exit-is-faked-in-the-handshake.md).
 - [K28: Another user can keep a job from starting, and read its flight records](K28-another-user-keeps-a-job-from-starting.md). Mended. A fixed port can still be taken first, as from any program.
 - [K32: Path reports are filed by the far NIC alone](K32-reports-filed-by-the-far-nic.md).
 - [K35: One death pages as several failures](K35-one-death-pages.md). Mended. Its other half, the clock that is behind, is with S16.
@@ -104,8 +105,7 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [M9: `ulimit -f` or `-v` stops the engine in mid-call](M9-a-ulimit-breaks-the-engine.md).
 - [M10: Floating-point traps kill the rank](M10-floating-point-traps-kill-the-rank.md).
 - [M11: An `ordered` sum on a ring depends on the MTU](M11-ordered-ring-follows-the-mtu.md).
-- [N1: A NIC that is deleted and made again is never used again](N1-remade-interface.md). Mended, if it returns with its address. With another address it is used again only by a replacement.
-- [N2: One NIC without an address stops every new connection, and every replacement](N2-nic-without-address.md). Mended. A rank under libfabric, or a plugin, that starts meanwhile is still refused, with an error that names the interface.
+- [N2: One NIC without an address stops every new connection, and every replacement](N2-nic-without-address.md).
 - [N3: The plugin fails a peer that is only late to connect](N3-plugin-late-peer.md).
 - [N4: With one NIC a server, no third server is ever tried](N4-one-nic-no-third-server.md).
 - [N5: The plugin does not notice an exit if the leaver has over a second of sends queued](N5-plugin-exit-unnoticed.md).
@@ -132,15 +132,21 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [R1: A link that worsens gradually is found seconds late, and may be taken back](R1-gradual-worsening.md).
 - [R4: In direct mode a lossy leaf keeps one host for ever, and sets off a storm on healthy links](R4-a-lossy-leaf-sets-off-a-storm.md).
 - [R5: Slow links are left although that is far slower](R5-slow-links-are-all-left.md).
+- [R11: A dead or nearly dead leaf is left late](R11-dead-leaf-left-late.md).
 - [R12: Incast takes a healthy uplink out](R12-incast-silences-an-uplink.md).
+- [R13: A link at 1% is kept beside a slow one that loses nothing](R13-gray-kept-beside-slow.md). Mended. Beside one with under a fifth of its rate, P3's two halves cannot both be had, and the gray link is kept.
+- [R16: A rank that was out of touch sends into a link that has been left](R16-stale-sender.md). Mended, for a rank that can tell that it was cut off.
 - [R17, R18, R19: The judge says "held", or exits with 0, when P3 or P4 broke](R17-the-judge-flatters.md).
 - [S1 = T5, S2 = K14, T6 = S11: Under PyTorch the key protects nothing, and groups share it](S1-the-key-under-pytorch.md).
 - [S3: VLAN-tagged traffic with DSCP 5 or 7 condemns a healthy link](S3-tagged-traffic-condemns.md).
+- [S4: The agent erases DSCP 5 and 7 from other people's traffic](S4-dscp-erased.md). Mended, but for the first frames of a clash, which is impossible.
 - [S5: The metrics ports let anyone exhaust the root daemon](S5-the-metrics-ports.md).
 - [S6: Another user can make jobs deaf to the agent](S6-jobs-deaf-to-the-agent.md).
 - [S7: A trickle of broadcasts blinds every agent on the LAN](S7-broadcasts-blind-the-agents.md).
+- [S8: A link that is still dead is declared fit](S8-a-dead-link-declared-fit.md).
 - [S10: A recorded `drain` is obeyed by the next run](S10-a-recorded-drain.md).
 - [S12: One agent's pause ends colours on other ports, for good](S12-a-pause-ends-colours.md).
+- [S13: Under libfabric, one message from a stranger kills a rank](S13-libfabric-open-to-strangers.md). Mended. A provider that cannot be closed, as `verbs` cannot, is refused unless it is declared trusted.
 - [S14: Another user can hang a replacement](S14-another-user-hangs-a-replacement.md).
 - [S15: Another user can mislead `graywire status`](S15-another-user-misleads-status.md).
 - [S16, K35: A verdict outlives its agent, and a clock that is behind voids a verdict or a drain](S16-a-verdict-outlives-its-agent.md).
@@ -168,13 +174,17 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [U8: Dropping a subgroup forgets a receive that has no deadline](U8-dropped-subgroup-forgets-a-receive.md).
 - [U9 = H12 = A6 = K16: A rank that misses a join's commit is not told of the failure after it](U9-a-joiner-misses-the-commit.md).
 - [W1, W2, W3: A transfer that times out shifts those behind it, or steals the next](W1-W2-W3-timeouts-shift-messages.md).
+- [W4: Ctrl-C is swallowed](W4-ctrl-c-is-swallowed.md).
 - [W6, K31: A full window deadlocks tags that are received out of order, and ranks that all send first](W6-K31-full-window-deadlocks.md).
 - [W7: The timeouts of `monitored_barrier` and `new_group` are not kept](W7-timeouts-that-are-not-kept.md).
 - [W8: Before PyTorch 2.16, DDP's `join` can hang for ever](W8-ddp-join-hangs.md).
 - [W9: `torch.compile` traces into the backend, and raises](W9-dynamo-traces-the-backend.md).
 - [X1: A test's stranger waits for ever at a port that signs](X1-a-tests-stranger-waits-for-a-signed-port.md). Mended. It was the test's fault.
+- [X2: Two jobs that share a key and a port, with no launcher, become one](X2-two-jobs-with-one-key-and-port.md). Mended wherever anything tells the two apart; the rest is impossible.
+- [X4: A test reads PyTorch's flight recorder too soon](X4-a-test-reads-the-recorder-too-soon.md). Mended. It was the test's fault.
+- [X5: A test counts a run's switches when they have no name, or have gone](X5-a-test-counts-switches-that-are-not-there.md). Mended. It was the test's fault.
 - [X401: The plugin takes a message that is longer than it advertises, and misreports its size](X401-plugin-takes-too-long-a-message.md).
-- [X701: `scripts/fuzz` stopped at a stale assertion, and several parsers had no target](X701-the-fuzzer-stopped-early.md). Mended. The new targets have run under the tests' own mutations, 20,000 of each seed, and not yet under libFuzzer.
+- [X701: `scripts/fuzz` stopped at a stale assertion, and several parsers had no target](X701-the-fuzzer-stopped-early.md).
 - [X801: A switch's tick count saturates after 397 days](X801-clocks-of-an-old-switch.md).
 - [X901: A step that `train` retries adds to a second optimizer's gradients](X901-a-retry-adds-to-kept-gradients.md).
 - [X902: A callback that waits for nothing is overtaken by the next](X902-a-slow-callback-is-overtaken.md).
@@ -182,7 +192,7 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X904, X907: A replacement from a checkpoint joins the wrong call of `train`](X904-a-checkpoint-vouches-for-itself.md).
 - [X905, X906: Since `resync` became a rendezvous, `train` fails with no fault](X905-train-fails-with-no-fault.md).
 - [X1102: A dead link is kept while its server's healthy one is held out](X1102-a-dead-link-beside-one-that-is-held-out.md).
-- [X1104: `init` can take twice its timeout](X1104-init-outlasts-its-timeout.md). Mended. One that fails may still take up to 4 s more, if the store is silent when it is asked who was missing.
+- [X1104: `init` can take twice its timeout](X1104-init-outlasts-its-timeout.md).
 - [X1105: Across a one-way cut between two halves, no shrink may win](X1105-no-shrink-wins-across-a-one-way-cut.md).
 - [X1201: Ordinary launches of a job with no key or name are refused](X1201-ordinary-launches-are-refused.md).
 - [X1301: Padded checks leave small messages without a path](X1301-padded-checks-strand-small-messages.md).
@@ -194,11 +204,44 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X1402: Ranks are told different counts of committed calls](X1402-the-count-of-commits-differs.md).
 - [X1403: A close that missed the store keeps a job from ever recovering](X1403-a-close-never-reaches-the-log.md).
 - [X1404: A replacement on a store that is behind receives its predecessor's messages](X1404-a-replacement-gets-an-old-message.md).
+- [X1407: The loss of the first of two ranks, or of two servers, in mid-commit fences the second](X1407-the-loss-of-the-first-of-two-fences.md). Mended. That is with the embedded store, which is the default; with etcd, or if the store's process is lost too, it is impossible.
 - [X1501: A store that forgets lets two shrinks win](X1501-a-store-that-forgets-lets-two-shrinks-win.md).
 - [X1502: A rank that reads of a shrink late misses that the job has been whole since](X1502-a-late-reader-misses-that-the-job-is-whole.md).
 - [X1504: A rank that was told that its resync timed out goes on with its old streams](X1504-a-missed-resync-shifts-messages.md).
 - [X1601: A link that had short outages stays out for 8 s, whatever its hold-down](X1601-outages-outlast-the-hold-down.md).
+- [X1602: A link that both duplicates and reorders is left, though it loses nothing](X1602-duplicates-and-reordering-pass-for-loss.md). Mended. It came with the first fix for [R15](R15-duplicates-hide-loss.md), which has been replaced.
 - [X1603: A search that is left over from a pause delays the last resort by 200 ms](X1603-an-old-search-delays-the-last-resort.md).
+- [X1604: Hosts alone leave a link a second after its loss has ended](X1604-a-link-is-left-on-old-evidence.md).
 - [X1801, X1802: Winners that missed the job's regrowth go on beside the next](X1801-old-winners-go-on-after-regrowth.md).
 - [X1803: A replacement reopens a winner that the job has outgrown](X1803-a-replacement-reopens-an-old-winner.md).
 - [X1804: Replacements that never read of a shrink win its generation again](X1804-replacements-win-a-generation-again.md).
+- [X1901: Agents missed an idle gray link for 600 ms](X1901-agents-miss-an-idle-link.md). Mended. A cause with just these signs was reproduced, but the one run that showed it kept no proof that it was the same.
+- [X2101: A fault changes the last bits of a gradient that `train` keeps](X2101-a-kept-gradient-is-rounded-otherwise.md).
+- [X2102: A signal handler that interrupts a CUDA copy runs on the side stream](X2102-a-handler-runs-on-the-side-stream.md). Mended. It was tested with a stand-in only, as no GPU could be had.
+- [X2103: A replacement whose checkpoint ends a call of `train` ends the job](X2103-a-checkpoint-that-ends-a-call.md).
+- [X2301: Callers whose joins time out in turn never meet](X2301-staggered-joins-never-meet.md).
+- [X2401, X2402: A shrunk job of replacements goes on beside another](X2401-replacements-go-on-beside-a-rank-that-saw-only-exits.md).
+- [X2403: A shrink that was chosen by ranks that then exit goes on beside the next](X2403-a-win-is-read-after-its-voters-have-exited.md).
+- [X2407: A call that is submitted before the first join has ended shifts the rest](X2407-a-call-before-the-first-join-shifts-the-rest.md).
+- [X2408: A resync that the others only recover from fills the log](X2408-a-lone-resync-fills-the-log.md).
+- [X2409: Any collective's error passes for the news of a replacement](X2409-any-error-passes-for-news-of-a-replacement.md).
+- [X2410: A shrink goes on from counts that are equal and mean different calls](X2410-a-shrink-joins-counts-that-mean-different-calls.md).
+- [X2411: A PyTorch send is OK though its message has not arrived](X2411-a-confirmed-send-is-ok-unconfirmed.md).
+- [X2501: A recovery under PyTorch can take several times its timeout](X2501-a-recovery-takes-several-timeouts.md).
+- [X2601: A link that goes gray in its hold-down is kept while its healthy sibling is held out](X2601-a-revived-link-goes-gray.md).
+- [X2702: The judge misses faults that follow each other, and excuses too much](X2702-the-judge-misses-more.md).
+- [X2704: One slow link of two or three is left although that is far slower](X2704-one-slow-link-of-two-is-left.md). Mended. It is what the fix for [R5](R5-slow-links-are-all-left.md) had left.
+- [X2901: A job's store is taken for a rank's double](X2901-a-store-taken-for-a-double.md).
+- [X2902: Hosts' probes make a healthy job several times slower](X2902-hosts-probes-slow-a-healthy-job.md). Mended, by undoing three of A9's and X3's fixes.
+- [X3001: A shrink that once timed out goes on from the count that it had then](X3001-a-shrink-that-timed-out-keeps-its-count.md).
+- [X3002: A resync breaks the stream of a send that it fails](X3002-a-resync-breaks-the-stream-of-a-send.md). Mended. It came with [X2411](X2411-a-confirmed-send-is-ok-unconfirmed.md)'s fix.
+- [X3003: A shrunk job that grows whole by `recover` adds up different steps](X3003-a-regrowth-by-recover-adds-up-different-steps.md).
+- [X3101: The start waits without end if PyTorch's store is paused](X3101-a-paused-pytorch-store-hangs-the-start.md).
+- [X3202: A NIC's new address is missed at a rank's start](X3202-changes-of-address-that-are-missed.md). Mended. Both cases were left by the fix for [N1](N1-remade-interface.md).
+- [X3301: Under a profiler or a debugger, a signal can hang a rank for good](X3301-a-handler-hangs-under-a-profiler.md). Mended. The fixes of K10 and W4 had brought it.
+- [X3302: `os.system` on another thread leaves Ctrl-C ignored for good](X3302-ctrl-c-is-ignored-for-good.md). Mended. W4's fix had brought it.
+- [X3303: Of two signals that come together, one is lost](X3303-one-of-two-signals-is-lost.md). Mended. W4's fix had brought it.
+- [X3304 = X3305: A late interrupt does not fence a subclass's call, and a greenlet's switch fences](X3304-the-wrong-frame-is-watched.md). Mended. The first is a case that K10's fix missed, and that fix had brought the second.
+- [X3306: On Python 3.10, two signals together leave an interrupted call unfenced](X3306-two-signals-on-python-3-10.md).
+- [X3501: Hosts alone take a link that only reorders for silent](X3501-reordering-passes-for-silence.md). Mended. The fix of X1001 had caused it.
+- [X3601: One end of a cut is named alone, for a shorter trouble beside it](X3601-one-end-of-a-cut-is-named-alone.md).
