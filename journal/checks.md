@@ -147,3 +147,35 @@ Another person ran these once each, on a release build of `077171d`, on eight co
 Each was matched to its bug by its trial and its first finding, and not traced. Unsure were 42 failed steps of 13,076 judged, one late link, and both measures of the 15% by hosts alone, so this run says nothing of that.
 
 44 lies of 45 were caught. `one_rank_fails_a_good_call` again fell on a call whose handle every other rank had dropped, where it is no split. Planted by hand in the first call of that record with two OKs, it was caught.
+
+## The second round of fixes
+
+A third person ran these once each, on a release build of `671ab25`, on eight cores of their own while the other 24 had a load of 100 to 300. [docs/audit.md](../docs/audit.md) has each promise's counts, and every failure.
+No result was wrong, no outcome was split, no message was lost, and nothing hung. No healthy rank was fenced in a job of two ranks or two servers.
+
+| Command | Time | Result |
+|---|--:|---|
+| `audit/check/run --seed 290551` | 10 min | Broke B2, B3, B9, D10 and D21, in 78 judgements. All 69 trials ran, and all 48 lies were caught |
+| `python audit/unruly.py --seed 290552` | 2 min | Held. 55,731 OK results and 9,372 messages |
+| `audit/run --seed 290553`, whole, and with no change to its callers | 7 min | Broke the 200 ms in 50 judgements, and the name in an error in 6. All 33 trials ran |
+| The repros of 142 bugs that were marked mended, mostly on three other cores | 34 min | 136 held. That of [A10](bugs/A10-payload-enters-a-link-that-is-out.md) showed its bug. Those of A5, H7, O10, H14 and O6 [no longer run](changed-tests.md) |
+| `loops-late-commits`, seeds 290601 to 290606, to trace X2903 | 3 min | The first three fenced healthy ranks. In the first, three calls of `init` that failed also outlasted their timeout of 1 s by up to 793 ms, as in [X1104](bugs/X1104-init-outlasts-its-timeout.md) |
+
+Three bugs were new, and two of them came from fixes. No rule measures either of those: they were noticed in how few calls the trials had made.
+
+- [X2901](bugs/X2901-a-store-taken-for-a-double.md): with the default store, `init` took 4 s or more under a launcher that is process 1.
+- [X2902](bugs/X2902-hosts-probes-slow-a-healthy-job.md): with no fault, eight ranks of four NICs on four cores took 400 to 1,350 ms a step, and 140 with detection off.
+- [X2903](bugs/X2903-fenced-just-after-a-recovery.md): a healthy rank was fenced just after a recovery.
+
+**What the check gained.** Six trials, which take about a minute more, and three lies. No fault, limit or timing of an older trial changed.
+
+| Trial | What it adds |
+|---|---|
+| `torch-recovers` | Overlapping sums and messages through PyTorch, with `graywire.torch.recover`, among kills, cuts, pauses and an empty store |
+| `torch-trains` | `graywire.torch.train` among the same faults. The weights and a buffer are checked after every step on every rank |
+| `two-of-five` | Two hosts are lost at one instant (X1406) |
+| `direct-large`, `agent-large` | Loss of large frames alone (X3, X2201) |
+| `held-out` | A link dies beside one that is held out (X1102) |
+
+**Its two known faults are mended.** The lie `one_rank_fails_a_good_call` is planted only in a call that was OK on two ranks. And D12's rule accepts a `Fenced` from a caller whose own collective had timed out
+in its recovery and who has not recovered since, as D12's words do. That timeout must still have a fault for its cause.
