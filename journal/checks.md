@@ -158,7 +158,7 @@ No result was wrong, no outcome was split, no message was lost, and nothing hung
 | `audit/check/run --seed 290551` | 10 min | Broke B2, B3, B9, D10 and D21, in 78 judgements. All 69 trials ran, and all 48 lies were caught |
 | `python audit/unruly.py --seed 290552` | 2 min | Held. 55,731 OK results and 9,372 messages |
 | `audit/run --seed 290553`, whole, and with no change to its callers | 7 min | Broke the 200 ms in 50 judgements, and the name in an error in 6. All 33 trials ran |
-| The repros of 142 bugs that were marked mended, mostly on three other cores | 34 min | 136 held. That of [A10](bugs/A10-payload-enters-a-link-that-is-out.md) showed its bug. Those of A5, H7, O10, H14 and O6 [no longer run](changed-tests.md) |
+| The repros of 142 bugs that were marked mended, over half of them on three crowded cores | 34 min | 136 held. That of [A10](bugs/A10-payload-enters-a-link-that-is-out.md) showed its bug. Those of A5, H7, O10, H14 and O6 [no longer run](changed-tests.md) |
 | `loops-late-commits`, seeds 290601 to 290606, to trace X2903 | 3 min | The first three fenced healthy ranks. In the first, three calls of `init` that failed also outlasted their timeout of 1 s by up to 793 ms, as in [X1104](bugs/X1104-init-outlasts-its-timeout.md) |
 
 Three bugs were new, and two of them came from fixes. No rule measures either of those: they were noticed in how few calls the trials had made.
