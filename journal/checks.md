@@ -179,3 +179,7 @@ Three bugs were new, and two of them came from fixes. No rule measures either of
 
 **Its two known faults are mended.** The lie `one_rank_fails_a_good_call` is planted only in a call that was OK on two ranks. And D12's rule accepts a `Fenced` from a caller whose own collective had timed out
 in its recovery and who has not recovered since, as D12's words do. That timeout must still have a fault for its cause.
+
+**After the fixes of X2901 and X2902,** six trials ran once on a release build of `025d14a`, with seed 6: `direct-gray`, `-held`, `-signals`, `loops-late-commits`, `torch-recovers` and `-trains`. All 12,059 OK results were right.
+In `direct-gray`, `init` took 1.1 s, steps took about 180 ms, and the 15% held. No payload entered a link that was out. One link of five was left late, after 404 ms (A9).
+Two healthy ranks were fenced while the first rank was paused and another host was cut off, which looks like X1406.
