@@ -10,6 +10,7 @@
 
 **What is left.** Minimal probes have no numbers, so the verdict can come before any frame is known to be late. Waiting five ticks on every link would cost each onset 16 ms of its 200, which at 12 Mbit/s has none to spare.
 
-**Test.** `lab/link/tests/detection/duplicates.rs`: `a_link_that_duplicates_and_reorders_is_not_taken_for_lossy`, and `known_issue_sudden_heavy_reordering_on_a_slow_link_can_pass_for_loss`.
+**Test.** `lab/link/tests/detection/duplicates.rs`: `a_link_that_duplicates_and_reorders_is_not_taken_for_lossy`, and `known_issue_sudden_heavy_reordering_on_a_slow_link_can_pass_for_loss`. Forgetful seed 101797 leaves an uplink
+that only reorders, which may be the same bug and was not traced: `known_issue_an_uplink_that_begins_to_reorder_is_left`, in `known_failures.rs`.
 
 **Cost.** Loss on a link that reorders is found 16 ms later.

@@ -56,6 +56,12 @@ fn the_rare_failures_with_a_store_that_forgets_are_as_listed() {
     replay(Family::Forgetful, &[(3694, misnamed), (9447, fenced)]);
 }
 
+/// Three frames in ten are suddenly 2 ms late on that uplink, and none is lost.
+#[test]
+fn known_issue_an_uplink_that_begins_to_reorder_is_left() {
+    replay(Family::Forgetful, &[(101_797, "healthy leaf1-spine0 was taken out")]);
+}
+
 /// These did not finish, or named nobody, until a close that missed the store and a replacement's streams were mended.
 #[test]
 fn those_that_were_mended_pass() {

@@ -104,6 +104,14 @@ fn a_handful_of_draws_are_right_and_no_worse_than_before() {
     assert_no_worse(0..4);
 }
 
+#[test]
+#[should_panic(expected = "slower than unplugging")]
+fn known_issue_hosts_alone_keep_some_of_a_slow_rail() {
+    let bench = Bench::new(Driver::Simulator, Twinning { runs: 1, steps: u32::MAX });
+    let regret = bench.measure_regret(11, &[]).unwrap().regret.unwrap();
+    assert!(regret <= 1.25, "{regret} times slower than unplugging");
+}
+
 /// None may have more regret than the limit, unless it had before.
 fn assert_no_worse(seeds: std::ops::Range<u64>) {
     let (bench, before) =

@@ -233,14 +233,14 @@ fn contests(seeds: Range<u64>) -> usize {
 
 #[test]
 fn stores_that_run_at_once_split_no_outcome() {
-    let contests = contests(0..1000);
-    assert!(contests > 10, "only {contests} calls were contested");
+    let contests = contests(0..2000);
+    assert!(contests > 50, "only {contests} calls were contested");
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn nor_in_many_more_trials() {
-    assert!(contests(1000..50_000) > 500);
+    assert!(contests(2000..50_000) > 500);
 }
 
 /// One side has its ruling and is gone. The other first reads that motion from a copy, where it carries nothing.
