@@ -1060,7 +1060,7 @@ These were read by someone who wrote none of them, against the whole difference 
 | The judge takes a `reorder` of every frame for a `delay` | As strict. Such a link is late and reorders nothing, and at `b4d23c4` every `reorder` was an excuse |
 | `callers_whose_joins_time_out_in_turn_meet` | Stricter: all must join, within the same four timeouts, and there are two more cases. The timetable stood for callers who retry at once, and with the fix would itself have kept them away. Callers who pause so that one is always absent still never meet |
 | The planted bug `both-motions-carry` | No campaign could show it. A test now sets up its case from both sides, and another planted bug takes its place |
-| `stores_that_run_at_once_split_no_outcome` | **Looser than its first form,** which was as new: 1,000 seeds where it had 2,000, and over 10 contested calls where it asked over 50. The other seeds are in the test that is ignored. Its assertions on sums and splits are the same |
+| `stores_that_run_at_once_split_no_outcome` | **Looser, and taken back.** It had been cut from 2,000 seeds and over 50 contested calls to 1,000 and over 10. Both are as they first were |
 | The two tests of a job that never pauses are expected failures | The same bodies, and A9 is open for them. `acknowledgements_stand_in_for_heartbeats` is as it was at `b4d23c4` |
 | `time_to_a_verdict`, stored again | No row has crossed 200 ms upward. In direct mode the worst for 0.5% of large frames went from 111 to 171 ms |
 | The agents' rig: a sysfs, and a wait for the link | As strict. No assertion or limit changed, and the way without a sysfs has a test of its own |

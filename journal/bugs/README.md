@@ -12,8 +12,9 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X2404: A rank that was left out goes on once every witness and the store are lost](X2404-every-witness-of-a-shrink-is-lost.md). Open. It was thought impossible, but there is a fix left to try.
 - [X2405: Most of a job that is cut off shrinks, and goes on beside its replacements](X2405-a-majority-goes-on-beside-its-replacements.md). Open. No fix is free, and the one that would cost only availability has not been tried.
 - [X2703: The judge takes one death for the cause of two failed attempts](X2703-one-cause-excuses-two-failures.md). Open. It is a blind spot of the judge's, and no run is known to have failed so.
+- [X2903: A healthy rank is fenced just after a recovery, on a crowded machine](X2903-fenced-just-after-a-recovery.md). Open. It has not been traced, and may be only a rank that got no core.
 - [X3203: A few small calls leave a healthy link without payload](X3203-small-calls-leave-a-link-idle.md). Open. No sum or outcome is touched, and no link leaves service.
-- [X3204: Hosts alone no longer leave all of a slow rail](X3204-a-slow-rail-is-not-all-left.md). Open. It costs time only, and has no test yet.
+- [X3204: Hosts alone no longer leave all of a slow rail](X3204-a-slow-rail-is-not-all-left.md). Open. It costs time only.
 - [X3503: Hosts alone leave some links when all begin to lose alike](X3503-loss-that-rises-everywhere.md).
 - [X3504: Hosts alone are late for a light loss of large frames, and on a link that is not watched](X3504-late-rows-of-the-table.md).
 
