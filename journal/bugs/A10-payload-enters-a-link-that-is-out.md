@@ -1,6 +1,6 @@
 # A10: Payload enters a gray link seconds after all have left it
 
-**State:** mended, but for one case that is impossible: every rail in service gives no sign at all for over 200 ms, and then answers.
+**State:** partly mended. One case is impossible: every rail in service gives no sign at all for over 200 ms, and then answers. The check and the repro have each seen one packet enter since, and it is not known whether that was this case.
 
 **How it showed.** With eight NICs of 40 Mbit/s, bursts of 40 to 90 packets entered a link that every rank had excluded.
 

@@ -1,6 +1,6 @@
 # R16: A rank that was out of touch sends into a link that has been left
 
-**State:** mended, for a rank that can tell that it was cut off.
+**State:** partly mended, for a rank that can tell that it was cut off.
 
 **How it showed.** A server was cut off while a link elsewhere went gray. When it came back, payload entered that link, 352 ms after the onset.
 

@@ -7,6 +7,9 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 ## Open
 
 - [R6: Hosts alone never leave a gray uplink or spine](R6-a-gray-spine-is-never-left.md).
+- [X6: The campaign mistakes which calls belong together](X6-the-campaign-pairs-the-wrong-calls.md). Open. It is the simulator's fault: both seeds were traced, and neither has a wrong sum.
+- [X7: A healthy link is left beside other faults](X7-a-healthy-link-is-left-beside-a-pause.md). Open. It has not been traced.
+- [X8: Callers that lose a server before their first join never go on](X8-a-subgroup-never-has-its-first-join.md). Open. It has not been traced to its end, and may be the fault of the campaign's callers.
 - [X1406: Healthy ranks are fenced when two of the three deciders are lost in mid-commit](X1406-the-loss-of-two-deciders-fences.md). Open. It is a cost of O1's fix: the store used to settle such a call.
 - [X2201: Agents are late for a loss that spares their probes](X2201-a-loss-that-spares-probes.md).
 - [X2404: A rank that was left out goes on once every witness and the store are lost](X2404-every-witness-of-a-shrink-is-lost.md). Open. It was thought impossible, but there is a fix left to try.
@@ -22,6 +25,7 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 
 - [A8: Among three hosts, a link that receives nothing is never left](A8-a-deaf-link-among-three-hosts.md). Partly mended. Beside a paused rank, one that only loses part of what it receives still stays. Two deaf links take the third with them.
 - [A9: Hosts alone miss the 200 ms](A9-hosts-alone-are-late.md). Partly mended. A network that loses 0.1% is now mostly in time, and not always. A job that never pauses is often late, since its fix was undone. A light loss in the direction that a tenant keeps full cannot be, and a link that it nearly fills is still late.
+- [A10: Payload enters a gray link seconds after all have left it](A10-payload-enters-a-link-that-is-out.md). Partly mended. One case is impossible: every rail in service gives no sign at all for over 200 ms, and then answers. The check and the repro have each seen one packet enter since, and it is not known whether that was this case.
 - [H2 = A7 = K17: A starved rank returns long after its deadline](H2-a-starved-rank-returns-late.md). Partly mended, and the rest is impossible: a wait for a core that is longer than any of the last 15 s, or nearly as long as the deadline, can make a call late.
 - [K30: An error may name a healthy rank](K30-an-error-names-a-healthy-rank.md). Partly mended. Of several late ranks, one that was not the latest may still be named.
 - [K33: Memory grows for good, with names, failures and an idle communicator's re-plans](K33-memory-grows-for-good.md). Partly mended. Re-plans are, and the engine keeps a fifth of what it did for each failure. A name cannot be forgotten, and the log of failures is still never cut.
@@ -34,6 +38,7 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [R10: Loss of large frames alone is never found beside another tenant](R10-large-frames-beside-a-tenant.md). Partly mended. It is found, in 0.3 to 2 s.
 - [R14: Two leaves with no clean spine in common go on using gray uplinks](R14-crossed-uplinks.md). Partly mended. Payload leaves them, dead or lossy, but the repro's steps then cost 1.155.
 - [R15: Duplicates hide loss](R15-duplicates-hide-loss.md). Partly mended. Copies still hide loss on a link that also reorders.
+- [R16: A rank that was out of touch sends into a link that has been left](R16-stale-sender.md). Partly mended, for a rank that can tell that it was cut off.
 - [X3: Hosts alone miss some losses of large frames](X3-large-frames-and-hosts-alone.md). Partly mended. Such a link is now mostly found, but late.
 - [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md). Partly mended. It is in time on the model. With real ranks on busy cores it is now left, but may be late.
 - [X1405: One failure is given two causes](X1405-two-causes-for-one-failure.md). Partly mended. Ranks that reach two of the three deciders are given one cause; across a cut that is impossible. The outcome and the step are always the same.
@@ -57,7 +62,6 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 
 - [A1 = A2: The caller cannot tell whether an interrupted call was counted](A1-an-interrupted-call-is-counted.md).
 - [A5 = K3, K2, K4, L4, K19, K20, K21: Healthy ranks are fenced because the store is lost or slow](A5-failed-needs-the-store.md). Mended. A job of two servers that loses one of them and the store is still fenced ([X1408](X1408-two-servers-lose-one-and-the-store.md)), and ranks may be given different causes ([X1405](X1405-two-causes-for-one-failure.md)). K3's shrink has [a file of its own](K3-no-shrink-while-the-first-host-is-away.md).
-- [A10: Payload enters a gray link seconds after all have left it](A10-payload-enters-a-link-that-is-out.md). Mended, but for one case that is impossible: every rail in service gives no sign at all for over 200 ms, and then answers.
 - [A12: Congestion on a shallow queue takes healthy links out](A12-shallow-queues.md).
 - [C1: A conjugate or negative CUDA view is sent with the wrong sign](C1-conjugate-cuda-views.md). Mended. It was tested with a stand-in only, as no GPU could be had.
 - [C2, C3: A call has no deadline while it waits for the GPU, and holds up other groups](C2-no-deadline-while-waiting-for-the-gpu.md). Mended. It was tested with a stand-in only, as no GPU could be had.
@@ -136,7 +140,6 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [R11: A dead or nearly dead leaf is left late](R11-dead-leaf-left-late.md).
 - [R12: Incast takes a healthy uplink out](R12-incast-silences-an-uplink.md).
 - [R13: A link at 1% is kept beside a slow one that loses nothing](R13-gray-kept-beside-slow.md). Mended. Beside one with under a fifth of its rate, P3's two halves cannot both be had, and the gray link is kept.
-- [R16: A rank that was out of touch sends into a link that has been left](R16-stale-sender.md). Mended, for a rank that can tell that it was cut off.
 - [R17, R18, R19: The judge says "held", or exits with 0, when P3 or P4 broke](R17-the-judge-flatters.md).
 - [S1 = T5, S2 = K14, T6 = S11: Under PyTorch the key protects nothing, and groups share it](S1-the-key-under-pytorch.md).
 - [S3: VLAN-tagged traffic with DSCP 5 or 7 condemns a healthy link](S3-tagged-traffic-condemns.md).

@@ -62,6 +62,28 @@ fn known_issue_an_uplink_that_begins_to_reorder_is_left() {
     replay(Family::Forgetful, &[(101_797, "healthy leaf1-spine0 was taken out")]);
 }
 
+/// Most have a pause beside a link that reorders or duplicates.
+#[test]
+fn known_issue_a_healthy_link_is_left_beside_other_faults() {
+    let left = "was taken out";
+    replay(Family::Short, &[(7_010_119, left), (7_011_708, left), (7_041_662, left)]);
+    replay(Family::Forgetful, &[(7_022_589, left), (7_023_553, left)]);
+    replay(Family::Leisurely, &[(7_010_127, left), (7_010_775, left)]);
+}
+
+/// One caller labels a call before it has seen that its resync is over. The other job starts afresh in an epoch of
+/// the same number.
+#[test]
+fn known_issue_the_campaign_mistakes_which_calls_belong_together() {
+    replay(Family::Rejoining, &[(7_021_506, "was OK with the input of")]);
+    replay(Family::Forgetful, &[(7_033_921, "before every rank had made the call")]);
+}
+
+#[test]
+fn known_issue_callers_that_lose_a_server_before_their_first_join_never_go_on() {
+    replay(Family::Rejoining, &[(7_033_322, "plain retries never succeeded")]);
+}
+
 /// These did not finish, or named nobody, until a close that missed the store and a replacement's streams were mended.
 #[test]
 fn those_that_were_mended_pass() {
