@@ -150,16 +150,32 @@ Each was matched to its bug by its trial and its first finding, and not traced. 
 
 ## The second round of fixes
 
-A third person ran these once each, on a release build of `671ab25`, on eight cores of their own while the other 24 had a load of 100 to 300. [docs/audit.md](../docs/audit.md) has each promise's counts, and every failure.
+A third person ran these once each, on a release build of `671ab25`, on eight cores of their own while the other 24 had a load of 100 to 300.
 No result was wrong, no outcome was split, no message was lost, and nothing hung. No healthy rank was fenced in a job of two ranks or two servers.
 
 | Command | Time | Result |
 |---|--:|---|
-| `audit/check/run --seed 290551` | 10 min | Broke B2, B3, B9, D10 and D21, in 78 judgements. All 69 trials ran, and all 48 lies were caught |
+| `audit/check/run --seed 290551` | 10 min | Broke B2, B3, B9, D10 and D21, in 78 judgements. All 69 trials ran, with 1,326 faults, and all 48 lies were caught. 118,094 OK results and 20,930 messages were right |
 | `python audit/unruly.py --seed 290552` | 2 min | Held. 55,731 OK results and 9,372 messages |
-| `audit/run --seed 290553`, whole, and with no change to its callers | 7 min | Broke the 200 ms in 50 judgements, and the name in an error in 6. All 33 trials ran |
+| `audit/run --seed 290553`, whole, and with no change to its callers | 7 min | Broke the 200 ms in 50 judgements, and the name in an error in 6. All 33 trials ran. 163,823 OK results and 12,918 messages were right |
 | The repros of 142 bugs that were marked mended, over half of them on three crowded cores | 34 min | 136 held. That of [A10](bugs/A10-payload-enters-a-link-that-is-out.md) showed its bug. Those of A5, H7, O10, H14 and O6 [no longer run](changed-tests.md) |
 | `loops-late-commits`, seeds 290601 to 290606, to trace X2903 | 3 min | The first three fenced healthy ranks. In the first, three calls of `init` that failed also outlasted their timeout of 1 s by up to 793 ms, as in [X1104](bugs/X1104-init-outlasts-its-timeout.md) |
+
+| Promise | What broke | Times | Bug |
+|---|---|--:|---|
+| B2, D12 | The loss of two of the three deciders fenced healthy ranks | 24 of 463 | [X1406](bugs/X1406-the-loss-of-two-deciders-fences.md) |
+| B2, D12 | A healthy rank was fenced just after a recovery | 1 of 463 | X2903 |
+| B9, D21 | Two slow steps failed with no fault that could fail them, and named a healthy rank | 7 of 10,777, and 16 of 256 | Perhaps X2902 |
+| D10 | The two sides of a cut were told different causes | 10 of 2,343 | [X1405](bugs/X1405-two-causes-for-one-failure.md) |
+| D21 | In `audit/run`, three steps that failed beside a NIC of 10 Mbit/s named nobody | 6 of 780 | [Limit 6](../docs/guarantees.md) |
+| B3 | Switches took up to 458 ms over loss in runs | 3 of 30 | [R3](bugs/R3-loss-in-runs.md) |
+| B3 | Agents took 355 ms over a loss of large frames | 1 of 15 | [X2201](bugs/X2201-a-loss-that-spares-probes.md) |
+| B3 | Hosts alone were late. Three were losses of large frames, and one a loss of 90% | 15 of 58 | [A9](bugs/A9-hosts-alone-are-late.md), X2902, [X3](bugs/X3-large-frames-and-hosts-alone.md), [X1001](bugs/X1001-a-link-that-loses-nearly-everything.md) |
+| B3 | In `audit/run`, where eight trials share eight cores, hosts took up to 923 ms | 49 | A9, and perhaps X2902 |
+| B3 | There too, with switches, a rank that woke beside a flapping link took 241 ms | 1 of 51 | Not traced |
+| B3 | One packet of payload entered a link that all had left | 1 of 84 | [A10](bugs/A10-payload-enters-a-link-that-is-out.md) |
+
+Unsure were 48 failed calls, 5 late links, and the 15% by hosts alone.
 
 Three bugs were new, and two of them came from fixes. No rule measures either of those: they were noticed in how few calls the trials had made.
 
@@ -183,3 +199,11 @@ in its recovery and who has not recovered since, as D12's words do. That timeout
 **After the fixes of X2901 and X2902,** six trials ran once on a release build of `025d14a`, with seed 6: `direct-gray`, `-held`, `-signals`, `loops-late-commits`, `torch-recovers` and `-trains`. All 12,059 OK results were right.
 In `direct-gray`, `init` took 1.1 s, steps took about 180 ms, and the 15% held. No payload entered a link that was out. One link of five was left late, after 404 ms (A9).
 Two healthy ranks were fenced while the first rank was paused and another host was cut off, which looks like X1406.
+
+## After the second round's last fixes
+
+A fourth person ran the three checks once each, in 17 minutes, on a release build of `2fdf37d`, with seeds 763620 to 763622. [docs/audit.md](../docs/audit.md) has each promise's counts, and every failure.
+One bug was new, [X3801](bugs/X3801-ranks-that-restart-singly-never-start.md). X2903 did not show, and no payload entered a link that was out.
+
+**A fault of the check, not yet mended.** The rule that an orderly exit leaves the others' messages alone blamed the one receive that is promised to fail after a replacement.
+Rank 1 had been replaced 0.3 s earlier, and rank 0's first receive from it came while rank 2 was closed. And a trial that cannot start is judged by no rule, so the late returns of X3801 were counted by hand.

@@ -20,6 +20,7 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X3204: Hosts alone no longer leave all of a slow rail](X3204-a-slow-rail-is-not-all-left.md). Open. It costs time only.
 - [X3503: Hosts alone leave some links when all begin to lose alike](X3503-loss-that-rises-everywhere.md).
 - [X3504: Hosts alone are late for a light loss of large frames, and on a link that is not watched](X3504-late-rows-of-the-table.md).
+- [X3801: Ranks that restart one by one with a short timeout never start, and `init` outlasts it](X3801-ranks-that-restart-singly-never-start.md). Open. It was seen once, and has not been traced.
 
 ## Partly mended
 
@@ -196,7 +197,7 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X904, X907: A replacement from a checkpoint joins the wrong call of `train`](X904-a-checkpoint-vouches-for-itself.md).
 - [X905, X906: Since `resync` became a rendezvous, `train` fails with no fault](X905-train-fails-with-no-fault.md).
 - [X1102: A dead link is kept while its server's healthy one is held out](X1102-a-dead-link-beside-one-that-is-held-out.md).
-- [X1104: `init` can take twice its timeout](X1104-init-outlasts-its-timeout.md).
+- [X1104: `init` can take twice its timeout](X1104-init-outlasts-its-timeout.md). Mended. But `init` has since outlasted its timeout for a reason that is not known ([X3801](X3801-ranks-that-restart-singly-never-start.md)).
 - [X1105: Across a one-way cut between two halves, no shrink may win](X1105-no-shrink-wins-across-a-one-way-cut.md).
 - [X1201: Ordinary launches of a job with no key or name are refused](X1201-ordinary-launches-are-refused.md).
 - [X1301: Padded checks leave small messages without a path](X1301-padded-checks-strand-small-messages.md).
