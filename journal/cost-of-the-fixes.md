@@ -24,7 +24,19 @@ The README's own figures have not been measured again.
 
 ## The later fixes
 
-These came after the table above, which has not been run with them. Each figure is from its bug's file.
+The same six runs were made again with these. Other tenants of the host disturbed three of them.
+
+| Median (worst) | `5ce9171` | `8d84c04` |
+|---|--:|--:|
+| 16 ranks, 64 MiB, all by sockets: ms | 179 (195) | 180 (208) |
+| The same as two servers: ms | 71 (80) | **91 (94)** |
+| 16 ranks, 4 KiB, all by sockets: us | 284 (297) | **377 (391)** |
+| The same as two servers: us | 107 (115) | **144 (154)** |
+| `link-bound.toml`, a step with no fault: ms | 695 (704) | 699 (699) |
+| Its gray link is left after: ms | 49 (50) | 52 (54) |
+| And then costs | 1.018 (1.021) | 1.018 (1.021) |
+
+Each figure below is from its bug's file.
 
 | Fix | Time and processor |
 |---|---|

@@ -16,4 +16,6 @@ Two rules were tried for the late rank, and neither changed that seed: to excuse
 
 The campaign's judge still excuses a name, or the lack of one, where a rank was made late by a fault in its last call (`has_no_culprit` and `long_gap_began`). What they hide is this open part: that such lateness is not traced to its cause.
 
+Five of 5,000 leisurely seeds from 7,000,000 name a healthy rank or nobody, such as 7030145 and 7040354. None was traced.
+
 **Cost.** `Cause` has a new variant, `Unlike`.

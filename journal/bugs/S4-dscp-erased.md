@@ -11,6 +11,6 @@
 **What is impossible.** While colours are in use, 66 kinds of frame cross the link in a field of 64 values, so two kinds must look like colours, whichever are chosen. The first such frames are what shows the clash. `--counting counters` alters none.
 
 **Test.** `crates/agent/tests/link`: `nothing_is_erased_for_a_neighbour_that_cannot_colour`, and
-`no_dscp_is_erased_once_a_clash_is_known`.
+`no_dscp_is_erased_once_a_clash_is_known`. What is left is `known_issue_the_first_frames_of_a_clash_lose_their_dscp`.
 
 **Cost.** Colours begin one round later. At a clash, frames that have queued for over 64 ms keep their colours.

@@ -18,4 +18,6 @@ With that rule on there too, 4 of 5,000 forgetful seeds had two causes, before t
 
 The unruly families compare causes too, and in about one seed of 10,000 still find two, as they did before; rejoining seed 3945 is one, and has not been traced.
 
+Of the campaign's seeds from 7,000,000, three of 20,000 unruly ones and five of 20,000 rejoining ones gave two causes, such as 7021135 and 7002491. None was traced.
+
 **Cost.** A failure is known one message later. If the first member is silent, add 15 ms, and if two deciders are, 25 to 100 ms (at a margin of 250 ms).

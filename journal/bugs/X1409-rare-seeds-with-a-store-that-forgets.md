@@ -13,4 +13,6 @@ Seeds 11250, 22969, 29017 and 30527 were another matter, and are mended: a repla
 
 **Test.** `lab/sim/tests/known_failures.rs`, `the_rare_failures_with_a_store_that_forgets_are_as_listed`.
 
+Forgetful seeds 7010855 and 7012915 also lose the name.
+
 **Cost.** None.

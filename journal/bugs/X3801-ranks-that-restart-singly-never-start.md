@@ -11,6 +11,6 @@ That does not explain the late returns. They came in two spells, in which some r
 
 **Fix.** None was tried.
 
-**Test.** None in the suite yet. `audit/check/run --seed 763620 --only tempest-skippers` has the same ranks and timeout, and has not been run again. An odd seed gives four ranks, which started with seed 290551.
+**Test.** None in the suite yet. `audit/check/run --seed 763620 --only tempest-skippers` has the same ranks and timeout, and started in each of three more runs, on a quieter machine. An odd seed gives four ranks, which started with seed 290551.
 
 **Cost.** None.

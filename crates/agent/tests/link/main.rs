@@ -441,3 +441,11 @@ fn no_dscp_is_erased_once_a_clash_is_known() {
     let spared = link.until(100, |it| !it.ends[1].nic.colouring.unmark);
     assert!(spared.is_some(), "they are still erased");
 }
+
+#[test]
+#[should_panic(expected = "they are erased")]
+fn known_issue_the_first_frames_of_a_clash_lose_their_dscp() {
+    let mut link = settled(20, true, 8);
+    link.ends[0].nic.sent.clashes += 1;
+    assert!(link.until(1, |it| !it.ends[1].nic.colouring.unmark).is_some(), "they are erased");
+}
