@@ -1,19 +1,22 @@
 # X2404: A rank that was left out goes on once every witness and the store are lost
 
-**State:** open. It was thought impossible, but there is a fix left to try.
+**State:** mended. For a shrunk job whose processes are all new, and whose store has gone back, it is impossible.
 
-**How it showed.** Ranks 0 and 1 shrink rank 2 away while it is paused, work, and exit. The store comes back empty. Rank 2 sees the exits, shrinks, and goes on from its older state. Its sums are right, and no other job runs beside it.
+**How it showed.** Ranks 0 and 1 shrink rank 2 away while it is paused, work, and exit. The store comes back empty, or never had their claim. Rank 2 sees the exits, shrinks, and goes on from its older state. Its sums are right, and no other job runs beside it.
 
-**Cause.** Take a second run, in which ranks 0 and 1 exit without having shrunk. Rank 2 has had the same input in both, no other process is left, and the store's disk is the same. So it must do the same in both.
-An old disk that holds just what rank 2 has read does not even show that something was lost.
+**Cause.** All the ranks that still run were a quorum, whatever the others had done, and an exit said nothing else. Rank 2 had the same input as if they had never shrunk.
 
-**Fix.** None was made. While an exit says nothing else, the only one is to refuse in both runs. No minority could then go on after the rest had been seen to crash, which is what a shrink is for. While a witness does run, it is mended ([X2401](X2401-replacements-go-on-beside-a-rank-that-saw-only-exits.md), [X2403](X2403-a-win-is-read-after-its-voters-have-exited.md)).
+**Fix.** An exit now tells of the process's *votes*: the last generation for which it accepted a claim (`votes.rs`). Before the driver sends anything that rests on a vote, it writes that on every liveness connection, ahead of the FIN, and in the header of its shared memory.
+The log's entry carries it on. A reset, or a replacement with no exit, leaves the votes unknown. The survivors are a quorum only if the processes that are gone, and have voted or may have, are none (`Proposer::support`). Otherwise the shrink times out, and the job can still grow whole.
 
-But the two runs need not give rank 2 the same input. It learns of an exit by the close of a connection, which already carries one byte as a goodbye, and delivers what was written before a close in good order. Each acceptor could write there that it has accepted a claim, before
-it answers, and the news of its exit could carry that on. An exit that is seen only by a reset would then count as silence in an election. That has not been tried. It changes the handshake and the log's entries.
+To count every reset as silence was considered. One process that is killed with a byte unread would then block the rest.
 
-The first argument does hold for a shrunk job whose processes are all new, which knows nothing but the log. If an old disk shows that every rank outside it has exited, it goes on, though those may have been replaced since and be cut off.
+*What is left.* A job shrinks to one server, after the other ranks' exits. Its store's disk is copied. In one run that server now loses power, and returns with new processes and that disk. In another the job first grows whole, loses that server and shrinks to the rest, which are
+then cut off as it returns with the same disk. The new processes have the same input in both. "A job survives the loss and return of any one host" makes them go on in the first, and "the winner is chosen whatever the store forgets" forbids it in the second.
 
-**Test.** `crates/engine/tests/job/succession.rs`, `known_issue_a_rank_that_was_left_out_goes_on_once_every_witness_and_the_store_are_lost`.
+**Test.** `crates/engine/tests/job/succession.rs`: `a_rank_that_was_left_out_does_not_go_on_once_every_witness_and_the_store_are_lost`, the one after it, and `known_issue_a_shrunk_job_of_new_processes_believes_an_old_disk`.
+`a_close_shows_the_last_votes_and_a_reset_shows_none` in `crates/graywire/src/watch/liveness_connection/tests.rs`, and `one_rank_goes_on_after_the_rest_of_a_shrunk_job_have_closed` in `crates/graywire/tests/faults.rs`.
 
-**Cost.** None.
+**Cost.** The liveness handshake, the shared header and the log's entry for an exit have changed. Each rank waits once in a shrink for its watch's thread.
+Availability: the survivors cannot shrink if a quorum was lost by resets, or was replaced unseen and has not joined since, or had accepted a claim that no survivor knows to be chosen. Votes in one subgroup's shrinks count for those of another that has had fewer.
+A connection that was cut while it carried a vote holds back a FIN until its next retransmission. So an exit just after such a cut has healed may be seen up to 1 s late by that connection, or before Linux 6.15 about as late as the cut was long, up to 2 minutes.

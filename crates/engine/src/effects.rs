@@ -1,6 +1,6 @@
 //! The one place where the engine's parts leave their output.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,6 +21,8 @@ pub(crate) struct Effects {
     pub store_silent_since: Option<Time>,
     /// The instance of the store that entries now come from, if it is one process.
     pub store_instance: Option<Instance>,
+    /// The ranks with which no communicator may be joined for now.
+    pub barred: BTreeSet<Rank>,
     pub messages: VecDeque<Message>,
     pub entries: VecDeque<LogEntry>,
     /// Communicators in which a join has turned out to have committed, after the caller was told that it had not.

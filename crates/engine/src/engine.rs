@@ -26,7 +26,7 @@ use crate::processes::{ProcessStage, Processes};
 use crate::unconfirmed::Unconfirmed;
 use crate::{
     Completion, Config, Delivery, Detour, Error, Event, FailedRank, FencedCall, GroupId,
-    Neighbours, Request, Snapshot, Ticket,
+    Neighbours, Request, Snapshot, Ticket, Votes,
 };
 
 /// One rank's whole protocol, as a state machine that opens no socket and reads no clock.
@@ -64,7 +64,7 @@ impl Engine {
         neighbours: Arc<dyn Neighbours>,
         now: Time,
     ) -> Self {
-        let Config { rank, incarnation, .. } = config;
+        let Config { rank, incarnation, ended_from, .. } = config;
         let world = Group::new(
             Membership::world(config.layout(), rank),
             &config,
@@ -74,7 +74,7 @@ impl Engine {
         let mut effects = Effects { now, ..Effects::default() };
         let mut groups = Groups::default();
         groups.add(GroupId::WORLD, world, &mut effects);
-        let announcement = LogEntry::Replaced { rank, incarnation, started: now };
+        let announcement = LogEntry::Replaced { rank, incarnation, started: now, ended_from };
         effects.entries.extend((incarnation > 0).then_some(announcement));
         Self {
             started: now,
@@ -316,12 +316,24 @@ impl Engine {
 
     /// Learns for certain that a process has ended; `clean` if it said goodbye first.
     pub fn handle_exit(&mut self, now: Time, rank: Rank, incarnation: u32, clean: bool) {
+        self.handle_exit_with(now, (rank, incarnation), clean, None);
+    }
+
+    /// The same, with the last of its [`votes`](Self::votes) if those are certain.
+    pub fn handle_exit_with(
+        &mut self,
+        now: Time,
+        process @ (rank, _): (Rank, u32),
+        clean: bool,
+        votes: Option<Votes>,
+    ) {
         self.effects.now = now;
         let is_peer = rank != self.config.rank && rank < self.config.layout().size();
-        if is_peer && self.processes.note_exit(now, rank, incarnation, clean) {
+        if is_peer && self.processes.note_exit(now, process, clean, votes) {
             self.links.handle_exit(rank, None, &mut self.effects);
             self.self_test.forget(now, rank);
         }
+        self.review_doubles();
     }
 
     /// Learns since when the store has not answered, or that it does. A driver need not say, but a

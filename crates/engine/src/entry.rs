@@ -6,7 +6,7 @@ use graywire_wire::{Key, Rank, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::outcome::{Evidence, Motion, Ruling, Start};
-use crate::{Cause, GroupId};
+use crate::{Cause, GroupId, Votes};
 
 const PURPOSE: &str = "log entry";
 /// More collectives than any epoch has, and too few for their total to overflow.
@@ -23,10 +23,11 @@ pub struct Append {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum LogEntry {
-    Exited { rank: Rank, incarnation: u32, orderly: bool },
-    Replaced { rank: Rank, incarnation: u32, started: Time },
+    Exited { rank: Rank, incarnation: u32, orderly: bool, votes: Option<Votes> },
+    Replaced { rank: Rank, incarnation: u32, started: Time, ended_from: u32 },
     LogRecord { group: GroupId, epoch: u32, by: Rank, log_record: LogRecord },
     Shrunk(Claim),
+    Admitted { rank: Rank, incarnation: u32 },
 }
 
 /// The members of `child` have all left its ancestors and joined it, and are the job if this is chosen.
@@ -186,7 +187,9 @@ impl LogEntry {
 
     fn fits(&self, ranks: u32) -> bool {
         match *self {
-            Self::Exited { rank, .. } | Self::Replaced { rank, .. } => rank < ranks,
+            Self::Exited { rank, .. }
+            | Self::Replaced { rank, .. }
+            | Self::Admitted { rank, .. } => rank < ranks,
             Self::LogRecord { by, ref log_record, .. } => by < ranks && log_record.fits(ranks),
             Self::Shrunk(ref claim) => claim.fits(ranks),
         }
@@ -195,6 +198,10 @@ impl LogEntry {
     /// The store keeps only the first entry of each name.
     pub fn name(&self) -> String {
         match self {
+            Self::Exited { rank, incarnation, votes: None, .. } => {
+                format!("reset/{rank}/{incarnation}")
+            }
+            Self::Admitted { rank, incarnation } => format!("admitted/{rank}/{incarnation}"),
             Self::Exited { rank, incarnation, .. } => format!("exited/{rank}/{incarnation}"),
             Self::Replaced { rank, incarnation, .. } => format!("replaced/{rank}/{incarnation}"),
             Self::Shrunk(claim) => format!("{:x}/shrunk/{}", claim.origin.0, claim.generation),

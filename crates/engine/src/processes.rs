@@ -1,12 +1,14 @@
-//! Which process holds each rank, by the log, and the exits that the log has yet to be told of.
+//! Which process holds each rank, by the log, what is known of the ends of those before it, and the exits that the log
+//! has yet to be told of.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use graywire_wire::{Rank, Time};
 
 use crate::effects::Effects;
 use crate::entry::LogEntry;
+use crate::{GroupId, Votes};
 
 /// How long a goodbye goes unreported. When a job ends, its ranks are gone by then, and the store is
 /// spared an entry for each.
@@ -19,52 +21,149 @@ pub(crate) struct ProcessStage {
     pub has_exited: bool,
 }
 
+/// One rank's processes, by their incarnations.
+#[derive(Default)]
+struct History {
+    stage: ProcessStage,
+    /// The latest that is known to have joined the job. Those before it no longer matter.
+    admitted: u32,
+    /// Those that were seen to exit, each with its votes if the exit showed them.
+    exits: BTreeMap<u32, Option<Votes>>,
+    /// For each replacement, the first of those just before it that it knew to have ended.
+    ended_from: BTreeMap<u32, u32>,
+}
+
+impl History {
+    fn votes_of(&self, incarnation: u32) -> Option<Votes> {
+        self.exits.get(&incarnation).copied().flatten()
+    }
+
+    fn may_have_double(&self) -> bool {
+        let mut next = self.stage.incarnation;
+        while next > self.admitted {
+            match self.ended_from.get(&next).filter(|&&from| from < next) {
+                Some(&from) => next = from,
+                None if self.exits.contains_key(&(next - 1)) => next -= 1,
+                None => return true,
+            }
+        }
+        false
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Processes {
-    /// Only the ranks that the log has spoken of.
-    stages: BTreeMap<Rank, ProcessStage>,
+    /// Only the ranks that have had an exit or a replacement.
+    histories: BTreeMap<Rank, History>,
+    /// Those with a replaced process that still matters, and whose votes are not known.
+    in_doubt: BTreeSet<Rank>,
     /// Exits seen here, each with when to put it in the log and whether it was orderly.
-    unreported: BTreeMap<(Rank, ProcessStage), (Time, bool)>,
+    unreported: BTreeMap<(Rank, u32), (Time, bool)>,
 }
 
 impl Processes {
     pub fn stage_of(&self, rank: Rank) -> ProcessStage {
-        self.stages.get(&rank).copied().unwrap_or_default()
+        self.histories.get(&rank).map(|it| it.stage).unwrap_or_default()
     }
 
-    /// Notes an exit that this rank has seen, and says whether the log has yet to tell of it.
-    pub fn note_exit(&mut self, now: Time, rank: Rank, incarnation: u32, is_clean: bool) -> bool {
-        let stage = ProcessStage { incarnation, has_exited: true };
-        let is_news = stage > self.stage_of(rank);
-        if is_news {
+    /// Whether the rank's latest process is its first, or is known to have joined the job.
+    pub fn is_admitted(&self, rank: Rank) -> bool {
+        self.histories.get(&rank).is_none_or(|it| it.admitted >= it.stage.incarnation)
+    }
+
+    pub fn has_doubts(&self) -> bool {
+        !self.in_doubt.is_empty()
+    }
+
+    /// The ranks that have been replaced since they last joined the job, though the old process may still run.
+    pub fn doubled(&self) -> impl Iterator<Item = Rank> {
+        self.in_doubt.iter().copied().filter(|rank| self.histories[rank].may_have_double())
+    }
+
+    /// Whether a process that has exited or been replaced as `rank` may have accepted a claim to this `generation`.
+    pub fn may_have_voted(&self, rank: Rank, origin: GroupId, generation: u32) -> bool {
+        self.histories.get(&rank).is_some_and(|history| {
+            // To have joined the job says nothing of a subgroup.
+            let first = if origin == GroupId::WORLD { history.admitted } else { 0 };
+            let exited = history.exits.range(first..).map(|(&it, _)| it);
+            (first..history.stage.incarnation)
+                .chain(exited)
+                .any(|it| history.votes_of(it).is_none_or(|it| it.reach(origin, generation)))
+        })
+    }
+
+    /// Notes an exit that this rank has seen, and says whether the log still has that process as running.
+    pub fn note_exit(
+        &mut self,
+        now: Time,
+        (rank, incarnation): (Rank, u32),
+        is_clean: bool,
+        votes: Option<Votes>,
+    ) -> bool {
+        let is_news = ProcessStage { incarnation, has_exited: true } > self.stage_of(rank);
+        if self.record_exit(rank, incarnation, votes) || is_news {
             let at = if is_clean { now + GOODBYE_GRACE } else { now };
-            self.unreported.insert((rank, stage), (at, is_clean));
+            self.unreported.insert((rank, incarnation), (at, is_clean));
         }
         is_news
     }
 
     /// Follows the log. `false` if the entry is out of date, and must be ignored.
-    pub fn read(&mut self, rank: Rank, stage: ProcessStage) -> bool {
-        let is_news = stage > self.stage_of(rank);
-        if is_news {
-            self.stages.insert(rank, stage);
-            self.unreported.retain(|&(other, seen), _| other != rank || seen > stage);
+    pub fn read_exit(&mut self, rank: Rank, incarnation: u32, votes: Option<Votes>) -> bool {
+        self.record_exit(rank, incarnation, votes);
+        if self.histories[&rank].votes_of(incarnation) == votes {
+            self.unreported.remove(&(rank, incarnation));
         }
-        is_news
+        self.reach(rank, ProcessStage { incarnation, has_exited: true })
+    }
+
+    /// Likewise.
+    pub fn read_replacement(&mut self, rank: Rank, incarnation: u32, ended_from: u32) -> bool {
+        self.change(rank, |it| it.ended_from.insert(incarnation, ended_from));
+        self.reach(rank, ProcessStage { incarnation, has_exited: false })
+    }
+
+    pub fn read_admission(&mut self, rank: Rank, incarnation: u32) {
+        self.change(rank, |it| it.admitted = it.admitted.max(incarnation));
     }
 
     /// Puts the exits that are due in the log.
     pub fn report(&mut self, effects: &mut Effects) {
         let due = self.unreported.extract_if(.., |_, (at, _)| *at <= effects.now);
-        let entry = |((rank, ProcessStage { incarnation, .. }), (_, orderly))| LogEntry::Exited {
-            rank,
-            incarnation,
-            orderly,
-        };
-        effects.entries.extend(due.map(entry));
+        effects.entries.extend(due.map(|((rank, incarnation), (_, orderly))| {
+            let votes = self.histories[&rank].votes_of(incarnation);
+            LogEntry::Exited { rank, incarnation, orderly, votes }
+        }));
     }
 
     pub fn next_wake(&self) -> Time {
         self.unreported.values().map(|&(at, _)| at).min().unwrap_or(Time::NEVER)
+    }
+
+    /// Says whether that adds anything.
+    fn record_exit(&mut self, rank: Rank, incarnation: u32, votes: Option<Votes>) -> bool {
+        self.change(rank, |it| {
+            let votes = it.votes_of(incarnation).or(votes);
+            it.exits.insert(incarnation, votes) != Some(votes)
+        })
+    }
+
+    fn reach(&mut self, rank: Rank, stage: ProcessStage) -> bool {
+        self.change(rank, |it| {
+            let is_news = stage > it.stage;
+            it.stage = it.stage.max(stage);
+            is_news
+        })
+    }
+
+    fn change<T>(&mut self, rank: Rank, change: impl FnOnce(&mut History) -> T) -> T {
+        let history = self.histories.entry(rank).or_default();
+        let result = change(history);
+        match (history.admitted..history.stage.incarnation).all(|it| history.votes_of(it).is_some())
+        {
+            true => self.in_doubt.remove(&rank),
+            false => self.in_doubt.insert(rank),
+        };
+        result
     }
 }

@@ -74,6 +74,8 @@ pub struct Settings {
     /// Whether payload may leave loopback with only a checksum. If not, the default, it is then authenticated,
     /// whatever the policy says. On the emulated fabric the policy alone decides.
     pub trusts_network: bool,
+    /// The launcher's word that every process that has held this rank has ended, though nobody may have seen it.
+    pub predecessors_stopped: bool,
     /// Where this rank plugs into the emulated fabric. `None` is direct mode.
     pub fabric: Option<Attachment>,
 }
@@ -128,6 +130,7 @@ impl Settings {
             sum: SumMode::default(),
             policy: Policy::default(),
             trusts_network: false,
+            predecessors_stopped: false,
             fabric: None,
         }
     }
@@ -192,6 +195,7 @@ impl Settings {
             sum: env.get("GRAYWIRE_SUM")?.unwrap_or(base.sum),
             policy: env.policy()?,
             trusts_network: env.get("GRAYWIRE_AUTHENTICATE_DATA")? == Some(false),
+            predecessors_stopped: env.get("GRAYWIRE_PREDECESSORS_STOPPED")? == Some(true),
             fabric: env.get("GRAYWIRE_FABRIC")?,
             ..base
         };
@@ -231,6 +235,7 @@ impl Settings {
             ("GRAYWIRE_WATCH_IDLE_LINKS", show(policy.watch_idle_links)),
             ("GRAYWIRE_DETOUR", show(policy.detour)),
             ("GRAYWIRE_AUTHENTICATE_DATA", show(is_chosen.then_some(policy.authenticate_data))),
+            ("GRAYWIRE_PREDECESSORS_STOPPED", show(self.predecessors_stopped.then_some(true))),
             ("GRAYWIRE_FABRIC", show(self.fabric)),
         ];
         let set = variables.into_iter().filter_map(|(name, value)| Some((name.into(), value?)));

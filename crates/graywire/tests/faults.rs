@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use graywire::{Cause, Communicator, Error, Event, Op};
 use job::{Job, die, die_in_turn, input, pause, step};
+use nix::sys::signal::{Signal, kill};
 use nix::sys::socket::{SockaddrIn, getsockname};
+use nix::unistd::Pid;
 
 const ELEMENTS: usize = 100_000;
 
@@ -277,5 +279,43 @@ fn an_exit_is_seen_when_the_servers_on_both_sides_have_been_left_out() {
             die();
         }
         assert_exit_is_seen(&shrunk, 2);
+    });
+}
+
+/// The exits of the ranks in the middle are seen by nobody. Their replacements find that they have ended.
+#[test]
+fn most_of_a_job_is_killed_at_once_and_replaced() {
+    Job { pause: Duration::MAX, ..Job::of(&[1; 6]) }.run(|world| {
+        if !world.is_replacement() {
+            let mut ids = [0; 6];
+            let gathered = world.all_gather(&[std::process::id() as i32], &mut ids);
+            if world.rank() > 0 {
+                loop {
+                    std::thread::park();
+                }
+            }
+            gathered.unwrap();
+            for signal in [Signal::SIGSTOP, Signal::SIGKILL] {
+                ids[1..].iter().for_each(|&id| kill(Pid::from_raw(id), signal).unwrap());
+            }
+            world.barrier().unwrap_err();
+            world.recover().unwrap();
+        }
+        step(&world, 1, ELEMENTS).unwrap();
+    });
+}
+
+/// Their exits show that they had chosen no shrink since the first.
+#[test]
+fn one_rank_goes_on_after_the_rest_of_a_shrunk_job_have_closed() {
+    Job { replaces: false, ..Job::of(&[1; 4]) }.run(|world| {
+        if world.rank() < 3 {
+            let shrunk = world.shrink(&[3]).unwrap();
+            shrunk.barrier().unwrap();
+            if world.rank() == 2 {
+                shrunk.barrier().unwrap_err();
+                shrunk.shrink(&[0, 1]).unwrap().barrier().unwrap();
+            }
+        }
     });
 }

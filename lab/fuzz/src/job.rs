@@ -201,6 +201,7 @@ fn engine(rank: Rank, policy: Policy) -> Engine {
     let config = Config {
         rank,
         incarnation: 0,
+        ended_from: 0,
         map: Arc::new(NicMap::one_each(Arc::new(Layout::uniform(
             TOPOLOGY.servers,
             TOPOLOGY.nics,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use graywire_engine::Votes;
 use graywire_judge::Entry;
 use graywire_wire::{Rank, Time};
 
@@ -57,6 +58,10 @@ impl Host {
         let Self { rank, incarnation, carrier, extra_compute, .. } = *self;
         let boot = Boot { rank, incarnation, carrier, extra_compute, neighbours: &self.neighbours };
         self.process = Some(Process::boot(&boot, setup, now, output));
+    }
+
+    pub fn votes(&self) -> Option<Votes> {
+        self.process.as_ref().map(|it| it.engine.votes())
     }
 
     /// Ends the process. What it had returned is checked first, so that nothing escapes the judge.

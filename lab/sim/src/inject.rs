@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use graywire_engine::Votes;
 use graywire_link::{Chassis, ConfigError, Heap};
 use graywire_scenario::{Change, Cut, Event, Kind, Process};
 use graywire_wire::{Rank, Time, Topology};
@@ -116,7 +117,8 @@ impl World {
             host.extra_compute = extra_compute;
             match (std::mem::replace(&mut host.life, life), life) {
                 (Life::Running | Life::Paused, Life::Dead) => {
-                    exits.push((rank, host.incarnation));
+                    let votes = host.votes();
+                    exits.push(((rank, host.incarnation), votes));
                     host.kill();
                     self.store.disconnect(now, rank);
                 }
@@ -130,8 +132,8 @@ impl World {
             self.cut_from_store(rank, self.partition(rank) | out);
             self.settle_carrier(rank);
         }
-        for (rank, incarnation) in exits {
-            self.announce_exit(rank, incarnation);
+        for (process, votes) in exits {
+            self.announce_exit(process, votes);
         }
     }
 
@@ -154,14 +156,14 @@ impl World {
     }
 
     /// An exit is seen by the ranks of the same server, and by one in the next unless it is cut off.
-    fn announce_exit(&mut self, rank: Rank, incarnation: u32) {
+    fn announce_exit(&mut self, process @ (rank, _): (Rank, u32), votes: Option<Votes>) {
         let topology = self.topology();
         let first = rank - rank % topology.nics;
         let monitor_peer = (rank + topology.nics) % topology.ranks();
         let is_in_touch =
             !self.partition(rank).to_store && !self.partition(monitor_peer).from_store;
         for observer in (first..first + topology.nics).chain(is_in_touch.then_some(monitor_peer)) {
-            post(&mut self.servers, observer, self.now, Input::Exit { rank, incarnation });
+            post(&mut self.servers, observer, self.now, Input::Exit { process, votes });
         }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use graywire_engine::outcome::Instance;
-use graywire_engine::{Append, Block, Completion, Engine, GroupId, Heap, Packet};
+use graywire_engine::{Append, Block, Completion, Engine, GroupId, Heap, Packet, Votes};
 use graywire_judge::Observation;
 use graywire_scenario::Milestone;
 use graywire_transport::Queue;
@@ -28,7 +28,7 @@ pub(crate) enum Input {
     Entry(Arc<[u8]>),
     StoreInstance(Instance),
     StoreSilence(Option<Time>),
-    Exit { rank: Rank, incarnation: u32 },
+    Exit { process: (Rank, u32), votes: Option<Votes> },
     Carrier(bool),
 }
 
@@ -197,8 +197,8 @@ impl Process {
                 Input::StoreSilence(since) => self.engine.handle_store_silence(since),
                 Input::StoreInstance(it) => self.engine.handle_store_instance(it),
                 Input::Entry(value) => self.engine.handle_entry(now, &value),
-                Input::Exit { rank, incarnation } => {
-                    self.engine.handle_exit(now, rank, incarnation, false)
+                Input::Exit { process, votes } => {
+                    self.engine.handle_exit_with(now, process, false, votes)
                 }
                 Input::Carrier(up) => self.engine.carrier(0).handle_carrier(now, up),
             }

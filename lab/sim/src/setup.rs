@@ -96,6 +96,8 @@ impl Setup {
         Config {
             rank,
             incarnation,
+            // A host starts a process only once the last has ended.
+            ended_from: 0,
             map: self.map.clone(),
             key: self.key,
             policy: self.scenario.policy(),

@@ -8,7 +8,6 @@ use crate::entry::{LogEntry, LogRecord};
 use crate::group::store_patience;
 use crate::message::Purpose;
 use crate::outcome::Instance;
-use crate::processes::ProcessStage;
 use crate::{Append, GroupId};
 
 impl Engine {
@@ -53,6 +52,8 @@ impl Engine {
             }
             // Nobody would listen to a process that the log has not announced.
             LogEntry::Replaced { .. } => {}
+            // It matters only to replacements, which need the store anyway.
+            LogEntry::Admitted { .. } => {}
             // Its election tells those who must know.
             LogEntry::Shrunk(_) => {}
         }
@@ -83,7 +84,10 @@ impl Engine {
                         self.links.cancel(id, group.epoch(), &mut self.effects);
                     }
                 }
-                Some(LogEntry::Replaced { .. } | LogEntry::Shrunk(_)) | None => {}
+                Some(
+                    LogEntry::Replaced { .. } | LogEntry::Shrunk(_) | LogEntry::Admitted { .. },
+                )
+                | None => {}
             }
         }
         for entry in self.unconfirmed.take_overdue(self.effects.now) {
@@ -106,14 +110,29 @@ impl Engine {
     }
 
     fn apply(&mut self, mut entry: LogEntry) {
-        if let LogEntry::Replaced { rank, incarnation, started } = &mut entry
+        if let LogEntry::Replaced { rank, incarnation, started, .. } = &mut entry
             && (*rank, *incarnation) == (self.config.rank, self.config.incarnation)
             && *started != self.started
         {
             // The store had lost one of the two when the other came. Each makes way, as for a successor.
             *incarnation = incarnation.saturating_add(1);
+        } else if let LogEntry::Replaced { rank, incarnation, .. } = entry
+            && rank == self.config.rank
+            && incarnation > self.config.incarnation
+            && !self.is_superseded()
+        {
+            // It does nothing more, so its successor need not wait for it to exit.
+            let (incarnation, votes) = (self.config.incarnation, Some(self.votes()));
+            self.effects.entries.push_back(LogEntry::Exited {
+                rank,
+                incarnation,
+                orderly: false,
+                votes,
+            });
         }
-        if !self.track_process(&entry) {
+        let is_news = self.track_process(&entry);
+        self.review_doubles();
+        if !is_news {
             return;
         }
         if let LogEntry::Replaced { .. } = entry {
@@ -138,14 +157,23 @@ impl Engine {
         self.groups.record(entry);
     }
 
-    /// Follows an exit or a replacement. `false` if the entry is out of date, and must be ignored.
+    /// Follows an exit or a replacement. `false` if the communicators must not read the entry, as if it is out of date.
     fn track_process(&mut self, entry: &LogEntry) -> bool {
-        let (rank, incarnation, has_exited) = match *entry {
-            LogEntry::Exited { rank, incarnation, .. } => (rank, incarnation, true),
-            LogEntry::Replaced { rank, incarnation, .. } => (rank, incarnation, false),
+        let (rank, incarnation, has_exited, is_news) = match *entry {
+            LogEntry::Exited { rank, incarnation, votes, .. } => {
+                (rank, incarnation, true, self.processes.read_exit(rank, incarnation, votes))
+            }
+            LogEntry::Replaced { rank, incarnation, ended_from, .. } => {
+                let is_news = self.processes.read_replacement(rank, incarnation, ended_from);
+                (rank, incarnation, false, is_news)
+            }
+            LogEntry::Admitted { rank, incarnation } => {
+                self.processes.read_admission(rank, incarnation);
+                return false;
+            }
             LogEntry::LogRecord { .. } | LogEntry::Shrunk(_) => return true,
         };
-        if !self.processes.read(rank, ProcessStage { incarnation, has_exited }) {
+        if !is_news {
             return false;
         }
         self.self_test.forget(self.effects.now, rank);

@@ -7,9 +7,10 @@
 //!
 //! Only a member of the last winner may claim the next generation, unless one of its ancestors has been whole
 //! since. A process that has taken over a rank and joined nothing yet may take part, but cannot claim. What else
-//! holds for replacements is in [`enquiry`].
+//! holds for replacements is in [`enquiry`] and [`doubles`].
 
 mod detours;
+mod doubles;
 mod election;
 mod enquiry;
 mod succession;
@@ -25,7 +26,7 @@ use crate::entry::{Ancestor, Claim, Runs};
 use crate::group::Place;
 use crate::outcome::Intent;
 use crate::outcome::paxos::Acceptor;
-use crate::{Done, Error, GroupId, Ticket};
+use crate::{Done, Error, GroupId, Ticket, Votes};
 
 /// The name under which [`Engine::open`] finds the communicator that a shrink has made.
 pub fn shrunk_name(origin: GroupId, generation: u32) -> String {
@@ -43,6 +44,10 @@ pub(super) struct Shrinks {
     inherited: BTreeMap<GroupId, Place>,
     /// By the communicator that was left, and then by the shrunk one.
     detours: BTreeMap<GroupId, BTreeMap<GroupId, Detour>>,
+    votes: Votes,
+    /// Whether the barred ranks have changed since the requests to join were last pursued.
+    has_bar_moved: bool,
+    has_told_of_admission: bool,
 }
 
 #[derive(Default)]
@@ -144,6 +149,12 @@ impl Shrinks {
 }
 
 impl Engine {
+    /// This process's votes so far. Before a driver passes on any output, it must see to it that whoever sees this
+    /// process exit will be [given](Self::handle_exit_with) these, or else none.
+    pub fn votes(&self) -> Votes {
+        self.shrinks.votes
+    }
+
     /// The ranks that the job has shrunk away and not taken back, if this rank is one of the rest.
     pub fn left_out(&mut self) -> Vec<Rank> {
         let lineage = self.shrinks.lineages.get(&GroupId::WORLD);
@@ -185,6 +196,7 @@ impl Engine {
             let (origin, latest) = (claim.origin, Some(claim));
             let lineage = Lineage { latest, rival, is_disowned, ..Lineage::default() };
             self.shrinks.lineages.insert(origin, lineage);
+            self.review_doubles();
             self.has_work = true;
         } else if rival.is_some() {
             self.shrinks.lineages.entry(claim.origin).or_default().rival = rival;
@@ -193,6 +205,7 @@ impl Engine {
     }
 
     pub(super) fn advance_shrinks(&mut self) {
+        self.advance_doubles();
         for id in std::mem::take(&mut self.effects.missed_joins) {
             self.retire_after(id);
         }
@@ -259,7 +272,7 @@ impl Engine {
         if parent.is_none() && is_known {
             return Err(Error::LeftOut);
         }
-        let may_claim = self.may_claim(shrink, is_known);
+        let may_claim = self.may_claim(shrink, is_known) && self.effects.barred.is_empty();
         let mut has_left = true;
         for &id in held.keys() {
             has_left &= self

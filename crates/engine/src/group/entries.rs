@@ -13,6 +13,7 @@ impl Group {
 
     /// Takes an entry, in whatever order they come, and however often.
     pub(super) fn read(&mut self, entry: &LogEntry, is_logged: bool, effects: &mut Effects) {
+        self.heed_bar(effects);
         if let LogEntry::LogRecord { group, log_record, .. } = entry
             && let Some(start) = log_record.start().filter(|_| *group == self.membership.id)
         {
@@ -28,9 +29,9 @@ impl Group {
             {
                 return;
             }
-            LogEntry::Shrunk(_) => return,
+            LogEntry::Shrunk(_) | LogEntry::Admitted { .. } => return,
             LogEntry::Exited { rank, .. } => member_of(rank).map(Fact::Exited),
-            LogEntry::Replaced { rank, incarnation, started } => {
+            LogEntry::Replaced { rank, incarnation, started, .. } => {
                 member_of(rank).map(|member| Fact::Replaced { member, incarnation, started })
             }
             LogEntry::LogRecord { group, epoch, .. }

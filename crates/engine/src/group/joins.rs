@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use graywire_wire::Time;
+use graywire_wire::{Rank, Time};
 
 use super::Group;
 use super::fence::Fence;
@@ -200,7 +200,8 @@ impl Group {
     }
 
     /// Takes the next step for the requests that wait.
-    pub(super) fn pursue_joins(&mut self, effects: &mut Effects) {
+    pub fn pursue_joins(&mut self, effects: &mut Effects) {
+        self.heed_bar(effects);
         self.follow_outcome(effects);
         let participant = &mut self.participant;
         if participant.member_state() == MemberState::Superseded {
@@ -226,6 +227,12 @@ impl Group {
         if self.participant.member_state() == MemberState::Joined {
             self.welcome_joiners(|it| it.intent == Intent::Recover, self.epoch.number, effects);
         }
+    }
+
+    /// Comes before anything that may lead to a vote for a join.
+    pub(super) fn heed_bar(&mut self, effects: &Effects) {
+        let is_member = |&rank: &Rank| self.membership.member_of(rank).is_some();
+        self.participant.set_barred(effects.barred.iter().any(is_member));
     }
 
     /// Follows a join of this member's, which may have committed some epochs ago.

@@ -1,8 +1,9 @@
 //! Single-decree Paxos (Lamport, 1998), by which ranks choose one of several shrinks.
 //!
 //! An acceptor's memory is its process's, so a replacement's answer counts only once it has been through a join.
-//! Beside a majority, all the ranks that still run are a quorum too. That need not meet an earlier quorum, whose choice
-//! may still be on its way to one of them. So they also *seal* theirs, which is a promise to act on no other.
+//! Beside a majority, all the ranks that still run are a quorum too, unless those that are gone may have chosen a value by
+//! themselves. That need not meet a quorum that has only promised, whose proposal may still be on its way to one of them.
+//! So they also *seal* theirs, which is a promise to act on no other.
 //!
 //! A proposer first polls the acceptors, as in Raft's pre-vote, so that one which hears no quorum displaces no other.
 
@@ -45,6 +46,21 @@ pub(crate) enum Support {
     /// Exactly half, with the lowest rank.
     Half,
     Majority,
+}
+
+impl Support {
+    /// What the ranks that `count` come to, among an `electorate` that is in ascending order.
+    pub fn of(electorate: &[Rank], counts: impl Fn(Rank) -> bool) -> Self {
+        let votes = electorate.iter().filter(|&&rank| counts(rank)).count();
+        if 2 * votes > electorate.len() {
+            Self::Majority
+        } else if 2 * votes == electorate.len() && electorate.first().is_some_and(|&it| counts(it))
+        {
+            Self::Half
+        } else {
+            Self::Short
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -135,22 +151,20 @@ impl<V: Clone> Proposer<V> {
         }
     }
 
-    /// The support for the present phase among these ranks, which are in ascending order.
-    pub fn support(&self, electorate: &[Rank], has_exited: impl Fn(Rank) -> bool) -> Support {
-        let counts = |rank| self.answers.get(rank) == Some(&true);
-        let votes = electorate.iter().filter(|&rank| counts(rank)).count();
-        let is_unanimous =
-            electorate.iter().all(|&it| self.answers.contains_key(&it) || has_exited(it));
-        let is_tie = 2 * votes == electorate.len() && electorate.first().is_some_and(counts);
-        if 2 * votes > electorate.len() {
-            Support::Majority
-        } else if is_tie {
-            Support::Half
-        } else if is_unanimous {
-            Support::Survivors
-        } else {
-            Support::Short
-        }
+    /// The support for the present phase among these ranks. `may_have_voted` is about processes that are gone.
+    pub fn support(
+        &self,
+        electorate: &[Rank],
+        has_exited: impl Fn(Rank) -> bool,
+        may_have_voted: impl Fn(Rank) -> bool,
+    ) -> Support {
+        let counts = |rank| self.answers.get(&rank) == Some(&true);
+        let are_survivors = electorate
+            .iter()
+            .all(|&it| self.answers.contains_key(&it) || has_exited(it))
+            && Support::of(electorate, |it| !counts(it) && may_have_voted(it)) == Support::Short;
+        let least = if are_survivors { Support::Survivors } else { Support::Short };
+        Support::of(electorate, counts).max(least)
     }
 
     /// Takes a quorum's support. After the last phase its value is chosen, and after the others it has a new question.

@@ -38,6 +38,12 @@ pub struct Job {
     pub config: Config,
     processes: Vec<Option<Process>>,
     incarnations: Vec<u32>,
+    /// Those of each rank's last process to have ended.
+    last_votes: BTreeMap<Rank, Votes>,
+    /// Whether an exit shows no votes at all, as if a process could have kept them to itself.
+    pub hides_votes: bool,
+    /// Whether replacements are on other machines, with no word that their predecessors have ended.
+    pub replaces_blindly: bool,
     log: Vec<(Time, Append)>,
     /// Writes asked of the store, repeats included.
     pub appends: usize,
@@ -119,6 +125,7 @@ impl Job {
         let config = Config {
             rank: 0,
             incarnation: 0,
+            ended_from: 0,
             map: Arc::new(NicMap::one_each(Arc::new(Layout::uniform(servers, nics, 32)))),
             key: Key([7; 16]),
             policy: Policy { detection: Detection::Off, ..Policy::default() },
@@ -139,6 +146,9 @@ impl Job {
             config,
             processes: (0..servers * nics).map(|_| None).collect(),
             incarnations: vec![0; (servers * nics) as usize],
+            last_votes: BTreeMap::new(),
+            hides_votes: false,
+            replaces_blindly: false,
             log: Vec::new(),
             appends: 0,
             store_instance: Some(Instance::MIN),
@@ -169,7 +179,8 @@ impl Job {
     pub fn start(&mut self, rank: Rank) {
         let incarnation = self.incarnations[rank as usize];
         self.incarnations[rank as usize] += 1;
-        let config = Config { rank, incarnation, ..self.config.clone() };
+        let ended_from = if self.replaces_blindly { incarnation } else { 0 };
+        let config = Config { rank, incarnation, ended_from, ..self.config.clone() };
         // Only some ranks can read their peers, so that offers and staging are mixed.
         let memory = (rank % 64 == 1).then(|| File::open("/proc/self/mem").unwrap());
         let engine =
@@ -193,12 +204,22 @@ impl Job {
     /// The same, as seen by every rank.
     pub fn kill_in_sight_of_all(&mut self, rank: Rank) {
         self.kill(rank);
-        let (now, incarnation) = (self.now, self.incarnations[rank as usize] - 1);
-        for other in self.ranks() {
-            if self.processes[other as usize].is_some() {
-                self.engine(other).handle_exit(now, rank, incarnation, false);
-            }
+        self.ranks().into_iter().for_each(|other| self.show_exit(rank, other, false));
+    }
+
+    /// Lets the `observer`, if it runs, see the exit of the rank's last process.
+    pub fn show_exit(&mut self, rank: Rank, observer: Rank, is_orderly: bool) {
+        let (now, process) = (self.now, (rank, self.incarnations[rank as usize] - 1));
+        let votes = if self.hides_votes { Votes::default() } else { self.last_votes[&rank] };
+        if self.processes[observer as usize].is_some() {
+            self.engine(observer).handle_exit_with(now, process, is_orderly, Some(votes));
         }
+    }
+
+    /// Ends a process, and nobody sees it.
+    pub fn power_off(&mut self, rank: Rank) {
+        let process = self.processes[rank as usize].take();
+        self.last_votes.extend(process.map(|it| (rank, it.engine.votes())));
     }
 
     /// The same for one that says goodbye.
@@ -207,15 +228,12 @@ impl Job {
     }
 
     fn end(&mut self, rank: Rank, is_orderly: bool) {
-        self.processes[rank as usize] = None;
-        let (layout, now) = (Arc::clone(self.config.layout()), self.now);
+        self.power_off(rank);
+        let layout = Arc::clone(self.config.layout());
         let server = layout.server_of(rank);
         let monitor_peer = layout.members_of((server + 1) % layout.servers())[0];
-        let incarnation = self.incarnations[rank as usize] - 1;
         for &target in layout.members_of(server).iter().chain([&monitor_peer]) {
-            if self.processes[target as usize].is_some() {
-                self.engine(target).handle_exit(now, rank, incarnation, is_orderly);
-            }
+            self.show_exit(rank, target, is_orderly);
         }
     }
 

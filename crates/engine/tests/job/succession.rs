@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use graywire_engine::{Done, Error, GroupId, Request};
+use graywire_engine::{Done, Error, GroupId, Request, Votes};
 use graywire_wire::Rank;
 
 use crate::counting::{MOMENT, WORLD};
@@ -33,13 +33,16 @@ fn job_without_a_silent_rank() -> (Job, GroupId) {
     (job, group)
 }
 
-/// Rank 2 sees that the first processes of the others have exited, finds the store empty, and shrinks.
+/// Rank 2 sees that the first processes of the others have exited, and nothing of their votes. It finds the store
+/// empty, and shrinks.
 fn does_the_silent_rank_win(job: &mut Job) -> bool {
     job.run_for(MOMENT);
     job.wipe_store();
     job.set_paused(2, false);
     let now = job.now;
-    (0..2).for_each(|rank| job.engine(2).handle_exit(now, rank, 0, false));
+    (0..2).for_each(|rank| {
+        job.engine(2).handle_exit_with(now, (rank, 0), false, Some(Votes::default()))
+    });
     shrink(job, WORLD, &[2]).is_ok()
 }
 
@@ -47,6 +50,7 @@ fn does_the_silent_rank_win(job: &mut Job) -> bool {
 fn replacements_alone_do_not_go_on_beside_a_rank_that_saw_only_exits() {
     for shrinks_again in [false, true] {
         let (mut job, group) = job_without_a_silent_rank();
+        job.hides_votes = true;
         assert!(replace(&mut job, 0, group, &[0, 1]));
         let goes_on = if shrinks_again {
             job.kill(1);
@@ -77,6 +81,7 @@ fn a_win_that_is_read_after_its_voters_have_exited_makes_no_second_job() {
     let mut contests = 0;
     for cut_after in (0..8).map(|it| Duration::from_micros(100 * it)) {
         let mut job = Job::new(5, 1);
+        job.hides_votes = true;
         cut_apart(&mut job, &[2], &[0, 1, 3, 4]);
         let request = || Request::Shrink { origin: WORLD, ranks: vec![3, 4] };
         let first = job.submit(4, WORLD, request());
@@ -86,10 +91,9 @@ fn a_win_that_is_read_after_its_voters_have_exited_makes_no_second_job() {
         job.run_for(cut_after);
         job.dead_links.insert(4);
         job.run_for(MOMENT / 5);
-        let now = job.now;
         for rank in [0, 1, 3] {
             job.kill(rank);
-            [2, 4].into_iter().for_each(|it| job.engine(it).handle_exit(now, rank, 0, false));
+            [2, 4].into_iter().for_each(|it| job.show_exit(rank, it, false));
         }
         let late = job.wipe_store().into_iter().find(|it| it.key.contains("shrunk"));
         let Some(late) = late else { continue };
@@ -140,27 +144,61 @@ fn a_regrowth_that_is_known_to_have_failed_keeps_no_replacement_out() {
 }
 
 #[test]
-#[should_panic(expected = "it goes on in its turn")]
-fn known_issue_a_rank_that_was_left_out_goes_on_once_every_witness_and_the_store_are_lost() {
-    let (mut job, _) = job_without_a_silent_rank();
-    (0..2).for_each(|rank| job.kill(rank));
-    assert!(!does_the_silent_rank_win(&mut job), "it goes on in its turn");
+fn a_rank_that_was_left_out_does_not_go_on_once_every_witness_and_the_store_are_lost() {
+    for (shows_votes, is_replaced) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (mut job, _) = job_without_a_silent_rank();
+        (0..2).for_each(|rank| job.power_off(rank));
+        job.wipe_store();
+        job.cut.clear();
+        job.set_paused(2, false);
+        for rank in 0..2 {
+            let now = job.now;
+            match shows_votes {
+                true => job.show_exit(rank, 2, false),
+                false => job.engine(2).handle_exit(now, rank, 0, false),
+            }
+            if is_replaced {
+                job.start(rank);
+            }
+        }
+        assert!(shrink(&mut job, WORLD, &[2]).is_err(), "it goes on in its turn");
+    }
 }
 
-/// A job holds one process for each rank, so each side of the cut is a job here. Nothing passes between them anyway.
+#[test]
+fn a_rank_outlives_voters_whose_choice_it_knows_and_a_few_whose_votes_it_does_not() {
+    let mut job = Job::new(6, 1);
+    let first = shrink(&mut job, WORLD, &[0, 1, 2, 3, 4]).unwrap();
+    let now = job.now;
+    for rank in 0..2 {
+        job.power_off(rank);
+        job.engine(4).handle_exit(now, rank, 0, false);
+    }
+    (2..4).for_each(|rank| job.kill_in_sight_of_all(rank));
+    let second = shrink(&mut job, first, &[4]).unwrap();
+    assert_sums(&mut job, second, &[4]);
+}
+
+/// Rank 0 cannot tell this from a run in which its server lost power just after the disk was copied.
 #[test]
 #[should_panic(expected = "both go on")]
-fn known_issue_most_of_a_job_goes_on_beside_its_replacements() {
-    let mut cut_off = Job::new(3, 1);
-    cut_off.set_paused(0, true);
-    cut_off.store_is_down = true;
-    let old = shrink(&mut cut_off, WORLD, &[1, 2]);
-
-    let mut with_the_store = Job::new(3, 1);
-    (1..3).for_each(|rank| with_the_store.start(rank));
-    with_the_store.run_for(MOMENT);
-    resync(&mut with_the_store, WORLD, &[0, 1, 2]);
-    assert!(old.is_err(), "both go on");
+fn known_issue_a_shrunk_job_of_new_processes_believes_an_old_disk() {
+    let mut job = Job::new(3, 1);
+    (1..3).for_each(|rank| job.kill_in_sight_of_all(rank));
+    shrink(&mut job, WORLD, &[0]).unwrap();
+    job.run_for(MOMENT);
+    let old_disk = job.wipe_store();
+    job.write(old_disk.clone());
+    (1..3).for_each(|rank| job.start(rank));
+    resync(&mut job, WORLD, &[0, 1, 2]);
+    assert_sums(&mut job, WORLD, &[0, 1, 2]);
+    job.power_off(0);
+    shrink(&mut job, WORLD, &[1, 2]).unwrap();
+    (1..3).for_each(|rank| job.set_paused(rank, true));
+    job.wipe_store();
+    job.write(old_disk);
+    job.start(0);
+    assert!(shrink(&mut job, WORLD, &[0]).is_err(), "both go on");
 }
 
 #[test]

@@ -15,7 +15,7 @@ use nix::sys::eventfd::{EfdFlags, EventFd};
 use parking_lot::Mutex;
 
 use super::slot::Promise;
-use crate::join::{Contact, Process};
+use crate::join::{Contact, Exit, Process};
 use crate::shm::peers::{Link, ring};
 
 pub enum DriverInput {
@@ -37,7 +37,7 @@ pub enum DriverInput {
     Neighbour(Link),
     NeighbourExit(Process),
     /// A liveness connection closed, and whether after a goodbye.
-    Exit(Process, bool),
+    Exit(Process, Exit),
     Carrier(usize, bool),
     /// The interface of this index has lost its address, and has this one.
     Renumbered(usize, IpAddr),

@@ -68,6 +68,7 @@ struct Map {
 struct Registration {
     settings: Settings,
     own: Process,
+    ended_from: u32,
     inbox: Arc<DriverInbox>,
     store: Arc<Client>,
     bootstrap: Bootstrap,
@@ -94,7 +95,7 @@ impl Driver {
         let interfaces = ports.interfaces.iter().map(|own| own.name.clone()).collect();
         let control =
             answers::open(control_socket, &settings, &bootstrap, interfaces, driver_cell.clone())?;
-        let Place { own, membership, store, inbox, clash } =
+        let Place { own, ended_from, membership, store, inbox, clash } =
             Place::take(&settings, &bootstrap, &ports.rank_info, countdown)?;
         let Settings { rank, fabric, .. } = settings;
         let map = match (&membership, fabric) {
@@ -104,8 +105,15 @@ impl Driver {
             }
             (None, attachment) => Map::of_fabric(attachment, &ports.rank_info, rank)?,
         };
-        let member =
-            Registration { settings, own, inbox, store: store.clone(), bootstrap, countdown };
+        let member = Registration {
+            settings,
+            own,
+            ended_from,
+            inbox,
+            store: store.clone(),
+            bootstrap,
+            countdown,
+        };
         let layout = map.nics.ranks().clone();
         let mut ring = Ring::new(rank, layout.clone());
         for (rank, contact) in (0..).zip(membership.iter().flat_map(|it| it.contacts())) {
@@ -313,7 +321,7 @@ impl Registration {
         control: ControlEndpoint,
         run_key: Key,
     ) -> Result<Driver, Error> {
-        let Self { settings, own, inbox, store, bootstrap, countdown } = self;
+        let Self { settings, own, ended_from, inbox, store, bootstrap, countdown } = self;
         let listener = PeerListener::open(run_key, own).during("listening for neighbours")?;
         let Map { nics, network, route, datagram_bytes, spin } = map;
         let layout = nics.ranks().clone();
@@ -355,6 +363,7 @@ impl Registration {
         let config = Config {
             rank,
             incarnation,
+            ended_from,
             map: nics.clone(),
             key: run_key,
             policy: settings.policy,

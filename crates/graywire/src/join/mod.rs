@@ -25,6 +25,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use graywire_engine::Votes;
 use graywire_store::Client;
 use graywire_wire::Rank;
 use serde::{Deserialize, Serialize};
@@ -41,6 +42,15 @@ use membership::RankInfo;
 pub struct Process {
     pub rank: Rank,
     pub incarnation: u32,
+}
+
+/// What the end of a process has shown.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Exit {
+    /// Whether it said goodbye.
+    pub is_clean: bool,
+    /// Its last, if they are certain.
+    pub votes: Option<Votes>,
 }
 
 impl Process {

@@ -6,7 +6,10 @@ use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, SystemTime};
 
 use graywire_wire::Rank;
+use nix::errno::Errno;
+use nix::sys::signal::kill;
 use nix::time::ClockId;
+use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
 
 use super::host::{digest, machine};
@@ -102,6 +105,18 @@ impl Origin {
     /// Whether it has neither ended nor been stopped. It must be of this host.
     pub fn is_running(self) -> bool {
         number(self.process, START_TICKS) == Some(self.start_ticks) && is_running(self.process)
+    }
+
+    /// Whether `other` is known to hold its rank no more: this process has taken it again, or sees that it has ended.
+    pub fn succeeds(self, other: Self) -> bool {
+        let has_ended = || match number(other.process, START_TICKS) {
+            Some(ticks) => {
+                ticks != other.start_ticks
+                    || field(other.process, STATE).is_some_and(|it| it == "Z")
+            }
+            None => kill(Pid::from_raw(other.process as i32), None) == Err(Errno::ESRCH),
+        };
+        self.host == other.host && (self.is_same_process(other) || has_ended())
     }
 
     /// The ranks of this process's job for which its launcher runs a process, even one that has yet to

@@ -15,7 +15,7 @@ use super::bootstrap::Bootstrap;
 use super::identity::{LAUNCH, check_launch};
 use super::membership::{JobMembership, ROSTER, RankInfo};
 use super::rivals::{Clash, Rivals};
-use super::{Contact, Countdown, Process, check_build, encode};
+use super::{Contact, Countdown, Process, check_build, decode, encode};
 use crate::driver::{DriverInbox, DriverInput};
 use crate::error::During;
 use crate::net::interface;
@@ -29,6 +29,8 @@ const MOVE: &[u8] = b"graywire move";
 /// A process's place in its job.
 pub struct Place {
     pub own: Process,
+    /// The first of its predecessors from which all are known to have ended.
+    pub ended_from: u32,
     /// `None` on the emulated fabric.
     pub membership: Option<JobMembership>,
     pub store: Arc<Client>,
@@ -61,8 +63,8 @@ impl Place {
             );
             let store = Arc::new(store.map_err(|error| Error::Settings(error.to_string()))?);
             match enter(&store, settings, bootstrap, rank_info, inbox.clone(), countdown) {
-                Ok((own, membership, clash)) => {
-                    return Ok(Self { own, membership, store, inbox, clash });
+                Ok((own, ended_from, membership, clash)) => {
+                    return Ok(Self { own, ended_from, membership, store, inbox, clash });
                 }
                 Err(_) if store.has_lapsed() => {}
                 Err(error) => return Err(error),
@@ -78,7 +80,7 @@ fn enter(
     rank_info: &RankInfo,
     inbox: Arc<DriverInbox>,
     countdown: Countdown,
-) -> Result<(Process, Option<JobMembership>, Clash), Error> {
+) -> Result<(Process, u32, Option<JobMembership>, Clash), Error> {
     let Settings { rank, size, .. } = *settings;
     let began = Instant::now();
     let rivals = Rivals::new(store, settings, bootstrap.key, rank_info, countdown);
@@ -87,7 +89,8 @@ fn enter(
     };
     let own =
         check_launch(store, settings, countdown.rest()).and_then(|()| claim(0, rivals.as_ref()));
-    let (mut own, clash) = own.map_err(|error| bootstrap.explain(error))?;
+    let (mut own, holders, clash) = own.map_err(|error| bootstrap.explain(error))?;
+    let mut ended_from = ended_from(&holders, rank_info);
     let roster = match settings.fabric {
         Some(_) => check_build(store, rank, countdown.rest()).map(|()| None)?,
         None => Some(JobMembership::agree(store, rank, size, countdown)?),
@@ -103,6 +106,7 @@ fn enter(
         let taken = Vec::from_iter(announced.chain([0]));
         if taken.contains(&own.incarnation) {
             own = claim(taken.into_iter().max().unwrap_or(0).saturating_add(1), None)?.0;
+            ended_from = own.incarnation;
         }
     }
     let launch = settings.launch.as_ref().map(|it| (LAUNCH, it.as_bytes()));
@@ -110,27 +114,40 @@ fn enter(
         Vec::from_iter(launch.into_iter().chain(roster.as_deref().map(|it| (ROSTER, it))));
     let on_notice = move |notice: Notice| inbox.post(DriverInput::Store(notice));
     store.keep(&charter, Box::new(on_notice)).during("claiming a rank")?;
-    Ok((own, membership, clash))
+    Ok((own, if settings.predecessors_stopped { 0 } else { ended_from }, membership, clash))
 }
 
-/// Claims the first incarnation from that of `process` on that is free.
+/// Takes the claims of all the incarnations before this process's.
+fn ended_from(claims: &[Vec<u8>], own: &RankInfo) -> u32 {
+    let may_run = |index: &usize| {
+        let holder = decode::<RankInfo>(&claims[*index], "", "");
+        // One that has claimed again had found the first claim free only because the store had lost it.
+        claims[index + 1..].contains(&claims[*index])
+            || !holder.is_ok_and(|it| own.origin.succeeds(it.origin))
+    };
+    (0..claims.len()).rfind(may_run).map_or(0, |it| it as u32 + 1)
+}
+
+/// Claims the first incarnation from that of `process` on that is free, and returns the claims before it too.
 fn claim(
     store: &Client,
     mut process: Process,
     rank_info: &RankInfo,
     rivals: Option<&Rivals<'_>>,
     countdown: Countdown,
-) -> Result<(Process, Clash), Error> {
+) -> Result<(Process, Vec<Vec<u8>>, Clash), Error> {
     let (value, mut clash) = (encode(rank_info)?, rivals.map_or(Ok(None), Rivals::check)?);
+    let mut holders = Vec::new();
     loop {
         let holder =
             store.claim(&process.entry(), &value, countdown.rest()).during("claiming a rank")?;
         if holder == value {
-            return Ok((process, clash));
+            return Ok((process, holders, clash));
         }
         if let Some(rivals) = rivals.filter(|_| clash.is_none()) {
             clash = rivals.check_holder(process, &holder)?;
         }
+        holders.push(holder);
         process.incarnation += 1;
     }
 }

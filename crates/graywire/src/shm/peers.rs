@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, fence};
 
 use bytes::Bytes;
-use graywire_engine::{BOARD_WORDS, Block, Board, HEAD_BYTES, Neighbours, Packet};
+use graywire_engine::{BOARD_WORDS, Block, Board, HEAD_BYTES, Neighbours, Packet, Votes};
 use graywire_wire::Rank;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -28,6 +28,7 @@ use super::private_block::PrivateBlock;
 use super::reach::CmaHandle;
 use super::ring_pair::{Descriptor, RingPair, WORDS};
 use crate::background::{Background, DroppedApart};
+use crate::join::Exit;
 use crate::join::Process;
 
 /// The words at the start of every rank's file, each on a cache line of its own.
@@ -37,6 +38,8 @@ pub enum Header {
     Sleep = 0,
     /// Set when it leaves the job on purpose.
     Goodbye = 128,
+    /// Its [`Votes`].
+    Votes = 192,
 }
 
 /// Where the rank's words of the [`Board`] follow them.
@@ -229,15 +232,19 @@ impl Peers {
     }
 
     /// Delivers the last messages of a neighbour that has exited, reclaims its loans, and says whether
-    /// it said goodbye.
-    pub fn disconnect(&mut self, process: Process, mut deliver: impl FnMut(Rank, Packet)) -> bool {
+    /// it said goodbye, and what its votes were.
+    pub fn disconnect(&mut self, process: Process, mut deliver: impl FnMut(Rank, Packet)) -> Exit {
         let Some(index) = self.neighbours.iter().position(|other| other.process == process) else {
-            return false;
+            return Exit::default();
         };
         let mut gone = self.neighbours.remove(index);
         self.peer_view.lenders.lock().retain(|_, lender| !Arc::ptr_eq(lender, &gone.lender));
         gone.receive(&self.heap, &mut deliver);
-        Header::Goodbye.of(&gone.lender.mapping).load(Relaxed) != 0
+        let read = |word: Header| word.of(&gone.lender.mapping).load(Relaxed);
+        Exit {
+            is_clean: read(Header::Goodbye) != 0,
+            votes: Some(Votes::from_bits(read(Header::Votes))),
+        }
     }
 
     /// Queues a message for the next [`flush`](Self::flush).
@@ -284,6 +291,11 @@ impl Peers {
     /// Whether every living neighbour could read all that it was sent even if this rank exited now.
     pub fn is_flushed(&self) -> bool {
         !self.lacks_room() && !self.neighbours.iter().any(|other| other.ring_pair.is_stalled())
+    }
+
+    /// Leaves this rank's votes where the neighbours will find them once it has exited.
+    pub fn publish(&self, votes: Votes) {
+        Header::Votes.of(self.heap.mapping()).store(votes.to_bits(), SeqCst);
     }
 
     /// Tells the neighbours that this rank's exit is on purpose.

@@ -3,10 +3,13 @@
 //! ```text
 //! listener -> dialler   nonce
 //! dialler -> listener   nonce, rank, incarnation, proof
-//! listener -> dialler   proof                              now the dialler counts it as established
-//! dialler -> listener   one byte, as a confirmation        and now the listener does
-//! either way            one byte, as a goodbye
+//! listener -> dialler   proof, status                      now the dialler counts it as established
+//! dialler -> listener   status, as a confirmation          and now the listener does
+//! either way            status, when it changes
 //! ```
+//!
+//! A status is the sender's [`Votes`], and a byte that says goodbye. A FIN comes after all that was written, so the votes
+//! before it are the last. A reset may overtake some.
 //!
 //! Each proof covers both nonces and both processes, so it can be neither replayed nor relayed. Once the other end may
 //! count the connection, neither hangs up of its own accord, however long the other is paused, since that would be taken
@@ -20,28 +23,37 @@ use std::io::{self, ErrorKind, Read};
 use std::net::{SocketAddr, TcpStream};
 use std::os::fd::AsRawFd;
 
+use graywire_engine::Votes;
 use graywire_wire::Key;
 use nix::sys::socket::{self, MsgFlags, sockopt};
 
-use super::signing::{can_sign, has_had_gaps, sign, was_signed};
+use super::signing::{can_sign, has_had_gaps, limit_back_off, sign, was_signed};
 use crate::fork::Unshared;
 use crate::fresh_key;
-use crate::join::Process;
+use crate::join::{Exit, Process};
 use crate::tuning::PATIENCE;
 
 const NONCE_BYTES: usize = 16;
 const PROOF_BYTES: usize = 8;
 const HELLO_BYTES: usize = NONCE_BYTES + 8 + PROOF_BYTES;
+const STATUS_BYTES: usize = 8 + 1;
 
 type Nonce = [u8; NONCE_BYTES];
 
 #[derive(Clone, Copy)]
 pub enum ConnectionStage {
     Dialling(Process),
-    Proving { peer: Process, expected: [u8; PROOF_BYTES] },
+    Proving {
+        peer: Process,
+        expected: [u8; PROOF_BYTES],
+    },
     Challenging(Nonce),
     Confirming(Process),
-    Established { peer: Process, goodbye: bool },
+    /// With the other end's last status.
+    Established {
+        peer: Process,
+        status: Exit,
+    },
 }
 
 pub struct Connection {
@@ -50,6 +62,8 @@ pub struct Connection {
     heard: Vec<u8>,
     /// A socket that has been reset no longer says.
     peer_address: Option<SocketAddr>,
+    /// Whether a write has failed, which may have taken the news of a reset.
+    has_failed: bool,
     /// Whom this end dialled, if it did, and on which rail.
     pub target: Option<(Process, usize)>,
 }
@@ -59,27 +73,63 @@ pub struct Connection {
 pub struct Credentials {
     pub key: Key,
     pub own: Process,
+    pub votes: Votes,
 }
 
 impl Connection {
     pub fn dialled(socket: TcpStream, peer: Process, rail: usize) -> Self {
         let (socket, stage) = (Unshared::new(socket), ConnectionStage::Dialling(peer));
-        Self { socket, stage, heard: Vec::new(), peer_address: None, target: Some((peer, rail)) }
+        Self {
+            socket,
+            stage,
+            heard: Vec::new(),
+            peer_address: None,
+            has_failed: false,
+            target: Some((peer, rail)),
+        }
     }
 
     pub fn accepted(socket: TcpStream) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         let nonce = nonce(&socket)?;
         let (socket, stage) = (Unshared::new(socket), ConnectionStage::Challenging(nonce));
-        let connection =
-            Self { socket, stage, heard: Vec::new(), peer_address: None, target: None };
+        let connection = Self {
+            socket,
+            stage,
+            heard: Vec::new(),
+            peer_address: None,
+            has_failed: false,
+            target: None,
+        };
         connection.say(&nonce).map(|()| connection)
     }
 
-    pub fn say_goodbye(&self) {
+    /// Gives a new status, unless the handshake has yet to give the first.
+    pub fn update(&mut self, votes: Votes, goodbye: bool) {
         if let ConnectionStage::Confirming(_) | ConnectionStage::Established { .. } = self.stage {
-            let _ = self.say(&[0]);
+            self.say_status(votes, goodbye);
         }
+    }
+
+    fn say_status(&mut self, votes: Votes, goodbye: bool) {
+        if self.say(&status(votes, goodbye)).is_err() {
+            self.has_failed = true;
+            // The other end must not see it close in good order.
+            let _ = socket::setsockopt(
+                &self.socket,
+                sockopt::Linger,
+                &libc::linger { l_onoff: 1, l_linger: 0 },
+            );
+        }
+    }
+
+    /// What it shows of the other end, if it was established and has ended in this way.
+    pub fn exit(&self, how: ErrorKind) -> Option<(Process, Exit)> {
+        let ConnectionStage::Established { peer, mut status } = self.stage else { return None };
+        let is_whole = how == ErrorKind::UnexpectedEof && !self.has_failed || status.is_clean;
+        status.votes.take_if(|_| !is_whole);
+        matches!(how, ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset)
+            .then_some((peer, status))
     }
 
     /// Whether only the other end's kernel can have ended it. Ask once it has ended.
@@ -98,7 +148,7 @@ impl Connection {
             ConnectionStage::Dialling(_) => NONCE_BYTES,
             ConnectionStage::Proving { .. } => PROOF_BYTES,
             ConnectionStage::Challenging(_) => HELLO_BYTES,
-            ConnectionStage::Confirming(_) | ConnectionStage::Established { .. } => 1,
+            ConnectionStage::Confirming(_) | ConnectionStage::Established { .. } => STATUS_BYTES,
         };
         let mut bytes = [0; HELLO_BYTES];
         match (&*self.socket).read(&mut bytes[..wanted - self.heard.len()]) {
@@ -117,8 +167,8 @@ impl Connection {
     }
 
     fn answer(
-        &self,
-        Credentials { key, own }: Credentials,
+        &mut self,
+        Credentials { key, own, votes }: Credentials,
         heard: &[u8],
     ) -> io::Result<ConnectionStage> {
         let proofs = |nonces: [&[u8]; 2], dialler: Process, listener: Process| {
@@ -168,24 +218,39 @@ impl Connection {
                 if !self.socket.peek(&mut [0]).is_err_and(|it| it.kind() == ErrorKind::WouldBlock) {
                     return Err(ErrorKind::InvalidData.into());
                 }
-                self.say(&reply)?;
+                self.say(&[&reply[..], &status(votes, false)].concat())?;
                 Ok(ConnectionStage::Confirming(peer))
             }
-            ConnectionStage::Confirming(peer) => {
-                Ok(ConnectionStage::Established { peer, goodbye: false })
-            }
             ConnectionStage::Proving { peer, expected } if heard == expected => {
-                let _ = socket::setsockopt(&self.socket, sockopt::TcpUserTimeout, &0);
+                self.never_give_up();
                 // If this fails the peer has gone, as the next read will say.
-                let _ = self.say(&[0]);
-                Ok(ConnectionStage::Established { peer, goodbye: false })
+                self.say_status(votes, false);
+                Ok(ConnectionStage::Established { peer, status: Exit::default() })
             }
             ConnectionStage::Proving { .. } => Err(ErrorKind::PermissionDenied.into()),
-            ConnectionStage::Established { peer, .. } => {
-                Ok(ConnectionStage::Established { peer, goodbye: true })
+            ConnectionStage::Confirming(peer) | ConnectionStage::Established { peer, .. } => {
+                if let ConnectionStage::Confirming(_) = self.stage {
+                    self.never_give_up();
+                }
+                let (bits, goodbye) = heard.split_first_chunk().ok_or(ErrorKind::InvalidData)?;
+                let votes = Some(Votes::from_bits(u64::from_le_bytes(*bits)));
+                Ok(ConnectionStage::Established {
+                    peer,
+                    status: Exit { is_clean: goodbye != [0], votes },
+                })
             }
         }
     }
+
+    /// A status may go unacknowledged for as long as a cut lasts, and a FIN would wait behind it.
+    fn never_give_up(&self) {
+        let _ = socket::setsockopt(&self.socket, sockopt::TcpUserTimeout, &(i32::MAX as u32));
+        limit_back_off(&self.socket);
+    }
+}
+
+fn status(votes: Votes, goodbye: bool) -> Vec<u8> {
+    [&votes.to_bits().to_le_bytes()[..], &[goodbye.into()]].concat()
 }
 
 fn nonce(socket: &TcpStream) -> io::Result<Nonce> {
@@ -210,7 +275,9 @@ pub fn exercise(input: &[u8]) -> io::Result<()> {
         };
         socket::send(stranger.as_raw_fd(), input, MsgFlags::MSG_DONTWAIT)?;
         while connection.socket.peek(&mut [0]).is_ok_and(|count| count > 0)
-            && connection.hear(Credentials { key: Key([7; 16]), own }).is_ok()
+            && connection
+                .hear(Credentials { key: Key([7; 16]), own, votes: Votes::default() })
+                .is_ok()
         {
             use ConnectionStage::{Confirming, Established};
             assert!(!matches!(connection.stage, Confirming(_) | Established { .. }));

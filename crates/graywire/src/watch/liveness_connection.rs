@@ -9,6 +9,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::mpsc;
 use std::time::Duration;
 
+use graywire_engine::Votes;
 use graywire_wire::{Key, Rank, Time};
 use nix::errno::Errno;
 use nix::sys::socket::{self, SockFlag, SockType, SockaddrStorage};
@@ -60,7 +61,7 @@ impl LivenessConnections {
     pub fn new(key: Key, own: Process, listeners: Vec<Unshared<TcpListener>>) -> Self {
         let (shortage, connections, watched, waiters) = Default::default();
         Self {
-            credentials: Credentials { key, own },
+            credentials: Credentials { key, own, votes: Votes::default() },
             trusts_network: false,
             listeners,
             shortage,
@@ -129,16 +130,20 @@ impl LivenessConnections {
         self.release_waiters();
     }
 
-    pub fn say_goodbye(&self) {
-        self.connections.iter().for_each(Connection::say_goodbye);
+    pub fn publish(&mut self, votes: Votes) {
+        self.credentials.votes = votes;
+        self.connections.iter_mut().for_each(|it| it.update(votes, false));
+    }
+
+    pub fn say_goodbye(&mut self) {
+        self.connections.iter_mut().for_each(|it| it.update(self.credentials.votes, true));
     }
 
     fn hung_up(&mut self, connection: &Connection, how: ErrorKind, inbox: &DriverInbox) {
-        if let ConnectionStage::Established { peer, goodbye } = connection.stage
-            && matches!(how, ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset)
+        if let Some((peer, exit)) = connection.exit(how)
             && (self.trusts_network || connection.was_signed())
         {
-            inbox.post(DriverInput::Exit(peer, goodbye));
+            inbox.post(DriverInput::Exit(peer, exit));
         } else if let Some((peer, rail)) = connection.target
             && let Some((_, targets)) = self.watched.get_mut(&peer.rank).filter(|it| it.0 == peer)
         {
@@ -168,7 +173,8 @@ impl LivenessConnections {
     fn release_waiters(&mut self) {
         self.waiters.retain(|(rank, _)| {
             let Some((process, targets)) = self.watched.get(rank) else { return true };
-            let is_established = |it: &Connection| matches!(it.stage, ConnectionStage::Established { peer, .. } if peer == *process);
+            // To exit with a status unread would reset the connection.
+            let is_established = |it: &Connection| matches!(it.stage, ConnectionStage::Established { peer, status } if peer == *process && status.votes.is_some());
             !self.connections.iter().any(is_established) && !targets.iter().all(Target::has_failed)
         });
     }

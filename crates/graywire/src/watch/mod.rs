@@ -22,6 +22,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
+use graywire_engine::Votes;
 use graywire_wire::Rank;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
@@ -37,6 +38,7 @@ enum MonitorCommand {
     Greet(Process),
     Watch(Process, Vec<SocketAddr>),
     Notify(Rank, mpsc::Sender<()>),
+    Publish(Votes, mpsc::Sender<()>),
     Stop { goodbye: bool },
 }
 
@@ -89,6 +91,13 @@ impl Monitor {
         closed
     }
 
+    /// Returns once no liveness connection can close in good order without having carried these.
+    pub fn publish(&self, votes: Votes) {
+        let (waiter, closed) = mpsc::channel();
+        self.order(MonitorCommand::Publish(votes, waiter));
+        let _ = closed.recv();
+    }
+
     /// Makes this rank's exit a clean one.
     pub fn say_goodbye(&mut self) {
         self.goodbye = true;
@@ -137,6 +146,9 @@ impl Monitored {
                     }
                     MonitorCommand::Notify(rank, waiter) => {
                         self.liveness_connections.notify(rank, waiter)
+                    }
+                    MonitorCommand::Publish(votes, _waiter) => {
+                        self.liveness_connections.publish(votes)
                     }
                     MonitorCommand::Stop { goodbye: true } => {
                         return self.liveness_connections.say_goodbye();

@@ -43,6 +43,17 @@ pub fn has_had_gaps(socket: &TcpStream) -> bool {
     gaps(socket).is_some_and(|count| count > 0)
 }
 
+/// Has it repeat a lost segment every second at least, which the kernel can from Linux 6.15 on.
+pub fn limit_back_off(socket: &TcpStream) {
+    const TCP_RTO_MAX_MS: libc::c_int = 44;
+    let most: libc::c_int = 1000;
+    let (value, length) = ((&raw const most).cast(), size_of_val(&most) as libc::socklen_t);
+    // SAFETY: the kernel reads `most` only.
+    unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value, length)
+    };
+}
+
 /// `None` before Linux 5.4.
 fn gaps(socket: &TcpStream) -> Option<u32> {
     /// The place of `tcpi_rcv_ooopack` in the kernel's `tcp_info`.

@@ -56,6 +56,7 @@ impl Engine {
     /// Takes the election of `claim` as far as it can go now. It needs a quorum of each of the `electorates`.
     pub(super) fn stand(&mut self, shrink: &mut Shrink, claim: Claim, electorates: &[Vec<Rank>]) {
         let (now, origin, me) = (self.effects.now, shrink.origin, self.config.rank);
+        let generation = claim.generation;
         let new = Candidacy { since: now, proposer: None, is_logged: false, wake: now };
         let candidacy = shrink.candidacy.get_or_insert(new);
         let lineage = self.shrinks.lineages.entry(origin).or_default();
@@ -85,7 +86,9 @@ impl Engine {
                 }
                 proposer.handle_answer(me, self.accept(origin, question), self.remembers(origin));
             }
-            let support = |it: &Vec<Rank>| proposer.support(it, |rank| self.has_exited(rank));
+            let has_exited = |rank| self.has_exited(rank);
+            let may_have_voted = |rank| self.processes.may_have_voted(rank, origin, generation);
+            let support = |it: &Vec<Rank>| proposer.support(it, has_exited, may_have_voted);
             let support = electorates.iter().map(support).min().unwrap_or(Support::Short);
             if support == Support::Short {
                 return;
@@ -108,6 +111,10 @@ impl Engine {
     /// Takes another rank's step in an election.
     pub(in crate::engine) fn handle_election(&mut self, from: Rank, body: &[u8]) {
         let Ok(Body { origin, latest, step }) = postcard::from_bytes(body) else { return };
+        if self.is_superseded() {
+            // It has told the log of its last votes.
+            return;
+        }
         let generation = latest.as_ref().map_or(0, |it| it.generation);
         let winner = latest.as_ref().map_or(origin, |it| it.child);
         match latest {
@@ -166,7 +173,12 @@ impl Engine {
         }
         let lineage = self.shrinks.lineages.entry(origin).or_default();
         lineage.acceptor.handle(question);
-        lineage.acceptor.clone()
+        let state = lineage.acceptor.clone();
+        if let Some(claim) = state.accepted() {
+            self.shrinks.votes.add(origin, claim.generation);
+            self.review_doubles();
+        }
+        state
     }
 
     /// Tells the winners. The others read it in the log, or are told when they ask.

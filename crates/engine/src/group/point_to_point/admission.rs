@@ -129,7 +129,7 @@ impl Group {
             } if !matches!(report, FaultReport::Exited | FaultReport::Restarted) => {
                 return self.point_to_point.is_disturbed = true;
             }
-            LogEntry::LogRecord { .. } | LogEntry::Shrunk(_) => return,
+            LogEntry::LogRecord { .. } | LogEntry::Shrunk(_) | LogEntry::Admitted { .. } => return,
         };
         if let Some(member) = self.membership.member_of(rank) {
             let departure = Departure { cause, is_orderly, successor_from, is_known: false };

@@ -35,6 +35,7 @@ pub(super) struct Joining {
     ballot: Option<Box<Ballot>>,
     /// Whether its own among them is known to count for nothing.
     is_void: bool,
+    is_barred: bool,
 }
 
 impl Participant {
@@ -62,6 +63,11 @@ impl Participant {
     pub fn withdraw(&mut self) -> bool {
         self.joining.intent = None;
         self.joining.asked.take().is_some()
+    }
+
+    /// Holds back its votes to join, or lets them go when it next asks.
+    pub fn set_barred(&mut self, is_barred: bool) {
+        self.joining.is_barred = is_barred;
     }
 
     /// Whether it takes part in the present epoch, or has asked to.
@@ -239,7 +245,8 @@ impl Participant {
 
     fn ask(&mut self, intent: Intent) {
         self.joining.intent = Some(intent);
-        if self.may_go_on() && !self.has_voted_to_join() && !self.ledger.is_troubled() {
+        let is_free = !self.ledger.is_troubled() && !self.joining.is_barred;
+        if self.may_go_on() && !self.has_voted_to_join() && is_free {
             self.joining.asked = Some(intent);
             let vote = (self.ledger.epoch(), self.ledger.roster());
             self.joining.unheard = self.joining.unheard.iter().copied().chain([vote]).collect();

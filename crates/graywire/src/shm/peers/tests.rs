@@ -70,10 +70,12 @@ fn a_dead_neighbours_last_messages_outlive_it() {
     let (mut a, mut b) = (end(0, 0), end(1, 0));
     connect(&mut a, &mut b);
     post(&mut a, 1, 7);
-    let process = a.process;
+    let (process, votes) = (a.process, Votes::from_bits(3));
+    a.peers.publish(votes);
     drop(a);
     let mut messages = Vec::new();
-    assert!(!b.peers.disconnect(process, |_, message| messages.push(message)));
+    let exit = b.peers.disconnect(process, |_, message| messages.push(message));
+    assert_eq!(exit, Exit { is_clean: false, votes: Some(votes) });
     drop(b);
     assert!(holds(&messages[0], 7));
 }

@@ -2,6 +2,7 @@ use std::io::{Read, Write};
 use std::net::Ipv4Addr;
 
 use super::*;
+use crate::join::Exit;
 
 #[path = "../../../tests/segments/mod.rs"]
 mod segments;
@@ -33,7 +34,7 @@ impl Pair {
     }
 
     fn hear(&mut self) {
-        self.dialler.hear(Credentials { key: KEY, own: DIALLER }).unwrap();
+        self.dialler.hear(Credentials { key: KEY, own: DIALLER, votes: Votes::default() }).unwrap();
     }
 
     fn serve_until(&mut self, is_done: impl Fn(&LivenessConnections) -> bool) {
@@ -53,7 +54,7 @@ impl Pair {
     fn hang_up(mut self) -> bool {
         self.dialler.socket.shutdown(std::net::Shutdown::Write).unwrap();
         self.serve_until(|it| it.connections.is_empty());
-        matches!(self.inbox.pop(), Some(DriverInput::Exit(DIALLER, false)))
+        matches!(self.inbox.pop(), Some(DriverInput::Exit(DIALLER, Exit { is_clean: false, .. })))
     }
 }
 
@@ -81,11 +82,11 @@ fn what_came_before_the_signing_confirms_nothing() {
     let relay = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
     let near = TcpStream::connect(relay.local_addr().unwrap()).unwrap();
     let (mut far, _) = relay.accept().unwrap();
-    let (mut nonce, mut hello) = ([0; 16], [0; 33]);
+    let (mut nonce, mut hello) = ([0; 16], [0; 41]);
     (&socket).read_exact(&mut nonce).unwrap();
     far.write_all(&nonce).unwrap();
     let mut dialler = Connection::dialled(near, LISTENER, 0);
-    dialler.hear(Credentials { key: KEY, own: DIALLER }).unwrap();
+    dialler.hear(Credentials { key: KEY, own: DIALLER, votes: Votes::default() }).unwrap();
     far.read_exact(&mut hello[..32]).unwrap();
     (&socket).write_all(&hello).unwrap();
     socket.shutdown(std::net::Shutdown::Write).unwrap();
@@ -129,8 +130,31 @@ fn a_join_waits_until_its_successors_exit_would_be_seen() {
         dialler.serve(&|_| true, &inbox);
     }
     drop(listener);
-    while !matches!(inbox.pop(), Some(DriverInput::Exit(LISTENER, false))) {
+    while !matches!(inbox.pop(), Some(DriverInput::Exit(LISTENER, Exit { is_clean: false, .. }))) {
         assert!(now() - began < Duration::from_secs(30));
         dialler.serve(&|_| true, &inbox);
+    }
+}
+
+#[test]
+fn a_close_shows_the_last_votes_and_a_reset_shows_none() {
+    for is_reset in [false, true] {
+        let mut pair = Pair::proving();
+        pair.serve_the_proof();
+        pair.hear();
+        let votes = Votes::from_bits(7);
+        pair.dialler.update(votes, false);
+        pair.serve_until(|it| {
+            matches!(it.connections[0].stage, ConnectionStage::Established { status, .. } if status.votes == Some(votes))
+        });
+        let socket = &pair.dialler.socket;
+        match is_reset {
+            // The listener's status is unread.
+            true => pair.dialler = Pair::proving().dialler,
+            false => socket.shutdown(std::net::Shutdown::Write).unwrap(),
+        }
+        pair.serve_until(|it| it.connections.is_empty());
+        let Some(DriverInput::Exit(DIALLER, exit)) = pair.inbox.pop() else { panic!() };
+        assert_eq!(exit.votes, (!is_reset).then_some(votes));
     }
 }

@@ -1,0 +1,155 @@
+//! Replacements do not go on beside processes that may only be cut off.
+//!
+//! A job here holds one process for each rank, so the old ones lose power. The rest cannot tell that from a cut.
+
+use graywire_engine::{Error, GroupId, Request, Votes};
+use graywire_wire::Rank;
+
+use crate::counting::{MOMENT, WORLD};
+use crate::harness::{DEADLINE, Job};
+use crate::shrinks::{assert_sums, cut_apart, shrink};
+
+fn replace_unseen(job: &mut Job, ranks: &[Rank]) {
+    job.replaces_blindly = true;
+    ranks.iter().for_each(|&rank| job.power_off(rank));
+    ranks.iter().for_each(|&rank| job.start(rank));
+    job.run_for(MOMENT);
+}
+
+fn resyncs(job: &mut Job, group: GroupId, ranks: &[Rank]) -> bool {
+    let tickets = Vec::from_iter(ranks.iter().map(|&it| job.submit(it, group, Request::Resync)));
+    tickets.into_iter().filter(|&it| job.wait(it).result.is_ok()).count() > 0
+}
+
+fn grows_whole(job: &mut Job) -> bool {
+    resyncs(job, WORLD, &job.ranks())
+}
+
+#[test]
+fn most_of_a_job_does_not_go_on_beside_its_replacements() {
+    let mut cut_off = Job::new(3, 1);
+    cut_off.set_paused(0, true);
+    cut_off.store_is_down = true;
+    shrink(&mut cut_off, WORLD, &[1, 2]).unwrap();
+
+    let mut job = Job::new(3, 1);
+    replace_unseen(&mut job, &[1, 2]);
+    assert!(!grows_whole(&mut job), "both go on");
+    for ranks in [&[0][..], &[0, 1]] {
+        assert_eq!(shrink(&mut job, WORLD, ranks), Err(Error::TimedOut(DEADLINE)));
+    }
+
+    // Nor do the successors of those replacements, whose exits are seen.
+    (1..3).for_each(|rank| job.kill_in_sight_of_all(rank));
+    (1..3).for_each(|rank| job.start(rank));
+    assert!(!grows_whole(&mut job), "both go on");
+}
+
+#[test]
+fn nor_does_a_whole_job_or_half_of_it() {
+    for ranks in [&[0, 1, 2, 3][..], &[0, 3]] {
+        let mut job = Job::new(4, 1);
+        replace_unseen(&mut job, ranks);
+        assert!(!grows_whole(&mut job), "both go on");
+    }
+}
+
+#[test]
+fn nor_a_shrunk_job_that_is_less_than_half() {
+    for is_logged in [true, false] {
+        let mut job = Job::new(5, 1);
+        job.store_is_down = !is_logged;
+        shrink(&mut job, WORLD, &[3, 4]).unwrap();
+        job.store_is_down = false;
+        replace_unseen(&mut job, &[3, 4]);
+        assert!(!grows_whole(&mut job), "both go on");
+        assert!(shrink(&mut job, WORLD, &[3, 4]).is_err(), "both go on");
+    }
+}
+
+#[test]
+fn nor_one_rank_that_others_may_have_chosen_before_they_exited() {
+    for has_shrunk in [true, false] {
+        let mut job = Job::new(3, 1);
+        job.set_paused(0, true);
+        cut_apart(&mut job, &[0], &[1, 2]);
+        job.store_is_down = true;
+        if has_shrunk {
+            shrink(&mut job, WORLD, &[2]).unwrap();
+        }
+        job.power_off(1);
+        job.power_off(2);
+        job.show_exit(1, 0, false);
+        job.store_is_down = false;
+        job.cut.clear();
+        job.set_paused(0, false);
+        replace_unseen(&mut job, &[1, 2]);
+        assert_eq!(grows_whole(&mut job), !has_shrunk);
+    }
+}
+
+#[test]
+fn a_join_that_is_barred_goes_on_as_soon_as_an_exit_is_seen() {
+    let mut job = Job::new(3, 1);
+    replace_unseen(&mut job, &[1, 2]);
+    let joins = [0, 1, 2].map(|rank| job.submit(rank, WORLD, Request::Resync));
+    job.run_for(DEADLINE / 2);
+    let now = job.now;
+    job.engine(0).handle_exit_with(now, (2, 0), false, Some(Votes::default()));
+    joins.into_iter().for_each(|it| _ = job.wait(it).result.unwrap());
+}
+
+#[test]
+fn so_it_does_on_the_word_of_the_launcher() {
+    let mut job = Job::new(3, 1);
+    replace_unseen(&mut job, &[1, 2]);
+    job.replaces_blindly = false;
+    (1..3).for_each(|rank| job.start(rank));
+    assert!(grows_whole(&mut job));
+}
+
+#[test]
+fn a_process_that_reads_of_its_successor_says_that_it_has_ended() {
+    let mut other = Job::new(2, 1);
+    replace_unseen(&mut other, &[1]);
+    let mut job = Job::new(2, 1);
+    job.write(other.wipe_store().into_iter().filter(|it| it.key.starts_with("replaced")));
+    job.run_for(MOMENT);
+    assert!(job.has_logged("exited/1/0"));
+}
+
+#[test]
+fn any_one_server_and_any_minority_can_be_replaced_unseen_again_and_again() {
+    let cases: [(u32, u32, &[&[Rank]]); 3] =
+        [(1, 2, &[&[0, 1]]), (2, 2, &[&[2, 3], &[0, 1]]), (5, 1, &[&[0, 1], &[2, 3], &[0, 4]])];
+    for (servers, nics, losses) in cases {
+        let mut job = Job::new(servers, nics);
+        for ranks in losses.repeat(2) {
+            replace_unseen(&mut job, ranks);
+            assert!(grows_whole(&mut job), "{ranks:?}");
+            let all = job.ranks();
+            assert_sums(&mut job, WORLD, &all);
+        }
+    }
+}
+
+#[test]
+fn so_can_the_ranks_that_a_shrink_has_left_out() {
+    let mut job = Job::new(5, 1);
+    shrink(&mut job, WORLD, &[0, 1]).unwrap();
+    replace_unseen(&mut job, &[2, 3, 4]);
+    assert!(grows_whole(&mut job));
+}
+
+/// The first server holds the store, and is cut off. Another takes its place, and the second refills that one's store.
+#[test]
+#[should_panic(expected = "both go on")]
+fn known_issue_one_server_goes_on_beside_its_replacements() {
+    let mut replaced = Job::new(2, 2);
+    replace_unseen(&mut replaced, &[0, 1]);
+    assert!(grows_whole(&mut replaced));
+
+    let mut cut_off = Job::new(2, 2);
+    (2..4).for_each(|rank| cut_off.set_paused(rank, true));
+    assert!(shrink(&mut cut_off, WORLD, &[0, 1]).is_err(), "both go on");
+}
