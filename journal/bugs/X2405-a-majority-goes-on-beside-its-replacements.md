@@ -17,7 +17,7 @@ Two other rules were considered. To make every shrink wait for the store brings 
 "half with the lowest rank will do if the store answers". In a third it loses power and returns with an empty disk. The new processes and the survivors have the same input as if it was cut off and another machine had taken its name, and "a job survives the loss and return of any one host" makes them go on.
 So in the first run both sides do. Only the launcher can prevent that, by stopping the machine.
 
-**Test.** `crates/engine/tests/job/doubles.rs`, from `most_of_a_job_does_not_go_on_beside_its_replacements` to `known_issue_one_server_goes_on_beside_its_replacements`; `crates/graywire/tests/faults.rs`, `most_of_a_job_is_killed_at_once_and_replaced`.
+**Test.** `crates/engine/tests/job/doubles.rs`, from `most_of_a_job_does_not_go_on_beside_its_replacements` to `known_issue_one_server_goes_on_beside_its_replacements`; `crates/graywire/tests/faults.rs`, `most_of_a_job_is_killed_at_once_and_replaced`. `rivals.rs` follows both sides of a cut after random histories.
 
 **Cost.** Availability: if several servers that are a quorum of the job lose power together, or are replaced elsewhere or in new containers with nobody to see their exits, the replacements need `GRAYWIRE_PREDECESSORS_STOPPED=true`. The same holds for one server that is lost so
 while all the job's other processes exit. The log's entry for a replacement has changed. There is a new one, which each replacement writes once, and only in a job that has had an exit with unknown votes.

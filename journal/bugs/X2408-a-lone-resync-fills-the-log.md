@@ -8,6 +8,6 @@
 
 **Fix.** After eight such rounds it waits before it votes, for 1 ms and then twice as long each time, up to 1 s. The others' calls still fail at once, and they wait in their recovery.
 
-**Test.** `crates/engine/tests/job/joins.rs`, `a_resync_that_the_others_only_recover_from_backs_off`.
+**Test.** `crates/engine/tests/job/joins.rs`, `a_resync_that_the_others_only_recover_from_backs_off`. It fails if the rounds are all free.
 
 **Cost.** A resync that the others come to only after many rounds takes up to 1 s longer.

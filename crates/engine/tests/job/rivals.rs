@@ -25,16 +25,26 @@ struct Callers {
     sides: u32,
     /// A copy of the store's disk.
     backup: Vec<Append>,
+    /// How many sums have succeeded, and the last of them whose result each process has, unless it is new.
+    sums: u32,
+    states: BTreeMap<Rank, u32>,
     story: Vec<String>,
 }
 
 impl Callers {
-    fn new(seed: u64) -> Self {
+    /// If it `varies`, servers may have two ranks, the store may be like etcd, and replacements may know nothing.
+    fn new(seed: u64, varies: bool) -> Self {
         let mut rng = fastrand::Rng::with_seed(seed);
-        let job = Job::new(rng.u32(2..=7), 1);
+        let servers = rng.u32(2..=7);
+        let nics = if varies && servers < 4 { rng.u32(1..=2) } else { 1 };
+        let job = Job::adjusted(servers, nics, |job| {
+            job.store_instance.take_if(|_| varies && rng.bool());
+            job.replaces_blindly = varies && rng.bool();
+        });
+        let states = job.ranks().into_iter().map(|it| (it, 0)).collect();
         let teams = job.ranks().into_iter().map(|it| (it, Some((WORLD, job.ranks())))).collect();
         let (waiting, backup, story) = Default::default();
-        Self { job, sides: rng.u32(..), rng, teams, waiting, backup, story }
+        Self { job, sides: rng.u32(..), rng, teams, waiting, backup, sums: 0, states, story }
     }
 
     fn note(&mut self, what: String) {
@@ -91,10 +101,15 @@ impl Callers {
                 for &rank in &gone {
                     self.job.start(rank);
                     self.teams.insert(rank, None);
+                    self.states.remove(&rank);
                 }
                 format!("replace {gone:?}")
             }
             14..=17 => {
+                if self.teams.len() == all.len() {
+                    // A job that has grown whole goes on from whichever state its callers choose.
+                    self.states = all.iter().map(|&it| (it, u32::MAX)).collect();
+                }
                 self.ask(&(WORLD, all), || Request::Resync);
                 let span = Duration::from_micros(self.rng.u64(..8000) >> self.rng.u32(..6));
                 self.run_for(span);
@@ -158,6 +173,7 @@ impl Callers {
                 };
                 self.job.start(one);
                 self.teams.insert(one, None);
+                self.states.remove(&one);
                 self.run_for(DEADLINE / 40);
                 self.recover(&team);
                 self.run_for(DEADLINE / 4);
@@ -201,6 +217,24 @@ impl Callers {
         }
     }
 
+    /// Tries to go on as it is, as the whole job, and as each of these sets of ranks.
+    fn go_on(&mut self, plans: &[Vec<Rank>]) -> Option<Vec<Rank>> {
+        for plan in [None].into_iter().chain(plans.iter().map(Some)) {
+            if let Some((_, ranks)) = self.jobs().pop() {
+                return Some(ranks);
+            }
+            match plan.cloned() {
+                Some(ranks) => self.ask(&(WORLD, ranks.clone()), || Request::Shrink {
+                    origin: WORLD,
+                    ranks: ranks.clone(),
+                }),
+                None => self.ask(&(WORLD, self.job.ranks()), || Request::Resync),
+            }
+            self.run_for(DEADLINE);
+        }
+        self.jobs().pop().map(|it| it.1)
+    }
+
     /// The communicators that all their members take for the job, and in which a sum succeeds.
     fn jobs(&mut self) -> Vec<Team> {
         let teams = BTreeSet::from_iter(self.teams.values().flatten().cloned());
@@ -218,6 +252,15 @@ impl Callers {
                 let sums = Vec::from_iter(ranks.iter().map(|&it| add(job, it, *id, 1)));
                 if sums.into_iter().filter(|&it| job.wait(it).result.is_ok()).count() > 0 {
                     jobs.push(team.clone());
+                    let state = ranks.iter().filter_map(|it| self.states.get(it)).max();
+                    let is_stale = state.is_some_and(|&it| it < self.sums);
+                    assert!(
+                        !is_stale,
+                        "{ranks:?} go on from an old state:\n{}",
+                        self.story.join("\n")
+                    );
+                    self.sums += 1;
+                    self.states.extend(ranks.iter().map(|&it| (it, self.sums)));
                 }
             }
         }
@@ -225,9 +268,10 @@ impl Callers {
     }
 }
 
-fn run(seed: u64, churns: bool) {
-    let mut callers = Callers::new(seed);
-    for _ in 0..40 {
+fn run(seed: u64, steps: u32, churns: bool, varies: bool) -> Callers {
+    let mut callers = Callers::new(seed, varies);
+    callers.note(format!("seed {seed}"));
+    for _ in 0..steps {
         match churns && callers.rng.u32(..3) == 0 {
             true => callers.churn(),
             false => callers.act(),
@@ -242,22 +286,79 @@ fn run(seed: u64, churns: bool) {
             }
             let jobs = callers.jobs();
             callers.note(format!("sums in {jobs:?}"));
-            assert!(jobs.len() < 2, "seed {seed}:\n{}", callers.story.join("\n"));
+            assert!(jobs.len() < 2, "{}", callers.story.join("\n"));
         }
     }
+    callers
 }
 
-fn seeds() -> Range<u64> {
-    0..std::env::var("SEEDS").map_or(20, |it| it.parse().unwrap())
+/// Runs a seed twice, and then cuts some ranks off. One copy follows those, and the other their replacements and the rest.
+/// Each has a store. It says whether the old processes have gone on.
+fn run_both_sides(seed: u64) -> bool {
+    let [mut old, mut new] = [(); 2].map(|()| run(seed, seed as u32 % 16, true, true));
+    let (all, layout) = (old.job.ranks(), old.job.config.layout().clone());
+    let running = Vec::from_iter(old.teams.keys().copied());
+    // A process that has joined nothing has no vote, though a shrink may take it along.
+    let voters = Vec::from_iter(running.iter().copied().filter(|it| old.teams[it].is_some()));
+    let (lost, rest): (Vec<_>, Vec<_>) = running.iter().partition(|&it| old.sides >> it & 1 == 1);
+    for &rank in &rest {
+        old.teams.remove(&rank);
+        old.waiting.remove(&rank);
+        old.job.power_off(rank);
+    }
+    for &rank in &lost {
+        new.teams.remove(&rank);
+        new.waiting.remove(&rank);
+        new.job.power_off(rank);
+    }
+    new.job.replaces_blindly = true;
+    for &rank in all.iter().filter(|it| !rest.contains(it)) {
+        new.job.start(rank);
+        new.teams.insert(rank, None);
+    }
+    let teams =
+        BTreeSet::from_iter(old.teams.values().chain(new.teams.values()).flatten().cloned());
+    let plans = teams.into_iter().map(|it| it.1).chain([lost.clone(), rest]);
+    let plans = Vec::from_iter(plans);
+    let [old_job, new_job] = [&mut old, &mut new].map(|side| {
+        side.note(format!("{lost:?} are cut off, and replaced"));
+        side.job.cut.clear();
+        side.job.lagging.clear();
+        side.job.store_is_down = false;
+        side.run_for(DEADLINE);
+        side.states.clear();
+        side.go_on(&plans)
+    });
+    let servers = BTreeSet::from_iter(
+        old_job.iter().flatten().filter(|it| voters.contains(it)).map(|&it| layout.server_of(it)),
+    );
+    let story = [old.story, new.story].concat().join("\n");
+    assert!(servers.len() < 2 || new_job.is_none(), "{old_job:?} and {new_job:?} go on:\n{story}");
+    servers.len() > 1
+}
+
+pub fn seeds() -> Range<u64> {
+    let read = |name| std::env::var(name).map(|it| it.parse().unwrap());
+    read("FIRST_SEED").unwrap_or(0)..read("SEEDS").unwrap_or(20)
 }
 
 #[test]
 fn callers_never_go_on_as_two_jobs() {
     // These four once ended with two.
-    [46, 115, 153, 600_165].into_iter().chain(seeds()).for_each(|seed| run(seed, false));
+    [46, 115, 153, 600_165].into_iter().chain(seeds()).for_each(|it| _ = run(it, 40, false, false));
 }
 
 #[test]
 fn nor_do_they_while_the_winners_are_replaced_and_the_store_goes_back() {
-    seeds().for_each(|seed| run(seed, true));
+    seeds().for_each(|seed| _ = run(seed, 40, true, false));
+}
+
+#[test]
+fn nor_with_other_servers_and_stores() {
+    seeds().for_each(|seed| _ = run(seed, 40, true, true));
+}
+
+#[test]
+fn nor_do_several_servers_go_on_beside_their_replacements() {
+    assert!(seeds().filter(|&seed| run_both_sides(seed)).count() > 0);
 }
