@@ -41,6 +41,8 @@ pub enum DriverInput {
     Carrier(usize, bool),
     /// The interface of this index has lost its address, and has this one.
     Renumbered(usize, IpAddr),
+    /// libfabric listens on that address.
+    Reopened(usize, Box<graywire_ofi::Endpoint>),
     /// A process now listens here on its interface of this index.
     Moved(Process, usize, SocketAddr),
     /// The fault that the agent now reports for the interface of this index, and that verdict's version.

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use super::answers::{self, DriverCell};
 use super::core::{Core, CoreParts};
 use super::first_join::FirstJoin;
+use super::libfabric::Provider;
 use super::log::Log;
 use super::ring::{self, Ring};
 use super::slot::Completions;
@@ -42,13 +43,11 @@ use crate::{Attachment, Error, Settings, fresh_key, now, ports, settings};
 /// wake a sleeper costs the sender time, which lengthens the gaps, so that more ranks fall asleep.
 const SPIN: Duration = Duration::from_millis(2);
 
-const SIGNING: &str =
-    "signing libfabric's connections, which GRAYWIRE_AUTHENTICATE_DATA=false would do without";
-
 /// A rank's sockets, and what it tells the job about them.
 struct Ports {
     sockets: Vec<DatagramSocket>,
     ofi: Vec<graywire_ofi::Endpoint>,
+    provider: Option<Provider>,
     liveness_connections: Vec<Unshared<TcpListener>>,
     /// Each socket's; none on the emulated fabric.
     interfaces: Vec<Interface>,
@@ -91,7 +90,7 @@ impl Driver {
         let (bootstrap, driver_cell) =
             (Bootstrap::find(&settings, countdown)?, DriverCell::default());
         (settings.key, settings.store) = (Some(bootstrap.key), Some(bootstrap.store.clone()));
-        ports.admit(bootstrap.key)?;
+        ports.provider.iter_mut().try_for_each(|it| it.admit(bootstrap.key, &mut ports.ofi))?;
         let interfaces = ports.interfaces.iter().map(|own| own.name.clone()).collect();
         let control =
             answers::open(control_socket, &settings, &bootstrap, interfaces, driver_cell.clone())?;
@@ -184,27 +183,16 @@ impl Ports {
         let is_exposed =
             interfaces.iter().any(|it| !it.address.is_loopback() || settings.libfabric.is_some());
         let (mut ofi, policy) = (Vec::new(), settings.policy_for(is_exposed));
-        if let Some(provider) = settings.libfabric.as_deref().filter(|_| settings.fabric.is_none())
-        {
+        let provider = settings.libfabric.as_deref().filter(|_| settings.fabric.is_none());
+        let provider = provider
+            .map(|it| Provider::new(it, range.cloned(), policy.authenticate_data))
+            .transpose()?;
+        if let Some(provider) = &provider {
             // A provider needs an address to listen on, so a dead rail borrows one, and tells nobody.
             let borrowed = nics[preferred].ip();
-            let trusted = provider.strip_suffix(",trusted");
-            let provider = trusted.unwrap_or(provider);
             for nic in &mut nics {
                 let is_dead = nic.ip().is_unspecified();
-                let open = |at| graywire_ofi::Endpoint::open(provider, at);
-                let mut endpoint =
-                    ports::bind_one(if is_dead { borrowed } else { nic.ip() }, range, open)
-                        .during("opening libfabric")?;
-                // Until the job's key is known, nobody may connect.
-                let is_open = policy.authenticate_data
-                    && !endpoint.require(fresh_key()?.0).during(SIGNING)?;
-                if is_open && trusted.is_none() {
-                    return Err(Error::Settings(format!(
-                        "libfabric's {provider} cannot be closed to strangers, who could crash this rank; \
-                         if none can reach it, set GRAYWIRE_LIBFABRIC={provider},trusted"
-                    )));
-                }
+                let endpoint = provider.open(if is_dead { borrowed } else { nic.ip() })?;
                 let address = endpoint.address().during("opening libfabric")?;
                 *nic = if is_dead { (nic.ip(), address.port()).into() } else { address };
                 ofi.push(endpoint);
@@ -242,16 +230,10 @@ impl Ports {
             libfabric: settings.libfabric.clone(),
             policy,
         };
-        Ok((Self { sockets, ofi, liveness_connections, interfaces, rank_info }, control_socket))
-    }
-
-    /// Lets the holders of `key` connect to libfabric's endpoints.
-    fn admit(&mut self, key: Key) -> Result<(), Error> {
-        let half = |index| u128::from(key.tag("libfabric", &[&[index]]));
-        for endpoint in self.ofi.iter_mut().filter(|_| self.rank_info.policy.authenticate_data) {
-            endpoint.require((half(0) << 64 | half(1)).to_le_bytes()).during(SIGNING)?;
-        }
-        Ok(())
+        Ok((
+            Self { sockets, ofi, provider, liveness_connections, interfaces, rank_info },
+            control_socket,
+        ))
     }
 
     /// Keeps a rail's traffic on its own interface, unless this host poses as several servers, whose
@@ -342,7 +324,7 @@ impl Registration {
             liveness_connections: LivenessConnections::new(key, own, ports.liveness_connections)
                 .trusting(settings.trusts_network),
             agent: Agent::of(ports.interfaces.iter().map(|own| own.name.as_str())),
-            carrier: CarrierMonitor::of(&ports.interfaces, ports.ofi.is_empty()),
+            carrier: CarrierMonitor::of(&ports.interfaces),
         };
         let watch = Monitor::start(watched, inbox.clone()).during("starting the watch's thread")?;
         // Not before now, so that a process that is refused has ended no epoch.
@@ -359,6 +341,11 @@ impl Registration {
         let (poller, interest, outer_poller) =
             sleep::create_pollers(&sockets, sockets.others(), &*inbox.eventfd)
                 .during("setting up epoll")?;
+        let reopener = ports
+            .provider
+            .map(|it| it.reopener(inbox.clone()))
+            .transpose()
+            .during("starting libfabric's thread")?;
         let peers = Peers::new(rank, heap.clone());
         let config = Config {
             rank,
@@ -379,6 +366,7 @@ impl Registration {
             first_join: (uses_udp && incarnation == 0).then(|| FirstJoin::new(now())),
             engine,
             sockets,
+            reopener,
             interest,
             peers,
             heap,

@@ -124,6 +124,19 @@ impl SocketSet {
         Ok(address)
     }
 
+    /// Puts `endpoint` in the place of libfabric's of this `index`, and returns where it listens.
+    pub fn replace_ofi(
+        &mut self,
+        index: usize,
+        endpoint: graywire_ofi::Endpoint,
+    ) -> std::io::Result<SocketAddr> {
+        let address = endpoint.address()?;
+        self.others.add(&endpoint, EpollEvent::new(EpollFlags::EPOLLIN, index as u64))?;
+        let old = std::mem::replace(&mut self.ofi_nics[index].endpoint, endpoint);
+        let _ = self.others.delete(&old);
+        Ok(address)
+    }
+
     /// Gives the engine what the sockets hold, and says whether there was anything. Also returns a time by
     /// which timers may run, as [`UdpNic::receive`] does.
     ///

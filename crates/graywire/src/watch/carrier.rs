@@ -13,13 +13,11 @@ pub struct CarrierMonitor {
     notices: OwnedFd,
     /// Each interface as it was when last looked at.
     links: Vec<Interface>,
-    /// Whether the sockets can move to another address. If not, an interface that has one is down.
-    follows_addresses: bool,
 }
 
 impl CarrierMonitor {
     /// Watches `interfaces`, if any is real and the kernel allows it.
-    pub fn of(interfaces: &[Interface], follows_addresses: bool) -> Option<Self> {
+    pub fn of(interfaces: &[Interface]) -> Option<Self> {
         let is_up = |it: &Interface| Interface { has_carrier: true, ..it.clone() };
         let links: Vec<_> = interfaces.iter().map(is_up).collect();
         links.iter().find(|it| !it.address.is_loopback())?;
@@ -29,7 +27,7 @@ impl CarrierMonitor {
                 .ok()?;
         let groups = libc::RTMGRP_LINK | libc::RTMGRP_IPV4_IFADDR | libc::RTMGRP_IPV6_IFADDR;
         bind(notices.as_raw_fd(), &NetlinkAddr::new(0, groups as u32)).ok()?;
-        Some(Self { notices, links, follows_addresses })
+        Some(Self { notices, links })
     }
 
     /// Finds the addresses that changed before there were notices of that, as while the process waited for its job.
@@ -39,7 +37,7 @@ impl CarrierMonitor {
 
     fn follow_addresses(&mut self, interfaces: &[Interface], inbox: &DriverInbox) {
         for (index, link) in self.links.iter_mut().enumerate() {
-            if let Some(new) = link.renumbered(interfaces).filter(|_| self.follows_addresses) {
+            if let Some(new) = link.renumbered(interfaces) {
                 link.address = new.address;
                 inbox.post(DriverInput::Renumbered(index, new.address));
             }

@@ -65,16 +65,19 @@ fn watch_for_payload(site: &Site, nic: usize) -> impl Fn() -> bool {
     move || read() - before > 8 << 20
 }
 
+/// The last time, its peers may still have connections to the address, and to the very port.
 #[test]
-#[should_panic(expected = "stays dead")]
-fn known_issue_under_libfabric_a_nic_with_another_address_stays_dead() {
-    assert!(can_run(&["fi_info"]), "stays dead, unseen");
+fn under_libfabric_a_job_follows_a_nic_to_another_address_and_back() {
+    if !can_run(&["nft", "fi_info"]) {
+        return;
+    }
     let site = Site::new(3, 2);
-    let _job = site.step(1, "GRAYWIRE_LIBFABRIC=tcp");
+    let _job = site.step(1, "GRAYWIRE_LIBFABRIC=tcp GRAYWIRE_PORTS=20000-20099");
     renumber(&site, 1);
-    let has_payload = watch_for_payload(&site, 1);
-    std::thread::sleep(Duration::from_secs(4));
-    assert!(has_payload(), "stays dead");
+    site.filter(&kill_link("h1-nic0"));
+    eventually("it carries payload", watch_for_payload(&site, 1));
+    site.hosts[1].shell("ip address flush dev nic1; ip address add 10.2.0.2/24 dev nic1");
+    eventually("it carries payload again", watch_for_payload(&site, 1));
 }
 
 #[test]

@@ -100,7 +100,7 @@ pub(super) fn start(
         proposals: FxHashMap::default(),
         peers: FxHashMap::default(),
         agent: Agent::of(interfaces.iter().map(|it| it.name.as_str())),
-        carrier: CarrierMonitor::of(&interfaces, true),
+        carrier: CarrierMonitor::of(&interfaces),
         news: DriverInbox::new().during("making an eventfd")?,
         verdicts: FxHashMap::default(),
         flushes: Vec::new(),
