@@ -11,7 +11,7 @@ with the call counted and no fence, so a loop that called again would add twice.
 Any other frame there is a signal handler's, whose calls are its own.
 A frame has ended only once the collector has been told of it, and every watch is looked at, not only the last.
 
-An exception inside a debugger's trace function, as that is told of the function's return, does not fence. The function has returned by then, so it is one just after the call.
+An exception inside a debugger's trace function is [X4201](X4201-an-exception-in-a-trace-function.md).
 
 **Test.** `python/tests/test_torch_signals.py`, three more kinds in `test_a_call_that_was_counted_is_fenced_and_listed`, `test_a_handlers_own_call_is_watched_apart_from_the_one_that_it_interrupted` and
 `test_a_frame_that_is_only_off_the_stack_fences_nothing_and_hides_no_other`.

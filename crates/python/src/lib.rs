@@ -6,6 +6,7 @@
 mod communicator;
 mod error;
 mod handle;
+mod hooks;
 mod keys;
 mod memory;
 mod pending;
@@ -29,6 +30,7 @@ mod native {
 
     #[pymodule_export]
     use crate::{
+        hooks::is_hooked,
         shelter::shelter,
         watch::{watch, watcher},
     };

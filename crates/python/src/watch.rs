@@ -13,6 +13,7 @@ use pyo3::sync::PyOnceLock;
 use pyo3::types::PyBytes;
 use pyo3::{ffi, intern};
 
+use crate::hooks;
 use crate::pending::soon;
 
 /// The interpreter takes 32 at each point. They must end, as under a profiler Python 3.11 stays there until they do.
@@ -21,50 +22,80 @@ const MOST_POLLS: u32 = 32 * 128;
 /// A watcher that raises this often is taken to do so of itself.
 const MOST_TRIES: u32 = 100;
 
+struct Watch {
+    frame: Py<PyAny>,
+    watcher: Py<PyAny>,
+    /// Whether a [hook](hooks) has raised for the frame.
+    is_interrupted: bool,
+}
+
 thread_local! {
-    /// Each frame with its watcher. The innermost is last.
-    static WATCHES: RefCell<Vec<(Py<PyAny>, Py<PyAny>)>> = const { RefCell::new(Vec::new()) };
+    /// The innermost is last.
+    static WATCHES: RefCell<Vec<Watch>> = const { RefCell::new(Vec::new()) };
     /// A poll is queued unless this is 0.
     static POLLS_LEFT: Cell<u32> = const { Cell::new(0) };
 }
 
-/// Calls `watcher` if an exception ends `frame`, and again if a second exception cuts that short.
+/// Calls `watcher` if an exception ends `frame`, and again if a second exception cuts that short. It is given `True`
+/// if the exception was a hook's.
 ///
 /// It takes the place of any watcher that the frame had.
 #[pyfunction]
-pub fn watch(frame: Py<PyAny>, watcher: Py<PyAny>) {
+pub fn watch(frame: Bound<'_, PyAny>, watcher: Py<PyAny>) -> PyResult<()> {
     let old = WATCHES.with_borrow_mut(|watches| {
-        let old = watches.pop_if(|(it, _)| it.is(&frame));
-        watches.push((frame, watcher));
+        let old = watches.pop_if(|it| it.frame.is(&frame));
+        watches.push(Watch { frame: frame.clone().unbind(), watcher, is_interrupted: false });
         old
     });
     if POLLS_LEFT.replace(MOST_POLLS) == 0 {
         poll_soon(None);
     }
     drop(old);
+    hooks::cover(&frame)
+}
+
+pub fn count() -> usize {
+    WATCHES.with_borrow(Vec::len)
+}
+
+pub fn is_watched(frame: &Bound<'_, PyAny>) -> bool {
+    WATCHES.with_borrow(|watches| watches.iter().any(|it| it.frame.is(frame)))
+}
+
+pub fn note_interrupted(frame: &Bound<'_, PyAny>) {
+    WATCHES.with_borrow_mut(|watches| {
+        watches.iter_mut().for_each(|it| it.is_interrupted |= it.frame.is(frame))
+    });
 }
 
 /// That of the innermost frame that this thread has had watched.
 #[pyfunction]
 pub fn watcher(py: Python<'_>) -> Option<Py<PyAny>> {
-    WATCHES.with_borrow(|watches| watches.last().map(|(_, watcher)| watcher.clone_ref(py)))
+    WATCHES.with_borrow(|watches| watches.last().map(|it| it.watcher.clone_ref(py)))
 }
 
 /// Ends the watches of the frames that have ended.
 pub fn settle(py: Python<'_>) -> PyResult<()> {
     let mut done = Ok(());
     let frames: Vec<_> =
-        WATCHES.with_borrow(|watches| watches.iter().map(|it| it.0.bind(py).clone()).collect());
+        WATCHES.with_borrow(|watches| watches.iter().map(|it| it.frame.bind(py).clone()).collect());
     for frame in frames.into_iter().rev() {
         if !has_ended(&frame)? {
             continue;
         }
         // An audit hook may run here, and so may a handler that raises, or that settles this watch itself.
         let has_returned = has_returned(&frame)?;
-        let watch = WATCHES.with_borrow_mut(|it| it.extract_if(.., |it| it.0.is(&frame)).next());
-        let Some((_, watcher)) = watch.filter(|_| !has_returned) else { continue };
+        let watch =
+            WATCHES.with_borrow_mut(|it| it.extract_if(.., |it| it.frame.is(&frame)).next());
+        let Some(Watch { watcher, is_interrupted, .. }) = watch else { continue };
+        if count() == 0 {
+            done = done.and(hooks::uncover(py));
+        }
+        if has_returned && !is_interrupted {
+            continue;
+        }
         for _ in 0..MOST_TRIES {
-            match watcher.call0(py) {
+            match if is_interrupted { watcher.call1(py, (true,)) } else { watcher.call0(py) } {
                 Ok(_) => break,
                 Err(error) => done = Err(error),
             }
@@ -91,7 +122,7 @@ fn poll_soon(last: Option<Py<PyAny>>) {
     }
 }
 
-fn running(py: Python<'_>) -> Option<Bound<'_, PyAny>> {
+pub fn running(py: Python<'_>) -> Option<Bound<'_, PyAny>> {
     // SAFETY: The interpreter's lock is held, and the result is a borrowed frame or null.
     unsafe { Bound::from_borrowed_ptr_or_opt(py, ffi::PyEval_GetFrame().cast()) }
 }

@@ -17,11 +17,14 @@ from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 from graywire import Communicator
+from graywire._unwinding import Watcher, on_unwinding
 from graywire.torch._completer import Completer, await_calls, run_apart
 from graywire.torch._operation import AT_ONCE, NEVER, Operation
-from graywire.torch._unwinding import on_unwinding
+from graywire.torch._untraced import untraced
 
 T = TypeVar("T")
+
+untraced(Watcher)
 
 
 class Stream:

@@ -1,8 +1,9 @@
-"""Fences a rank if an exception comes out of PyTorch's function after the backend has made its call.
+"""Fences a rank if an exception comes out of the function that its caller called, after the call was made.
 
-PyTorch runs lines of its own once the backend has returned, and a signal handler may raise in them. The
-caller could not tell that from an exception before the call, and might make it twice. No ``try`` of ours
-can cover those lines, so the frame that the caller entered is watched until it ends.
+PyTorch runs lines of its own once the backend has returned, and a signal handler may raise in them. So it
+may in Graywire's last lines, under a debugger or on Python 3.10. The caller could not tell that from an
+exception before the call, and might make it twice. No ``try`` of ours can cover those lines, so the frame
+that the caller entered is watched until it ends.
 """
 
 import inspect
@@ -12,8 +13,7 @@ import threading
 from collections.abc import Callable
 from types import FrameType
 
-from graywire import GraywireError, _native
-from graywire.torch._untraced import untraced
+from graywire import _native
 
 #: The modules whose functions make calls.
 _ENTRIES = {
@@ -23,8 +23,8 @@ _ENTRIES = {
 
 #: The modules whose frames can lie between a caller and a stream.
 _BETWEEN = {
-    *(f"{__package__}.{name}" for name in ("_stream", "_group", "_process_group", "_completer")),
-    "graywire._communicator",
+    *(f"graywire.torch.{name}" for name in ("_stream", "_group", "_process_group", "_completer")),
+    *("graywire._communicator", "graywire._calls"),
     *_ENTRIES,
     *("torch._ops", "torch.overrides", "torch.utils._device"),
     # Those of `@deprecated`.
@@ -32,16 +32,15 @@ _BETWEEN = {
 }
 
 
-@untraced
-class _Watcher:
+class Watcher:
     def __init__(self, frame: FrameType) -> None:
         self.frame = frame
         self.fences: list[Callable[[], None]] = []
         #: The latest error that a call has raised under the frame.
-        self.error: GraywireError | None = None
+        self.error: Exception | None = None
 
-    def __call__(self) -> None:
-        if not self._has_told_caller():
+    def __call__(self, is_interrupted: bool = False) -> None:
+        if is_interrupted or not self._has_told_caller():
             for fence in self.fences:
                 fence()
 
@@ -59,7 +58,7 @@ class _Watcher:
         return False
 
 
-def on_unwinding(fence: Callable[[], None]) -> None:
+def on_unwinding(fence: Callable[[], None], error: Exception | None = None) -> None:
     """Runs ``fence`` unless the function that the caller called returns, or raises a call's own error."""
     # No other thread runs handlers.
     if threading.get_ident() != threading.main_thread().ident:
@@ -67,8 +66,9 @@ def on_unwinding(fence: Callable[[], None]) -> None:
     frame = _entered(sys._getframe(1))
     watcher = _native.watcher()
     if watcher is None or watcher.frame is not frame:
-        watcher = _Watcher(frame)
+        watcher = Watcher(frame)
     watcher.fences.append(fence)
+    watcher.error = error or watcher.error
     _native.watch(frame, watcher)
 
 
@@ -91,6 +91,6 @@ def _entered(frame: FrameType) -> FrameType:
     return entered
 
 
-def note_raised(error: GraywireError) -> None:
+def note_raised(error: Exception) -> None:
     if watcher := _native.watcher():
         watcher.error = error
