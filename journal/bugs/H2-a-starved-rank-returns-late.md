@@ -19,9 +19,14 @@ so the call must go on. In the other the rank next runs at t + w. The rank canno
 allowed for, by giving up at D - w, and if w > D even a call that fails at once can lose its core on the way out. What can be had is that a rank returns when it next runs, as after a pause.
 A known wait within a margin of D, or over it, would leave a call no time at all, and so brings the deadline forward by only half.
 
+**Healthy steps.** By the same argument, a rank that has just waited for w must give up at D - w, though the wait may never come again. So some healthy steps fail, or else some calls are late, and the deadline comes first.
+But the job need not end for it. One rank lost its core for 1 s, once, with a deadline of 1.6 s and a peer that was always 0.7 s late. Eleven tries of the next step failed within the 15 s, and `train` raised on both ranks.
+Now, once half its retries are spent, `train` waits until the wait is forgotten (`Communicator::shortened_for`). The same run then had five failures, and finished. To forget the wait after a failure would have been simpler, but lets a starved rank be late again.
+
 **Test.** `crates/graywire/tests/stalls.rs`, `a_caller_whose_call_has_ended_does_no_more_work`; `crates/graywire/src/driver/deadlines.rs`,
 `waits_for_a_core_bring_it_forward_but_leave_the_margin` and `a_wait_of_most_of_the_deadline_is_allowed_for`; `crates/engine/tests/job/costs.rs`,
-`a_call_whose_deadline_is_brought_forward_fails_by_then`. `known_issue_the_first_long_wait_for_a_core_is_not_foreseen`, in `deadlines.rs`, shows what is left.
+`a_call_whose_deadline_is_brought_forward_fails_by_then`. `python/tests/test_train.py`, `test_its_retries_outlast_deadlines_that_one_wait_for_a_core_has_shortened`.
+`known_issue_the_first_long_wait_for_a_core_is_not_foreseen` and `known_issue_one_long_wait_for_a_core_fails_a_healthy_step`, in `deadlines.rs`, show what is left.
 
 **Cost.** Availability: on a starved machine a step fails sooner, and a straggler has less time. With a deadline of 5 s, waits under 12 ms cost
-nothing, and one of 4 s leaves the calls of the next 15 s only 1 s each. Healthy steps that need longer then fail, and ten failures in a row end `train`, unless it is given more `most_retries`. The engine's thread is woken after a call more often than it was.
+nothing, and one of 4 s leaves the calls of the next 15 s only 1 s each. Healthy steps that need longer then fail. On a machine that stays starved, `train` takes up to 15 s longer over each of its later retries. The engine's thread is woken after a call more often than it was.

@@ -3,6 +3,8 @@
 import os
 import signal
 import time
+from datetime import timedelta
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -424,3 +426,24 @@ def test_a_replacement_whose_checkpoint_ends_a_call_waits_in_the_next(tmp_path, 
         return weights(model)
 
     changes_nothing(script)
+
+
+def test_its_retries_outlast_deadlines_that_one_wait_for_a_core_has_shortened(monkeypatch):
+    """The step fails for as long as they are short, and the clock moves only while the rank sleeps."""
+    rest, sleep = [10.0], time.sleep
+
+    def pass_time(seconds):
+        rest[0] = max(rest[0] - seconds, 0)
+        sleep(min(seconds, 0.01))
+
+    def script(rank, _):
+        if rank == 0:
+            monkeypatch.setattr("graywire.torch._training.time", SimpleNamespace(sleep=pass_time))
+            shortened_for = lambda _: timedelta(seconds=rest[0])  # noqa: E731
+            monkeypatch.setattr("graywire._native.Communicator.shortened_for", shortened_for)
+        model = nn.Linear(8, 1)
+        backward = fitting(rank, lambda _: rank == 0 and rest[0] and give_up(), 0)
+        train(model, torch.optim.SGD(model.parameters()), backward, 2, most_retries=4)
+        return "done"
+
+    assert run(script, size=2) == ["done"] * 2

@@ -510,8 +510,12 @@ impl Engine {
         let has_sent_all = self.effects.messages.is_empty()
             && self.links.multipath.is_drained()
             && self.groups.active.values().all(|it| it.has_sent_all());
-        (has_sent_all || self.is_superseded())
-            && !self.groups.active.values().any(|it| it.is_copying_out())
+        (has_sent_all || self.is_superseded()) && !self.is_copying()
+    }
+
+    /// Whether any communicator [is copying out](Self::is_copying_out).
+    pub fn is_copying(&self) -> bool {
+        self.groups.active.values().any(|it| it.is_copying_out())
     }
 
     /// The present state, for an operator.

@@ -161,6 +161,12 @@ impl Communicator {
         self.deadline
     }
 
+    /// For how much longer its deadline will be cut short because this rank has had to wait for a core: 15 s at most. A
+    /// loop that retries only so often should let that pass before it gives up.
+    pub fn shortened_for(&self) -> Result<Duration, Error> {
+        self.driver().shortened_for(self.deadline)
+    }
+
     /// The same communicator, whose calls end within `deadline`.
     pub fn with_deadline(&self, deadline: Duration) -> Self {
         Self { deadline, ..self.clone() }

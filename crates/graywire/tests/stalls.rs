@@ -112,6 +112,37 @@ fn the_engine_keeps_a_deadline_that_leaves_time_to_copy() {
     });
 }
 
+/// An output of which each turn's share takes 5 ms to fill, beside whatever the machine takes.
+struct Slow(Vec<u8>);
+
+impl Buffers for Slow {
+    fn input(&self) -> &[u8] {
+        &[]
+    }
+
+    fn output(&mut self) -> &mut [u8] {
+        sleep(Duration::from_millis(5));
+        &mut self.0
+    }
+}
+
+/// It would usually have 32 ms for the copy, which fit in its margin. A busy machine gets several tries.
+#[test]
+fn and_as_long_as_the_last_copy_took() {
+    Job::of(&[1]).run(|world| {
+        let (bytes, hurried) = (64 << 20, world.with_deadline(Duration::from_secs(2)));
+        let wait = |tag| {
+            world.send(&vec![1_u8; bytes], 0, 0).unwrap();
+            let buffers = Box::new(Slow(vec![1; bytes]));
+            world.run(Request::Receive { from: Some(0), tag: 0, buffers }).unwrap();
+            let (mut output, began) = (vec![1_u8; bytes], Instant::now());
+            hurried.receive(&mut output, None, tag).unwrap_err();
+            began.elapsed()
+        };
+        assert!((1..6).map(wait).any(|it| it < Duration::from_millis(1700)));
+    });
+}
+
 static HAS_RETURNED: AtomicBool = AtomicBool::new(false);
 
 /// Buffers that keep the engine busy for many turns, of which `caller` may take none once its own call has returned.

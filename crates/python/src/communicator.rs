@@ -86,6 +86,10 @@ impl Communicator {
         self.0.is_inherited()
     }
 
+    fn shortened_for(&self, py: Python<'_>) -> PyResult<Duration> {
+        py.detach(|| self.0.shortened_for()).map_err(raise)
+    }
+
     #[getter]
     fn failure(&self, py: Python<'_>) -> PyResult<Option<PyErr>> {
         watch::settle(py)?;

@@ -94,12 +94,20 @@ def train(
             if (retries := retries + 1) > most_retries:
                 raise
             _log.warning("recovering, after %d steps: %s", replica.done, str(error).splitlines()[0])
+            if 2 * retries >= most_retries:
+                _await_whole_deadlines()
         finally:
             label(None)
             if wrapped is not None:
                 wrapped._remove_autograd_hooks()
         replica.roll_back()
     replica.leave()
+
+
+def _await_whole_deadlines() -> None:
+    """One long wait for a core shortens the next deadlines, and every retry could fail for that alone."""
+    world = communicator()._native
+    time.sleep(min(world.shortened_for(), world.join_timeout / 2).total_seconds())
 
 
 def _await_the_others() -> None:

@@ -6,19 +6,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use graywire_engine::{Buffers, Done, Error, GroupId, Request, Ticket, settling_margin};
+use graywire_engine::{Done, Error, GroupId, Request, Ticket, settling_margin};
 use graywire_plan::Collective;
 use graywire_wire::Time;
 use rustc_hash::FxHashMap;
 
+use super::copy_rates::{CopyRates, Output};
 use super::starvation::{Starvation, ThreadTimes};
-use crate::shm::mapping::is_resident;
-
-/// A smaller result is copied in less than a turn.
-const LEAST_COUNTED_BYTES: usize = 1 << 20;
-/// What a busy core can be counted on to copy in a second, to pages that are there and to those that have to be faulted in.
-const RESIDENT_RATE: f64 = 2e9;
-const FRESH_RATE: f64 = 5e8;
 
 #[derive(Default)]
 pub struct Deadlines {
@@ -26,6 +20,9 @@ pub struct Deadlines {
     margins: BTreeSet<(Time, Ticket)>,
     /// How long it would take to copy out each communicator's open collectives, if they are large. They may commit together.
     copy_times: FxHashMap<GroupId, Duration>,
+    /// How many of the open requests have large results.
+    outputs: usize,
+    rates: CopyRates,
     starvation: Starvation,
 }
 
@@ -35,6 +32,7 @@ pub struct OpenRequest {
     given: Duration,
     group: GroupId,
     called_at: Time,
+    output: Option<Output>,
     copy_time: Duration,
     /// For a collective, the time to copy out its result and those ahead of it.
     copy_reserve: Option<Duration>,
@@ -70,19 +68,28 @@ impl Deadlines {
         called_at: Time,
         given: Duration,
     ) -> OpenRequest {
-        let (copy_time, copy_reserve) = Default::default();
-        let mut open =
-            OpenRequest { deadline: given, given, group, called_at, copy_time, copy_reserve };
+        let (output, copy_time, copy_reserve) = Default::default();
+        let mut open = OpenRequest {
+            deadline: given,
+            given,
+            group,
+            called_at,
+            output,
+            copy_time,
+            copy_reserve,
+        };
         match request {
             Request::Collective(call, buffers) => {
                 if call.collective != Collective::AllReduce || buffers.as_shared().is_none() {
-                    open.copy_time = time_to_fill(&mut **buffers);
+                    open.output = Output::of(&mut **buffers);
                 }
+                open.copy_time = self.rates.time_to_fill(open.output);
                 open.copy_reserve = Some(self.copy_reserve(group, open.copy_time));
                 open.deadline = open.deadline_if(self.starvation.worst(called_at)).unwrap_or(given);
             }
             Request::Receive { buffers, .. } => {
-                open.deadline = less(given, time_to_fill(&mut **buffers))
+                open.output = Output::of(&mut **buffers);
+                open.deadline = less(given, self.rates.time_to_fill(open.output));
             }
             _ => {}
         }
@@ -101,6 +108,7 @@ impl Deadlines {
         if !request.copy_time.is_zero() {
             *self.copy_times.entry(request.group).or_default() += request.copy_time;
         }
+        self.outputs += usize::from(request.output.is_some());
         self.open.insert(ticket, request);
     }
 
@@ -112,19 +120,29 @@ impl Deadlines {
             *time -= request.copy_time;
             self.copy_times.retain(|_, time| !time.is_zero());
         }
+        if let Some(output) = request.output {
+            self.outputs -= 1;
+            self.rates.handle_end(output, result.is_ok());
+        }
         if *result == Err(Error::TimedOut(request.deadline)) {
             *result = Err(Error::TimedOut(request.given));
         }
     }
 
     /// Follows a turn, and says whether it has brought forward the [deadlines](Self::of) of collectives that are open.
-    pub fn handle_turn(&mut self, now: Time) -> bool {
+    pub fn handle_turn(&mut self, now: Time, is_copying: impl FnOnce() -> bool) -> bool {
+        self.rates.handle_turn(now, self.outputs > 0 && is_copying());
         if self.open.is_empty() {
             self.starvation.handle_idleness();
             return false;
         }
         self.starvation.handle_turn(now, ThreadTimes::read)
             && self.bring_forward(now, self.starvation.worst(now))
+    }
+
+    /// For how long waits for a core that are past will take over a tenth from a deadline of `given`.
+    pub fn shortened_for(&self, now: Time, given: Duration) -> Duration {
+        self.starvation.remembered_for(now, given / 20)
     }
 
     /// The deadline that the engine is to keep.
@@ -154,17 +172,6 @@ impl Deadlines {
     pub fn first_margin(&self) -> Time {
         self.margins.first().map_or(Time::NEVER, |&(at, _)| at)
     }
-}
-
-fn time_to_fill(buffers: &mut dyn Buffers) -> Duration {
-    if buffers.lengths()[1] < LEAST_COUNTED_BYTES {
-        return Duration::ZERO;
-    }
-    // To ask for a shared buffer's output might make it copy itself.
-    let output = if buffers.as_shared().is_some() { buffers.input() } else { buffers.output() };
-    let samples = [1, 3, 5].map(|sixths| &output[output.len() / 6 * sixths]);
-    let rate = if samples.into_iter().all(is_resident) { RESIDENT_RATE } else { FRESH_RATE };
-    Duration::from_secs_f64(output.len() as f64 / rate)
 }
 
 #[cfg(test)]
@@ -210,6 +217,49 @@ mod tests {
         let mut result = Err(Error::TimedOut(GIVEN / 2));
         deadlines.remove(Ticket(3), &mut result);
         assert_eq!(result, Err(Error::TimedOut(GIVEN)));
+    }
+
+    /// Copies out the result of a call in `turns` of so many milliseconds, from `start` on.
+    fn copy(deadlines: &mut Deadlines, ticket: u64, start: u64, turns: &[u64]) {
+        let mut at = Time::ZERO + Duration::from_secs(start);
+        deadlines.rates.handle_turn(at, true);
+        for (index, &millis) in turns.iter().enumerate() {
+            at = at + Duration::from_millis(millis);
+            deadlines.rates.handle_turn(at, index + 1 < turns.len());
+        }
+        deadlines.remove(Ticket(ticket), &mut Ok(Done::Finished));
+    }
+
+    #[test]
+    fn a_slow_copy_is_allowed_for_in_the_next_call_and_a_pause_is_not() {
+        let (deadlines, output) = (&mut Deadlines::default(), || vec![0; 100_000_000]);
+        assert_eq!(add(deadlines, 0, output()), 5825);
+        copy(deadlines, 0, 0, &[10; 160]);
+        assert_eq!(add(deadlines, 1, output()), 4025);
+        copy(deadlines, 1, 10, &[10, 5000, 10]);
+        assert_eq!(add(deadlines, 2, output()), 5825);
+        copy(deadlines, 2, 20, &[10; 160]);
+        add(deadlines, 3, output());
+        deadlines.remove(Ticket(3), &mut Err(Error::Fenced { step: 3 }));
+        assert_eq!(add(deadlines, 4, output()), 5825);
+    }
+
+    /// Until the call has committed, the rank cannot tell this from a run in which it copies quickly and a peer is merely late.
+    #[test]
+    #[should_panic(expected = "it may return late")]
+    fn known_issue_the_first_slow_copy_is_not_foreseen() {
+        let (deadline, copy) = (add(&mut Deadlines::default(), 0, vec![0; 100_000_000]), 1600);
+        assert!(deadline + copy <= GIVEN.as_millis(), "it may return late");
+    }
+
+    /// The rank cannot tell this from a run in which the wait comes again, and the call would be late.
+    #[test]
+    #[should_panic(expected = "a healthy step fails")]
+    fn known_issue_one_long_wait_for_a_core_fails_a_healthy_step() {
+        let (deadlines, step) = (&mut Deadlines::default(), GIVEN / 2);
+        add(deadlines, 0, vec![1]);
+        deadlines.bring_forward(Time::ZERO, GIVEN * 2 / 3);
+        assert!(step < deadlines.of(Ticket(0)).unwrap(), "a healthy step fails");
     }
 
     #[test]

@@ -36,6 +36,12 @@ impl Starvation {
         self.waits.iter().find(|it| now - it.0 < MEMORY).map_or(Duration::ZERO, |it| it.1)
     }
 
+    /// For how long some wait of over `least` will still be expected.
+    pub fn remembered_for(&self, now: Time, least: Duration) -> Duration {
+        let last = self.waits.iter().rfind(|it| it.1 > least);
+        last.map_or(Duration::ZERO, |it| MEMORY.saturating_sub(now - it.0))
+    }
+
     /// Follows a turn in which requests are open, and says whether it has found a wait that is clearly the worst.
     pub fn handle_turn(&mut self, now: Time, read: impl FnOnce() -> Option<ThreadTimes>) -> bool {
         let (since, last) = self.busy.unwrap_or((now, now));
@@ -109,6 +115,16 @@ mod tests {
             turns.map(|(now, waited)| turn(starvation, now, 0, waited)),
             [0, 500, 500, 500, 0]
         );
+    }
+
+    #[test]
+    fn it_says_when_the_long_waits_will_be_forgotten() {
+        let starvation = &mut Starvation::default();
+        for (now, waited) in [(1000, 0), (5000, 4000), (7000, 4500), (8000, 4510)] {
+            turn(starvation, now, 0, waited);
+        }
+        let rest = |least| starvation.remembered_for(at(9000), Duration::from_millis(least));
+        assert_eq!([4000, 1000, 250].map(|least| rest(least).as_secs()), [0, 11, 13]);
     }
 
     #[test]
