@@ -3,15 +3,22 @@
 //! A signal handler may raise in there too. If the frame is at its return, it ends just as if it had returned, and
 //! its caller gets the exception. So while a frame is [watched](crate::watch), those functions are wrapped.
 
+use std::cell::RefCell;
+
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::PyTuple;
 
-use crate::watch;
+use crate::pending::running;
 
 /// How many tools `sys.monitoring` has room for.
 const TOOLS: u8 = 6;
+
+thread_local! {
+    /// The frames that are covered, and whether such a function has raised for each.
+    static COVERED: RefCell<Vec<(Py<PyAny>, bool)>> = const { RefCell::new(Vec::new()) };
+}
 
 /// Where the interpreter keeps such a function, other than in a frame.
 enum Place {
@@ -33,12 +40,15 @@ impl Wrapper {
     ) -> PyResult<Bound<'py, PyAny>> {
         let py = this.py();
         let result = this.get().0.bind(py).call1(args);
-        let Some(frame) = watch::running(py).filter(watch::is_watched) else { return result };
-        let result = result.inspect_err(|_| watch::note_interrupted(&frame))?;
+        let Some(frame) = running(py).filter(is_covered) else { return result };
+        let result = result.inspect_err(|_| {
+            COVERED.with_borrow_mut(|all| all.iter_mut().for_each(|it| it.1 |= it.0.is(&frame)))
+        })?;
         if !args.get_item(0)?.is(&frame) {
             return Ok(result); // It is a tool's callback.
         }
-        if args.get_item(1)?.eq("return")? && watch::count() == 1 && profile(py)?.is(&this) {
+        let is_last = COVERED.with_borrow(Vec::len) == 1;
+        if is_last && args.get_item(1)?.eq("return")? && profile(py)?.is(&this) {
             Place::Profile.change(py, unwrap)?;
         }
         // A trace function may name another for its frame, in either of two ways.
@@ -55,13 +65,26 @@ pub fn is_hooked(py: Python<'_>) -> PyResult<bool> {
 
 /// Wraps all that will be told of `frame`.
 pub fn cover(frame: &Bound<'_, PyAny>) -> PyResult<()> {
+    if !is_covered(frame) {
+        COVERED.with_borrow_mut(|all| all.push((frame.clone().unbind(), false)));
+    }
     wrap_trace(frame)?;
     places(frame.py())?.iter().try_for_each(|place| place.change(frame.py(), wrap))
 }
 
-/// Puts the functions back, once no frame is watched.
-pub fn uncover(py: Python<'_>) -> PyResult<()> {
-    places(py)?.iter().try_for_each(|place| place.change(py, unwrap))
+/// Says whether one of them has raised for `frame`, which has ended. After the last frame they are put back.
+pub fn release(frame: &Bound<'_, PyAny>) -> bool {
+    let (py, covered) =
+        (frame.py(), COVERED.with_borrow_mut(|all| all.extract_if(.., |it| it.0.is(frame)).next()));
+    if COVERED.with_borrow(Vec::is_empty) {
+        // Only an audit hook can refuse, and a wrapper that stays passes every call on.
+        let _ = places(py).and_then(|all| all.iter().try_for_each(|it| it.change(py, unwrap)));
+    }
+    covered.is_some_and(|it| it.1)
+}
+
+fn is_covered(frame: &Bound<'_, PyAny>) -> bool {
+    COVERED.with_borrow(|all| all.iter().any(|it| it.0.is(frame)))
 }
 
 fn wrap_trace(frame: &Bound<'_, PyAny>) -> PyResult<()> {

@@ -44,6 +44,12 @@ pub fn take_kept() -> Vec<PyErr> {
     KEPT.take().into()
 }
 
+/// The innermost frame.
+pub fn running(py: Python<'_>) -> Option<Bound<'_, PyAny>> {
+    // SAFETY: The interpreter's lock is held, and the result is a borrowed frame or null.
+    unsafe { Bound::from_borrowed_ptr_or_opt(py, ffi::PyEval_GetFrame().cast()) }
+}
+
 extern "C" fn run(job: *mut c_void) -> c_int {
     // SAFETY: `soon` made the pointer from a box, and nothing else has it.
     let job = unsafe { Box::from_raw(job.cast::<Job>()) };

@@ -14,7 +14,7 @@ use pyo3::types::PyBytes;
 use pyo3::{ffi, intern};
 
 use crate::hooks;
-use crate::pending::soon;
+use crate::pending::{running, soon};
 
 /// The interpreter takes 32 at each point. They must end, as under a profiler Python 3.11 stays there until they do.
 const MOST_POLLS: u32 = 32 * 128;
@@ -22,29 +22,22 @@ const MOST_POLLS: u32 = 32 * 128;
 /// A watcher that raises this often is taken to do so of itself.
 const MOST_TRIES: u32 = 100;
 
-struct Watch {
-    frame: Py<PyAny>,
-    watcher: Py<PyAny>,
-    /// Whether a [hook](hooks) has raised for the frame.
-    is_interrupted: bool,
-}
-
 thread_local! {
-    /// The innermost is last.
-    static WATCHES: RefCell<Vec<Watch>> = const { RefCell::new(Vec::new()) };
+    /// Each frame with its watcher. The innermost is last.
+    static WATCHES: RefCell<Vec<(Py<PyAny>, Py<PyAny>)>> = const { RefCell::new(Vec::new()) };
     /// A poll is queued unless this is 0.
     static POLLS_LEFT: Cell<u32> = const { Cell::new(0) };
 }
 
 /// Calls `watcher` if an exception ends `frame`, and again if a second exception cuts that short. It is given `True`
-/// if the exception was a hook's.
+/// if the exception was a [hook's](hooks).
 ///
 /// It takes the place of any watcher that the frame had.
 #[pyfunction]
 pub fn watch(frame: Bound<'_, PyAny>, watcher: Py<PyAny>) -> PyResult<()> {
     let old = WATCHES.with_borrow_mut(|watches| {
-        let old = watches.pop_if(|it| it.frame.is(&frame));
-        watches.push(Watch { frame: frame.clone().unbind(), watcher, is_interrupted: false });
+        let old = watches.pop_if(|(it, _)| it.is(&frame));
+        watches.push((frame.clone().unbind(), watcher));
         old
     });
     if POLLS_LEFT.replace(MOST_POLLS) == 0 {
@@ -54,43 +47,26 @@ pub fn watch(frame: Bound<'_, PyAny>, watcher: Py<PyAny>) -> PyResult<()> {
     hooks::cover(&frame)
 }
 
-pub fn count() -> usize {
-    WATCHES.with_borrow(Vec::len)
-}
-
-pub fn is_watched(frame: &Bound<'_, PyAny>) -> bool {
-    WATCHES.with_borrow(|watches| watches.iter().any(|it| it.frame.is(frame)))
-}
-
-pub fn note_interrupted(frame: &Bound<'_, PyAny>) {
-    WATCHES.with_borrow_mut(|watches| {
-        watches.iter_mut().for_each(|it| it.is_interrupted |= it.frame.is(frame))
-    });
-}
-
 /// That of the innermost frame that this thread has had watched.
 #[pyfunction]
 pub fn watcher(py: Python<'_>) -> Option<Py<PyAny>> {
-    WATCHES.with_borrow(|watches| watches.last().map(|it| it.watcher.clone_ref(py)))
+    WATCHES.with_borrow(|watches| watches.last().map(|(_, watcher)| watcher.clone_ref(py)))
 }
 
 /// Ends the watches of the frames that have ended.
 pub fn settle(py: Python<'_>) -> PyResult<()> {
     let mut done = Ok(());
     let frames: Vec<_> =
-        WATCHES.with_borrow(|watches| watches.iter().map(|it| it.frame.bind(py).clone()).collect());
+        WATCHES.with_borrow(|watches| watches.iter().map(|it| it.0.bind(py).clone()).collect());
     for frame in frames.into_iter().rev() {
         if !has_ended(&frame)? {
             continue;
         }
         // An audit hook may run here, and so may a handler that raises, or that settles this watch itself.
         let has_returned = has_returned(&frame)?;
-        let watch =
-            WATCHES.with_borrow_mut(|it| it.extract_if(.., |it| it.frame.is(&frame)).next());
-        let Some(Watch { watcher, is_interrupted, .. }) = watch else { continue };
-        if count() == 0 {
-            done = done.and(hooks::uncover(py));
-        }
+        let watch = WATCHES.with_borrow_mut(|it| it.extract_if(.., |it| it.0.is(&frame)).next());
+        let Some((_, watcher)) = watch else { continue };
+        let is_interrupted = hooks::release(&frame);
         if has_returned && !is_interrupted {
             continue;
         }
@@ -120,11 +96,6 @@ fn poll_soon(last: Option<Py<PyAny>>) {
     if soon(poll).is_err() {
         POLLS_LEFT.set(0);
     }
-}
-
-pub fn running(py: Python<'_>) -> Option<Bound<'_, PyAny>> {
-    // SAFETY: The interpreter's lock is held, and the result is a borrowed frame or null.
-    unsafe { Bound::from_borrowed_ptr_or_opt(py, ffi::PyEval_GetFrame().cast()) }
 }
 
 /// A greenlet's frame is off the stack while another runs. The collector is told of a frame once that has ended.
