@@ -138,7 +138,7 @@ A second campaign, from seed 0 at `def55ad`, **did not pass**. No result was wro
   store or the scheduler is enough to break P2's letter at that deadline.
 
 The fence is [mended](bugs/A5-failed-needs-the-store.md), and calls on a starved machine are [H2](bugs/H2-a-starved-rank-returns-late.md). Seed 42 has since run three times on a busy machine, with no promise broken.
-`leaf0`'s death has not come again, and so was never traced.
+`leaf0` [dies in just that way](bugs/K20-a-paused-leaf-dies-in-chaos.md) if the campaign's shell ends while it is paused, which is mended.
 
 ## A restarted rank's port
 
