@@ -385,6 +385,11 @@ impl Endpoint {
         self.context.outage.handle_heard(now);
     }
 
+    /// Learns that the link's monitor has sent a frame, so that an idle NIC can tell an outage too.
+    pub fn handle_probe(&mut self, now: Time) {
+        self.context.outage.handle_probe(now);
+    }
+
     /// Learns when the frames written so far will have left, in a NIC that runs ahead of its wire.
     pub fn set_link_free_at(&mut self, time: Time) {
         self.context.link_free_at = time;

@@ -193,6 +193,72 @@ fn nor_does_one_that_was_deaf_or_away_for_longer_or_shorter() {
     }
 }
 
+/// The cut ends just before the next step, or soon after its beginning.
+#[test]
+fn nor_does_one_that_had_nothing_to_send() {
+    for (switches, for_ms) in [("graywire", 390), ("graywire", 440), ("plain", 410), ("plain", 434)]
+    {
+        let fabric = format!(
+            r#"servers = 4, nics = 2, servers_per_leaf = 4, spines = 1, link_delay = "100us", switches = "{switches}""#
+        );
+        let away =
+            format!(r#"at = "gap 2 + 1ms", for = "{for_ms}ms", target = "s0", kind = "partition""#);
+        let loss = r#"at = "gap 2 + 28ms", target = "s1.n1", kind = "loss", rate = 0.05"#;
+        let job = r#"steps = 4, compute = "400ms", buckets = ["f32[131072]"], detection = "host""#;
+        let report = report(&fabric, job, &[&away, loss]);
+        assert!(report.faults[1].leaked_ms.is_none(), "leaked: {report}");
+    }
+}
+
+/// The verdict comes during each of these cuts.
+fn assert_no_leak_after_cuts(for_ms: std::ops::Range<u32>) {
+    for for_ms in for_ms.step_by(5) {
+        let away = format!(
+            r#"at = "step 2 + 1ms", for = "{for_ms}ms", target = "s0", kind = "partition""#
+        );
+        let loss = r#"at = "step 2 + 1ms", target = "s1.n1", kind = "loss", rate = 0.2"#;
+        let report = report(SMALL, r#"steps = 4, buckets = ["f32[131072]"]"#, &[&away, loss]);
+        assert!(report.faults[1].leaked_ms.is_none(), "leaked: {report}");
+    }
+}
+
+#[test]
+fn nor_does_one_that_was_away_for_under_100_ms() {
+    assert_no_leak_after_cuts(55..100);
+}
+
+#[test]
+#[should_panic(expected = "leaked")]
+fn known_issue_a_cut_of_under_50_ms_hides_a_verdict() {
+    assert_no_leak_after_cuts(25..50);
+}
+
+/// The cuts begin just before the verdict is given.
+#[test]
+#[should_panic(expected = "leaked")]
+fn known_issue_one_of_two_servers_cannot_tell_that_it_was_cut_off() {
+    let fabric = r#"switches = "plain", subnets = "rail", servers = 2, nics = 2, spines = 1, link_delay = "100us""#;
+    let job = r#"steps = 4, compute = "20ms", buckets = ["f32[1000000]"]"#;
+    let loss = r#"at = "step 2", target = "s1.n1", kind = "loss", rate = 0.05, direction = "up""#;
+    let verdict_us = (report(fabric, job, &[loss]).faults[0].detected_ms.unwrap() * 1000.0) as u32;
+    for at_us in (verdict_us - 4000..verdict_us).step_by(500).rev() {
+        let away = format!(
+            r#"at = "step 2 + {at_us}us", for = "200ms", target = "s0", kind = "partition""#
+        );
+        let report = report(fabric, job, &[loss, &away]);
+        assert!(report.faults[0].leaked_ms.is_none(), "leaked: {report}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "kept")]
+fn known_issue_a_gray_link_is_kept_beside_a_very_slow_one() {
+    let slow = r#"target = "s1.n0", kind = "slow", fraction = 0.1"#;
+    let loss = r#"at = "500ms", target = "s1.n1", kind = "loss", rate = 0.005"#;
+    let report = report(SMALL, r#"steps = 8, buckets = ["f32[262144]"]"#, &[slow, loss]);
+    assert!(report.faults[1].rerouted_ms.is_some(), "kept: {report}");
+}
+
 /// No pair of NICs works both ways. In the last case no rail works either way.
 #[test]
 fn no_step_fails_while_each_direction_has_some_path() {
