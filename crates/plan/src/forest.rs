@@ -207,6 +207,10 @@ impl Trees for Forest {
         self.even_point(server, Real::HALF)
     }
 
+    fn home_variant(&self, server: u32) -> Option<usize> {
+        Some(self.seats[server as usize].0)
+    }
+
     fn root(&self, pick: Pick) -> u32 {
         self.owners[self.roots.at(pick.variant) as usize].at(pick.owner)
     }

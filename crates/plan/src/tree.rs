@@ -67,6 +67,11 @@ pub(crate) trait Trees: std::fmt::Debug + Send + Sync {
     /// The value of [`Pick::owner`] near which `server` itself is the owner.
     fn home(&self, server: u32) -> Real;
 
+    /// The place along [`Pick::variant`] at which `server`'s own group is the root, if there are groups.
+    fn home_variant(&self, _server: u32) -> Option<usize> {
+        None
+    }
+
     fn root(&self, pick: Pick) -> u32;
 
     fn node(&self, server: u32, pick: Pick) -> Node;

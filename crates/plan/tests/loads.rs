@@ -264,6 +264,32 @@ fn other_collectives_cross_into_each_server_once_by_all_channels() {
     }
 }
 
+/// One call has too little for each NIC to own a piece, but enough for every rail to carry one.
+#[test]
+fn a_small_call_leaves_no_link_idle() {
+    let ordered = [(Schedule::Tree, false), (Schedule::Ring, false), (Schedule::Ring, true)];
+    for (servers, (schedule, fixed_order)) in
+        [3, 4, 16].into_iter().flat_map(|it| ordered.map(|way| (it, way)))
+    {
+        let job = Job::new(servers, NICS, 16, schedule);
+        let mut planner = Planner::new(Arc::clone(&job.layout), job.options, &[]);
+        for pieces in [16, 23, 31, 100] {
+            let shape = Shape {
+                fixed_order,
+                turn: pieces as u32,
+                ..common::shape(Collective::AllReduce, pieces << 10)
+            };
+            for member in 0..job.layout.size() {
+                let mut peers = planner.plan(member, &shape).into_iter().flat_map(|task| task.to);
+                assert!(
+                    peers.any(|to| to / NICS != member / NICS),
+                    "{member} of {servers} servers is idle: {shape:?}"
+                );
+            }
+        }
+    }
+}
+
 #[test]
 fn a_scalar_takes_the_fewest_messages() {
     let job = Job::new(16, NICS, 4, Schedule::Auto);

@@ -60,6 +60,17 @@ fn an_ordered_ring_relieves_a_degraded_server() {
 }
 
 #[test]
+fn a_short_call_in_two_levels_is_cheap() {
+    for (fabric, elements) in [
+        ("servers = 16, servers_per_leaf = 8", 524_288),
+        ("servers = 12, servers_per_leaf = 4", 600_000),
+    ] {
+        let job = format!(r#"buckets = ["f32[{elements}]"], schedule = "tree""#);
+        assert_cheap(&format!("{fabric}, nics = 8, spines = 2, frame_bytes = 4096"), &job, "s2.n6");
+    }
+}
+
+#[test]
 fn a_short_call_on_a_ring_is_pipelined() {
     let job = r#"buckets = ["f32[262144]"], schedule = "ring""#;
     assert_cheap("servers = 6, nics = 4, servers_per_leaf = 6, spines = 1", job, "s2.n2");

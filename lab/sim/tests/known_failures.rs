@@ -1,4 +1,4 @@
-//! The campaign's seeds that are known to miss P3, to leave a healthy link idle, or to name the wrong rank. The
+//! The campaign's seeds that are known to miss P3, to leave a healthy link, or to name the wrong rank. The
 //! judge makes no allowance for them.
 //!
 //! The lists are exact. A seed that joins them, leaves them or fails in another way fails the test, so take one off
@@ -41,12 +41,14 @@ fn a_lone_rank_that_is_killed_and_repeats_its_steps_is_not_stuck() {
     }
 }
 
-/// Their calls are too small for a plan to use every link, and too few to take turns at all of them.
+/// Their calls are too small to give every owner a piece in every channel, and few.
 #[test]
-fn the_seeds_that_leave_a_healthy_link_idle_are_as_listed() {
-    let idle = "was given no payload";
-    replay(Family::Short, &[(31_062, idle), (44_637, idle)]);
-    replay(Family::Leisurely, &[(12_366, idle)]);
+fn a_few_small_calls_leave_no_healthy_link_idle() {
+    for (family, seed) in
+        [(Family::Short, 31_062), (Family::Short, 44_637), (Family::Leisurely, 12_366)]
+    {
+        assert_eq!(campaign::run_seed(family, seed).violations, []);
+    }
 }
 
 /// Those that are known to fail among forgetful seeds 0 to 9,999. The store forgets as a call is being settled.
@@ -67,7 +69,7 @@ fn known_issue_an_uplink_that_begins_to_reorder_is_left() {
 fn known_issue_a_healthy_link_is_left_beside_other_faults() {
     let left = "was taken out";
     replay(Family::Short, &[(7_010_119, left), (7_011_708, left), (7_041_662, left)]);
-    replay(Family::Forgetful, &[(7_022_589, left), (7_023_553, left)]);
+    replay(Family::Forgetful, &[(7_023_553, left)]);
     replay(Family::Leisurely, &[(7_010_127, left), (7_010_775, left)]);
 }
 
