@@ -9,7 +9,7 @@ A winner that had missed the job's regrowth shrank together with a rank that had
 came from a communicator that the others, or the caller, were not using.
 
 **Fix.** A member is fenced in the new communicator until all resync if it cannot rule that out: it has voted for a resync or a regrowth with no proof that it failed, or its caller has made calls on an earlier communicator, or asks on one that the job has outgrown (`position_in` in
-`engine/shrinks/succession.rs`). To compare in the join where each count comes from would fence fewer, but changes every join's messages.
+`engine/shrinks/succession.rs`, and [X3901](X3901-callers-come-back-to-counts-that-are-out-of-date.md)'s rule). To compare in the join where each count comes from would fence fewer, but changes every join's messages.
 
 **Test.** `crates/engine/tests/job/inheritance.rs`. `count_fuzz.rs` has random callers whose inputs say where they belong; without the fix it added up different calls in 9 of 1,200 seeds, five of which it keeps. Seed 8541, one in 20,000, then showed the last case: a replacement whose first join of the whole job was a regrowth that it missed.
 

@@ -8,7 +8,7 @@ In the other it had grown whole, and they had stopped at different calls there.
 **Cause.** The members join the new communicator before they claim it, and the next try finds it under the same name. Having been joined, it took neither their counts nor their fences again.
 It noticed only a count that had grown past its own, which a resync need not bring about, and the count of another communicator may be far lower.
 
-**Fix.** Each process remembers where it was when it asked to join: the communicator, its last resync, and the count. If it is anywhere else when it finds the new one joined and unused, it is fenced there until all resync (`bequeath` in `engine/shrinks/succession.rs`).
+**Fix.** A process that has made a call or resynced since it asked to join, and then finds the new one joined, is fenced there until all resync. That is now a case of [X3901](X3901-callers-come-back-to-counts-that-are-out-of-date.md)'s rule.
 
 **Test.** `crates/engine/tests/job/inheritance.rs`: `a_shrink_that_once_timed_out_does_not_forget_a_resync_that_was_missed_since`, and the tests before and after it.
 

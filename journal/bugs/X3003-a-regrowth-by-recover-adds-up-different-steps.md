@@ -9,6 +9,7 @@ In jobs of engines the same befell members that had stopped at different calls o
 
 **Fix.** A caller that has been given a shrunk communicator, and joins one that it comes from by anything but a resync, is fenced there until all resync (`engine/shrinks/detours.rs`). It is spared if it has not used the shrunk one,
 or if all its calls there were OK and all who were left out have been replaced, since a replacement has no count. To carry the count back was considered. It would fail as many calls of the others, and a loop that retries would still add up different steps.
+[X3901](X3901-callers-come-back-to-counts-that-are-out-of-date.md) has since made the rule general.
 
 **Test.** `crates/engine/tests/job/inheritance.rs`, `winners_that_have_gone_on_cannot_come_back_by_a_recovery` and the two after it.
 

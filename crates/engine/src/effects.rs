@@ -27,6 +27,8 @@ pub(crate) struct Effects {
     pub entries: VecDeque<LogEntry>,
     /// Communicators in which a join has turned out to have committed, after the caller was told that it had not.
     pub missed_joins: Vec<GroupId>,
+    /// Those of whose join the caller has just been told, each with whether that was a resync.
+    pub answered_joins: Vec<(GroupId, bool)>,
     pub completions: VecDeque<Completion>,
     pub events: VecDeque<(Time, Event)>,
     pub garbage: Garbage,

@@ -161,7 +161,7 @@ impl Engine {
         self.self_test.keep_time(now, deadline);
         self.links.multipath.carriers_mut().iter_mut().for_each(|it| it.handle_call(now));
         if let Request::Collective(..) = request {
-            self.end_detours(group);
+            self.note_call(group);
         }
         match (self.groups.get_mut(group), request) {
             (Some(_), Request::Shrink { origin, ranks }) => {

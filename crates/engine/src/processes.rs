@@ -71,6 +71,10 @@ impl Processes {
         self.histories.get(&rank).is_none_or(|it| it.admitted >= it.stage.incarnation)
     }
 
+    pub fn incarnations(&self) -> impl Iterator<Item = (Rank, u32)> {
+        self.histories.iter().map(|(&rank, it)| (rank, it.stage.incarnation))
+    }
+
     pub fn has_doubts(&self) -> bool {
         !self.in_doubt.is_empty()
     }

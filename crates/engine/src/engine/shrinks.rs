@@ -20,10 +20,10 @@ use std::time::Duration;
 
 use graywire_wire::{Rank, Time};
 
+use self::detours::Stay;
 use self::election::Candidacy;
 use super::Engine;
 use crate::entry::{Ancestor, Claim, Runs};
-use crate::group::Place;
 use crate::outcome::Intent;
 use crate::outcome::paxos::Acceptor;
 use crate::{Done, Error, GroupId, Ticket, Votes};
@@ -40,10 +40,10 @@ pub(super) struct Shrinks {
     requests: Vec<Shrink>,
     /// Winners that have had a successor, and cannot be joined again.
     retired: BTreeSet<GroupId>,
-    /// Where the caller was when it asked to join each shrunk communicator.
-    inherited: BTreeMap<GroupId, Place>,
-    /// By the communicator that was left, and then by the shrunk one.
-    detours: BTreeMap<GroupId, BTreeMap<GroupId, Detour>>,
+    /// By the origins of the lineages in which the caller has asked for a shrink.
+    stays: BTreeMap<GroupId, Stay>,
+    /// The origin of each communicator of those.
+    origins: BTreeMap<GroupId, GroupId>,
     votes: Votes,
     /// Whether the barred ranks have changed since the requests to join were last pursued.
     has_bar_moved: bool,
@@ -78,16 +78,6 @@ impl Lineage {
     fn ancestors(&self) -> Vec<Ancestor> {
         self.latest.as_ref().map_or(Vec::new(), |it| it.ancestors.clone())
     }
-}
-
-/// This process's stay in a communicator that was shrunk from another.
-struct Detour {
-    /// The epoch at which it left that one.
-    since: u32,
-    /// Those of the shrunk one, when the caller was given it.
-    uncommitted_calls: u64,
-    /// The ranks that were left out, each with its incarnation. A replacement has no count, and takes any.
-    left_out: Vec<(Rank, u32)>,
 }
 
 /// A request that has not been answered.
@@ -206,6 +196,7 @@ impl Engine {
 
     pub(super) fn advance_shrinks(&mut self) {
         self.advance_doubles();
+        self.follow_joins();
         for id in std::mem::take(&mut self.effects.missed_joins) {
             self.retire_after(id);
         }
@@ -348,10 +339,10 @@ impl Engine {
             self.drop_child(shrink);
             shrink.generation = generation;
             shrink.child = Some(self.open(self.effects.now, &name, &shrink.ranks)?);
-            if let Some(position) = parent.and_then(|it| self.position_in(it, shrink)) {
-                self.bequeath(position, id);
-            }
+            let position = parent.and_then(|it| self.position_in(shrink.origin, it));
+            self.note_child(shrink.origin, id, parent);
             if let Some(child) = self.groups.get_mut(id) {
+                position.into_iter().for_each(|it| child.inherit(it));
                 child.join(
                     None,
                     Intent::Recover,
@@ -366,8 +357,8 @@ impl Engine {
     }
 
     fn end_shrink(&mut self, mut shrink: Shrink, result: Result<Done, Error>) {
-        if result.is_ok() {
-            self.begin_detours(shrink.origin);
+        if let Some(child) = shrink.child.filter(|_| result.is_ok()) {
+            self.arrive(child, false);
         }
         self.stop_enquiring(&mut shrink);
         self.drop_child(&mut shrink);

@@ -17,7 +17,7 @@ use super::timing::settling_margin;
 use crate::effects::Effects;
 use crate::entry::FaultReport;
 use crate::outcome::{Intent, MemberState, Start};
-use crate::{Done, Error, Event, GroupId, Ticket};
+use crate::{Done, Error, Event, Ticket};
 
 /// How often the others may answer a resync with a recovery before it begins to back off, and the most that it waits.
 const FREE_ROUNDS: u32 = 8;
@@ -41,17 +41,9 @@ pub(super) struct Joiner {
     resumes_at: Option<Time>,
 }
 
-/// A count of calls, with what it counts.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Place {
-    group: GroupId,
-    resynced_in: u32,
-    count: Option<u64>,
-}
-
 /// Where a caller is among its calls.
 pub(crate) struct Position {
-    pub place: Place,
+    pub count: Option<u64>,
     fence: Fence,
     /// Whether other callers may be counting from another place.
     pub is_in_doubt: bool,
@@ -161,32 +153,22 @@ impl Group {
     pub fn position(&self) -> Position {
         let is_in_doubt =
             self.doubts.resynced_in.is_some_and(|it| self.may_have_been_whole_since(it));
-        let (resynced_in, count) = (self.participant.generation(), self.participant.count());
-        let place = Place { group: self.membership.id, resynced_in, count };
-        Position { place, fence: self.fence.clone(), is_in_doubt }
-    }
-
-    /// Whether the request for this communicator timed out, though it took effect, and the caller has made calls on the
-    /// `earlier` one since.
-    pub fn is_overtaken_by(&self, earlier: &Position) -> bool {
-        self.is_unused() && earlier.place.count > self.participant.count()
+        Position { count: self.participant.count(), fence: self.fence.clone(), is_in_doubt }
     }
 
     /// Goes on from where the communicator that it is shrunk from had got to, unless it has been used already.
     pub fn inherit(&mut self, position: Position) {
         if !self.has_joined() {
-            self.participant.inherit(position.place.count);
-            self.fence = position.fence.clone();
+            self.participant.inherit(position.count);
+            self.fence = position.fence;
         }
-        let is_in_doubt =
-            position.is_in_doubt && position.place.count.is_some() && self.is_unused();
-        if is_in_doubt || self.is_overtaken_by(&position) {
+        if position.is_in_doubt && position.count.is_some() && self.is_unused() {
             self.fence.require_resync();
         }
     }
 
     /// Whether its caller has neither made a call on it nor resynced it.
-    pub fn is_unused(&self) -> bool {
+    fn is_unused(&self) -> bool {
         let has_resynced =
             self.participant.latest_start().is_some_and(|it| it.resynced_in.is_some());
         self.last_step.is_none() && !has_resynced
@@ -225,7 +207,12 @@ impl Group {
         }
         self.follow_outcome(effects);
         if self.participant.member_state() == MemberState::Joined {
-            self.welcome_joiners(|it| it.intent == Intent::Recover, self.epoch.number, effects);
+            self.welcome_joiners(
+                |it| it.intent == Intent::Recover,
+                self.epoch.number,
+                false,
+                effects,
+            );
         }
     }
 
@@ -276,7 +263,7 @@ impl Group {
         if !self.joiners.iter().any(is_answered) {
             effects.missed_joins.push(self.membership.id);
         }
-        self.welcome_joiners(is_answered, start.epoch, effects);
+        self.welcome_joiners(is_answered, start.epoch, start.is_resync(), effects);
         self.joiners.iter_mut().for_each(|it| it.back_off(effects.now));
         // No join commits while a voter has missed an earlier one, but a later one may have already.
         let is_unanswered = !self.joiners.is_empty() || start.epoch < self.epoch.number;
@@ -322,8 +309,12 @@ impl Group {
         &mut self,
         which: impl Fn(&Joiner) -> bool,
         epoch: u32,
+        is_resync: bool,
         effects: &mut Effects,
     ) {
+        if self.joiners.iter().any(|it| which(it) && it.ticket.is_some()) {
+            effects.answered_joins.push((self.membership.id, is_resync));
+        }
         let committed = self.snapshot().committed;
         self.answer_joiners(which, Ok(Done::Joined { epoch, committed }), effects);
     }

@@ -6,10 +6,12 @@ use std::time::Duration;
 use fastrand::Rng;
 use graywire_engine::*;
 use graywire_plan::Collective;
+use graywire_sum::Op;
 use graywire_wire::Rank;
 
 use crate::counting::WORLD;
 use crate::harness::{DEADLINE, Ended, Job, buffers, call};
+use crate::rivals::seeds;
 use crate::shrinks::cut_apart;
 
 /// The resync that a caller counts from, and how many calls it has made since.
@@ -17,10 +19,13 @@ type Place = [i32; 2];
 
 #[derive(Clone, Debug)]
 enum Act {
-    Sum(Place),
+    /// The greatest of all inputs, and of their negatives. A caller that has no place takes the others'.
+    Sum(Option<Place>),
     Recover,
     Resync,
     Regrow,
+    /// Goes back to an earlier communicator, by a resync or else by a recovery.
+    Return(GroupId, bool),
     Shrink(Vec<Rank>),
 }
 
@@ -28,7 +33,9 @@ struct Caller {
     origin: GroupId,
     group: GroupId,
     ranks: Vec<Rank>,
-    /// A replacement has none until it has resynced.
+    /// The communicators that it has been shrunk from, and their ranks.
+    earlier: BTreeMap<GroupId, Vec<Rank>>,
+    /// A replacement has none until it has resynced, or taken part in a call.
     place: Option<Place>,
     under_way: Option<(Act, Ticket)>,
 }
@@ -36,6 +43,8 @@ struct Caller {
 struct Run {
     job: Job,
     rng: Rng,
+    /// Whether callers also return in every way, replacements make calls at once, and the store may be like etcd.
+    varies: bool,
     /// Those of the communicator that is shrunk, in its order.
     members: Vec<Rank>,
     callers: BTreeMap<Rank, Caller>,
@@ -48,9 +57,11 @@ struct Run {
 }
 
 impl Run {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, varies: bool) -> Self {
         let mut rng = Rng::with_seed(seed);
-        let job = Job::new(rng.u32(2..=5), rng.u32(1..=3) / 3 + 1);
+        let job = Job::adjusted(rng.u32(2..=5), rng.u32(1..=3) / 3 + 1, |job| {
+            job.store_instance.take_if(|_| varies && rng.bool());
+        });
         let mut members = job.ranks();
         if members.len() > 2 && rng.bool() {
             rng.shuffle(&mut members);
@@ -58,7 +69,8 @@ impl Run {
         }
         let (callers, lost_entries, outcomes, commits) = Default::default();
         let story = vec![format!("seed {seed}: {members:?}")];
-        let mut run = Self { job, rng, members, callers, lost_entries, outcomes, commits, story };
+        let mut run =
+            Self { job, rng, varies, members, callers, lost_entries, outcomes, commits, story };
         run.members.clone().into_iter().for_each(|rank| run.enter(rank, Some([0, 0])));
         run.job.join(run.callers[&run.members[0]].origin, &run.members);
         run
@@ -70,7 +82,9 @@ impl Run {
             true => WORLD,
             false => self.job.engine(rank).open(now, "some", &ranks).unwrap(),
         };
-        self.callers.insert(rank, Caller { origin, group: origin, ranks, place, under_way: None });
+        let earlier = BTreeMap::from([(origin, ranks.clone())]);
+        self.callers
+            .insert(rank, Caller { origin, group: origin, ranks, earlier, place, under_way: None });
     }
 
     fn note(&mut self, what: String) {
@@ -90,11 +104,18 @@ impl Run {
         let (origin, group) = (caller.origin, caller.group);
         let (group, request) = match &mut act {
             Act::Sum(place) => {
-                let Some(next) = &mut caller.place else { return };
-                *place = *next;
-                next[1] += 1;
-                (group, Request::Collective(call(Collective::AllReduce, 2), buffers(place, 2)))
+                *place = caller.place;
+                match &mut caller.place {
+                    Some(next) => next[1] += 1,
+                    None if self.varies => {}
+                    None => return,
+                }
+                let call = Call { op: Op::Max, ..call(Collective::AllReduce, 4) };
+                (group, Request::Collective(call, buffers(&input(*place), 4)))
             }
+            Act::Return(group, _) if !caller.earlier.contains_key(group) => return,
+            Act::Return(group, true) => (*group, Request::Resync),
+            Act::Return(group, false) => (*group, Request::Join),
             Act::Recover => (group, Request::Join),
             Act::Resync => (group, Request::Resync),
             Act::Regrow => (origin, Request::Resync),
@@ -110,28 +131,33 @@ impl Run {
         self.note(format!("  {rank} ends {act:?}: {result:?}"));
         let (now, engine) = (self.job.now, self.job.engine(rank));
         let Some(caller) = self.callers.get_mut(&rank) else { return };
+        let act = if let Act::Regrow = act { Act::Return(caller.origin, true) } else { act };
+        if let (Act::Return(group, _), Ok(_)) = (&act, &result) {
+            (caller.group, caller.ranks) = (*group, caller.earlier[group].clone());
+        }
         match (act, result) {
             (_, Err(Error::Superseded)) => {
                 self.callers.remove(&rank);
                 self.job.kill(rank);
             }
-            (Act::Sum(place), result @ (Ok(_) | Err(Error::Failed { .. }))) => {
-                let (is_ok, sum) = (result.is_ok(), place.map(|it| it * caller.ranks.len() as i32));
+            (Act::Sum(None), Ok(_)) if output[0] > i32::MIN => {
+                caller.place = Some([output[0], output[1] + 1])
+            }
+            (Act::Sum(Some(place)), result @ (Ok(_) | Err(Error::Failed { .. }))) => {
+                let is_ok = result.is_ok();
                 let first = *self.outcomes.entry((caller.group, place)).or_insert(is_ok);
-                self.check(!is_ok || output == sum, "different calls were added up");
+                self.check(!is_ok || output == input(Some(place)), "different calls were added up");
                 self.check(first == is_ok, "a call had two outcomes");
             }
-            (Act::Recover, Ok(_)) => _ = engine.acknowledge(caller.group),
-            (act @ (Act::Resync | Act::Regrow), Ok(Done::Joined { epoch, committed })) => {
-                if let Act::Regrow = act {
-                    (caller.group, caller.ranks) = (caller.origin, self.members.clone());
-                }
+            (Act::Recover | Act::Return(_, false), Ok(_)) => _ = engine.acknowledge(caller.group),
+            (Act::Resync | Act::Return(_, true), Ok(Done::Joined { epoch, committed })) => {
                 caller.place = Some([(caller.group.0 >> 48 << 10) as i32 + epoch as i32, 0]);
                 let first = *self.commits.entry((caller.group, epoch)).or_insert(committed);
                 self.check(first == committed, "the counts of committed calls differ");
             }
             (Act::Shrink(ranks), Ok(Done::Shrunk { generation })) => {
                 let name = shrunk_name(caller.origin, generation);
+                caller.earlier.insert(caller.group, caller.ranks.clone());
                 (caller.group, caller.ranks) = (engine.open(now, &name, &ranks).unwrap(), ranks);
                 _ = engine.acknowledge(caller.group);
             }
@@ -155,8 +181,15 @@ impl Run {
     fn act(&mut self) {
         let one = self.members[self.rng.usize(..self.members.len())];
         let mut ranks = self.callers.get(&one).map_or(Vec::new(), |it| it.ranks.clone());
-        let act = match self.rng.u32(0..16) {
-            0..=5 => Act::Sum([0, 0]),
+        let act = match self.rng.u32(0..if self.varies { 24 } else { 16 }) {
+            0..=5 | 19.. => Act::Sum(None),
+            choice @ 16..=18 => {
+                let earlier =
+                    self.callers.get(&one).map(|it| it.earlier.clone()).unwrap_or_default();
+                let Some((group, members)) = self.rng.choice(earlier) else { return };
+                ranks = members;
+                Act::Return(group, choice == 16)
+            }
             6..=8 => Act::Recover,
             9..=10 => Act::Resync,
             11..=12 => {
@@ -225,6 +258,8 @@ impl Run {
             }
             5 | 7 if self.callers.remove(&one).is_some() => {
                 self.job.kill(one);
+                // The calls that it alone has made may yet succeed.
+                self.outcomes.retain(|_, &mut is_ok| is_ok || !self.varies);
                 format!("kill {one}")
             }
             6 if !self.callers.contains_key(&one) => {
@@ -276,7 +311,7 @@ impl Run {
             self.members.clone().into_iter().for_each(|rank| self.start(rank, Act::Regrow));
             self.run_for(DEADLINE);
         }
-        for act in [Act::Regrow, Act::Sum([0, 0])] {
+        for act in [Act::Regrow, Act::Sum(None)] {
             self.members.clone().into_iter().for_each(|rank| self.start(rank, act.clone()));
             self.run_for(DEADLINE);
         }
@@ -286,8 +321,12 @@ impl Run {
     }
 }
 
-fn run(seed: u64) -> usize {
-    let mut run = Run::new(seed);
+fn input(place: Option<Place>) -> [i32; 4] {
+    place.map_or([i32::MIN; 4], |[resync, calls]| [resync, calls, -resync, -calls])
+}
+
+fn run(seed: u64, varies: bool) -> usize {
+    let mut run = Run::new(seed, varies);
     for _ in 0..60 {
         run.act();
         if run.rng.u32(..3) == 0 {
@@ -304,8 +343,19 @@ fn run(seed: u64) -> usize {
 
 #[test]
 fn no_caller_has_its_call_added_to_a_different_one() {
-    let seeds = std::env::var("SEEDS").map_or(20, |it| it.parse().unwrap());
     // These once added up different calls after a shrink.
-    let sums: usize = [24, 93, 166, 429, 974, 8541].into_iter().chain(0..seeds).map(run).sum();
-    assert!(sums as u64 > 2 * seeds, "only {sums} were OK");
+    let sums: usize =
+        [24, 93, 166, 429, 974, 8541].into_iter().chain(seeds()).map(|it| run(it, false)).sum();
+    assert!(sums > 2 * seeds().count(), "only {sums} were OK");
+}
+
+#[test]
+fn nor_has_one_that_returns_to_an_earlier_communicator() {
+    // These once added up different calls.
+    let sums: usize = [10_018, 11_088, 12_697, 13_773, 13_874, 33_103]
+        .into_iter()
+        .chain(seeds())
+        .map(|it| run(it, true))
+        .sum();
+    assert!(sums > seeds().count(), "only {sums} were OK");
 }

@@ -162,3 +162,31 @@ fn but_not_if_they_may_have_stopped_at_different_calls() {
     job.join(WORLD, &[0, 1, 2]);
     assert_needs_resync(&mut job, WORLD, &[0, 1, 2]);
 }
+
+#[test]
+fn nor_if_they_had_stopped_at_different_calls_before_they_resynced_the_shrunk_job() {
+    let mut job = Job::new(3, 1);
+    job.kill(2);
+    assert_fails(&mut job, 0, WORLD);
+    let group = shrink(&mut job, WORLD, &[0, 1]).unwrap();
+    resync(&mut job, group, &[0, 1]);
+    assert_sums(&mut job, group, &[0, 1]);
+    job.start(2);
+    job.run_for(MOMENT);
+    job.join(WORLD, &[0, 1, 2]);
+    // Rank 1 skips the call that it seems to be behind by.
+    let skipped = add(&mut job, 1, WORLD, 1);
+    assert!(job.wait(skipped).result.is_err());
+    job.submit(1, WORLD, Request::Join);
+    assert_needs_resync(&mut job, WORLD, &[0, 1, 2]);
+}
+
+#[test]
+fn nor_can_they_go_back_to_a_shrunk_job_from_different_calls_of_the_whole() {
+    let mut job = Job::new(3, 1);
+    let group = shrink(&mut job, WORLD, &[0, 1]).unwrap();
+    resync(&mut job, WORLD, &[0, 1, 2]);
+    assert_fails(&mut job, 0, WORLD);
+    job.join(group, &[0, 1]);
+    assert_needs_resync(&mut job, group, &[0, 1]);
+}

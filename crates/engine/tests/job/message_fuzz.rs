@@ -1,14 +1,16 @@
 //! Random callers send, receive, recover and resync among random faults. Each message says where it belongs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
 use graywire_engine::*;
+use graywire_plan::Collective;
 use graywire_wire::{Rank, Time};
 
 use crate::counting::WORLD;
-use crate::harness::{DEADLINE, Ended, Job, buffers};
+use crate::harness::{DEADLINE, Ended, Job, buffers, call};
+use crate::rivals::seeds;
 
 /// The other rank, and a tag.
 type Stream = (Rank, u32);
@@ -19,6 +21,7 @@ type Place = [i32; 3];
 enum Act {
     Send(Stream),
     Receive(Stream),
+    Sum,
     Recover,
     Resync,
 }
@@ -31,8 +34,12 @@ struct Caller {
     under_way: BTreeMap<Act, (Rank, Ticket)>,
     sent: BTreeMap<Stream, i32>,
     last: BTreeMap<Stream, Place>,
-    /// Each rank's incarnation when a receive from it last failed, or there was a resync.
+    /// The processes that have sent it anything OK on each stream, as far as the run has seen.
+    senders: BTreeMap<Stream, BTreeSet<i32>>,
+    /// Each rank's incarnation when a receive from it last failed, a call named its end, or there was a resync.
     warned: BTreeMap<Rank, i32>,
+    /// Each rank's incarnation when it was last told that it had joined.
+    met: BTreeMap<Rank, i32>,
     is_joined: bool,
     has_joined: bool,
     wants_resync: bool,
@@ -41,6 +48,11 @@ struct Caller {
 struct Run {
     job: Job,
     rng: Rng,
+    /// Whether callers also make collectives and have sends confirmed, and the store may be like etcd.
+    varies: bool,
+    /// The resyncs after which something has happened that may break a stream, and those after which one was broken.
+    may_break_in: BTreeSet<i32>,
+    broken_in: BTreeSet<i32>,
     callers: Vec<Caller>,
     paused: Option<Rank>,
     lost_entries: Vec<Append>,
@@ -63,11 +75,15 @@ impl Run {
                 let index = caller.sent.get(&(to, tag)).copied().unwrap_or(0);
                 let mut words = vec![caller.incarnation, caller.era, index, now_ms];
                 words.resize(length(tag), 0);
-                Request::Send { to, tag, buffers: buffers(&words, 0) }
+                match self.varies && self.rng.bool() {
+                    true => Request::Deliver { to, tag, buffers: buffers(&words, 0) },
+                    false => Request::Send { to, tag, buffers: buffers(&words, 0) },
+                }
             }
             Act::Receive((from, tag)) => {
                 Request::Receive { from: Some(from), tag, buffers: buffers(&[], length(tag)) }
             }
+            Act::Sum => Request::Collective(call(Collective::AllReduce, 1), buffers(&[1], 1)),
             Act::Recover => Request::Join,
             Act::Resync => Request::Resync,
         };
@@ -85,6 +101,7 @@ impl Run {
         let act = match caller {
             Caller { wants_resync: true, has_joined: true, .. } => Act::Resync,
             Caller { is_joined: false, .. } if self.rng.u32(0..4) > 0 => Act::Recover,
+            Caller { has_joined: true, .. } if self.varies && self.rng.u32(0..30) == 0 => Act::Sum,
             _ if self.rng.bool() => Act::Send(stream),
             _ => Act::Receive(stream),
         };
@@ -100,6 +117,20 @@ impl Run {
         let incarnations =
             BTreeMap::from_iter((0..).zip(self.callers.iter().map(|it| it.incarnation)));
         for (act, ended) in ended {
+            match (act, &ended.result) {
+                (Act::Send((to, tag)), Ok(_)) => {
+                    let senders = self.callers[to as usize].senders.entry((rank, tag));
+                    senders.or_default().insert(incarnations[&rank]);
+                }
+                (Act::Send(_) | Act::Receive(_) | Act::Resync, Err(Error::TimedOut(_))) => {
+                    self.allow_breaks()
+                }
+                (_, Err(Error::StreamBroken { .. })) => {
+                    let Caller { era, incarnation, .. } = self.callers[rank as usize];
+                    self.broken_in.extend((era > 0 || incarnation == 0).then_some(era));
+                }
+                _ => {}
+            }
             let caller = &mut self.callers[rank as usize];
             match (act, ended.result) {
                 (Act::Send(stream), Ok(_)) => *caller.sent.entry(stream).or_default() += 1,
@@ -112,10 +143,29 @@ impl Run {
                     (caller.era, caller.sent) = (epoch as i32, BTreeMap::new());
                     (caller.is_joined, caller.wants_resync) = (true, false);
                 }
-                (_, Ok(_)) => (caller.is_joined, caller.has_joined) = (true, true),
+                (Act::Sum, Ok(_)) => {}
+                (_, Ok(_)) => {
+                    (caller.is_joined, caller.has_joined) = (true, true);
+                    // One warning will do for all the processes that come and go during a recovery.
+                    for (rank, &present) in &incarnations {
+                        let met = caller.met.insert(*rank, present).unwrap_or(0);
+                        if caller.warned.get(rank) >= Some(&met) {
+                            let senders = caller.senders.iter_mut().filter(|it| it.0.0 == *rank);
+                            senders.for_each(|it| it.1.retain(|&it| it >= present));
+                        }
+                    }
+                    _ = self.job.engine(rank).acknowledge(WORLD);
+                }
                 (_, Err(error)) => {
                     if let Act::Receive((from, _)) = act {
                         caller.warned.insert(from, incarnations[&from]);
+                    }
+                    if let (
+                        Act::Sum,
+                        Error::Failed { cause: Cause::Exited(who) | Cause::Restarted(who), .. },
+                    ) = (act, &error)
+                    {
+                        caller.warned.insert(who.rank, incarnations[&who.rank] + 1);
                     }
                     match error {
                         // It may give a resync up, and recover.
@@ -133,6 +183,10 @@ impl Run {
                 }
             }
         }
+    }
+
+    fn allow_breaks(&mut self) {
+        self.may_break_in.extend(self.callers.iter().map(|it| it.era));
     }
 
     fn disturb(&mut self) {
@@ -161,6 +215,7 @@ impl Run {
             5 if self.paused != Some(rank) => {
                 let now = self.job.now;
                 self.job.engine(rank).abandon(now, WORLD);
+                self.allow_breaks();
             }
             6 => self.lost_entries.extend(self.job.wipe_store()),
             _ => self.heal(),
@@ -182,6 +237,7 @@ impl Run {
         self.job.ranks().into_iter().for_each(|rank| self.job.engine(rank).abandon(now, WORLD));
         self.job.run_for(DEADLINE);
         self.turn(|_, _| {});
+        assert!(self.broken_in.is_subset(&self.may_break_in), "a stream broke for no reason");
         self.job.join(WORLD, &self.job.ranks());
         let first = |it: &Rank| self.callers[*it as usize].incarnation == 0;
         let first = Vec::from_iter(self.job.ranks().into_iter().filter(first));
@@ -231,6 +287,11 @@ impl Caller {
         let place = [incarnation, era, index];
         let warned = self.warned.get(&stream.0).copied();
         assert!(sent_ms >= self.started_ms, "{stream:?}: {place:?} was for a predecessor");
+        let earlier = self.senders.get(&stream).and_then(|it| it.range(..incarnation).last());
+        assert!(
+            self.incarnation > 0 || earlier.is_none_or(|&it| warned >= Some(it)),
+            "{stream:?}: nothing has said that {place:?} is from another process"
+        );
         let before = self.last.insert(stream, place);
         let is_in_place = match before {
             None => index == 0 || self.incarnation > 0,
@@ -253,12 +314,25 @@ fn length(tag: u32) -> usize {
     [4, 5000][tag as usize]
 }
 
-fn run(seed: u64) -> u64 {
+fn run(seed: u64, varies: bool) -> u64 {
+    println!("seed {seed}");
     let mut rng = Rng::with_seed(seed);
-    let job = Job::new(rng.u32(2..=4), rng.u32(1..=2));
+    let job = Job::adjusted(rng.u32(2..=4), rng.u32(1..=2), |job| {
+        job.store_instance.take_if(|_| varies && rng.bool());
+    });
     let joined = |_| Caller { is_joined: true, has_joined: true, ..Caller::default() };
     let callers = job.ranks().into_iter().map(joined).collect();
-    let mut run = Run { job, rng, callers, paused: None, lost_entries: Vec::new(), received: 0 };
+    let mut run = Run {
+        job,
+        rng,
+        varies,
+        may_break_in: BTreeSet::new(),
+        broken_in: BTreeSet::new(),
+        callers,
+        paused: None,
+        lost_entries: Vec::new(),
+        received: 0,
+    };
     for _ in 0..400 {
         if run.rng.u32(0..12) == 0 {
             run.disturb();
@@ -271,7 +345,12 @@ fn run(seed: u64) -> u64 {
 
 #[test]
 fn no_message_comes_out_of_its_place_without_an_error_first() {
-    let seeds = std::env::var("SEEDS").map_or(20, |it| it.parse().unwrap());
-    let received: u64 = (0..seeds).inspect(|seed| println!("seed {seed}")).map(run).sum();
-    assert!(received > 100 * seeds, "only {received} were received");
+    let received: u64 = seeds().map(|it| run(it, false)).sum();
+    assert!(received > 100 * seeds().count() as u64, "only {received} were received");
+}
+
+#[test]
+fn nor_does_one_beside_collectives_and_sends_that_are_confirmed() {
+    let received: u64 = seeds().map(|it| run(it, true)).sum();
+    assert!(received > 50 * seeds().count() as u64, "only {received} were received");
 }

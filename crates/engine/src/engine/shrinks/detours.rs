@@ -1,54 +1,131 @@
-//! Fences a caller that comes back from a shrunk communicator by a plain recovery.
+//! Fences a caller that comes to one of a lineage's communicators with a count that is out of date.
 //!
-//! The count of calls goes on through a shrink, but the communicator that was left keeps the count that it had. So the
-//! ranks that were left out would run their next call with one that is many steps later, unless all have resynced.
-//! So would members that had stopped at different calls of the shrunk one.
+//! The count of calls goes on through a shrink, but each communicator keeps its own. So a caller *stays* in one at a time:
+//! the last that it was told it had joined. The counts of those that it has left, or has only asked for, are *fresh* until
+//! its next call or resync. If it comes to any other, by a shrink or a recovery, its next call might run with one that is
+//! many steps earlier or later, and so it is fenced there until all resync.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use graywire_wire::Rank;
 
-use super::Detour;
-use crate::group::Group;
+use super::Shrinks;
 use crate::{Engine, GroupId};
 
+/// Where the caller is among one lineage's communicators.
+pub(super) struct Stay {
+    group: GroupId,
+    fresh: BTreeSet<GroupId>,
+    /// Whether it has made a call there, since it came or last resynced.
+    has_called: bool,
+    /// That communicator's, at that time.
+    uncommitted_calls: u64,
+    /// Those of the ranks that had been replaced when it came.
+    incarnations: BTreeMap<Rank, u32>,
+}
+
+impl Stay {
+    fn is_up_to_date(&self, id: GroupId) -> bool {
+        id == self.group || self.fresh.contains(&id)
+    }
+}
+
+impl Shrinks {
+    fn stay_of(&mut self, id: GroupId) -> Option<&mut Stay> {
+        self.stays.get_mut(self.origins.get(&id)?)
+    }
+}
+
 impl Engine {
-    /// Notes that the caller has been given the last winner.
-    pub(super) fn begin_detours(&mut self, origin: GroupId) {
-        let Some(winner) = self.shrinks.lineages.get(&origin).and_then(|it| it.latest.as_ref())
-        else {
-            return;
-        };
-        let uncommitted_calls = self.groups.get(winner.child).map_or(0, Group::uncommitted_calls);
-        for ancestor in &winner.ancestors {
-            let left_out = ancestor.runs.ranks().filter(|&it| !winner.runs.contains(it));
-            let left_out = left_out.map(|it| (it, self.processes.stage_of(it).incarnation));
-            let detour =
-                Detour { since: ancestor.since, uncommitted_calls, left_out: left_out.collect() };
-            let detours = self.shrinks.detours.entry(ancestor.id).or_default();
-            detours.entry(winner.child).or_insert(detour);
+    /// Comes before each call.
+    pub(in crate::engine) fn note_call(&mut self, id: GroupId) {
+        self.follow_joins();
+        if let Some(stay) = self.shrinks.stay_of(id).filter(|it| it.group == id) {
+            stay.has_called = true;
+            stay.fresh.clear();
         }
     }
 
-    /// Comes before any use of this communicator's count.
-    pub(in crate::engine) fn end_detours(&mut self, id: GroupId) {
-        let Some(detours) = self.shrinks.detours.get_mut(&id) else { return };
-        let group = self.groups.fetch(id, &mut self.effects);
-        let Some(start) = group.and_then(|it| it.latest_start()) else { return };
-        let mut is_ahead = false;
-        for (child, detour) in detours.extract_if(.., |_, it| it.since <= start.epoch) {
-            let is_unreplaced = |&(rank, incarnation): &(Rank, u32)| {
-                self.processes.stage_of(rank).incarnation == incarnation
-            };
-            if start.resynced_in < Some(detour.since)
-                && let Some(child) = self.groups.fetch(child, &mut self.effects)
-            {
-                is_ahead |= child.uncommitted_calls() != detour.uncommitted_calls
-                    || child.position().is_in_doubt
-                    || child.fenced_calls().is_some()
-                    || !child.is_unused() && detour.left_out.iter().any(is_unreplaced);
+    /// Takes the joins that the caller has been told of.
+    pub(super) fn follow_joins(&mut self) {
+        for (id, is_resync) in std::mem::take(&mut self.effects.answered_joins) {
+            match is_resync {
+                true => self.arrive_by_resync(id),
+                false => self.arrive(id, true),
             }
         }
-        if let Some(group) = self.groups.get_mut(id).filter(|_| is_ahead) {
+    }
+
+    /// Notes that the caller asks for the `child`, which goes on from the count of its `parent`, if it has any.
+    pub(super) fn note_child(&mut self, origin: GroupId, child: GroupId, parent: Option<GroupId>) {
+        if self.shrinks.origins.insert(origin, origin).is_none() {
+            let stay = self.stay_in(origin, BTreeSet::new());
+            self.shrinks.stays.insert(origin, stay);
+        }
+        self.shrinks.origins.insert(child, origin);
+        let is_new = !self.has_joined(child);
+        if let Some(stay) = self.shrinks.stay_of(child).filter(|_| is_new) {
+            match parent.is_some_and(|it| stay.is_up_to_date(it)) {
+                true => stay.fresh.insert(child),
+                false => stay.fresh.remove(&child),
+            };
+        }
+    }
+
+    /// Notes that the caller has been given this communicator by a shrink, or else by a recovery.
+    pub(super) fn arrive(&mut self, id: GroupId, is_recovery: bool) {
+        let Some(&origin) = self.shrinks.origins.get(&id) else { return };
+        let stays = self.shrinks.stays.extract_if(origin..=origin, |_, it| it.group != id);
+        let Some((_, mut stay)) = stays.last() else { return };
+        let Some(left) = self.groups.fetch(stay.group, &mut self.effects) else { return };
+        let position = left.position();
+        // A shrink hands these on by itself.
+        let is_lost = is_recovery && (position.is_in_doubt || left.fenced_calls().is_some());
+        let is_up_to_date =
+            stay.is_up_to_date(id) || is_recovery && self.brings_every_count(&stay, id);
+        if position.count.is_some()
+            && (is_lost || !is_up_to_date)
+            && let Some(group) = self.groups.fetch(id, &mut self.effects)
+        {
             group.require_resync();
         }
+        stay.fresh.insert(stay.group);
+        let stay = self.stay_in(id, stay.fresh);
+        self.shrinks.stays.insert(origin, stay);
+    }
+
+    fn arrive_by_resync(&mut self, id: GroupId) {
+        if self.shrinks.origins.contains_key(&id) {
+            let mut next = self.stay_in(id, BTreeSet::new());
+            let Some(stay) = self.shrinks.stay_of(id) else { return };
+            if stay.group == id {
+                next.incarnations = std::mem::take(&mut stay.incarnations);
+            }
+            *stay = next;
+        }
+    }
+
+    /// Whether all members of `id` that have a count there come from the same call of this `stay`, and find the same count.
+    /// A replacement has none, and takes any.
+    fn brings_every_count(&mut self, stay: &Stay, id: GroupId) -> bool {
+        let Some(left) = self.groups.fetch(stay.group, &mut self.effects) else { return false };
+        let is_in_step = stay.has_called && left.uncommitted_calls() == stay.uncommitted_calls;
+        let fellows = BTreeSet::from_iter(left.ranks());
+        let is_replaced = |rank| {
+            self.processes.stage_of(rank).incarnation
+                > stay.incarnations.get(&rank).copied().unwrap_or(0)
+        };
+        is_in_step
+            && self.groups.fetch(id, &mut self.effects).is_some_and(|group| {
+                group.latest_start().is_some_and(|it| it.calls == group.calls())
+                    && group.ranks().all(|it| fellows.contains(&it) || is_replaced(it))
+            })
+    }
+
+    fn stay_in(&mut self, id: GroupId, fresh: BTreeSet<GroupId>) -> Stay {
+        let group = self.groups.fetch(id, &mut self.effects);
+        let uncommitted_calls = group.map_or(0, |it| it.uncommitted_calls());
+        let incarnations = self.processes.incarnations().collect();
+        Stay { group: id, fresh, has_called: false, uncommitted_calls, incarnations }
     }
 }

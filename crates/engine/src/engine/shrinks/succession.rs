@@ -3,7 +3,6 @@
 //! Its members may have missed that join. The next claim then needs a quorum of them, and those that accept it *retire*
 //! their communicator, as do those that hear of the join late.
 
-use super::Shrink;
 use crate::entry::Claim;
 use crate::group::Position;
 use crate::{Engine, GroupId};
@@ -55,35 +54,15 @@ impl Engine {
     }
 
     /// Where the caller is among the `parent`'s calls. That is in doubt if other members may have gone back to a
-    /// communicator that it comes from, or this caller has stayed in another.
-    pub(super) fn position_in(&mut self, parent: GroupId, shrink: &Shrink) -> Option<Position> {
-        self.end_detours(parent);
+    /// communicator that it comes from.
+    pub(super) fn position_in(&mut self, origin: GroupId, parent: GroupId) -> Option<Position> {
         let mut position = self.groups.fetch(parent, &mut self.effects)?.position();
-        let ancestors = self.shrinks.lineages.entry(shrink.origin).or_default().ancestors();
-        let ancestors = Vec::from_iter(ancestors.iter().take_while(|it| it.id != parent));
-        let mut in_line = ancestors.iter().map(|it| it.id).chain([parent]).chain(shrink.child);
-        position.is_in_doubt |= in_line.all(|it| it != shrink.parent);
-        for ancestor in ancestors {
-            let Some(group) = self.groups.fetch(ancestor.id, &mut self.effects) else { continue };
-            position.is_in_doubt |= group.may_have_been_whole_since(ancestor.since);
-            if ancestor.id == shrink.parent {
-                let earlier = group.position();
-                position.is_in_doubt |= self.groups.get(parent)?.is_overtaken_by(&earlier);
-            }
-        }
+        let ancestors = self.shrinks.lineages.entry(origin).or_default().ancestors();
+        position.is_in_doubt |= ancestors.iter().take_while(|it| it.id != parent).any(|ancestor| {
+            let group = self.groups.fetch(ancestor.id, &mut self.effects);
+            group.is_some_and(|it| it.may_have_been_whole_since(ancestor.since))
+        });
         Some(position)
-    }
-
-    /// Has the `child` go on from there. One that was joined for a shrink which then timed out keeps the count that it
-    /// had, and that says nothing of a caller who has moved on since.
-    pub(super) fn bequeath(&mut self, mut position: Position, child: GroupId) {
-        let Some(group) = self.groups.get_mut(child) else { return };
-        if group.has_joined() {
-            position.is_in_doubt |= self.shrinks.inherited.get(&child) != Some(&position.place);
-        } else {
-            self.shrinks.inherited.insert(child, position.place);
-        }
-        group.inherit(position);
     }
 
     /// Whether this process's vote may make a majority. A replacement can join the whole job and not have read of the
