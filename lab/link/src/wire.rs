@@ -48,6 +48,8 @@ pub(crate) struct Wire {
     /// Frames that reached the far end and that a fault holds there: all of them, or a few.
     delayed: Line,
     overtaken: Line,
+    /// Copies have a line of their own, or a frame that is a little late would wait for one that is very late.
+    copies: Line,
     /// When the last frame that a stall has held up will have left.
     released_at: Time,
     /// The share of its rate in use when the last frame arrived. It is kept only during faults.
@@ -84,6 +86,7 @@ impl Wire {
             priority_arrived: 0,
             delayed: Line::EMPTY,
             overtaken: Line::EMPTY,
+            copies: Line::EMPTY,
             released_at: Time::ZERO,
             load: 0.0,
             load_at: Time::ZERO,
@@ -153,7 +156,7 @@ impl Wire {
     /// When [`Self::pop`] next has work.
     pub(crate) fn next_due(&self) -> Time {
         let held = self.delayed.first_due().min(self.overtaken.first_due());
-        self.line.first_due().min(self.priority.first_due()).min(held)
+        self.line.first_due().min(self.priority.first_due()).min(held).min(self.copies.first_due())
     }
 
     /// Takes the frame at [`Self::next_due`], and returns it if it arrives now.
@@ -164,6 +167,9 @@ impl Wire {
         }
         if self.overtaken.first_due() == due {
             return self.overtaken.pop(pool);
+        }
+        if self.copies.first_due() == due {
+            return self.copies.pop(pool);
         }
         let slot = if self.priority.first_due() == due {
             self.priority_arrived = self.priority_arrived.wrapping_add(1);
@@ -217,7 +223,7 @@ impl Wire {
             && let Some(copy) = pool.copy(slot)
         {
             self.stats.duplicated += 1;
-            self.overtaken.push(pool, copy, arrival + by);
+            self.copies.push(pool, copy, arrival + by);
         }
         if let Some(roll) = fate.flip {
             self.stats.corrupted += 1;

@@ -97,6 +97,15 @@ fn a_duplicate_comes_as_late_as_asked() {
 }
 
 #[test]
+fn a_late_frame_does_not_wait_for_a_later_copy() {
+    let mut rig = Rig::with(Effect::Duplicate { rate: 1.0, by: 7 * MS });
+    rig.set(1, Site::Access(1), Direction::Down, Effect::Reorder { rate: 1.0, by: MS });
+    rig.stream(0, 1, 2);
+    assert_eq!(rig.numbers(), [0, 1, 0, 1]);
+    assert_eq!(rig.arrivals[2].at - rig.arrivals[0].at, 6 * MS);
+}
+
+#[test]
 fn reordered_frames_are_overtaken_but_arrive() {
     let mut rig = Rig::with(Effect::Reorder { rate: 0.1, by: MS });
     rig.stream(0, 1, 10_000);
