@@ -168,15 +168,19 @@ impl<'a> CheckContext<'a> {
         let from = whole.map_or(Time::ZERO, |last| self.ledger.attempt_began(last));
         let failures = parts.iter().filter(|part| part.is_failed());
         let until = failures.filter_map(Part::returned_at).min().unwrap_or(from);
+        let errors =
+            earlier.flatten().filter(|part| part.is_failed()).filter_map(Part::returned_at);
         let was_broken_up = recent.clone().flatten().any(Part::is_fenced)
-            || self
-                .during(from, until)
-                .any(|it| matches!(it.harm, Harm::Killed(_) | Harm::Mismatch));
+            || self.during(from, until).any(|it| match &it.harm {
+                Harm::Killed(ranks) => {
+                    errors.clone().all(|at| at < it.from) || !self.was_replaced(ranks, it.until, id)
+                }
+                harm => *harm == Harm::Mismatch,
+            });
         // Joining and catching up are calls too, though histories leave them out.
-        let errors = earlier.flatten().filter(|part| part.is_failed());
         let deadline = parts[0].deadline;
         let joining_from = match before {
-            Some(_) => errors.filter_map(Part::returned_at).min(),
+            Some(_) => errors.min(),
             // No history says when the first join began, but it cannot have outlasted its deadline.
             None => (self.during(from, until).map(|it| it.from).min())
                 .map(|at| at.max(until - deadline - self.slack)),
@@ -184,6 +188,15 @@ impl<'a> CheckContext<'a> {
         was_broken_up
             || joining_from.is_some_and(|at| self.join_timed_out(at, until, patience(deadline)))
             || recent.any(|parts| self.timed_out(parts, until))
+    }
+
+    /// Whether the job had recovered from the loss of `ranks`, which `restarted`, when it began `id`'s attempt. A
+    /// replacement takes part in one only once it has joined the others.
+    fn was_replaced(&self, ranks: &[Rank], restarted: Time, id: CallId) -> bool {
+        let callers = self.ledger.through(id).take(1).flatten();
+        let has_called =
+            |&rank: &Rank| callers.clone().any(|it| it.rank == rank && it.called >= restarted);
+        ranks.iter().all(has_called)
     }
 
     /// Whether a join that waited `from` `until` had run out of `patience`, and with reason.

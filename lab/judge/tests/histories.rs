@@ -237,9 +237,14 @@ fn a_recovery_that_hangs_is_not_its_own_cause() {
 }
 
 #[test]
-#[should_panic(expected = "Findings")]
-fn known_issue_a_death_also_excuses_a_failure_long_after_the_recovery() {
-    fails_at_once(rank_2_dies().errs(&[0, 1], 120, failed()), 1, 3000).breaks("explains");
+fn a_death_excuses_no_failure_after_the_recovery() {
+    let again = || fails_at_once(rank_2_dies().errs(&[0, 1], 120, failed()), 1, 3000);
+    again().breaks("explains");
+    again().with(Harm::Killed(vec![2]), 3005, 3200).holds();
+    // Without its replacement, the others may not have known of it yet.
+    let mut unreplaced = again();
+    unreplaced.0.entries.retain(|it| it.rank != 2 || it.at < at(3000));
+    unreplaced.holds();
 }
 
 #[test]
