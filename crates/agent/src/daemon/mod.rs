@@ -33,7 +33,7 @@ use crate::watched::STATE_BYTES;
 use crate::watched::{Machine, Watched};
 use crate::{Card, Colouring, Device, Message, PortConfig, Submission, TICK, fresh, log};
 
-const _: () = assert!(STATE_BYTES <= 32 << 10);
+const _: () = assert!(STATE_BYTES <= 32_256);
 /// The UDP port that agents listen on unless they are told otherwise.
 pub const DEFAULT_PORT: u16 = 7478;
 

@@ -8,6 +8,7 @@ const ALL_PPM: u32 = 1_000_000;
 
 /// The port at the other end.
 #[derive(Clone, Copy, Debug)]
+#[repr(Rust, packed(2))]
 pub struct Neighbour {
     pub address: Address,
     /// The highest that it has used.
