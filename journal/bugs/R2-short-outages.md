@@ -10,7 +10,8 @@
 rarer or shorter. Its hold-down is the first that is half as long again as the time between the last two, and each further outage starts it afresh. The repro's link is left in 850 ms, and the judge rules that broken.
 
 **What is impossible.** The first 200 ms hold one outage. A link that loses 1e-5 may have one of 20 ms every 2,000 s, so leaving on the first would allow 15,000 reroutes an hour among 8,192 links.
-Leaving on the second, within half a second, would allow 3.7.
+Leaving on the second, within half a second, would allow 3.7. Even leaving only on a second one in the same direction and within the 200 ms would allow 2.7 for outages of 20 ms, and 1.1 for those of 30 ms.
+So for outages up to that length, no verdict before the third can keep both promises. From there to the 40 ms of silence it would use up 0.6 or more of the hour's one reroute.
 
 **Test.** `lab/link/tests/detection/patterns.rs`: `a_link_with_short_outages_is_left_and_stays_out_until_they_end` and `rare_outages_take_no_link_out`.
 `known_issue_short_outages_are_late_from_the_first` shows the rest.

@@ -14,6 +14,10 @@ a chance of `exp(-10.6 / n)`: 27% for runs of 8, and 90% for runs of 100. No det
 44,000 frames a second were tried: all 30 onsets in runs of 8 were then in time, but `a_link_that_the_job_still_uses_gets_no_load_test` failed on the probes' number, and the emulated switches of
 [K23](K23-the-storm-at-4096-ranks.md) would have 3.5 times as many to make.
 
-**Test.** `lab/link/tests/detection/patterns.rs`: `a_link_that_loses_in_long_runs_stays_out_until_it_heals`, and `known_issue_loss_in_runs_is_late_from_its_onset`.
+Long runs are late even from the first of them. A verdict takes some 25, and probes stop when 12,288 frames have been clean. Searching through 65,535 after any run of 16 or more was tried, on an idle link of 400 Mbit/s.
+Of 40 onsets in runs of 30, 4 were late before and 2 then. In runs of 100, 26 and 22 were, and 16 and 9 were not left in 3 s: their 25 runs span half a million frames, which is all that can be probed in 200 ms.
+It was not kept, since a link that loses a tolerated 0.1% in such runs would hardly ever be rid of its probes.
+
+**Test.** `lab/link/tests/detection/patterns.rs`: `a_link_that_loses_in_long_runs_stays_out_until_it_heals`, `known_issue_loss_in_runs_is_late_from_its_onset` and `known_issue_loss_in_long_runs_is_late_even_from_the_first`.
 
 **Cost.** A link that failed by long runs carries up to a million small probes before it returns.

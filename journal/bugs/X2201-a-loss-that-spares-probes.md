@@ -1,6 +1,6 @@
 # X2201: Agents are late for a loss that spares their probes
 
-**State:** open.
+**State:** open. For a loss of large frames two attempts have failed, and one that spares every probe cannot be told in time from a backlog.
 
 **How it showed.** Two tests of the agent allowed 900 ms, where the promise is 200. In both, 0.5% of the traffic is lost and no probe is, as when only large frames are hit.
 
@@ -16,7 +16,10 @@ Two ways to make the probes more like the traffic were tried, in the burst that 
 | As many probes, full-size up to a quarter of the link's speed | 52 | 0 | 0 |
 
 The second row makes the commoner fault late. The third takes five times the bytes, and trusts the interface's speed. Between real agents, on a veth that says 10 Gbit/s and a wire that carries 300 Mbit/s, it condemned
-a sound link in both of two runs, and the present burst in neither; at 500 Mbit/s neither did. It may suit physical NICs, but none was at hand. Neither helps with a loss that spares probes of every size. That takes a reading of the receiver's backlog, which was not tried.
+a sound link in both of two runs, and the present burst in neither; at 500 Mbit/s neither did. It may suit physical NICs, but none was at hand. Neither helps with a loss that spares probes of every size.
+That one cannot be met by counts. A receive queue that takes 0.5% of the frames, and whose core stops for 200 ms, leaves every count at both ends just as that loss would: colours, probes and discards.
+Only the length of that queue differs. Linux tells the length of its own backlogs (`/proc/net/softnet_stat`), but has no general way to ask how full a NIC's ring is, and that is where such frames wait.
+One such stall an hour among all the links would then cost the promise of one needless reroute.
 
 **Test.** `crates/agent/tests/link`: `known_issue_a_loss_that_spares_probes_is_late`. A loss of all frames is now held to 200 ms behind a deep queue, and by counters alone.
 

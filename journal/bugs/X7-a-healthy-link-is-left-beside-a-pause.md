@@ -1,13 +1,29 @@
 # X7: A healthy link is left beside other faults
 
-**State:** open. It has not been traced.
+**State:** mended. There were five causes. Seed 7011708 has another, which is [X3502](X3502-a-lone-reflectors-loss.md)'s.
 
-**How it showed.** In the campaign's seeds from 7,000,000: three of 20,000 short ones, two more that are forgetful, and five of 5,000 leisurely ones (also 7020697, 7030851 and 7040790). Most have switches that watch, and a paused rank; about half have a link that reorders or duplicates.
+**How it showed.** In the campaign's seeds from 7,000,000: three of 20,000 short ones, two more that are forgetful, and five of 5,000 leisurely ones. On the detector's own rig, with random
+reordering, copies, pauses and changes of load and no loss at all, the link was then left in 163 onsets of 4,000.
 
-**Cause.** Unknown, and there may be several. The judge has only lately stopped excusing a reroute beside reordering or copies ([X2701](X2701-sudden-reordering-passes-for-loss.md)), so it is not known which of these are new.
+**Cause.** A verdict waits a few ticks for frames that are only late, and the wait could pass with no chance to see them.
 
-**Fix.** None was tried.
+| Seeds | What happened |
+|---|---|
+| 7022589, 7023553, 7010775 | The host was paused. Its last report had counted the frames in the air as missing, and no other came |
+| 7010119 | Another port lost its carrier, which brings the tick forward. Three ticks passed in 8 ms |
+| 7010127, 7020697, 7030851, 7040790 | A leaf that had been cut off still counted as losing everything when its uplink had long worked again. A link's own verdict hid that until its hold-down ended. For a tick it then looked far worse than its sibling, and was left |
+| 7041662, 101797 | The emulated wire made frames 30 ms late where the scenario said 2 ([X4301](X4301-late-frames-wait-for-copies.md)) |
+| The rig alone | A fast link that reorders heavily keeps a thousand frames in the air while it is busy, and the counters allowed for 765 at most |
 
-**Test.** `lab/sim/tests/known_failures.rs`, `known_issue_a_healthy_link_is_left_beside_other_faults`.
+**Fix.** The wait begins again after a tick in which the far end sent nothing, ends only with a fresh report, and does not count a tick that was cut short. An uplink [revives](X1102-a-dead-link-beside-one-that-is-held-out.md)
+as an access link does, its leaf's verdict follows it, and a link's own verdict no longer hides a far worse one of its leaf's. On a link that reorders, a case that reaches the threshold must double again, with no more probes ordered:
+frames in the air stop growing in number, and losses do not. Such a link's loss is now found by a [scoreboard](R15-duplicates-hide-loss.md).
 
-**Cost.** None.
+The rig then left the link in 1 onset of 30,000: at 1 Gbit/s, with frames of 200 bytes, six in ten of them 5 ms late, and a load that changed.
+
+With these changes and those for R15 and X2701, 30,000 fresh short seeds left no healthy link, and the 5,000 leisurely ones from 7,010,000 only 7011708's. `healthy_hours 0.1 1e-5 8 0 64` had no reroute, no case of `false_alarms 0.02` passed 3 of the threshold's 18,
+and a full switch's high-water mark is 31,632 bytes.
+
+**Test.** `lab/link/tests/detection/reordering.rs`, the three that begin with `nor_does`; `switches.rs`, `a_leaf_that_was_cut_off_revives_with_its_uplinks_and_no_sooner`; `lab/sim/tests/known_failures.rs`, `no_healthy_link_is_left_beside_other_faults`.
+
+**Cost.** A gray link whose host is paused before the verdict is left only once that runs again. A leaf that is cut off gives one more verdict for each of its links.

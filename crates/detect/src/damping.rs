@@ -19,6 +19,11 @@ const REVIVED_AFTER: Duration = Duration::from_millis(50);
 /// What it then counts as losing: so much less than any gray link that it is preferred to one, and that going gray is news.
 const REVIVED_PPM: u32 = 100;
 
+/// Whether one loss exceeds another by so much that hosts must be told.
+pub fn loses_far_more(loss_ppm: u32, other_ppm: u32) -> bool {
+    loss_ppm > other_ppm.saturating_mul(16)
+}
+
 /// Something found wrong in one tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Finding {
@@ -56,7 +61,7 @@ impl Finding {
             // A link is silent for a while as it becomes late, and in each stall.
             Symptom::Late => matches!(earlier.symptom, Symptom::Silent | Symptom::Stalling),
             Symptom::Stalling => earlier.symptom == Symptom::Silent,
-            _ => now.max(then) > 16 * now.min(then),
+            _ => loses_far_more(now.max(then), now.min(then)),
         }
     }
 }

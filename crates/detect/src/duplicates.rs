@@ -75,6 +75,11 @@ impl DuplicateFilter {
         }
     }
 
+    /// The number after the highest that has come.
+    pub fn next(&self) -> u16 {
+        self.next
+    }
+
     /// Learns that the numbers which are skipped next may not have been lost on the link.
     pub fn excuse(&mut self) {
         self.seen.set_is_excused(true);

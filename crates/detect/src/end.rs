@@ -7,8 +7,8 @@ use crate::duplicates::{DuplicateFilter, Surplus};
 use crate::ledger::{CounterTotals, Sample};
 use crate::prober::{ProbeKind, ProbeRequest, ProbeSender, SpareCapacity, write_numbered_probe};
 use crate::report::{
-    CROWDED, CounterReport, KNOWS_PEER, Piggyback, REPORT_EVERY_FRAMES, TALLIED, TRAINS,
-    surplus_flags,
+    CROWDED, CounterReport, KNOWS_PEER, MISSES_PROBES, Piggyback, REPORT_EVERY_FRAMES, TALLIED,
+    TRAINS, surplus_flags,
 };
 use crate::{DetectorTuning, LinkAuth, Timestamp};
 
@@ -25,6 +25,8 @@ pub struct ReportFields {
     pub order: ProbeRequest,
     /// Whether other tenants' frames are filling the way in.
     pub is_crowded: bool,
+    /// Whether a scoreboard has found the way in lossy.
+    pub misses_probes: bool,
 }
 
 /// What a fresh, authentic report said.
@@ -43,6 +45,8 @@ pub struct ReportSummary {
     pub(crate) was_queued: bool,
     /// Why frames have lately been in surplus, on the way in and on the way out.
     pub(crate) surpluses: [Option<Surplus>; 2],
+    /// Whether the other end's scoreboard has found the way out lossy.
+    pub(crate) misses_probes: bool,
 }
 
 /// How far the two ends have got with each other's present boots.
@@ -75,7 +79,7 @@ pub struct LinkEnd {
     duplicates: DuplicateFilter,
     prober: ProbeSender,
     /// The number of the next probe that has room for one.
-    probe_number: u16,
+    probe_number: u32,
     /// Ticks until probing stops for want of anyone to count the probes.
     audience_ticks: u8,
     /// Frames that may go before the next report must.
@@ -123,9 +127,7 @@ impl LinkEnd {
     /// Counts any valid frame that arrived.
     #[inline]
     pub fn count_received(&mut self, frame: &Frame<'_>, tuning: &DetectorTuning) {
-        // Anyone can forge a train, and enough of them would wrap the count into a loss.
-        let most = if self.trains { u32::MAX } else { 1 };
-        let frames = frame.stands_for().min(most);
+        let frames = self.frames_in(frame);
         self.received = self.received.wrapping_add(frames);
         if frame.kind == FrameKind::Probe && frames > 0 {
             self.duplicates.handle_probe(frame.source as u16, frames as u16);
@@ -133,6 +135,11 @@ impl LinkEnd {
         if tuning.is_large(frame.length()) && frame.kind != FrameKind::Report {
             self.received_large = self.received_large.wrapping_add(frames as u16);
         }
+    }
+
+    /// Whether a [`Scoreboard`](crate::Scoreboard) is wanted for the way in, since frames have lately come late or twice.
+    pub fn wants_scoreboard(&self) -> bool {
+        self.duplicates.surplus().is_some()
     }
 
     /// Reads a report that has just been counted. `None` if it is forged or stale.
@@ -210,13 +217,13 @@ impl LinkEnd {
         if count > 1 {
             // Losses within a train cannot be told apart anyway, so it does not hasten a report.
             self.until_report = REPORT_EVERY_FRAMES as u8;
-        } else if probe == ProbeKind::Small && tuning.mini_probes && !self.prober.needs_numbers {
+        } else if probe == ProbeKind::Small && tuning.mini_probes && !self.prober.needs_numbers() {
             // These only look for a first loss, and a report is as long as 61 of them.
             self.until_report = until_report;
         }
         let number = self.probe_number;
         if length > MINI_PROBE.len() {
-            self.probe_number = number.wrapping_add(count);
+            self.probe_number = number.wrapping_add(count.into());
         }
         Some(write_numbered_probe(out, length, count, number))
     }
@@ -226,6 +233,18 @@ impl LinkEnd {
         let large = self.sent_large.wrapping_sub(echo.judged_large);
         let left = order.less(self.sent().wrapping_sub(echo.judged), large);
         self.prober.order = self.prober.order.max(left);
+    }
+
+    /// How many frames one stands for.
+    #[inline]
+    pub(crate) fn frames_in(&self, frame: &Frame<'_>) -> u32 {
+        // Anyone can forge a train, and enough of them would wrap the count into a loss.
+        frame.stands_for().min(if self.trains { u32::MAX } else { 1 })
+    }
+
+    /// The low half of the number after that of the highest probe that has come.
+    pub(crate) fn next_probe(&self) -> u16 {
+        self.duplicates.next()
     }
 
     #[inline]
@@ -243,6 +262,7 @@ impl LinkEnd {
             | flag(TALLIED, self.contact == Handshake::Mutual)
             | flag(TRAINS, self.trains)
             | flag(CROWDED, own.is_crowded)
+            | flag(MISSES_PROBES, own.misses_probes)
             | surplus_flags(self.duplicates.surplus());
         CounterReport {
             flags,
@@ -306,8 +326,7 @@ impl LinkEnd {
         if current {
             self.audience_ticks = 32;
             self.trains |= report.has(TRAINS);
-            self.prober.is_crowded = report.has(CROWDED);
-            self.prober.needs_numbers = report.surplus().is_some();
+            self.prober.handle_conditions(report.has(CROWDED), report.surplus().is_some());
         }
         if let Some(echo) = echo {
             let (small, full) = (report.order_small.get(), report.order_full.get());
@@ -323,6 +342,7 @@ impl LinkEnd {
             round_trip: arrival.minus(Timestamp(report.peer_time.get())),
             was_queued: Timestamp(report.time.get()).is_queued(),
             surpluses: [self.duplicates.surplus(), report.surplus()],
+            misses_probes: current && report.has(MISSES_PROBES),
         })
     }
 }

@@ -6,7 +6,9 @@ use graywire_wire::{Frame, FrameKind, Key, Rank, Rate, Time, Topology, Verdict, 
 
 use crate::lease::HostLease;
 use crate::notice::{self, NoticeEntry, NoticePosition};
-use crate::{DetectorTuning, LinkAuth, LinkEnd, ReportFields, Sample, SpareCapacity, Timestamp};
+use crate::{
+    DetectorTuning, LinkAuth, LinkEnd, ReportFields, Sample, Scoreboard, SpareCapacity, Timestamp,
+};
 
 /// A leaf has at most this many ports, so this many of its verdicts can wait to be polled.
 const INBOX: usize = 128;
@@ -46,6 +48,9 @@ pub struct HostPort {
     attachment: (u32, u32),
     tuning: DetectorTuning,
     end: LinkEnd,
+    /// Only while the leaf's frames come out of order.
+    scoreboard: Option<Scoreboard>,
+    ticks: u32,
     arrived_at: Option<Time>,
     last_tick: Time,
     next_tick: Time,
@@ -84,6 +89,8 @@ impl HostPort {
             attachment: topology.attachment(config.rank),
             tuning,
             end: LinkEnd::default(),
+            scoreboard: None,
+            ticks: 0,
             arrived_at: None,
             last_tick: now,
             next_tick: now + tuning.tick,
@@ -107,6 +114,7 @@ impl HostPort {
     /// Counts frames that crossed the link but found no room in the host.
     pub fn count_missed(&mut self, frames: u32) {
         self.end.count_missed(frames);
+        self.scoreboard.iter_mut().for_each(|it| it.count_missed(frames));
     }
 
     /// Takes the PHY's word on the carrier.
@@ -134,6 +142,9 @@ impl HostPort {
             self.renew_lease(self.end.has_heard());
         }
         self.end.count_received(frame, &self.tuning);
+        if let Some(scoreboard) = &mut self.scoreboard {
+            scoreboard.handle_frame(frame, &self.end);
+        }
         match frame.kind {
             FrameKind::Report => self.handle_report(now, frame),
             FrameKind::Notice => self.handle_notice(frame),
@@ -150,12 +161,13 @@ impl HostPort {
         }
         let length = if self.end.owes_report() {
             let (boot, piggyback) = (self.config.incarnation, self.read.to_piggyback());
-            let own = ReportFields {
+            let mut own = ReportFields {
                 boot,
                 piggyback,
                 time: Timestamp::new(now, false),
                 ..ReportFields::default()
             };
+            self.scoreboard.iter().for_each(|it| it.amend(&mut own, &self.tuning));
             self.end.write_report(&own, &self.config.seal(self.attachment), out)
         } else {
             let room = match (now + self.probe_lead >= self.probed_until, spare) {
@@ -219,6 +231,12 @@ impl HostPort {
         (self.last_tick, self.next_tick) = (now, now + self.tuning.tick * 5 / 4);
         self.end.tick(&self.tuning);
         self.lease.tick(&self.tuning);
+        self.ticks = self.ticks.wrapping_add(1);
+        match (self.end.wants_scoreboard(), &mut self.scoreboard) {
+            (false, place) => *place = None,
+            (true, Some(scoreboard)) => scoreboard.tick(self.ticks, &self.tuning),
+            (true, place) => *place = Some(Scoreboard::default()),
+        }
     }
 
     fn renew_lease(&mut self, met_before: bool) {
@@ -234,6 +252,7 @@ impl HostPort {
         else {
             return;
         };
+        self.scoreboard.take_if(|_| heard.restarted);
         let is_nearly_dead = |it: Sample| i64::from(it.lost) * 8 > i64::from(it.frames) * 7;
         if !heard.inbound.is_some_and(|(all, _)| is_nearly_dead(all)) {
             self.renew_lease(met_before);

@@ -12,6 +12,7 @@
 //! - A [`LinkEnd`] counts, reports and probes. Both ends have one.
 //! - A [`LinkMonitor`] measures the loss of both directions, with a [`Score`] for each, and orders more
 //!   probes when it is in doubt. It also notices silence, repeated outages, slowness and delay.
+//! - A [`Scoreboard`] measures the loss of a way in that reorders, where the counters cannot.
 //! - A [`Damping`] turns what the monitor finds into a verdict that does not flap.
 //! - [`DetectorTuning`] derives every interval and threshold from the link's rate, delay and frame size.
 //!
@@ -36,13 +37,14 @@ mod prober;
 mod queue_clock;
 mod report;
 mod score;
+mod scoreboard;
 mod seal;
 mod silence;
 mod tuning;
 mod watch;
 
 pub use cusum::false_alarms_per_loss;
-pub use damping::{Damping, Finding};
+pub use damping::{Damping, Finding, loses_far_more};
 pub use delay::Timestamp;
 pub use end::{LinkEnd, ReportFields, ReportSummary};
 pub use host::{HostPort, HostPortConfig};
@@ -50,6 +52,7 @@ pub use ledger::Sample;
 pub use prober::{ProbeRequest, SpareCapacity, write_probe};
 pub use report::{Piggyback, REPORT_EVERY_FRAMES};
 pub use score::Score;
+pub use scoreboard::Scoreboard;
 pub use seal::LinkAuth;
 pub use tuning::{DetectorTuning, SMALL_PROBE_BYTES};
 pub use watch::LinkMonitor;

@@ -5,8 +5,9 @@
 //! loss *orders* more. Full-size probes never go while payload waits, nor unasked onto a link that other
 //! tenants use.
 
-use graywire_wire::FrameKind;
+use bitfield_struct::bitfield;
 use graywire_wire::frame::{self, HEADER_BYTES, MINI_PROBE, TRAILER_BYTES};
+use graywire_wire::{Frame, FrameKind};
 
 use crate::DetectorTuning;
 use crate::pace::MEASURABLE;
@@ -56,7 +57,7 @@ pub(crate) fn write_numbered_probe(
     out: &mut [u8],
     length: usize,
     count: u16,
-    number: u16,
+    number: u32,
 ) -> usize {
     if length == MINI_PROBE.len() {
         out[..length].copy_from_slice(&MINI_PROBE);
@@ -67,7 +68,12 @@ pub(crate) fn write_numbered_probe(
     body.fill(0);
     body[..2].copy_from_slice(&count.to_le_bytes());
     let body_bytes = body.len();
-    frame::seal(out, FrameKind::Probe, number.into(), 0, body_bytes)
+    frame::seal(out, FrameKind::Probe, number & 0xffff, number >> 16, body_bytes)
+}
+
+/// The number of a probe, which takes the place of its addresses.
+pub(crate) fn probe_number(frame: &Frame<'_>) -> u32 {
+    frame.destination << 16 | frame.source
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,28 +94,43 @@ pub(crate) struct ProbeSender {
     /// What is left of this tick's batch.
     small: u16,
     full: u16,
-    ruler: bool,
     /// Ticks since the last batch that could have full-size probes.
     full_rest: u8,
-    /// Whether the other end sees other tenants fill this direction.
-    pub is_crowded: bool,
-    /// Whether it gets frames late or twice. Traffic and minimal probes have no numbers, and then hide losses.
-    pub needs_numbers: bool,
+    flags: Flags,
     pub order: ProbeRequest,
 }
 
+#[bitfield(u8)]
+struct Flags {
+    owes_ruler: bool,
+    is_crowded: bool,
+    needs_numbers: bool,
+    #[bits(5)]
+    __: u8,
+}
+
 impl ProbeSender {
+    /// Learns whether the other end sees other tenants fill this direction, and whether it gets frames late or twice.
+    pub fn handle_conditions(&mut self, is_crowded: bool, has_surplus: bool) {
+        self.flags = self.flags.with_is_crowded(is_crowded).with_needs_numbers(has_surplus);
+    }
+
+    /// Whether traffic and minimal probes, which have no numbers, could hide losses.
+    pub fn needs_numbers(&self) -> bool {
+        self.flags.needs_numbers()
+    }
+
     pub fn count_traffic(&mut self, length: usize, tuning: &DetectorTuning) {
         self.traffic = self.traffic.saturating_add(1);
         let large = tuning.is_large(length);
         self.full_traffic = self.full_traffic.saturating_add(large.into());
         self.full = self.full.saturating_sub(large.into());
-        self.small = self.small.saturating_sub((!self.needs_numbers).into());
+        self.small = self.small.saturating_sub((!self.needs_numbers()).into());
     }
 
     /// Plans the next batch.
     pub fn tick(&mut self, tuning: &DetectorTuning) {
-        if self.is_crowded {
+        if self.flags.is_crowded() {
             self.full_traffic = u16::MAX;
         }
         // Taking only half of what traffic left unused lets the traffic win it back.
@@ -120,21 +141,22 @@ impl ProbeSender {
         let full_frames = if self.full_rest == 0 { tuning.full_frames } else { 0 };
         self.full = full_frames.saturating_sub(self.full_traffic);
         self.small = (tuning.evidence_frames)
-            .saturating_sub(if self.needs_numbers { 0 } else { self.traffic })
+            .saturating_sub(if self.needs_numbers() { 0 } else { self.traffic })
             .saturating_sub(self.full)
             .min(room.try_into().unwrap_or(u16::MAX));
-        (self.traffic, self.full_traffic, self.ruler) = (0, 0, true);
+        (self.traffic, self.full_traffic) = (0, 0);
+        self.flags.set_owes_ruler(true);
     }
 
     pub fn small_bytes(&self, tuning: &DetectorTuning) -> usize {
-        if self.needs_numbers { SMALL_PROBE_BYTES } else { tuning.small_bytes() }
+        if self.needs_numbers() { SMALL_PROBE_BYTES } else { tuning.small_bytes() }
     }
 
     pub fn next(&self, room: SpareCapacity) -> Option<ProbeKind> {
         let small_needs =
-            if self.needs_numbers { SpareCapacity::Urgent } else { SpareCapacity::Small };
+            if self.needs_numbers() { SpareCapacity::Urgent } else { SpareCapacity::Small };
         [
-            (self.ruler, SpareCapacity::None, ProbeKind::Ruler),
+            (self.flags.owes_ruler(), SpareCapacity::None, ProbeKind::Ruler),
             (self.small > 0, small_needs, ProbeKind::Small),
             (self.order.small > 0, SpareCapacity::Urgent, ProbeKind::OrderedSmall),
             (self.full > 0, SpareCapacity::Spare, ProbeKind::Full),
@@ -157,7 +179,7 @@ impl ProbeSender {
             *left = left.saturating_sub(count);
             count
         };
-        self.ruler = false;
+        self.flags.set_owes_ruler(false);
         match probe {
             ProbeKind::Ruler if tuning.rate.time_for(SMALL_PROBE_BYTES) < MEASURABLE => {
                 (tuning.full_bytes, take(&mut self.full))
@@ -166,7 +188,7 @@ impl ProbeSender {
             ProbeKind::Ruler | ProbeKind::Small if trains => {
                 (SMALL_PROBE_BYTES, take(&mut self.small))
             }
-            ProbeKind::Small if self.is_crowded && !self.needs_numbers => {
+            ProbeKind::Small if self.flags.is_crowded() && !self.needs_numbers() => {
                 (MINI_PROBE.len(), take(&mut self.small))
             }
             ProbeKind::Ruler | ProbeKind::Small => {

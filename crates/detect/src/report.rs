@@ -27,6 +27,8 @@ pub(crate) const CROWDED: u8 = 8;
 const SURPLUS_SHIFT: u32 = 4;
 const SURPLUSES: [Option<Surplus>; 4] =
     [None, Some(Surplus::Unexplained), Some(Surplus::Copies), Some(Surplus::Late)];
+/// The writer's scoreboard has found the reader's direction lossy.
+pub(crate) const MISSES_PROBES: u8 = 64;
 
 pub(crate) fn surplus_flags(surplus: Option<Surplus>) -> u8 {
     surplus.map_or(0, |it| it as u8) << SURPLUS_SHIFT

@@ -26,6 +26,10 @@ const SEARCH_FRAMES: [u32; 2] = [12_288, 1_024];
 const SETTLE_TICKS: u8 = 3;
 /// Where some are known to be late, it also waits for the report that shows them, and for the echo of that.
 const DISORDERLY_SETTLE_TICKS: u8 = SETTLE_TICKS + 2;
+/// So does a case this heavy, which has the time. If its frames are late, those reports may well be too.
+const HEAVY_PPM: u32 = 20_000;
+/// At such a loss a verdict does not wait for a report.
+const REPORTLESS_PPM: u32 = 750_000;
 /// What is known of a link's reordering is halved this often.
 const FORGET_TICKS: u32 = 32;
 /// How many losses are doubted for each frame of reordering.
@@ -66,7 +70,9 @@ struct State {
     by_size: bool,
     /// Whether a case has held three losses since the search began.
     is_pressing: bool,
-    #[bits(4)]
+    /// Whether the open case has once been put down to frames in the air.
+    was_doubted: bool,
+    #[bits(3)]
     settle_ticks: u8,
 }
 
@@ -140,6 +146,29 @@ impl Score {
     /// Ends tick number `tick`. If a case has reached `threshold`, closes it and returns the share lost
     /// since the fault began, in millionths.
     pub fn tick(&mut self, tick: u32, threshold: u8) -> Option<u32> {
+        self.end_tick(tick, threshold, SETTLE_TICKS)
+    }
+
+    /// The same for samples that come in reports over the link itself. Only those can show that frames were late, so
+    /// there is no verdict in a tick that `awaits_report`, unless so much is lost that the reports would be too.
+    pub(crate) fn tick_by_reports(
+        &mut self,
+        tick: u32,
+        threshold: u8,
+        awaits_report: bool,
+    ) -> Option<u32> {
+        let loss_ppm = self.tests[ALL].case.loss_ppm();
+        let is_heavy = (HEAVY_PPM..REPORTLESS_PPM).contains(&loss_ppm);
+        let needed =
+            if self.disorder > 0 || is_heavy { DISORDERLY_SETTLE_TICKS } else { SETTLE_TICKS };
+        if awaits_report && loss_ppm < REPORTLESS_PPM {
+            self.state.set_settle_ticks(self.state.settle_ticks().min(needed - 2));
+        }
+        self.end_tick(tick, threshold, needed)
+    }
+
+    /// A verdict must have been settling for the ticks that are `needed`.
+    fn end_tick(&mut self, tick: u32, threshold: u8, needed: u8) -> Option<u32> {
         self.search_debt = self.search_debt.saturating_sub(1);
         if tick.is_multiple_of(FORGET_TICKS) {
             // Losses that reordering explained are forgotten with it.
@@ -151,16 +180,22 @@ impl Score {
         let (height, threshold) = (self.height(), u32::from(threshold));
         let is_settling = height + self.lead(threshold) >= threshold && self.surplus == 0;
         let settle_ticks = if is_settling { self.state.settle_ticks() + 1 } else { 0 };
-        let needed = if self.disorder > 0 { DISORDERLY_SETTLE_TICKS } else { SETTLE_TICKS };
         self.state.set_settle_ticks(settle_ticks.min(needed));
-        (height >= threshold && settle_ticks >= needed).then(|| self.fail())
+        self.state.set_was_doubted(self.state.was_doubted() && self.tests[ALL].is_open());
+        if height < threshold || settle_ticks < needed {
+            return None;
+        }
+        if self.disorder > 0 && !self.state.was_doubted() && self.doubt_case() {
+            return None;
+        }
+        Some(self.fail())
     }
 
     /// The probes that would settle the open cases. While the link `is_busy` with payload, one or two losses
     /// earn only the small probes that would cancel them.
     pub fn order(&self, is_busy: bool, tuning: &DetectorTuning) -> ProbeRequest {
         let threshold = u32::from(tuning.threshold);
-        if self.height() >= threshold + self.lead(threshold) {
+        if self.height() >= threshold + self.lead(threshold) || self.state.was_doubted() {
             return ProbeRequest::default();
         }
         let frames_for = |class: usize, searches: bool| {
@@ -187,6 +222,16 @@ impl Score {
         if is_failed && self.frames_to_forget() > most.into() { most as u16 } else { 0 }
     }
 
+    /// Keeps the tick that is about to end from counting towards a verdict's wait for late frames.
+    pub(crate) fn discount_tick(&mut self) {
+        self.state.set_settle_ticks(self.state.settle_ticks().saturating_sub(1));
+    }
+
+    /// Starts that wait again.
+    pub(crate) fn unsettle(&mut self) {
+        self.state.set_settle_ticks(0);
+    }
+
     /// Drops the open cases and their searches, and keeps the average.
     pub(crate) fn close_cases(&mut self) {
         self.tests = Default::default();
@@ -196,8 +241,8 @@ impl Score {
     pub(crate) fn handle_surplus(&mut self, cause: Option<Surplus>) {
         self.disorder = match cause {
             Some(Surplus::Copies) => 0,
-            Some(Surplus::Late) => self.disorder.max(1),
-            Some(Surplus::Unexplained) | None => self.disorder,
+            Some(Surplus::Late | Surplus::Unexplained) => self.disorder.max(1),
+            None => self.disorder,
         };
     }
 
@@ -234,7 +279,12 @@ impl Score {
 
     /// Whether no case has grown, and any failure has since been shown to be over or below 0.5%.
     pub fn is_clear(&self) -> bool {
-        self.height() <= 1 && self.state.level() != Level::Failed
+        self.height() <= 1 && !self.has_failed()
+    }
+
+    /// Whether there has been a failure that is not yet known to be over or below 0.5%.
+    pub(crate) fn has_failed(&self) -> bool {
+        self.state.level() == Level::Failed
     }
 
     /// The share lost in millionths, if it is known to be below 0.5%.
@@ -273,6 +323,22 @@ impl Score {
         !self.state.by_size() && self.large_streak >= SIGNIFICANT_GAPS / 2
     }
 
+    /// A link that reorders keeps some of its frames in the air for as long as it is busy, however many that may be.
+    /// But their number stops growing, and that of losses does not. So a case must grow again to be believed.
+    /// Returns whether it has to.
+    fn doubt_case(&mut self) -> bool {
+        let case = &mut self.tests[ALL].case;
+        if case.loss_ppm() >= REPORTLESS_PPM {
+            return false;
+        }
+        let lost = u32::from(case.lost);
+        let disorder = lost.div_ceil(LOST_PER_DISORDER).try_into().unwrap_or(u8::MAX);
+        self.disorder = self.disorder.max(disorder);
+        case.take_back(lost.saturating_sub(LOST_PER_DISORDER * u32::from(self.disorder)));
+        self.state.set_was_doubted(true);
+        true
+    }
+
     /// Closes both cases, and starts the average afresh unless it is of the same fault.
     fn fail(&mut self) -> u32 {
         let [all, large] = core::mem::take(&mut self.tests).map(|test| test.case);
@@ -284,8 +350,12 @@ impl Score {
             self.past = Counts::default();
         }
         self.past.add(case);
-        self.state =
-            self.state.with_level(Level::Failed).with_by_size(by_size).with_settle_ticks(0);
+        self.state = self
+            .state
+            .with_level(Level::Failed)
+            .with_by_size(by_size)
+            .with_settle_ticks(0)
+            .with_was_doubted(false);
         self.past.loss_ppm()
     }
 

@@ -84,6 +84,17 @@ impl SilenceDetector {
         self.seen & (REPORT_OUT | LOSS) == REPORT_OUT
     }
 
+    /// Whether nothing but keepalives has come in this tick, as from a process that is paused.
+    pub fn is_idle(&self) -> bool {
+        self.seen & COUNTED_IN == 0
+    }
+
+    /// Whether this tick has brought no answer, though a link that loses reports would not have gone long without.
+    pub fn awaits_answer(&self, tuning: &DetectorTuning) -> bool {
+        let unanswered_ticks = self.inbound.unreported.max(self.outbound.unreported);
+        self.seen & REPORT_OUT == 0 && unanswered_ticks < tuning.silence_ticks
+    }
+
     /// The whole ticks of a silence on the way in that has ended in this tick, if there were no more than `most`.
     pub fn ended_stall(&self, most: u16, tuning: &DetectorTuning) -> Option<u8> {
         let Stall { empty, .. } = self.inbound;

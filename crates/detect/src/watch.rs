@@ -1,5 +1,6 @@
 //! The judge of both directions of one link: loss, silence, slowness and delay lead to one damped verdict.
 
+use bitfield_struct::bitfield;
 use graywire_wire::{Direction, Frame, LinkFault, Symptom, Time};
 
 use crate::cusum::FAULTY_PPM;
@@ -10,7 +11,7 @@ use crate::pace::RateMonitor;
 use crate::silence::SilenceDetector;
 use crate::{
     Damping, DetectorTuning, Finding, LinkEnd, ProbeRequest, ReportFields, ReportSummary, Sample,
-    Score,
+    Score, Scoreboard,
 };
 
 /// The load test: back-to-back full-size frames, ordered afresh with every report.
@@ -35,7 +36,17 @@ pub struct LinkMonitor {
     foreign_frames: u16,
     /// Ticks since the link carried the job's payload.
     unused_ticks: u8,
+    flags: Flags,
+}
+
+#[bitfield(u8)]
+struct Flags {
     has_echo: bool,
+    /// Whether a scoreboard has found the way in lossy in this tick, or the way out.
+    misses_in: bool,
+    misses_out: bool,
+    #[bits(5)]
+    __: u8,
 }
 
 impl LinkMonitor {
@@ -89,6 +100,17 @@ impl LinkMonitor {
         self.silence.excuse();
     }
 
+    /// Takes the word of the scoreboard for the way in, for this tick.
+    pub fn handle_scoreboard(&mut self, scoreboard: &Scoreboard) {
+        self.flags.set_misses_in(scoreboard.has_failed());
+    }
+
+    /// Learns that this tick was cut short, so that frames which seem lost may only be late.
+    pub fn discount_tick(&mut self) {
+        self.inbound.discount_tick();
+        self.outbound.discount_tick();
+    }
+
     /// Takes note of any valid frame, at the time that its last bit arrived.
     #[inline]
     pub fn handle_arrival(&mut self, now: Time, frame: &Frame<'_>, tuning: &DetectorTuning) {
@@ -134,7 +156,7 @@ impl LinkMonitor {
             self.inbound.add_with_large(sample, large);
             self.lost_in = self.lost_in.saturating_add_signed(sample.lost);
         }
-        let comparable = self.has_echo && !heard.restarted;
+        let comparable = self.flags.has_echo() && !heard.restarted;
         let mut answered = heard.restarted;
         if let Some(echo) = heard.echo {
             let (sample, large) = echo.since(self.echo);
@@ -155,7 +177,8 @@ impl LinkMonitor {
         if self.lost() != lost_before || !comparable {
             self.silence.handle_loss();
         }
-        self.has_echo = heard.echo.is_some();
+        self.flags.set_has_echo(heard.echo.is_some());
+        self.flags.set_misses_out(heard.misses_probes);
         self.silence.handle_report(heard.received, answered, heard.was_queued);
     }
 
@@ -177,6 +200,12 @@ impl LinkMonitor {
         let was_stall = self.symptom() == Some(Symptom::Silent)
             && self.damping.clean_ticks(tuning) == 0
             && self.silence.is_intact();
+        // A far end that is paused cannot say that frames were only late.
+        if self.silence.is_idle() {
+            self.inbound.unsettle();
+            self.outbound.unsettle();
+        }
+        let awaits_report = self.silence.awaits_answer(tuning);
         let working = self.silence.tick();
         self.unused_ticks = self.unused_ticks.saturating_add(1);
         self.foreign_frames /= 2;
@@ -185,7 +214,7 @@ impl LinkMonitor {
         let late = self.delay.tick().then(|| finding(Symptom::Late, Direction::Both));
         let stalling =
             (stalling || was_stall).then(|| finding(Symptom::Stalling, outward.reversed()));
-        let lossy = self.examine_losses(tick, outward, tuning.threshold);
+        let lossy = self.examine_losses(tick, outward, tuning.threshold, awaits_report);
         let dead = self.silence.dead(outward, patience, tuning);
         (dead.or(lossy).or(slow).or(late).or(stalling), working)
     }
@@ -229,20 +258,42 @@ impl LinkMonitor {
         }
     }
 
-    fn examine_losses(&mut self, tick: u32, outward: Direction, threshold: u8) -> Option<Finding> {
+    fn examine_losses(
+        &mut self,
+        tick: u32,
+        outward: Direction,
+        threshold: u8,
+        awaits_report: bool,
+    ) -> Option<Finding> {
         let both = self.inbound.height().min(self.outbound.height()) >= u32::from(threshold / 2);
-        let lost_out = self.outbound.tick(tick, threshold);
-        let lost_in = self.inbound.tick(tick, threshold);
+        let lost_out = self.outbound.tick_by_reports(tick, threshold, awaits_report);
+        let lost_in = self.inbound.tick_by_reports(tick, threshold, awaits_report);
         let one_way = if lost_out > lost_in { outward } else { outward.reversed() };
         let lossy = |direction, loss_ppm| Finding { symptom: Symptom::Lossy, direction, loss_ppm };
         let outages = self.outages.tick(tick).then(|| lossy(Direction::Both, FAULTY_PPM));
+        let missed = self.take_missed_probes(outward);
         let direction = if both { Direction::Both } else { one_way };
-        lost_out.max(lost_in).map(|loss_ppm| lossy(direction, loss_ppm)).or(outages)
+        lost_out.max(lost_in).map(|loss_ppm| lossy(direction, loss_ppm)).or(outages).or(missed)
+    }
+
+    /// What the scoreboards have found. They do not say how much is lost, which the counters may have.
+    fn take_missed_probes(&mut self, outward: Direction) -> Option<Finding> {
+        let flags = self.flags;
+        self.flags = flags.with_misses_in(false).with_misses_out(false);
+        let direction = match (flags.misses_in(), flags.misses_out()) {
+            (false, false) => return None,
+            (true, false) => outward.reversed(),
+            (false, true) => outward,
+            (true, true) => Direction::Both,
+        };
+        let known = self.damping.fault().filter(|it| it.symptom == Symptom::Lossy);
+        let loss_ppm = known.map_or(FAULTY_PPM, |it| it.loss_ppm);
+        Some(Finding { symptom: Symptom::Lossy, direction, loss_ppm })
     }
 
     /// Has this end send the probes that the way out needs. Call it after each report.
     pub fn order_probes(&self, end: &mut LinkEnd, tuning: &DetectorTuning) {
-        if self.has_echo {
+        if self.flags.has_echo() {
             end.add_order(self.order(&self.outbound, tuning), self.echo);
         }
     }

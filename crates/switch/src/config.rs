@@ -5,6 +5,9 @@ use core::time::Duration;
 use graywire_detect::{DetectorTuning, LinkAuth};
 use graywire_wire::{Key, Rate, Topology};
 
+/// The most ports that a switch can have.
+pub const MAX_PORTS: usize = 128;
+
 /// A switch's place in the fabric.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {

@@ -6,6 +6,7 @@ use core::time::Duration;
 use graywire_detect::{DetectorTuning, ReportFields, SpareCapacity, Timestamp, write_probe};
 use graywire_wire::Time;
 
+use crate::evidence::Evidence;
 use crate::port::NeighbourState;
 use crate::port_set::PortSet;
 use crate::{DetectionMode, Role, Switch};
@@ -128,6 +129,13 @@ impl Switch {
         self.ticks = self.ticks.wrapping_add(1);
         let is_prompt = self.lag < self.access.tick / 4;
         self.lag -= self.lag / 8;
+        let is_early = core::mem::take(&mut self.is_tick_early);
+        if !is_early && let Evidence::Scoreboards(scoreboards) = &mut self.evidence {
+            let (ports, tunings) =
+                (&mut self.ports[..self.port_count as usize], [&self.access, &self.uplink]);
+            scoreboards
+                .tick(self.ticks, ports, |port| tunings[usize::from(port >= self.host_ports)]);
+        }
         for port in 0..self.port_count {
             let (outward, tuning) = (self.outward(port), self.tuning(port));
             let it = &mut self.ports[port as usize];
@@ -137,8 +145,12 @@ impl Switch {
             if now <= self.excused_until && it.is_usable() {
                 it.watch.excuse();
             }
+            if is_early {
+                it.watch.discount_tick();
+            }
             let is_prompt = is_prompt && !self.remote.contains(port);
-            let changed = it.tick(self.ticks, self.config.detection, outward, is_prompt, &tuning);
+            let changed =
+                it.tick(self.ticks, self.evidence.naive(port), outward, is_prompt, &tuning);
             if it.review_mild_loss(outward) || changed {
                 self.announce(now, port);
             }
@@ -188,10 +200,13 @@ impl Switch {
     ) -> usize {
         let (boot, piggyback) = (self.config.boot, self.piggyback(port));
         let it = &mut self.ports[port as usize];
-        let fields = match self.config.detection {
+        let mut fields = match self.config.detection {
             DetectionMode::Counters => it.watch.report_fields(tuning),
             _ => ReportFields::default(),
         };
+        if let Some(scoreboard) = self.evidence.scoreboard(port) {
+            scoreboard.amend(&mut fields, tuning);
+        }
         it.end.write_report(
             &ReportFields { boot, time, piggyback, ..fields },
             &self.config.seal(port),

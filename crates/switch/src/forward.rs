@@ -84,6 +84,7 @@ impl Switch {
     pub fn count_missed(&mut self, port: u32, frames: u32) {
         if let Some(it) = self.ports.get_mut(port as usize) {
             it.end.count_missed(frames);
+            self.evidence.scoreboard(port).into_iter().for_each(|it| it.count_missed(frames));
         }
     }
 
@@ -99,8 +100,8 @@ impl Switch {
         if let Some(it) = self.ports.get_mut(port as usize) {
             it.watch.handle_carrier(up);
             // An early tick makes every port's time run fast, so a carrier that flickers gets only one.
-            if !up && it.watch.damping().is_healthy() {
-                self.next_tick = self.next_tick.min(now);
+            if !up && it.watch.damping().is_healthy() && now < self.next_tick {
+                (self.next_tick, self.is_tick_early) = (now, true);
             }
         }
     }
@@ -113,6 +114,9 @@ impl Switch {
         let is_queued = || !it.watch.was_idle(now, tuning) || self.remote.contains(port);
         let arrival = (frame.kind == FrameKind::Report).then(|| Timestamp::new(now, is_queued()));
         it.end.count_received(frame, tuning);
+        if let Some(scoreboard) = self.evidence.scoreboard(port) {
+            scoreboard.handle_frame(frame, &it.end);
+        }
         it.watch.handle_arrival(now, frame, tuning);
         if frame.kind == FrameKind::Data && tuning.is_large(frame.length()) {
             it.watch.handle_payload();
@@ -133,6 +137,11 @@ impl Switch {
             return;
         };
         it.watch.handle_report(&heard, &tuning);
+        if heard.restarted
+            && let Some(scoreboard) = self.evidence.scoreboard(port)
+        {
+            scoreboard.clear();
+        }
         if self.config.detection == DetectionMode::Counters {
             it.watch.order_probes(&mut it.end, &tuning);
         }

@@ -21,12 +21,14 @@ mod config;
 mod crossbar;
 mod cursor;
 mod emit;
+mod evidence;
 mod forward;
 mod naive;
 mod notices;
 mod port;
 mod port_set;
 mod routing;
+mod scoreboards;
 mod telemetry;
 
 use core::mem::MaybeUninit;
@@ -35,18 +37,16 @@ use core::time::Duration;
 use graywire_detect::DetectorTuning;
 use graywire_wire::{Direction, LinkFault, Time};
 
-pub use config::{DetectionMode, Plain, Role, SwitchConfig};
+pub use config::{DetectionMode, MAX_PORTS, Plain, Role, SwitchConfig};
 pub use emit::{Emitted, HEADROOM_FRAMES};
 pub use forward::NextHop;
 pub use telemetry::{Change, PortTelemetry};
 
 use crate::crossbar::Crossbar;
 use crate::emit::Turns;
+use crate::evidence::Evidence;
 use crate::port::Port;
 use crate::port_set::PortSet;
-
-/// The most ports that a switch can have.
-pub const MAX_PORTS: usize = 128;
 
 // The rest of the 32 KB is for the stack and the chassis.
 const _: () = assert!(size_of::<Switch>() <= 29 * 1024);
@@ -61,6 +61,8 @@ pub struct Switch {
     uplink: DetectorTuning,
     booted: Time,
     next_tick: Time,
+    /// Whether the loss of a carrier has brought the next tick forward.
+    is_tick_early: bool,
     ticks: u32,
     excused_until: Time,
     /// The most that the emulator has lately been behind its clock.
@@ -69,6 +71,7 @@ pub struct Switch {
     remote: PortSet,
     turns: Turns,
     crossbar: Crossbar,
+    evidence: Evidence,
     /// What is wrong with the switch itself.
     own_fault: Option<LinkFault>,
     /// For how long it has had no clean way to the other leaves.
@@ -117,12 +120,14 @@ impl Switch {
                 uplink: config.tuning(config.uplink_rate),
                 booted: now,
                 next_tick: now,
+                is_tick_early: false,
                 ticks: 0,
                 excused_until: now,
                 lag: Duration::ZERO,
                 remote: PortSet::default(),
                 turns: Turns::default(),
                 crossbar: Crossbar::default(),
+                evidence: Evidence::new(config.detection),
                 own_fault: None,
                 cut_off_ticks: 0,
                 changes: 0,

@@ -4,8 +4,8 @@
 use core::cmp::Ordering;
 use core::time::Duration;
 
-use graywire_detect::Finding;
 use graywire_detect::notice::{self, NoticeEntry, NoticePosition};
+use graywire_detect::{Finding, loses_far_more};
 use graywire_wire::{Direction, LinkFault, Symptom, Time, Wiring};
 
 use crate::port::{NeighbourState, Port};
@@ -31,12 +31,15 @@ impl Switch {
     pub(crate) fn fault(&self, port: u32) -> Option<LinkFault> {
         let own = self.ports[port as usize].watch.fault();
         let shared = self.own_fault.filter(|_| port < self.host_ports || self.host_ports == 0);
-        self.failure(port).or(shared).or(own)
+        self.failure(port, shared).or(shared).or(own)
     }
 
-    /// A link's own fault, unless that is only an impairment, which hosts may bear and so must not hide its leaf's.
-    fn failure(&self, port: u32) -> Option<LinkFault> {
-        self.ports[port as usize].watch.damping().fault().filter(|it| !it.symptom.is_impairment())
+    /// A link's own fault, unless that would hide a worse one that it has `shared` with its leaf. Hosts may bear an
+    /// impairment, and choose among faulty links by their loss.
+    fn failure(&self, port: u32, shared: Option<LinkFault>) -> Option<LinkFault> {
+        let own = self.ports[port as usize].watch.damping().fault()?;
+        let is_outweighed = shared.is_some_and(|it| loses_far_more(it.loss_ppm, own.loss_ppm));
+        (!own.symptom.is_impairment() && !is_outweighed).then_some(own)
     }
 
     /// Records a new verdict on `port`, for the hosts and for whoever manages the switch.
@@ -66,10 +69,14 @@ impl Switch {
         let cut_off = cut_off.filter(|_| self.cut_off_ticks >= patience);
         let changed = self.crossbar.tick(self.ticks, self.ports_each_way(), &self.access);
         let fault = self.crossbar.fault().or(cut_off);
-        if changed || fault.is_some() != self.own_fault.is_some() {
-            self.own_fault = fault;
+        let is_news = match [fault, self.own_fault].map(|it| it.map(|it| it.loss_ppm)) {
+            [Some(now), Some(then)] => loses_far_more(now.max(then), now.min(then)),
+            [now, then] => now != then,
+        };
+        if changed || is_news {
+            let earlier = core::mem::replace(&mut self.own_fault, fault);
             for port in 0..self.port_count {
-                if self.failure(port).is_none() {
+                if self.failure(port, earlier).and(self.failure(port, fault)).is_none() {
                     self.announce(now, port);
                 }
             }

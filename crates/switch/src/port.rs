@@ -3,7 +3,6 @@
 use graywire_detect::{DetectorTuning, Finding, LinkEnd, LinkMonitor, Piggyback};
 use graywire_wire::{Direction, Symptom};
 
-use crate::DetectionMode;
 use crate::cursor::NoticeCursor;
 use crate::naive::Naive;
 
@@ -27,7 +26,6 @@ pub(crate) struct Port {
     pub queue_drops: u32,
     /// When the link last left service or returned, in milliseconds since boot, wrapping.
     pub since_ms: u32,
-    naive: Naive,
 }
 
 impl Port {
@@ -39,15 +37,14 @@ impl Port {
             neighbour: if to_host { NeighbourState::Host(NoticeCursor::default()) } else { switch },
             queue_drops: 0,
             since_ms: 0,
-            naive: Naive::default(),
         }
     }
 
-    /// Ends tick number `tick` and starts the next. Returns whether the verdict changed.
+    /// Ends tick number `tick` and starts the next, by the `naive` detector if given. Returns whether the verdict changed.
     pub fn tick(
         &mut self,
         tick: u32,
-        detection: DetectionMode,
+        naive: Option<&mut Naive>,
         outward: Direction,
         is_prompt: bool,
         tuning: &DetectorTuning,
@@ -55,11 +52,10 @@ impl Port {
         self.end.tick(tuning);
         let (finding, working) = self.watch.examine(tick, outward, is_prompt, tuning);
         let finding = finding.filter(|it| it.symptom != Symptom::Silent || !self.is_starting());
-        if detection == DetectionMode::Naive {
-            return self.judge_naively(tick, finding);
+        if let Some(naive) = naive {
+            return self.judge_naively(tick, naive, finding);
         }
-        let is_access = matches!(self.neighbour, NeighbourState::Host(_));
-        self.watch.judge(finding, working, tuning) || is_access && self.watch.revive(tuning)
+        self.watch.judge(finding, working, tuning) || self.watch.revive(tuning)
     }
 
     /// Returns whether the hosts must be told anew of a loss that is too mild to fail the link.
@@ -80,12 +76,12 @@ impl Port {
             && !self.end.has_heard()
     }
 
-    fn judge_naively(&mut self, tick: u32, finding: Option<Finding>) -> bool {
+    fn judge_naively(&mut self, tick: u32, naive: &mut Naive, finding: Option<Finding>) -> bool {
         let dead = finding.filter(|it| matches!(it.symptom, Symptom::Silent | Symptom::NoCarrier));
         let (lost_in, lost_out) = self.watch.lost();
         let dropped = self.queue_drops.wrapping_add(lost_in).wrapping_add(lost_out);
         if tick.is_multiple_of(Naive::WINDOW_TICKS) {
-            let lossy = self.naive.end_window(self.end.sent(), dropped);
+            let lossy = naive.end_window(self.end.sent(), dropped);
             return self.watch.overrule(dead.or(lossy));
         }
         dead.is_some() && self.watch.overrule(dead)

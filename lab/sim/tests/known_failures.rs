@@ -58,19 +58,24 @@ fn the_rare_failures_with_a_store_that_forgets_are_as_listed() {
     replay(Family::Forgetful, &[(3694, misnamed), (9447, fenced)]);
 }
 
-/// Three frames in ten are suddenly 2 ms late on that uplink, and none is lost.
+/// Each left a healthy link beside reordering, or as a leaf that had been cut off returned.
 #[test]
-fn known_issue_an_uplink_that_begins_to_reorder_is_left() {
-    replay(Family::Forgetful, &[(101_797, "healthy leaf1-spine0 was taken out")]);
+fn no_healthy_link_is_left_beside_other_faults() {
+    for (family, seeds) in [
+        (Family::Short, &[7_010_119, 7_041_662, 43_018_959][..]),
+        (Family::Forgetful, &[101_797, 7_022_589, 7_023_553]),
+        (Family::Leisurely, &[7_010_127, 7_010_775, 7_020_697, 7_030_851, 7_040_790]),
+    ] {
+        for &seed in seeds {
+            assert_eq!(campaign::run_seed(family, seed).violations, []);
+        }
+    }
 }
 
-/// Most have a pause beside a link that reorders or duplicates.
+/// Hosts alone, on two servers of which the other is cut off one way.
 #[test]
-fn known_issue_a_healthy_link_is_left_beside_other_faults() {
-    let left = "was taken out";
-    replay(Family::Short, &[(7_010_119, left), (7_011_708, left), (7_041_662, left)]);
-    replay(Family::Forgetful, &[(7_023_553, left)]);
-    replay(Family::Leisurely, &[(7_010_127, left), (7_010_775, left)]);
+fn known_issue_a_healthy_link_is_left_for_its_lone_reflectors_silence() {
+    replay(Family::Short, &[(7_011_708, "was taken out")]);
 }
 
 /// One caller labels a call before it has seen that its resync is over. The other job starts afresh in an epoch of

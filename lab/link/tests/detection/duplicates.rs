@@ -73,25 +73,3 @@ fn probes_that_a_full_queue_drops_are_no_loss_on_a_link_that_duplicates() {
         assert_eq!(rig.changes, [], "seed {seed}");
     }
 }
-
-/// The probes that the first gaps order keep a hundred frames in the air, before any has been seen to be late.
-#[test]
-#[should_panic(expected = "left")]
-fn known_issue_sudden_heavy_reordering_on_a_slow_link_can_pass_for_loss() {
-    let mut rig = Rig::new(Config { nic_rate: Rate(50 * MBIT), ..pair(37) });
-    rig.inject(Site::Access(0), Both, Effect::Duplicate { rate: 0.0, by: ms(1) });
-    rig.run(ms(150));
-    rig.inject(Site::Access(0), Both, Effect::Reorder { rate: 0.1, by: ms(5) });
-    assert!(rig.run_until(ms(150), is_out).is_none(), "it was left");
-}
-
-#[test]
-#[should_panic(expected = "hidden")]
-fn known_issue_copies_hide_loss_on_a_link_that_also_reorders() {
-    let mut rig = rig(0);
-    rig.inject(Site::Access(0), Up, Effect::Duplicate { rate: 0.01, by: ms(1) });
-    rig.inject(Site::Access(0), Up, Effect::Reorder { rate: 0.05, by: ms(1) });
-    rig.run(ms(200));
-    rig.inject(Site::Access(0), Up, Effect::loss(0.005));
-    assert!(rig.run_until(ms(200), is_out).is_some(), "hidden");
-}

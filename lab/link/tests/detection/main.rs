@@ -7,6 +7,7 @@ mod duplicates;
 mod healthy;
 mod patterns;
 mod rates;
+mod reordering;
 mod restarts;
 mod rig;
 mod shapes;

@@ -191,6 +191,17 @@ fn known_issue_loss_in_runs_is_late_from_its_onset() {
     assert_eq!((0..30).filter(is_late).count(), 0, "late");
 }
 
+/// A verdict takes some 25 runs, which are 20,000 frames apart, and the probes stop in any longer lull.
+#[test]
+#[should_panic(expected = "late")]
+fn known_issue_loss_in_long_runs_is_late_even_from_the_first() {
+    let is_in_time = |seed| {
+        let took = time_from_first_loss(pair(seed), 0.0, Up, loss_in_runs(0.005, 100.0));
+        took.is_some_and(|it| it <= ms(200))
+    };
+    assert!((0..20).all(is_in_time), "late");
+}
+
 /// One that has yet to start is a stall of the carrier, which the driver excuses.
 #[test]
 fn a_leaf_that_is_dead_from_the_launch_is_left_in_time() {

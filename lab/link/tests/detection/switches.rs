@@ -1,7 +1,7 @@
 //! Faults above the access links are steered around, or named as one switch.
 
 use graywire_link::SwitchId::{Leaf, Spine};
-use graywire_link::{Effect, Site};
+use graywire_link::{Effect, Fault, Site};
 use graywire_wire::Direction::{Both, Down, Up};
 use graywire_wire::{Symptom, VerdictSource};
 
@@ -162,4 +162,27 @@ fn half_a_percent_on_one_way_through_a_leaf_is_found_in_time() {
         rig.run_until(ms(200), |rig| rig.view(5, 4).is_some()).is_none()
     };
     assert_eq!(Vec::from_iter((0..40).filter(is_late)), [0; 0]);
+}
+
+/// Hosts choose among faulty links by their loss, so its links must not look better than its uplinks, or worse.
+#[test]
+fn a_leaf_that_was_cut_off_revives_with_its_uplinks_and_no_sooner() {
+    let mut rig = busy();
+    let loss_ppm = |rig: &Rig| rig.view(4, 5).map_or(0, |it| it.loss_ppm);
+    for spine in 0..2 {
+        rig.inject(Site::Uplink { leaf: 1, spine }, Both, Effect::Down);
+    }
+    let (now, cut) =
+        (rig.now, Fault { site: Site::Access(5), direction: Both, effect: Effect::CUT });
+    rig.switch(Leaf(1)).set_fault(now, 1, &cut).unwrap();
+    rig.run(ms(100));
+    let now = rig.now;
+    rig.switch(Leaf(1)).clear_fault(now, 1);
+    rig.run(ms(300));
+    assert_eq!(loss_ppm(&rig), 1_000_000);
+    rig.heal();
+    rig.run(ms(150));
+    assert_eq!(loss_ppm(&rig), 100);
+    assert_eq!(rig.run_until(ms(1500), |rig| loss_ppm(rig) > 100), None);
+    assert_eq!(rig.view(4, 5), None);
 }

@@ -1,0 +1,164 @@
+//! Frames that come out of order are no loss, and hide none.
+
+use std::time::Duration;
+
+use graywire_link::SwitchId::Leaf;
+use graywire_link::{Config, Effect, Fault, Site};
+use graywire_wire::Direction::{Both, Down, Up};
+use graywire_wire::{Rate, Symptom};
+
+use crate::rig::*;
+
+fn is_out(rig: &Rig) -> bool {
+    rig.view(1, 0).is_some_and(|it| it.symptom != Symptom::Degraded)
+}
+
+fn reorder(rate: f64, by_ms: u64) -> Effect {
+    Effect::Reorder { rate, by: ms(by_ms) }
+}
+
+fn copies(rate: f64, by_ms: u64) -> Effect {
+    Effect::Duplicate { rate, by: ms(by_ms) }
+}
+
+/// The probes that the first gaps order keep a hundred frames in the air, before any has been seen to be late.
+#[test]
+fn sudden_heavy_reordering_on_a_slow_link_does_not_pass_for_loss() {
+    for seed in 0..200 {
+        let mut rig = Rig::new(Config { nic_rate: Rate(50 * MBIT), ..pair(seed) });
+        rig.inject(Site::Access(0), Both, copies(0.0, 1));
+        rig.run(ms(150));
+        rig.inject(Site::Access(0), Both, reorder(0.1, 5));
+        assert_eq!(rig.run_until(ms(150), is_out), None, "seed {seed}");
+    }
+}
+
+/// Its last report counted the frames that were in the air as missing.
+#[test]
+fn nor_does_reordering_whose_host_is_paused() {
+    for seed in 0..240 {
+        let nic_rate = Rate([400, 50][seed as usize % 2] * MBIT);
+        let mut rig = Rig::new(Config { nic_rate, ..pair(seed) });
+        rig.load(1, (seed / 2 % 2) as f64);
+        rig.inject(Site::Access(0), Both, copies([0.0, 0.05][seed as usize / 4 % 2], 30));
+        rig.run(ms(40));
+        rig.inject(Site::Access(0), Both, reorder(0.05, 5));
+        rig.run(ms(seed / 8));
+        rig.hosts[0].paused = true;
+        rig.run(ms(60));
+        rig.hosts[0].paused = false;
+        rig.run(ms(80));
+        assert_eq!(rig.removals(), 0, "seed {seed}");
+    }
+}
+
+/// Each such loss brings the switch's tick forward.
+#[test]
+fn nor_does_reordering_while_other_links_lose_their_carriers() {
+    for seed in 0..20 {
+        let mut rig = Rig::new(fabric(seed));
+        rig.inject(Site::Access(0), Both, reorder(0.01, 5));
+        rig.run(ms(2 + seed / 2));
+        for link in 1..4 {
+            rig.inject(Site::Access(link), Both, Effect::Down);
+            rig.run(ms(1) / 2);
+        }
+        rig.run(ms(60));
+        assert_eq!(rig.blamed(), [1, 2, 3], "seed {seed}");
+    }
+}
+
+/// It keeps hundreds in the air for as long as it is busy.
+#[test]
+fn nor_does_heavy_reordering_on_a_fast_link() {
+    for seed in 0..12 {
+        let (nic_rate, link_delay) = (Rate(1000 * MBIT), Duration::from_micros(20));
+        let mut rig = Rig::new(Config { nic_rate, link_delay, frame_bytes: 200, ..pair(seed) });
+        rig.load(1, [0.3, 1.0][seed as usize % 2]);
+        rig.run(ms(24));
+        rig.inject(Site::Access(0), Both, reorder([0.3, 0.6][seed as usize / 2 % 2], 5));
+        assert_eq!(rig.run_until(ms(300), is_out), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn neither_late_frames_nor_their_copies_hide_a_loss() {
+    let faults =
+        [(0.01, 0.05, 1), (0.0, 0.05, 5), (0.05, 0.3, 2), (0.0, 0.005, 2), (0.01, 0.01, 5)];
+    for (seed, (copied, late, by)) in (0..40).zip(faults.into_iter().cycle()) {
+        let (mut rig, direction) = (Rig::new(pair(seed)), [Up, Down][seed as usize % 2]);
+        rig.load(1, (seed / 2 % 2) as f64);
+        rig.inject(Site::Access(0), direction, copies(copied, 1));
+        rig.inject(Site::Access(0), direction, reorder(late, by));
+        assert_eq!(rig.run_until(ms(200), is_out), None, "seed {seed}");
+        rig.inject(Site::Access(0), direction, Effect::loss(0.005));
+        assert!(rig.run_until(ms(200), is_out).is_some(), "seed {seed}");
+        assert_eq!(rig.view(1, 0).unwrap().direction, direction);
+    }
+}
+
+#[test]
+fn such_a_link_stays_out_until_its_loss_ends() {
+    for direction in [Up, Down] {
+        let mut rig = Rig::new(pair(0));
+        rig.inject(Site::Access(0), direction, copies(0.01, 1));
+        rig.inject(Site::Access(0), direction, reorder(0.05, 1));
+        let (now, effect) = (rig.now, Effect::loss(0.005));
+        let loss = Fault { site: Site::Access(0), direction, effect };
+        rig.switch(Leaf(0)).set_fault(now, 1, &loss).unwrap();
+        rig.run(ms(4000));
+        assert_eq!(rig.changes.len(), 1, "{direction:?}");
+        let now = rig.now;
+        rig.switch(Leaf(0)).clear_fault(now, 1);
+        assert!(rig.run_until(ms(2000), |rig| !is_out(rig)).is_some(), "{direction:?}");
+    }
+}
+
+#[test]
+fn a_tolerated_loss_is_tolerated_among_late_frames_too() {
+    for seed in 0..4 {
+        let mut rig = Rig::new(pair(seed));
+        rig.load(1, (seed % 2) as f64);
+        rig.inject(Site::Access(0), Both, reorder([0.01, 0.1][seed as usize / 2], 5));
+        rig.inject(Site::Access(0), Both, Effect::loss(0.0005));
+        assert_eq!(rig.run_until(ms(4000), is_out), None, "seed {seed}");
+    }
+}
+
+/// All of the fabric's links reorder, and `site` begins to lose as well.
+fn time_among_reordering_links(site: Site, seed: u64) -> Duration {
+    let mut rig = Rig::new(fabric(seed));
+    for all in [Site::AllAccess, Site::AllUplinks] {
+        rig.inject(all, Both, reorder(0.05, 1));
+    }
+    rig.run(ms(100));
+    assert_eq!(rig.removals(), 0);
+    rig.inject(site, Up, Effect::loss(0.005));
+    rig.run_until(ms(800), |rig| rig.removals() > 0).unwrap()
+}
+
+#[test]
+fn links_take_turns_at_their_switchs_scoreboards() {
+    for (seed, site) in
+        (0..).zip([Site::Access(0), Site::Access(3), Site::Uplink { leaf: 2, spine: 1 }])
+    {
+        time_among_reordering_links(site, seed);
+    }
+}
+
+#[test]
+#[should_panic(expected = "late")]
+fn known_issue_a_link_that_waits_for_a_scoreboard_is_late() {
+    let is_in_time = |link| time_among_reordering_links(Site::Access(link), 0) <= ms(200);
+    assert!((0..4).all(is_in_time), "late");
+}
+
+#[test]
+#[should_panic(expected = "hidden")]
+fn known_issue_late_frames_hide_a_loss_of_large_frames_alone() {
+    let mut rig = Rig::new(pair(0));
+    rig.inject(Site::Access(0), Up, reorder(0.05, 1));
+    rig.run(ms(200));
+    rig.inject(Site::Access(0), Up, loss_by_size(0.005, 500, u32::MAX));
+    assert!(rig.run_until(ms(200), is_out).is_some(), "hidden");
+}
