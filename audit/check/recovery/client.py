@@ -2,7 +2,7 @@
 
 Ranks ask each other for a resync on the board, as a job's supervisor would. That says when to call, and never how a call ended.
 """
-import itertools, json, os, random, signal, subprocess, sys, time, zlib
+import itertools, json, os, random, signal, subprocess, sys, threading, time, zlib
 from time import monotonic as now
 
 import graywire
@@ -18,10 +18,11 @@ board = np.memmap(f"{folder}/board", np.float64, "r+").reshape(-1, 4)
 posted = np.memmap(f"{folder}/posted", np.float64, "r+").reshape(size, size, -1, 2)  # For each stream, its last good send: when it began, and its number.
 serials, dice = itertools.count(), random.Random(f"{seed} {me} {pid}")
 BEHAVE, ORDER, RESYNC = 1, 2, 3  # The board's last row: no more misdeeds; the number of the latest order; when a resync was last asked for.
+here = threading.local()  # What all of a thread's notes say, such as its communicator.
 
 
 def note(what, **fields):
-    os.write(file, (json.dumps({"what": what, "rank": me, "pid": pid, "t": now(), **fields}) + "\n").encode())
+    os.write(file, (json.dumps({"what": what, "rank": me, "pid": pid, "t": now(), **vars(here), **fields}) + "\n").encode())
 
 
 def leave():
@@ -76,8 +77,10 @@ class Call(Act):
 
 
 class Caller:
+    Call = Call
+
     def __init__(self, comm):
-        self.comm, self.fenced, self.synced = comm, False, now()
+        self.comm, self.fenced, self.synced, self.asked = comm, False, now(), board[size, RESYNC:]
 
     def tempted(self, per_second):
         return not board[size, BEHAVE] and dice.random() < per_second / size * (job["pause"] + 0.003)
@@ -85,7 +88,7 @@ class Caller:
     def resync(self, asks=True):
         note("misdeed", kind="resync")
         if asks:
-            board[size, RESYNC] = now()
+            self.asked[0] = now()
         if good := Act("resync", join_timeout).end(self.comm.resync):
             self.fenced, self.synced = False, now()
         return good
@@ -116,7 +119,7 @@ class Looper(Caller):
             elif self.comm is None:
                 Act("recover", join_timeout).end(self.world.recover)
                 time.sleep(0.02)
-            elif self.era is None or board[size, RESYNC] > self.synced:
+            elif self.era is None or self.asked[0] > self.synced:
                 if not self.restart() and self.era and dice.random() < 0.5:
                     self.step()
             elif self.sound and self.tempted(job.get("resyncs", 0)):
@@ -130,7 +133,7 @@ class Looper(Caller):
         if not self.resync(asks):
             return False
         self.origin = self.comm.calls
-        first = Call(self.comm, None, ["first"], "all_reduce", 0, job["counts"][0])
+        first = self.Call(self.comm, None, ["first"], "all_reduce", 0, job["counts"][0])
         self.era, self.made, self.done = first.key[0] if first.finish() else None, 1, 1
         return True
 
@@ -153,7 +156,7 @@ class Looper(Caller):
         shapes = [self.shape(first + i) for i in range(plot.choice([1, 1, 3]) if self.sound else 1)]
         if self.sound and not board[size, BEHAVE] and plot.random() < job.get("plots", 0):
             self.conspire(plot, shapes[0])
-        calls = [Call(self.comm, [self.era, self.made + i], [self.era, first + i], blocks=len(shapes) == 1, label=self.origin + self.made + i, **shape) for i, shape in enumerate(shapes)]
+        calls = [self.Call(self.comm, [self.era, self.made + i], [self.era, first + i], blocks=len(shapes) == 1, label=self.origin + self.made + i, **shape) for i, shape in enumerate(shapes)]
         good = [call.finish() for call in calls]
         self.made, self.done, self.sound = self.made + len(calls), self.done + sum(good), all(good)
         self.fenced |= any(call.outcome in ("Fenced", "TimedOut") for call in calls)
@@ -174,7 +177,7 @@ class Looper(Caller):
             if fate == "die":
                 leave()
             waker = subprocess.Popen(["sh", "-c", f"sleep {1.2 * deadline}; while kill -CONT {pid}; do sleep 0.05; done"])
-            os.kill(pid, signal.SIGSTOP)
+            signal.raise_signal(signal.SIGSTOP)  # For this thread, so that it has stopped before it ends the waker.
             waker.kill(), waker.wait()
 
     def obey(self):
@@ -184,6 +187,9 @@ class Looper(Caller):
         side, parent, self.sound = next((side for side in order["sides"] if me in side), None), self.comm, False
         if not order["sides"]:
             self.comm, self.era = self.world, None
+            return
+        side = side and parent and [rank for rank in parent.members if rank in side]
+        if side and len(side) == parent.size:  # A subgroup that loses nobody.
             return
         self.comm = None
         while side and parent and self.order == board[size, ORDER]:
@@ -207,7 +213,7 @@ class Postman(Caller):
 
     def run(self):
         while True:
-            if self.broken > 6 or board[size, RESYNC] > self.synced:
+            if self.broken > 6 or self.asked[0] > self.synced:
                 self.broken *= not self.resync()
                 continue
             self.send()
@@ -216,7 +222,7 @@ class Postman(Caller):
                 self.send()
                 Act("close", 2 * deadline + 1).end(self.comm.close)
                 leave()
-            if not Call(self.comm, None, ["any"], "all_reduce", 0, 61, blocks=False).finish():
+            if not self.Call(self.comm, None, ["any"], "all_reduce", 0, 61, blocks=False).finish():
                 self.send(), self.receive()
                 if self.recover() and self.comm.fenced_calls and self.acknowledge() is None:
                     self.broken = 7
@@ -251,10 +257,15 @@ class Postman(Caller):
         return act.outcome == "OK" and (timeout or out[1] != posted[source, me, tag, 1])
 
 
-board[me] = pid, 0, 0, 0
-while not os.path.exists(f"{folder}/go"):
-    time.sleep(0.005)
-init = Act("init", join_timeout)
-init.end(lambda: graywire.init(deadline=deadline, variables={"GRAYWIRE_JOIN_TIMEOUT": str(join_timeout)}))
-note("joined", size=init.value.size, replacement=init.value.is_replacement)
-{"looper": Looper, "postman": Postman}[job["caller"]](init.value).run()
+def join(start=graywire.init):
+    board[me] = pid, 0, 0, 0
+    while not os.path.exists(f"{folder}/go"):
+        time.sleep(0.005)
+    init = Act("init", join_timeout)
+    init.end(lambda: start(deadline=deadline, variables={"GRAYWIRE_JOIN_TIMEOUT": str(join_timeout)}))
+    note("joined", size=init.value.size, replacement=init.value.is_replacement)
+    return init.value
+
+
+if __name__ == "__main__":
+    {"looper": Looper, "postman": Postman}[job["caller"]](join()).run()

@@ -158,21 +158,28 @@ def a_close_fails_the_others_sends(j, events):
         end["outcome"] = "StepFailed"
 
 
-def plant(folders):
+@lie("an orderly exit", "post-closes")
+def a_close_passes_for_the_senders_restart(j, events):
+    """Each stream's first good receive from a process stays, so that none of these is the one that must fail."""
+    for _, (end, act) in list(letters(j, lambda one, then: one["sent"][0] == then["sent"][0])):
+        end.update(outcome="StepFailed", blank=True, step=0, cause=f"step 0 failed: rank {act['source']} (server {act['source'] // j.job['per']}) was restarted")
+
+
+def plant(folders, lies=LIES, Judge=rules.Judge):
     """How many were planted, and the names of those that the judge missed."""
     folders, planted, missed, honest = {os.path.basename(folder): folder for folder in folders}, 0, [], {}
-    for function, rule, trials in LIES:
+    for function, rule, trials in lies:
         for name in (name for name in trials if name in folders):
             if name not in honest:
                 honest[name] = json.dumps(judge.load(folders[name]))
             job, events = json.loads(honest[name])
-            before = rules.Judge(job, events, 0)
+            before = Judge(job, events, 0)
             try:
                 function(before, events)
             except StopIteration:
                 continue
             found = lambda j: sum(rule in title for _, title, _ in j.findings)
             planted += 1
-            missed += [function.__name__] * (found(rules.Judge(job, events, 0)) <= found(before))
+            missed += [function.__name__] * (found(Judge(job, events, 0)) <= found(before))
             break
     return planted, missed

@@ -139,11 +139,25 @@ class Judge(judge.Judge):
             final = self.sends[send["pid"], send["to"], send["tag"]][-1]
             self.rule("D22", "what was sent before a good `close` arrives", final is send, lambda: f"{self.tell(final)} never came before {self.tell(act)}")
 
+    def heralds(self):
+        """The receives that are promised to fail: in each stream, one for each replacement of its sender, before that one's first message. It must say so."""
+        found, told = set(), set()
+        inits = [act for act in self.acts if act["verb"] == "init"]
+        for act in self.acts:
+            if act["verb"] == "receive" and act["outcome"] == "OK":
+                told.add((act["pid"], act["tag"], act["sent"][0]))
+            elif act["verb"] == "receive" and f"rank {act['source']} " in act.get("cause", "") and "restarted" in act["cause"]:
+                heirs = [(act["pid"], act["tag"], init["pid"]) for init in inits if init["rank"] == act["source"] and init["began"] < act["t"]][1:]
+                if heirs and heirs[-1] not in told:
+                    found.add((act["pid"], act["id"])), told.add(heirs[-1])
+        return found
+
     def partings(self):
         """From an orderly exit until its replacement begins, if nothing else is amiss."""
+        heralds = self.heralds()
         for close in (act for act in self.acts if act["verb"] == "close" and act["outcome"] == "OK"):
             until = min((act["began"] for act in self.acts if act["verb"] == "init" and act["rank"] == close["rank"] and act["began"] > close["t"]), default=self.over)
             if len(self.around(close["began"], until)) == 1:
                 for act in self.acts:
                     if act["verb"] in ("send", "receive") and close["began"] < act["began"] and (act["t"] or until) < until and close["rank"] not in (act["rank"], act.get("to"), act.get("source")):
-                        self.rule("D22", "an orderly exit leaves the others' messages alone", act["outcome"] in ("OK", *BROKEN), lambda: self.tell(act))
+                        self.rule("D22", "an orderly exit leaves the others' messages alone", act["outcome"] in ("OK", *BROKEN) or (act["pid"], act["id"]) in heralds, lambda: self.tell(act))

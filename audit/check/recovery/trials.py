@@ -17,11 +17,13 @@ POST = dict(QUICK, caller="postman")
 class Client:
     """Has a world start client.py in place of rank.py."""
 
+    module = "recovery.client"
+
     def spawn(self, command, **env):
         if (script := f"{world.HERE}/rank.py") in command:
             with open(f"{self.folder}/posted", "ab") as posted:
                 posted.truncate(self.size ** 2 * len(oracle.WORDS) * 16)
-            command = [*command[:command.index(script)], "-m", "recovery.client", self.folder]
+            command = [*command[:command.index(script)], "-m", self.module, self.folder]
             env["PYTHONPATH"] = os.pathsep.join(filter(None, [world.HERE, os.environ.get("PYTHONPATH")]))
         return super().spawn(command, **env)
 
