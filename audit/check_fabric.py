@@ -170,7 +170,10 @@ def catches_up(record: Record, departure: tuple[float, int, int], faults: list[d
 def needless_reroutes(
     record: Record, gray: list[dict], faults: list[dict], verdict: Verdict
 ) -> None:
-    """Counts the times that a link was left while nothing was being done to it."""
+    """Counts the times that a link was left while nothing was being done to it.
+
+    One is a miss, since a trial is far under an hour.
+    """
     found: list[tuple[float, int]] = []
     end = min((line["at"] for line in record.of("end")), default=float("inf"))
     for at, link, rank in departures(record):
@@ -186,7 +189,5 @@ def needless_reroutes(
     unexplained = [at for at, _ in found if verdict.stalled_s(at - 0.5, at) < STARVED_S]
     verdict.counts["healthy links left"] += len(found)
     junk = any(fault["kind"] == "junk" for fault in faults)
-    check, most = (
-        ("a stranger takes no link out", 0) if junk else ("P4 at most one needless reroute", 1)
-    )
-    verdict.judge(check, len(found) <= most, f"times and links {found}", len(unexplained) <= most)
+    check = "a stranger takes no link out" if junk else "P4 no needless reroute"
+    verdict.judge(check, not found, f"times and links {found}", not unexplained)

@@ -127,7 +127,7 @@ def slow_gray_steps(record: Record, factor: float = 1.3) -> None:
 def leave_links(record: Record) -> None:
     if not record.job.get("steady") or record.of("junk"):
         raise LookupError
-    record.of("excluded").append(record.of("joined")[0] | {"links": [98, 99]})
+    record.of("excluded").append(record.of("joined")[0] | {"links": [99]})
 
 
 def leave_a_mended_link(record: Record) -> None:
@@ -251,8 +251,8 @@ LIES: list[tuple[str, Callable[[Record], object]]] = [
     ("an idle rank takes under 1% of a core", spin),
     ("survivors keep running", crash_a_rank),
     ("P3 then within 15%", slow_gray_steps),
-    ("P4 at most one needless reroute", leave_links),
-    ("P4 at most one needless reroute", leave_a_mended_link),
+    ("P4 no needless reroute", leave_links),
+    ("P4 no needless reroute", leave_a_mended_link),
     ("P5 a switch is within 32 KB", shift("switch", "private", 4096)),
 ]
 

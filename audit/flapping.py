@@ -44,10 +44,7 @@ def play(
             flap(link)
         sleeper.join()
         time.sleep(0.3)
-        everyone = range(harness.size)
-        harness.wait(
-            lambda: all(map(harness.no_link_is_out, everyone)), "a link that never returned"
-        )
+        harness.wait(harness.no_link_is_out, "a link that never returned")
 
     harness.play([partial(episode, *case) for case in CASES], share)
 

@@ -165,7 +165,10 @@ class Harness:
         self.order(self.victim(), kind=kind, name=f"{kind} once {when}", when=when, after_s=after_s)
         time.sleep(0.1)
 
-    def no_link_is_out(self, rank: int = 0) -> bool:
-        text = next(self.folder.glob(f"rank-{rank}-*.jsonl")).read_text()
-        _, found, rest = text.rpartition('"links": ')
+    def no_link_is_out(self) -> bool:
+        return all(map(self.uses_every_link, range(self.size)))
+
+    def uses_every_link(self, rank: int) -> bool:
+        latest = max(self.folder.glob(f"rank-{rank}-*.jsonl"), key=lambda it: it.stat().st_mtime)
+        _, found, rest = latest.read_text().rpartition('"links": ')
         return not found or rest.startswith("[]")

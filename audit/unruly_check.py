@@ -19,6 +19,7 @@ STEP = "P2: a failure has one step number"
 CAUSE = "P2: a failure has one cause"
 RESUMES = "P2: a replacement takes up the count where the others were"
 ONCE = "Messages: whole, in order and once"
+KEPT = "Messages: none that was sent OK is left out"
 NEVER = 1 << 60
 
 
@@ -204,7 +205,7 @@ def judge_calls(record: Record, name: str, verdict: Verdict) -> None:
     for rank in record.job["side"] if name == "side" else range(record.job["size"]):
         back = any(e["rank"] == rank and e["how"] == "OK" and e["call"]["at"] > calm for e in ends)
         verdict.judge("The job goes on once the faults end", back, f"{name}: rank {rank}")
-    judge_messages(of("send"), of("receive"), [e for e in ends if e["how"] != "OK"], verdict)
+    judge_messages(of("send"), of("sent"), of("receive"), verdict)
 
 
 def judge_time(record: Record, end: dict, verdict: Verdict) -> None:
@@ -233,8 +234,8 @@ def judge_time(record: Record, end: dict, verdict: Verdict) -> None:
         verdict.judge("Time: a call ends by its deadline", late <= 0 or paused, story, lost >= late)
 
 
-def judge_messages(sends: list, receives: list, errors: list, verdict: Verdict) -> None:
-    sent = {(send["id"], send["seq"]): send["at"] for send in sends}
+def judge_messages(sends: list, good: list, receives: list, verdict: Verdict) -> None:
+    sent, owed = ({(send["id"], send["seq"]) for send in each} for each in (sends, good))
     last: dict[tuple[int, int], int] = {}
     for got in receives:
         sender, seq = got["sender"], got["seq"]
@@ -244,9 +245,8 @@ def judge_messages(sends: list, receives: list, errors: list, verdict: Verdict) 
         whole = (sender, seq) in sent and got["crc"] == zlib.crc32(message(sender, seq).data)
         verdict.judge(ONCE, whole and seq > (before or 0), story)
         if whole and before and seq > before:
-            since = sent.get((sender, before), 0)
-            kept = seq == before + 1 or any(since <= e["at"] <= got["at"] for e in errors)
-            verdict.judge("Messages: none is lost unless a call failed", kept, story)
+            kept = not any((sender, between) in owed for between in range(before + 1, seq))
+            verdict.judge(KEPT, kept, story)
 
 
 def judge(record: Record) -> Verdict:
@@ -254,7 +254,8 @@ def judge(record: Record) -> Verdict:
     for name in ("world", "side"):
         judge_calls(record, name, verdict)
     for crash in record.of("crash"):
-        closed = any(line["life"] == crash["life"] for line in record.of("give up"))
+        given_up = (line for line in record.of("give up") if line["at"] <= crash["at"])
+        closed = any(line["life"] == crash["life"] for line in given_up)
         verdict.judge("Only the documented errors", closed, f"rank {crash['rank']}: {crash['why']}")
     for event in ("abandon", "give up", "no recovery"):
         verdict.counts[event] += len(record.of(event))
@@ -264,7 +265,7 @@ def judge(record: Record) -> Verdict:
 
 
 def missed_lies(record: Record) -> list[str]:
-    """Doctors a copy of the record in seven ways, and returns the checks that did not notice."""
+    """Doctors a copy of the record in eight ways, and returns the checks that did not notice."""
     record = Record(record.job, copy.deepcopy(record.lines))
     done = [end for end in record.of("end") if end["how"] == "OK"]
     if len(done) < 60 or not record.of("receive"):
@@ -275,9 +276,11 @@ def missed_lies(record: Record) -> list[str]:
     last = done[len(done) // 2]
     for step, end in enumerate(end for end in done if end["head"] == last["head"]):
         end.update(how="StepFailed", intact=True, step=step, committed=0, why=str(step))
+    del record.of("receive")[len(record.of("receive")) // 2 :: 3]
     record.of("receive").append(record.of("receive")[-1])
     broken = judge(record).broken
-    return [check for check in (SUM, PAIRED, ONE, INTACT, ONCE, STEP, CAUSE) if check not in broken]
+    checks = SUM, PAIRED, ONE, INTACT, ONCE, KEPT, STEP, CAUSE
+    return [check for check in checks if check not in broken]
 
 
 def report(folders: list[Path]) -> int:

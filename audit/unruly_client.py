@@ -96,6 +96,7 @@ class Caller:
         self.write("send", seq=self.sent)
         try:
             comm.start.send(message(LIFE, self.sent), (comm.rank + 1) % comm.size).wait()
+            self.write("sent", seq=self.sent)
             for _ in range(2):
                 # A receive that timed out would break its stream, so it stays posted until next time.
                 if self.awaited is None:

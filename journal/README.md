@@ -71,7 +71,7 @@ are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 - [simulator-speed.md](simulator-speed.md): keeping each thread on its own servers, and awake, took a model of 4,096 ranks from 38.5 s to 21.6.
 - [model-costs.md](model-costs.md): charging each wake-up for its work brings a model within about 10% of real runs, but only in the hour it was calibrated.
 - [reading.md](reading.md): a newcomer who traced an all-reduce and a verdict was lost at the joins between layers, and seldom inside a file.
-- [changed-tests.md](changed-tests.md): each test that was changed, with a second reader's ruling. Some were looser, and not all of those have been mended.
+- [changed-tests.md](changed-tests.md): each test that was changed, with a second reader's ruling. Some were looser, and [loose-ends.md](loose-ends.md) says what became of each, and of the statements that were false.
 - [audits.md](audits.md): the audits of older code, and what became of their findings.
 - [limits.md](limits.md): 42 caveats had 16 causes; the measurements behind each.
 - [baseline.md](baseline.md): the first version that ran end to end left a gray link in 63 ms, and summed 18 billion elements with none wrong.

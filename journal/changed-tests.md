@@ -473,7 +473,7 @@ histories leave the catch-up out, and the judge's stand-in for it looks back onl
 
 Neither can hide a wrong sum or a split outcome: they judge only whether a failure had a cause, and its name. Both were read, and neither hole was shown with a seed.
 
-**Both were then tightened.** What follows is by the author of that change, has yet to have a second reader, and supersedes the two descriptions above.
+**Both were then tightened.** What follows is by the author of that change, and supersedes the two descriptions above. It is ruled on [below](#the-allowances-for-a-long-gap-and-the-checks-own-changes).
 
 | Test or check | Change |
 |---|---|
@@ -617,7 +617,7 @@ See [saying-what-is-wrong.md](saying-what-is-wrong.md).
 
 ## The forwarder's tests, and the unruly callers' trial
 
-Not yet read by anyone else.
+Ruled on [below](#the-allowances-for-a-long-gap-and-the-checks-own-changes).
 
 | Test or check | Change |
 |---|---|
@@ -1071,3 +1071,24 @@ These were read by someone who wrote none of them, against the whole difference 
 | The two tests of `limits.rs`, and `late_frames_are_not_lost` | Stricter: each gained an assertion |
 | The digest in `rounding.rs` | Plans changed on purpose, and every rounding mode must give the new value |
 | `scripts/test` runs with `--no-fail-fast` | As strict: any failure still fails it |
+
+### The allowances for a long gap, and the check's own changes
+
+The first four were read, as they stood after `04ee869`, by someone who wrote none of them.
+
+- **`long_gap_began`: sound.** It applies only where callers compute for longer than the deadline, and only to a rank that had no call in flight at the alarm, and so truly had not called. For *late* it asks, of that very rank, what the
+  check would have asked at its last return. So it can accept no false statement. It can accept a late rank that was not the latest, which is K30. It no longer excuses *stopped answering* or *lost touch*, so the 35 seeds that its author asked to have weighed get nothing from it.
+- **`early_fence`: sound.** It excuses the lack of a cause for one collective, the first, and only after a fence in the same communicator and epoch, which must fail that call. `needless_fencing` still judges the fence.
+  `doctored.rs` holds both to these limits.
+- **The network of `delivery.rs`: as strict.** Its first test has 40 seeds, and asks that every message arrive exactly once.
+- **The three early mends of `audit/unruly.py`:** two are sound. The third was **looser** than its reason: it excused any crash of a process that gave up at any time. The giving up must now come first.
+
+That reader made these changes, which want another. [loose-ends.md](loose-ends.md) has the reasons for most.
+
+| Change | Meant to be |
+|---|---|
+| The check's rule that an orderly exit leaves the others' messages alone | The rule was wrong, and is not among those that were saved with the promises. The documents require one receive to fail before a replacement's first message, and its caller may make it at any time, as while a third rank is closed. It now excuses that receive alone: one in a stream for each process that replaces its sender, before that one's first message, whose error says that the sender restarted. A new lie gives that error to other receives, and is caught |
+| `recovery/client.py` can be imported, and its callers can run on a subgroup | The same calls, faults and rules in its own trials |
+| `agent-onsets` waits for a killed agent's successor before it pauses that | It had crashed, when the kernel took 1.4 s to end the old one. It waits only where it would have crashed |
+| `obeys_old_order`; the audit's needless reroutes and links that return; the unruly callers' messages and crashes | Stricter |
+| `short_queues_that_drop_without_marking_take_no_link_out` | The same, with its body shared by a harder case |

@@ -63,6 +63,34 @@ def test_survivors_can_shrink_to_their_servers(job):
     assert job.results(0, 2, 3) == [None, (0, 2, 5), (1, 2, 5)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X4601: the count died with it")
+def test_a_call_that_failed_on_a_process_that_then_died_succeeds_nowhere(job):
+    told = fork.Event()
+
+    def main():
+        comm = graywire.init()
+        if not comm.is_replacement:
+            with pytest.raises(graywire.StepFailed):
+                comm.all_reduce(np.ones(11 if comm.rank == 2 else 10))
+            if comm.rank == 3:
+                with pytest.raises(graywire.StepFailed, match="step 1 failed"):
+                    comm.start.barrier().wait()
+                told.set()
+                die()
+            assert told.wait(PATIENCE_S)
+            comm.recover()
+        try:
+            comm.barrier()
+        except graywire.StepFailed:
+            return None
+        return comm.calls - 1
+
+    job.start(main)
+    job.await_death(3)
+    job.start(main, 3)
+    assert job.results() == [None] * 4
+
+
 def test_a_rank_of_a_shrunk_job_can_be_replaced(job):
     has_shrunk = fork.Barrier(2)
 

@@ -424,6 +424,21 @@ mod tests {
     }
 
     #[test]
+    fn a_rank_relies_on_a_lossy_link_only_while_it_has_no_better() {
+        let relying = |health: &Health| [0, 1, 2].map(|rank| health.relies_on_lossy_link(rank));
+        let mut health = health();
+        for (link, expected) in [(0, [false; 3]), (1, [false; 3]), (2, [true; 3])] {
+            let (symptom, direction) = (Symptom::Lossy, Direction::Both);
+            let fault =
+                Some(LinkFault { symptom, direction, loss_ppm: 5000, delay_us: 0, hold_ms: 0 });
+            let verdict = Verdict { link, judge: VerdictSource::Switch, version: 1, fault };
+            health.learn(LATER, HealthUpdate { verdict, is_fresh: true });
+            health.review(LATER, 0, drop);
+            assert_eq!(relying(&health), expected);
+        }
+    }
+
+    #[test]
     fn a_degraded_link_stays_out_only_if_that_pays() {
         for (goes_back, loss_ppm, is_left) in
             [(true, 3000, true), (true, 900, false), (false, 3000, false)]

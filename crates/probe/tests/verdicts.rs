@@ -126,7 +126,17 @@ fn congestion_noise_and_disorder_take_no_link_out() {
 
 #[test]
 fn short_queues_that_drop_without_marking_take_no_link_out() {
-    let mut job = Job { busy: true, ..Job::new(Links { queue_frames: 32, ..DIRECT }, 4, 1) };
+    overflow_short_queues(4, 20_000);
+}
+
+#[test]
+fn nor_do_5000_such_drops_a_second() {
+    overflow_short_queues(12, 2000);
+}
+
+/// The job has `within_ms` to cause 10,000 drops.
+fn overflow_short_queues(hosts: u32, within_ms: u32) {
+    let mut job = Job { busy: true, ..Job::new(Links { queue_frames: 32, ..DIRECT }, hosts, 1) };
     for nic in job.star.hosts.iter_mut().zip(0..) {
         // As in direct mode, the windows are made to fit the socket, and know nothing of the switch.
         let config = DIRECT.config(nic.1, Recovery::Selective);
@@ -134,7 +144,7 @@ fn short_queues_that_drop_without_marking_take_no_link_out() {
         nic.0.transport = Endpoint::new(config, Arc::new(PrivateHeap));
     }
     job.run(2000 * MS);
-    while job.star.queue_drops <= 10_000 && job.star.now < Time::ZERO + 20_000 * MS {
+    while job.star.queue_drops <= 10_000 && job.star.now < Time::ZERO + within_ms * MS {
         job.run(200 * MS);
     }
     assert!(job.star.queue_drops > 10_000, "{}", job.star.queue_drops);

@@ -15,6 +15,9 @@ use crate::{Disturbance, Harm, Recording};
 /// A verdict may come this long after its fault has ended, since evidence and notices take time.
 pub(crate) const AFTERMATH: Duration = Duration::from_secs(1);
 
+/// The end of a drain has this long to reach every rank, while nothing is being done to the job.
+const NEWS_WITHIN: Duration = Duration::from_millis(200);
+
 /// A frame that is later than this is as good as lost.
 const HARMLESS_LATENESS: Duration = Duration::from_millis(5);
 
@@ -53,7 +56,7 @@ pub(crate) fn list(
         turns.sort_by_key(|&(at, ..)| at);
         outages.extend(of_access_link(Link::Access(link), &turns, topology, disturbances));
     }
-    date_verdicts(&mut outages, recording);
+    date_verdicts(&mut outages, recording, disturbances);
     outages.extend(of_uplinks(recording));
     outages.sort_by_key(|outage| (outage.from, outage.link));
     outages
@@ -107,7 +110,7 @@ fn of_access_link(
 }
 
 /// Traces each outage to the latest verdict of fault that still stood when it began.
-fn date_verdicts(outages: &mut [Outage], recording: &Recording) {
+fn date_verdicts(outages: &mut [Outage], recording: &Recording, disturbances: &[Disturbance]) {
     let mut first_heard = BTreeMap::new();
     for seen in &recording.observations {
         // The scheduler only acts on a monitor's verdict, which is the one that must have been deserved.
@@ -124,18 +127,22 @@ fn date_verdicts(outages: &mut [Outage], recording: &Recording) {
             (outage.link, VerdictSource::Switch, 0)
                 ..=(outage.link, VerdictSource::Operator, u64::MAX),
         );
-        let mut standing = Vec::new();
+        let (mut standing, mut called_off) = (Vec::new(), Time::ZERO);
         for (&(_, judge, _), &(at, is_faulty)) in own.filter(|(_, (at, _))| *at <= outage.from) {
             if is_faulty {
                 standing.push((at, judge));
             } else {
                 standing.retain(|&(_, earlier)| earlier != judge);
+                called_off = if judge == VerdictSource::Operator { at } else { called_off };
             }
         }
         let latest = standing.into_iter().max();
         outage.judged = latest.map_or(outage.from, |(at, _)| at);
+        let since = outage.from - NEWS_WITHIN - recording.slack;
+        let may_lag =
+            called_off >= since || disturbances.iter().any(|it| it.overlaps(since, outage.from));
         outage.is_drain = latest.map_or_else(
-            || obeys_old_order(outage, recording),
+            || may_lag && obeys_old_order(outage, recording),
             |(_, judge)| judge == VerdictSource::Operator,
         );
     }

@@ -192,6 +192,24 @@ fn a_drain_excuses_a_reroute_only_until_it_ends() {
     assert_eq!(false_reroutes_after(LINK + 1, &[drain, (VerdictSource::Switch, false)]), 0);
 }
 
+/// Rank 0 hears of the drain, and only rank 1 of its end.
+#[test]
+fn the_end_of_a_drain_has_200_ms_to_reach_a_rank() {
+    let false_reroutes = |ended_ms| {
+        let edit = |run: &mut Recording| {
+            run.changes.push(Change { event: 0, on: false, at: at(ONSET_MS + 50) });
+            for (rank, ms, fault) in [(0, 10, Some(FAULT)), (1, ended_ms, None)] {
+                let (link, judge) = (LINK + 1, VerdictSource::Operator);
+                let verdict = Verdict { link, judge, version: 1 + u64::from(rank), fault };
+                let event = Event::Verdict { verdict, firsthand: true };
+                run.observations.push(Observation { rank, at: at(ONSET_MS + ms), event });
+            }
+        };
+        judge(GRAY, 100, LINK + 1, 1500, edit).false_reroutes
+    };
+    assert_eq!([false_reroutes(1310), false_reroutes(1290)], [0, 1]);
+}
+
 #[test]
 fn a_withdrawn_verdict_excuses_nothing() {
     assert_eq!(false_reroutes_after(LINK, &[(VerdictSource::Switch, true)]), 0);

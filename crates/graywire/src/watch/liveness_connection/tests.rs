@@ -66,6 +66,19 @@ fn the_end_of_a_confirmed_connection_is_an_exit() {
     assert!(pair.hang_up());
 }
 
+/// Both ends forget their secrets, and so are as on kernels that cannot sign.
+#[test]
+#[should_panic(expected = "it waits for the deadline")]
+fn known_issue_an_exit_goes_unseen_where_kernels_cannot_sign() {
+    let mut pair = Pair::proving();
+    pair.serve_the_proof();
+    pair.hear();
+    pair.serve_until(|it| matches!(it.connections[0].stage, ConnectionStage::Established { .. }));
+    pair.dialler.was_signed();
+    pair.listener.connections[0].was_signed();
+    assert!(pair.hang_up(), "it waits for the deadline");
+}
+
 #[test]
 fn a_dialler_that_gives_up_in_the_handshake_has_not_exited() {
     let mut pair = Pair::proving();

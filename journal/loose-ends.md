@@ -1,0 +1,80 @@
+# Loose tests, false statements and weaker promises
+
+A review of `5ce9171` listed the tests that had been loosened or stepped round a bug, those that depended on the clock, and the statements that were false. Someone who wrote none of the product
+went through the lists against the code after `04ee869`. This is what became of each line. [changed-tests.md](changed-tests.md) has the history.
+
+## Tests that were looser
+
+| Test or check | Now |
+|---|---|
+| `test_a_fenced_rank_never_rejoins_by_itself` had an outside barrier | Strict. The barrier is gone, and K16 is mended |
+| `pausing_the_rank_that_started_the_store_fences_no_other` had a store that did not sync | It hides nothing. K4 is mended, and [has tests with a slow disk](bugs/O6-a-full-disk-spawns-stores.md) |
+| The agent's two tests that allow 900 ms | They stay as bounds. The 200 ms are asked for beside them, as [X2201](bugs/X2201-a-loss-that-spares-probes.md) |
+| The model's "no caller's n-th call is OK while another's has failed" was off with a restart | It is on. It leaves out only what a replaced process alone saw fail, which is now [X4601](bugs/X4601-a-dead-process-takes-its-count-with-it.md) |
+| Two large models were dropped | Two epochs of two calls are checked in every run, and three calls among the long checks, both on two ranks. Three overlapping calls on more ranks are left to the campaign |
+| `audit/unruly_check.py` leaves out a dead process's last failed calls | X4601 too. Its rule on messages was also looser than today's promise, as any failed call excused a gap. Now only a send that raised may be left out |
+| Two tests of interrupts, the audit's client and the laboratory's worker `resync` | O3 and O13 are mended, and tests of interrupts `recover`. The other two ask each other for the step, for which `resync` is the documented way. The unruly callers and the check's `loops-*` cover `recover` |
+| `known_failures.rs` let a mended seed stay listed | Strict. Its lists are exact |
+| `campaign --direct` counted wrong names and false reroutes apart | They are still listed apart, and now give exit status 3 ([R19](bugs/R17-the-judge-flatters.md)) |
+| `has_no_culprit` and `long_gap_began` | What they excuse is the open part of [K30](bugs/K30-an-error-names-a-healthy-rank.md) |
+| `early_fence` | Sound, by [a second reading](changed-tests.md#the-allowances-for-a-long-gap-and-the-checks-own-changes) |
+| `obeys_old_order` let the end of a drain be late without limit | Strict. It has 200 ms, from when any rank heard it or from the end of the last fault. `the_end_of_a_drain_has_200_ms_to_reach_a_rank` holds both sides of that. No seed failed by it among 14,400 of four families |
+| `Harm::Quarrel`, now `Harm::Mismatch` | Unchanged. It applies only where a disagreement was planted, and `misnaming` then asks for the odd rank's name. Like a death, it can excuse two failures, which is X2703 |
+| The judge's `has_cause` | [X2703](bugs/X2703-one-cause-excuses-two-failures.md) |
+| `time_to_a_verdict`'s snapshot | Its rows over 200 ms are [X3504](bugs/X3504-late-rows-of-the-table.md) |
+| `short_queues_that_drop_without_marking_take_no_link_out` had 20 s for its drops | Strict. Its four hosts now cause only 3,456 in 2 s, so `nor_do_5000_such_drops_a_second` has twelve cause the 10,000 in the first 2 s |
+| `a_link_is_left_only_if_it_is_worse_than_its_siblings` lets the sibling be reported | It hides nothing. The sibling does lose 0.5%, and the first verdict must be on the worse link |
+| `late_frames_are_not_lost` does not ask that a late link be left, or return | `a_verdict_on_a_late_link_carries_its_delay` asks both, of the same 20 ms |
+| `a_lossy_link_that_is_in_use_is_a_stall_of_its_own_server` is told by a closure | The way from a verdict to that answer now has `a_rank_relies_on_a_lossy_link_only_while_it_has_no_better`. The one line that joins the two has no test of its own |
+| `throughput_by_loss` and `throughput_by_pattern` fell by up to 4 points | **Not restored.** They are exact records, and fail on any change. The fall is what [congestion control](congestion-control.md) and datagrams of one size cost, and is largest at losses for which the link is left. No promise names these figures |
+| The ring's bytes, from 1.067 to 1.143 | Not restored. Rings that miss the 15% are [R8](bugs/R8-ordered-ring.md) and [R9](bugs/R9-short-calls.md) |
+| `size_of::<Switch>`, from 23 to 29 KB | Not restored, and it hides nothing. The promise is 32 KB, which the kernel enforces and both audits read |
+| The laboratory is kinder to a starved switch, a late frame and a burst | Unchanged. Those are faults of the emulator's machine, and limit 14. |
+| Payload that is sent to a paused real switch is undated | Still so in the laboratory. The check's new `fabric-paused-leaves` dates it with a tap |
+| `benchmarks/agent` and `shallow-queues` have lighter loads | Not restored. At the first loads the rig itself dropped frames or lacked cores. They are measurements, and the check's `agent-*` and `direct-shallow` trials do the judging |
+| The audit allowed one needless reroute a trial | Strict. One is a miss |
+| It did not count a link that never returns | A trial that waits in vain for a link is broken. It looked only at rank 0, and now looks at every rank |
+| It calls a miss on an unsteady baseline "stalled" | Unchanged. That is exit status 3, which is no pass |
+| The forwarder's tests and the unruly callers' trial had no second reader | [They have one](changed-tests.md#the-allowances-for-a-long-gap-and-the-checks-own-changes) |
+
+## Tests that depend on the clock
+
+[K37](bugs/K37-doctor-blames-a-sound-nic.md) is mended. The other tests of that list still use real time, as they must to show anything of real processes. They were not examined for this page.
+`with_no_path_left_every_rank_has_an_error` still asserts on elapsed time, with wide margins. Tests of networks still count as passed without root, and those of CUDA are skipped without a GPU.
+
+## Statements that were false
+
+| Where | It said | Now |
+|---|---|---|
+| The README | "never gives a wrong answer" | Those words are gone. K1, O3, O5, O8, M1, M3, M6, T2 and T8 are mended, and its first line points to the known issues |
+| The README | The first two promises hold in every mode | It excepts NCCL's plugin and `ordered` |
+| guarantees.md | Healthy steps never wait for the store | True, as K7 is mended |
+| guarantees.md | At most one verdict an hour at 0.1% | It says that each frame is lost independently |
+| guarantees.md | Loss in runs is in time 95 times in 100 | It was still false. In 40 simulated onsets each, none was late from the first lost frame in runs of 8, 7 in runs of 30, and 26 of 39 in runs of 100. That belongs to [R3](bugs/R3-loss-in-runs.md) |
+| Strangers | Who can send to the ports can only slow the job | True, as K6 and S13 are mended |
+| python.md | After `Fenced`, skip the step | It says to `acknowledge` (O3) |
+| runbook.md | BLOCKED and *exited* mean that the others wait | True, as K9 is mended |
+| clusters.md | P4 held in every run | It says that no run lasted the hour |
+| audit.md | `audit/run` fails until L, M and N are mended | The page was written anew |
+| library.md | `GRAYWIRE_DETOUR` is `spread` or `backup` | It lists `relay` |
+| The journal | Looser tests have been mended; the demo is a known failure; no case was dropped | The first points here, and the other two were put right |
+| CONTRIBUTING.md | Assert on timing only in the simulator | It allows real time with wide margins |
+
+## Promises that are weaker than [the list](../audit/promises.md)
+
+The documents were compared with those of `5ce9171`. Each of these is what a fix cost.
+
+| Promise | What it has lost | Bug |
+|---|---|---|
+| D10: one cause | Ranks may be told different causes across a cut | [X1405](bugs/X1405-two-causes-for-one-failure.md) |
+| D12: who may be fenced | A healthy rank, if most of the deciders are lost | [X1406](bugs/X1406-the-loss-of-two-deciders-fences.md), [X1407](bugs/X1407-the-loss-of-the-first-of-two-fences.md) |
+| D12 | Also one that is out of step with a shrink, in place of a wrong sum. The sentence that lists the reasons had left that out | None: it is its caller's doing |
+| D15: the margin | It begins earlier by the time to copy a result out, and after waits for a core, by up to half the deadline | [K8](bugs/K8-a-straggler-in-the-margin.md), by H2 and H17 |
+| D16: an exit is told in 500 ms | Not where a kernel cannot sign | [X4602](bugs/X4602-no-exit-is-seen-where-kernels-cannot-sign.md), **new** |
+| D24: `shrink` works | Not for a minority beside silent ranks | [X2406](bugs/X2406-a-minority-cannot-leave-out-the-silent.md) |
+| D27: a senseless call is not counted | One that can be refused only after it has begun is counted, and fails on all | None: it was T8's wrong sum |
+| D46: an idle rank takes under 1% | Only with `watch_idle_links` off, which is no longer the default | [K34](bugs/K34-an-idle-rank-is-not-cheap.md) |
+| D70: libfabric | A provider that cannot be closed to strangers must be declared `trusted` | None: it works as before once it is (S13) |
+
+The limits that grew without a change of behaviour each name an open bug, but for the 1 s before a server of one NIC tries a third, where [none was tried before](bugs/N4-one-nic-no-third-server.md).
+No limit was found that a fix had removed and that still stood.
