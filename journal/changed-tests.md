@@ -1088,7 +1088,7 @@ That reader made these changes, which want another. [loose-ends.md](loose-ends.m
 | Change | Meant to be |
 |---|---|
 | The check's rule that an orderly exit leaves the others' messages alone | The rule was wrong, and is not among those that were saved with the promises. The documents require one receive to fail before a replacement's first message, and its caller may make it at any time, as while a third rank is closed. It now excuses that receive alone: one in a stream for each process that replaces its sender, before that one's first message, whose error says that the sender restarted. A new lie gives that error to other receives, and is caught |
-| `recovery/client.py` can be imported, and its callers can run on a subgroup | The same calls, faults and rules in its own trials |
+| `recovery/client.py` can be imported, and its callers can run on a subgroup | The same calls, faults and rules in its own trials. A rank that stops itself now signals its own thread: from another than the first, it had once ended its waker before it stopped, and never woke |
 | `agent-onsets` waits for a killed agent's successor before it pauses that | It had crashed, when the kernel took 1.4 s to end the old one. It waits only where it would have crashed |
 | `obeys_old_order`; the audit's needless reroutes and links that return; the unruly callers' messages and crashes | Stricter |
 | `short_queues_that_drop_without_marking_take_no_link_out` | The same, with its body shared by a harder case |

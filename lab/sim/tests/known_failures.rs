@@ -110,3 +110,9 @@ fn no_link_is_left_on_old_evidence() {
 fn known_issue_a_rank_that_was_not_the_latest_is_named() {
     replay(Family::Leisurely, &[(8_000_026, "was wrongly put down to")]);
 }
+
+/// The first of two ranks wakes 14 ms before the margin, and a call takes under 10.
+#[test]
+fn known_issue_a_pause_that_ends_just_before_the_margin_fails_the_step() {
+    replay(Family::Short, &[(9085, "nothing that was done to the job explains")]);
+}
