@@ -1,6 +1,6 @@
 # X7: A healthy link is left beside other faults
 
-**State:** mended. There were five causes. Seed 7011708 has another, which is [X3502](X3502-a-lone-reflectors-loss.md)'s.
+**State:** partly mended. The five causes below are, but extreme reordering can still pass for loss. Seed 7011708 has another, which is [X3502](X3502-a-lone-reflectors-loss.md)'s.
 
 **How it showed.** In the campaign's seeds from 7,000,000: three of 20,000 short ones, two more that are forgetful, and five of 5,000 leisurely ones. On the detector's own rig, with random
 reordering, copies, pauses and changes of load and no loss at all, the link was then left in 163 onsets of 4,000.
@@ -15,15 +15,15 @@ reordering, copies, pauses and changes of load and no loss at all, the link was 
 | 7041662, 101797 | The emulated wire made frames 30 ms late where the scenario said 2 ([X4301](X4301-late-frames-wait-for-copies.md)) |
 | The rig alone | A fast link that reorders heavily keeps a thousand frames in the air while it is busy, and the counters allowed for 765 at most |
 
-**Fix.** The wait begins again after a tick in which the far end sent nothing, ends only with a fresh report, and does not count a tick that was cut short. An uplink [revives](X1102-a-dead-link-beside-one-that-is-held-out.md)
+**Fix.** The wait ends only with a fresh report, and does not count a tick that was cut short, or in which the far end sent nothing. (Beginning it again after such a tick was tried. A host that ran for 5 ms in every 19 then never had its loss found.) An uplink [revives](X1102-a-dead-link-beside-one-that-is-held-out.md)
 as an access link does, its leaf's verdict follows it, and a link's own verdict no longer hides a far worse one of its leaf's. On a link that reorders, a case that reaches the threshold must double again, with no more probes ordered:
 frames in the air stop growing in number, and losses do not. Such a link's loss is now found by a [scoreboard](R15-duplicates-hide-loss.md).
 
-The rig then left the link in 1 onset of 30,000: at 1 Gbit/s, with frames of 200 bytes, six in ten of them 5 ms late, and a load that changed.
+The rig then left the link in 2 onsets of 30,000. One was at 1 Gbit/s, with frames of 200 bytes, six in ten of them 5 ms late, and a load that changed. In the other, copies that were 30 ms late kept coming from a paused host, and made it seem to be running.
 
 With these changes and those for R15 and X2701, 30,000 fresh short seeds left no healthy link, and the 5,000 leisurely ones from 7,010,000 only 7011708's. `healthy_hours 0.1 1e-5 8 0 64` had no reroute, no case of `false_alarms 0.02` passed 3 of the threshold's 18,
 and a full switch's high-water mark is 31,632 bytes.
 
-**Test.** `lab/link/tests/detection/reordering.rs`, the three that begin with `nor_does`; `switches.rs`, `a_leaf_that_was_cut_off_revives_with_its_uplinks_and_no_sooner`; `lab/sim/tests/known_failures.rs`, `no_healthy_link_is_left_beside_other_faults`.
+**Test.** `lab/link/tests/detection/reordering.rs`, the three that begin with `nor_does`, `a_host_that_runs_only_now_and_then_still_has_its_loss_found`, `known_issue_extreme_reordering_under_a_changing_load_can_pass_for_loss` and `known_issue_late_copies_make_a_paused_host_seem_to_run`; `switches.rs`, `a_leaf_that_was_cut_off_revives_with_its_uplinks_and_no_sooner`; `lab/sim/tests/known_failures.rs`, `no_healthy_link_is_left_beside_other_faults`.
 
 **Cost.** A gray link whose host is paused before the verdict is left only once that runs again. A leaf that is cut off gives one more verdict for each of its links.

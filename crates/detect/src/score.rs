@@ -227,11 +227,6 @@ impl Score {
         self.state.set_settle_ticks(self.state.settle_ticks().saturating_sub(1));
     }
 
-    /// Starts that wait again.
-    pub(crate) fn unsettle(&mut self) {
-        self.state.set_settle_ticks(0);
-    }
-
     /// Drops the open cases and their searches, and keeps the average.
     pub(crate) fn close_cases(&mut self) {
         self.tests = Default::default();

@@ -105,7 +105,7 @@ impl LinkMonitor {
         self.flags.set_misses_in(scoreboard.has_failed());
     }
 
-    /// Learns that this tick was cut short, so that frames which seem lost may only be late.
+    /// Learns that this tick was cut short or brought nothing, so that frames which seem lost may only be late.
     pub fn discount_tick(&mut self) {
         self.inbound.discount_tick();
         self.outbound.discount_tick();
@@ -202,8 +202,7 @@ impl LinkMonitor {
             && self.silence.is_intact();
         // A far end that is paused cannot say that frames were only late.
         if self.silence.is_idle() {
-            self.inbound.unsettle();
-            self.outbound.unsettle();
+            self.discount_tick();
         }
         let awaits_report = self.silence.awaits_answer(tuning);
         let working = self.silence.tick();

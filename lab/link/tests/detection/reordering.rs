@@ -52,6 +52,21 @@ fn nor_does_reordering_whose_host_is_paused() {
     }
 }
 
+#[test]
+fn a_host_that_runs_only_now_and_then_still_has_its_loss_found() {
+    for seed in 0..8 {
+        let mut rig = Rig::new(pair(seed));
+        rig.inject(Site::Access(0), [Up, Down][seed as usize % 2], Effect::loss(0.01));
+        for _ in 0..10 {
+            rig.hosts[0].paused = true;
+            rig.run(ms(14));
+            rig.hosts[0].paused = false;
+            rig.run(ms(5));
+        }
+        assert!(is_out(&rig), "seed {seed}");
+    }
+}
+
 /// Each such loss brings the switch's tick forward.
 #[test]
 fn nor_does_reordering_while_other_links_lose_their_carriers() {
@@ -161,4 +176,35 @@ fn known_issue_late_frames_hide_a_loss_of_large_frames_alone() {
     rig.run(ms(200));
     rig.inject(Site::Access(0), Up, loss_by_size(0.005, 500, u32::MAX));
     assert!(rig.run_until(ms(200), is_out).is_some(), "hidden");
+}
+
+/// More frames are in the air than the counters can allow for, and their number follows the load.
+#[test]
+#[should_panic(expected = "left")]
+fn known_issue_extreme_reordering_under_a_changing_load_can_pass_for_loss() {
+    let (nic_rate, link_delay) = (Rate(1000 * MBIT), Duration::from_micros(250));
+    let mut rig = Rig::new(Config { nic_rate, link_delay, frame_bytes: 200, ..pair(15_271) });
+    rig.load(1, 1.0);
+    rig.inject(Site::Access(0), Both, copies(0.0, 1));
+    rig.run(ms(51));
+    rig.inject(Site::Access(0), Both, reorder(0.6, 5));
+    for (load, span_ms) in [(1.0, 45), (0.0, 29), (1.0, 76)] {
+        rig.load(1, load);
+        assert!(rig.run_until(ms(span_ms), is_out).is_none(), "it was left");
+    }
+}
+
+#[test]
+#[should_panic(expected = "left")]
+fn known_issue_late_copies_make_a_paused_host_seem_to_run() {
+    let (nic_rate, link_delay) = (Rate(50 * MBIT), Duration::from_micros(20));
+    let mut rig = Rig::new(Config { nic_rate, link_delay, frame_bytes: 200, ..pair(18_720) });
+    rig.inject(Site::Access(0), Both, copies(0.005, 30));
+    rig.run(ms(4));
+    rig.inject(Site::Access(0), Both, reorder(0.05, 2));
+    rig.run(Duration::from_micros(12_200));
+    rig.hosts[0].paused = true;
+    rig.run(ms(50));
+    rig.hosts[0].paused = false;
+    assert!(rig.run_until(ms(40), is_out).is_none(), "it was left");
 }
