@@ -270,3 +270,58 @@ fn a_first_host_that_returns_with_nothing_joins_the_old_job() {
         }
     });
 }
+
+/// Has the kernel drop every datagram for this process.
+#[allow(unsafe_code)]
+fn go_deaf() {
+    use std::os::fd::BorrowedFd;
+
+    use nix::sys::socket::{SockType, SockaddrIn, getsockname, getsockopt, sockopt};
+    let mut nothing = libc::sock_filter { code: libc::BPF_RET as u16, jt: 0, jf: 0, k: 0 };
+    let filter = libc::sock_fprog { len: 1, filter: &raw mut nothing };
+    let (value, length) = ((&raw const filter).cast(), size_of_val(&filter) as libc::socklen_t);
+    for fd in (3..200).filter(|&fd| getsockname::<SockaddrIn>(fd).is_ok()) {
+        // SAFETY: the kernel checks the descriptor, and copies the filter.
+        unsafe {
+            if getsockopt(&BorrowedFd::borrow_raw(fd), sockopt::SockType) == Ok(SockType::Datagram)
+            {
+                libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_ATTACH_FILTER, value, length);
+            }
+        }
+    }
+}
+
+/// Rank 2 serves the store, and stops it while the others shrink. So only their exits can tell it of that.
+#[test]
+fn a_rank_that_was_left_out_unawares_does_not_go_on_after_the_winners_have_died() {
+    let adjust = |settings: &mut Settings| {
+        let [.., high, low] = std::process::id().to_be_bytes();
+        settings.store = Some(format!("127.78.{high}.{low}:20000"));
+        settings.key = settings.job.as_deref().map(graywire::derive_key);
+    };
+    let serve = || {
+        let settings = Settings::from_env().ok().filter(|it| job::is_rank() && it.rank == 2)?;
+        let (address, file) = (settings.store?.parse().unwrap(), tempfile::tempfile().unwrap());
+        Some(Server::start(address, settings.key?, file).unwrap())
+    };
+    let store = serve();
+    Job { adjust, replaces: false, ..Job::of(&[1, 1, 1]) }.run(|world| {
+        let mut ids = [0; 3];
+        world.all_gather(&[std::process::id() as i32], &mut ids).unwrap();
+        if world.rank() < 2 {
+            world.with_deadline(Duration::from_secs(2)).barrier().unwrap_err();
+            let _ = world.shrink(&[2]).and_then(|it| it.resync());
+            die();
+        }
+        go_deaf();
+        drop(store);
+        while ids[..2].iter().any(|&id| kill(Pid::from_raw(id), None).is_ok()) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        let _store = serve();
+        let shrink = std::thread::spawn(move || world.shrink(&[0, 1]).is_ok());
+        std::thread::sleep(Duration::from_secs(4));
+        assert!(!shrink.is_finished() || !shrink.join().unwrap(), "it goes on in its turn");
+        std::process::exit(0);
+    });
+}
