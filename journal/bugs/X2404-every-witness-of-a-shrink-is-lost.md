@@ -15,8 +15,9 @@ To count every reset as silence was considered. One process that is killed with 
 then cut off as it returns with the same disk. The new processes have the same input in both. "A job survives the loss and return of any one host" makes them go on in the first, and "the winner is chosen whatever the store forgets" forbids it in the second.
 
 **Test.** `crates/engine/tests/job/succession.rs`: `a_rank_that_was_left_out_does_not_go_on_once_every_witness_and_the_store_are_lost`, the one after it, and `known_issue_a_shrunk_job_of_new_processes_believes_an_old_disk`.
-`a_close_shows_the_last_votes_and_a_reset_shows_none` in `crates/graywire/src/watch/liveness_connection/tests.rs`, and `one_rank_goes_on_after_the_rest_of_a_shrunk_job_have_closed` in `crates/graywire/tests/faults.rs`.
+`a_close_shows_the_last_votes_and_a_reset_shows_none` and the one after it in `crates/graywire/src/watch/liveness_connection/tests.rs`, and `one_rank_goes_on_after_the_rest_of_a_shrunk_job_have_closed` in `crates/graywire/tests/faults.rs`.
+With real processes: `a_rank_that_was_left_out_unawares_does_not_go_on_after_the_winners_have_died` in `crates/graywire/tests/store.rs`.
 
 **Cost.** The liveness handshake, the shared header and the log's entry for an exit have changed. Each rank waits once in a shrink for its watch's thread.
 Availability: the survivors cannot shrink if a quorum was lost by resets, or was replaced unseen and has not joined since, or had accepted a claim that no survivor knows to be chosen. Votes in one subgroup's shrinks count for those of another that has had fewer.
-A connection that was cut while it carried a vote holds back a FIN until its next retransmission. So an exit just after such a cut has healed may be seen up to 1 s late by that connection, or before Linux 6.15 about as late as the cut was long, up to 2 minutes.
+A connection that was cut while it carried a vote would hold back a FIN until its next retransmission, long after the cut. So its dialler tries for another every 250 ms until one gets through, and keeps both. An exit within 250 ms of the cut's end counts as one during it.

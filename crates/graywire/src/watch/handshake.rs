@@ -27,7 +27,7 @@ use graywire_engine::Votes;
 use graywire_wire::Key;
 use nix::sys::socket::{self, MsgFlags, sockopt};
 
-use super::signing::{can_sign, has_had_gaps, limit_back_off, sign, was_signed};
+use super::signing::{can_sign, has_had_gaps, sign, was_signed};
 use crate::fork::Unshared;
 use crate::fresh_key;
 use crate::join::{Exit, Process};
@@ -242,10 +242,9 @@ impl Connection {
         }
     }
 
-    /// A status may go unacknowledged for as long as a cut lasts, and a FIN would wait behind it.
+    /// A status may go unacknowledged for as long as a cut lasts.
     fn never_give_up(&self) {
         let _ = socket::setsockopt(&self.socket, sockopt::TcpUserTimeout, &(i32::MAX as u32));
-        limit_back_off(&self.socket);
     }
 }
 

@@ -16,6 +16,7 @@ use nix::sys::socket::{self, SockFlag, SockType, SockaddrStorage};
 
 use super::handshake::{Connection, ConnectionStage, Credentials};
 use super::shortage::Shortage;
+use super::signing::has_backlog;
 use crate::driver::{DriverInbox, DriverInput};
 use crate::fork::Unshared;
 use crate::join::Process;
@@ -24,6 +25,8 @@ use crate::{now, ports};
 
 /// How many callers may be waiting to prove themselves; beyond that the oldest is turned away.
 const MAX_STRANGERS: usize = 64;
+/// Longer than a kernel delays an acknowledgement.
+const BACKLOG_PATIENCE: Duration = Duration::from_millis(250);
 
 /// One address of a process that this one watches.
 struct Target {
@@ -41,6 +44,8 @@ pub struct LivenessConnections {
     connections: Vec<Connection>,
     /// The latest process of each rank that this one watches.
     watched: BTreeMap<Rank, (Process, Vec<Target>)>,
+    /// When to look for connections whose last status has not arrived.
+    review_at: Option<Time>,
     /// Each is dropped once a connection to its rank is established, or a dial on every rail has failed.
     waiters: Vec<(Rank, mpsc::Sender<()>)>,
 }
@@ -67,6 +72,7 @@ impl LivenessConnections {
             shortage,
             connections,
             watched,
+            review_at: None,
             waiters,
         }
     }
@@ -86,7 +92,11 @@ impl LivenessConnections {
     pub fn patience(&self) -> Option<Duration> {
         let targets = self.watched.values().flat_map(|(_, targets)| targets);
         let dial_at = targets.map(|target| target.dial_at).filter(|&at| at != Time::NEVER).min();
-        let dial = dial_at.map(|at| at - now() + Duration::from_millis(1));
+        let dial = dial_at
+            .into_iter()
+            .chain(self.review_at)
+            .min()
+            .map(|at| at - now() + Duration::from_millis(1));
         dial.into_iter().chain(self.shortage.patience()).min()
     }
 
@@ -126,12 +136,15 @@ impl LivenessConnections {
                 self.challenge(socket);
             }
         }
+        if self.review_at.take_if(|at| *at <= now()).is_some() {
+            self.bypass_backlogs();
+        }
         self.dial();
         self.release_waiters();
     }
 
     pub fn publish(&mut self, votes: Votes) {
-        self.credentials.votes = votes;
+        (self.credentials.votes, self.review_at) = (votes, Some(now() + BACKLOG_PATIENCE));
         self.connections.iter_mut().for_each(|it| it.update(votes, false));
     }
 
@@ -148,6 +161,24 @@ impl LivenessConnections {
             && let Some((_, targets)) = self.watched.get_mut(&peer.rank).filter(|it| it.0 == peer)
         {
             targets[rail].dial_later();
+        }
+    }
+
+    /// A status that has met a cut is repeated ever more rarely, and a FIN would wait behind it long after the cut has
+    /// healed. So this dials those targets again, until a new connection or the old one gets through.
+    fn bypass_backlogs(&mut self) {
+        for (process, targets) in self.watched.values_mut() {
+            for (rail, target) in targets.iter_mut().enumerate() {
+                let is_own = |it: &Connection| it.target == Some((*process, rail));
+                let is_dialling =
+                    |it: &Connection| matches!(it.stage, ConnectionStage::Dialling(_));
+                let mut made =
+                    self.connections.iter().filter(|it| is_own(it) && !is_dialling(it)).peekable();
+                if made.peek().is_some() && made.all(|it| has_backlog(&it.socket)) {
+                    self.connections.retain(|it| !(is_own(it) && is_dialling(it)));
+                    (target.dial_at, self.review_at) = (Time::ZERO, Some(now() + BACKLOG_PATIENCE));
+                }
+            }
         }
     }
 

@@ -43,15 +43,12 @@ pub fn has_had_gaps(socket: &TcpStream) -> bool {
     gaps(socket).is_some_and(|count| count > 0)
 }
 
-/// Has it repeat a lost segment every second at least, which the kernel can from Linux 6.15 on.
-pub fn limit_back_off(socket: &TcpStream) {
-    const TCP_RTO_MAX_MS: libc::c_int = 44;
-    let most: libc::c_int = 1000;
-    let (value, length) = ((&raw const most).cast(), size_of_val(&most) as libc::socklen_t);
-    // SAFETY: the kernel reads `most` only.
-    unsafe {
-        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value, length)
-    };
+/// Whether the other end's kernel has yet to acknowledge anything that was written.
+pub fn has_backlog(socket: &TcpStream) -> bool {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the kernel writes one integer.
+    unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+    bytes > 0
 }
 
 /// `None` before Linux 5.4.

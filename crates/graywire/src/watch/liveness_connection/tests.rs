@@ -171,3 +171,44 @@ fn a_close_shows_the_last_votes_and_a_reset_shows_none() {
         assert_eq!(exit.votes, (!is_reset).then_some(votes));
     }
 }
+
+/// The first connection stays cut here, as it does in effect until its next retransmission.
+#[test]
+#[allow(unsafe_code)]
+fn an_exit_does_not_wait_behind_a_status_that_was_lost() {
+    let end = |own| {
+        let (sockets, port) = listen(&[Ipv4Addr::LOCALHOST.into()], None).unwrap();
+        (LivenessConnections::new(KEY, own, sockets), (Ipv4Addr::LOCALHOST, port).into())
+    };
+    let ((mut dialler, _), (mut listener, address)) = (end(DIALLER), end(LISTENER));
+    let (inbox, began) = (DriverInbox::new().unwrap(), now());
+    let connect = |count, [dialler, listener]: [&mut LivenessConnections; 2]| {
+        let is_whole = |it: &&Connection| matches!(it.stage, ConnectionStage::Established { status, .. } if status.votes.is_some());
+        while [&*dialler, &*listener]
+            .iter()
+            .any(|it| it.connections.iter().filter(is_whole).count() < count)
+        {
+            assert!(now() - began < Duration::from_secs(30));
+            listener.serve(&|_| true, &inbox);
+            dialler.serve(&|_| true, &inbox);
+        }
+    };
+    dialler.watch(LISTENER, &[address]);
+    connect(1, [&mut dialler, &mut listener]);
+    let mut nothing = libc::sock_filter { code: libc::BPF_RET as u16, jt: 0, jf: 0, k: 0 };
+    let filter = libc::sock_fprog { len: 1, filter: &raw mut nothing };
+    let (value, length) = ((&raw const filter).cast(), size_of_val(&filter) as libc::socklen_t);
+    let socket = listener.connections[0].socket.as_raw_fd();
+    // SAFETY: the kernel copies the filter.
+    unsafe { libc::setsockopt(socket, libc::SOL_SOCKET, libc::SO_ATTACH_FILTER, value, length) };
+
+    let votes = Votes::from_bits(1);
+    dialler.publish(votes);
+    connect(2, [&mut dialler, &mut listener]);
+    drop(dialler);
+    while !matches!(inbox.pop(), Some(DriverInput::Exit(DIALLER, exit)) if exit.votes == Some(votes))
+    {
+        assert!(now() - began < Duration::from_secs(30));
+        listener.serve(&|_| true, &inbox);
+    }
+}
