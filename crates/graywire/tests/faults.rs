@@ -285,9 +285,9 @@ fn an_exit_is_seen_when_the_servers_on_both_sides_have_been_left_out() {
 /// The exits of the ranks in the middle are seen by nobody. Their replacements find that they have ended.
 #[test]
 fn most_of_a_job_is_killed_at_once_and_replaced() {
-    Job { pause: Duration::MAX, ..Job::of(&[1; 6]) }.run(|world| {
+    Job { pause: Duration::MAX, ..Job::of(&[1; 8]) }.run(|world| {
         if !world.is_replacement() {
-            let mut ids = [0; 6];
+            let mut ids = [0; 8];
             let gathered = world.all_gather(&[std::process::id() as i32], &mut ids);
             if world.rank() > 0 {
                 loop {

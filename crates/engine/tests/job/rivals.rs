@@ -16,6 +16,8 @@ type Team = (GroupId, Vec<Rank>);
 
 struct Callers {
     job: Job,
+    /// The communicator that is shrunk.
+    origin: GroupId,
     rng: fastrand::Rng,
     /// What each running process takes for the job.
     teams: BTreeMap<Rank, Option<Team>>,
@@ -33,18 +35,42 @@ struct Callers {
 
 impl Callers {
     /// If it `varies`, servers may have two ranks, the store may be like etcd, and replacements may know nothing.
+    /// Every third seed then shrinks a subgroup.
     fn new(seed: u64, varies: bool) -> Self {
         let mut rng = fastrand::Rng::with_seed(seed);
         let servers = rng.u32(2..=7);
         let nics = if varies && servers < 4 { rng.u32(1..=2) } else { 1 };
-        let job = Job::adjusted(servers, nics, |job| {
+        let mut job = Job::adjusted(servers, nics, |job| {
             job.store_instance.take_if(|_| varies && rng.bool());
             job.replaces_blindly = varies && rng.bool();
         });
+        let mut origin = WORLD;
+        if varies && seed % 3 == 2 {
+            job.ranks().into_iter().for_each(|rank| origin = open_subgroup(&mut job, rank));
+            job.join(origin, &job.ranks());
+        }
         let states = job.ranks().into_iter().map(|it| (it, 0)).collect();
-        let teams = job.ranks().into_iter().map(|it| (it, Some((WORLD, job.ranks())))).collect();
+        let teams = job.ranks().into_iter().map(|it| (it, Some((origin, job.ranks())))).collect();
         let (waiting, backup, story) = Default::default();
-        Self { job, sides: rng.u32(..), rng, teams, waiting, backup, sums: 0, states, story }
+        Self {
+            job,
+            origin,
+            sides: rng.u32(..),
+            rng,
+            teams,
+            waiting,
+            backup,
+            sums: 0,
+            states,
+            story,
+        }
+    }
+
+    fn start(&mut self, rank: Rank) {
+        self.job.start(rank);
+        if self.origin != WORLD {
+            open_subgroup(&mut self.job, rank);
+        }
     }
 
     fn note(&mut self, what: String) {
@@ -61,6 +87,7 @@ impl Callers {
     }
 
     fn act(&mut self) {
+        let origin = self.origin;
         let all = self.job.ranks();
         if self.rng.u32(..5) == 0 {
             self.sides = self.rng.u32(..);
@@ -99,7 +126,7 @@ impl Callers {
                 let gone =
                     Vec::from_iter(all.into_iter().filter(|it| !self.teams.contains_key(it)));
                 for &rank in &gone {
-                    self.job.start(rank);
+                    self.start(rank);
                     self.teams.insert(rank, None);
                     self.states.remove(&rank);
                 }
@@ -110,7 +137,7 @@ impl Callers {
                     // A job that has grown whole goes on from whichever state its callers choose.
                     self.states = all.iter().map(|&it| (it, u32::MAX)).collect();
                 }
-                self.ask(&(WORLD, all), || Request::Resync);
+                self.ask(&(origin, all), || Request::Resync);
                 let span = Duration::from_micros(self.rng.u64(..8000) >> self.rng.u32(..6));
                 self.run_for(span);
                 let is_cut = self.rng.u32(..3) == 0;
@@ -136,8 +163,8 @@ impl Callers {
                 }
                 let what = format!("shrink to {sides:?}");
                 for ranks in sides {
-                    let request = || Request::Shrink { origin: WORLD, ranks: ranks.clone() };
-                    self.ask(&(WORLD, ranks.clone()), request);
+                    let request = || Request::Shrink { origin: origin, ranks: ranks.clone() };
+                    self.ask(&(origin, ranks.clone()), request);
                 }
                 what
             }
@@ -147,6 +174,7 @@ impl Callers {
 
     /// The faults that take a shrink's witnesses away.
     fn churn(&mut self) {
+        let origin = self.origin;
         let all = self.job.ranks();
         let one = all[self.rng.usize(..all.len())];
         let what = match self.rng.u32(0..8) {
@@ -168,10 +196,10 @@ impl Callers {
                 let Some(team) = self.teams.remove(&one) else { return };
                 self.waiting.remove(&one);
                 self.job.kill_in_sight_of_all(one);
-                let Some(team) = team.filter(|it| it.0 != WORLD) else {
+                let Some(team) = team.filter(|it| it.0 != origin) else {
                     return self.note(format!("kill {one}, which all see"));
                 };
-                self.job.start(one);
+                self.start(one);
                 self.teams.insert(one, None);
                 self.states.remove(&one);
                 self.run_for(DEADLINE / 40);
@@ -183,7 +211,31 @@ impl Callers {
         self.note(what);
     }
 
+    /// One side shrinks behind a cut and works, and then exits. The other side never reads of that, and shrinks too.
+    fn outlive(&mut self) {
+        let origin = self.origin;
+        let (some, rest): (Vec<Rank>, Vec<Rank>) =
+            self.teams.keys().partition(|&it| self.sides >> it & 1 == 1);
+        cut_apart(&mut self.job, &some, &rest);
+        self.job.store_is_down = true;
+        self.note(format!("{some:?} shrink unnoticed"));
+        self.ask(&(origin, some.clone()), || Request::Shrink { origin, ranks: some.clone() });
+        self.run_for(DEADLINE);
+        self.jobs();
+        for &rank in &some {
+            self.teams.remove(&rank);
+            self.waiting.remove(&rank);
+            self.job.kill_in_sight_of_all(rank);
+        }
+        self.job.cut.clear();
+        self.job.store_is_down = false;
+        self.ask(&(origin, rest.clone()), || Request::Shrink { origin, ranks: rest.clone() });
+        self.run_for(DEADLINE);
+        self.jobs();
+    }
+
     fn recover(&mut self, team: &Team) {
+        let origin = self.origin;
         for &rank in &team.1 {
             match self.teams.get(&rank) {
                 _ if self.waiting.contains_key(&rank) => {}
@@ -191,9 +243,9 @@ impl Callers {
                     let (_, ticket) = self.job.submit(rank, team.0, Request::Resync);
                     self.waiting.insert(rank, (ticket, team.clone()));
                 }
-                Some(None) if team.0 != WORLD => {
-                    let request = Request::Shrink { origin: WORLD, ranks: team.1.clone() };
-                    let (_, ticket) = self.job.submit(rank, WORLD, request);
+                Some(None) if team.0 != origin => {
+                    let request = Request::Shrink { origin: origin, ranks: team.1.clone() };
+                    let (_, ticket) = self.job.submit(rank, origin, request);
                     self.waiting.insert(rank, (ticket, team.clone()));
                 }
                 _ => {}
@@ -202,13 +254,14 @@ impl Callers {
     }
 
     fn run_for(&mut self, span: Duration) {
+        let origin = self.origin;
         self.job.run_for(span);
         let ended = self.waiting.extract_if(.., |&rank, it| self.job.has_ended((rank, it.0)));
         for (rank, (ticket, (mut id, ranks))) in Vec::from_iter(ended) {
             let result = self.job.wait((rank, ticket)).result;
             self.note(format!("  {rank} in {ranks:?}: {result:?}"));
             if let Ok(Done::Shrunk { generation }) = result {
-                let (now, name) = (self.job.now, shrunk_name(WORLD, generation));
+                let (now, name) = (self.job.now, shrunk_name(origin, generation));
                 id = self.job.engine(rank).open(now, &name, &ranks).unwrap();
             }
             if result.is_ok() {
@@ -219,16 +272,17 @@ impl Callers {
 
     /// Tries to go on as it is, as the whole job, and as each of these sets of ranks.
     fn go_on(&mut self, plans: &[Vec<Rank>]) -> Option<Vec<Rank>> {
+        let origin = self.origin;
         for plan in [None].into_iter().chain(plans.iter().map(Some)) {
             if let Some((_, ranks)) = self.jobs().pop() {
                 return Some(ranks);
             }
             match plan.cloned() {
-                Some(ranks) => self.ask(&(WORLD, ranks.clone()), || Request::Shrink {
-                    origin: WORLD,
+                Some(ranks) => self.ask(&(origin, ranks.clone()), || Request::Shrink {
+                    origin: origin,
                     ranks: ranks.clone(),
                 }),
-                None => self.ask(&(WORLD, self.job.ranks()), || Request::Resync),
+                None => self.ask(&(origin, self.job.ranks()), || Request::Resync),
             }
             self.run_for(DEADLINE);
         }
@@ -237,13 +291,14 @@ impl Callers {
 
     /// The communicators that all their members take for the job, and in which a sum succeeds.
     fn jobs(&mut self) -> Vec<Team> {
+        let origin = self.origin;
         let teams = BTreeSet::from_iter(self.teams.values().flatten().cloned());
         let mut jobs = Vec::new();
         for team @ (id, ranks) in &teams {
             if ranks.iter().all(|it| self.teams.get(it).is_some_and(|it| it.as_ref() == Some(team)))
             {
                 let job = &mut self.job;
-                if *id != WORLD {
+                if *id != origin {
                     let joins = Vec::from_iter(
                         ranks.iter().map(|&it| job.submit(it, *id, Request::Resync)),
                     );
@@ -268,18 +323,24 @@ impl Callers {
     }
 }
 
+fn open_subgroup(job: &mut Job, rank: Rank) -> GroupId {
+    let (now, all) = (job.now, job.ranks());
+    job.engine(rank).open(now, "some", &all).unwrap()
+}
+
 fn run(seed: u64, steps: u32, churns: bool, varies: bool) -> Callers {
     let mut callers = Callers::new(seed, varies);
     callers.note(format!("seed {seed}"));
     for _ in 0..steps {
         match churns && callers.rng.u32(..3) == 0 {
+            true if varies && callers.rng.u32(..6) == 0 => callers.outlive(),
             true => callers.churn(),
             false => callers.act(),
         }
         let powers = if callers.rng.bool() { 6..12 } else { 12..23 };
         let span = Duration::from_micros(1 << callers.rng.u32(powers));
         callers.run_for(span);
-        let shrunk = callers.teams.values().flatten().filter(|it| it.0 != WORLD);
+        let shrunk = callers.teams.values().flatten().filter(|it| it.0 != callers.origin);
         if BTreeSet::from_iter(shrunk).len() > 1 || callers.rng.u32(..4) == 0 {
             if !callers.waiting.is_empty() {
                 callers.run_for(DEADLINE);
@@ -360,5 +421,5 @@ fn nor_with_other_servers_and_stores() {
 
 #[test]
 fn nor_do_several_servers_go_on_beside_their_replacements() {
-    assert!(seeds().filter(|&seed| run_both_sides(seed)).count() > 0);
+    assert!(seeds().filter(|&seed| seed % 3 < 2 && run_both_sides(seed)).count() > 0);
 }

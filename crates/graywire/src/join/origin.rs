@@ -27,6 +27,8 @@ const START_TICKS: usize = 19;
 const TICK: Duration = Duration::from_millis(10);
 /// The kernel's `PF_FORKNOEXEC`.
 const IS_FORK: u64 = 0x40;
+/// Its `PF_EXITING`. A large process takes seconds to go.
+const IS_EXITING: u64 = 0x4;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Origin {
@@ -112,7 +114,7 @@ impl Origin {
         let has_ended = || match number(other.process, START_TICKS) {
             Some(ticks) => {
                 ticks != other.start_ticks
-                    || field(other.process, STATE).is_some_and(|it| it == "Z")
+                    || number(other.process, FLAGS).is_none_or(|it| it & IS_EXITING != 0)
             }
             None => kill(Pid::from_raw(other.process as i32), None) == Err(Errno::ESRCH),
         };
