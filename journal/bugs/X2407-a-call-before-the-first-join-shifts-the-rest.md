@@ -11,3 +11,5 @@
 **Test.** `crates/engine/tests/job/joins.rs`, `a_call_before_the_first_join_shifts_no_later_one`; `crates/graywire/tests/collectives.rs`, `a_blocking_call_before_the_first_join_is_refused_and_harms_nothing`.
 
 **Cost.** None.
+
+**Tried by another.** The replacements of `count_fuzz.rs` now make calls before they have joined. That showed nothing in some 30,000 seeds.

@@ -11,3 +11,5 @@
 **Test.** `crates/engine/tests/job/messages.rs`, `a_resync_mends_the_stream_of_a_send_that_it_fails`.
 
 **Cost.** None.
+
+**Tried by another.** The random callers of `message_fuzz.rs` now have sends confirmed, and check that no stream breaks without a timeout or an abandonment. None did in 5,500 seeds.

@@ -2,7 +2,8 @@
 //!
 //! A job here holds one process for each rank, so the old ones lose power. The rest cannot tell that from a cut.
 
-use graywire_engine::{Error, GroupId, Request, Votes};
+use graywire_engine::{Error, GroupId, NicMap, Request, Votes};
+use graywire_plan::Layout;
 use graywire_wire::Rank;
 
 use crate::counting::{MOMENT, WORLD};
@@ -152,4 +153,17 @@ fn known_issue_one_server_goes_on_beside_its_replacements() {
     let mut cut_off = Job::new(2, 2);
     (2..4).for_each(|rank| cut_off.set_paused(rank, true));
     assert!(shrink(&mut cut_off, WORLD, &[0, 1]).is_err(), "both go on");
+}
+
+/// If it could, it would also go on when it is only cut off, beside its replacements.
+#[test]
+#[should_panic(expected = "TimedOut")]
+fn known_issue_most_of_a_job_cannot_shrink_without_the_store_if_it_is_one_server() {
+    let mut job = Job::adjusted(1, 3, |job| {
+        let layout = Layout::with_unknown_leaves([0, 1, 1].into_iter());
+        job.config.map = NicMap::one_each(layout.into()).into();
+    });
+    job.set_paused(0, true);
+    job.store_is_down = true;
+    shrink(&mut job, WORLD, &[1, 2]).unwrap();
 }

@@ -163,7 +163,7 @@ impl Callers {
                 }
                 let what = format!("shrink to {sides:?}");
                 for ranks in sides {
-                    let request = || Request::Shrink { origin: origin, ranks: ranks.clone() };
+                    let request = || Request::Shrink { origin, ranks: ranks.clone() };
                     self.ask(&(origin, ranks.clone()), request);
                 }
                 what
@@ -244,7 +244,7 @@ impl Callers {
                     self.waiting.insert(rank, (ticket, team.clone()));
                 }
                 Some(None) if team.0 != origin => {
-                    let request = Request::Shrink { origin: origin, ranks: team.1.clone() };
+                    let request = Request::Shrink { origin, ranks: team.1.clone() };
                     let (_, ticket) = self.job.submit(rank, origin, request);
                     self.waiting.insert(rank, (ticket, team.clone()));
                 }
@@ -279,7 +279,7 @@ impl Callers {
             }
             match plan.cloned() {
                 Some(ranks) => self.ask(&(origin, ranks.clone()), || Request::Shrink {
-                    origin: origin,
+                    origin,
                     ranks: ranks.clone(),
                 }),
                 None => self.ask(&(origin, self.job.ranks()), || Request::Resync),
