@@ -216,6 +216,11 @@ impl Engine {
         self.groups.get(group).is_some_and(Group::has_joined)
     }
 
+    /// A digest of the processes that took part in its latest join of the communicator.
+    pub fn roster(&self, group: GroupId) -> Option<u64> {
+        Some(self.groups.get(group)?.latest_start()?.roster)
+    }
+
     /// The collectives that the caller has yet to [`acknowledge`](Self::acknowledge). `None` if it need not.
     pub fn fenced_calls(&self, group: GroupId) -> Option<Vec<FencedCall>> {
         self.groups.get(group)?.fenced_calls()

@@ -141,7 +141,9 @@ impl Caller {
 
     /// Makes its next move, if that is due.
     pub fn advance(&mut self, now: Time, engine: &mut Engine) {
-        if self.wake > now {
+        // The end of a resync begins another count of calls, so it must be seen before the next is labelled.
+        let may_have_resynced = self.joins.iter().any(|it| it.1) && engine.has_completions();
+        if self.wake > now || may_have_resynced {
             return;
         }
         let (deadline, group) = (self.script.deadline, self.last.group);
@@ -228,8 +230,7 @@ impl Caller {
         // As in Python, a recovery that timed out may be followed by a call.
         self.has_failed = result.is_err() && (!self.has_joined || self.rng.bool());
         let Ok(Done::Joined { epoch, .. }) = result else {
-            let may_shrink = self.has_joined || self.last.nth.incarnation > 0;
-            self.wants_shrink |= may_shrink && self.script.first_side.is_some();
+            self.wants_shrink |= self.script.first_side.is_some();
             return Vec::new();
         };
         if is_resync {

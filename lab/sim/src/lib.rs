@@ -14,6 +14,7 @@
 //! | Large runs | `twin` and `landmarks` spare them time and memory |
 //! | Checks | [`campaign`] draws faults at random, and `losses` compares counters with the wire |
 
+mod attempts;
 mod batch;
 mod caller;
 pub mod campaign;

@@ -102,6 +102,7 @@ impl Process {
                 now,
                 engine: &mut engine,
                 job: &setup.scenario.job,
+                attempts: &setup.attempts,
                 extra_compute: host.extra_compute,
                 progress: &mut output.progress,
             };
@@ -237,6 +238,7 @@ impl Process {
             now,
             engine: &mut self.engine,
             job: &setup.scenario.job,
+            attempts: &setup.attempts,
             extra_compute: self.extra_compute,
             progress: &mut output.progress,
         };

@@ -1,4 +1,4 @@
-//! What all parts of one simulation share. It changes only between rounds.
+//! What all parts of one simulation share. But for the numbers of attempts, it changes only between rounds.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use graywire_engine::NicMap;
 use graywire_scenario::{Milestone, Scale, Scenario};
 use graywire_wire::{Key, Rank};
 
+use crate::attempts::Attempts;
 use crate::caller::Script;
 use crate::memory::Memory;
 use crate::processor::Processors;
@@ -47,6 +48,7 @@ pub(crate) struct Setup {
     pub blank: Option<Arc<[u8]>>,
     /// `None` if computing takes no time.
     pub processors: Option<Processors>,
+    pub attempts: Attempts,
     map: Arc<NicMap>,
 }
 
@@ -63,6 +65,7 @@ impl Setup {
             scenario: scenario.clone(),
             workloads: workloads.map(Arc::new).collect(),
             script: None,
+            attempts: Attempts::default(),
             store_forgets: false,
             key: Key(rng::stream(scenario.seed, "key", &[]).u128(..).to_le_bytes()),
             sleep: match scale.stretch {

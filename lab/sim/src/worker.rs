@@ -16,6 +16,7 @@ use graywire_scenario::{Job, Milestone};
 use graywire_sum::{Dtype, Op, SumMode};
 use graywire_wire::Time;
 
+use crate::attempts::Attempts;
 use crate::deferred::{Deferred, SharedInputs};
 use crate::memory::{Memory, Returned};
 use crate::prelude::Place;
@@ -30,6 +31,7 @@ pub(crate) struct Context<'a> {
     pub now: Time,
     pub engine: &'a mut Engine,
     pub job: &'a Job,
+    pub attempts: &'a Attempts,
     /// What stragglers add to each gap.
     pub extra_compute: Duration,
     /// The milestones of the job's own workload that this rank has passed, each with its attempt.
@@ -53,7 +55,7 @@ pub(crate) struct Worker {
     incarnation: u32,
     phase: Phase,
     step: u64,
-    /// The communicator's epoch, which is the same on all members and never repeats.
+    /// The [number](Attempts) of its latest join, which is the same on all members and never repeats.
     attempt: u32,
     /// Whether some member cannot go on without a resync.
     resyncs: bool,
@@ -219,7 +221,8 @@ impl Worker {
         let operands = completion.buffers.and_then(reclaim);
         match (self.phase, completion.result) {
             (Phase::Joining(_), Ok(Done::Joined { epoch, .. })) => {
-                self.attempt = epoch;
+                let roster = context.engine.roster(self.group).unwrap_or_default();
+                self.attempt = context.attempts.number(self.group, epoch, roster);
                 // It agrees on the step next, and so need not know how its fenced calls ended.
                 if context.engine.acknowledge(self.group).is_err() {
                     self.resyncs = true;

@@ -78,17 +78,21 @@ fn known_issue_a_healthy_link_is_left_for_its_lone_reflectors_silence() {
     replay(Family::Short, &[(7_011_708, "was taken out")]);
 }
 
-/// One caller labels a call before it has seen that its resync is over. The other job starts afresh in an epoch of
-/// the same number.
+/// The caller's next move is due in the instant in which its resync ends.
 #[test]
-fn known_issue_the_campaign_mistakes_which_calls_belong_together() {
-    replay(Family::Rejoining, &[(7_021_506, "was OK with the input of")]);
-    replay(Family::Forgetful, &[(7_033_921, "before every rank had made the call")]);
+fn a_call_that_follows_a_resync_at_once_is_counted_from_it() {
+    assert_eq!(campaign::run_seed(Family::Rejoining, 7_021_506).violations, []);
+}
+
+/// Both ranks are killed and the store forgets, so step 0 is taken twice in epoch 1.
+#[test]
+fn a_job_that_starts_afresh_makes_other_calls_than_the_last() {
+    assert_eq!(campaign::run_seed(Family::Forgetful, 7_033_921).violations, []);
 }
 
 #[test]
-fn known_issue_callers_that_lose_a_server_before_their_first_join_never_go_on() {
-    replay(Family::Rejoining, &[(7_033_322, "plain retries never succeeded")]);
+fn callers_that_lose_a_server_before_their_first_join_go_on() {
+    assert_eq!(campaign::run_seed(Family::Rejoining, 7_033_322).violations, []);
 }
 
 /// These did not finish, or named nobody, until a close that missed the store and a replacement's streams were mended.
