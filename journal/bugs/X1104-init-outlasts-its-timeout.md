@@ -1,6 +1,6 @@
 # X1104: `init` can take twice its timeout
 
-**State:** mended. But `init` has since outlasted its timeout for a reason that is not known ([X3801](X3801-ranks-that-restart-singly-never-start.md)).
+**State:** mended. Other waits of the start were bounded later ([X3801](X3801-ranks-that-restart-singly-never-start.md)).
 
 **How it showed.** When the store was slow to answer, `init` with a timeout of 1 s returned OK after 1.83 s, and one with 2 s was still running after 2.5 s. It breaks D25.
 

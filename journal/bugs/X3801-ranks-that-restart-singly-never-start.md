@@ -1,16 +1,27 @@
 # X3801: Ranks that restart one by one with a short timeout never start, and `init` outlasts it
 
-**State:** open. It was seen once, and has not been traced.
+**State:** mended.
 
-**How it showed.** In `tempest-skippers` of `audit/check/run --seed 763620`, eight ranks give `init` 0.7 s, and each is started again when its `init` fails. No fault had been made yet. The first try failed because the first host's two ranks had no answer from the store.
-All 292 calls of `init` that ended in the next 40 s failed, so the trial could not run, and no rule judged it. Every call returned an error, but 45 took over 0.8 s. Eleven of those were later than the 0.55 s that the check allows, and the longest took 1.93 s.
-That breaks D25, as [X1104](X1104-init-outlasts-its-timeout.md) did.
+**How it showed.** In `tempest-skippers` of `audit/check/run --seed 763620`, eight ranks give `init` 0.7 s, and each is started again when its `init` fails. The first try failed because two ranks said that they had no answer from the store.
+All 292 calls of the next 40 s failed, and the longest took 1.93 s. That breaks D25, as [X1104](X1104-init-outlasts-its-timeout.md) did. That run's records are gone, so the waits below were found by reading, and which of them it met is not known.
 
-**Cause.** Unknown. After the first try the ranks were out of step, and all eight were never inside `init` together for more than 0.48 s. In other trials, eight ranks that began together took 0.1 to 0.5 s. So the trial's timeout may be too short to start again in.
-That does not explain the late returns. They came in two spells, in which some ranks said that the store did not answer in time. The machine's other cores were busy, but the check saw no stall of its own cores as long as 80 ms.
+**Cause.** A join needs every rank at one moment, and nothing brought ranks that had fallen out of step together again. With eight such ranks on two cores and one of them held back for 6 s, the job had not started after 30 s, and all were never inside `init` together for more than 0.13 s.
+Long timeouts only need more ranks: with 600 s and restarts of 30 s, some twenty that are spread evenly leave no moment for a join. Each try was also slower than the last, since it took a round trip to the store for every earlier process of its rank.
 
-**Fix.** None was tried.
+These waits had no part in the timeout:
 
-**Test.** None in the suite yet. `audit/check/run --seed 763620 --only tempest-skippers` has the same ranks and timeout, and started in each of three more runs, on a quieter machine. An odd seed gives four ranks, which started with seed 290551.
+- To list the interfaces, which a start did eight times, takes the kernel's one lock for all changes to any network. Beside other tests that made and removed namespaces, one listing took 0.47 s, not counting waits for a core.
+  A start that had lost its time there went on to ask the store with none left, and blamed that.
+- The thread that watches for exits listed them too, as it began and at each change of a link. A close waited for that thread, and so did the news of a peer's exit.
+- The lookup of `MASTER_ADDR`, the search of `/proc` for rivals, 2.6 s for a rival to leave, 4 s for the port of a store on a thread, the last pause before a lock, and 2 s for the job's files on leaving.
+- A log that could not be written cost 1 s at every close, and a failed `init` closes two or three times. With a silent store, one such second makes the 1.93 s.
 
-**Cost.** None.
+**Fix.** A process whose first join times out says so in the log. Those whose own predecessors had done that then give up too, unless their timeouts are longer, and so all are started again together (`driver/restarts.rs`). The eight ranks then started in each of three runs, 9 to 14 s after the launch.
+Ranks are sure to meet in this way if a restart takes less than their timeout, less its margins. Earlier claims are read in batches that double.
+
+Whatever takes no timeout runs on a thread that the start can leave behind (`Countdown::within`), and the error says what it was waiting for. The other waits share the countdown. Links are followed on a thread of their own, for which nothing waits. The log is waited for once, and by a failed start for 0.2 s beyond its time.
+
+**Test.** `crates/graywire/tests/join_timeout.rs`, `a_start_that_is_a_retry_gives_up_with_another_so_that_they_come_back_together` and `a_replacement_that_is_no_retry_outwaits_another_ranks_timeout`; the tests in `driver/restarts.rs` and `join/place.rs`;
+`crates/graywire/tests/stalls.rs`, `a_kernel_that_does_not_list_the_interfaces_holds_up_no_start`, `nor_does_it_hold_up_the_news_of_an_exit_or_the_close` and `a_full_standard_error_holds_up_a_failed_start_only_briefly`. The waits of the third item have no test of their own.
+
+**Cost.** Availability: a start that is a retry may end long before its timeout, which uses one of its launcher's restarts. A rival is given half of a short timeout to leave. One more thread and two descriptors for a rank on real interfaces. Format: a new kind of entry in the log.

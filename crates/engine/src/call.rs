@@ -287,7 +287,8 @@ pub enum Error {
     /// way is unknown.
     #[error("the communicator has stopped: {0}")]
     Stopped(String),
-    /// A process's first join timed out though every rank had started, so the network is the likely cause.
+    /// A process's first join timed out though every rank had started, so the network is the likely cause. Or it was a
+    /// retry, and gave up with another rank's.
     #[error("{0}")]
     NotJoined(String),
     /// The communicator has been closed, but this rank had not confirmed a message that was sent OK.

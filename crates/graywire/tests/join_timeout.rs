@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
-use graywire::{Communicator, Error, Key, Settings};
+use graywire::{Communicator, Error, Key, Request, Settings};
 use graywire_store::{Client, Server};
 
 const KEY: Key = Key([5; 16]);
@@ -78,4 +78,78 @@ fn a_rank_that_met_the_last_jobs_store_starts_with_the_next() {
     drop(last);
     let _next = serve(address);
     assert!(![start(0), early.join().unwrap()].iter().any(Communicator::is_replacement));
+}
+
+/// A job of three ranks whose first processes have all left without joining.
+struct Restarting(Server);
+
+impl Restarting {
+    const PATIENCE: Duration = Duration::from_secs(60);
+
+    fn new(number: u8) -> Self {
+        let job = Self(serve_apart(number));
+        scope(|scope| {
+            let job = &job;
+            let connect =
+                |rank| scope.spawn(move || Communicator::connect(job.settings(rank)).unwrap());
+            drop([0, 1, 2].map(connect).map(|it| it.join().unwrap()));
+        });
+        job
+    }
+
+    fn settings(&self, rank: u32) -> Settings {
+        Settings { size: 3, ..settings(rank, self.0.address(), Self::PATIENCE) }
+    }
+
+    /// As `init` does when it comes to the end of its timeout, and waits until the store has had its last word.
+    fn time_out(&self, rank: u32) {
+        let store = Client::connect(&self.0.address().to_string(), KEY, Box::new(drop)).unwrap();
+        loop {
+            let world = Communicator::connect(self.settings(rank)).unwrap();
+            let join = world.submit_within(Request::Join, Duration::from_millis(50));
+            join.wait().unwrap_err();
+            world.give_up();
+            let word = format!("gave-up/{rank}/{}", world.incarnation());
+            if !store.logged(&word, Self::PATIENCE).unwrap().is_empty() {
+                return;
+            }
+        }
+    }
+
+    fn init(&self, rank: u32) -> Result<Communicator, Error> {
+        Communicator::init(self.settings(rank))
+    }
+}
+
+#[test]
+fn a_start_that_is_a_retry_gives_up_with_another_so_that_they_come_back_together() {
+    let job = Restarting::new(5);
+    job.time_out(1);
+    let retry = Communicator::connect(job.settings(1)).unwrap();
+    let join = retry.submit(Request::Join);
+    while !join.is_done() {
+        job.time_out(0);
+    }
+    let error = join.wait().unwrap_err();
+    assert!(matches!(&error, Error::NotJoined(why) if why.contains("with rank 0")), "{error}");
+    retry.give_up();
+    scope(|scope| {
+        let job = &job;
+        let starts = [0, 1, 2].map(|rank| scope.spawn(move || job.init(rank).unwrap()));
+        drop(starts.map(|it| it.join().unwrap()));
+    });
+}
+
+#[test]
+fn a_replacement_that_is_no_retry_outwaits_another_ranks_timeout() {
+    let job = Restarting::new(6);
+    let patient = Communicator::connect(job.settings(1)).unwrap();
+    let join = patient.submit(Request::Join);
+    job.time_out(0);
+    scope(|scope| {
+        let job = &job;
+        let starts = [0, 2].map(|rank| scope.spawn(move || job.init(rank).unwrap()));
+        join.wait().unwrap();
+        drop(starts.map(|it| it.join().unwrap()));
+    });
 }

@@ -12,7 +12,9 @@ use std::sync::mpsc;
 use std::thread::{ThreadId, sleep};
 use std::time::{Duration, Instant};
 
-use graywire::{Buffers, Call, Collective, Communicator, Dtype, Error, Event, Op, Request};
+use graywire::{
+    Buffers, Call, Collective, Communicator, Dtype, Error, Event, Op, Request, Settings,
+};
 use job::{Job, die, is_rank, step};
 use nix::fcntl::{FcntlArg, fcntl};
 
@@ -78,6 +80,89 @@ fn a_stalled_flight_directory_holds_up_no_close() {
     Job { replaces: false, env: env.collect(), ..Job::of(&[2]) }.run(|world| {
         intercept(RENAMES, libc::SECCOMP_RET_USER_NOTIF);
         lose_rank_one(&world).unwrap_err();
+    });
+}
+
+/// Rank 0 of a second job.
+fn another_job(size: u32, join_timeout: Duration) -> Settings {
+    Settings { key: Some(graywire::fresh_key().unwrap()), join_timeout, ..Settings::new(0, size) }
+}
+
+/// It lists them only once nobody is changing any of the machine's networks.
+#[test]
+fn a_kernel_that_does_not_list_the_interfaces_holds_up_no_start() {
+    Job::of(&[1]).run(|_| {
+        LISTING_STALLS.store(true, SeqCst);
+        let error = Communicator::init(another_job(1, Duration::from_secs(1))).err().unwrap();
+        assert!(error.to_string().contains("this machine's interfaces"), "{error}");
+    });
+}
+
+static LISTING_STALLS: AtomicBool = AtomicBool::new(false);
+static LISTING_HAS_STALLED: AtomicBool = AtomicBool::new(false);
+
+/// Takes the place of the C library's.
+#[unsafe(no_mangle)]
+extern "C" fn getifaddrs(list: *mut *mut libc::ifaddrs) -> libc::c_int {
+    while LISTING_STALLS.load(SeqCst) {
+        LISTING_HAS_STALLED.store(true, SeqCst);
+        std::thread::park();
+    }
+    // SAFETY: the next function of this name is the C library's, and has this type.
+    let real: extern "C" fn(*mut *mut libc::ifaddrs) -> libc::c_int =
+        unsafe { std::mem::transmute(libc::dlsym(libc::RTLD_NEXT, c"getifaddrs".as_ptr())) };
+    real(list)
+}
+
+#[test]
+fn nor_does_it_hold_up_the_news_of_an_exit_or_the_close() {
+    Job::of(&[1]).run(|_| {
+        let ip = |words: &str| {
+            let status = std::process::Command::new("ip").args(words.split(' ')).status();
+            status.is_ok_and(|it| it.success())
+        };
+        // SAFETY: it takes no pointer. Only this thread moves, with those that it starts.
+        let is_apart = unsafe { libc::unshare(libc::CLONE_NEWNET) } == 0;
+        if !(is_apart && ip("link set lo up") && ip("address add 10.0.0.1/24 dev lo")) {
+            return eprintln!("skipped: there is no network of its own");
+        }
+        let first = Settings {
+            interfaces: vec!["10.0.0.1".into()],
+            ..another_job(2, Duration::from_secs(60))
+        };
+        let second = Settings { rank: 1, ..first.clone() };
+        let second = std::thread::spawn(|| Communicator::init(second).unwrap());
+        let (first, second) = (Communicator::init(first).unwrap(), second.join().unwrap());
+        LISTING_STALLS.store(true, SeqCst);
+        assert!(ip("address add 10.0.1.1/24 dev lo"));
+        while !LISTING_HAS_STALLED.load(SeqCst) {
+            sleep(Duration::from_millis(10));
+        }
+        second.abort();
+        let error = first.barrier().unwrap_err();
+        assert!(
+            matches!(error, Error::Failed { cause: graywire::Cause::Exited(_), .. }),
+            "{error}"
+        );
+    });
+}
+
+/// Each close waited its own second. A busy machine gets several tries.
+#[test]
+fn a_full_standard_error_holds_up_a_failed_start_only_briefly() {
+    Job::of(&[1]).run(|_| {
+        let lingering = || {
+            let world = Communicator::connect(another_job(1, Duration::from_secs(2))).ok()?;
+            world.observe(|_, _| panic!("planted"));
+            sleep(Duration::from_secs(2));
+            let _ = world.recover();
+            let began = Instant::now();
+            world.give_up();
+            drop(world);
+            Some(began.elapsed())
+        };
+        let is_brief = || lingering().is_some_and(|it| it < Duration::from_secs(1));
+        assert!(with_full_stderr(|| (0..10).any(|_| is_brief())));
     });
 }
 

@@ -206,17 +206,49 @@ fn a_store_that_comes_back_with_a_damaged_file_is_refilled() {
     });
 }
 
+fn remove_files(world: &Communicator) {
+    let (_, log) = daemon_of(world);
+    let (directory, away) = (log.parent().unwrap(), log.parent().unwrap().with_extension("old"));
+    std::fs::rename(directory, &away).unwrap();
+    let _ = std::fs::remove_dir_all(away);
+}
+
 #[test]
 fn a_job_whose_files_are_removed_makes_them_again() {
     Job::of(&[1, 1, 1]).run(|world| {
         die_in_turn(&world, ELEMENTS, || {
-            let (_, log) = daemon_of(&world);
-            let (directory, away) =
-                (log.parent().unwrap(), log.parent().unwrap().with_extension("old"));
-            std::fs::rename(directory, &away).unwrap();
-            let _ = std::fs::remove_dir_all(away);
+            remove_files(&world);
             daemon_of(&world);
         });
+    });
+}
+
+/// The survivor is paused from before the removal until the replacement has had 2 s to begin another job.
+#[test]
+fn a_replacement_that_comes_before_the_files_are_back_waits_for_them() {
+    Job { pause: Duration::MAX, ..Job::of(&[1, 1]) }.run(|world| {
+        if !world.is_replacement() {
+            let mut pids = [0; 2];
+            pids[world.rank() as usize] = std::process::id() as i32;
+            world.all_reduce(&mut pids, graywire::Op::Sum).unwrap();
+            if world.rank() == 1 {
+                world.send(&[0_u8], 0, 0).unwrap();
+                let stat = || std::fs::read_to_string(format!("/proc/{}/stat", pids[0])).unwrap();
+                while !stat().contains(") T ") {
+                    std::thread::sleep(Duration::from_millis(10));
+                }
+                remove_files(&world);
+                let wake = format!("sleep 2; kill -CONT {}", pids[0]);
+                let _waker = std::process::Command::new("sh").args(["-c", &wake]).spawn();
+                die();
+            }
+            // Until the other has been told that the call has committed.
+            world.receive(&mut [0_u8], Some(1), 0).unwrap();
+            pause();
+            world.barrier().unwrap_err();
+            world.recover().unwrap();
+        }
+        step(&world, 0, ELEMENTS).unwrap();
     });
 }
 

@@ -32,6 +32,7 @@ const SLACK: Duration = Duration::from_secs(1);
 
 type Entries = Vec<(String, Vec<u8>)>;
 type Answer = std::sync::mpsc::Sender<Result<Entries, Error>>;
+type Answered = std::sync::mpsc::Receiver<Result<Entries, Error>>;
 
 enum Command {
     Append(StoreEntry),
@@ -189,6 +190,21 @@ impl Client {
             .map(only_value)
     }
 
+    /// Each of these directory entries, if it exists. They are all asked for at once.
+    pub fn read_each(
+        &self,
+        names: impl IntoIterator<Item = String>,
+        patience: Duration,
+    ) -> Result<Vec<Option<Vec<u8>>>, Error> {
+        let keyspace = Keyspace::directory(self.key);
+        let ask = |name: String| {
+            let question = Question::Wait(keyspace, vec![(keyspace.key(&name), 0)]);
+            self.send(|answer| Command::Ask { name, question, patience, answer })
+        };
+        let value = |answered| Ok(hear(answered, patience)?.pop().map(|(_, value)| value));
+        Vec::from_iter(names.into_iter().map(ask)).into_iter().map(value).collect()
+    }
+
     /// Waits until `count` directory entries begin with `prefix`, and returns all that do, by name.
     ///
     /// Every entry travels to every caller. In a large job, let one rank gather and publish.
@@ -231,11 +247,19 @@ impl Client {
         command: impl FnOnce(Answer) -> Command,
         patience: Duration,
     ) -> Result<Entries, Error> {
+        hear(self.send(command), patience)
+    }
+
+    fn send(&self, command: impl FnOnce(Answer) -> Command) -> Answered {
         let (answer, answered) = std::sync::mpsc::channel();
         let _ = self.commands.send(command(answer));
-        let answer = answered.recv_timeout(patience.saturating_add(SLACK));
-        answer.map_err(|_| Error::Unreachable("the client's thread is not running".into()))?
+        answered
     }
+}
+
+fn hear(answered: Answered, patience: Duration) -> Result<Entries, Error> {
+    let answer = answered.recv_timeout(patience.saturating_add(SLACK));
+    answer.map_err(|_| Error::Unreachable("the client's thread is not running".into()))?
 }
 
 fn only_value(mut entries: Entries) -> Vec<u8> {

@@ -14,6 +14,7 @@ use graywire_wire::{LinkFault, Time};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use parking_lot::Mutex;
 
+use super::GaveUp;
 use super::slot::Promise;
 use crate::join::{Contact, Exit, Process};
 use crate::shm::peers::{Link, ring};
@@ -33,6 +34,7 @@ pub enum DriverInput {
     /// An entry of the log that is the engine's.
     Entry(Vec<u8>),
     Arrival(Process, Contact),
+    GaveUp(GaveUp),
     Store(Notice),
     Neighbour(Link),
     NeighbourExit(Process),

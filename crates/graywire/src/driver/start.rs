@@ -1,7 +1,7 @@
 //! From settings to a running engine.
 
 use std::net::{SocketAddr, TcpListener};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use graywire_engine::{Config, Detection, Engine, Network, NicMap};
@@ -16,6 +16,7 @@ use super::core::{Core, CoreParts};
 use super::first_join::FirstJoin;
 use super::libfabric::Provider;
 use super::log::Log;
+use super::restarts::Restarts;
 use super::ring::{self, Ring};
 use super::slot::Completions;
 use super::{Driver, DriverInbox, DriverInput, Identity, panics, sleep};
@@ -51,6 +52,9 @@ struct Ports {
     liveness_connections: Vec<Unshared<TcpListener>>,
     /// Each socket's; none on the emulated fabric.
     interfaces: Vec<Interface>,
+    /// All of the machine's, and those in the settings' list, as they were when the sockets were opened.
+    here: Vec<Interface>,
+    rails: Vec<Interface>,
     rank_info: RankInfo,
 }
 
@@ -85,7 +89,10 @@ impl Driver {
         if settings.fabric.is_none() && settings.policy.detection == Detection::Switch {
             settings.policy.detection = Detection::Host;
         }
-        let (mut ports, control_socket) = Ports::open(&settings)?;
+        let wanted = settings.clone();
+        let (mut ports, control_socket) = countdown
+            .within(move || Ports::open(&wanted))
+            .during("looking up the master and this machine's interfaces")??;
         settings.policy = ports.rank_info.policy;
         let (bootstrap, driver_cell) =
             (Bootstrap::find(&settings, countdown)?, DriverCell::default());
@@ -95,7 +102,7 @@ impl Driver {
         let control =
             answers::open(control_socket, &settings, &bootstrap, interfaces, driver_cell.clone())?;
         let Place { own, ended_from, membership, store, inbox, clash } =
-            Place::take(&settings, &bootstrap, &ports.rank_info, countdown)?;
+            Place::take(&settings, &bootstrap, &ports.rank_info, ports.rails.clone(), countdown)?;
         let Settings { rank, fabric, .. } = settings;
         let map = match (&membership, fabric) {
             (Some(membership), _) => {
@@ -230,18 +237,26 @@ impl Ports {
             libfabric: settings.libfabric.clone(),
             policy,
         };
-        Ok((
-            Self { sockets, ofi, provider, liveness_connections, interfaces, rank_info },
-            control_socket,
-        ))
+        let (here, rails) = (interface::all(), interface::rails(settings));
+        let ports = Self {
+            sockets,
+            ofi,
+            provider,
+            liveness_connections,
+            interfaces,
+            here,
+            rails,
+            rank_info,
+        };
+        Ok((ports, control_socket))
     }
 
     /// Keeps a rail's traffic on its own interface, unless this host poses as several servers, whose
     /// traffic must be free to loop back.
     fn pin(&self, membership: &JobMembership, rank: Rank) {
-        let (layout, here) = (membership.layout(), interface::all());
+        let layout = membership.layout();
         let is_here = |contact: &Contact| {
-            here.iter().any(|own| own.address == contact.liveness_connection.ip())
+            self.here.iter().any(|own| own.address == contact.liveness_connection.ip())
         };
         let is_posing = (0..).zip(membership.contacts()).any(|(other, contact)| {
             layout.server_of(other) != layout.server_of(rank) && is_here(contact)
@@ -364,6 +379,7 @@ impl Registration {
         let uses_udp = settings.fabric.is_none() && layout.servers() > 1;
         let parts = CoreParts {
             first_join: (uses_udp && incarnation == 0).then(|| FirstJoin::new(now())),
+            restarts: Restarts::new(own, settings.join_timeout),
             engine,
             sockets,
             reopener,
@@ -392,6 +408,7 @@ impl Registration {
             spin,
             start: countdown,
             first_join_timeout: Mutex::new(None),
+            flush_until: OnceLock::new(),
         })
     }
 }

@@ -34,7 +34,9 @@ impl Bootstrap {
         if let (Some(key), Some(store)) = (settings.key, settings.store.clone()) {
             return Ok(Self { key, store, is_spread: false, lease: None });
         }
-        let mut address = resolve((settings.master.as_str(), 0))?;
+        let master = settings.master.clone();
+        let mut address =
+            countdown.within(move || resolve((master, 0))).during("looking up the master")??;
         let is_spread = !address.ip().is_loopback();
         if is_spread {
             let key = settings.key.ok_or_else(|| {
@@ -101,7 +103,7 @@ impl Bootstrap {
         }
         let Some(lease) = &self.lease else { return };
         if self.is_spread {
-            if !lease.is_last()
+            if !lease.is_last(linger(countdown))
                 || store.wait_all("left/", size as usize, linger(countdown)).is_err()
             {
                 return;
@@ -111,7 +113,7 @@ impl Bootstrap {
                 return;
             }
         }
-        lease.remove_if_last();
+        lease.remove_if_last(linger(countdown));
     }
 }
 

@@ -12,12 +12,13 @@ use parking_lot::Mutex;
 
 use super::Countdown;
 use super::identity::hold_rank;
+use super::marker::Marker;
 use super::runtime_dir::{Gate, RuntimeDir, is_removed, lock_within, patiently};
 use super::spawn;
 use super::store_daemon::DaemonArgs;
 use crate::fork::Unshared;
 use crate::net::interface;
-use crate::tuning::{LINGER, PATIENCE, POLL_INTERVAL, SHORT_PATIENCE};
+use crate::tuning::{PATIENCE, POLL_INTERVAL, SHORT_PATIENCE};
 use crate::{Settings, fresh_key};
 
 /// How long a store daemon may take to start again, on a machine that is busy and must first load Python.
@@ -36,6 +37,8 @@ struct Locks {
     rank: Option<Unshared<File>>,
     presence: Unshared<File>,
     lease: Unshared<File>,
+    /// If it would make the directory again, and its store's port is not one that a replacement could know.
+    marker: Option<Marker>,
     has_left: bool,
 }
 
@@ -45,6 +48,14 @@ struct Terms {
     name: u64,
     is_spread: bool,
     address: SocketAddr,
+}
+
+/// Who comes to the job's directory.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Comer {
+    New,
+    /// A rank whose files have been removed.
+    Member,
 }
 
 impl Lease {
@@ -58,7 +69,19 @@ impl Lease {
     ) -> io::Result<Self> {
         spawn::refuse_recursion()?;
         let terms = Terms { settings: settings.clone(), name, is_spread, address };
-        let (locks, key, address) = terms.take(settings.key, countdown)?;
+        let (mut locks, key, address) = loop {
+            match terms.take(settings.key, Comer::New, countdown) {
+                Err(error)
+                    if error.kind() == io::ErrorKind::WouldBlock && !countdown.rest().is_zero() =>
+                {
+                    std::thread::sleep(POLL_INTERVAL)
+                }
+                taken => break taken?,
+            }
+        };
+        if settings.store.is_none() && !is_spread {
+            locks.marker = Some(Marker::new(name)?);
+        }
         let locks = Arc::new(Mutex::new(locks));
         if settings.store.is_none() {
             let (terms, duty) = (Terms { address, ..terms }, Arc::downgrade(&locks));
@@ -69,14 +92,14 @@ impl Lease {
     }
 
     /// Gives up the duty, and says whether no other rank is left on this machine.
-    pub fn is_last(&self) -> bool {
+    pub fn is_last(&self, patience: Duration) -> bool {
         let mut locks = self.locks.lock();
-        locks.leave().is_some_and(|_gate| locks.presence.try_lock_shared().is_ok())
+        locks.leave(patience).is_some_and(|_gate| locks.presence.try_lock_shared().is_ok())
     }
 
     /// Gives up the duty, and removes the job's files unless another rank is left on this machine.
-    pub fn remove_if_last(&self) {
-        if let Some(gate) = self.locks.lock().leave() {
+    pub fn remove_if_last(&self, patience: Duration) {
+        if let Some(gate) = self.locks.lock().leave(patience) {
             gate.remove();
         }
     }
@@ -84,16 +107,22 @@ impl Lease {
 
 impl Locks {
     /// Returns the gate if this rank is the last.
-    fn leave(&mut self) -> Option<Gate> {
-        self.has_left = true;
-        let gate = self.runtime_dir.gate(LINGER).ok().filter(|_| !is_removed(&self.presence))?;
+    fn leave(&mut self, patience: Duration) -> Option<Gate> {
+        (self.has_left, self.marker) = (true, None);
+        let gate = self.runtime_dir.gate(patience).ok().filter(|_| !is_removed(&self.presence))?;
         // A failed attempt gives up the shared lock too, so that one of several leavers succeeds.
         self.presence.try_lock().is_ok().then_some(gate)
     }
 }
 
 impl Terms {
-    fn take(&self, key: Option<Key>, countdown: Countdown) -> io::Result<(Locks, Key, SocketAddr)> {
+    /// It fails with `WouldBlock` if the directory is for the job's ranks to make again.
+    fn take(
+        &self,
+        key: Option<Key>,
+        comer: Comer,
+        countdown: Countdown,
+    ) -> io::Result<(Locks, Key, SocketAddr)> {
         let (Self { settings, name, is_spread, .. }, mut address) = (self, self.address);
         let gate = Gate::enter(*name, *is_spread, countdown.rest())?;
         let runtime_dir = gate.runtime_dir().clone();
@@ -101,14 +130,19 @@ impl Terms {
         lock_within(countdown.rest(), || lease.try_lock_shared())?;
         let presence = Unshared::new(runtime_dir.open("key")?);
         let is_first = presence.try_lock().is_ok();
+        if is_first && comer == Comer::New && Marker::exists(*name) {
+            let what = "the job's files have been removed, and its ranks have not made them again; are they paused?";
+            return Err(io::Error::new(io::ErrorKind::WouldBlock, what));
+        }
         let rank = hold_rank(&runtime_dir, settings, is_first)?;
         // A job that spans machines may live on at the others, and finds its log as it left it.
         if is_first {
             let key = key.map_or_else(fresh_key, Ok).map_err(io::Error::other)?;
             presence.write_all_at(&key.0, 0)?;
             if settings.store.is_none() {
-                let args = DaemonArgs { is_back: true, ..self.daemon_args(&runtime_dir) };
-                address = args.start(countdown.rest())?;
+                let args =
+                    DaemonArgs { is_back: true, ..self.daemon_args(&runtime_dir, countdown)? };
+                address = args.start(countdown)?;
             }
             presence.write_all_at(&address.port().to_le_bytes(), 16)?;
         }
@@ -117,14 +151,24 @@ impl Terms {
         presence.read_exact_at(&mut key.0, 0)?;
         presence.read_exact_at(&mut port, 16)?;
         address.set_port(u16::from_le_bytes(port));
-        Ok((Locks { runtime_dir, rank, presence, lease, has_left: false }, key, address))
+        Ok((
+            Locks { runtime_dir, rank, presence, lease, marker: None, has_left: false },
+            key,
+            address,
+        ))
     }
 
-    fn daemon_args(&self, runtime_dir: &RuntimeDir) -> DaemonArgs {
-        let rails = interface::rails(&self.settings).into_iter().filter(|_| self.is_spread);
-        let rails = rails.map(|rail| rail.address).collect();
+    fn daemon_args(
+        &self,
+        runtime_dir: &RuntimeDir,
+        countdown: Countdown,
+    ) -> io::Result<DaemonArgs> {
+        let settings = self.is_spread.then(|| self.settings.clone());
+        let rails =
+            settings.map(|it| countdown.within(move || interface::rails(&it))).transpose()?;
+        let rails = rails.into_iter().flatten().map(|rail| rail.address).collect();
         let (address, size) = (self.address, self.settings.size);
-        DaemonArgs { runtime_dir: runtime_dir.clone(), address, rails, size, is_back: false }
+        Ok(DaemonArgs { runtime_dir: runtime_dir.clone(), address, rails, size, is_back: false })
     }
 
     /// Starts another store daemon whenever there is none, for as long as `duty` lives. Every rank of the
@@ -167,19 +211,20 @@ impl Terms {
             if is_served() {
                 return Ok(());
             }
-            return self.daemon_args(&runtime_dir).start(RESTART_PATIENCE).map(drop);
+            let countdown = Countdown::start(RESTART_PATIENCE);
+            return self.daemon_args(&runtime_dir, countdown)?.start(countdown).map(drop);
         }
         if let Some(locks) = duty.upgrade() {
             locks.lock().rank = None;
         }
         let (fresh, found, address) =
-            self.take(Some(key), Countdown::start(self.settings.join_timeout))?;
+            self.take(Some(key), Comer::Member, Countdown::start(self.settings.join_timeout))?;
         if (found, address) != (key, self.address) {
             return Err(io::Error::other("another job has taken the name of its directory"));
         }
         if let Some(locks) = duty.upgrade() {
             let mut locks = locks.lock();
-            *locks = Locks { has_left: locks.has_left, ..fresh };
+            *locks = Locks { marker: locks.marker.take(), has_left: locks.has_left, ..fresh };
         }
         Ok(())
     }

@@ -13,6 +13,7 @@ mod countdown;
 pub mod host;
 pub mod identity;
 mod lease;
+mod marker;
 pub mod membership;
 pub mod origin;
 pub mod place;

@@ -5,6 +5,7 @@
 //! If all who could do that are away, two processes may yet take the same, which the engine then tells apart.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -16,15 +17,16 @@ use super::identity::{LAUNCH, check_launch};
 use super::membership::{JobMembership, ROSTER, RankInfo};
 use super::rivals::{Clash, Rivals};
 use super::{Contact, Countdown, Process, check_build, decode, encode};
-use crate::driver::{DriverInbox, DriverInput};
+use crate::driver::{DriverInbox, DriverInput, GaveUp};
 use crate::error::During;
-use crate::net::interface;
+use crate::net::interface::Interface;
 use crate::tuning::SHORT_PATIENCE;
 use crate::{Error, Settings};
 
 /// Sets the driver's entries apart from the engine's.
 const ARRIVAL: &[u8] = b"graywire arrival";
 const MOVE: &[u8] = b"graywire move";
+const GAVE_UP: &[u8] = b"graywire gave up";
 
 /// A process's place in its job.
 pub struct Place {
@@ -46,13 +48,14 @@ impl Place {
         settings: &Settings,
         bootstrap: &Bootstrap,
         rank_info: &RankInfo,
+        rails: Vec<Interface>,
         countdown: Countdown,
     ) -> Result<Self, Error> {
-        let rails = interface::rails(settings);
         let sources = Arc::new(move |store| {
             rails.iter().filter(|rail| rail.is_near(store)).map(|rail| rail.address).collect()
         });
         loop {
+            countdown.check().during("coming to the store")?;
             let inbox = Arc::new(DriverInbox::new().during("making an eventfd")?);
             let on_entry = sorter(inbox.clone());
             let store = Client::connect_from(
@@ -139,16 +142,40 @@ fn claim(
     let (value, mut clash) = (encode(rank_info)?, rivals.map_or(Ok(None), Rivals::check)?);
     let mut holders = Vec::new();
     loop {
+        countdown.check().during("claiming a rank")?;
         let holder =
             store.claim(&process.entry(), &value, countdown.rest()).during("claiming a rank")?;
         if holder == value {
             return Ok((process, holders, clash));
         }
+        let read = |incarnations: Range<u32>| {
+            let names = incarnations.map(|incarnation| Process { incarnation, ..process }.entry());
+            store.read_each(names, countdown.rest()).during("claiming a rank")
+        };
+        let later = claims_after(process.incarnation, &value, read)?;
         if let Some(rivals) = rivals.filter(|_| clash.is_none()) {
-            clash = rivals.check_holder(process, &holder)?;
+            clash = rivals.check_holder(later.last().unwrap_or(&holder))?;
         }
-        holders.push(holder);
-        process.incarnation += 1;
+        process.incarnation += 1 + later.len() as u32;
+        holders.extend([holder].into_iter().chain(later));
+    }
+}
+
+/// The claims that follow an `incarnation`, up to the first that is free or this process's `own`. Twice as many are `read`
+/// each time, since with a round trip for each, every start that failed would leave the next less time.
+fn claims_after(
+    incarnation: u32,
+    own: &[u8],
+    mut read: impl FnMut(Range<u32>) -> Result<Vec<Option<Vec<u8>>>, Error>,
+) -> Result<Vec<Vec<u8>>, Error> {
+    let mut claims = Vec::new();
+    loop {
+        let (first, known) = (incarnation.saturating_add(1 + claims.len() as u32), claims.len());
+        let batch = read(first..first.saturating_add(known as u32 + 1))?;
+        claims.extend(batch.into_iter().map_while(|it| it.filter(|it| it != own)));
+        if claims.len() <= 2 * known {
+            return Ok(claims);
+        }
     }
 }
 
@@ -156,10 +183,12 @@ fn claim(
 fn sorter(inbox: Arc<DriverInbox>) -> impl FnMut(Vec<u8>) {
     move |entry| {
         let moved = entry.strip_prefix(MOVE).and_then(|it| postcard::from_bytes(it).ok());
-        inbox.post(match (arrival(&entry), moved) {
-            (Some((process, contact)), _) => DriverInput::Arrival(process, contact),
-            (_, Some((process, index, address))) => DriverInput::Moved(process, index, address),
-            (None, None) => DriverInput::Entry(entry),
+        let gave_up = entry.strip_prefix(GAVE_UP).and_then(|it| postcard::from_bytes(it).ok());
+        inbox.post(match (arrival(&entry), moved, gave_up) {
+            (Some((process, contact)), ..) => DriverInput::Arrival(process, contact),
+            (_, Some((process, index, address)), _) => DriverInput::Moved(process, index, address),
+            (.., Some(word)) => DriverInput::GaveUp(word),
+            (None, None, None) => DriverInput::Entry(entry),
         })
     }
 }
@@ -187,7 +216,27 @@ pub fn announce_move(
     store.append(name, [MOVE, &postcard::to_allocvec(&news).unwrap_or_default()].concat());
 }
 
+/// Tells the job that a process's start has timed out.
+pub fn announce_giving_up(store: &Client, word: GaveUp) {
+    let name = format!("gave-up/{}/{}", word.process.rank, word.process.incarnation);
+    store.append(name, [GAVE_UP, &postcard::to_allocvec(&word).unwrap_or_default()].concat());
+}
+
 /// What [`announce`] wrote, if that is what this entry of the log is.
 fn arrival(entry: &[u8]) -> Option<(Process, Contact)> {
     postcard::from_bytes(entry.strip_prefix(ARRIVAL)?).ok()
+}
+
+#[test]
+fn many_earlier_claims_are_read_in_few_round_trips() {
+    let claim = |incarnation: u32| incarnation.to_le_bytes().to_vec();
+    for last in (0..70).chain([1000]) {
+        let mut trips = 0;
+        let read = |incarnations: Range<u32>| {
+            trips += 1;
+            Ok(incarnations.map(|it| (it <= last).then(|| claim(it))).collect())
+        };
+        assert_eq!(claims_after(0, b"own", read), Ok((1..=last).map(claim).collect()));
+        assert!(trips <= (last + 1).ilog2() + 1, "{trips} for {last}");
+    }
 }

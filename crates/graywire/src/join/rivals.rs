@@ -57,22 +57,25 @@ impl<'a> Rivals<'a> {
         let (own, first) = (self.own.origin, self.other_launch()?);
         if self.read(&Process { rank: own.rank, incarnation: 0 }.entry())?.is_some() {
             // A second job that finds one of the first's ranks dead would otherwise pass for its replacement.
-            let (ranks, members) = (own.launched_ranks(), self.members()?);
+            let (ranks, members) = (self.scan(move || own.launched_ranks())?, self.members()?);
             let latest = BTreeMap::from_iter(members.iter().map(|(it, info)| (it.rank, info)));
             let is_rival = |it: Origin| {
-                it.host == own.host
-                    && !own.is_kin(it)
-                    && (it.rank == own.rank || own.has_double_of(it))
+                Ok::<_, Error>(
+                    it.host == own.host
+                        && !own.is_kin(it)
+                        && (it.rank == own.rank || self.scan(move || own.has_double_of(it))?),
+                )
             };
             for holder in ranks.iter().filter_map(|rank| latest.get(rank)) {
-                if is_rival(holder.origin)
+                if is_rival(holder.origin)?
                     && let Some(error) = self.outwait(holder)?
                 {
                     return Ok(Some(error));
                 }
             }
         } else if let Some(first) = first
-            && (first.rank == own.rank || first.has_double_of(own) || own.has_double_of(first))
+            && (first.rank == own.rank
+                || self.scan(move || first.has_double_of(own) || own.has_double_of(first))?)
         {
             let (theirs, ours) = (first.launcher, own.launcher);
             return self
@@ -81,14 +84,12 @@ impl<'a> Rivals<'a> {
         Ok(None)
     }
 
-    /// Call it with each `claim` that stands in the way.
-    pub fn check_holder(&self, process: Process, claim: &[u8]) -> Result<Clash, Error> {
+    /// Call it with the latest `claim` of this rank.
+    pub fn check_holder(&self, claim: &[u8]) -> Result<Clash, Error> {
         let Ok(holder) = decode::<RankInfo>(claim, "", "") else { return Ok(None) };
-        let (own, next) =
-            (self.own.origin, Process { incarnation: process.incarnation + 1, ..process });
+        let own = self.own.origin;
         if own.is_same_process(holder.origin)
             || self.is_seen_to_have_stopped(holder.origin)
-            || self.read(&next.entry())?.is_some()
             || own.repeats(holder.origin) && !self.has_seen_come(|it| it.incarnation == 0)?
         {
             return Ok(None);
@@ -98,7 +99,8 @@ impl<'a> Rivals<'a> {
 
     /// Call it once the job has gathered. Whoever finds it mixed after this also finds that it has begun.
     pub fn check_unmixed(&self, process: Process) -> Result<(), Error> {
-        if process.incarnation == 0 && self.own.origin.has_double_of(self.own.origin) {
+        let own = self.own.origin;
+        if process.incarnation == 0 && self.scan(move || own.has_double_of(own))? {
             let _ = self.store.wait(MIXED, DOUBLE_PATIENCE.min(self.countdown.rest() / 2));
         }
         self.read(MIXED)?.map_or(Ok(()), |it| Err(refusal(&String::from_utf8_lossy(&it))))
@@ -106,20 +108,21 @@ impl<'a> Rivals<'a> {
 
     /// The holder may be on its way out. But a job that may be mixed must be stopped at once.
     fn outwait(&self, holder: &RankInfo) -> Result<Clash, Error> {
-        let began = Instant::now();
+        let (began, patience) = (Instant::now(), PATIENCE.min(self.countdown.rest() / 2));
         while let Some(Vitals { rank, pid, host, .. }) = self.ask(holder) {
-            if began.elapsed() > PATIENCE || self.has_seen_come(|_| true)? {
+            if began.elapsed() > patience || self.has_seen_come(|_| true)? {
                 return self
                     .refuse(&format!("process {pid} on {host} is still running as rank {rank}"));
             }
-            std::thread::sleep(RETRY);
+            std::thread::sleep(RETRY.min(self.countdown.rest() / 4));
         }
         Ok(None)
     }
 
     fn refuse(&self, problem: &str) -> Result<Clash, Error> {
-        let has_all = |it: Origin| it.launched_ranks().into_iter().eq(0..self.own.size);
-        if !self.has_seen_come(|_| true)? || self.other_launch()?.is_some_and(has_all) {
+        let size = self.own.size;
+        let has_all = |it: Origin| self.scan(move || it.launched_ranks().into_iter().eq(0..size));
+        if !self.has_seen_come(|_| true)? || self.other_launch()?.map_or(Ok(false), has_all)? {
             return Err(refusal(problem));
         }
         let problem = format!("{problem}, and as their ranks may be mixed, neither can go on");
@@ -165,7 +168,8 @@ impl<'a> Rivals<'a> {
             return None;
         }
         let job = Job::new(String::new(), self.key);
-        let mut replies = job.ask::<Vitals>(&[control], Question::Vitals, SHORT_PATIENCE).ok()?;
+        let patience = SHORT_PATIENCE.min(self.countdown.rest());
+        let mut replies = job.ask::<Vitals>(&[control], Question::Vitals, patience).ok()?;
         let vitals = replies.remove(&control)?.answer;
         ((vitals.rank, vitals.pid) == (origin.rank, origin.process)).then_some(vitals)
     }
@@ -175,8 +179,17 @@ impl<'a> Rivals<'a> {
     }
 
     fn read(&self, name: &str) -> Result<Option<Vec<u8>>, Error> {
-        let entries = self.store.wait_all(name, 0, self.countdown.rest()).during(CLAIMING)?;
-        Ok(entries.into_iter().find(|it| it.0 == name).map(|it| it.1))
+        let mut values =
+            self.store.read_each([name.into()], self.countdown.rest()).during(CLAIMING)?;
+        Ok(values.pop().flatten())
+    }
+
+    /// For a look at all the machine's processes, which may be many, and any of which can keep a reader waiting.
+    fn scan<T: Send + 'static>(
+        &self,
+        look: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        self.countdown.within(look).during("looking for other jobs in /proc")
     }
 }
 

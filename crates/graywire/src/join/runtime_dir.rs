@@ -180,7 +180,8 @@ pub fn lock_within(
     loop {
         match try_lock() {
             Err(TryLockError::WouldBlock) if began.elapsed() < patience => {
-                std::thread::sleep((began.elapsed() / 8).clamp(POLL_INTERVAL / 100, LINGER));
+                let pause = (began.elapsed() / 8).clamp(POLL_INTERVAL / 100, LINGER);
+                std::thread::sleep(pause.min(patience.saturating_sub(began.elapsed())));
             }
             Err(TryLockError::WouldBlock) => {
                 let what = format!(

@@ -65,7 +65,7 @@ pub fn run(command: &[OsString], argument: &str, patience: Duration) -> io::Resu
 }
 
 /// One line, and not all until the end: a child that is forked meanwhile holds the pipe open too.
-fn read_line(mut pipe: impl Read + AsFd, patience: Duration) -> io::Result<Vec<u8>> {
+pub fn read_line(mut pipe: impl Read + AsFd, patience: Duration) -> io::Result<Vec<u8>> {
     let (began, mut line, mut buffer) = (Instant::now(), Vec::new(), [0; 256]);
     let interval = PollTimeout::try_from(POLL_INTERVAL).map_err(io::Error::other)?;
     while !line.contains(&b'\n') {

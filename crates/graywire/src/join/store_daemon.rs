@@ -5,7 +5,7 @@
 //! machine or a client on another. Then it removes the job's [`RuntimeDir`], if it has seen every client go.
 
 use std::fs::{File, TryLockError};
-use std::io::{self, BufRead, BufReader, Write};
+use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr};
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant, SystemTime};
@@ -15,7 +15,7 @@ use graywire_wire::Key;
 use serde::{Deserialize, Serialize};
 
 use super::runtime_dir::{RuntimeDir, is_removed};
-use super::{build, spawn};
+use super::{Countdown, build, spawn};
 use crate::tuning::{PATIENCE, POLL_INTERVAL};
 
 /// What a store daemon is to do. The key is not in it, but in the job's runtime directory.
@@ -37,10 +37,10 @@ type Answer = Result<SocketAddr, String>;
 
 impl DaemonArgs {
     /// Starts a store daemon unless the job has one, and returns the store's address.
-    pub fn start(&self, patience: Duration) -> io::Result<SocketAddr> {
+    pub fn start(&self, countdown: Countdown) -> io::Result<SocketAddr> {
         let job = serde_json::to_string(&(build::OWN, self))?;
         for command in spawn::commands() {
-            match spawn::run(&command, &job, patience)
+            match spawn::run(&command, &job, countdown.rest())
                 .map(|it| serde_json::from_slice::<Answer>(&it))
             {
                 Ok(Ok(answer)) => return answer.map_err(io::Error::other),
@@ -48,11 +48,11 @@ impl DaemonArgs {
                 _ => {}
             }
         }
-        self.start_here()?.map_err(io::Error::other)
+        self.start_here(countdown.rest())?.map_err(io::Error::other)
     }
 
     /// Serves the store on a thread. Another rank takes over if this one ends, but not if it is paused.
-    fn start_here(&self) -> io::Result<Answer> {
+    fn start_here(&self, patience: Duration) -> io::Result<Answer> {
         // Not through `tracing`, which a program without a subscriber would never show.
         let _ = writeln!(
             io::stderr(),
@@ -62,9 +62,7 @@ impl DaemonArgs {
         let (daemon_args, (reader, writer)) = (self.clone(), io::pipe()?);
         let thread = std::thread::Builder::new().name("graywire-store".into());
         thread.spawn(move || serve(&daemon_args, writer))?;
-        Ok(serde_json::from_str(
-            &BufReader::new(reader).lines().next().transpose()?.unwrap_or_default(),
-        )?)
+        Ok(serde_json::from_slice(&spawn::read_line(reader, patience)?)?)
     }
 }
 

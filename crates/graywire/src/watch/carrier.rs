@@ -1,12 +1,17 @@
 //! Follows each real interface's carrier signal, which the kernel reports by rtnetlink, and notices a new address.
 
+use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
 
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::{
     AddressFamily, MsgFlags, NetlinkAddr, SockFlag, SockProtocol, SockType, bind, recv, socket,
 };
 
 use crate::driver::{DriverInbox, DriverInput};
+use crate::fork::Unshared;
 use crate::net::interface::{self, Interface};
 
 pub struct CarrierMonitor {
@@ -30,9 +35,27 @@ impl CarrierMonitor {
         Some(Self { notices, links })
     }
 
-    /// Finds the addresses that changed before there were notices of that, as while the process waited for its job.
-    pub fn catch_up(&mut self, inbox: &DriverInbox) {
-        self.follow_addresses(&interface::all(), inbox);
+    /// Serves on a thread until what this returns is dropped. Nothing waits for that thread, since a look at the
+    /// interfaces waits for whoever is changing any network of the machine.
+    pub fn spawn(mut self, inbox: Arc<DriverInbox>) -> io::Result<Unshared<UnixStream>> {
+        let (presence, owner) = UnixStream::pair()?;
+        let (presence, owner) = (Unshared::new(presence), Unshared::new(owner));
+        let serve = move || {
+            // Addresses may have changed before there were notices of that, as while the process waited for its job.
+            self.follow_addresses(&interface::all(), &inbox);
+            loop {
+                let mut polled =
+                    [owner.as_fd(), self.as_fd()].map(|it| PollFd::new(it, PollFlags::POLLIN));
+                let _ = poll(&mut polled, PollTimeout::NONE);
+                match polled.map(|it| it.any().unwrap_or(true)) {
+                    [true, _] => return,
+                    [_, true] => self.serve(&inbox),
+                    _ => {}
+                }
+            }
+        };
+        std::thread::Builder::new().name("graywire-links".into()).spawn(serve)?;
+        Ok(presence)
     }
 
     fn follow_addresses(&mut self, interfaces: &[Interface], inbox: &DriverInbox) {

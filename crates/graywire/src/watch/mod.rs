@@ -1,5 +1,5 @@
 //! The failure detector for processes: a thread that connects to this rank's peers and notices when they exit.
-//! It uses no heartbeats. It also follows the [`carrier`] signals and the [`agent`]'s verdicts.
+//! It uses no heartbeats. It also follows the [`agent`]'s verdicts, and a second thread the [`carrier`] signals.
 //!
 //! An exit is certain, unlike silence, so it need not wait for a deadline. The kernel reports one by
 //! closing the process's sockets: [`neighbours`] holds one to each rank of this server, and
@@ -18,6 +18,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, RawFd};
+use std::os::unix::net::UnixStream;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
@@ -27,6 +28,7 @@ use graywire_wire::Rank;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 use crate::driver::{DriverInbox, DriverInput, new_eventfd};
+use crate::fork::Unshared;
 use crate::join::Process;
 use crate::shm::peers::ring;
 pub use agent::Agent;
@@ -48,6 +50,7 @@ pub struct Monitor {
     eventfd: Arc<File>,
     thread: Option<JoinHandle<()>>,
     goodbye: bool,
+    _carrier: Option<Unshared<UnixStream>>,
 }
 
 /// What the thread looks after.
@@ -63,6 +66,7 @@ impl Monitor {
         let (orders, received) = mpsc::channel();
         let eventfd = Arc::new(new_eventfd()?);
         let heard = eventfd.clone();
+        let carrier = watched.carrier.take().map(|it| it.spawn(inbox.clone())).transpose()?;
         let thread = std::thread::Builder::new().name("graywire-watch".into());
         let thread = thread.spawn(move || {
             if catch_unwind(AssertUnwindSafe(|| watched.run(&received, &heard, &inbox))).is_err() {
@@ -71,7 +75,7 @@ impl Monitor {
                 received.iter().find(|order| matches!(order, MonitorCommand::Stop { .. }));
             }
         })?;
-        Ok(Self { orders, eventfd, thread: Some(thread), goodbye: false })
+        Ok(Self { orders, eventfd, thread: Some(thread), goodbye: false, _carrier: carrier })
     }
 
     /// Tells the thread of a process, in case it is a neighbour.
@@ -125,15 +129,11 @@ impl Monitored {
         inbox: &DriverInbox,
     ) {
         self.neighbours.greet_all();
-        self.carrier.iter_mut().for_each(|it| it.catch_up(inbox));
         loop {
             let ready = self.wait(eventfd);
             let is_ready = |socket: &dyn AsFd| ready.contains(&socket.as_fd().as_raw_fd());
             self.neighbours.serve(&is_ready, inbox);
             self.liveness_connections.serve(&is_ready, inbox);
-            if let Some(carrier) = self.carrier.as_mut().filter(|carrier| is_ready(carrier)) {
-                carrier.serve(inbox);
-            }
             if let Some(agent) = &mut self.agent {
                 agent.serve(inbox);
             }
@@ -160,8 +160,8 @@ impl Monitored {
     }
 
     fn wait(&self, eventfd: &File) -> Vec<RawFd> {
-        let others = [eventfd.as_fd()].into_iter().chain(self.carrier.as_ref().map(AsFd::as_fd));
-        let others = others.chain(self.agent.as_ref().and_then(Agent::socket));
+        let others =
+            [eventfd.as_fd()].into_iter().chain(self.agent.as_ref().and_then(Agent::socket));
         let sockets =
             others.chain(self.neighbours.sockets()).chain(self.liveness_connections.sockets());
         let mut polled: Vec<_> =
