@@ -1,18 +1,29 @@
 # X2903: A healthy rank is fenced just after a recovery, on a crowded machine
 
-**State:** open. It has not been traced, and may be only a rank that got no core.
+**State:** partly mended, and the rest is impossible: a rank is fenced if the waits for a core that its answer needs are longer than its margin can be made.
 
-**How it showed.** In `loops-late-commits` of `audit/check/run`, four ranks share two cores and the deadline is 300 ms. One host is cut off for 400 ms, and all recover. In the next call a rank that was not struck gets `Fenced`, though the store is well,
-and the others are told that the first rank stopped answering. It happened once with seed 290551, and 5, 2 and 4 times with seeds 290601 to 290603. No outcome was split.
+**How it showed.** In `loops-late-commits` of `audit/check/run`, four ranks share two cores and the deadline is 300 ms. One host is cut off for 400 ms, and all recover. In the next call a rank that was not struck got `Fenced`, though the store was well,
+and the others were told that it had stopped answering. It happened once with seed 290551, and 5, 2 and 4 times with seeds 290601 to 290603. No outcome was split.
 
-It did not show in the whole check of `2fdf37d`, with seed 763620, which came after the fix of X2902. `loops-late-commits` held through 25 faults, and every healthy rank that was fenced in another trial was so by X1406 or X1408.
-One run does not show that it is gone, since earlier runs held too, and the machine was less loaded.
+**Cause.** It came with [H2](H2-a-starved-rank-returns-late.md)'s fix. The records of seed 290601 have calls failing after 150 ms, and not 230: the ranks had waited so long for cores that their deadlines had been brought forward by half.
+The margin is a quarter of such a deadline, so it fell from 75 ms to 37 just when every answer had to wait for a core too. In each of that run's five cases a neighbour had the outcome 4 to 53 ms after the fence.
+The recovery only brought the ranks to the next call at different times, so that it failed. Three busy loops on each core, each in a session of its own, show it on every run.
 
-**Cause.** Unknown. In the three cases that were read, every rank was slow for about half a second: calls of 4 ms took up to 130. No sentinel saw a stall that long, but a sentinel sleeps, and so is given a core sooner than a busy thread.
-The machine's other cores were overloaded, and other networks were being made and removed on its kernel. Seeds 290604 to 290606 held as that load fell.
+**Fix.** The driver tells the engine twice the longest recent wait, for a question and its answer, and a call's margin begins that much earlier. The call keeps at least half of its deadline. The fence is where it was, so no call returns later.
 
-**Fix.** None was tried. The hosts' probes double what these ranks take of their cores ([X2902](X2902-hosts-probes-slow-a-healthy-job.md)), so they may be part of it. Three pairs of runs, with and without them, all held.
+These are the healthy ranks' calls in single runs of 25 faults, leaving out those that recovered first. Only fences that came after 90 ms are counted, and not the refusals that follow them.
 
-**Test.** None in the suite, since nothing is known that makes it fail. `audit/check/run --only loops-late-commits` shows it at times, beside heavy load.
+| Busy loops on a core | Fenced, before and after | Failed | Late |
+|--:|--:|--:|--:|
+| 3 | 30, 2 | 174, 171 | 0, 0 |
+| 4 | 61, 25 | 233, 276 | 0, 0 |
+| 7 | 220, 74 | 454, 540 | 5, 1 |
 
-**Cost.** None.
+Four times the wait left 4 beside three loops, and failed 217. To fence one wait later instead left 0, 5 and 91, but gives up H2's allowance for a caller that must be woken, so it was not kept.
+
+**Why the rest is impossible.** A rank may say that a call failed only on the word of the store or of a decider. Take a run in which those wait for a core from its question until its deadline, and one in which it is cut off for that time.
+It cannot tell them apart, and must return in both. To ask sooner is to fail calls that are merely slow, and with waits of 100 ms, a call and two answers do not fit in 300.
+
+**Test.** `crates/engine/tests/job/costs.rs`, `a_margin_that_allows_for_waits_for_a_core_fences_nobody`. `known_issue_waits_for_a_core_that_no_margin_can_hold_fence` shows what is left.
+
+**Cost.** Availability: on a starved machine a straggler has less time again, and up to a fifth more calls failed above. With a deadline of 5 s, a wait of 10 ms costs it 20 ms.

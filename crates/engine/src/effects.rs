@@ -19,6 +19,8 @@ pub(crate) struct Effects {
     pub now: Time,
     /// Since when the store has not answered, as the driver last reported.
     pub store_silent_since: Option<Time>,
+    /// By how much the driver expects waits for a core to lengthen the settling of an outcome.
+    pub settling_delay: Duration,
     /// The instance of the store that entries now come from, if it is one process.
     pub store_instance: Option<Instance>,
     /// The ranks with which no communicator may be joined for now.

@@ -195,7 +195,8 @@ impl Engine {
 
     /// Gives each open collective the deadline that `deadline_of` has for it, if that is shorter than its own.
     pub fn bring_forward(&mut self, deadline_of: impl Fn(Ticket) -> Option<Duration>) {
-        self.groups.active.values_mut().for_each(|group| group.bring_forward(&deadline_of));
+        let delay = self.effects.settling_delay;
+        self.groups.active.values_mut().for_each(|group| group.bring_forward(&deadline_of, delay));
     }
 
     /// Completes every request whose result has committed or whose message is whole, however long the copies take. A
@@ -345,6 +346,12 @@ impl Engine {
     /// rank that knows itself cut off gives up a little sooner, and so is on time on a busy machine.
     pub fn handle_store_silence(&mut self, since: Option<Time>) {
         self.effects.store_silent_since = since;
+    }
+
+    /// Learns by how much waits for a core may lengthen the settling of an outcome. The margins of the collectives that
+    /// are called or [brought forward](Self::bring_forward) from now on begin that much earlier.
+    pub fn handle_settling_delay(&mut self, delay: Duration) {
+        self.effects.settling_delay = delay;
     }
 
     /// Takes the messages that have arrived, tells the communicators of any change in the links, and

@@ -39,8 +39,12 @@ impl Group {
         }
     }
 
-    pub fn bring_forward(&mut self, deadline_of: impl Fn(Ticket) -> Option<Duration>) {
-        self.epoch.executor.bring_forward(deadline_of);
+    pub fn bring_forward(
+        &mut self,
+        deadline_of: impl Fn(Ticket) -> Option<Duration>,
+        delay: Duration,
+    ) {
+        self.epoch.executor.bring_forward(deadline_of, delay);
     }
 
     pub fn abandon(&mut self, effects: &mut Effects) {
@@ -144,6 +148,7 @@ impl Group {
             buffers,
             called_at,
             deadline,
+            settling_delay: effects.settling_delay,
             run: None,
         });
     }

@@ -58,7 +58,14 @@ impl PendingCall {
     }
 
     pub fn alarm_at(&self) -> Time {
-        self.called_at + (self.deadline - settling_margin(self.deadline))
+        self.called_at + (self.deadline - self.margin())
+    }
+
+    /// The call itself always has half of its deadline.
+    fn margin(&self) -> Duration {
+        settling_margin(self.deadline)
+            .saturating_add(self.settling_delay)
+            .min(part(self.deadline, 2))
     }
 
     /// When a write must be made if all are to read it before the fence, to judge by how long the first
@@ -75,7 +82,7 @@ impl PendingCall {
     /// has heard from neither for so long will hardly learn the outcome in this margin, and the time is better
     /// spent on getting the error to the caller: on a crowded machine a thread may wait 100 ms and more for a core.
     pub fn cut_off_fence_at(&self, since: Time, heard: Option<Time>) -> Time {
-        let margin = settling_margin(self.deadline);
+        let margin = self.margin();
         let since = since.max(heard.unwrap_or(since));
         (since + 2 * margin).max(self.alarm_at() + margin / 5).min(self.fence_at())
     }

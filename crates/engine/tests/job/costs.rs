@@ -290,6 +290,31 @@ fn a_call_whose_deadline_is_brought_forward_fails_by_then() {
     }
 }
 
+/// How rank 0's call ends if the others have no core, and the store's answers `wait` for one. It `allows` for some of that.
+fn starved_call(wait: Duration, allows: Duration) -> Result<Done, Error> {
+    let mut job = Job::new(3, 1);
+    [1, 2].into_iter().for_each(|rank| job.set_paused(rank, true));
+    job.lagging.insert(0, wait);
+    job.engine(0).handle_settling_delay(allows);
+    let call = job.all_reduce(0, 1);
+    job.wait(call).result
+}
+
+#[test]
+fn a_margin_that_allows_for_waits_for_a_core_fences_nobody() {
+    let wait = Duration::from_millis(250);
+    assert!(matches!(starved_call(wait, Duration::ZERO), Err(Error::Fenced { .. })));
+    assert!(matches!(starved_call(wait, 2 * wait), Err(Error::Failed { .. })));
+}
+
+/// The rank cannot tell this from being cut off, and must return by its deadline either way.
+#[test]
+#[should_panic(expected = "Fenced")]
+fn known_issue_waits_for_a_core_that_no_margin_can_hold_fence() {
+    let result = starved_call(DEADLINE / 2, DEADLINE);
+    assert!(matches!(result, Err(Error::Failed { .. })), "{result:?}");
+}
+
 #[test]
 fn a_subgroup_goes_on_where_it_was_whoever_drops_it_between_calls() {
     const ELEMENTS: usize = 100_000;

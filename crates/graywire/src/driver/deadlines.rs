@@ -145,6 +145,11 @@ impl Deadlines {
         self.starvation.remembered_for(now, given / 20)
     }
 
+    /// To settle an outcome takes a question and an answer, and each may wait for a core as long as this rank has had to.
+    pub fn settling_delay(&self, now: Time) -> Duration {
+        2 * self.starvation.worst(now)
+    }
+
     /// The deadline that the engine is to keep.
     pub fn of(&self, ticket: Ticket) -> Option<Duration> {
         self.open.get(&ticket).map(|request| request.deadline)

@@ -40,6 +40,8 @@ pub(super) struct PendingCall {
     pub place: u64,
     pub called_at: Time,
     pub deadline: Duration,
+    /// How much longer than usual its outcome may take to settle.
+    pub settling_delay: Duration,
     /// `None` until its planning begins. It comes before the buffers, so that its lease ends first.
     pub run: Option<Box<Run>>,
     pub buffers: Box<dyn Buffers>,
@@ -169,11 +171,16 @@ impl Executor {
         self.pending.push_back(pending);
     }
 
-    pub fn bring_forward(&mut self, deadline_of: impl Fn(Ticket) -> Option<Duration>) {
+    pub fn bring_forward(
+        &mut self,
+        deadline_of: impl Fn(Ticket) -> Option<Duration>,
+        delay: Duration,
+    ) {
         self.pressing.clear();
         for mut call in std::mem::take(&mut self.pending) {
             call.deadline =
                 deadline_of(call.ticket).map_or(call.deadline, |it| it.min(call.deadline));
+            call.settling_delay = call.settling_delay.max(delay);
             self.push(call);
         }
     }
