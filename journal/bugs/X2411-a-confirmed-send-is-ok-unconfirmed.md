@@ -15,3 +15,7 @@
 **Tried by another.** The fix brought [X3002](X3002-a-resync-breaks-the-stream-of-a-send.md). A ring of four real PyTorch ranks was then put through some 2,000 pauses and replacements, and gave no wrong message or sum.
 It stalled once, for the minute that it was watched, after one rank had been paused for about a deadline while another was replaced. That run kept no stacks, and no errors of ranks 1 to 3, so the cause is unknown and may be the driver's.
 The same faults did not show it again, nor did 37,824 like them in jobs of engines.
+
+**The stall is still open.** It was hunted again with stacks and every rank's errors kept, through 3,100 faults of the mended code with deadlines of 0.4 and 0.7 s, 950 with 2 s, and 1,860 with X3002's fix undone, since the stalled run predates that. It did not show.
+Jobs stood still only while busy loops took their cores, and those logged failures all along. The stalled run's log is silent for the whole minute, so no collective waited for its deadline: every rank was in a join, or one had left its loop by an exception that the driver never collected.
+X3002 is not the cause, since the replacement's own resync follows the first, and discards its gap. No test can show the stall until it is seen again.
