@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -14,6 +15,7 @@ import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
+import torch.distributed._functional_collectives as functional
 from conftest import PATIENCE_S, Job, fork
 from test_torch_extras import init
 from torch import nn
@@ -24,6 +26,7 @@ from torch.nn.parallel import DistributedDataParallel
 import graywire
 import graywire.torch
 from graywire._plugin import torch_version
+from graywire.torch._rendezvous import Rendezvous, Scope
 
 DEADLINE_S, JOIN_TIMEOUT_S = 2, 20
 #: For a busy machine. It is still too little for a call that has the wrong one of the two.
@@ -166,6 +169,23 @@ TORCH_CALLS = {
     "all_gather": lambda it: dist.all_gather(three(), one(), it),
     "all_gather_into_tensor": lambda it: dist.all_gather_into_tensor(one(3), one(), it),
     "all_gather_object": lambda it: dist.all_gather_object([None] * 3, 1, it),
+    "broadcast_object_list": lambda it: dist.broadcast_object_list([1], 0, it),
+    "recv_object_list": lambda it: dist.recv_object_list([None], PAUSED, it),
+    "allgather_coalesced": lambda it: it.allgather_coalesced(
+        [[one()] for _ in range(3)], [one()]
+    ).wait(),
+    "a functional call": lambda it: functional.all_reduce(one(), "sum", it).tolist(),
+    "coalesced all_gather": lambda it: functional.all_gather_into_tensor_coalesced([one()], it)[
+        0
+    ].tolist(),
+    "coalesced reduce_scatter": lambda it: functional.reduce_scatter_tensor_coalesced(
+        [one(3)], "sum", [0], it
+    )[0].tolist(),
+    "abort": lambda it: (
+        work := started(it),
+        it._get_backend(torch.device("cpu")).abort(),
+        work.wait(),
+    ),
     "reduce_scatter": lambda it: dist.reduce_scatter(one(), three(), group=it),
     "reduce_scatter_tensor": lambda it: dist.reduce_scatter_tensor(one(), one(3), group=it),
     "gather": lambda it: dist.gather(one(), at_root(three()), 0, it),
@@ -305,12 +325,14 @@ def test_torchfts_calls(job):
     run_beside_a_paused_rank(job, prepare, act)
 
 
-@pytest.mark.parametrize("start", ["graywire", "torch", "torch's store"])
+@pytest.mark.parametrize("start", ["graywire", "shrunk", "torch", "torch's store"])
 def test_the_start(job, start, tmp_path):
     def act(_):
         os.environ["GRAYWIRE_JOIN_TIMEOUT"] = str(DEADLINE_S)
         if start == "graywire":
             return check(start, DEADLINE_S, graywire.init)
+        if start == "shrunk":
+            return check(start, DEADLINE_S, lambda: graywire.init(without_servers=[1]))
         options = {"timeout": DEADLINE}
         if start == "torch's store":
             del os.environ["GRAYWIRE_STORE"]
@@ -351,6 +373,56 @@ def test_the_start_while_pytorchs_store_is_paused(job):
     os.waitid(os.P_PID, pid.value, os.WSTOPPED | os.WNOWAIT)
     is_paused.set()
     job.results(1)
+
+
+def test_the_start_while_pytorchs_store_is_slow():
+    """It answers each question within the 2 s that it is given, and rank 0 has one for each rank."""
+
+    class Slow(dist.HashStore):
+        def compare_set(self, *arguments):
+            time.sleep(0.5)
+            return super().compare_set(*arguments)
+
+    check("the meeting", DEADLINE_S, Rendezvous, Slow(), 0, 100, DEADLINE, Scope("slow", False))
+
+
+@pytest.mark.parametrize("module", ["graywire", "graywire.torch"])
+def test_the_interpreters_exit(job, module):
+    """It leaves a call open, and a message that has not arrived."""
+    job.size, job.variables["GRAYWIRE_DEADLINE"] = 2, str(PATIENCE_S)
+    script = f"""
+import sys, numpy, {module}
+if "torch" in sys.modules:
+    import datetime, torch, torch.distributed as dist
+    graywire.torch.init_process_group()
+    dist.group.WORLD._get_backend(torch.device("cpu")).set_timeout(datetime.timedelta(seconds={DEADLINE_S}))
+    leave = lambda: (dist.isend(torch.ones(1), 1), dist.barrier(async_op=True))
+else:
+    start = graywire.init().start.within({DEADLINE_S})
+    leave = lambda: (start.send(numpy.ones(1), 1).wait(), start.barrier())
+print(flush=True)
+input()
+calls = leave()
+"""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    places = [{"RANK": it, "GRAYWIRE_SERVER": it, "WORLD_SIZE": "2"} for it in "01"]
+    ranks = [
+        subprocess.Popen(
+            [sys.executable, "-c", script], env=os.environ | job.variables | it, **pipes
+        )
+        for it in places
+    ]
+    try:
+        assert all(it.stdout.readline() for it in ranks)
+        ranks[1].send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, ranks[1].pid, os.WSTOPPED | os.WNOWAIT)
+        # PyTorch takes its time to unload.
+        ranks[0].communicate(b"\n", timeout=2 * DEADLINE_S + 3 * SLACK_S)
+        assert ranks[0].returncode == 0
+    finally:
+        for rank in ranks:
+            with rank:
+                rank.kill()
 
 
 def is_ever_in_time(start, peer, timeout_s, excess_s):

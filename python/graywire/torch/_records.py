@@ -42,7 +42,7 @@ class Records:
 
     @contextlib.contextmanager
     def within(self, timeout: float) -> Iterator[None]:
-        """Meanwhile, a store that is silent when ``timeout`` is over is given up."""
+        """Meanwhile, a store that is silent or slow when ``timeout`` is over is given up."""
         self._ends_at = time.monotonic() + timeout
         try:
             yield
@@ -71,6 +71,11 @@ class Records:
         """PyTorch waits without end for a store whose process is paused, so a thread does the waiting."""
         if self._ends_at is None:
             return method(*arguments)
+        # A slow store must not be given its time anew for each question, and the last needs some.
+        if (now := time.monotonic()) > self._ends_at + _PATIENCE / 2:
+            raise TimedOut(
+                "the timeout is over, and PyTorch's store has yet to answer all that it was asked"
+            )
         answer: Future[Any] = Future()
 
         def ask() -> None:
@@ -79,7 +84,10 @@ class Records:
             except Exception as error:
                 answer.set_exception(error)
 
-        thread, due_at = threading.Thread(target=ask, daemon=True), time.monotonic() + _PATIENCE
+        thread, due_at = (
+            threading.Thread(target=ask, daemon=True),
+            min(now, self._ends_at) + _PATIENCE,
+        )
         thread.start()
         try:
             thread.join(max(self._ends_at, due_at) - time.monotonic())
