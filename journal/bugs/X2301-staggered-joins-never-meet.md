@@ -10,6 +10,10 @@ That takes at least as many callers as a timeout has margins: 4 in these seeds, 
 **Fix.** A join or a resync that follows one that timed out ends as soon as it is known to have failed, which is when its withdrawal has ended the epoch with proof that the join did not commit.
 Its caller is then away only for as long as it takes to call again. One that may have committed still waits out its margin, and so does a first attempt, which therefore takes its whole timeout as before.
 
-**Test.** `crates/engine/tests/job/joins.rs`, `callers_whose_joins_time_out_in_turn_meet`, with 10 and 40 callers.
+That left each withdrawal to end an epoch. If one rank read the log 0.3 s late, the next withdrawal came before it had heard of the last, and in 19 of 240 random cases 16 or 24 callers did not meet in 20 s.
+So a retry that has seen four joins fail, and has spent half its time, casts no vote in the next epoch, and ends. Every caller then has half a timeout before it, and all of 1,000 cases met, with timeouts of 1 to 2 s.
+A timeout must still be over twice as long as the news of a close takes: with some as short as 0.4 s, 5 of 1,000 did not meet. A first version withdrew just after the close, when the vote had been cast again, and so kept callers apart while the store was down.
 
-**Cost.** A retry's `TimedOut` may come a margin early.
+**Test.** `crates/engine/tests/job/joins.rs`, `callers_whose_joins_time_out_in_turn_meet`, with 10 and 40 callers, and `so_do_they_if_an_epoch_is_slow_to_end`.
+
+**Cost.** A retry's `TimedOut` may come a margin early, or after half its timeout if four joins have failed meanwhile.

@@ -2,7 +2,7 @@
 
 use super::Group;
 use crate::effects::Effects;
-use crate::entry::{Close, LogEntry, LogRecord};
+use crate::entry::{Close, FaultReport, LogEntry, LogRecord};
 use crate::outcome::{Evidence, Fact};
 
 impl Group {
@@ -74,6 +74,8 @@ impl Group {
         self.epoch.diagnosis.read(effects.now, entry, &self.membership);
         let Some(fact) = fact else { return };
         let own = self.closing();
+        let has_withdrawn = matches!(fact, Fact::Closed(_, it) if it.limit == 0)
+            && self.spare_next_epoch(effects.now);
         self.participant.handle_fact(fact);
         if self.participant.ledger().epoch() != number {
             let evidence = if let Fact::Closed(_, it) = fact { it } else { own.evidence };
@@ -83,6 +85,8 @@ impl Group {
                 self.context(effects).append(LogRecord::Close(close.clone()));
             }
             self.causes.add(close);
+        } else if has_withdrawn {
+            self.freeze(FaultReport::Withdrew, effects);
         }
         self.follow_outcome(effects);
         self.observe(effects.now);

@@ -4,7 +4,8 @@
 //! deadline, by ending the epoch, and the join succeeds after all if it hears meanwhile that it had committed.
 //!
 //! No join can commit while it waits out that margin. Callers that retry in turn could thus keep each other apart for
-//! good, so a retry ends as soon as it is known to have failed.
+//! good, so a retry ends as soon as it is known to have failed. If epochs are slow to end, the withdrawals
+//! alone could do that, so retries that keep meeting them end together.
 
 use std::time::Duration;
 
@@ -22,6 +23,8 @@ use crate::{Done, Error, Event, Ticket};
 /// How often the others may answer a resync with a recovery before it begins to back off, and the most that it waits.
 const FREE_ROUNDS: u32 = 8;
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// How many joins a retry sees fail before it takes the callers to be retrying in turn.
+const MOST_FAILED_JOINS: u32 = 4;
 
 /// A join that has not been answered.
 pub(super) struct Joiner {
@@ -35,6 +38,8 @@ pub(super) struct Joiner {
     is_withdrawn: bool,
     /// Whether the request before it timed out.
     is_retry: bool,
+    /// How many joins have failed while it waited.
+    failed_joins: u32,
     /// How many joins have committed without answering it.
     rounds: u32,
     /// When it votes again, if it is backing off.
@@ -101,6 +106,7 @@ impl Group {
             deadline,
             is_withdrawn: false,
             is_retry: self.has_timed_out,
+            failed_joins: 0,
             rounds: 0,
             resumes_at: None,
         });
@@ -270,6 +276,22 @@ impl Group {
         self.doubts.resynced_in =
             self.doubts.resynced_in.filter(|_| is_unanswered).map(|it| it.max(start.epoch + 1));
         self.pursue_joins(effects);
+    }
+
+    /// Comes before a close that shows this epoch's join to have failed. A retry that has met several, and spent half its
+    /// time, does not vote in the next epoch, and so need not end that. Every caller then has half a timeout at least.
+    ///
+    /// It says whether the present epoch has to end, should the close not do that.
+    #[must_use]
+    pub(super) fn spare_next_epoch(&mut self, now: Time) -> bool {
+        let intent = intent_of(&self.joiners);
+        for it in self.joiners.iter_mut().filter(|it| it.is_retry && it.ticket.is_some()) {
+            it.failed_joins += 1;
+            it.is_withdrawn |= it.failed_joins >= MOST_FAILED_JOINS
+                && now >= it.called_at + it.deadline / 2
+                && self.doubts.joined_in < Some(it.epoch);
+        }
+        intent_of(&self.joiners) != intent && self.participant.withdraw()
     }
 
     pub(super) fn expire_joiners(&mut self, effects: &mut Effects) {

@@ -213,23 +213,37 @@ fn a_resync_that_the_others_only_recover_from_backs_off() {
 #[test]
 fn callers_whose_joins_time_out_in_turn_meet() {
     for (size, resyncs) in [(10, false), (10, true), (40, false)] {
-        let mut job = Job::new(size, 1);
-        job.kill(0);
-        job.start(0);
-        let request = || if resyncs { Request::Resync } else { Request::Join };
-        let (began, mut joins, mut joined) = (job.now, Vec::new(), 0);
-        while joined < size {
-            assert!(job.now < began + 4 * DEADLINE, "{size} never met");
-            let next = joins.len() as u32 + joined;
-            if next < size && job.now >= began + DEADLINE * next / size {
-                joins.push(job.submit(next, WORLD, request()));
-            }
-            job.run_for(Duration::from_millis(1));
-            for join in Vec::from_iter(joins.extract_if(.., |it| job.has_ended(*it))) {
-                match job.wait(join).result {
-                    Ok(_) => joined += 1,
-                    Err(_) => joins.push(job.submit(join.0, WORLD, request())),
-                }
+        retry_in_turn(Job::new(size, 1), resyncs);
+    }
+}
+
+/// Each withdrawal ends an epoch, and the next comes before the whole job has heard of that.
+#[test]
+fn so_do_they_if_an_epoch_is_slow_to_end() {
+    for resyncs in [false, true] {
+        let mut job = Job::new(24, 1);
+        job.lagging.insert(11, Duration::from_millis(300));
+        retry_in_turn(job, resyncs);
+    }
+}
+
+fn retry_in_turn(mut job: Job, resyncs: bool) {
+    let size = job.ranks().len() as u32;
+    job.kill(0);
+    job.start(0);
+    let request = || if resyncs { Request::Resync } else { Request::Join };
+    let (began, mut joins, mut joined) = (job.now, Vec::new(), 0);
+    while joined < size {
+        assert!(job.now < began + 4 * DEADLINE, "{size} never met");
+        let next = joins.len() as u32 + joined;
+        if next < size && job.now >= began + DEADLINE * next / size {
+            joins.push(job.submit(next, WORLD, request()));
+        }
+        job.run_for(Duration::from_millis(1));
+        for join in Vec::from_iter(joins.extract_if(.., |it| job.has_ended(*it))) {
+            match job.wait(join).result {
+                Ok(_) => joined += 1,
+                Err(_) => joins.push(job.submit(join.0, WORLD, request())),
             }
         }
     }
