@@ -5,7 +5,7 @@ use std::time::Duration;
 use graywire_wire::{Key, Rank, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::outcome::{Evidence, Motion, Ruling, Start};
+use crate::outcome::{Evidence, Motion, Round, Ruling, Start};
 use crate::{Cause, GroupId, Votes};
 
 const PURPOSE: &str = "log entry";
@@ -229,7 +229,11 @@ impl LogRecord {
                 let Evidence { roster, committed, proposed, limit, refused: [a, b], due, .. } =
                     evidence;
                 let about = report.as_ref().map_or(String::new(), |(rank, _)| format!("/{rank}"));
-                format!("known/{roster:x}/{committed}/{proposed}/{limit:x}/{a}/{b}/{due:x}{about}")
+                let Round { index, promised, accepted, .. } = evidence.round;
+                let answers = format!("{:x}/{index}/{promised:x}/{accepted:x}", evidence.accepted);
+                format!(
+                    "known/{roster:x}/{committed}/{proposed}/{limit:x}/{a}/{b}/{answers}/{due:x}{about}"
+                )
             }
             // Likewise if they have seen nothing, or the whole job was paused: one name is enough.
             LogRecord::Report(Report { round, is_reply: false, local, peer: None })
@@ -251,7 +255,8 @@ impl LogRecord {
         let is_known = |stall: Option<Stall>| stall.is_none_or(|it| it.rank < ranks);
         match *self {
             Self::Known { evidence, .. } | Self::Close(Close { evidence, .. })
-                if evidence.committed.max(evidence.proposed) >= MAX_VOTE =>
+                if evidence.committed.max(evidence.proposed).max(evidence.round.number)
+                    >= MAX_VOTE =>
             {
                 false
             }

@@ -48,7 +48,7 @@ pub(crate) enum MessageKind {
     Entry(Purpose),
     /// The body is a step in choosing one of several shrinks.
     Election,
-    /// The sender has waited long for this call.
+    /// The sender, or a member beyond it, has waited long for this call. The body says which, and how long.
     Ask {
         number: u64,
         signature: u64,
@@ -212,6 +212,7 @@ impl MessageKind {
             Self::CommitMessage(CommitMessage::Propose(count, arbiter)) => {
                 (11, 0, count, arbiter.map_or(0, Instance::get))
             }
+            Self::CommitMessage(CommitMessage::Accept(count)) => (0x3e, 0, count, 0),
             Self::CommitMessage(CommitMessage::Made(count)) => (0x3f, 0, count, 0),
             Self::Entry(purpose) => (12, purpose as u32, 0, 0),
             Self::Ask { number, signature, overdue } => {
@@ -259,6 +260,7 @@ impl MessageKind {
                 Self::CommitMessage(CommitMessage::Join(postcard::from_bytes(body).ok()?, second))
             }
             0x31 => Self::CommitMessage(CommitMessage::Start(postcard::from_bytes(body).ok()?)),
+            0x3e => Self::CommitMessage(CommitMessage::Accept(first)),
             0x3f => Self::CommitMessage(CommitMessage::Made(first)),
             0x20 => Self::Ping(time()),
             0x21 => Self::Pong(time()),

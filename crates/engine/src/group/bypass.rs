@@ -1,14 +1,16 @@
 //! Ends an epoch without the store, when that is slow, lost or out of reach.
 //!
-//! Evidence is as good from a peer as from the log, so members send theirs to the three *deciders*, the root
+//! Evidence is as good from a peer as from the log, so members send theirs to the *deciders*, the root
 //! and the witnesses, who answer with what they know. A decider that has left the epoch answers with its close.
 //!
 //! All should take the *same* close, and so give the same cause. The deciders choose it, since they outlast the store.
-//! Each stands by one cause only, and so two of three never carry two. One *nominates* a close, and a second writes it
-//! to the log. Another member writes a close of its own only if they have not, and the first in the log stands.
+//! Each stands by one cause only, and so majorities never carry two. One *nominates* a close, others second it, and the one
+//! that makes a majority writes it to the log. Another member writes a close of its own only if they have not, and the first in the log stands.
 //!
 //! If none comes from the store in time, a decider that is in touch with another server *proposes* the close again, and
-//! a second makes it take effect. Whoever learns of a close by this way tells every member.
+//! a majority makes it take effect. Whoever learns of a close by this way tells every member.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use graywire_plan::Member;
@@ -28,11 +30,16 @@ const MOST_QUESTIONS: u32 = 6;
 pub(super) struct Bypass {
     /// When a member beyond this one's server last told it anything.
     pub heard_at: Option<Time>,
+    /// When one last answered it, which shows that the way there works too.
+    answered_at: Option<Time>,
     asked_at: Time,
     questions: u32,
     has_proposed: bool,
     /// The cause that this member has nominated, proposed or seconded.
     pub cause: Option<Cause>,
+    /// The deciders that have nominated that cause, and those that have proposed it.
+    nominators: BTreeSet<Member>,
+    proposers: BTreeSet<Member>,
 }
 
 impl Bypass {
@@ -71,16 +78,19 @@ impl Group {
         if self.is_apart_from(from) {
             self.epoch.bypass.heard_at = Some(effects.now);
             self.epoch.diagnosis.heard_at = effects.now;
+            if let (Purpose::Tell, LogRecord::Known { .. }) = (purpose, log_record) {
+                self.epoch.bypass.answered_at = Some(effects.now);
+            }
         }
         match (purpose, log_record) {
             (Purpose::Propose, LogRecord::Close(close)) if is_current => {
-                if self.stands_by(&close.cause) {
+                if self.second(from, purpose, close, effects) {
                     self.spread(close.clone(), effects);
                 }
                 return epoch != self.epoch.number;
             }
             (Purpose::Nominate, LogRecord::Close(close)) if is_current => {
-                if self.stands_by(&close.cause) {
+                if self.second(from, purpose, close, effects) {
                     self.write_close(close.clone(), effects);
                 }
                 return false;
@@ -191,7 +201,14 @@ impl Group {
             None if epoch == self.epoch.number => self.knowledge(),
             None => return,
         };
-        self.tell([to], Purpose::Tell, &self.membership.entry(epoch, record), effects);
+        // A decider that no other has answered may yet be in touch with the rest.
+        let asks_back = epoch == self.epoch.number
+            && self.is_decider()
+            && !self.is_in_touch()
+            && self.is_apart_from(to)
+            && self.participant.tree().deciders().all(|it| it != to);
+        let purpose = if asks_back { Purpose::Ask } else { Purpose::Tell };
+        self.tell([to], purpose, &self.membership.entry(epoch, record), effects);
     }
 
     /// Applies a close that the log may lack, writes it there, and tells every member.
@@ -204,8 +221,35 @@ impl Group {
         self.tell(members, Purpose::Tell, &entry, effects);
     }
 
-    fn stands_by(&mut self, cause: &Cause) -> bool {
-        self.epoch.bypass.cause.get_or_insert_with(|| cause.clone()) == cause
+    /// Seconds a close, unless it stands by another cause. Says whether most of the deciders that are left now have.
+    fn second(
+        &mut self,
+        from: Member,
+        purpose: Purpose,
+        close: &Close,
+        effects: &mut Effects,
+    ) -> bool {
+        let (left, bypass) = (self.deciders().count(), &mut self.epoch.bypass);
+        if *bypass.cause.get_or_insert_with(|| close.cause.clone()) != close.cause {
+            return false;
+        }
+        let backers = match purpose {
+            Purpose::Propose => &mut bypass.proposers,
+            _ => &mut bypass.nominators,
+        };
+        backers.insert(from);
+        let is_first = backers.insert(self.membership.me);
+        let is_carried = 2 * backers.len() > left;
+        if is_first && !is_carried {
+            self.tell_deciders(purpose, LogRecord::Close(close.clone()), effects);
+        }
+        is_carried
+    }
+
+    /// Whether a member beyond its server has answered it since it knew that the epoch has to end, or none need.
+    fn is_in_touch(&self) -> bool {
+        self.epoch.bypass.answered_at >= self.epoch.termination.troubled_at
+            || self.is_last_decider()
     }
 
     /// Whether to hear from this member shows that the two are not cut off from the rest together.
@@ -242,8 +286,7 @@ impl Group {
         let bypass = &self.epoch.bypass;
         let Some(troubled_at) = self.epoch.termination.troubled_at else { return Time::NEVER };
         let turn = self.deciders().position(|member| member == self.membership.me);
-        let is_in_touch = bypass.heard_at >= Some(troubled_at) || self.is_last_decider();
-        let Some(turn) = turn.filter(|_| is_in_touch && !bypass.has_proposed) else {
+        let Some(turn) = turn.filter(|_| self.is_in_touch() && !bypass.has_proposed) else {
             return Time::NEVER;
         };
         let patience = store_patience(self.epoch.termination.deadline);

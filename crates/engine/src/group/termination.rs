@@ -270,7 +270,7 @@ impl Group {
         let logged = self.epoch.termination.logged(known.roster);
         let is_news = match logged.is_settled() {
             true => known.due > logged.due && (known.is_troubled() || !known.is_settled()),
-            false => logged.merge(known) != logged,
+            false => logged.merge(self.participant.own_evidence()) != logged,
         };
         if !self.participant.is_in_epoch() {
             // The others may have read of this process before the last close, and be waiting for it.

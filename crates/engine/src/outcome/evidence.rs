@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Instance;
+use super::{Instance, Round, Seats};
 
 /// What some members have done in one epoch, or have promised never to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -16,9 +16,13 @@ pub struct Evidence {
     pub proposed: u64,
     /// Whose ruling the second witness needs in order to commit them, while any is open.
     pub arbiter: Option<Instance>,
+    /// Of more than two witnesses, those who have accepted all of them, while any is open.
+    pub accepted: Seats,
+    /// Their latest round on the first open number.
+    pub round: Round,
     /// The numbers from this on will never commit. `u64::MAX` until somebody has promised that.
     pub limit: u64,
-    /// The last number that each witness has promised not to be the first to commit, or 0.
+    /// The last number that each of two witnesses has promised not to be the first to commit, or 0.
     pub refused: [u64; 2],
     /// The numbers below this need their outcome now. `u64::MAX` if the epoch has to end.
     pub due: u64,
@@ -32,6 +36,8 @@ impl Evidence {
             committed: 0,
             proposed: 0,
             arbiter: None,
+            accepted: 0,
+            round: Round::default(),
             limit: u64::MAX,
             refused: [0; 2],
             due: 0,
@@ -72,11 +78,19 @@ impl Evidence {
         }
         let (proposed, arbiter) =
             (self.proposed, self.arbiter).max((other.proposed, other.arbiter));
+        let accepted = |it: Self| if it.proposed == proposed { it.accepted } else { 0 };
+        let round = self.round.merge(other.round);
         Self {
             roster: self.roster,
             committed,
             proposed: proposed.max(committed),
             arbiter: arbiter.filter(|_| proposed > committed),
+            accepted: if proposed > committed { accepted(self) | accepted(other) } else { 0 },
+            round: if (committed..limit).contains(&round.number) {
+                round
+            } else {
+                Round::default()
+            },
             limit,
             refused,
             due: if limit == u64::MAX { self.due.max(other.due) } else { u64::MAX },

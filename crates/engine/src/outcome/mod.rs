@@ -8,16 +8,17 @@
 //! join. A member votes for a number once it and its whole subtree hold the result of the same call. The
 //! root's vote *proposes* the number, and **it commits when either witness accepts that.** Two ranks or two
 //! servers have no third party among them, and one process of the store stands in for it: see [`Motion`].
+//! Five servers or more have more witnesses, and it then takes most of the deciders: see [`Round`].
 //!
 //! Outcomes rest on [`Evidence`] alone, which only members make, and which none ever takes back:
 //!
 //! - A collective is OK if it is known to have committed. Every member then has its result.
 //! - It has failed if some member has *frozen* its vote below it, or if both witnesses have *refused* it,
-//!   or one and the arbiter.
+//!   or one and the arbiter, or most of a larger number.
 //! - A member that can prove neither is *fenced*: it claims neither.
 //!
-//! So a call whose outcome is due is settled by any member that has not voted for it, or else by any two of
-//! the root and the witnesses. If it has committed after all, the epoch goes on. Otherwise a *close* ends it.
+//! So a call whose outcome is due is settled by any member that has not voted for it, or else by most of the
+//! *deciders*, which are the root and the witnesses. If it has committed after all, the epoch goes on. Otherwise a *close* ends it.
 //!
 //! The job's log carries evidence, and orders closes and changes of process. It may lose any of that, and give
 //! each member another order, at no cost to safety. A process that takes over a rank knows nothing of its
@@ -39,6 +40,7 @@ mod ledger;
 mod motion;
 mod participant;
 pub(crate) mod paxos;
+mod round;
 mod tree;
 mod voter;
 
@@ -47,5 +49,6 @@ pub use join::{Ballot, Intent, Start};
 pub use ledger::{Fact, Ledger, Record};
 pub use motion::{Instance, Motion, Ruling};
 pub use participant::{Admission, MemberState, Output, Participant};
+pub use round::{Round, Seats};
 pub use tree::Tree;
 pub use voter::{CallDigest, CommitMessage};

@@ -3,6 +3,7 @@
 
 mod arbitration;
 mod joining;
+mod majority;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,8 +13,9 @@ use graywire_plan::Member;
 use self::arbitration::{Arbitration, FAR, NEAR};
 pub use self::joining::Admission;
 use self::joining::Joining;
+use self::majority::Acceptor;
 use super::voter::{VoteCount, Voter};
-use super::{CallDigest, CommitMessage, Evidence, Fact, Ledger, Record, Start, Tree};
+use super::{CallDigest, CommitMessage, Evidence, Fact, Ledger, Record, Round, Start, Tree};
 
 /// Whether a member may make calls, and if not, why.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -65,6 +67,8 @@ pub struct Participant {
     evidence: Evidence,
     /// Unless there are more than two sides.
     arbitration: Option<Box<Arbitration>>,
+    /// If there are more than two witnesses.
+    acceptor: Option<Box<Acceptor>>,
     member_state: MemberState,
     /// Whether the log has announced this process; a rank's first needs no announcement.
     announced: bool,
@@ -79,6 +83,7 @@ impl Participant {
             member,
             incarnation,
             arbitration: tree.has_two_sides.then(Box::default),
+            acceptor: (tree.witnesses.len() > 2).then(Box::default),
             tree,
             ledger: Ledger::new(size),
             voter: Voter::default(),
@@ -124,8 +129,11 @@ impl Participant {
 
     /// Whether neither the root nor a witness is left that could add to the evidence.
     pub fn is_stalemate(&self) -> bool {
+        if self.acceptor.is_some() {
+            return self.lacks_majority();
+        }
         let (evidence, open) = (self.evidence, self.evidence.first_open());
-        let mut witnesses = self.tree.witnesses.into_iter().flatten().zip(evidence.refused);
+        let mut witnesses = self.tree.witnesses.iter().copied().zip(evidence.refused);
         let has_moved = |witness| witness == self.member && self.has_moved();
         (self.ledger.is_gone(0) || evidence.proposed > open)
             && witnesses
@@ -135,9 +143,12 @@ impl Participant {
     /// Whether it is a witness, and its refusal would help to settle what is due. Once the other witness is
     /// gone it waits for a root that lives, whose proposal it could not accept after refusing, unless there is an arbiter.
     pub fn may_refuse(&self) -> bool {
+        if self.acceptor.is_some() {
+            return self.may_begin_round();
+        }
         let (known, open) = (self.evidence, self.evidence.first_open());
         let has_arbiter = known.arbiter.or(self.named_arbiter()).is_some();
-        self.witness().zip(self.tree.witnesses).is_some_and(|(me, both)| {
+        self.witness().zip(self.tree.pair()).is_some_and(|(me, both)| {
             !known.is_settled()
                 && known.refused[me] != open
                 && !self.has_moved()
@@ -147,9 +158,12 @@ impl Participant {
 
     /// Promises, if it [may](Self::may_refuse), not to be the first to commit the next collective.
     pub fn refuse(&mut self) {
-        if let Some(me) = self.witness().filter(|_| self.may_refuse()) {
+        if self.may_refuse() {
             let mut news = self.evidence;
-            news.refused[me] = news.first_open();
+            match self.witness() {
+                Some(me) => news.refused[me] = news.first_open(),
+                None => news.round = Round::new(news.first_open(), 1),
+            }
             self.learn(news);
         }
     }
@@ -160,17 +174,17 @@ impl Participant {
         self.vote();
     }
 
-    /// As [`hold`](Self::hold), for a result that does not show that the root has made the call. A witness
-    /// saves its vote until the root says so, and can thus prove that the call failed if the root never does.
+    /// As [`hold`](Self::hold), for a result that does not show that the root has made the call. Two witnesses
+    /// save their votes until the root says so, and either can thus prove that the call failed if the root never does.
     pub fn hold_once_made(&mut self, number: u64, digest: CallDigest) {
-        self.voter.hold(number, digest, self.tree.seconds().any(|it| it == self.member));
+        self.voter.hold(number, digest, self.tree.awaiting_root().any(|it| it == self.member));
         self.vote();
     }
 
     /// Notes that this member has made such a call.
     pub fn announce(&mut self, number: u64) {
         let (epoch, made) = (self.ledger.epoch(), CommitMessage::Made(number + 1));
-        let seconds = self.tree.seconds().filter(|_| self.member == 0);
+        let seconds = self.tree.awaiting_root().filter(|_| self.member == 0);
         self.outputs.extend(seconds.map(|to| Output::Send(to, epoch, made)));
     }
 
@@ -210,7 +224,10 @@ impl Participant {
             CommitMessage::Propose(proposed @ 2.., arbiter)
                 if from == 0 && proposed <= self.voter.voted =>
             {
-                self.learn(Evidence { proposed, arbiter, ..self.evidence })
+                self.learn(Evidence { proposed, arbiter, ..Evidence::none(ours) })
+            }
+            CommitMessage::Accept(count @ 2..) if count <= self.voter.voted => {
+                self.handle_acceptance(from, count)
             }
             CommitMessage::Commit(committed @ 2..) if committed <= self.voter.voted => {
                 self.learn(Evidence { committed, ..self.evidence })
@@ -256,6 +273,7 @@ impl Participant {
         }
         (self.voter, self.evidence) = (Voter::default(), Evidence::none(self.ledger.roster()));
         self.arbitration.iter_mut().for_each(|it| it.begin_epoch());
+        self.acceptor.iter_mut().for_each(|it| **it = Acceptor::default());
         self.outputs.push_back(Output::Ended(record));
         self.join_next_epoch(record.committed);
     }
@@ -282,17 +300,20 @@ impl Participant {
         self.outputs.pop_front()
     }
 
-    /// Which of the two witnesses it is.
+    /// Which it is, of just two witnesses.
     fn witness(&self) -> Option<usize> {
-        let place = self.tree.witnesses?.iter().position(|&it| it == self.member);
+        let place = self.tree.pair()?.iter().position(|&it| it == self.member);
         place.filter(|_| self.is_in_epoch())
     }
 
     /// Adds to the evidence, and does whatever that calls for.
     fn learn(&mut self, news: Evidence) {
         let mut known = self.evidence.merge(news);
+        if self.acceptor.is_some() {
+            known = self.deliberate(known);
+        }
         if self.is_in_epoch() && known.due > self.voter.voted {
-            self.voter.frozen = true;
+            self.voter.freeze();
             known = known.merge(Evidence { limit: self.voter.voted, ..known });
         }
         let open = known.first_open();
@@ -330,13 +351,13 @@ impl Participant {
     }
 
     fn propose(&mut self, proposed: u64) {
-        if self.tree.witnesses.is_none() {
+        if self.tree.witnesses.is_empty() {
             return self.learn(Evidence { committed: proposed, ..self.evidence });
         }
         let (epoch, arbiter) = (self.ledger.epoch(), self.named_arbiter());
         let proposal = CommitMessage::Propose(proposed, arbiter);
         self.outputs.extend(self.tree.seconds().map(|to| Output::Send(to, epoch, proposal)));
-        self.learn(Evidence { proposed, arbiter, ..self.evidence });
+        self.learn(Evidence { proposed, arbiter, ..Evidence::none(self.evidence.roster) });
     }
 
     fn commit(&mut self, count: u64) {
@@ -344,8 +365,8 @@ impl Participant {
             return;
         }
         self.voter.committed = count;
-        // The witnesses have had the proposal, but the near one of two sides may not have been free to accept it.
-        let witnesses = self.tree.witnesses.filter(|_| self.tree.parent.is_none());
+        // Two witnesses have had the proposal, but the near one of two sides may not have been free to accept it.
+        let witnesses = self.tree.pair().filter(|_| self.tree.parent.is_none());
         let informed = match witnesses.as_slice().as_flattened() {
             both @ [_, _] if self.tree.has_two_sides => &both[..NEAR],
             any => any,

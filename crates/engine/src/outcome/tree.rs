@@ -5,6 +5,9 @@ use graywire_plan::{Layout, Member};
 /// The most servers under one server. Two levels reach 1,057 servers, and three reach 33,825.
 const MOST_FAN_OUT: u32 = 32;
 
+/// The most members that decide. The messages of every call, and of every failure, grow with its square.
+const MOST_DECIDERS: u32 = 9;
+
 /// One member's place in the tree that votes climb: each server's first member speaks for it, and
 /// member 0 is the root.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -12,9 +15,9 @@ pub struct Tree {
     /// Where its votes go, unless it is the root.
     pub parent: Option<Member>,
     /// Whose votes it waits for.
-    pub children: Vec<Member>,
-    /// The two that share the root's decisions, unless it is alone. Of two members, the second is the root itself.
-    pub witnesses: Option<[Member; 2]>,
+    pub children: Box<[Member]>,
+    /// Those that share the root's decisions. Of two members, the second witness is the root itself.
+    pub witnesses: Box<[Member]>,
     /// Whether one loss takes both the root and the second witness, so that the first needs an arbiter.
     pub has_two_sides: bool,
 }
@@ -29,13 +32,15 @@ impl Tree {
             ..=MOST_FAN_OUT => MOST_FAN_OUT,
             others => (others.isqrt() + 1).min(MOST_FAN_OUT),
         };
-        let witnesses = witnesses(layout, fan_out);
+        let witnesses = many_witnesses(layout)
+            .or_else(|| two_witnesses(layout).map(Box::from))
+            .unwrap_or_default();
         let has_two_sides =
             layout.size() == 2 || layout.servers() == 2 && layout.members_of(0).len() > 1;
         if member != speaker(server) {
             return Self {
                 parent: Some(speaker(server)),
-                children: Vec::new(),
+                children: Box::default(),
                 witnesses,
                 has_two_sides,
             };
@@ -50,13 +55,24 @@ impl Tree {
         }
     }
 
+    /// The witnesses, if there are just two, so that the root and either are a majority.
+    pub fn pair(&self) -> Option<[Member; 2]> {
+        self.witnesses[..].try_into().ok()
+    }
+
     /// The witnesses other than the root.
-    pub fn seconds(&self) -> impl Iterator<Item = Member> + use<> {
-        self.witnesses.into_iter().flatten().filter(|&it| it != 0)
+    pub fn seconds(&self) -> impl Iterator<Item = Member> {
+        self.witnesses.iter().copied().filter(|&it| it != 0)
+    }
+
+    /// The witnesses that vote for no call before they know that the root has made it: the middle one and the last.
+    pub fn awaiting_root(&self) -> impl Iterator<Item = Member> {
+        let halves = self.witnesses.chunks(self.witnesses.len().div_ceil(2).max(1));
+        halves.filter_map(|it| it.last().copied()).filter(|&it| it != 0)
     }
 
     /// The root and the witnesses.
-    pub fn deciders(&self) -> impl Iterator<Item = Member> + use<> {
+    pub fn deciders(&self) -> impl Iterator<Item = Member> {
         [0].into_iter().chain(self.seconds())
     }
 
@@ -66,9 +82,22 @@ impl Tree {
     }
 }
 
+/// One on each of as many servers as may decide, if five do, or else four on a lone server.
+fn many_witnesses(layout: &Layout) -> Option<Box<[Member]>> {
+    match layout.servers() {
+        1 => (layout.size() >= 5).then(|| (1..5).collect()),
+        servers @ 5.. => {
+            let count = (servers.min(MOST_DECIDERS) - 1) / 2 * 2;
+            let speaker = |it| layout.members_of(it * (servers - 1) / count)[0];
+            Some((1..=count).map(speaker).collect())
+        }
+        _ => None,
+    }
+}
+
 /// As unlikely to be lost together with the root, or with each other, as its children can be.
-fn witnesses(layout: &Layout, fan_out: u32) -> Option<[Member; 2]> {
-    match (layout.servers() - 1).min(fan_out) {
+fn two_witnesses(layout: &Layout) -> Option<[Member; 2]> {
+    match layout.servers() - 1 {
         _ if layout.size() < 3 => (layout.size() == 2).then_some([1, 0]),
         0 => Some([1, 2]),
         1 => {

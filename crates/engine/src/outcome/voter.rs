@@ -29,6 +29,8 @@ pub enum CommitMessage {
     Vote(u64, CallDigest, Option<Instance>),
     /// From the root to a witness: every member has voted for the numbers below this, with this arbiter.
     Propose(u64, Option<Instance>),
+    /// From one of more than two witnesses: it has accepted the numbers below this.
+    Accept(u64),
     /// The numbers below this have committed.
     Commit(u64),
 }
@@ -43,49 +45,59 @@ pub(super) enum VoteCount {
 /// One member's votes in one epoch. All counts are of numbers from 0, without gaps.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Voter {
-    pub held: u64,
+    /// Whether it has asked to join.
+    pub is_willing: bool,
     pub voted: u64,
     pub committed: u64,
     /// Whether it has promised to vote no more.
     pub frozen: bool,
     /// The root is known to have made the calls below this.
     pub made: u64,
-    /// Its results, each with whether it gets no vote until the root has.
-    own: BTreeMap<u64, (CallDigest, bool)>,
-    children: BTreeMap<u64, BTreeMap<Member, CallDigest>>,
+    uncast: BTreeMap<u64, Uncast>,
     disputed: bool,
+}
+
+/// What it has so far of one vote.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Uncast {
+    /// Its result, with whether that gets no vote until the root has made the call.
+    own: Option<(CallDigest, bool)>,
+    children: BTreeMap<Member, CallDigest>,
 }
 
 impl Voter {
     pub fn hold(&mut self, number: u64, digest: CallDigest, awaits_root: bool) {
-        if number >= self.held {
-            self.own.insert(number, (digest, awaits_root));
-        }
-        while self.own.contains_key(&self.held) {
-            self.held += 1;
+        self.is_willing |= number == 0;
+        if number >= self.voted && !self.frozen {
+            self.uncast.entry(number).or_default().own = Some((digest, awaits_root));
         }
     }
 
+    /// Promises to vote no more.
+    pub fn freeze(&mut self) {
+        self.frozen = true;
+        self.uncast.clear();
+    }
+
     pub fn handle_vote(&mut self, child: Member, number: u64, digest: CallDigest) {
-        if number >= self.voted {
-            self.children.entry(number).or_default().insert(child, digest);
+        if number >= self.voted && !self.frozen {
+            self.uncast.entry(number).or_default().children.insert(child, digest);
         }
     }
 
     /// Casts the next vote if this member and all its `children` are ready for it.
     pub fn tally(&mut self, children: usize, is_root: bool) -> VoteCount {
         let number = self.voted;
-        let own =
-            self.own.get(&number).filter(|&&(_, awaits_root)| !awaits_root || number < self.made);
-        let Some(&(mut digest, _)) = own else {
+        let Some(&Uncast { own: Some((mut digest, awaits_root)), children: ref votes }) =
+            self.uncast.get(&number)
+        else {
             return VoteCount::Waiting;
         };
-        let votes = self.children.get(&number);
-        if self.frozen || self.disputed || votes.map_or(0, BTreeMap::len) < children {
+        if self.disputed || awaits_root && number >= self.made || votes.len() < children {
             return VoteCount::Waiting;
         }
         let mut dissenter = None;
-        for (&child, theirs) in votes.into_iter().flatten() {
+        for (&child, theirs) in votes {
             digest.balance = digest.balance.wrapping_add(theirs.balance);
             dissenter = dissenter.or((theirs.signature != digest.signature).then_some(child));
         }
@@ -93,8 +105,7 @@ impl Voter {
             self.disputed = true;
             return VoteCount::Disagrees(number, member);
         }
-        self.own.remove(&number);
-        self.children.remove(&number);
+        self.uncast.remove(&number);
         self.voted += 1;
         VoteCount::Cast(number, digest)
     }

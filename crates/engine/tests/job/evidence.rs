@@ -214,8 +214,7 @@ fn assert_nobody_is_fenced_for(mut job: Job, lost: &[Rank], survivor: Rank) {
 }
 
 #[test]
-#[should_panic(expected = "a healthy rank was fenced")]
-fn known_issue_the_loss_of_two_deciders_of_seven_servers_fences_nobody() {
+fn the_loss_of_two_deciders_of_seven_servers_fences_nobody() {
     assert_nobody_is_fenced_for(Job::new(7, 1), &[0, 3], 1);
 }
 

@@ -122,6 +122,7 @@ fn a_recovery_returns_though_a_late_commit_is_being_settled() {
     recover_beside_a_late_commit(4, [2, 1], false);
     // A decider settles it as soon as it is asked. For another rank it stays open while the log carries both ways.
     recover_beside_a_late_commit(5, [1, 3], true);
+    recover_beside_a_late_commit(8, [2, 4], true);
 }
 
 fn recover_beside_a_late_commit(size: u32, [deaf, recovering]: [u32; 2], is_unheard: bool) {

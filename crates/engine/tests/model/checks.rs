@@ -17,6 +17,7 @@ fn protocol(servers: &[u32], calls: u64, epochs: u32, freezes: u8, takeover: boo
         takeover,
         asks: false,
         arbiter: None,
+        rounds: None,
         bug: None,
     }
 }
@@ -87,7 +88,7 @@ fn such_callers_with_two_calls_each_or_a_restart() {
     assert_eq!(rejoining(1, 3, 1, true).check(), [""; 0]);
 }
 
-fn asking(servers: &[u32], calls: u64, freezes: u8) -> Protocol {
+pub fn asking(servers: &[u32], calls: u64, freezes: u8) -> Protocol {
     Protocol { asks: true, ..protocol(servers, calls, 1, freezes, false) }
 }
 
@@ -131,6 +132,12 @@ fn an_arbiter_that_is_restarted() {
     let model = Protocol { forgets: true, ..arbitrated(&[0, 1], 1, 1, 0) };
     assert_eq!(model.clone().check(), [""; 0]);
     assert!(Protocol { bug: Some(Bug::AnyInstanceMayRule), ..model }.check().contains(&AGREED));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn an_arbiter_that_is_restarted_between_two_votes() {
+    assert_eq!(Protocol { forgets: true, ..arbitrated(&[0, 1], 2, 1, 1) }.check(), [""; 0]);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! Every interleaving of these is explored: members finish overlapping collectives in any order, whether or
 //! not others have made them, commit messages are delayed, reordered or never delivered, each process reads the
 //! log at its own pace, writes reach the log late or never, the log loses any suffix and may be given it back,
-//! evidence passes straight from one process to another, any process freezes, refuses, closes or gives up at any
+//! evidence reaches any process in any order or never, any process freezes, refuses, closes or gives up at any
 //! moment, a witness turns to an arbiter that may be restarted, members rejoin and retry, and a rank is taken over while its old process runs on. A crash or a pause
 //! is a process that takes no further step, which the interleavings already include.
 //!
@@ -13,6 +13,8 @@
 
 mod callers;
 mod checks;
+mod majority;
+mod pruning;
 
 use std::collections::BTreeSet;
 
@@ -47,6 +49,9 @@ struct Protocol {
     asks: bool,
     /// Whether the store is offered for an arbiter, and how many times in all a process may change its mind on that.
     arbiter: Option<u8>,
+    /// Whether all members decide by a majority, and if so the last round that is explored. They then begin with
+    /// all but the root having voted, and tell all that they learn.
+    rounds: Option<u8>,
     bug: Option<Bug>,
 }
 
@@ -63,7 +68,7 @@ enum Bug {
     AnyInstanceMayRule,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 struct Process {
     member: Member,
     participant: Participant,
@@ -88,12 +93,16 @@ struct Process {
     /// The first epoch whose join it voted for, and those whose joins it has been told of.
     first_vote: Option<u32>,
     joins: BTreeSet<u32>,
+    /// Whether it has left the last epoch, and its caller makes no more calls.
+    is_done: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct State {
     processes: Vec<Process>,
     log: Vec<Fact>,
+    /// The evidence that has been written of each epoch. It may go round the log, so it is given no place there.
+    told: BTreeSet<(u32, Evidence)>,
     /// Sender, receiver, epoch and commit message, in one fixed order so that equal states look equal.
     network: Vec<(Member, Member, u32, CommitMessage)>,
     freezes: u8,
@@ -108,6 +117,15 @@ struct State {
     ok_without_a_member: bool,
     has_skipped_a_join: bool,
     calls: Calls,
+}
+
+impl Process {
+    /// Whether this evidence is of its present epoch, and could make any difference to it.
+    fn lacks(&self, &(about, evidence): &(u32, Evidence)) -> bool {
+        let known = self.participant.evidence();
+        about == self.participant.ledger().epoch()
+            && (!self.has_evidence || known.merge(evidence) != known)
+    }
 }
 
 impl State {
@@ -132,8 +150,8 @@ enum Step {
     Offer,
     /// Writes what it knows.
     Tell,
-    /// Reads what this process is writing, past the log.
-    Overhear(usize),
+    /// Reads this one of the pieces of evidence that have been told.
+    Hear(usize),
     GiveUp,
     Close,
     Rejoin,
@@ -147,7 +165,11 @@ enum Step {
 
 impl Protocol {
     fn process(&self, member: Member, incarnation: u32) -> Process {
-        let tree = Tree::new(&self.layout, member);
+        let mut tree = Tree::new(&self.layout, member);
+        if self.rounds.is_some() {
+            // The root among them takes no second seat, and lets three members stand for more.
+            tree.witnesses = (0..self.layout.size()).collect();
+        }
         let mut participant =
             Participant::new(member, incarnation, self.layout.size(), tree.into());
         self.join(&mut participant);
@@ -172,6 +194,7 @@ impl Protocol {
             offered,
             first_vote: None,
             joins: BTreeSet::new(),
+            is_done: false,
         }
     }
 
@@ -207,11 +230,8 @@ impl Protocol {
         let may_act = may_write && state.freezes < self.freezes;
         let may_freeze = may_act && !(participant.has_quit() && process.has_evidence);
         let known = participant.evidence();
-        let is_news = |&at: &usize| {
-            matches!(state.processes[at].writing, Some(Fact::Known(epoch, evidence))
-                if self.asks && epoch == ledger.epoch() && !known.is_settled() && known.merge(evidence) != known)
-        };
-        steps.extend((0..state.processes.len()).filter(is_news).map(Step::Overhear));
+        let told = state.told.iter().enumerate();
+        steps.extend(told.filter(|(_, it)| process.lacks(it)).map(|(at, _)| Step::Hear(at)));
         let is_first = std::ptr::eq(process, &state.processes[0]);
         if is_first && self.forgets && state.forgotten.is_none() {
             steps.extend((0..state.log.len()).map(Step::Forget));
@@ -222,8 +242,7 @@ impl Protocol {
         let may_call =
             self.unruly && participant.member_state() != MemberState::New && !process.is_lost;
         let is_joining = participant.has_voted_to_join() && participant.present_start().is_none();
-        let is_witness =
-            participant.tree().witnesses.is_some_and(|it| it.contains(&process.member));
+        let is_witness = participant.tree().witnesses.contains(&process.member);
         let optional = [
             (Step::Call, may_call && process.writing.is_none() && process.caller.made < self.calls),
             (Step::Read, process.read < state.log.len()),
@@ -232,8 +251,8 @@ impl Protocol {
             (Step::Freeze(oldest + 1), may_freeze && self.asks && known.due <= oldest),
             (Step::Refuse, may_write && self.asks && participant.may_refuse()),
             (Step::Move, may_write && participant.motion().is_some()),
-            (Step::Offer, is_witness && self.arbiter > Some(state.offers)),
-            (Step::Tell, may_act && self.asks && !known.is_settled()),
+            (Step::Offer, is_witness && !process.is_done && self.arbiter > Some(state.offers)),
+            (Step::Tell, may_act && self.asks && self.rounds.is_none() && !known.is_settled()),
             (
                 Step::GiveUp,
                 participant.has_quit()
@@ -284,9 +303,9 @@ impl Protocol {
             }
             Step::Read => {
                 let mut fact = state.log[process.read];
+                // Only evidence that a join will never commit is in the log.
                 if let Fact::Known(about, it) = fact {
-                    process.has_evidence |= about == epoch;
-                    fact = if it.limit == 0 { Fact::Closed(about, it) } else { fact };
+                    fact = Fact::Closed(about, it);
                 }
                 if let Fact::Moved(_, motion) = &mut fact {
                     motion
@@ -296,9 +315,10 @@ impl Protocol {
                 process.participant.handle_fact(fact);
                 process.read += 1;
             }
-            Step::Overhear(writer) => {
-                let fact = state.processes[writer].writing.unwrap();
-                state.processes[index].participant.handle_fact(fact);
+            Step::Hear(at) => {
+                let &(about, evidence) = state.told.iter().nth(at).unwrap();
+                process.has_evidence = true;
+                process.participant.handle_fact(Fact::Known(about, evidence));
             }
             Step::Write => state.log.extend(process.writing.take()),
             Step::Freeze(due) => {
@@ -401,6 +421,14 @@ impl Protocol {
             let has_voted = self.rejoins && process.participant.has_voted_to_join();
             process.first_vote = process.first_vote.or(has_voted.then_some(epoch));
             process.has_evidence |= matches!(process.writing, Some(Fact::Known(epoch, _)) if epoch == process.participant.ledger().epoch());
+            let is_loose = |it: &mut Fact| matches!(it, Fact::Known(_, it) if it.limit > 0);
+            if let Some(Fact::Known(about, evidence)) = process.writing.take_if(is_loose) {
+                state.told.insert((about, evidence));
+            }
+            let known_now = process.participant.evidence();
+            if self.rounds.is_some() && known_now.due > 0 {
+                state.told.insert((epoch, known_now));
+            }
             let has_restarted = process.roster != 0;
             process.roster = process.participant.ledger().roster();
             while let Some(output) = process.participant.poll() {
@@ -467,45 +495,6 @@ impl Protocol {
         state.network.sort();
     }
 
-    /// Drops what can never matter again, so that states which differ only in that are one.
-    fn prune(&self, state: &mut State) {
-        let State { processes, network, log, .. } = state;
-        let may_restart = self.takeover && processes.len() == self.layout.size() as usize;
-        let epoch_of = |it: &Process| it.participant.ledger().epoch();
-        let oldest = processes.iter().map(epoch_of).min().unwrap_or(0);
-        if self.forgets && (may_restart || state.forgotten.is_none()) {
-            return;
-        }
-        network.retain(|&(_, to, epoch, message)| {
-            let is_news = |it: &Process| match message {
-                CommitMessage::Propose(count, _) | CommitMessage::Commit(count) => {
-                    count > it.participant.evidence().committed
-                }
-                CommitMessage::Vote(..) | CommitMessage::Join(..) => !it.participant.has_quit(),
-                _ => true,
-            };
-            let needs = |it: &Process| epoch_of(it) < epoch || epoch_of(it) == epoch && is_news(it);
-            processes.iter().any(|it| it.member == to && needs(it))
-        });
-        let is_over = |about| {
-            about < oldest
-                || log.iter().any(|it| matches!(*it, Fact::Closed(epoch, _) if epoch == about))
-        };
-        for process in processes.iter_mut().filter(|_| !self.asks) {
-            process
-                .writing
-                .take_if(|fact| matches!(*fact, Fact::Known(epoch, _) if is_over(epoch)));
-        }
-        let read_by_all = processes.iter().map(|it| it.read).min().unwrap_or(0);
-        let is_kept =
-            |fact: &Fact| may_restart && !matches!(fact, Fact::Known(_, it) if it.limit > 0);
-        let dropped = log.extract_if(..read_by_all, |fact| !is_kept(fact)).count();
-        for process in processes {
-            process.read -= dropped;
-        }
-        state.holders.retain(|&(epoch, ..)| epoch >= oldest);
-    }
-
     /// The names of the properties that do not hold.
     fn check(self) -> Vec<&'static str> {
         let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
@@ -533,7 +522,15 @@ impl Model for Protocol {
             self.take(&mut state, to as usize, Step::Receive(0));
             self.follow_outputs(&mut state);
         }
+        if self.rounds.is_some() {
+            self.vote_all_but_the_root(&mut state);
+        }
         vec![state]
+    }
+
+    fn within_boundary(&self, state: &State) -> bool {
+        let mut rounds = state.processes.iter().map(|it| it.participant.evidence().round.index);
+        self.rounds.is_none_or(|last| rounds.all(|it| it <= last))
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
@@ -553,6 +550,13 @@ impl Model for Protocol {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always(AGREED, |_, state| state.ok.is_disjoint(&state.failed)),
+            Property::<Self>::always(CONSISTENT, |model, state| {
+                model.rounds.is_none() || state.is_consistent()
+            }),
+            Property::<Self>::sometimes("a round is opposed twice", |model, state| {
+                let is_third = |it: &Process| it.participant.evidence().round.index == 3;
+                model.rounds.is_none() || state.processes.iter().any(is_third)
+            }),
             Property::<Self>::always(PAIRED, |_, state| state.calls.are_paired()),
             Property::<Self>::always(NTH_AGREED, |model, state| {
                 let second = state.processes.get(model.layout.size() as usize);
@@ -573,7 +577,10 @@ impl Model for Protocol {
                 "the witnesses settle a call between them",
                 |model, state| {
                     let is_refused = |it: &Process| it.participant.evidence().refused == [1, 1];
-                    !model.asks || model.layout.size() < 3 || state.processes.iter().any(is_refused)
+                    !model.asks
+                        || model.layout.size() < 3
+                        || model.rounds.is_some()
+                        || state.processes.iter().any(is_refused)
                 },
             ),
             Property::<Self>::sometimes("the arbiter is asked both ways", |model, state| {
@@ -600,6 +607,7 @@ impl Model for Protocol {
 }
 
 const AGREED: &str = "never both OK and failed";
+const CONSISTENT: &str = "nobody knows a call to have committed that another knows never will";
 const PAIRED: &str = "each caller's n-th call runs with the others' n-th";
 const NTH_AGREED: &str = "no caller's n-th call is OK while another's has failed";
 const MADE_BY_ALL: &str = "OK only if every member has made the call, and has its result";

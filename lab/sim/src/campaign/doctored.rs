@@ -116,8 +116,10 @@ fn an_early_fence_explains_no_failure_of_another_communicator() {
 /// Rank 0's link makes all but the witnesses late, and nobody is named.
 #[test]
 fn a_rank_that_its_own_link_made_late_must_be_named() {
-    let mut run = edited(770, "direction = \"both\"", "direction = \"up\"");
+    let file = scenario(Family::Leisurely, 770).replace("servers = 7", "servers = 8");
+    let file = file.replace("direction = \"both\"", "direction = \"up\"");
+    let mut run = SeedRun::run_file(Family::Leisurely, 770, &file).unwrap();
     assert_eq!(run.misnaming(), None);
-    run.scenario.events[0].targets = vec![Target::Rank(4)];
+    run.scenario.events[0].targets = vec![Target::Rank(6)];
     assert!(run.misnaming().is_some());
 }

@@ -111,7 +111,7 @@ impl Participant {
 
     /// Takes the arbiter that a child's vote for this number names.
     pub(super) fn note_arbiter(&mut self, child: Member, number: u64, arbiter: Option<Instance>) {
-        let is_far = self.tree.witnesses.is_some_and(|it| it[FAR] == child);
+        let is_far = self.tree.pair().is_some_and(|it| it[FAR] == child);
         if let Some(it) = self.arbitration.as_mut().filter(|_| is_far && number >= self.voter.voted)
         {
             it.named = arbiter;

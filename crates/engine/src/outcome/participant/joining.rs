@@ -72,7 +72,7 @@ impl Participant {
 
     /// Whether it takes part in the present epoch, or has asked to.
     pub fn has_voted_to_join(&self) -> bool {
-        self.voter.held > 0
+        self.voter.is_willing
     }
 
     /// Counts a call, unless this member has never joined, and says what becomes of it.
@@ -162,7 +162,7 @@ impl Participant {
         }
         joining.unheard = joining.unheard.iter().copied().filter(|it| it.0 > start.epoch).collect();
         joining.asked = None;
-        joining.is_void = !is_present && self.voter.held > 0;
+        joining.is_void = !is_present && self.voter.is_willing;
         self.outputs.extend(joining.is_void.then_some(Output::Void));
         if is_own {
             self.finish_joining(start, is_present);
