@@ -6,7 +6,7 @@ use graywire_engine::{Done, Error, GroupId, Request, Ticket};
 use graywire_wire::Rank;
 
 use crate::failures::assert_recovers;
-use crate::harness::{DEADLINE, Job};
+use crate::harness::{DEADLINE, Job, like_etcd};
 use crate::settling::empty_broadcast;
 
 const HOP: Duration = Duration::from_micros(100);
@@ -111,4 +111,49 @@ fn the_next_vote_names_the_new_instance() {
     job.run_for(HOP * 3 / 2);
     job.kill(0);
     assert_eq!(outcomes(&mut job, &tickets[1..]), [Some(false)]);
+}
+
+/// Rank 0 has its ruling on the first call from one instance. Were rank 1's next vote to name another, so would its
+/// motion about the first.
+#[test]
+fn no_vote_names_another_instance_while_an_earlier_one_is_open() {
+    let mut job = Job::new(2, 1);
+    let [near, _] = [0, 0].map(|rank| empty_broadcast(&mut job, rank));
+    job.run_for(10 * HOP);
+    job.cut.insert((0, 1));
+    let far = empty_broadcast(&mut job, 1);
+    job.run_for(10 * HOP);
+    job.set_paused(1, true);
+    assert_eq!(job.wait(near).result, Ok(Done::Finished));
+    job.set_paused(0, true);
+    job.wipe_store();
+    empty_broadcast(&mut job, 1);
+    job.set_paused(1, false);
+    assert_eq!(outcomes(&mut job, &[far]), [None]);
+}
+
+/// The first side then decides alone, so only its loss can leave the other in doubt.
+#[test]
+fn without_an_arbiter_no_loss_splits_a_call_and_that_of_the_second_side_fences_nobody() {
+    for (lost, is_killed) in [(0, false), (0, true), (1, false), (1, true)] {
+        for (mut job, mut tickets) in like_etcd(|| Vec::from_iter(commits())) {
+            let side = side(&job, lost);
+            for &rank in &side {
+                if is_killed { job.kill(rank) } else { job.set_paused(rank, true) }
+            }
+            tickets.retain(|&ticket| !side.contains(&ticket.0) || job.has_ended(ticket));
+            assert!(!outcomes(&mut job, &tickets).contains(&None) || lost == 0);
+        }
+    }
+}
+
+#[test]
+fn nor_does_a_cut_if_both_reach_the_store() {
+    like_etcd(nor_does_a_cut_between_sides_that_both_reach_the_store);
+}
+
+#[test]
+fn nor_a_store_that_forgets_and_the_job_resyncs() {
+    like_etcd(a_store_that_has_been_restarted_does_not_rule_again);
+    like_etcd(a_job_that_loses_a_side_and_its_arbiter_resyncs);
 }

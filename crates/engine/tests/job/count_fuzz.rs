@@ -10,7 +10,7 @@ use graywire_sum::Op;
 use graywire_wire::Rank;
 
 use crate::counting::WORLD;
-use crate::harness::{DEADLINE, Ended, Job, buffers, call};
+use crate::harness::{DEADLINE, Ended, Job, buffers, call, like_etcd};
 use crate::rivals::seeds;
 use crate::shrinks::cut_apart;
 
@@ -358,4 +358,9 @@ fn nor_has_one_that_returns_to_an_earlier_communicator() {
         .map(|it| run(it, true))
         .sum();
     assert!(sums > seeds().count(), "only {sums} were OK");
+}
+
+#[test]
+fn nor_without_an_arbiter() {
+    assert!(like_etcd(|| (100..120).map(|it| run(it, false)).sum::<usize>()) > 40);
 }

@@ -2,6 +2,7 @@
 //! business; this is for what callers see.
 
 use std::any::Any;
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::File;
 use std::sync::Arc;
@@ -18,6 +19,18 @@ use crate::probes::{self, Revocable};
 pub const DEADLINE: Duration = Duration::from_secs(2);
 const WIRE: Duration = Duration::from_micros(100);
 const STORE: Duration = Duration::from_millis(2);
+
+thread_local! {
+    static IS_LIKE_ETCD: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs a test whose jobs have a store that can be no arbiter.
+pub fn like_etcd<T>(test: impl FnOnce() -> T) -> T {
+    IS_LIKE_ETCD.set(true);
+    let result = test();
+    IS_LIKE_ETCD.set(false);
+    result
+}
 
 enum Input {
     /// For the interface of this index.
@@ -151,7 +164,7 @@ impl Job {
             replaces_blindly: false,
             log: Vec::new(),
             appends: 0,
-            store_instance: Some(Instance::MIN),
+            store_instance: (!IS_LIKE_ETCD.get()).then_some(Instance::MIN),
             store_is_down: false,
             storeless: BTreeSet::new(),
             lost_appends: Vec::new(),

@@ -9,7 +9,7 @@ use graywire_plan::Collective;
 use graywire_wire::{Rank, Time};
 
 use crate::counting::WORLD;
-use crate::harness::{DEADLINE, Ended, Job, buffers, call};
+use crate::harness::{DEADLINE, Ended, Job, buffers, call, like_etcd};
 use crate::rivals::seeds;
 
 /// The other rank, and a tag.
@@ -353,4 +353,9 @@ fn no_message_comes_out_of_its_place_without_an_error_first() {
 fn nor_does_one_beside_collectives_and_sends_that_are_confirmed() {
     let received: u64 = seeds().map(|it| run(it, true)).sum();
     assert!(received > 50 * seeds().count() as u64, "only {received} were received");
+}
+
+#[test]
+fn nor_without_an_arbiter() {
+    assert!(like_etcd(|| (100..120).map(|it| run(it, false)).sum::<u64>()) > 2000);
 }
