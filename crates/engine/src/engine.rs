@@ -23,6 +23,7 @@ use crate::groups::Groups;
 use crate::links::Links;
 use crate::message::{Message, MessageKind};
 use crate::processes::{ProcessStage, Processes};
+use crate::recent::Recent;
 use crate::unconfirmed::Unconfirmed;
 use crate::{
     Completion, Config, Delivery, Detour, Error, Event, FailedRank, FencedCall, GroupId,
@@ -49,6 +50,7 @@ pub struct Engine {
     shrinks: Shrinks,
     processes: Processes,
     unconfirmed: Unconfirmed,
+    recent: Recent,
     effects: Effects,
     next_ticket: u64,
     has_work: bool,
@@ -94,6 +96,7 @@ impl Engine {
             shrinks: Shrinks::default(),
             processes: Processes::default(),
             unconfirmed: Unconfirmed::default(),
+            recent: Recent::default(),
             effects,
             next_ticket: 0,
             has_work: false,

@@ -122,6 +122,11 @@ impl World {
         Ok((endings, is_settled(self)))
     }
 
+    /// Each rank's present process.
+    pub fn incarnations(&self) -> Vec<u32> {
+        self.servers.iter().flat_map(|it| &it.hosts).map(|it| it.incarnation).collect()
+    }
+
     /// Runs one round, which ends by `limit`.
     pub fn round(&mut self, limit: Time) -> Result<(), ConfigError> {
         let wakes =

@@ -51,11 +51,22 @@ fn a_few_small_calls_leave_no_healthy_link_idle() {
     }
 }
 
-/// Those that are known to fail among forgetful seeds 0 to 9,999. The store forgets as a call is being settled.
+/// The store forgets as a call is being settled, which once cost a name, fenced a rank, or gave two causes.
 #[test]
-fn the_rare_failures_with_a_store_that_forgets_are_as_listed() {
-    let (misnamed, fenced) = ("was wrongly put down to", "fenced");
-    replay(Family::Forgetful, &[(3694, misnamed), (9447, fenced)]);
+fn a_store_that_forgets_is_told_again_in_time() {
+    for seed in [1723, 3694, 4256, 9447, 7_010_855, 7_012_915] {
+        assert_eq!(campaign::run_seed(Family::Forgetful, seed).violations, []);
+    }
+}
+
+/// Two deciders could hear the other server, and closed without the store though it could not hear them.
+#[test]
+fn those_that_gave_two_causes_pass() {
+    assert_eq!(campaign::run_seed(Family::Unruly, 7_021_135).violations, []);
+    // In the last two, only a process that was then killed had been given the other cause.
+    for seed in [3945, 7_002_491, 7_031_285] {
+        assert_eq!(campaign::run_seed(Family::Rejoining, seed).violations, []);
+    }
 }
 
 /// Each left a healthy link beside reordering, or as a leaf that had been cut off returned.
@@ -109,10 +120,12 @@ fn no_link_is_left_on_old_evidence() {
     assert_eq!(campaign::run_seed(Family::Leisurely, 811).violations, []);
 }
 
-/// The rank that is named made its call 82 ms late, but others made theirs 150 ms late.
+/// Each had several late ranks, and once named one that was not the latest, or nobody.
 #[test]
-fn known_issue_a_rank_that_was_not_the_latest_is_named() {
-    replay(Family::Leisurely, &[(8_000_026, "was wrongly put down to")]);
+fn no_late_rank_is_named_in_place_of_a_later() {
+    for seed in [387, 7_030_145, 7_040_354, 8_000_026] {
+        assert_eq!(campaign::run_seed(Family::Leisurely, seed).violations, []);
+    }
 }
 
 /// The first of two ranks wakes 14 ms before the margin, and a call takes under 10.

@@ -31,7 +31,10 @@ impl Engine {
     ///
     /// A driver need not say. Two ranks or servers are then left in doubt if the first is lost in mid-commit.
     pub fn handle_store_instance(&mut self, instance: Instance) {
-        self.effects.store_instance = Some(instance);
+        if self.effects.store_instance.replace(instance).is_some_and(|it| it != instance) {
+            // A call that is being settled cannot wait until the whole log has been given back.
+            self.effects.entries.extend(self.recent.take(self.effects.now));
+        }
     }
 
     /// The next entry for the log. The driver must retry it until the store has it.
@@ -48,6 +51,7 @@ impl Engine {
             // Only the store can rule on it.
             LogEntry::LogRecord { log_record: LogRecord::Motion(_), .. } => {}
             LogEntry::LogRecord { .. } => {
+                self.recent.add(self.effects.now, self.self_test.deadline(), entry.clone());
                 self.unconfirmed.add(self.effects.now, patience / 2, entry)
             }
             // Nobody would listen to a process that the log has not announced.

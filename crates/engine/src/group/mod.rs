@@ -238,8 +238,12 @@ impl Group {
             }
             MessageKind::Ask { number, signature, overdue } => {
                 context.effects.overdue = overdue.or(context.effects.overdue);
-                diagnosis.probe.askers.push(from);
-                if executor.get(number).is_some_and(|call| call.digest.signature != signature) {
+                let Message { kind, ref body, .. } = message;
+                let has_called =
+                    diagnosis.probe.handle_question(from, kind, body, executor, context);
+                if has_called
+                    && executor.get(number).is_some_and(|call| call.digest.signature != signature)
+                {
                     self.dispute(number, from, effects);
                 }
             }

@@ -156,3 +156,48 @@ fn known_issue_both_sides_of_a_cut_give_one_cause() {
     assert!(matches!([&one, &other], [Error::Failed { .. }, Error::Failed { .. }]));
     assert_eq!(one, other, "two causes");
 }
+
+/// The first server has two deciders, and hears the second and the store, which do not hear it.
+#[test]
+fn both_sides_of_a_cut_give_one_cause_if_the_deciders_are_only_unheard() {
+    let mut job = Job::new(2, 2);
+    job.cut.extend([(0, 2), (0, 3), (1, 2), (1, 3)]);
+    job.storeless.extend([0, 1]);
+    let tickets = start_all_but(&mut job, &[]);
+    job.run_for(DEADLINE / 2);
+    let now = job.now;
+    job.engine(1).abandon(now, GroupId::WORLD);
+    let [one, other] = [tickets[0], tickets[2]].map(|ticket| job.wait(ticket).result.unwrap_err());
+    assert!(matches!([&one, &other], [Error::Failed { .. }, Error::Failed { .. }]));
+    assert_eq!(one, other, "two causes");
+}
+
+/// Nothing else gives the store back what it has lost.
+#[test]
+fn evidence_that_a_restarted_store_has_lost_is_written_again() {
+    let mut job = Job::new(2, 1);
+    job.deaf.extend([0, 1]);
+    let ticket = job.all_reduce(1, 1);
+    while !job.has_logged(&format!("{:x}", u64::MAX)) {
+        job.run_for(Duration::from_micros(500));
+    }
+    job.wipe_store();
+    let result = job.wait(ticket).result;
+    assert!(matches!(result, Err(Error::Failed { .. })), "{result:?}");
+}
+
+/// Only its writer had read it.
+#[test]
+fn and_so_is_a_report() {
+    let mut job = Job::new(4, 1);
+    job.lagging.extend([0, 1, 3].map(|decider| (decider, MOMENT)));
+    let ticket = job.all_reduce(2, 1);
+    while !job.has_logged("false/2") {
+        job.run_for(Duration::from_micros(500));
+    }
+    job.run_for(MOMENT / 2);
+    job.wipe_store();
+    job.lagging.clear();
+    let message = "step 0 failed: rank 0 (server 0) had not made the call by the deadline";
+    assert_all_fail(&mut job, vec![ticket], message);
+}

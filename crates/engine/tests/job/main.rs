@@ -14,6 +14,7 @@ mod forks;
 mod harness;
 mod inheritance;
 mod joins;
+mod lateness;
 mod majority;
 mod message_fuzz;
 mod messages;

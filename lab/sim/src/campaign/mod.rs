@@ -112,7 +112,6 @@ pub fn run_seed(family: Family, seed: u64) -> Tally {
 
 /// One seed's run.
 struct SeedRun {
-    family: Family,
     scenario: Scenario,
     recording: Recording,
     /// The other communicators' workloads, each with its history.
@@ -128,6 +127,8 @@ struct SeedRun {
     late_reads: u64,
     /// When the store lost an instance.
     store_restarts: Vec<Time>,
+    /// Each rank's last process.
+    incarnations: Vec<u32>,
 }
 
 impl SeedRun {
@@ -151,12 +152,11 @@ impl SeedRun {
         let (groups, stuck) = (world.groups(), world.stuck());
         let patience = SETTLING_DEADLINES * scenario.job.deadline;
         let unruly = is_unruly.then(|| world.settle(patience)).transpose()?;
-        let store_restarts = world.store.restarts.clone();
+        let (store_restarts, incarnations) = (world.store.restarts.clone(), world.incarnations());
         let (recording, histories) = world.finish();
         let beside = beside.into_iter().zip(histories).collect();
         let late_reads = memory.map_or(0, |it| it.late_reads());
         Ok(Self {
-            family,
             scenario,
             recording,
             beside,
@@ -166,6 +166,7 @@ impl SeedRun {
             script,
             late_reads,
             store_restarts,
+            incarnations,
         })
     }
 
@@ -175,18 +176,26 @@ impl SeedRun {
         let breach = self.changed_bits().map_err(|error| error.to_string())?;
         let breach = breach.or_else(|| (self.late_reads > 0).then(late_read));
         let injustice = self.needless_fencing().or_else(|| self.needless_failure());
-        // A store that forgets may take a second close from a rank that reaches nobody who had the first.
-        let two_causes = self.two_causes().filter(|_| self.family != Family::Forgetful);
+        let two_causes = self.two_causes();
         let mistakes = [self.false_reroute(), self.lost_link(), self.misnaming(), two_causes];
         let Self {
-            scenario, recording, beside, groups, stuck, unruly, script, store_restarts, ..
+            scenario,
+            recording,
+            beside,
+            groups,
+            stuck,
+            unruly,
+            script,
+            store_restarts,
+            incarnations,
+            ..
         } = self;
         tally.simulated = recording.ended - recording.launched;
         let is_return = |it: &&Observation| matches!(it.event, Seen::Restored { .. });
         tally.returns = recording.observations.iter().filter(is_return).count() as u64;
         tally.injections = recording.changes.iter().filter(|change| change.on).count() as u64;
         if let Some(((endings, have_settled), script)) = unruly.zip(script) {
-            tally.admit_endings(&script, &endings)?;
+            tally.admit_endings(&script, &endings, &incarnations)?;
             let unsettled = (!have_settled).then(|| "plain retries never succeeded".into());
             return unsettled.or(breach).map_or(Ok(()), Err);
         }

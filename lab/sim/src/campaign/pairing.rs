@@ -26,6 +26,7 @@ impl Tally {
         &mut self,
         script: &Script,
         endings: &[Ending],
+        incarnations: &[u32],
     ) -> Result<(), String> {
         let (mut distances, mut ok, mut failed) = (BTreeMap::new(), Vec::new(), BTreeSet::new());
         let (mut latest, mut lives, mut jobs) = (BTreeMap::new(), BTreeSet::new(), BTreeMap::new());
@@ -73,7 +74,7 @@ impl Tally {
             endings
         {
             if let Told::Result(Err(error @ Error::Failed { step, .. })) = told
-                && is_latest(life(call))
+                && incarnations[script.members[call.member as usize] as usize] == call.incarnation
                 && !was_resyncing
             {
                 let is_counted = era(life(call)) != Some(0) || *step + 1 == u64::from(call.nth);

@@ -17,7 +17,7 @@ use graywire_wire::{Rank, Time};
 use self::intervals::OVERDUE_FRACTION;
 pub(crate) use self::intervals::tick;
 use self::mismatch::Mismatch;
-use self::progress_probe::ProgressProbe;
+use self::progress_probe::{ProgressProbe, STALLED};
 use self::reports::{Reports, weight};
 pub(crate) use self::self_test::SelfTest;
 use super::executor::Executor;
@@ -192,7 +192,7 @@ impl Diagnosis {
                 // If its own stall made the last call end late, then that is no excuse.
                 let last_call = since - deadline..since;
                 let stall = worst(&mut own.stalls(&last_call).filter(|it| it.rank == me), least);
-                if stall.is_some() { Duration::MAX } else { now - since }
+                if stall.is_some() { STALLED } else { now - since }
             });
             self.probe.answer(idle, slightest(), calls, context);
         }

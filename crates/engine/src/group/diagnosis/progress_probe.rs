@@ -3,6 +3,10 @@
 //! In an all-reduce everybody waits for everybody, so missing pieces and votes point at nobody. The
 //! question also brings together members whose calls differ so much that they would never exchange a piece.
 //!
+//! A question says how long the call has been waited for, and by a member that had been idle for how long. One that
+//! comes late to the call goes by those figures and not its own, and one that has yet to make it passes the question on.
+//! So every member that is late is seen to be, and from the same moment.
+//!
 //! Pieces take other paths than votes, so it also asks the member that has owed an acknowledgement for longest.
 
 use std::collections::BTreeMap;
@@ -21,11 +25,28 @@ use crate::group::membership::{Membership, SendContext};
 use crate::message::MessageKind;
 use crate::outcome::Tree;
 
+/// What a member gives for its idle time if its own stall made its last call end late. An answer can carry no more.
+pub(super) const STALLED: Duration = Duration::from_millis(u32::MAX as u64);
+
 const LONGEST_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A member is not named for being late by less than this part of the deadline, which any caller may be between calls.
+const LATE_FRACTION: u32 = 4;
+
+/// The first that is known to have made some call.
+#[derive(Clone, Copy, Default)]
+struct FirstCaller {
+    number: u64,
+    called_at: Time,
+    /// How long it had been free to.
+    idle: Duration,
+}
 
 #[derive(Default)]
 pub(crate) struct ProgressProbe {
     asked_at: Time,
+    /// Of the latest call that it has been asked about.
+    first_caller: FirstCaller,
     neighbours: BTreeMap<Member, CallProgress>,
     /// Those whose questions have yet to be answered.
     pub askers: Vec<Member>,
@@ -36,20 +57,29 @@ pub(crate) struct ProgressProbe {
 #[derive(Default)]
 struct CallProgress {
     silence: Intervals,
-    /// The number of the call that it was last asked about, when this member made that, and how long it had been idle.
-    question: (u64, Time, Duration),
+    /// Of the call that it was last asked about.
+    question: FirstCaller,
     /// When it last kept this member waiting, though it was free to call.
     lateness: Range<Time>,
-    /// Until when it had been free for no longer than this member was before calling.
+    /// Until when it had been free for no longer than the first caller was.
     excused_until: Time,
+    /// Whether it was late only because its own stall had held up its last call.
+    was_stalled: bool,
+    /// Whether it has made the call since.
+    has_called: bool,
     /// What it last said was wrong in its server, and when. It may not get to tell the log itself.
     told: Option<(Stall, Time)>,
 }
 
 impl ProgressProbe {
     pub fn next_wake(&self, calls: &Executor) -> Time {
-        calls.pending().next().map_or(Time::NEVER, |(_, oldest)| {
-            let interval = oldest.deadline / OVERDUE_FRACTION;
+        calls.pending().next().map_or(Time::NEVER, |(number, oldest)| {
+            // One that has kept others waiting finds out soon whether somebody is later still.
+            let first = self.first_caller(number, oldest);
+            let is_late = self.asked_at < oldest.called_at
+                && oldest.called_at - first.called_at > oldest.deadline / OVERDUE_FRACTION;
+            let interval =
+                if is_late { tick(oldest.deadline) } else { oldest.deadline / OVERDUE_FRACTION };
             self.asked_at.max(oldest.called_at)
                 + interval.clamp(Duration::from_millis(1), LONGEST_INTERVAL)
         })
@@ -58,24 +88,75 @@ impl ProgressProbe {
     pub fn advance(&mut self, calls: &Executor, tree: &Tree, context: &mut SendContext<'_>) {
         let now = context.effects.now;
         let oldest = calls.pending().next().filter(|_| self.next_wake(calls) <= now);
-        let Some((number, &PendingCall { called_at, deadline, digest, .. })) = oldest else {
+        let Some((number, call @ &PendingCall { called_at, deadline, digest, .. })) = oldest else {
             return;
         };
-        self.asked_at = now;
         let overdue = (now - called_at >= deadline / OVERDUE_FRACTION).then_some(deadline);
         context.effects.overdue = overdue.or(context.effects.overdue);
         let debtor = overdue.and(context.effects.unacknowledged);
-        for member in
-            tree.neighbours().chain(debtor.and_then(|it| context.membership.member_of(it)))
-        {
+        let members =
+            tree.neighbours().chain(debtor.and_then(|it| context.membership.member_of(it)));
+        let question = MessageKind::Ask { number, signature: digest.signature, overdue };
+        self.ask(members, question, self.first_caller(number, call), deadline, true, context);
+    }
+
+    /// Takes a question, and passes it on if this member has not made the call either, or those beyond it would be
+    /// asked by nobody. Says whether the asker has made it.
+    pub fn handle_question(
+        &mut self,
+        from: Member,
+        question: MessageKind,
+        body: &[u8],
+        calls: &Executor,
+        context: &mut SendContext<'_>,
+    ) -> bool {
+        self.askers.push(from);
+        let (MessageKind::Ask { number, overdue, .. }, Ok((waited, idle, has_called))) =
+            (question, postcard::from_bytes::<(Duration, _, _)>(body))
+        else {
+            return false;
+        };
+        let (known, now) = (self.first_caller, context.effects.now);
+        if number > known.number || number == known.number && now - waited < known.called_at {
+            self.first_caller = FirstCaller { number, called_at: now - waited, idle };
+        }
+        let is_idle = calls.pending().next().is_none() && calls.next_number() <= number;
+        if let Some(deadline) = overdue.filter(|&it| is_idle && self.asked_at + tick(it) <= now) {
+            let others = context.membership.tree.neighbours().filter(|&it| it != from);
+            let first = FirstCaller { number, called_at: now - waited, idle };
+            self.ask(others, question, first, deadline, false, context);
+        }
+        has_called
+    }
+
+    /// Asks those of these members that owe no answer.
+    fn ask(
+        &mut self,
+        members: impl Iterator<Item = Member>,
+        question: MessageKind,
+        first: FirstCaller,
+        deadline: Duration,
+        has_called: bool,
+        context: &mut SendContext<'_>,
+    ) {
+        let now = context.effects.now;
+        let body = Bytes::from(encode(&(now - first.called_at, first.idle, has_called)));
+        self.asked_at = now;
+        for member in members {
             let neighbour = self.neighbours.entry(member).or_default();
             if neighbour.silence.begin(now + tick(deadline)) {
-                neighbour.question =
-                    (number, called_at, called_at - self.free_since.unwrap_or(called_at));
-                context
-                    .say(member, MessageKind::Ask { number, signature: digest.signature, overdue });
+                neighbour.question = first;
+                context.send(member, question, body.clone());
             }
         }
+    }
+
+    fn first_caller(&self, number: u64, own: &PendingCall) -> FirstCaller {
+        let (heard, called_at) = (self.first_caller, own.called_at);
+        if heard.number == number && heard.called_at < called_at {
+            return heard;
+        }
+        FirstCaller { number, called_at, idle: called_at - self.free_since.unwrap_or(called_at) }
     }
 
     /// Answers the questions that have come, and tells of the `worst` in this server.
@@ -105,12 +186,14 @@ impl ProgressProbe {
         body: &[u8],
     ) {
         let Some(neighbour) = self.neighbours.get_mut(&from) else { return };
-        let (number, called_at, own_idle) = neighbour.question;
+        let FirstCaller { number, called_at, idle: usual } = neighbour.question;
         neighbour.silence.end(now);
         neighbour.told = postcard::from_bytes(body).ok().map(|stall| (stall, now));
+        neighbour.has_called = called > number;
         if called <= number {
+            neighbour.was_stalled = idle >= STALLED;
             neighbour.lateness = called_at.max(now - idle)..now;
-            neighbour.excused_until = now - idle.saturating_sub(own_idle);
+            neighbour.excused_until = now - idle.saturating_sub(usual);
         }
     }
 
@@ -124,6 +207,12 @@ impl ProgressProbe {
         self.neighbours.iter().flat_map(move |(&member, it)| {
             let waited = overlap(&it.lateness, window);
             let late = length(&overlap(&waited, &(it.excused_until..Time::NEVER)));
+            // An earlier call's stall counts for less once it is made up for, since others may still be behind.
+            let late = match late {
+                _ if late < length(window) / LATE_FRACTION => Duration::ZERO,
+                _ if it.was_stalled && it.has_called => late / 2,
+                _ => late,
+            };
             let told = it.told.filter(|it| membership.member_of(it.0.rank).is_some()).map(
                 |(stall, at)| Stall {
                     lasted: length(&overlap(&(at - stall.lasted..at), window)),
