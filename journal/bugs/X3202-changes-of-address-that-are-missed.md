@@ -11,4 +11,6 @@ and none when a replacement started, stayed dead if it then got its first addres
 
 **Test.** `tools/cli/tests/network/nics.rs`: `and_one_that_got_it_while_the_job_was_gathering` and `a_replacement_tells_of_a_nic_that_has_its_first_address_again`.
 
+Five more orders of change were tried once each, with replacements that start on a first, a second or no address, and addresses that change again at once. In each the NIC carried the next call alone.
+
 **Cost.** One more entry in the log for such a NIC.
