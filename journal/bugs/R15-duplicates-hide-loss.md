@@ -25,6 +25,8 @@ that took over 200 ms, with 5% of frames 1 ms late. With 0.5 to 30% of them 2 or
 **What is left.** If over two of a switch's ports reorder, each waits for its turn: 128 ms for every two. A scoreboard for every port would take 38 KB. One that has found a loss is kept until that ends, so a third gray link among them has only the counters.
 A missing probe's size is unknown, and the counters cannot tell a late large frame from a lost one. So a loss of large frames alone is diluted by small probes, as it was before. At 5% and 400 Mbit/s it was late in 10 to 40 onsets of 40, by the
 reordering, and is now in 13 to 40, since the counters are believed less ([X7](X7-a-healthy-link-is-left-beside-a-pause.md)).
+Having the scoreboard order full-size probes in place of small ones was tried at 400 Mbit/s, in 160 onsets of each fault. A loss of 5% of large frames was then late in 38 and not 111, and one of 0.5% in 137 and not 160.
+But 0.5% of all frames, which is the commoner fault, was late in 15 where it had been in none. So it was not kept.
 
 **Test.** `lab/link/tests/detection/duplicates.rs`: `duplicates_hide_no_loss` and `copies_that_begin_with_the_losses_do_not_hide_them`. `reordering.rs`: `neither_late_frames_nor_their_copies_hide_a_loss`, `such_a_link_stays_out_until_its_loss_ends`,
 `known_issue_a_link_that_waits_for_a_scoreboard_is_late` and `known_issue_late_frames_hide_a_loss_of_large_frames_alone`.
