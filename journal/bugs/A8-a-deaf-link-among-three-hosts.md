@@ -1,6 +1,6 @@
 # A8: Among three hosts, a link that receives nothing is never left
 
-**State:** partly mended. Beside a paused rank, one that only loses part of what it receives still stays. Two deaf links take the third with them.
+**State:** mended, but for two links that are dead both ways, which is impossible.
 
 **How it showed.** 16 onsets of 18 were still in service after 4 s. With four hosts, or in the other direction, all were left.
 
@@ -13,15 +13,15 @@ Nor is the silence of another rail's NIC evidence any more, since there may be n
 With one reflector paused, the other is enough if it is silent for that long while its server's other NIC echoes, for then its link hears this one. Were it dead the other way, it would have said so a grace sooner.
 And a paused rank's kernel still takes datagrams for its server's other NIC, so that NIC stands in for it in a test of the way up. A link that lost 5% both ways had stayed because its test had only one reflector (`direct-paused`).
 
-**What is left.** Nothing that runs sends on the paused rank's link, so the way down has one reflector, and cannot tell its own loss from that one's. It could be inferred from that one's test of its way up, which was not tried.
+Nothing that runs sends on a paused rank's link, so the way down has one reflector, and cannot tell its own loss from that one's. That one can, by its stand-in. So its echoes say when a test has just cleared its way up, and only then may a test with it alone fail.
 
-**What cannot be met.** If two of the rail's three links die together, all three NICs hear nothing, from any rail, and all get their liveness checks answered. The third sees just what it would if it alone could not send, and must then be left.
+Two deaf links once took the third with them. Now the answer to a liveness check says whether the reflector hears anybody on its rail. If not, it is no witness for a NIC that hears two others.
+
+**What cannot be met.** If two of the rail's three links die both ways, and no route joins the rails, all three NICs hear nothing, and all get their liveness checks answered. The third sees just what it would if it were dead too, and must then be left.
 It has no partner left on its rail, but one of the dead may stay.
 
-A second reader holds that proof only for two links that are dead both ways, with no route between rails, where all three see the same. **If they are only deaf, as in the test, it is open, and not impossible.**
-Had the third alone been unable to send, the other two would still hear each other. The answer to a liveness check could say whether they do, and does not. That was not tried.
-
 **Test.** `crates/probe/tests/blame.rs`: `among_three_servers_an_echo_by_another_nic_does_not_clear_a_deaf_link`, `it_still_clears_a_link_whose_reflectors_are_dead_or_paused`,
-`among_three_servers_a_paused_reflector_hides_no_link_that_is_deaf_or_loses_what_it_sends`, `known_issue_among_three_servers_a_paused_reflector_hides_a_loss_on_the_way_in` and `known_issue_among_three_servers_two_dead_links_take_the_third_with_them`.
+`among_three_servers_a_paused_reflector_hides_no_link_that_is_deaf_or_loses_what_it_sends`, `among_three_servers_a_paused_reflector_hides_no_loss_on_the_way_in`,
+`among_three_servers_two_deaf_links_do_not_take_the_third_with_them` and `known_issue_among_three_servers_two_dead_links_take_the_third_with_them`.
 
-**Cost.** Such a link takes 40 ms longer to leave than other dead ones: 120 to 150 ms with real ranks.
+**Cost.** Such a link takes 40 ms longer to leave than other dead ones: 120 to 150 ms with real ranks. An echo and a liveness check each carry one more flag.

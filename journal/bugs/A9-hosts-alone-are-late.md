@@ -1,11 +1,11 @@
 # A9: Hosts alone miss the 200 ms
 
-**State:** partly mended. A network that loses 0.1% is now mostly in time, and not always. A job that never pauses is often late, since its fix was undone. A light loss in the direction that a tenant keeps full cannot be, and a link that it nearly fills is still late.
+**State:** partly mended. A job that never pauses is now mostly in time at 100 Mbit/s, and a network that loses 0.1% too, but not always. A light loss in the direction that a tenant keeps full cannot be, and other losses beside it are still late.
 
 **How it showed.** At 0.5% on links of 40 to 200 Mbit/s, the misses were 4 onsets of 9 when idle, 23 of 30 in a job that never pauses, 11 of 48 in one that does, 9 of 9 beside a tenant, and 9 of 9 when all other links lost 0.1%.
 In the check those are `direct-nonstop`, `direct-onsets` and `direct-noisy`.
 
-**Undone.** The table's second and fourth rows made healthy jobs several times slower ([X2902](X2902-hosts-probes-slow-a-healthy-job.md)), and are gone. The measurements below were made with them, and have not been repeated.
+**Undone, and done again.** The table's second and fourth rows made healthy jobs several times slower ([X2902](X2902-hosts-probes-slow-a-healthy-job.md)). The first measurements below were made with them. They are back in another form, which the last table measures.
 
 **Cause and fix.** An idle NIC sent too few probes, so `watch_idle_links` is on by default (see K34). For the rest every train was traced, in the simulator and in the check.
 
@@ -34,13 +34,24 @@ The real runs vary much with the machine's load: earlier ones, of nearly the sam
 In 2,500 seeds of `campaign --direct`, 32 miss the 200 ms and 26 leave a healthy link or name a wrong rank, against 37 and 23. The five new ones that were read are jobs of two or three servers, most with one reflector, which is faulty (limit 12).
 [X3501](X3501-reordering-passes-for-silence.md) and [X3502](X3502-a-lone-reflectors-loss.md) trace them.
 
-**Failed attempts.** Waiting 20 ms for a train's missing tail held up every later train, and some tails came later still. A window that grows with the latest round trip slowed the tests. Among lossy links, a margin 30% of their loss
+**Failed attempts.** To let late trains blind no test of large frames either filled a healthy link of 40 Mbit/s with probes, and three onsets in 16 then took over 700 ms. Waiting 20 ms for a train's missing tail held up every later train, and some tails came later still. A window that grows with the latest round trip slowed the tests. Among lossy links, a margin 30% of their loss
 smaller than the present one took six sound links out in 96 s, and the present one, if used from the first second, took links out that all lost 0.5%.
 
 Seed 751 of the campaign now counts as a miss. Both links of one server lose 30% of their small frames and are left, and the step, which used to fail, now finishes over them.
 
+**The second attempt.** The 6% now go only while the process's timers are under 0.5 ms late on average, and only with `watch_idle_links`. Late trains blind a test of small frames only if the process is that late and the test has lost nothing.
+While payload is acknowledged, an alarm neither stops the tests nor sends its flood of single probes. A reflector that has lost enough, but only in late trains, leaves the next ones to the others. The server's other NICs tell the recent peak of their delay, not its average.
+Between calls, large probes wait for any test of small ones. And a test that has lost a probe needs a little more to pass, since each reflector is a chance of luck.
+
+| Late onsets at 0.5%, in a job that never pauses | Before | After |
+|---|---|---|
+| Simulated, at 100 Mbit/s | 1 of 24; 302 ms | 1 of 24; 213 ms |
+| Simulated, at 40 Mbit/s | 9 of 12; 439 ms | 2 of 12; 341 ms |
+| The check's `direct-nonstop`, one run each, under different loads | 6 of 10 | 1 of 10; 357 ms |
+
 **What is left.** At 40 Mbit/s the job keeps up to 100 ms of its own frames queued, and a verdict needs two round trips. Among lossy links the first 100 ms give 640 probes, which lose 1.3 if the link is sound and 4.5 if not, so one onset in five or six
 does not stand out in time; more probes would mend that only at a cost to every such network. Once a queue has overflowed, only probes that met empty queues count for 500 ms, and a tenant at 90% or a busy job leaves too few.
+A loss on the way out, beside a tenant that fills the way in, was never found in 12 runs. To count it would take the delay of each direction apart, which was not tried.
 
 **What cannot be met.** Take a link whose queue a tenant never lets fall under 4 ms. If that queue is RED's or PIE's and drops 0.5%, it does so singly, at random, and at the delay of the frames that it admits. The link is healthy, and P4 forbids a verdict.
 If the queue only drops its tail and the wire loses 0.5%, hosts see the very same. The server's other NICs meet neither. No rule on what hosts see keeps both promises there, and this one keeps P4. Agents count past the queue, and missed 0 of 33.
@@ -48,8 +59,10 @@ If the queue only drops its tail and the wire loses 0.5%, hosts see the very sam
 A second reader holds that proof to a random loss, on the way in, of a size that such a queue could cause. It does not cover a dead link, or a loss on the way out while the tenant fills only the way in, which the echoes' counts tell apart.
 Nor does it cover a tenant whose bursts let the queue empty. Whatever is late there is open, and not impossible.
 
-**Test.** `lab/sim/tests/hosts_alone.rs`: `an_idle_link_is_left_in_time`, `known_issue_a_job_that_never_pauses_is_late`, `known_issue_a_job_that_never_pauses_is_late_on_slower_links` and `known_issue_a_link_that_another_tenant_fills_is_late`.
-In `crates/probe/tests`: `known_issue_a_trickle_of_payload_that_never_pauses_keeps_the_probes_away`, `among_links_that_all_lose_a_little_a_gray_one_is_mostly_left_in_time` and `known_issue_among_links_that_all_lose_a_little_a_gray_one_is_sometimes_late`.
+**Test.** `lab/sim/tests/hosts_alone.rs`: `an_idle_link_is_left_in_time`, `a_link_is_left_in_time_in_a_job_that_never_pauses`, `known_issue_a_job_that_never_pauses_is_late_on_slower_links`, `known_issue_a_link_that_another_tenant_fills_is_late`
+and `known_issue_so_is_one_that_loses_on_the_way_that_the_tenant_leaves_free`. In `crates/probe/tests`: `a_trickle_of_payload_does_not_keep_the_probes_from_a_watched_link`, `known_issue_a_trickle_of_payload_that_never_pauses_keeps_the_probes_away`
+(with `watch_idle_links` off), `among_links_that_all_lose_a_little_a_gray_one_is_mostly_left_in_time` and `known_issue_among_links_that_all_lose_a_little_a_gray_one_is_sometimes_late`.
 
 **Cost.** An idle rank in direct mode takes 10 to 14% of a core, where it took about 1%.
 A network that loses 0.1% gets about 1.4 times a clean one's probes, where it got fewer. In 200 simulated jobs on healthy links, calls took 1.01 times as long at the median; beside a tenant, one job in ten took 1.2 times or more, and the worst 1.43. A dead link in a busy job is left up to 20 ms later. The NICs of a server tell each other one more byte.
+The second attempt costs a healthy job of real ranks on slow links 6 to 9% of its median step, in one run each of three shapes, of which one was X2902's.

@@ -1,6 +1,6 @@
 # X2902: Hosts' probes make a healthy job several times slower
 
-**State:** mended, by undoing three of A9's and X3's fixes.
+**State:** mended, by undoing three of A9's and X3's fixes. Two are [back](A9-hosts-alone-are-late.md), but only while the process does not wait for a core.
 
 **How it showed.** Eight real ranks with four NICs of 40 Mbit/s each, on three or four cores and with no fault, took 0.3 to 2 s a step, and about 0.15 s with detection off. In the check, steps failed with no fault in force, which may have had this cause.
 
@@ -16,6 +16,7 @@
 | All three | 160 to 300 |
 | All detection | 140 to 220 |
 
-**Test.** None shows the slowness, which takes real processors. `acknowledgements_stand_in_for_heartbeats`, in `crates/probe/tests/cost.rs`, fails with the 6%.
+**Test.** `a_job_that_waits_for_its_cores_is_probed_no_harder_for_never_pausing`, in `crates/probe/tests/cost.rs`, fails if such a job gets the 6%. None shows the slowness itself, which takes real processors.
+With the two back, that job's median step on four cores was 212 ms, against 198 without.
 
-**Cost.** A job that never pauses often misses the 200 ms again (A9), and a blind test stops (X3).
+**Cost.** On crowded cores a job that never pauses may still miss the 200 ms (A9), and a blind test stops (X3).

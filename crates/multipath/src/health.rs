@@ -272,6 +272,11 @@ impl Health {
         faults.find(|(it, _)| it.symptom.is_impairment())
     }
 
+    /// Whether one of `rank`'s own links is slow, late or stalling.
+    pub(crate) fn is_impaired(&self, rank: Rank) -> bool {
+        self.map.homes_of(rank).iter().any(|&nic| self.impairment(Time::ZERO, nic).is_some())
+    }
+
     /// One source's latest verdict on a link.
     pub fn verdict_of(&self, link: NicId, judge: VerdictSource) -> Option<Verdict> {
         self.verdicts.get(&(link, judge)).map(|it| it.verdict)

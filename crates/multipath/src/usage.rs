@@ -36,9 +36,10 @@ impl Usage {
         Self { nic, since: now, counts: Default::default() }
     }
 
-    /// Counts a message whose first copy used `nic`, or else another rank's, unless its `peer` had no choice.
+    /// Counts a message whose first copy used `nic`, or else another rank's, unless its `peer` had no choice. One that has
+    /// left a slow link does count, since the rest of a slow rail then carries less and is no quicker.
     pub fn count(&mut self, way: Way, nic: Option<NicId>, peer: Rank, health: &Health) {
-        if !health.has_link(peer) {
+        if !health.has_link(peer) && !health.is_impaired(peer) {
             return;
         }
         let (all, own) = &mut self.counts[way as usize];

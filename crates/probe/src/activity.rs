@@ -20,6 +20,10 @@ const REPORT_BURST: u32 = 6;
 /// twice as many kept a small machine busy into its next call.
 const FRAME_INTERVAL: Duration = Duration::from_nanos(156_250);
 const MOST_OWED: u32 = 96;
+/// For how long probes wait for a pause.
+const LONGEST_WAIT: Duration = Duration::from_millis(40);
+/// A process whose timers are this late on average has no processor time to spare.
+const CROWDED: Duration = Duration::from_micros(500);
 /// A loss is outweighed by this many frames, so that losses add up only above 0.25%.
 const FRAMES_PER_LOSS: u64 = 400;
 
@@ -55,6 +59,9 @@ pub(crate) struct Activity {
     /// Page's CUSUM of the transport's losses, in frames.
     losses: u64,
     rationed_until: Time,
+    /// When the link was last free of payload, and a moving average of how late this process wakes.
+    free_at: Time,
+    lateness: Duration,
 }
 
 impl Activity {
@@ -88,6 +95,23 @@ impl Activity {
             }
             _ => now < self.payload_at + LEAST_PAUSE + 2 * round_trip,
         }
+    }
+
+    /// Notes that a timer has run, and whether the link was busy.
+    pub fn note_wake(&mut self, now: Time, lateness: Duration, is_busy: bool) {
+        self.lateness = (31 * self.lateness + lateness.min(LEAST_PAUSE)) / 32;
+        self.free_at = if is_busy { self.free_at } else { now };
+    }
+
+    /// Whether the link must get what it is owed beside the payload. Where processes wait for a core, that would slow
+    /// the job, whose fewer frames would then call for more probes still.
+    pub fn cannot_wait(&self, now: Time) -> bool {
+        self.watch == Watch::Always && now - self.free_at > LONGEST_WAIT && !self.is_crowded()
+    }
+
+    /// Whether this process often waits for a core.
+    pub fn is_crowded(&self) -> bool {
+        self.lateness > CROWDED
     }
 
     /// Notes a call, or payload. Says whether that ends a rest.

@@ -19,6 +19,8 @@ const LEAST_COST: Duration = Duration::from_micros(5);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Share {
     BesidePayload,
+    /// The job leaves no pause in which to make up what the link is owed, and the processor has time to spare.
+    WithoutPause,
     BetweenCalls,
     /// The link is out of service, and they cross no other.
     Unused,
@@ -31,6 +33,7 @@ pub(crate) struct Budget {
     spent: Duration,
     refilled_at: Time,
     share: f32,
+    kind: Share,
 }
 
 impl Budget {
@@ -42,6 +45,7 @@ impl Budget {
             spent: Duration::ZERO,
             refilled_at: Time::ZERO,
             share: 0.0,
+            kind: Share::Unused,
         }
     }
 
@@ -58,12 +62,18 @@ impl Budget {
         self.share = match (share, self.is_measured) {
             (Share::BesidePayload, true) => 0.007,
             (Share::BesidePayload, false) => 0.02,
+            (Share::WithoutPause, _) => 0.06,
             (Share::BetweenCalls, true) => 0.12,
             (Share::BetweenCalls, false) => 0.08,
             (Share::Unused, _) => 0.5,
         };
+        self.kind = share;
         let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
         self.credit(elapsed);
+    }
+
+    pub fn is(&self, share: Share) -> bool {
+        self.kind == share
     }
 
     /// Adds the present share of `time`.

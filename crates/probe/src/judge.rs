@@ -9,13 +9,18 @@ use graywire_wire::{Direction, Rank, Symptom, Time, Verdict, VerdictSource};
 
 use crate::sequential_test::{Hypotheses, SequentialTest, TO_PASS, TO_RETURN};
 use crate::session::{Location, Outcome, Session};
-use crate::siblings::Siblings;
-use crate::signal::{KINDS, Size, WAYS, covers};
+use crate::siblings::{HEAVY_LOSS, Siblings};
+use crate::signal::{KINDS, SMALL_UP, Size, WAYS, covers};
 use crate::targets;
 use crate::traffic::TrafficEvidence;
 
 /// How long the server's other NICs have to show that they lose as much, on top of a few round trips.
 const CONTROL_WAIT: Duration = Duration::from_millis(12);
+/// A heavy loss passes for a full queue at first. It is also shown so soon that it can wait this long for those that are unsure,
+/// or until they are sure if they have counted a loss.
+const UNSURE_WAIT: Duration = Duration::from_millis(100);
+/// For so long after a test of the way up has passed, echoes say so.
+const CLEARED_FOR: Duration = Duration::from_millis(20);
 /// How many probes they send to show it.
 const CONTROL_PROBES: f32 = 1400.0;
 /// After a test has passed, the next ones give way to payload for so long.
@@ -38,6 +43,7 @@ pub(crate) struct Judge {
     doubts_until: [Time; 2],
     /// Likewise, after a test that lost probes and passed. Only such a one was a chance of error.
     strict_until: [Time; 2],
+    cleared_until: Time,
     latest: Verdict,
     pub verdicts: VecDeque<Verdict>,
 }
@@ -63,6 +69,7 @@ impl Judge {
             credited_until: Time::ZERO,
             doubts_until: [Time::ZERO; 2],
             strict_until: [Time::ZERO; 2],
+            cleared_until: Time::ZERO,
             latest,
             // An earlier process may have left the link declared faulty, and only this one can lift that.
             verdicts: (config.incarnation > 0).then_some(latest).into_iter().collect(),
@@ -108,6 +115,11 @@ impl Judge {
         self.open_tests(size).any(|(_, test, _)| test.has_lost())
     }
 
+    /// Whether a test of `size` has lost a probe where none was expected to be lost.
+    pub fn is_surprised(&self, size: Size) -> bool {
+        self.open_tests(size).any(|(_, test, rates)| !rates.expects_loss && test.has_lost())
+    }
+
     /// Whether a verdict is likely to hang on the tests of `size`, or the link's return does.
     pub fn is_urgent(&self, size: Size) -> bool {
         self.open_tests(size).any(|(_, test, rates)| match self.is_in_service() {
@@ -131,16 +143,17 @@ impl Judge {
         let matters = |(_, test, rates): (_, &SequentialTest, Hypotheses)| {
             test.owed_probes > 0.0
                 || test.is_promising(rates)
-                || !rates.expects_loss && test.has_lost()
                 || size == Size::Small && test.has_stood_out
         };
-        !self.is_in_service() || self.open_tests(size).any(matters)
+        !self.is_in_service() || self.is_surprised(size) || self.open_tests(size).any(matters)
     }
 
     /// Who is to get the next train of `size`, for the test that has come furthest.
     pub fn next_target(&self, size: Size, is_ready: impl Fn(&Session) -> bool) -> Option<usize> {
         let (test, rates) = self.furthest(size)?;
-        test.next_target(rates, |target| is_ready(&self.sessions[target]))
+        // One that has lost enough, but only in late trains, may be borne out by the others.
+        let next = |rates| test.next_target(rates, |target| is_ready(&self.sessions[target]));
+        next(if test.undecided(rates.however_late()) > 0 { rates.however_late() } else { rates })
     }
 
     /// A window of trains for each reflector. Those that have decided leave theirs to the rest.
@@ -169,8 +182,7 @@ impl Judge {
     }
 
     fn open_kind(&mut self, now: Time, kind: usize) -> bool {
-        let targets =
-            targets::for_a_test(now, &self.sessions, WAYS[kind % 2], self.is_in_service());
+        let targets = targets::for_a_test(now, &self.sessions, kind, self.is_in_service());
         let earlier = self.tests[kind].take();
         self.tests[kind] = (!targets.is_empty()).then(|| match earlier {
             Some(test) => test.with_targets(&targets),
@@ -201,6 +213,9 @@ impl Judge {
             .filter(|_| is_trusted)
             .into_iter()
             .for_each(|it| self.siblings.note_delay(it));
+        if is_trusted && outcome.is_unexplained {
+            self.siblings.note_uncounted_loss(now);
+        }
         let is_stray = session.is_last_resort;
         if outcome.shows_congestion {
             self.forget(target);
@@ -228,7 +243,6 @@ impl Judge {
 
     fn decide(&mut self, now: Time, kind: usize) {
         let (rates, direction) = (self.hypotheses(kind), self.direction_of(kind));
-        let wait = CONTROL_WAIT + 4 * self.sessions[0].base_round_trip().min(CONTROL_WAIT / 4);
         let Some(test) = &mut self.tests[kind] else { return };
         test.expire(now);
         if test.asked_at.is_none() && test.is_promising(rates.however_late()) {
@@ -237,14 +251,17 @@ impl Judge {
                 self.siblings.ask(kind);
             }
         }
-        if let Some(loss_ppm) =
-            test.failure(now, rates).filter(|_| test.asked_at.is_some_and(|at| now >= at + wait))
-        {
+        let Some(test) = &self.tests[kind] else { return };
+        let failure = test.failure(now, rates).filter(|&it| self.may_fail(now, test, it));
+        if let Some(loss_ppm) = failure {
             self.fail(Finding { symptom: Symptom::Lossy, direction, loss_ppm });
             self.owed[kind] = true;
         } else if test.has_passed(rates, if self.owed[kind] { TO_RETURN } else { TO_PASS })
             || !self.owed[kind] && test.has_faded(rates)
         {
+            if kind == SMALL_UP && !rates.expects_loss {
+                self.cleared_until = now + CLEARED_FOR;
+            }
             if !test.is_precaution {
                 self.doubts_until[kind / 2] = now + FALSE_ALARM_MEMORY;
             }
@@ -255,6 +272,25 @@ impl Judge {
             self.traffic.clear(kind % 2);
             self.siblings.blame_network(now, kind);
         }
+    }
+
+    /// Whether those who could show that a loss of `loss_ppm` is not this link's own have had their say.
+    fn may_fail(&self, now: Time, test: &SequentialTest, loss_ppm: u32) -> bool {
+        let Some(asked_at) = test.asked_at else { return false };
+        let wait = CONTROL_WAIT + 4 * self.sessions[0].base_round_trip().min(CONTROL_WAIT / 4);
+        let is_heavy = loss_ppm as f32 >= HEAVY_LOSS * 1e6;
+        let awaits_siblings = self.siblings.begin_to_lose()
+            || is_heavy
+                && self.siblings.are_unsure()
+                && (now < asked_at + UNSURE_WAIT || self.siblings.lose_any());
+        let awaits_reflector = targets::lone_one(&self.sessions, test.targets())
+            .is_some_and(|it| it.cleared_at < asked_at + CLEARED_FOR);
+        now >= asked_at + wait && !(self.is_in_service() && (awaits_siblings || awaits_reflector))
+    }
+
+    /// Whether a test has just shown that this link loses nothing of what it sends.
+    pub fn is_cleared(&self, now: Time) -> bool {
+        now < self.cleared_until
     }
 
     fn direction_of(&self, kind: usize) -> Direction {
@@ -281,6 +317,16 @@ impl Judge {
             if session.nic == nic && session.location != Location::Loopback {
                 session.is_excluded = is_excluded;
                 self.siblings.forget(target);
+            }
+        }
+    }
+
+    /// Learns that `target`'s echoes come in by this link, so that it is a reflector like any other.
+    pub fn note_route(&mut self, now: Time, target: usize) {
+        self.sessions[target].is_last_resort = false;
+        for kind in 0..KINDS {
+            if self.tests[kind].is_some() {
+                self.open_kind(now, kind);
             }
         }
     }

@@ -5,6 +5,11 @@
 //! check can: it passes to another rank of this server, crosses to the rank at the same place in the
 //! reflector's server, passes to the reflector, and returns the same way. To show that the reflector's link
 //! can be reached as well, it crosses at the reflector's own place.
+//!
+//! A reflector that hears nobody, while the asker hears two NICs of their rail, misses the frames of both the asker and a third.
+//! So the fault is likely its own, and its answer proves nothing.
+
+use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use graywire_topology::Layout;
@@ -12,6 +17,27 @@ use graywire_wire::{Rank, Time};
 
 use crate::signal::LIVENESS_CHECK_BYTES;
 use crate::targets::Scope;
+
+/// In a silence, several rounds of probes go in this time.
+const LATELY: Duration = Duration::from_millis(20);
+
+/// The last two NICs of this rail that were heard, the latest first.
+#[derive(Default)]
+pub(crate) struct Hearing([Option<(Rank, Time)>; 2]);
+
+impl Hearing {
+    pub fn note(&mut self, now: Time, nic: Rank) {
+        if self.0[0].is_some_and(|it| it.0 != nic) {
+            self.0[1] = self.0[0];
+        }
+        self.0[0] = Some((nic, now));
+    }
+
+    /// How many have been heard lately, up to two.
+    pub fn nics(&self, now: Time) -> usize {
+        self.0.iter().flatten().filter(|it| now - it.1 < LATELY).count()
+    }
+}
 
 /// A question on its way out, or its answer on the way back.
 #[derive(Clone, Copy, Debug)]
@@ -21,6 +47,8 @@ pub(crate) struct LivenessCheck {
     /// The place, in both servers, of the NICs that carry it.
     pub place: u16,
     pub answered: bool,
+    /// Whether the reflector hears nobody on its rail.
+    pub is_deaf: bool,
     /// The asker's incarnation and clock, which date the answer.
     pub incarnation: u32,
     pub sent: Time,
@@ -69,7 +97,8 @@ impl LivenessCheck {
         out.put_u32_le(self.asker);
         out.put_u32_le(self.reflector);
         out.put_u16_le(self.place);
-        out.put_u16_le(self.answered.into());
+        out.put_u8(self.answered.into());
+        out.put_u8(self.is_deaf.into());
         out.put_u32_le(self.incarnation);
         out.put_u64_le(self.sent.0);
         bytes
@@ -81,7 +110,8 @@ impl LivenessCheck {
             asker: rest.get_u32_le(),
             reflector: rest.get_u32_le(),
             place: rest.get_u16_le(),
-            answered: rest.get_u16_le() != 0,
+            answered: rest.get_u8() != 0,
+            is_deaf: rest.get_u8() != 0,
             incarnation: rest.get_u32_le(),
             sent: Time(rest.get_u64_le()),
         }

@@ -65,7 +65,7 @@ impl Hypotheses {
             sound,
             lossy: sound + sound.max(EXCESS),
             expects_loss,
-            credit: if expects_loss { 0.0 } else { credit },
+            credit,
             prompt: MANAGED_QUEUE.max(2 * siblings.usual_delay()),
         }
     }
@@ -175,7 +175,10 @@ impl SequentialTest {
 
     pub fn forget(&mut self, target: usize) {
         let lossy = self.targets.iter_mut().filter(|it| it.0 == target && it.1.all.lost > 0.0);
-        lossy.for_each(|it| it.1 = Evidence::default());
+        for (_, evidence) in lossy {
+            // The wait for the controls begins again, since it is also the time in which a full queue shows itself.
+            (*evidence, self.asked_at) = (Evidence::default(), None);
+        }
     }
 
     /// Of the reflectors that are `ready` and undecided, the one that is nearest to passing. One that is far behind
@@ -221,6 +224,9 @@ impl SequentialTest {
         // One long run must not keep a test open for ever.
         let singly =
             |it: Counts| Counts { lost: it.lost.min(LONGEST_RUN * it.runs), runs: 0.0, ..it };
+        // Each reflector is a chance to pass a lossy link by luck, so where a loss is a surprise they share the risk.
+        let is_surprised = self.has_lost() && !rates.expects_loss;
+        let bound = bound + if is_surprised { (self.targets.len() as f32).ln() } else { 0.0 };
         self.owed_probes <= 0.0
             && self
                 .targets
@@ -238,10 +244,12 @@ impl SequentialTest {
         has_failed.then(|| (all.lost / all.probes * 1e6) as u32)
     }
 
-    /// What each reflector must show. Congestion opens test after test, so only the first has credit.
+    /// What each reflector must show. Congestion opens test after test, so only the first has credit. Among links that
+    /// all lose, every NIC is running a first test.
     fn part(&self, rates: Hypotheses) -> f32 {
         let credit = if self.has_credit && self.to_fail < TO_FAIL { rates.credit } else { 0.0 };
-        (self.to_fail - credit) / self.targets.len() as f32
+        let to_fail = if rates.expects_loss { TO_FAIL } else { self.to_fail - credit };
+        to_fail / self.targets.len() as f32
     }
 
     fn ratios(&self, rates: Hypotheses) -> impl Iterator<Item = (usize, f32)> {

@@ -123,8 +123,10 @@ pub(crate) struct Session {
     pub location: Location,
     /// Whether its link is known to be faulty, or its process gone.
     pub is_excluded: bool,
-    /// Whether there may be no route to it, so that it is asked only in a silence, or in a silent one's place.
+    /// Whether there may be no route to it, so that it is asked only now and then, in a silence, or in a silent one's place.
     pub is_last_resort: bool,
+    /// When it last said that its own link had been cleared on the way up.
+    pub cleared_at: Time,
     queues_mark: bool,
     next_number: u32,
     trains: VecDeque<Train>,
@@ -153,6 +155,7 @@ impl Session {
             location,
             is_excluded: false,
             is_last_resort: false,
+            cleared_at: Time::ZERO,
             queues_mark,
             next_number: 0,
             trains: VecDeque::new(),
@@ -234,6 +237,9 @@ impl Session {
         }
         train.replies[place] = Some(Reply { heard: echo.heard, round_trip, is_first });
         train.is_marked |= echo.marked;
+        if echo.cleared {
+            self.cleared_at = train.sent_at;
+        }
         let passed = index + usize::from(place + 1 == train.replies.len());
         for train in
             self.trains.range_mut(..passed).rev().take_while(|it| it.overtaken_at.is_none())

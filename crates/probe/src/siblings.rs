@@ -20,13 +20,18 @@ const WINDOWS: [f32; 2] = [1000.0, 20_000.0];
 /// On a network that has long been lossy, the first counts for less, since it is often high by chance.
 const QUICK_WEIGHT: f32 = 0.6;
 const MEMORY: Duration = Duration::from_secs(2);
-/// Every average starts from so many clean probes.
+/// Every average starts from so many clean probes, until it holds so many runs of losses.
 const PRIOR: f32 = 200.0;
+const TELLING_RUNS: f32 = 4.0;
 pub(crate) const LIGHT_LOSS: f32 = 0.003;
+pub(crate) const HEAVY_LOSS: f32 = 0.03;
 /// A smaller change, in the share lost, is not worth telling.
 const RESOLUTION: f32 = 0.0002;
 /// Delays are told in these units, and a change of under two is not worth telling.
 const DELAY_UNIT: Duration = Duration::from_millis(1);
+/// For how long losses that could not be counted leave a NIC unsure, and the bit that says so beside those of the kinds.
+const UNSURE_FOR: Duration = Duration::from_millis(100);
+const UNSURE: u8 = 1 << KINDS;
 /// The last byte of a report. A liveness check's is the top of a clock, and never this.
 const REPORT: u8 = 0xff;
 
@@ -35,6 +40,8 @@ const REPORT: u8 = 0xff;
 struct Report {
     rates: [f32; KINDS],
     delay: u8,
+    /// Whether they have just begun to lose some that cannot be counted, so that the rates may be far too low.
+    is_unsure: bool,
 }
 
 #[derive(Default)]
@@ -44,8 +51,11 @@ pub(crate) struct Siblings {
     /// From when and until when the network is taken to be lossy, whatever the averages say by luck.
     lossy: Range<Time>,
     aged_at: Time,
-    /// A moving average of how long its trains have queued.
+    /// A moving average of how long its trains have queued, and its fading peak.
     delay: Duration,
+    peak_delay: Duration,
+    /// The first and the latest of a spell of losses that could not be counted.
+    uncounted: Option<Range<Time>>,
     told: Report,
     /// The kinds for which the others are to be asked, one bit each.
     asks: u8,
@@ -67,16 +77,50 @@ impl Siblings {
     }
 
     /// The lower quartile of what the others in service lose. A few thousand probes may show nothing by luck,
-    /// so light loss of any other kind counts too.
+    /// so light loss of any other kind counts too, and a loss of small frames counts for large ones.
     pub fn usual_loss(&self, kind: usize) -> f32 {
+        // A network stays lossy when the last of them is left.
+        if self.is_network_lossy() && self.others.values().all(|it| it.1) {
+            return LIGHT_LOSS;
+        }
         self.lower_quartile(|Report { rates, .. }| {
-            rates[kind].max(rates.into_iter().fold(0.0, f32::max).min(LIGHT_LOSS) / 2.0)
+            rates[kind]
+                .max(rates[kind % 2])
+                .max(rates.into_iter().fold(0.0, f32::max).min(LIGHT_LOSS) / 2.0)
         })
     }
 
     /// Likewise, how long their trains queue.
     pub fn usual_delay(&self) -> Duration {
         DELAY_UNIT * self.lower_quartile(|it| it.delay.into()) as u32
+    }
+
+    /// Likewise, whether they may lose far more than they say.
+    pub fn are_unsure(&self) -> bool {
+        self.lower_quartile(|it| it.is_unsure.into()) > 0.0
+    }
+
+    /// Whether they may, and have counted more losses than one faulty reflector would explain.
+    pub fn begin_to_lose(&self) -> bool {
+        self.are_unsure() && self.usual_loss(0).max(self.usual_loss(1)) > LIGHT_LOSS
+    }
+
+    pub fn lose_any(&self) -> bool {
+        self.usual_loss(0) > RESOLUTION
+    }
+
+    /// Whether their echoes are likely to be sparse too.
+    pub fn lose_heavily(&self) -> bool {
+        self.begin_to_lose() || self.usual_loss(0) > HEAVY_LOSS
+    }
+
+    pub fn note_uncounted_loss(&mut self, now: Time) {
+        // The clean probes from before an onset must not hide it.
+        let spell = self.uncounted.take().filter(|it| now - it.end < MEMORY);
+        if spell.is_none() {
+            self.own.iter_mut().for_each(|[quick, _]| quick.clear());
+        }
+        self.uncounted = Some(spell.map_or(now, |it| it.start)..now);
     }
 
     fn lower_quartile(&self, of: impl Fn(Report) -> f32) -> f32 {
@@ -140,19 +184,23 @@ impl Siblings {
             .each_ref()
             .map(|[quick, steady]| loss_rate(steady).max(weight * loss_rate(quick)));
         let is_news = |(rate, told): (&f32, f32)| (rate - told).abs() >= RESOLUTION.max(told / 4.0);
-        let delay = self.delay.div_duration_f32(DELAY_UNIT) as u8;
+        self.peak_delay = self.delay.max(self.peak_delay.mul_f32(kept.powi(4)));
+        let delay = self.peak_delay.div_duration_f32(DELAY_UNIT) as u8;
+        let is_unsure = (self.uncounted.as_ref())
+            .is_some_and(|it| now - it.end < UNSURE_FOR && now - it.start < MEMORY / 2);
         if self.asks == 0
+            && is_unsure == self.told.is_unsure
             && !rates.iter().zip(self.told.rates).any(is_news)
             && delay.abs_diff(self.told.delay) < 2
         {
             return None;
         }
-        self.told = Report { rates, delay };
+        self.told = Report { rates, delay, is_unsure };
         let mut bytes = [REPORT; LIVENESS_CHECK_BYTES];
         let mut out = &mut bytes[..];
         out.put_u32_le(own);
         rates.into_iter().for_each(|rate| out.put_u32_le((rate * 1e6) as u32));
-        out.put_u8(std::mem::take(&mut self.asks));
+        out.put_u8(std::mem::take(&mut self.asks) | if is_unsure { UNSURE } else { 0 });
         out.put_u8(delay);
         Some(bytes)
     }
@@ -160,14 +208,14 @@ impl Siblings {
     /// Takes `bytes` if they are another NIC's report, and returns the kinds that it asks for, one bit each.
     pub fn handle_report(&mut self, bytes: [u8; LIVENESS_CHECK_BYTES]) -> Option<u8> {
         let mut rest = Some(&bytes[..]).filter(|it| it.last() == Some(&REPORT))?;
-        let (Report { rates, delay }, _) = self.others.get_mut(&rest.get_u32_le())?;
+        let (Report { rates, delay, is_unsure }, _) = self.others.get_mut(&rest.get_u32_le())?;
         rates.fill_with(|| rest.get_u32_le() as f32 / 1e6);
         let asks = rest.get_u8();
-        *delay = rest.get_u8();
+        (*is_unsure, *delay) = (asks & UNSURE != 0, rest.get_u8());
         if self.is_network_lossy() {
             self.blame_network(self.aged_at, 0);
         }
-        Some(asks)
+        Some(asks & !UNSURE)
     }
 }
 
@@ -183,7 +231,9 @@ fn loss_rate(sessions: &BTreeMap<usize, Counts>) -> f32 {
     if let [.., next, worst] = &mut rates[..] {
         worst.0 = worst.0.min(next.0.max(LIGHT_LOSS));
     }
+    let runs: f32 = sessions.values().map(|it| it.runs).sum();
+    let prior = if runs < TELLING_RUNS { PRIOR } else { 1.0 };
     let (lost, probes) =
-        rates.iter().fold((0.0, PRIOR), |sum, it| (sum.0 + it.0 * it.1, sum.1 + it.1));
+        rates.iter().fold((0.0, prior), |sum, it| (sum.0 + it.0 * it.1, sum.1 + it.1));
     lost / probes
 }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! tag:u64  0:u8  probe                                  padding...
-//! tag:u64  1:u8  probe  heard:u16  marked:u8  held:u16  padding...   echo
+//! tag:u64  1:u8  probe  heard:u16  signs:u8  held:u16  padding...   echo
 //! tag:u64  2:u8  liveness check:[u8; 24]
 //!
 //! probe = incarnation:u32  number:u32  flags:u8  purpose:u8  focus:u8
@@ -21,6 +21,8 @@ use graywire_wire::{Direction, Frame, FrameKind, Key, Rank, Time};
 pub const LIVENESS_CHECK_BYTES: usize = 24;
 /// A fault may spare one size of frame or one direction, so each of the four kinds has a test of its own.
 pub(crate) const KINDS: usize = 4;
+pub(crate) const SMALL_UP: usize = 0;
+pub(crate) const SMALL_DOWN: usize = 1;
 const DIRECTIONS: [Direction; 3] = [Direction::Up, Direction::Down, Direction::Both];
 const TAG_BYTES: usize = 8;
 /// The two directions that are tested apart.
@@ -121,13 +123,15 @@ pub(crate) struct Echo {
     pub heard: u16,
     /// Whether the probe met a long queue, or the reflector's socket has just overflowed.
     pub marked: bool,
+    /// Whether the reflector has just shown that its own link loses nothing on the way up.
+    pub cleared: bool,
     /// From the probe's reaching the reflector's kernel until this left. It is sent in microseconds.
     pub held: Duration,
 }
 
 impl Echo {
     pub fn of(probe: Probe, heard: u16, marked: bool) -> Self {
-        Self { probe, heard, marked, held: Duration::ZERO }
+        Self { probe, heard, marked, cleared: false, held: Duration::ZERO }
     }
 }
 
@@ -187,7 +191,7 @@ impl Signal {
             Self::Echo(echo) => {
                 put_probe(1, &echo.probe);
                 out.put_u16_le(echo.heard);
-                out.put_u8(echo.marked.into());
+                out.put_u8(u8::from(echo.marked) | u8::from(echo.cleared) << 1);
                 out.put_u16_le(echo.held.as_micros().try_into().unwrap_or(u16::MAX));
             }
             Self::LivenessCheck(liveness_check) => {
@@ -212,9 +216,10 @@ impl Signal {
             0 => Self::Probe(read_probe(rest)?),
             1 => {
                 let (probe, heard) = (read_probe(rest)?, rest.try_get_u16_le().ok()?);
-                let marked = rest.try_get_u8().ok()? != 0;
+                let signs = rest.try_get_u8().ok()?;
+                let (marked, cleared) = (signs & 1 != 0, signs & 2 != 0);
                 let held = Duration::from_micros(rest.try_get_u16_le().ok()?.into());
-                Self::Echo(Echo { probe, heard, marked, held })
+                Self::Echo(Echo { probe, heard, marked, cleared, held })
             }
             2 => Self::LivenessCheck(rest.split_off(..LIVENESS_CHECK_BYTES)?.try_into().ok()?),
             _ => return None,

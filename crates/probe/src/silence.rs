@@ -64,6 +64,8 @@ pub(crate) struct EchoTimeout {
     acknowledged_at: Time,
     /// Who sent this silence's last sparse echo, and how many more may come that have queued.
     trickle: Option<(Rank, u32)>,
+    /// When the last of them met empty queues.
+    drained_at: Time,
     queueing: Stalls,
     stalls: Stalls,
 }
@@ -115,9 +117,15 @@ impl EchoTimeout {
     /// Takes a sparse echo, and says whether the silence goes on. If so the single probes go to that reflector, whose
     /// echoes will soon be dense if the link is sound.
     pub fn outlasts(&mut self, now: Time, reflector: Rank, met_empty_queues: bool) -> bool {
+        self.drained_at = if met_empty_queues { now } else { self.drained_at };
         let credit = self.trickle.map_or(0, |it| it.1);
         let credit = credit.checked_add_signed(if met_empty_queues { TRICKLE_CREDIT } else { -1 });
         self.trickle = credit.filter(|_| self.rounds < HURRIED_ROUNDS).map(|it| (reflector, it));
+        // The queues that the alarm was waiting for have drained.
+        if met_empty_queues && let Some(alarm_at) = &mut self.alarm_at {
+            *alarm_at = (*alarm_at).min(now + INTERVAL);
+            self.round_at = self.round_at.min(now + INTERVAL);
+        }
         self.queue_probe_at = self.queue_probe_at.or(self.alarm_at.map(|at| at.max(now)));
         self.trickle.is_some()
     }
@@ -138,6 +146,12 @@ impl EchoTimeout {
         self.alarm_at.is_some_and(|at| now >= at)
     }
 
+    /// Whether the link may be dead, so that other probes would be wasted. While payload gets through, the echoes
+    /// are more likely queued behind it.
+    pub fn is_pressing(&self, now: Time) -> bool {
+        self.is_alarmed(now) && (self.trickle.is_some() || now >= self.acknowledged_at + GRACE / 2)
+    }
+
     pub fn next_wake(&self) -> Time {
         self.alarm_at
             .map_or(Time::NEVER, |_| self.round_at.min(self.queue_probe_at.unwrap_or(Time::NEVER)))
@@ -150,10 +164,12 @@ impl EchoTimeout {
             return None;
         }
         let frame_time = self.drain_times.unwrap_or_default()[1];
-        self.queue_probe_at = self
-            .queue_probe_at
-            .filter(|_| self.rounds < HURRIED_ROUNDS)
-            .map(|_| now + frame_time.max(LEAST_QUEUE_PROBE_INTERVAL));
+        let interval = match self.is_pressing(now) {
+            true => frame_time.max(LEAST_QUEUE_PROBE_INTERVAL),
+            false => INTERVAL,
+        };
+        self.queue_probe_at =
+            self.queue_probe_at.filter(|_| self.rounds < HURRIED_ROUNDS).map(|_| now + interval);
         let is_whole = now >= self.round_at;
         if is_whole {
             self.rounds += 1;
@@ -185,7 +201,9 @@ impl EchoTimeout {
         // An emulated switch is a process, which may stall as this one does, and for longer.
         let stall = self.stalls.worst(now) * if self.drain_times.is_some() { 4 } else { 1 };
         // What gets into a full queue still has to get out of it.
-        let grace = stall.max(GRACE + self.longest_round_trip()) + self.queueing.worst(now);
+        let is_drained = self.trickle.is_some() && now < self.drained_at + GRACE / 2;
+        let queueing = if is_drained { Duration::ZERO } else { self.queueing.worst(now) };
+        let grace = stall.max(GRACE + self.longest_round_trip()) + queueing;
         let may_be_queued = self.trickle.is_none() && self.rounds < HURRIED_ROUNDS;
         if may_be_queued && check.sent < self.acknowledged_at + GRACE {
             return false;

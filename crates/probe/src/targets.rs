@@ -18,6 +18,7 @@ use graywire_topology::Layout;
 use graywire_wire::{Direction, Rank, Time};
 
 use crate::session::{Location, Session};
+use crate::signal::{SMALL_DOWN, WAYS};
 
 /// The most reflectors that one test hears.
 pub(crate) const TARGETS: usize = 3;
@@ -90,7 +91,7 @@ pub(crate) fn sessions(
     };
     let mut sessions: Vec<_> = loopback.into_iter().chain(same_rail).map(reflector).collect();
     // On a short rail, one dead link and one paused rank leave two ends that hear nobody. Other rails may be
-    // reachable though their addresses do not show it, and any echo tells the two apart.
+    // reachable though their addresses do not show it, which an echo that comes in by this NIC proves.
     if reach.cross_rail || !reach.steered && (1..TARGETS).contains(&sessions.len()) {
         sessions.extend(across.take(EACH_KIND).map(reflector).map(|mut session| {
             session.is_last_resort = !reach.cross_rail;
@@ -132,11 +133,6 @@ pub(crate) fn replacement(
     Some(Session::new(nic, layout.server_of(nic), Location::Beyond, queues_mark))
 }
 
-/// How many of the sessions, from the first, are known to have a route.
-pub(crate) fn usual(sessions: &[Session]) -> usize {
-    sessions.iter().take_while(|it| !it.is_last_resort).count()
-}
-
 /// The indices of the reflectors to hear now; none, if those who answer could not say who is at fault.
 ///
 /// A loopback is a target set by itself. Otherwise whatever hinders a server would speak through all of its
@@ -144,37 +140,55 @@ pub(crate) fn usual(sessions: &[Session]) -> usize {
 /// no other.
 ///
 /// A faulty reflector could get a healthy link declared faulty, so one serves only a link that is already
-/// out of service, or beside the last that is fit, whose own fault it can expose. One on another rail may answer by another NIC, so it can stand in only on the `way` up.
+/// out of service, or beside the last that is fit, whose own fault it can expose. A last resort may answer by another NIC,
+/// so it can stand in only on the way up. On the way down, a [lone one](lone_one) must then clear itself.
 pub(crate) fn for_a_test(
     now: Time,
     all: &[Session],
-    way: Direction,
+    kind: usize,
     is_in_service: bool,
 ) -> Vec<usize> {
-    let reflectors = &all[..usual(all)];
-    let answering = |excluded: bool| {
-        (0..reflectors.len()).filter(move |&index| {
-            reflectors[index].is_excluded == excluded && !reflectors[index].is_mute(now)
+    let answering = |excluded: bool, last_resort: bool| {
+        (0..all.len()).filter(move |&index| {
+            let it = &all[index];
+            (it.is_excluded, it.is_last_resort) == (excluded, last_resort) && !it.is_mute(now)
         })
     };
-    if reflectors.first().is_some_and(|it| it.location == Location::Loopback) {
-        return answering(false).take_while(|&index| index == 0).collect();
+    if all.first().is_some_and(|it| it.location == Location::Loopback) {
+        return answering(false, false).take_while(|&index| index == 0).collect();
     }
     if !is_in_service {
-        return answering(false).chain(answering(true)).take(TARGETS).collect();
+        return answering(false, false).chain(answering(true, false)).take(TARGETS).collect();
     }
-    let fit = || reflectors.iter().filter(|it| !it.is_excluded);
-    let has_choice = fit().any(|one| fit().any(|other| one.server != other.server));
+    let has_choice = fit(all).any(|one| fit(all).any(|other| one.server != other.server));
     let mut seated = BTreeSet::new();
     let is_independent = |index: &usize| seated.insert(all[*index].server) || !has_choice;
-    let stand_ins = (reflectors.len()..all.len()).filter(|&index| {
-        way == Direction::Up && has_choice && !all[index].is_excluded && !all[index].is_mute(now)
-    });
-    let targets: Vec<_> =
-        answering(false).chain(stand_ins).filter(is_independent).take(TARGETS).collect();
+    let stand_ins =
+        answering(false, true).filter(|_| WAYS[kind % 2] == Direction::Up && has_choice);
+    let mut targets: Vec<_> =
+        answering(false, false).chain(stand_ins).filter(is_independent).take(TARGETS).collect();
+    // Two links of one rail may well be faulty together, or behind one leaf.
+    if targets.len() == TARGETS - 1 {
+        targets.extend(answering(false, false).find(|it| !targets.contains(it)));
+    }
     match targets[..] {
-        [_] if fit().count() > 1 => Vec::new(),
-        [only] => [only].into_iter().chain(answering(true)).take(TARGETS).collect(),
+        [_] if fit(all).count() > 1 && kind != SMALL_DOWN => Vec::new(),
+        [only] if fit(all).count() == 1 => {
+            [only].into_iter().chain(answering(true, false)).take(TARGETS).collect()
+        }
         _ => targets,
     }
+}
+
+fn fit(all: &[Session]) -> impl Iterator<Item = &Session> {
+    all.iter().filter(|it| !it.is_excluded && !it.is_last_resort)
+}
+
+/// The only one of a test's `targets`, if the others that are fit do not answer. It may be the one that loses.
+pub(crate) fn lone_one(
+    all: &[Session],
+    mut targets: impl Iterator<Item = usize>,
+) -> Option<&Session> {
+    let only = &all[targets.next().filter(|_| targets.next().is_none())?];
+    (only.location != Location::Loopback && fit(all).any(|it| it.nic != only.nic)).then_some(only)
 }

@@ -76,31 +76,46 @@ fn among_three_servers_a_paused_reflector_hides_no_link_that_is_deaf_or_loses_wh
 }
 
 #[test]
-#[should_panic(expected = "was missed")]
-fn known_issue_among_three_servers_a_paused_reflector_hides_a_loss_on_the_way_in() {
-    let mut job = unrouted(0);
-    job.star.faults[2].paused_until = job.star.now + 9000 * MS;
-    job.detect(down(0.05));
+fn among_three_servers_a_paused_reflector_hides_no_loss_on_the_way_in() {
+    for (seed, fault) in one_way_losses() {
+        let mut job = unrouted(seed);
+        job.star.faults[2 + 2 * (seed as usize / 4 % 2)].paused_until = job.star.now + 9000 * MS;
+        let took = job.detect(fault);
+        job.run(300 * MS);
+        assert_eq!(job.blamed(), [0].into(), "seed {seed}");
+        assert!(took < 200, "seed {seed}: {took} ms");
+    }
 }
 
-/// The queues hold three or four packets. The job overflows them by itself, and in three runs a tenant helps.
+/// The job overflows queues of so many `bytes` by itself, and a tenant helps if its volleys may have frames.
+fn assert_shallow_queues_take_no_link_out(seed: u64, bytes: usize, volley: usize) {
+    let links = Links { rate: Rate(100_000_000), queue_frames: 16, ..DIRECT };
+    let mut job = Job { busy: true, ..Job::new(links, 4, seed) };
+    job.star.faults.fill(Fault { queue_bytes: Some(bytes), ..Fault::default() });
+    let mut random = fastrand::Rng::with_seed(seed);
+    for _ in 0..400 {
+        job.run(MS);
+        for _ in 0..40 {
+            job.star.flood(0, random.usize(..volley));
+            job.star.run(MS / 4);
+        }
+    }
+    assert!(job.star.queue_drops > 1000, "{}", job.star.queue_drops);
+    assert_eq!(job.verdicts, [], "{bytes} bytes, volleys under {volley}");
+}
+
+/// The queues hold three or four packets.
 #[test]
 fn shallow_queues_that_count_bytes_take_no_link_out() {
     for (seed, (bytes, volley)) in (5..).zip([(6500, 1), (6500, 3), (4000, 2), (5000, 3)]) {
-        let links = Links { rate: Rate(100_000_000), queue_frames: 16, ..DIRECT };
-        let mut job = Job { busy: true, ..Job::new(links, 4, seed) };
-        job.star.faults.fill(Fault { queue_bytes: Some(bytes), ..Fault::default() });
-        let mut random = fastrand::Rng::with_seed(seed);
-        for _ in 0..400 {
-            job.run(MS);
-            for _ in 0..40 {
-                job.star.flood(0, random.usize(..volley));
-                job.star.run(MS / 4);
-            }
-        }
-        assert!(job.star.queue_drops > 1000, "{}", job.star.queue_drops);
-        assert_eq!(job.verdicts, [], "{bytes} bytes, volleys under {volley}");
+        assert_shallow_queues_take_no_link_out(seed, bytes, volley);
     }
+}
+
+#[test]
+#[should_panic(expected = "volleys under")]
+fn known_issue_queues_of_under_three_packets_now_and_then_take_a_link_out() {
+    (10..60).for_each(|seed| assert_shallow_queues_take_no_link_out(seed, 4000, 2));
 }
 
 /// The one reflector that comes back has a long run of probes unanswered, as if this link had lost them.
@@ -134,12 +149,40 @@ fn a_link_that_loses_nearly_everything_is_left_in_time() {
     }
 }
 
+/// Each frame waits for a core before the kernel can date it, so few echoes seem to have met empty queues.
+#[test]
+#[should_panic(expected = "late")]
+fn known_issue_on_busy_cores_a_link_that_loses_nearly_everything_is_late() {
+    for (seed, fault) in (0..12).zip([down(0.9), up(0.9)].into_iter().cycle()) {
+        let mut job = unrouted(seed);
+        for (nic, turn) in job.star.hosts.iter_mut().zip(seed..) {
+            (nic.slice, nic.is_tunnelled) = ((7 + turn % 3, turn % 7), true);
+        }
+        let took = job.detect(fault);
+        assert!(took < 200, "late on seed {seed}: {took} ms");
+    }
+}
+
+#[test]
+fn among_three_servers_two_deaf_links_do_not_take_the_third_with_them() {
+    for seed in 0..8 {
+        let mut job = unrouted(seed);
+        (job.star.faults[0], job.star.faults[2]) = (down(1.0), down(1.0));
+        job.run(200 * MS);
+        assert_eq!(job.blamed(), [0, 2].into(), "seed {seed}");
+        job.run(1000 * MS);
+        assert_eq!(job.blamed(), [0, 2].into(), "seed {seed}");
+    }
+}
+
+/// Nothing tells them from a third that alone cannot send.
 #[test]
 #[should_panic(expected = "the healthy link")]
 fn known_issue_among_three_servers_two_dead_links_take_the_third_with_them() {
     for seed in 0..8 {
         let mut job = unrouted(seed);
-        (job.star.faults[0], job.star.faults[2]) = (down(1.0), down(1.0));
+        let dead = Fault { loss_up: 1.0, ..down(1.0) };
+        (job.star.faults[0], job.star.faults[2]) = (dead, dead);
         job.run(300 * MS);
         assert!(!job.blamed().contains(&4), "the healthy link was left on seed {seed}");
     }
@@ -164,10 +207,34 @@ fn of_a_rails_last_two_links_only_the_gray_one_is_left() {
 }
 
 #[test]
+fn a_route_between_the_rails_tells_which_end_of_two_servers_is_faulty() {
+    for (seed, fault) in one_way_losses().chain([(0, down(1.0)), (1, up(1.0))]) {
+        let mut job = watched(2, seed);
+        let took = job.detect(fault);
+        job.run(300 * MS);
+        assert_eq!(job.blamed(), [0].into(), "seed {seed}");
+        assert!(took < 200, "seed {seed}: {took} ms");
+    }
+}
+
+#[test]
+fn and_it_clears_the_third_link_of_a_rail_whose_other_two_are_faulty() {
+    for (seed, fault) in one_way_losses().chain([(0, down(1.0)), (1, up(1.0))]) {
+        let mut job = watched(3, seed);
+        job.run(100 * MS);
+        (job.star.faults[0], job.star.faults[2]) = (fault, fault);
+        job.run(400 * MS);
+        assert_eq!(job.blamed(), [0, 2].into(), "seed {seed}");
+    }
+}
+
+/// No route joins the rails, so both links are on every path that crosses either.
+#[test]
 #[should_panic(expected = "the healthy end")]
 fn known_issue_a_lone_reflectors_loss_takes_the_healthy_end_out() {
     for (seed, fault) in one_way_losses() {
         let mut job = watched(2, seed);
+        job.star.hosts.iter_mut().for_each(|nic| nic.astray = Some(Vec::new()));
         job.detect(fault);
         assert_eq!(job.blamed(), [0].into(), "the healthy end was left on seed {seed}");
     }

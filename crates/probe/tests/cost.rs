@@ -21,7 +21,7 @@ fn exchange(job: &mut Job, now: Time, is_whole: bool) -> [Vec<Batching>; 2] {
     probes.retain(|it| Frame::parse(it).unwrap().destination == 2);
     probes.drain(..probes.len() - 64);
     frames(&mut reflector.prober, now);
-    reflector.prober.handle_arrival(now);
+    reflector.prober.handle_arrival(now, true);
     for probe in &probes {
         assert!(
             frames(&mut reflector.prober, now).is_empty(),
@@ -32,7 +32,7 @@ fn exchange(job: &mut Job, now: Time, is_whole: bool) -> [Vec<Batching>; 2] {
     let echoes = frames(&mut reflector.prober, now);
     for (place, echo) in echoes.iter().enumerate() {
         if place == 0 || !is_whole {
-            asker.prober.handle_arrival(now);
+            asker.prober.handle_arrival(now, true);
         }
         asker.prober.handle_frame(now, &Frame::parse(echo).unwrap());
     }
@@ -120,6 +120,44 @@ fn acknowledgements_stand_in_for_heartbeats() {
     let wakes = probed_at.chunk_by(|&a, &b| b - a < MS).count();
     assert!((1..20).contains(&wakes), "{wakes}");
     assert!(job.detect(up(1.0)) < 200);
+}
+
+/// Payload that is too little to show a loss, and leaves no pause for probes.
+fn trickle(job: &mut Job, ms: u32) {
+    for _ in 0..ms / 2 {
+        send_round_the_ring(job, 1);
+        job.run(2 * MS);
+    }
+}
+
+#[test]
+fn a_trickle_of_payload_does_not_keep_the_probes_from_a_watched_link() {
+    for (seed, fault) in (0..12).zip([down(0.005), up(0.005)].into_iter().cycle()) {
+        let mut job = Job::new(DIRECT, 4, seed);
+        job.star.hosts.iter_mut().for_each(|nic| nic.prober.never_rest());
+        trickle(&mut job, 300);
+        job.star.faults[0] = fault;
+        trickle(&mut job, 200);
+        assert_eq!(job.blamed(), [0].into(), "late on seed {seed}");
+    }
+}
+
+/// More probes would slow such a job, and its fewer frames would call for more still.
+#[test]
+fn a_job_that_waits_for_its_cores_is_probed_no_harder_for_never_pausing() {
+    let mut job = Job::new(DIRECT, 4, 1);
+    for (nic, turn) in job.star.hosts.iter_mut().zip(0..) {
+        nic.slice = (7, turn % 7);
+        nic.prober.never_rest();
+    }
+    let now = job.star.now;
+    job.star.hosts.iter_mut().for_each(|nic| nic.prober.handle_call(now));
+    trickle(&mut job, 1000);
+    job.star.hosts[0].probed_at.clear();
+    trickle(&mut job, 1000);
+    // With its echoes, what the link is owed would be about 12,000.
+    let frames = job.star.hosts[0].probed_at.len();
+    assert!(frames < 3000, "{frames} frames in a second");
 }
 
 #[test]

@@ -180,7 +180,7 @@ impl Process {
         while let Some((at, frame)) = frames.pop(now) {
             // The kernel dates what it receives.
             if setup.scenario.fabric.direct.is_some() {
-                self.engine.carrier(0).handle_arrival(at);
+                self.engine.carrier(0).handle_arrival(at, true);
             } else {
                 self.engine.carrier(0).handle_cable_arrival(at);
             }

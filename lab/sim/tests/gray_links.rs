@@ -250,14 +250,19 @@ fn known_issue_a_cut_of_under_50_ms_hides_a_verdict() {
 fn known_issue_one_of_two_servers_cannot_tell_that_it_was_cut_off() {
     let fabric = r#"switches = "plain", subnets = "rail", servers = 2, nics = 2, spines = 1, link_delay = "100us""#;
     let job = r#"steps = 4, compute = "20ms", buckets = ["f32[1000000]"]"#;
-    let loss = r#"at = "step 2", target = "s1.n1", kind = "loss", rate = 0.05, direction = "up""#;
-    let verdict_us = (report(fabric, job, &[loss]).faults[0].detected_ms.unwrap() * 1000.0) as u32;
-    for at_us in (verdict_us - 4000..verdict_us).step_by(500).rev() {
-        let away = format!(
-            r#"at = "step 2 + {at_us}us", for = "200ms", target = "s0", kind = "partition""#
+    for onset_us in [0, 10_000, 60_000] {
+        let loss = format!(
+            r#"at = "step 2 + {onset_us}us", target = "s1.n1", kind = "loss", rate = 0.05, direction = "up""#
         );
-        let report = report(fabric, job, &[loss, &away]);
-        assert!(report.faults[0].leaked_ms.is_none(), "leaked: {report}");
+        let Some(took_ms) = report(fabric, job, &[&loss]).faults[0].detected_ms else { continue };
+        let verdict_us = onset_us + (took_ms * 1000.0) as u32;
+        for at_us in (verdict_us - 4000..verdict_us).step_by(500).rev() {
+            let away = format!(
+                r#"at = "step 2 + {at_us}us", for = "200ms", target = "s0", kind = "partition""#
+            );
+            let report = report(fabric, job, &[&loss, &away]);
+            assert!(report.faults[0].leaked_ms.is_none(), "leaked: {report}");
+        }
     }
 }
 

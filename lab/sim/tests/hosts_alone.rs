@@ -36,8 +36,7 @@ fn an_idle_link_is_left_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "late")]
-fn known_issue_a_job_that_never_pauses_is_late() {
+fn a_link_is_left_in_time_in_a_job_that_never_pauses() {
     assert_in_time(r#"steps = 16, compute = "0ms", buckets = ["2 x f32[262144]"]"#, &[GRAY]);
 }
 
@@ -46,6 +45,25 @@ fn known_issue_a_job_that_never_pauses_is_late() {
 fn known_issue_a_link_that_another_tenant_fills_is_late() {
     let tenant = r#"target = "s1.n1", kind = "cross", load = 1.2, direction = "down""#;
     assert_in_time(r#"steps = 25, compute = "60ms", buckets = ["f32[32768]"]"#, &[tenant, GRAY]);
+}
+
+/// The tenant fills only the way in, but a train is discarded whichever way it met a full queue.
+#[test]
+#[should_panic(expected = "late")]
+fn known_issue_so_is_one_that_loses_on_the_way_that_the_tenant_leaves_free() {
+    let tenant = r#"target = "s1.n1", kind = "cross", load = 1.2, direction = "down""#;
+    let job = r#"steps = 25, compute = "60ms", buckets = ["f32[32768]"]"#;
+    assert_in_time(job, &[tenant, &GRAY.replace("down", "up")]);
+}
+
+#[test]
+fn the_jobs_old_queues_do_not_hold_up_the_verdict_on_a_link_that_loses_nearly_everything() {
+    let fabric = r#"servers = 3, nics = 2, nic_rate = "200Mbit", queue_frames = 280"#;
+    let job = r#"steps = 24, compute = "0ms", buckets = ["f32[131072]"]"#;
+    for way in ["up", "down"] {
+        let loss = GRAY.replace("1500ms", "200ms").replace("0.005", "0.9").replace("down", way);
+        assert_left(fabric, job, &[&loss], 200.0);
+    }
 }
 
 /// Its queues hold 100 ms of the job's own frames.
@@ -95,10 +113,18 @@ fn known_issue_a_tenant_that_floods_a_shallow_queue_silences_its_link() {
 }
 
 #[test]
-#[should_panic(expected = "a link was left")]
-fn known_issue_links_that_all_begin_to_lose_alike_are_left() {
+fn links_that_all_begin_to_lose_alike_stay() {
     let loss = r#"at = "100ms", target = "access", kind = "loss", rate = 0.1"#;
     (1..=6).for_each(|seed| assert_none_left(seed, SMALL, loss));
+}
+
+#[test]
+#[should_panic(expected = "a link was left")]
+fn known_issue_now_and_then_one_of_them_is_left() {
+    for (seed, rate) in (1..=90).zip([0.3, 0.05, 0.1].into_iter().cycle()) {
+        let loss = format!(r#"at = "100ms", target = "access", kind = "loss", rate = {rate}"#);
+        assert_none_left(seed, SMALL, &loss);
+    }
 }
 
 #[test]

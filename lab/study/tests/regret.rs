@@ -105,8 +105,7 @@ fn a_handful_of_draws_are_right_and_no_worse_than_before() {
 }
 
 #[test]
-#[should_panic(expected = "slower than unplugging")]
-fn known_issue_hosts_alone_keep_some_of_a_slow_rail() {
+fn hosts_alone_leave_all_of_a_slow_rail() {
     let bench = Bench::new(Driver::Simulator, Twinning { runs: 1, steps: u32::MAX });
     let regret = bench.measure_regret(11, &[]).unwrap().regret.unwrap();
     assert!(regret <= 1.25, "{regret} times slower than unplugging");

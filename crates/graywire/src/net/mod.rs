@@ -145,7 +145,8 @@ impl UdpNic {
                             carrier.handle_missed(overflows.wrapping_sub(self.overflows));
                             self.overflows = overflows;
                         }
-                        carrier.handle_arrival(arrival.at.unwrap_or(time));
+                        let is_by_this_nic = self.socket.leaves_by(arrival.interface);
+                        carrier.handle_arrival(arrival.at.unwrap_or(time), is_by_this_nic);
                         arrival.datagrams().for_each(|datagram| from_peer(carrier, time, datagram));
                     }
                 }

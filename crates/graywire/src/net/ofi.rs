@@ -35,7 +35,7 @@ impl OfiNic {
     pub fn receive(&mut self, carrier: &mut FrameCarrier, allowance: ReadAllowance) -> bool {
         let mut read = |time| {
             self.endpoint.receive(&self.heap, |mut block, bytes| {
-                carrier.handle_arrival(time);
+                carrier.handle_arrival(time, false);
                 let mut take = |datagram: &[u8]| from_peer(carrier, time, datagram);
                 match bytes < LEAST_KEPT_BYTES {
                     true => take(&(*block).as_mut()[..bytes]),

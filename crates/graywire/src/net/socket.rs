@@ -9,6 +9,7 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, RawFd};
 use std::ptr;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, SystemTime};
 
 use graywire_engine::{Block, Heap};
@@ -34,8 +35,8 @@ const SKEW_BYTES: usize = 25;
 /// An arrival this large fills enough of its slot to be worth keeping there.
 pub(super) const LEAST_KEPT_BYTES: usize = SLOT_BYTES / 4 * 3;
 
-/// Room for two control messages of one integer each and one of a time, suitably aligned.
-type Control = [u64; 10];
+/// Room for two control messages of one integer each, one of a time and one of an interface, suitably aligned.
+type Control = [u64; 15];
 
 /// How often a socket whose datagrams are refused looks for its interface again.
 const PIN_INTERVAL: Duration = Duration::from_millis(50);
@@ -44,6 +45,8 @@ pub struct DatagramSocket {
     udp: Unshared<UdpSocket>,
     /// The interface that it leaves by, and when that was last looked up.
     pin: Mutex<Option<(String, Time)>>,
+    /// That interface's index, or zero.
+    index: AtomicU32,
 }
 
 /// One message: datagrams of `segment_bytes` each, or a single one if that is zero.
@@ -79,6 +82,7 @@ struct Details {
     segment_bytes: usize,
     overflows: Option<u32>,
     at: Option<Time>,
+    interface: Option<u32>,
 }
 
 /// Datagrams that came from one sender together.
@@ -90,6 +94,8 @@ pub struct ReceivedRun<'a> {
     pub overflows: Option<u32>,
     /// When the kernel received it, if it [dates arrivals](DatagramSocket::date_arrivals).
     pub at: Option<Time>,
+    /// The index of the interface that it came in by, likewise.
+    pub interface: Option<u32>,
 }
 
 impl DatagramSocket {
@@ -130,7 +136,8 @@ impl DatagramSocket {
             setsockopt(&socket, sockopt::RcvBuf, &BUFFER_BYTES)?;
         }
         setsockopt(&socket, sockopt::SndBuf, &BUFFER_BYTES)?;
-        let socket = Self { udp: Unshared::new(socket), pin: Mutex::default() };
+        let socket =
+            Self { udp: Unshared::new(socket), pin: Mutex::default(), index: AtomicU32::new(0) };
         // All is well without these, only slower or less well informed.
         socket.set(libc::SOL_UDP, libc::UDP_GRO, 1);
         socket.set(libc::SOL_SOCKET, libc::SO_RXQ_OVFL, 1);
@@ -145,9 +152,12 @@ impl DatagramSocket {
         unsafe { libc::setsockopt(self.udp.as_raw_fd(), level, option, value, length) == 0 }
     }
 
-    /// Has the kernel say when it received each arrival, which no wait for a core can delay.
+    /// Has the kernel say when it received each arrival, which no wait for a core can delay, and by which interface.
     pub fn date_arrivals(&self) {
         self.set(libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1);
+        if !self.set(libc::IPPROTO_IPV6, libc::IPV6_RECVPKTINFO, 1) {
+            self.set(libc::IPPROTO_IP, libc::IP_PKTINFO, 1);
+        }
     }
 
     /// Refuses to send while about this much has yet to leave the host, counting the kernel's overhead.
@@ -162,7 +172,13 @@ impl DatagramSocket {
         if let Ok(index) = interface.map_or(Ok(0), nix::net::if_::if_nametoindex) {
             self.set(libc::IPPROTO_IP, IP_UNICAST_IF, index.to_be() as i32);
             self.set(libc::IPPROTO_IPV6, libc::IPV6_UNICAST_IF, index.to_be() as i32);
+            self.index.store(index, Ordering::Relaxed);
         }
+    }
+
+    /// Whether its datagrams are known to leave by the interface of this index.
+    pub fn leaves_by(&self, interface: Option<u32>) -> bool {
+        interface == Some(self.index.load(Ordering::Relaxed))
     }
 
     /// For when a datagram was refused. The kernel knows an interface by an index, which changes if it is made again.
@@ -340,13 +356,25 @@ unsafe fn details(header: &libc::mmsghdr, (date, now): (SystemTime, Time)) -> De
     // SAFETY: the kernel's lengths are true, and each kind of control message holds what is read.
     unsafe {
         let from = SockaddrStorage::from_raw(header.msg_name.cast(), Some(header.msg_namelen));
-        let mut details = Details { from, bytes, segment_bytes: bytes, overflows: None, at: None };
+        let mut details = Details {
+            from,
+            bytes,
+            segment_bytes: bytes,
+            overflows: None,
+            at: None,
+            interface: None,
+        };
         let mut message = libc::CMSG_FIRSTHDR(header);
         while !message.is_null() {
             let value = || libc::CMSG_DATA(message).cast::<u32>().read_unaligned();
             match ((*message).cmsg_level, (*message).cmsg_type) {
                 (libc::SOL_UDP, libc::UDP_GRO) => details.segment_bytes = value() as usize,
                 (libc::SOL_SOCKET, libc::SO_RXQ_OVFL) => details.overflows = Some(value()),
+                (libc::IPPROTO_IP, libc::IP_PKTINFO) => details.interface = Some(value()),
+                (libc::IPPROTO_IPV6, libc::IPV6_PKTINFO) => {
+                    let info = libc::CMSG_DATA(message).cast::<libc::in6_pktinfo>();
+                    details.interface = Some(info.read_unaligned().ipi6_ifindex);
+                }
                 (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) => {
                     let stamp = libc::CMSG_DATA(message).cast::<libc::timespec>().read_unaligned();
                     let stamp = Duration::new(stamp.tv_sec as u64, stamp.tv_nsec as u32);
@@ -370,10 +398,17 @@ impl RecvBatch {
     /// Shows `take` each arrival. A large one's slot is up for adoption meanwhile, and is replaced.
     pub fn drain(&mut self, mut take: impl FnMut(ReceivedRun<'_>)) {
         for (details, slot) in self.arrived.drain(..).zip(&mut self.slots) {
-            let Details { from, bytes, segment_bytes, overflows, at } = details;
+            let Details { from, bytes, segment_bytes, overflows, at, interface } = details;
             let mut take = |slot: &[u8]| {
                 let bytes = &slot[SKEW_BYTES..][..bytes];
-                take(ReceivedRun { from: from.as_ref(), bytes, segment_bytes, overflows, at });
+                take(ReceivedRun {
+                    from: from.as_ref(),
+                    bytes,
+                    segment_bytes,
+                    overflows,
+                    at,
+                    interface,
+                });
             };
             if !self.has_large_frames || segment_bytes < LEAST_KEPT_BYTES {
                 take((**slot).as_mut());
@@ -393,5 +428,28 @@ impl ReceivedRun<'_> {
 
     pub fn datagrams(&self) -> impl Iterator<Item = &[u8]> {
         self.bytes.chunks(self.segment_bytes.max(1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+
+    use super::*;
+
+    #[test]
+    fn an_arrival_says_whether_it_came_by_the_sockets_own_interface() {
+        let socket = DatagramSocket::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        socket.date_arrivals();
+        let mut recv_batch = RecvBatch::new(SharedHeap::create(1).unwrap().0, 1400);
+        for interface in [None, Some("lo")] {
+            socket.leave_by(interface);
+            socket.udp.send_to(&[0], socket.address().unwrap()).unwrap();
+            poll(&mut [PollFd::new(socket.as_fd(), PollFlags::POLLIN)], PollTimeout::NONE).unwrap();
+            socket.receive(&mut recv_batch);
+            let mut arrivals = Vec::new();
+            recv_batch.drain(|it| arrivals.push((it.at.is_some(), socket.leaves_by(it.interface))));
+            assert_eq!(arrivals, [(true, interface.is_some())]);
+        }
     }
 }

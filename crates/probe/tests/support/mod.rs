@@ -64,7 +64,8 @@ impl Nic {
 
     fn take(&mut self, now: Time, arrived: Time, frame: &Frame<'_>) {
         if self.is_direct {
-            self.prober.handle_arrival(if self.is_tunnelled { now } else { arrived });
+            let is_astray = self.astray.is_some() && frame.source % 2 != frame.destination % 2;
+            self.prober.handle_arrival(if self.is_tunnelled { now } else { arrived }, !is_astray);
         }
         match frame.kind {
             FrameKind::HostProbe => self.prober.handle_frame(now, frame),

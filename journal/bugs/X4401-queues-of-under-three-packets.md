@@ -1,0 +1,14 @@
+# X4401: Hosts alone leave a healthy link whose queue holds under three packets
+
+**State:** partly mended.
+
+**How it showed.** On the model, with queues of 4,000 to 6,500 bytes at 100 Mbit/s that the job and a tenant overflow, 4 runs in 48 of 4 s each left a healthy link for a loss of large frames. Nearly all had the queue of 4,000 bytes.
+
+**Cause.** Three were traced. A test that had asked for its controls, and then forgotten its losses as a queue's, could later fail at once, before the next trains had shown the queue again. Two NICs' trains of large probes meet at one reflector, whose queue
+drops one of them with no delay to show for it. And a lone large probe is dropped though the small one before it waited only for one frame, which passes for empty queues.
+
+**Fix.** A test that forgets its losses waits for its controls again. That mends the first cause only, and 4 of the 48 still left a link. Nothing was tried for the other two.
+
+**Test.** `crates/probe/tests/blame.rs`: `shallow_queues_that_count_bytes_take_no_link_out`, which showed the first cause once other changes had moved its timing, and `known_issue_queues_of_under_three_packets_now_and_then_take_a_link_out`.
+
+**Cost.** Such a test asks for its controls once more.
