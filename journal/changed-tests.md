@@ -1077,7 +1077,7 @@ These were read by someone who wrote none of them, against the whole difference 
 The first four were read, as they stood after `04ee869`, by someone who wrote none of them.
 
 - **`long_gap_began`: sound.** It applies only where callers compute for longer than the deadline, and only to a rank that had no call in flight at the alarm, and so truly had not called. For *late* it asks, of that very rank, what the
-  check would have asked at its last return. So it can accept no false statement. It can accept a late rank that was not the latest, which is K30. It no longer excuses *stopped answering* or *lost touch*, so the 35 seeds that its author asked to have weighed get nothing from it.
+  check would have asked at its last return. So it can accept no false statement. It can accept a late rank that was not the latest, which was K30. It no longer excuses *stopped answering* or *lost touch*, so the 35 seeds that its author asked to have weighed get nothing from it.
 - **`early_fence`: sound.** It excuses the lack of a cause for one collective, the first, and only after a fence in the same communicator and epoch, which must fail that call. `needless_fencing` still judges the fence.
   `doctored.rs` holds both to these limits.
 - **The network of `delivery.rs`: as strict.** Its first test has 40 seeds, and asks that every message arrive exactly once.

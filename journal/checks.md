@@ -207,3 +207,32 @@ One bug was new, [X3801](bugs/X3801-ranks-that-restart-singly-never-start.md). X
 
 **A fault of the check, not yet mended.** The rule that an orderly exit leaves the others' messages alone blamed the one receive that is promised to fail after a replacement.
 Rank 1 had been replaced 0.3 s earlier, and rank 0's first receive from it came while rank 2 was closed. And a trial that cannot start is judged by no rule, so the late returns of X3801 were counted by hand.
+
+## The third round of fixes
+
+A fifth person ran the three checks on a release build of `04ee869`, on eight cores of their own while the other 24 were busy. No result was wrong, no outcome was split, no message was lost, and nothing hung. All that broke was known.
+
+| Command | Result |
+|---|---|
+| `audit/check/run --seed 915274` | Broke B2, B3 and D10, in 47 judgements. 139,628 OK results and 25,360 messages were right, through 1,291 faults, and all 48 lies were caught. `agent-onsets` crashed by a fault of its own, and held once that was mended |
+| `python audit/unruly.py --seed 915275` | Held. 92,458 OK results and 15,728 messages |
+| `audit/run --seed 915276` | Broke the 200 ms in 5 judgements of `direct-flapping`, and the name in an error in 4 of `lone` and `lone-ordered`, as before. 191,867 OK calls |
+
+Of the 47, 10 were [X1406](bugs/X1406-the-loss-of-two-deciders-fences.md), 5 [X1408](bugs/X1408-two-servers-lose-one-and-the-store.md) and 9 [X1405](bugs/X1405-two-causes-for-one-failure.md).
+Links were left late 19 times by hosts alone, 3 times by agents and once by switches. Each was matched to its bug by its trial and its words.
+
+**What the check gained.** [`variety/`](../audit/check/README.md#variety), of 15 trials, of which `groups-wide` came last, and `fabric-paused-leaves`, in which a paused leaf was left in 127 to 137 ms. The rule on orderly exits [is mended](changed-tests.md#the-allowances-for-a-long-gap-and-the-checks-own-changes).
+In three runs of `post-closes` since, no receive that had to fail came while a third rank was closed, so only its lie has tried that exception.
+
+| Run of the new trials | OK results | What broke |
+|---|--:|---|
+| Seed 5, on `04ee869`: eleven, as they were being written | 45,555 | Nothing |
+| Seed 915274, on `04ee869`: all, and three others | 63,411 | 12 healthy ranks' calls were fenced by the loss of two deciders, among three servers and among four ranks (X1406). One call had two causes, of which one was told to a process that then died ([X4601](bugs/X4601-a-dead-process-takes-its-count-with-it.md)). `types-odd` stuck, as its rank never woke itself, which was the check's fault |
+| Seed 915283, after the fixes of X2404 and X2405: all but Rust's, and two others | 74,122 | 7 calls were fenced by the loss of two servers of three (X1406). One step of `types-ordered` failed on its 8 ranks with no grave fault: it was the third of three queued calls of 6.4 MB, each about 0.3 s, with a deadline of 1 s. That is the trial's own load, which was left as it is |
+| Seed 915284, on the same: Rust's, and those of shrinks | 9,885 | Nothing |
+
+None of those results was wrong, no outcome was split, and no message was lost or out of place. Every lie that was planted was caught.
+On that later code the unruly callers held under their stricter rules (seed 915281), and so did six trials of the first audit (915282).
+
+**The largest job.** 768 real ranks on eight cores lost a rank, and the store with all its files, and had summed again 1.1 s later. 1,024 and 2,048 were all told of the failure, and did not recover: [X4604](bugs/X4604-a-large-recovery-floods-its-cores.md).
+A campaign of 14,400 seeds found [X4603](bugs/X4603-a-pause-just-before-the-margin.md), and [reading the tests and documents](loose-ends.md) X4601 and X4602.

@@ -16,11 +16,11 @@ went through the lists against the code after `04ee869`. This is what became of 
 | Two tests of interrupts, the audit's client and the laboratory's worker `resync` | O3 and O13 are mended, and tests of interrupts `recover`. The other two ask each other for the step, for which `resync` is the documented way. The unruly callers and the check's `loops-*` cover `recover` |
 | `known_failures.rs` let a mended seed stay listed | Strict. Its lists are exact |
 | `campaign --direct` counted wrong names and false reroutes apart | They are still listed apart, and now give exit status 3 ([R19](bugs/R17-the-judge-flatters.md)) |
-| `has_no_culprit` and `long_gap_began` | What they excuse is the open part of [K30](bugs/K30-an-error-names-a-healthy-rank.md) |
+| `has_no_culprit` and `long_gap_began` | What they excused was the open part of [K30](bugs/K30-an-error-names-a-healthy-rank.md), which has since been mended |
 | `early_fence` | Sound, by [a second reading](changed-tests.md#the-allowances-for-a-long-gap-and-the-checks-own-changes) |
 | `obeys_old_order` let the end of a drain be late without limit | Strict. It has 200 ms, from when any rank heard it or from the end of the last fault. `the_end_of_a_drain_has_200_ms_to_reach_a_rank` holds both sides of that. No seed failed by it among 14,400 of four families |
-| `Harm::Quarrel`, now `Harm::Mismatch` | Unchanged. It applies only where a disagreement was planted, and `misnaming` then asks for the odd rank's name. Like a death, it can excuse two failures, which is X2703 |
-| The judge's `has_cause` | [X2703](bugs/X2703-one-cause-excuses-two-failures.md) |
+| `Harm::Quarrel`, now `Harm::Mismatch` | Unchanged. It applies only where a disagreement was planted, and `misnaming` then asks for the odd rank's name. It hides no known bug |
+| The judge's `has_cause` | It was [X2703](bugs/X2703-one-cause-excuses-two-failures.md), which has since been mended |
 | `time_to_a_verdict`'s snapshot | Its rows over 200 ms are [X3504](bugs/X3504-late-rows-of-the-table.md) |
 | `short_queues_that_drop_without_marking_take_no_link_out` had 20 s for its drops | Strict. Its four hosts now cause only 3,456 in 2 s, so `nor_do_5000_such_drops_a_second` has twelve cause the 10,000 in the first 2 s |
 | `a_link_is_left_only_if_it_is_worse_than_its_siblings` lets the sibling be reported | It hides nothing. The sibling does lose 0.5%, and the first verdict must be on the worse link |
@@ -50,7 +50,7 @@ went through the lists against the code after `04ee869`. This is what became of 
 | The README | The first two promises hold in every mode | It excepts NCCL's plugin and `ordered` |
 | guarantees.md | Healthy steps never wait for the store | True, as K7 is mended |
 | guarantees.md | At most one verdict an hour at 0.1% | It says that each frame is lost independently |
-| guarantees.md | Loss in runs is in time 95 times in 100 | It was still false. In 40 simulated onsets each, none was late from the first lost frame in runs of 8, 7 in runs of 30, and 26 of 39 in runs of 100. That belongs to [R3](bugs/R3-loss-in-runs.md) |
+| guarantees.md | Loss in runs is in time 95 times in 100 | It was still false. In 40 simulated onsets each, none was late from the first lost frame in runs of 8, 7 in runs of 30, and 26 of 39 in runs of 100. It now speaks only of runs of up to 8, and the rest is open as [R3](bugs/R3-loss-in-runs.md) |
 | Strangers | Who can send to the ports can only slow the job | True, as K6 and S13 are mended |
 | python.md | After `Fenced`, skip the step | It says to `acknowledge` (O3) |
 | runbook.md | BLOCKED and *exited* mean that the others wait | True, as K9 is mended |

@@ -98,6 +98,13 @@ def groups_tempest(*where):
 
 
 @trial(2)
+def groups_wide(*where):
+    """Communicators of five to seven servers, which have more deciders than three."""
+    wide = groups(7, five=[6, 0, 3, 2, 5], post=[1, 2, 3, 4, 5, 6])
+    return tempest(Direct(*where, 7, 1, 2, store="own", habit="retry", resyncs=0.3, groups=wide, **dict(EVERY, counts=[61, 997], deadline=0.8, pause=0.02)), where[1] % 2).settle()
+
+
+@trial(2)
 def groups_grid(*where):
     """Rows within servers and columns across them, as in tensor and data parallelism."""
     grid = groups(6, row0=[0, 1], row1=[3, 2], row2=[4, 5], column0=[0, 2, 4], column1=[5, 1, 3], uneven=[4, 1, 0, 3])
