@@ -37,7 +37,7 @@ In 2,500 seeds of `campaign --direct`, 32 miss the 200 ms and 26 leave a healthy
 **Failed attempts.** To let late trains blind no test of large frames either filled a healthy link of 40 Mbit/s with probes, and three onsets in 16 then took over 700 ms. Waiting 20 ms for a train's missing tail held up every later train, and some tails came later still. A window that grows with the latest round trip slowed the tests. Among lossy links, a margin 30% of their loss
 smaller than the present one took six sound links out in 96 s, and the present one, if used from the first second, took links out that all lost 0.5%.
 
-Seed 751 of the campaign now counts as a miss. Both links of one server lose 30% of their small frames and are left, and the step, which used to fail, now finishes over them.
+Seed 751 of the campaign counted as a miss for a while. Both links of one server lose 30% of their small frames and were left, and the step, which used to fail, finished over them.
 
 **The second attempt.** The 6% now go only while the process's timers are under 0.5 ms late on average, and only with `watch_idle_links`. Late trains blind a test of small frames only if the process is that late and the test has lost nothing.
 While payload is acknowledged, an alarm neither stops the tests nor sends its flood of single probes. A reflector that has lost enough, but only in late trains, leaves the next ones to the others. The server's other NICs tell the recent peak of their delay, not its average.
