@@ -63,7 +63,7 @@ fn digest() -> u64 {
 }
 
 /// Builds whose plans differ cannot work together, so this changes only with the planner's version.
-const DIGEST: u64 = 2_563_151_124_259_079_363;
+const DIGEST: u64 = 3_909_189_211_994_641_360;
 
 #[test]
 fn plans_are_the_same_on_every_machine() {

@@ -71,6 +71,12 @@ fn a_short_call_in_two_levels_is_cheap() {
 }
 
 #[test]
+fn a_short_call_on_four_nics_is_cheap() {
+    let fabric = "servers = 4, nics = 4, servers_per_leaf = 4, spines = 2, frame_bytes = 4096";
+    assert_cheap(fabric, r#"buckets = ["f32[262144]"]"#, "s1.n1");
+}
+
+#[test]
 fn a_short_call_on_a_ring_is_pipelined() {
     let job = r#"buckets = ["f32[262144]"], schedule = "ring""#;
     assert_cheap("servers = 6, nics = 4, servers_per_leaf = 6, spines = 1", job, "s2.n2");
@@ -115,13 +121,23 @@ fn one_slow_link_of_two_or_three_is_left_only_if_that_pays() {
     }
 }
 
+/// Leaves 1 and 5 are left with no clean spine in common.
+fn assert_cheap_when_parted(job: &str) {
+    let fabric = r#"servers = 4, nics = 4, servers_per_leaf = 2, spines = 2, link_delay = "100us""#;
+    let loss = r#"at = "500ms", target = "leaf1-spine0,leaf5-spine1", kind = "loss", rate = 0.02"#;
+    let report = report(fabric, job, &[loss]);
+    assert!(report.faults[0].settled_comm_ratio.unwrap() <= 1.15, "over 15%: {report}");
+}
+
+#[test]
+fn a_short_step_can_spare_a_parted_leaf() {
+    assert_cheap_when_parted(r#"steps = 12, buckets = ["f32[262144]"]"#);
+}
+
 #[test]
 #[should_panic(expected = "over 15%")]
 fn known_issue_leaving_a_parted_leaf_is_dear() {
-    let fabric = r#"servers = 4, nics = 4, servers_per_leaf = 2, spines = 2, link_delay = "100us""#;
-    let loss = r#"at = "500ms", target = "leaf1-spine0,leaf5-spine1", kind = "loss", rate = 0.02"#;
-    let report = report(fabric, r#"steps = 12, buckets = ["f32[262144]"]"#, &[loss]);
-    assert!(report.faults[0].settled_comm_ratio.unwrap() <= 1.15, "over 15%: {report}");
+    assert_cheap_when_parted(r#"steps = 7, buckets = ["4 x f32[262144]"]"#);
 }
 
 const SMALL: &str =
