@@ -12,10 +12,13 @@
 //! | `carrier` | The interfaces to a transport, and to a monitor of its link |
 //! | `message` | The header, and requests to relay |
 //! | `router` | Keeping a message until it has arrived, and sending it again |
+//! | `router::{copies, overdue}` | Which paths it is on, and when it needs another |
+//! | `router::{transfers, incoming}` | What goes to the carriers, and what comes from them |
 //! | `router::search` | Finding a path that works when the trusted ones do not |
 //! | `duplicates` | Accepting it once |
 //! | `paths` | Which ways there are to a peer |
 //! | `scheduler`, `baseline`, `share`, `latency`, `rate`, `board` | Which of them to use |
+//! | `scheduler::{delivery, stalls}` | How each is doing |
 //! | `load` | What came of that, for an operator |
 //! | `usage` | Whether a link that is only slow or late is worth keeping |
 //! | `health`, `gossip` | Which links are in service, and who tells whom |

@@ -9,15 +9,19 @@
 //! it were its own, and then sends its origin a receipt. Forwarders and all other last resorts are found by a [`search`].
 
 mod acks;
+mod copies;
+mod incoming;
+mod overdue;
 mod relayed;
 mod search;
+mod transfers;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use graywire_topology::{EndpointId, NicId, NicMap};
+use graywire_topology::{EndpointId, NicMap};
 use graywire_wire::{Rank, Time};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -26,12 +30,10 @@ use crate::board::Board;
 use crate::duplicates::{DuplicateFilter, first_sequence};
 use crate::health::Health;
 use crate::health::Path;
-use crate::message::{CHECK_HEADER, HEADER_BYTES, MessageId, RelayOp, Routed};
+use crate::message::{HEADER_BYTES, MessageId, RelayOp, Routed};
 use crate::scheduler::Scheduler;
-use crate::usage::{Usage, Way};
-use crate::{
-    Carrier, CarrierEvent, Class, Control, MultipathConfig, Packet, RouterCounters, Striping,
-};
+use crate::usage::Usage;
+use crate::{Carrier, CarrierEvent, Class, MultipathConfig, Packet, RouterCounters, Striping};
 use relayed::Relayed;
 use search::{Search, SearchId};
 
@@ -39,9 +41,6 @@ use search::{Search, SearchId};
 const FORWARDED: u64 = u64::MAX - 1;
 /// A forwarder that has sent no receipt in this time may have stopped.
 const RECEIPT_TIMEOUT: Duration = Duration::from_millis(250);
-
-/// A path that still holds copies of messages this long after their sending is measured well enough by one.
-const STALE_AFTER: Duration = Duration::from_secs(2);
 
 /// A message that this rank is responsible for.
 struct Outstanding {
@@ -393,245 +392,6 @@ impl<C: Carrier> Router<C> {
         }
     }
 
-    fn add_copy(&mut self, now: Time, id: MessageId, path: Path) {
-        let Some(entry) = self.outstanding.get_mut(&id) else { return };
-        let message = entry.message.clone();
-        if !entry.copies.is_empty() {
-            self.counters.bytes_duplicated += message.body.len() as u64;
-        }
-        entry.copies.push((path, now));
-        match self.map.rank_of(path.near) {
-            rank if rank == self.rank => self.transmit(now, rank, message, path),
-            relay => {
-                self.note_sent(now, path, 0);
-                self.ask(relay, RelayOp::Relay(message, path));
-            }
-        }
-    }
-
-    fn transmit(&mut self, now: Time, client: Rank, message: Routed, path: Path) {
-        let Some(index) = self.carrier_of(path.near) else { return };
-        let Routed { id, is_urgent, .. } = message;
-        let (bytes, queued_at) = (message.body.len(), (!is_urgent).then_some(now));
-        self.note_sent(now, path, bytes);
-        self.next_token += 1;
-        self.transfers.insert(self.next_token, Transfer { client, id, path, bytes, queued_at });
-        let (is_check, carrier) = (message.is_check(), &mut self.carriers[index]);
-        let packet = RelayOp::Deliver(message).encode(&self.map);
-        match is_check {
-            true => carrier.send_check(now, path.far, self.next_token, packet),
-            false => carrier.send(now, path.far, self.next_token, packet, is_urgent),
-        }
-    }
-
-    fn note_sent(&mut self, now: Time, path: Path, bytes: usize) {
-        self.scheduler.handle_sent(now, path, bytes);
-        // Two servers of one NIC each have no other path to try.
-        if self.map.nics().size() > 2 {
-            self.review_at = self.review_at.min(now + self.granularity);
-        }
-    }
-
-    fn handle_packet(&mut self, now: Time, index: usize, packet: Packet, health: &Health) {
-        let Some(RelayOp::Deliver(message)) = RelayOp::decode(packet, &self.map, [self.rank; 2])
-        else {
-            return;
-        };
-        let MessageId { from, to, .. } = message.id;
-        if self.is_local(from) {
-            return;
-        }
-        if self.is_local(to) {
-            let by = self.map.nic_of(self.map.endpoints_of(self.rank)[index]);
-            self.deliver(message, Some(by), health);
-        } else if let Some(entry) = self.outstanding.get(&message.id) {
-            if entry.is_delivered {
-                self.send_receipt(now, message.id, entry.delivered_at, health);
-            }
-        } else if !health.exited().contains(&to) {
-            self.counters.bytes_relayed += message.body.len() as u64;
-            let class =
-                if message.is_urgent { Class::Urgent(FORWARDED) } else { Class::Bulk(FORWARDED) };
-            self.take_charge(now, message, class, health);
-        }
-    }
-
-    /// Takes a message for this server, which came `by` one of this rank's NICs or from a local peer.
-    fn deliver(&mut self, message: Routed, by: Option<NicId>, health: &Health) {
-        let MessageId { from, to, sequence } = message.id;
-        if to != self.rank {
-            self.ask(to, RelayOp::Deliver(message));
-        } else if self.is_local(from) || self.duplicates.admit(from, sequence) {
-            if !message.is_urgent && !self.is_local(from) {
-                self.usage.iter_mut().for_each(|it| it.count(Way::Received, by, from, health));
-            }
-            self.received.push_back(message);
-        } else {
-            self.counters.messages_duplicate += 1;
-        }
-    }
-
-    fn handle_delivered(&mut self, now: Time, index: usize, token: u64, health: &Health) {
-        let Some(Transfer { client, id, path, bytes, queued_at }) = self.transfers.remove(&token)
-        else {
-            return;
-        };
-        let sample = queued_at.map(|at| (now - at, self.carriers[index].repeats(path.far)));
-        if let Some(at) = queued_at {
-            self.scheduler.count_delivery(now, path, bytes, now - at);
-        }
-        self.scheduler.handle_delivered(now, path, sample, health);
-        self.scheduler.handle_gone(path, bytes);
-        match client == self.rank {
-            true => self.handle_arrival(now, id, path, health),
-            false => self.ask(client, RelayOp::Relayed(id, path)),
-        }
-    }
-
-    /// Learns that a copy has reached the far end of its path.
-    fn handle_arrival(&mut self, now: Time, id: MessageId, path: Path, health: &Health) {
-        let Some(entry) = self.outstanding.get_mut(&id) else { return };
-        let Some(index) = entry.copies.iter().position(|&(it, _)| it == path) else { return };
-        let (_, sent) = entry.copies.remove(index);
-        if entry.class.is_small() {
-            self.scheduler.handle_round_trip(path, now - sent);
-        }
-        if !entry.is_delivered && !entry.message.is_urgent {
-            self.usage.iter_mut().for_each(|it| {
-                it.count(Way::Sent, Some(self.map.nic_of(path.near)), id.to, health)
-            });
-        }
-        if self.map.rank_of(path.near) != self.rank {
-            self.scheduler.handle_delivered(now, path, None, health);
-            self.scheduler.handle_gone(path, 0);
-        }
-        if !entry.is_delivered && !self.scheduler.paths.reaches(path, id.to) {
-            entry.forwarded = Some((path, now));
-            return;
-        }
-        let at = self.map.rank_of(path.far);
-        if !entry.is_delivered {
-            entry.delivered_at = at;
-        }
-        self.note_answer(now, id);
-        if self.settle_at(id, at) && id.from != self.rank {
-            self.send_receipt(now, id, at, health);
-        }
-    }
-
-    fn send_receipt(&mut self, now: Time, id: MessageId, at: Rank, health: &Health) {
-        let receipt = Control::Receipt { to: id.to, sequence: id.sequence, at }.encode();
-        self.send(now, id.from, Class::Urgent(FORWARDED), (CHECK_HEADER, receipt), health);
-    }
-
-    /// Stops waiting for a message, and says whether it had been waited for until now.
-    fn settle(&mut self, id: MessageId) -> bool {
-        let Some(entry) = self.outstanding.get_mut(&id) else { return false };
-        let is_first = !std::mem::replace(&mut entry.is_delivered, true);
-        if let Some(stream) = entry.class.stream().filter(|_| is_first)
-            && let Some(bytes) = self.undelivered_bytes.get_mut(&stream)
-        {
-            *bytes -= entry.message.body.len();
-            if *bytes == 0 {
-                self.undelivered_bytes.remove(&stream);
-            }
-        }
-        if entry.copies.is_empty() {
-            self.outstanding.remove(&id);
-        }
-        is_first
-    }
-
-    fn give_up(&mut self, id: MessageId) {
-        self.settle(id);
-        self.withdraw(id, |_| true);
-    }
-
-    /// Takes a message off the paths that `pick` selects.
-    fn withdraw(&mut self, id: MessageId, pick: impl Fn(Path) -> bool) {
-        let Some(entry) = self.outstanding.get_mut(&id) else { return };
-        let picked: SmallVec<[_; 2]> =
-            entry.copies.iter().map(|it| it.0).filter(|&it| pick(it)).collect();
-        entry.copies.retain(|(path, _)| !picked.contains(path));
-        if entry.is_delivered && entry.copies.is_empty() {
-            self.outstanding.remove(&id);
-        }
-        for path in picked {
-            match self.map.rank_of(path.near) {
-                rank if rank == self.rank => {
-                    self.drop_transfers(|it| (it.client, it.id, it.path) == (rank, id, path));
-                }
-                relay => {
-                    self.scheduler.handle_gone(path, 0);
-                    self.ask(relay, RelayOp::Cancel(id, path));
-                }
-            }
-        }
-    }
-
-    fn drop_transfers(&mut self, pick: impl Fn(&Transfer) -> bool) {
-        for (_, transfer) in self.transfers.extract_if(|_, transfer| pick(transfer)) {
-            self.scheduler.handle_gone(transfer.path, transfer.bytes);
-            self.has_cancelled = true;
-        }
-    }
-
-    /// A carrier may have to restart a stream for a cancellation, so it is told of them together.
-    fn flush_cancellations(&mut self) {
-        if std::mem::take(&mut self.has_cancelled) {
-            let mut is_cancelled = |token| !self.transfers.contains_key(&token);
-            self.carriers.iter_mut().for_each(|carrier| carrier.cancel(&mut is_cancelled));
-        }
-    }
-
-    fn review(&mut self, now: Time, health: &Health) {
-        let (own, carriers) = (self.map.endpoints_of(self.rank), &self.carriers);
-        let silent_since = |path: Path| {
-            carriers[own.iter().position(|&it| it == path.near)?].silent_since(path.far)
-        };
-        let has_trouble = self.scheduler.review(now, silent_since, health);
-        // A carrier wakes its rank for each probe of a stalled path, and that is often enough.
-        self.review_at = now + self.granularity * if self.scheduler.is_active() { 1 } else { 16 };
-        if !has_trouble && !self.scheduler.is_idle() && self.searches.is_empty() {
-            return;
-        }
-        let is_overdue = |entry: &Outstanding| {
-            let to = entry.message.id.to;
-            // The wait doubles with each copy, in case it is the peer that has stopped.
-            let backoff = self.granularity * ((1 << entry.copies.len().clamp(1, 12)) - 2);
-            entry.may_be_sent_again(now)
-                && !entry.copies.is_empty()
-                && !self
-                    .search_for(&entry.message)
-                    .is_some_and(|it| self.searches[&it].is_outage(now))
-                && entry.copies.last().is_none_or(|&(_, sent_at)| now - sent_at >= backoff)
-                && entry
-                    .copies
-                    .iter()
-                    .all(|&(path, at)| self.scheduler.is_overdue(now, path, to, at, health))
-        };
-        for id in self.sorted(is_overdue) {
-            let entry = &self.outstanding[&id];
-            let tried: SmallVec<[_; 4]> = entry.copies.iter().map(|it| it.0).collect();
-            let path = self.scheduler.another(&entry.message, &tried, health);
-            if let Some(path) = path.and_then(|_| self.steer(now, id, path, health)) {
-                self.add_copy(now, id, path);
-            }
-        }
-        self.drop_stale_copies(now);
-        self.search(now, health);
-    }
-
-    /// Leaves each path only the oldest of its stale copies of delivered messages.
-    fn drop_stale_copies(&mut self, now: Time) {
-        let mut measured = BTreeSet::new();
-        for id in self.sorted(|entry| entry.is_delivered && now - entry.since > STALE_AFTER) {
-            let paths = self.outstanding[&id].copies.iter().map(|it| it.0);
-            let spare: SmallVec<[_; 2]> = paths.filter(|&path| !measured.insert(path)).collect();
-            self.withdraw(id, |path| spare.contains(&path));
-        }
-    }
-
     /// The messages that `pick` selects, with each peer's in the order in which they were sent.
     fn sorted(&self, pick: impl Fn(&Outstanding) -> bool) -> Vec<MessageId> {
         let picked = self.outstanding.values().filter(|entry| pick(entry));
@@ -639,10 +399,5 @@ impl<C: Carrier> Router<C> {
             picked.map(|it| (it.copies.first().map(|it| it.1), it.message.id)).collect();
         ids.sort_unstable();
         ids.into_iter().map(|(_, id)| id).collect()
-    }
-
-    fn backlog_bytes(&self) -> usize {
-        self.carriers.iter().map(C::backlog_bytes).sum::<usize>()
-            / self.map.homes_of(self.rank).len()
     }
 }

@@ -1,0 +1,64 @@
+//! Sends overdue messages again by another path, with exponential backoff, and drops copies that have piled up.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use graywire_wire::Time;
+use smallvec::SmallVec;
+
+use super::{Outstanding, Router};
+use crate::Carrier;
+use crate::health::{Health, Path};
+
+/// A path that still holds copies of messages this long after their sending is measured well enough by one.
+const STALE_AFTER: Duration = Duration::from_secs(2);
+
+impl<C: Carrier> Router<C> {
+    pub(super) fn review(&mut self, now: Time, health: &Health) {
+        let (own, carriers) = (self.map.endpoints_of(self.rank), &self.carriers);
+        let silent_since = |path: Path| {
+            carriers[own.iter().position(|&it| it == path.near)?].silent_since(path.far)
+        };
+        let has_trouble = self.scheduler.review(now, silent_since, health);
+        // A carrier wakes its rank for each probe of a stalled path, and that is often enough.
+        self.review_at = now + self.granularity * if self.scheduler.is_active() { 1 } else { 16 };
+        if !has_trouble && !self.scheduler.is_idle() && self.searches.is_empty() {
+            return;
+        }
+        let is_overdue = |entry: &Outstanding| {
+            let to = entry.message.id.to;
+            // The wait doubles with each copy, in case it is the peer that has stopped.
+            let backoff = self.granularity * ((1 << entry.copies.len().clamp(1, 12)) - 2);
+            entry.may_be_sent_again(now)
+                && !entry.copies.is_empty()
+                && !self
+                    .search_for(&entry.message)
+                    .is_some_and(|it| self.searches[&it].is_outage(now))
+                && entry.copies.last().is_none_or(|&(_, sent_at)| now - sent_at >= backoff)
+                && entry
+                    .copies
+                    .iter()
+                    .all(|&(path, at)| self.scheduler.is_overdue(now, path, to, at, health))
+        };
+        for id in self.sorted(is_overdue) {
+            let entry = &self.outstanding[&id];
+            let tried: SmallVec<[_; 4]> = entry.copies.iter().map(|it| it.0).collect();
+            let path = self.scheduler.another(&entry.message, &tried, health);
+            if let Some(path) = path.and_then(|_| self.steer(now, id, path, health)) {
+                self.add_copy(now, id, path);
+            }
+        }
+        self.drop_stale_copies(now);
+        self.search(now, health);
+    }
+
+    /// Leaves each path only the oldest of its stale copies of delivered messages.
+    fn drop_stale_copies(&mut self, now: Time) {
+        let mut measured = BTreeSet::new();
+        for id in self.sorted(|entry| entry.is_delivered && now - entry.since > STALE_AFTER) {
+            let paths = self.outstanding[&id].copies.iter().map(|it| it.0);
+            let spare: SmallVec<[_; 2]> = paths.filter(|&path| !measured.insert(path)).collect();
+            self.withdraw(id, |path| spare.contains(&path));
+        }
+    }
+}
