@@ -13,6 +13,6 @@ so with the test's deadline of 1.5 s that one fails once. In it the scheduler st
 Three more things were tried and not kept. The same rule under selective repeat made its steps a quarter slower. A window over all of a NIC's flows did not end the collapse sooner.
 Counting a busy rail's present wait in the scheduler's baseline took the first step to 1.6 s, and both together to 1.3 s, but that made `regret`'s seed 0, a link that stalls, 13% slower.
 
-**Test.** `lab/sim/tests/gray_links.rs`: `go_back_n_goes_on_when_every_link_is_far_slower_than_declared`.
+**Test.** `lab/sim/tests/gray_links.rs`: `go_back_n_goes_on_when_every_link_is_far_slower_than_declared`, which fails without the rule.
 
 **Cost.** None was seen. A trial of the rule over 40 draws of `regret` moved eight by 4 to 12%, in both directions.

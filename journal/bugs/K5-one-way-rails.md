@@ -10,6 +10,6 @@
 relays where a rank has one NIC (`multipath/src/router/acks.rs`). The path then answers its check, and the search finds it as it would any other. In the simulator the first step takes 0.3 to 0.4 s longer.
 Copies do not go through a third server.
 
-**Test.** `crates/multipath/tests/last_resorts.rs`: `ways_out_and_in_may_be_on_different_rails`. With the real transport, `lab/sim/tests/gray_links.rs`: `no_step_fails_while_each_direction_has_some_path`.
+**Test.** `crates/multipath/tests/last_resorts.rs`: `ways_out_and_in_may_be_on_different_rails`. With the real transport, `lab/sim/tests/gray_links.rs`: `no_step_fails_while_each_direction_has_some_path`. The first fails if no copy is routed, and the second if none is asked for.
 
 **Cost.** A new flag in segments, and a new form of `Ack`. Up to eight more small frames for each acknowledgement on such a path, and for one round trip after a long pause or partition.

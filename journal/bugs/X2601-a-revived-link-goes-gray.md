@@ -9,6 +9,6 @@ ended, after 0.5 to 1.1 s. That was 6 of 80 random faults after a partition, all
 
 **Fix.** It counts as losing 0.01%. Any gray loss is then news, and clearly worse than the sibling's.
 
-**Test.** `lab/sim/tests/gray_links.rs`: `so_is_one_that_goes_gray_in_it`.
+**Test.** `lab/sim/tests/gray_links.rs`: `so_is_one_that_goes_gray_in_it`, which fails at 6%.
 
 **Cost.** A revived link is now preferred to a gray one. If it dies again that is one more reroute, and it does not revive twice.
