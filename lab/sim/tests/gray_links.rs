@@ -237,14 +237,15 @@ fn nor_does_one_that_had_nothing_to_send() {
     }
 }
 
-/// The verdict comes during each of these cuts.
+/// A link goes gray as each cut begins.
 fn assert_no_leak_after_cuts(for_ms: std::ops::Range<u32>) {
-    for for_ms in for_ms.step_by(5) {
+    for (for_ms, detection) in for_ms.step_by(5).flat_map(|it| [(it, "switch"), (it, "host")]) {
         let away = format!(
             r#"at = "step 2 + 1ms", for = "{for_ms}ms", target = "s0", kind = "partition""#
         );
         let loss = r#"at = "step 2 + 1ms", target = "s1.n1", kind = "loss", rate = 0.2"#;
-        let report = report(SMALL, r#"steps = 4, buckets = ["f32[131072]"]"#, &[&away, loss]);
+        let job = format!(r#"steps = 4, buckets = ["f32[131072]"], detection = "{detection}""#);
+        let report = report(SMALL, &job, &[&away, loss]);
         assert!(report.faults[1].leaked_ms.is_none(), "leaked: {report}");
     }
 }
