@@ -1,6 +1,6 @@
 # A10: Payload enters a gray link seconds after all have left it
 
-**State:** partly mended. One case is impossible: every rail in service gives no sign at all for over 200 ms, and then answers. The check and the repro have each seen one packet enter since, and it is not known whether that was this case.
+**State:** partly mended. One case is impossible: every rail in service gives no sign at all for over 200 ms, and then answers.
 
 **How it showed.** With eight NICs of 40 Mbit/s, bursts of 40 to 90 packets entered a link that every rank had excluded.
 
@@ -9,6 +9,10 @@ that link was the only one left to try, though their answers showed that they wo
 
 **Fix.** A link that is out gets no payload while a clean path to the peer has an answer that is under 400 ms old. Preferring only the clean paths that the message is not yet on was tried first, and changed nothing. Counting
 answers through a third server made `reach.rs` fail, so those do not count.
+
+Packets were still seen to enter afterwards, in two of three runs. Some were the search's padded checks, whose padding was all ones, which is also how the audit's tap knows payload. Checks must cross a link that is out, since it may be
+the only path, and they carry nothing that anybody waits for. They are now padded with `0x7f`. A tap for that saw 1 to 6 packets on a link in 4 of 13 runs. The tap for payload has since seen none in 12 runs of 13.
+In the other, on cores that a compiler shared and with reroutes of 226 and 312 ms, it saw 90 and 109. That fits the case below, but was not traced.
 
 **What is left.** Take two networks. In one, every rail in service holds all frames of a pair for 300 ms. In the other those rails are dead for that pair, and the link that is out is its only path. For 300 ms the sender sees the same in both,
 so it does the same. P3 wants payload off the dead rails by 200 ms, which is before it can tell, and then that payload enters the link in the first network too. A longer wait only moves the case: for any wait, a longer queue exists.

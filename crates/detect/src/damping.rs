@@ -141,7 +141,10 @@ impl Damping {
         self.ticks_left = self.hold_ticks(tuning);
         let changed = self.finding.is_none_or(|earlier| finding.is_far_from(&earlier.unpack()));
         if changed {
-            let has_revived = self.finding.is_some_and(PackedFinding::has_revived);
+            // A very slow link's queue can silence it, and it must not then revive as if it were sound.
+            let has_revived = self
+                .finding
+                .is_some_and(|it| it.has_revived() || it.unpack().symptom == Symptom::VerySlow);
             self.finding = Some(PackedFinding::new(finding, has_revived));
         }
         changed

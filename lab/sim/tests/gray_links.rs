@@ -283,6 +283,16 @@ fn known_issue_one_of_two_servers_cannot_tell_that_it_was_cut_off() {
     }
 }
 
+/// The step takes under 5 ms, and peers repeat what was lost within 20.
+#[test]
+#[should_panic(expected = "held back")]
+fn known_issue_a_pause_of_all_other_servers_passes_for_a_cut() {
+    let fabric = r#"switches = "plain", subnets = "rail", servers = 3, nics = 2, spines = 1, link_delay = "100us""#;
+    let pause = r#"at = "step 2", for = "200ms", target = "s1,s2", kind = "pause""#;
+    let report = report(fabric, r#"steps = 4, buckets = ["f32[16384]"]"#, &[pause]);
+    assert!(report.steps[2].comm_ms < 225.0, "held back: {report}");
+}
+
 #[test]
 #[should_panic(expected = "kept")]
 fn known_issue_a_gray_link_is_kept_beside_a_very_slow_one() {

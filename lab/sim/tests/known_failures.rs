@@ -130,6 +130,6 @@ fn no_late_rank_is_named_in_place_of_a_later() {
 
 /// The first of two ranks wakes 14 ms before the margin, and a call takes under 10.
 #[test]
-fn known_issue_a_pause_that_ends_just_before_the_margin_fails_the_step() {
-    replay(Family::Short, &[(9085, "nothing that was done to the job explains")]);
+fn a_pause_that_ends_just_before_the_margin_fails_no_step() {
+    assert_eq!(campaign::run_seed(Family::Short, 9085).violations, []);
 }
