@@ -8,7 +8,7 @@
 
 **Fix.** With one NIC a server no link is ever left, so nothing is held back. With more, a NIC also hears its leaf, its own loopback or a third server, and two servers in direct mode never wait.
 
-**What is left.** In direct mode, a rank whose peers all pause for over 50 ms hears just what it would if it were cut off. If it was, and a verdict has come meanwhile, it must wait; so it waits in both cases.
+**What is left.** In direct mode, a rank whose peers all pause for over 100 ms hears just what it would if it were cut off. If it was, and a verdict has come meanwhile, it must wait; so it waits in both cases.
 
 **Test.** `lab/sim/tests/known_failures.rs`, `a_pause_that_ends_just_before_the_margin_fails_no_step`; `lab/sim/tests/gray_links.rs`, `known_issue_a_pause_of_all_other_servers_passes_for_a_cut`.
 

@@ -10,10 +10,8 @@ use graywire_wire::Time;
 
 use crate::rtt::MAX_BACKOFF;
 
-/// How long it takes those who have news to repeat it.
-const WAIT: Duration = MAX_BACKOFF.checked_mul(5).unwrap().checked_div(4).unwrap();
-/// A shorter silence is no outage, so a NIC that seldom hears anything may still send for half of the time.
-const SHORTEST: Duration = WAIT.checked_mul(2).unwrap();
+/// A verdict that is missed for less than this can still be obeyed within 200 ms of its fault.
+const SHORTEST: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Outage {
@@ -39,7 +37,7 @@ impl Outage {
 
     pub fn handle_heard(&mut self, now: Time) {
         if self.is_on(now) {
-            self.resumes_at = now + WAIT;
+            self.resumes_at = now + MAX_BACKOFF * 5 / 4;
         }
         (self.is_watched, self.asked_at, self.probed) = (true, None, None);
     }
