@@ -47,7 +47,7 @@ Between calls, large probes wait for any test of small ones. And a test that has
 |---|---|---|
 | Simulated, at 100 Mbit/s | 1 of 24; 302 ms | 1 of 24; 213 ms |
 | Simulated, at 40 Mbit/s | 9 of 12; 439 ms | 2 of 12; 341 ms |
-| The check's `direct-nonstop`, one run each, under different loads | 6 of 10 | 1 of 10; 357 ms |
+| The check's `direct-nonstop`, under different loads | 6 of 10 | 4 of 20; 357 ms |
 
 **What is left.** At 40 Mbit/s the job keeps up to 100 ms of its own frames queued, and a verdict needs two round trips. Among lossy links the first 100 ms give 640 probes, which lose 1.3 if the link is sound and 4.5 if not, so one onset in five or six
 does not stand out in time; more probes would mend that only at a cost to every such network. Once a queue has overflowed, only probes that met empty queues count for 500 ms, and a tenant at 90% or a busy job leaves too few.
@@ -65,4 +65,4 @@ and `known_issue_so_is_one_that_loses_on_the_way_that_the_tenant_leaves_free`. I
 
 **Cost.** An idle rank in direct mode takes 10 to 14% of a core, where it took about 1%.
 A network that loses 0.1% gets about 1.4 times a clean one's probes, where it got fewer. In 200 simulated jobs on healthy links, calls took 1.01 times as long at the median; beside a tenant, one job in ten took 1.2 times or more, and the worst 1.43. A dead link in a busy job is left up to 20 ms later. The NICs of a server tell each other one more byte.
-The second attempt costs a healthy job of real ranks on slow links 6 to 9% of its median step, in one run each of three shapes, of which one was X2902's.
+The second attempt costs a healthy job of real ranks on slow links up to 11% of its median step, in five pairs of runs of three shapes, of which one was X2902's.

@@ -17,6 +17,6 @@
 | All detection | 140 to 220 |
 
 **Test.** `a_job_that_waits_for_its_cores_is_probed_no_harder_for_never_pausing`, in `crates/probe/tests/cost.rs`, fails if such a job gets the 6%. None shows the slowness itself, which takes real processors.
-With the two back, that job's median step on four cores was 212 ms, against 198 without.
+With the two back, that job's median step on four cores was 212 and 206 ms, against 198 and 209 without.
 
 **Cost.** On crowded cores a job that never pauses may still miss the 200 ms (A9), and a blind test stops (X3).

@@ -12,13 +12,13 @@ The gray one then had no reflector and stayed, and the first two were left again
 With that, X3501 and X2902, 25 of the first 2,500 seeds leave a healthy link, against 26 after A9's fixes and 23 before. 33 miss the 200 ms, against 34 and 34.
 
 The kernel now also says by which interface each datagram came. A NIC with fewer than three reflectors on its rail asks those of other rails twice a second, and one whose echo comes in by this very NIC
-becomes a reflector like any other. A test with two reflectors takes such a one as its third. That left 18 of those 2,500 seeds, of which two are new, and 32 late ones:
+becomes a reflector like any other. A test with two reflectors takes such a one as its third. That leaves 15 of those 2,500 seeds, of which 1027 is new, and 30 late ones:
 
 | Seeds | Why a healthy link is left |
 |---|---|
-| 13, 15, 705, 1027, 1121, 1179, 1182, 1525, 2113, 2167, 2381 | One reflector, and no route between the rails |
+| 13, 15, 705, 1027, 1121, 1179, 1182, 2113, 2381 | One reflector, and no route between the rails |
 | 238, 521, 725, 1491, 2466 | Every path that the NIC has crosses one faulty spine or uplink, and hosts cannot choose another ([R6](R6-a-gray-spine-is-never-left.md)) |
-| 534, 996 | So do those to all three reflectors of its rail. Other rails could tell, but a rail of four or more never asks them, lest a slow router hold up every test |
+| 996 | So do those to all three reflectors of its rail. Other rails could tell, but a rail of four or more never asks them, lest a slow router hold up every test |
 
 **Failed attempt.** NICs of other rails were first tried as reflectors without knowing whether they could be reached. Where no route joins the rails each takes 100 ms to prove mute, and the other end's test of its way down then always wins, right or wrong (seed 420).
 
