@@ -228,6 +228,14 @@ fn so_do_they_if_an_epoch_is_slow_to_end() {
     }
 }
 
+#[test]
+#[should_panic(expected = "never met")]
+fn known_issue_retries_never_meet_if_an_epoch_takes_over_half_their_timeout_to_end() {
+    let mut job = Job::new(24, 1);
+    job.lagging.insert(21, DEADLINE * 3 / 5);
+    retry_in_turn(job, true);
+}
+
 fn retry_in_turn(mut job: Job, resyncs: bool) {
     let size = job.ranks().len() as u32;
     job.kill(0);
