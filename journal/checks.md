@@ -230,6 +230,8 @@ In three runs of `post-closes` since, no receive that had to fail came while a t
 | Seed 915274, on `04ee869`: all, and three others | 63,411 | 12 healthy ranks' calls were fenced by the loss of two deciders, among three servers and among four ranks (X1406). One call had two causes, of which one was told to a process that then died ([X4601](bugs/X4601-a-dead-process-takes-its-count-with-it.md)). `types-odd` stuck, as its rank never woke itself, which was the check's fault |
 | Seed 915283, after the fixes of X2404 and X2405: all but Rust's, and two others | 74,122 | 7 calls were fenced by the loss of two servers of three (X1406). One step of `types-ordered` failed on its 8 ranks with no grave fault: it was the third of three queued calls of 6.4 MB, each about 0.3 s, with a deadline of 1 s. That is the trial's own load, which was left as it is |
 | Seed 915284, on the same: Rust's, and those of shrinks | 9,885 | Nothing |
+| Seeds 915290 to 915293, after the fix of X1406: `groups-wide` and `groups-shrink` | 39,236 | Nothing |
+| Seed 915296, on the same: all but Rust's, and all of `recovery/` | 142,941 | 12 calls were fenced by the loss of two of three deciders among three or four servers, and 16 by X1408. One had two causes (X1405). [X4605](bugs/X4605-a-missed-resync-sets-the-count-back.md) was new. One barrier was called unlike because the client had recorded a type for it, which it no longer does |
 
 None of those results was wrong, no outcome was split, and no message was lost or out of place. Every lie that was planted was caught.
 On that later code the unruly callers held under their stricter rules (seed 915281), and so did six trials of the first audit (915282).

@@ -26,6 +26,7 @@ def sides():
 class Call(client.Call):
     def __init__(self, comm, key, meant, kind, root, count, dtype="i64", op="sum", blocks=True, label=None):
         root, count, op = root * (kind in letters.ROOTED), count * (kind != "barrier"), op if kind in oracle.REDUCING else "sum"
+        dtype = "i64" if kind == "barrier" else dtype
         drawn = ["again", meant[1] % 2] if oracle.is_ordered(job, locals()) else [here.group, *meant]  # What `ordered` gives can only be compared with what it gave before.
         self.key, (self.array, self.out) = key, oracle.buffers(seed, tuple(drawn), comm.rank, comm.size, kind, count, dtype, op)
         if not key:
