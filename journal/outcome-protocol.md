@@ -53,6 +53,28 @@ Three ranks with three collectives and three freezes was started and not run to 
 It catches five planted bugs: freezing less than was voted, reporting Failed on a timeout alone, a
 replacement that votes without being announced, answering a canvass with less than was voted, and a close that forgets the answers.
 
+### Making the long checks finish
+
+Most states differed only in the order of evidence in the log, and in how far each process had read it. Evidence is now a set that any process may read in any order, which allows more than before and has far fewer states.
+States are also one if they differ only in votes that a frozen member will never cast, or in a process that has left the last epoch (`tests/model/pruning.rs`). No bound was lowered. Every check holds, and none took over five minutes on a crowded machine, or 100 MB where that was noted.
+
+| Check (`--ignored`) | States before | Now |
+|---|--:|--:|
+| `two_servers_of_two_ranks` | Did not finish | 4,497,967 |
+| `an_arbiter_of_an_epoch_that_goes_on` | Did not finish | 6,889,290 |
+| `an_arbiter_that_is_restarted` | 4,362,781 | 206,132 |
+| `an_arbiter_that_is_restarted_between_two_votes` | New | 10,615,880 |
+| `an_arbiter_of_two_servers` | 5,872,982 | 377,959 |
+| `an_arbiter_and_a_restart` | 14,389,442 | 2,010,292 |
+| `a_store_that_forgets_a_restart` | 10,502,703 | 2,873,712 |
+| `an_epoch_of_three_that_goes_on` | | 478,299 and 633,547 |
+| `an_epoch_that_goes_on_under_unruly_callers_or_with_a_restart` | | 76,558 and 1,785,042 |
+| `such_callers_and_a_restart` | | 8,580,857 |
+| `such_callers_with_three_calls_each` | | 1,340,945 |
+| `such_callers_with_two_calls_each_or_a_restart` | | 5,617,002 and 1,869,527 |
+
+A first version also forgot who held a call once any process knew it to be doomed. With a store that forgets a replacement, that call may commit under another roster, and the check raised a false alarm.
+
 ## What went wrong
 
 - **The first rule for closing early was "the root has frozen".** A test that kills the root and wants the

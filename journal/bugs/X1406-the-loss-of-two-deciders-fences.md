@@ -25,7 +25,8 @@ the proof in [X1407](X1407-the-loss-of-the-first-of-two-fences.md) would give a 
   A run of consecutive servers must be half of the job. To close the gap every server would have to decide, at two more passes over the tree in every call.
 
 **Test.** `crates/engine/tests/job/majority.rs`, which loses every pair of ranks and minorities of the deciders at each hop, by exit, by silence, and with the store; its two `known_issue_` tests show what is open.
-`crates/engine/tests/model/majority.rs` explores three deciders through three rounds, and walks at random with five and nine. The campaign's judge excuses a fence only if most deciders were lost, and so has become stricter.
+`crates/engine/tests/model/majority.rs` explores three deciders through three rounds, and walks at random with five and nine; the walks caught each of four mistakes that were planted in the rounds.
+With real processes, the outside check's `two-of-five` fenced nobody in 16 losses, on a seed on which it had. The campaign's judge excuses a fence only if most deciders were lost, and so has become stricter.
 
 **Cost.** With five, seven or nine deciders, every call takes 10, 22 or 38 more small messages, of which the root handles 6, 10 or 14. A witness returns one hop later, and may be the slower for it. A close that goes round the store is sent to every member by up to nine ranks, not three.
 A commit message and the log's evidence have changed.

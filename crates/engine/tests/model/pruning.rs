@@ -45,10 +45,12 @@ impl Protocol {
         if !(self.forgets && may_restart) {
             told.retain(|it| processes.iter().any(|by| epoch_of(by) < it.0 || by.lacks(it)));
         }
+        // Two rosters may then have an epoch of the same number, and what is doomed in one may commit in the other.
+        let may_fork = self.forgets && self.takeover;
         for process in processes.iter_mut() {
             // Should such a call be OK after all, this can only add to the properties that break.
             let first_doomed = (epoch_of(process), process.participant.evidence().limit);
-            if first_doomed.1 < u64::MAX {
+            if first_doomed.1 < u64::MAX && !may_fork {
                 process.held.retain(|&it| it < first_doomed);
                 holders.retain(|&(epoch, number, _)| {
                     epoch != first_doomed.0 || number < first_doomed.1
