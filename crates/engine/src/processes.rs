@@ -8,6 +8,7 @@ use graywire_wire::{Rank, Time};
 
 use crate::effects::Effects;
 use crate::entry::LogEntry;
+use crate::votes::Contest;
 use crate::{GroupId, Votes};
 
 /// How long a goodbye goes unreported. When a job ends, its ranks are gone by then, and the store is
@@ -84,15 +85,15 @@ impl Processes {
         self.in_doubt.iter().copied().filter(|rank| self.histories[rank].may_have_double())
     }
 
-    /// Whether a process that has exited or been replaced as `rank` may have accepted a claim to this `generation`.
-    pub fn may_have_voted(&self, rank: Rank, origin: GroupId, generation: u32) -> bool {
+    /// Whether a process that has exited or been replaced as `rank` may have accepted a claim in this `contest`.
+    pub fn may_have_voted(&self, rank: Rank, contest: Contest) -> bool {
         self.histories.get(&rank).is_some_and(|history| {
             // To have joined the job says nothing of a subgroup.
-            let first = if origin == GroupId::WORLD { history.admitted } else { 0 };
+            let first = if contest.origin == GroupId::WORLD { history.admitted } else { 0 };
             let exited = history.exits.range(first..).map(|(&it, _)| it);
             (first..history.stage.incarnation)
                 .chain(exited)
-                .any(|it| history.votes_of(it).is_none_or(|it| it.reach(origin, generation)))
+                .any(|it| history.votes_of(it).is_none_or(|it| it.reach(contest)))
         })
     }
 

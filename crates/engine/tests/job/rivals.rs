@@ -264,6 +264,11 @@ impl Callers {
                 let (now, name) = (self.job.now, shrunk_name(origin, generation));
                 id = self.job.engine(rank).open(now, &name, &ranks).unwrap();
             }
+            let has_replacement = ranks.iter().any(|it| !self.states.contains_key(it));
+            if matches!(result, Ok(Done::Joined { .. })) && has_replacement {
+                // As when the job grows whole, all who could have gone on without this rank are gone or have joined.
+                self.states.insert(rank, u32::MAX);
+            }
             if result.is_ok() {
                 self.teams.insert(rank, Some((id, ranks)));
             }

@@ -208,3 +208,23 @@ fn known_issue_the_second_of_two_servers_cannot_leave_out_a_first_that_is_silent
     job.set_paused(0, true);
     shrink(&mut job, WORLD, &[1]).unwrap();
 }
+
+/// The store has lost the first shrink, so the replacements vote for its generation again.
+#[test]
+fn a_rank_that_was_left_out_does_not_take_new_votes_for_those_of_its_own_shrink() {
+    let mut job = Job::new(3, 1);
+    (0..2).for_each(|rank| job.kill_in_sight_of_all(rank));
+    shrink(&mut job, WORLD, &[2]).unwrap();
+    job.run_for(MOMENT);
+    let kept = job.wipe_store().into_iter().filter(|it| !it.key.contains("shrunk"));
+    job.write(kept);
+    (0..2).for_each(|rank| job.start(rank));
+    resync(&mut job, WORLD, &[0, 1, 2]);
+    assert_sums(&mut job, WORLD, &[0, 1, 2]);
+    cut_apart(&mut job, &[0, 1], &[2]);
+    job.store_is_down = true;
+    shrink(&mut job, WORLD, &[0, 1]).unwrap();
+    (0..2).for_each(|rank| job.kill_in_sight_of_all(rank));
+    job.store_is_down = false;
+    assert!(shrink(&mut job, WORLD, &[2]).is_err(), "it goes on in its turn");
+}

@@ -54,13 +54,13 @@ impl Engine {
         if doubled.is_empty() {
             return false;
         }
+        let contest = self.contest(GroupId::WORLD);
         let mut candidates = self.electorates(GroupId::WORLD);
         let lineage = self.shrinks.lineages.entry(GroupId::WORLD).or_default();
-        let next = lineage.generation() + 1;
         let accepted = lineage.acceptor.accepted().cloned().filter(|it| !self.is_outgrown(it));
         candidates.extend(accepted.map(|it| it.runs.ranks().collect()));
         let remains = |&rank: &Rank| self.processes.is_admitted(rank) && !self.has_exited(rank);
-        let may_vote = |rank| self.processes.may_have_voted(rank, GroupId::WORLD, next);
+        let may_vote = |rank| self.processes.may_have_voted(rank, contest);
         candidates.iter().any(|ranks| match ranks.iter().any(remains) {
             true => {
                 ranks.iter().any(|it| doubled.contains(it))

@@ -15,6 +15,7 @@ use super::Shrink;
 use crate::entry::{Claim, LogEntry, encode};
 use crate::message::{Message, MessageKind};
 use crate::outcome::paxos::{Acceptor, Proposer, Question, Support};
+use crate::votes::Contest;
 use crate::{Engine, GroupId};
 
 /// How long a member gives each before it to propose, unless the deadline is short.
@@ -56,7 +57,7 @@ impl Engine {
     /// Takes the election of `claim` as far as it can go now. It needs a quorum of each of the `electorates`.
     pub(super) fn stand(&mut self, shrink: &mut Shrink, claim: Claim, electorates: &[Vec<Rank>]) {
         let (now, origin, me) = (self.effects.now, shrink.origin, self.config.rank);
-        let generation = claim.generation;
+        let contest = self.contest(origin);
         let new = Candidacy { since: now, proposer: None, is_logged: false, wake: now };
         let candidacy = shrink.candidacy.get_or_insert(new);
         let lineage = self.shrinks.lineages.entry(origin).or_default();
@@ -87,7 +88,7 @@ impl Engine {
                 proposer.handle_answer(me, self.accept(origin, question), self.remembers(origin));
             }
             let has_exited = |rank| self.has_exited(rank);
-            let may_have_voted = |rank| self.processes.may_have_voted(rank, origin, generation);
+            let may_have_voted = |rank| self.processes.may_have_voted(rank, contest);
             let support = |it: &Vec<Rank>| proposer.support(it, has_exited, may_have_voted);
             let support = electorates.iter().map(support).min().unwrap_or(Support::Short);
             if support == Support::Short {
@@ -106,6 +107,15 @@ impl Engine {
             }
             return;
         }
+    }
+
+    pub(super) fn contest(&mut self, origin: GroupId) -> Contest {
+        let lineage = self.shrinks.lineages.entry(origin).or_default();
+        let left_in = lineage.latest.as_ref().and_then(|it| Some(it.ancestors.first()?.since));
+        let start = self.groups.fetch(origin, &mut self.effects).and_then(|it| it.latest_start());
+        let regrown_in =
+            start.map(|it| it.epoch).filter(|&it| left_in.is_some_and(|left| left <= it));
+        Contest { origin, generation: lineage.generation() + 1, regrown_in }
     }
 
     /// Takes another rank's step in an election.
@@ -175,7 +185,8 @@ impl Engine {
         lineage.acceptor.handle(question);
         let state = lineage.acceptor.clone();
         if let Some(claim) = state.accepted() {
-            self.shrinks.votes.add(origin, claim.generation);
+            let epoch = claim.ancestors.first().map_or(0, |it| it.since);
+            self.shrinks.votes.add(origin, claim.generation, epoch);
             self.review_doubles();
         }
         state
