@@ -1,6 +1,6 @@
 # X2902: Hosts' probes make a healthy job several times slower
 
-**State:** mended, by undoing three of A9's and X3's fixes. Two are [back](A9-hosts-alone-are-late.md), but only while the process does not wait for a core.
+**State:** mended, by undoing three of A9's and X3's fixes. They are [back](A9-hosts-alone-are-late.md), but only while the process does not wait for a core.
 
 **How it showed.** Eight real ranks with four NICs of 40 Mbit/s each, on three or four cores and with no fault, took 0.3 to 2 s a step, and about 0.15 s with detection off. In the check, steps failed with no fault in force, which may have had this cause.
 
@@ -17,6 +17,6 @@
 | All detection | 140 to 220 |
 
 **Test.** `a_job_that_waits_for_its_cores_is_probed_no_harder_for_never_pausing`, in `crates/probe/tests/cost.rs`, fails if such a job gets the 6%. None shows the slowness itself, which takes real processors.
-With the two back, that job's median step on four cores was 212 and 206 ms, against 198 and 209 without.
+With the first two back, that job's median step on four cores was 212 and 206 ms, against 198 and 209 without.
 
 **Cost.** On crowded cores a job that never pauses may still miss the 200 ms (A9), and a blind test stops (X3).

@@ -13,10 +13,13 @@ A blind test also went on sampling, until that was undone for [X2902](X2902-host
 
 With [A9](A9-hosts-alone-are-late.md)'s second attempt, 4 onsets of 12 are late at 2% in a job that pauses, where 7 were.
 
-**Failed attempts.** Test after test of small frames fills the window that both sizes share. To make those wait while the transport loses heavily gained nothing that 12 onsets could show. A blind test of large frames went on sampling in a 24th of the time, on cores that were not crowded. With 30 to 100% lost in a job that never pauses, 11 onsets of 12 were late with it and without, and the median was 440 ms against 432.
+**Failed attempts.** Test after test of small frames fills the window that both sizes share. To make those wait while the transport loses heavily gained nothing that 12 onsets could show.
+
+A blind test of large frames samples again, in a 24th of the time, while the transport loses heavily and the cores are not crowded. That does not make it timely: with 30 to 100% lost in a job that never pauses, 11 onsets of 12 were late with it and without.
+But with longer calls and all large frames lost, it found the link in 8 runs of 8, in 0.25 to 1.7 s, where one had been missed.
 
 **What is left.** A queue that counts bytes also refuses large frames and admits small ones, so only trains that met empty queues can count, and a job that never pauses leaves few. With half or all of the large frames lost, the median was 530 to 630 ms (simulated, 10 onsets each), and some were not found before the job ended, a second later.
 
 **Test.** `lab/sim/tests/hosts_alone.rs`: `a_busy_link_that_loses_its_large_frames_is_left` and `known_issue_a_busy_link_that_loses_its_large_frames_is_late`.
 
-**Cost.** None.
+**Cost.** A link whose queue keeps overflowing gives up to 4% of its time to those probes.
