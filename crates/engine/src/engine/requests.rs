@@ -1,0 +1,181 @@
+//! What callers ask of the engine: to open communicators, and to start, follow and end requests on them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use graywire_wire::{Rank, Time};
+
+use super::Engine;
+use super::shrinks::Shrink;
+use crate::group::{Group, Membership};
+use crate::{Delivery, Error, FencedCall, GroupId, Request, Ticket};
+
+impl Engine {
+    /// Opens the communicator of `ranks`, which become its members in that order. All of them must
+    /// give the same name; the other ranks need do nothing.
+    pub fn open(&mut self, now: Time, name: &str, ranks: &[Rank]) -> Result<GroupId, Error> {
+        self.effects.now = now;
+        let id = self.id_of(name, ranks);
+        if self.groups.fetch(id, &mut self.effects).is_none() {
+            if !self.memberships.contains_key(ranks) {
+                let membership =
+                    Membership::subset(id, self.config.layout(), ranks, self.config.rank);
+                self.memberships.insert(ranks.to_vec(), membership.map_err(Error::Invalid)?);
+            }
+            let group = Group::new(
+                self.memberships[ranks].renamed(id),
+                &self.config,
+                Arc::clone(&self.heap),
+                Arc::clone(&self.neighbours),
+            );
+            let group = self.groups.add(id, group, &mut self.effects);
+            for message in self.unopened.extract_if(.., |message| message.group == id) {
+                group.handle_message(message, &mut self.effects);
+            }
+        }
+        self.groups.hold(id);
+        self.has_opened = true;
+        Ok(id)
+    }
+
+    /// Undoes one [`open`](Self::open). After the last, and once its requests have ended, the
+    /// communicator costs next to nothing until it is opened again.
+    pub fn release(&mut self, group: GroupId) {
+        self.groups.release(group);
+    }
+
+    /// Starts a request, which completes within `deadline` whatever happens.
+    pub fn submit(
+        &mut self,
+        now: Time,
+        group: GroupId,
+        request: Request,
+        deadline: Duration,
+    ) -> Ticket {
+        self.submit_queued(now, now, group, request, deadline)
+    }
+
+    /// As [`submit`](Self::submit), for a request that has been waiting for the driver. Its deadline
+    /// runs from `called_at`.
+    pub fn submit_queued(
+        &mut self,
+        now: Time,
+        called_at: Time,
+        group: GroupId,
+        request: Request,
+        deadline: Duration,
+    ) -> Ticket {
+        self.effects.now = now;
+        self.next_ticket += 1;
+        let ticket = Ticket(self.next_ticket);
+        self.self_test.keep_time(now, deadline);
+        self.links.multipath.carriers_mut().iter_mut().for_each(|it| it.handle_call(now));
+        if let Request::Collective(..) = request {
+            self.note_call(group);
+        }
+        match (self.groups.get_mut(group), request) {
+            (Some(_), Request::Shrink { origin, ranks }) => {
+                self.shrinks.add(Shrink::new(ticket, [origin, group], ranks, called_at, deadline));
+                self.has_work = true;
+            }
+            (Some(_), Request::Join | Request::Resync) if self.shrinks.is_retired(group) => {
+                self.effects.complete(ticket, Err(Error::LeftOut), None);
+            }
+            (Some(group), request) => {
+                group.submit(ticket, request, called_at, deadline, &mut self.effects)
+            }
+            (None, request) => {
+                let error = Error::Invalid("the communicator is not open".into());
+                self.effects.complete(ticket, Err(error), request.into_buffers());
+            }
+        }
+        ticket
+    }
+
+    /// Ends the communicator's unfinished requests at once, here as fenced and elsewhere as failed.
+    /// Those that have committed end OK, and no buffer is touched afterwards. That may be a long copy,
+    /// so a driver should wait until [`is_copying_out`](Self::is_copying_out) is false.
+    pub fn abandon(&mut self, now: Time, group: GroupId) {
+        self.effects.now = now;
+        self.abandon_shrinks(group);
+        if let Some(group) = self.groups.get_mut(group) {
+            group.abandon(&mut self.effects);
+        }
+    }
+
+    /// Gives each open collective the deadline that `deadline_of` has for it, if that is shorter than its own.
+    pub fn bring_forward(&mut self, deadline_of: impl Fn(Ticket) -> Option<Duration>) {
+        let delay = self.effects.settling_delay;
+        self.groups.active.values_mut().for_each(|group| group.bring_forward(&deadline_of, delay));
+    }
+
+    /// Completes every request whose result has committed or whose message is whole, however long the copies take. A
+    /// driver must do so, and take the completions, before it drops the engine.
+    pub fn finish_copying_out(&mut self) {
+        for group in self.groups.active.values_mut() {
+            group.copy_to_callers(usize::MAX, &mut self.effects);
+        }
+    }
+
+    /// How many collectives have been called on the communicator, and so the next one's place.
+    pub fn calls(&self, group: GroupId) -> u64 {
+        self.groups.get(group).map_or(0, Group::calls)
+    }
+
+    /// Whether this process has ever been through a join of the communicator.
+    pub fn has_joined(&self, group: GroupId) -> bool {
+        self.groups.get(group).is_some_and(Group::has_joined)
+    }
+
+    /// A digest of the processes that took part in its latest join of the communicator.
+    pub fn roster(&self, group: GroupId) -> Option<u64> {
+        Some(self.groups.get(group)?.latest_start()?.roster)
+    }
+
+    /// The collectives that the caller has yet to [`acknowledge`](Self::acknowledge). `None` if it need not.
+    pub fn fenced_calls(&self, group: GroupId) -> Option<Vec<FencedCall>> {
+        self.groups.get(group)?.fenced_calls()
+    }
+
+    /// Says how each fenced call ended, and lets collectives run again. If that is not known, they stay fenced.
+    pub fn acknowledge(&mut self, group: GroupId) -> Result<Vec<FencedCall>, Error> {
+        self.groups.get_mut(group).map_or(Ok(Vec::new()), Group::acknowledge)
+    }
+
+    /// Counts among the fenced calls one that has ended, but whose caller may not have heard how.
+    pub fn fence(&mut self, group: GroupId, call: FencedCall) {
+        if let Some(group) = self.groups.get_mut(group) {
+            group.fence(call);
+        }
+    }
+
+    /// Lets a send or a receive last until `until` at most. With no `ticket`, that goes for all the communicator's,
+    /// and for its messages that have yet to arrive.
+    pub fn limit(&mut self, group: GroupId, ticket: Option<Ticket>, until: Time) {
+        self.groups.get_mut(group).into_iter().for_each(|it| it.limit(ticket, until));
+    }
+
+    /// Whether this send or receive would fail for want of a recovery. One whose message is here does not, nor does
+    /// one that members' orderly exits do not concern.
+    pub fn needs_recovery(&self, group: GroupId, request: &Request) -> bool {
+        self.groups.get(group).is_some_and(|it| it.needs_recovery(request))
+    }
+
+    /// How far the messages that this rank has sent have got. One that has no deadline has until `latest`.
+    pub fn delivery(&self, now: Time, latest: Time) -> Delivery {
+        let mut delivery = Delivery::Complete;
+        for (rank, deadline) in self.groups.active.values().flat_map(|it| it.undelivered()) {
+            let has_time = now < if deadline == Time::NEVER { latest } else { deadline };
+            if has_time && !self.has_exited(rank) && !self.is_superseded() {
+                return Delivery::UnderWay;
+            }
+            delivery = Delivery::Failed(rank);
+        }
+        delivery
+    }
+
+    /// Whether a result or a message is only partly in its caller's buffer.
+    pub fn is_copying_out(&self, group: GroupId) -> bool {
+        self.groups.get(group).is_some_and(|group| group.is_copying_out())
+    }
+}
