@@ -59,6 +59,12 @@ fn a_store_that_forgets_is_told_again_in_time() {
     }
 }
 
+/// A rank that could not be heard called another silent, which never read of that and so did not reply.
+#[test]
+fn a_report_that_has_missed_the_store_convicts_nobody() {
+    assert_eq!(campaign::run_seed(Family::Forgetful, 45_002_608).violations, []);
+}
+
 /// Two deciders could hear the other server, and closed without the store though it could not hear them.
 #[test]
 fn those_that_gave_two_causes_pass() {

@@ -71,7 +71,7 @@ impl Group {
         if is_logged {
             self.epoch.diagnosis.heard_at = effects.now;
         }
-        self.epoch.diagnosis.read(effects.now, entry, &self.membership);
+        self.epoch.diagnosis.read(effects.now, entry, is_logged, &self.membership);
         let Some(fact) = fact else { return };
         let own = self.closing();
         let has_withdrawn = matches!(fact, Fact::Closed(_, it) if it.limit == 0)

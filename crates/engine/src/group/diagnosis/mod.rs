@@ -56,7 +56,7 @@ pub(super) struct Diagnosis {
 
 impl Diagnosis {
     /// Takes an entry that is about this epoch.
-    pub fn read(&mut self, now: Time, entry: &LogEntry, membership: &Membership) {
+    pub fn read(&mut self, now: Time, entry: &LogEntry, is_logged: bool, membership: &Membership) {
         let (by, record) = match *entry {
             LogEntry::Exited { rank, .. } => {
                 return self.note(rank, FaultReport::Exited, membership);
@@ -89,7 +89,7 @@ impl Diagnosis {
                     self.round = report.round;
                     (self.round_at, self.review_at) = (Some(now), Some(now));
                 }
-                self.reports.add(by, report);
+                self.reports.add(by, report, is_logged);
             }
             _ => {}
         }

@@ -24,6 +24,8 @@ pub(super) struct Reports {
     stalls: Vec<(Rank, Stall)>,
     /// The ranks that have written anything.
     writers: BTreeSet<Rank>,
+    /// Those of them that have reached the store.
+    logged: BTreeSet<Rank>,
     /// A reply's stall may be slight, so it can explain a silence but names nobody by itself.
     replies: BTreeMap<Rank, Option<Stall>>,
     /// The ranks that had replied when the first vote was frozen. Later replies race with the close.
@@ -48,8 +50,9 @@ pub(super) fn weight(&Stall { rank, kind, lasted }: &Stall, membership: &Members
 }
 
 impl Reports {
-    pub fn add(&mut self, by: Rank, report: Report) {
+    pub fn add(&mut self, by: Rank, report: Report, is_logged: bool) {
         self.writers.insert(by);
+        self.logged.extend(is_logged.then_some(by));
         if report.is_reply {
             self.replies.insert(by, report.local);
         } else {
@@ -115,7 +118,10 @@ impl Reports {
         };
         // The other's reply shows that there was time for one.
         let was_prompt = |rank| self.prompt.iter().flatten().any(|&it| it == rank);
-        let is_absent = |rank, other| self.wants_reply(rank) && was_prompt(other);
+        // But a report that goes round a working store reaches only the deciders, and so asks nothing of the silent.
+        let was_asked = |rank| rank == by || self.logged.is_empty() || self.logged.contains(&by);
+        let is_absent =
+            |rank, other| self.wants_reply(rank) && was_prompt(other) && was_asked(rank);
         let is_gone = is_absent(silent, by) && self.stalls.iter().all(|it| it.0 != silent);
         // If all of a NIC's targets are gone, it was they that could not be reached, and for as long.
         let is_own = |it: &&(Rank, Stall)| (it.1.rank, it.1.kind) == (by, StallKind::Unreachable);
