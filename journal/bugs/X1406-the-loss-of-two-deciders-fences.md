@@ -10,7 +10,7 @@
 There are now five, seven or nine deciders, each on a server of its own, and a call commits once most have accepted it (`outcome/participant/majority.rs`). Each witness tells the root and a few of the others, so that no rank learns of a commit later than the last did before.
 When the witnesses told only the root, a step of 0.40 ms among four servers took 0.43.
 
-Refusals that are final would not do for so many: of three survivors, one could accept and two refuse. So an overdue call is settled by Paxos. Its rounds are to commit and to fail by turns, and so need no leader, and its promises travel in the evidence.
+Refusals that are final would not do: of three survivors, one could accept and two refuse. Nor [did they for three deciders](X4901-one-lost-witness-and-a-late-proposal.md). So an overdue call is settled by Paxos. Its rounds are to commit and to fail by turns, and so need no leader, and its promises travel in the evidence.
 A close's cause likewise needs most of the deciders. The store is not used as an arbiter, which would have helped neither etcd nor the loss of its own host.
 
 *What no design avoids.* Let half of the servers be lost, and the store with them or be one that forgets. Each half, cut from the other, sees just what it would if the other were dead. If both always answered OK or Failed,

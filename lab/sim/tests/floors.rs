@@ -36,6 +36,7 @@ fn a_healthy_job_takes_one_level_only_if_it_can_then_spare_a_spine() {
     for spines in [2, 4] {
         let with = |more: &str| floors(&format!("{shape}; fabric.spines={spines}; {more}"));
         let (auto, tree) = (with("job.schedule=auto"), with("job.schedule=tree"));
+        // That is 0.95 of what two levels took with three deciders. With seven they take less, and so does one level.
         assert_eq!(auto < tree.min(1.26), spines == 4, "{auto} against {tree}");
         assert!(spines == 4 || auto >= 0.95 * tree, "{auto} against {tree}");
         let after = with("event=[{target=\"spine0\",kind=\"down\"}]");

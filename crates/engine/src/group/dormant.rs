@@ -43,6 +43,7 @@ impl Dormant {
             epoch.replan.shed();
             return Self::Whole(group);
         }
+        participant.shed();
         let Group { membership, participant, epoch, causes, last_step, point_to_point, .. } =
             *group;
         Self::Counters(Box::new(Counters {

@@ -16,13 +16,13 @@ pub struct Evidence {
     pub proposed: u64,
     /// Whose ruling the second witness needs in order to commit them, while any is open.
     pub arbiter: Option<Instance>,
-    /// Of more than two witnesses, those who have accepted all of them, while any is open.
+    /// Unless there are only two sides, the witnesses who have accepted all of them, while any is open.
     pub accepted: Seats,
     /// Their latest round on the first open number.
     pub round: Round,
     /// The numbers from this on will never commit. `u64::MAX` until somebody has promised that.
     pub limit: u64,
-    /// The last number that each of two witnesses has promised not to be the first to commit, or 0.
+    /// The last number that each witness of two sides has promised not to be the first to commit, or 0.
     pub refused: [u64; 2],
     /// The numbers below this need their outcome now. `u64::MAX` if the epoch has to end.
     pub due: u64,

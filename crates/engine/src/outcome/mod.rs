@@ -8,13 +8,13 @@
 //! join. A member votes for a number once it and its whole subtree hold the result of the same call. The
 //! root's vote *proposes* the number, and **it commits when either witness accepts that.** Two ranks or two
 //! servers have no third party among them, and one process of the store stands in for it: see [`Motion`].
-//! Five servers or more have more witnesses, and it then takes most of the deciders: see [`Round`].
+//! Five servers or more have more witnesses, and it then takes most of the deciders.
 //!
 //! Outcomes rest on [`Evidence`] alone, which only members make, and which none ever takes back:
 //!
 //! - A collective is OK if it is known to have committed. Every member then has its result.
-//! - It has failed if some member has *frozen* its vote below it, or if both witnesses have *refused* it,
-//!   or one and the arbiter, or most of a larger number.
+//! - It has failed if some member has *frozen* its vote below it, or if most of the deciders have accepted a [`Round`]
+//!   to that effect. Of two sides, it is enough that both witnesses have *refused* it, or one and the arbiter.
 //! - A member that can prove neither is *fenced*: it claims neither.
 //!
 //! So a call whose outcome is due is settled by any member that has not voted for it, or else by most of the

@@ -67,7 +67,7 @@ pub struct Participant {
     evidence: Evidence,
     /// Unless there are more than two sides.
     arbitration: Option<Box<Arbitration>>,
-    /// If there are more than two witnesses.
+    /// Once it has had a part in a [majority](Tree::needs_majority).
     acceptor: Option<Box<Acceptor>>,
     member_state: MemberState,
     /// Whether the log has announced this process; a rank's first needs no announcement.
@@ -83,7 +83,7 @@ impl Participant {
             member,
             incarnation,
             arbitration: tree.has_two_sides.then(Box::default),
-            acceptor: (tree.witnesses.len() > 2).then(Box::default),
+            acceptor: None,
             tree,
             ledger: Ledger::new(size),
             voter: Voter::default(),
@@ -129,7 +129,7 @@ impl Participant {
 
     /// Whether neither the root nor a witness is left that could add to the evidence.
     pub fn is_stalemate(&self) -> bool {
-        if self.acceptor.is_some() {
+        if self.tree.needs_majority() {
             return self.lacks_majority();
         }
         let (evidence, open) = (self.evidence, self.evidence.first_open());
@@ -143,7 +143,7 @@ impl Participant {
     /// Whether it is a witness, and its refusal would help to settle what is due. Once the other witness is
     /// gone it waits for a root that lives, whose proposal it could not accept after refusing, unless there is an arbiter.
     pub fn may_refuse(&self) -> bool {
-        if self.acceptor.is_some() {
+        if self.tree.needs_majority() {
             return self.may_begin_round();
         }
         let (known, open) = (self.evidence, self.evidence.first_open());
@@ -226,7 +226,9 @@ impl Participant {
             {
                 self.learn(Evidence { proposed, arbiter, ..Evidence::none(ours) })
             }
-            CommitMessage::Accept(count @ 2..) if count <= self.voter.voted => {
+            CommitMessage::Accept(count @ 2..)
+                if count <= self.voter.voted && self.tree.needs_majority() =>
+            {
                 self.handle_acceptance(from, count)
             }
             CommitMessage::Commit(committed @ 2..) if committed <= self.voter.voted => {
@@ -273,7 +275,7 @@ impl Participant {
         }
         (self.voter, self.evidence) = (Voter::default(), Evidence::none(self.ledger.roster()));
         self.arbitration.iter_mut().for_each(|it| it.begin_epoch());
-        self.acceptor.iter_mut().for_each(|it| **it = Acceptor::default());
+        self.acceptor = None;
         self.outputs.push_back(Output::Ended(record));
         self.join_next_epoch(record.committed);
     }
@@ -300,16 +302,16 @@ impl Participant {
         self.outputs.pop_front()
     }
 
-    /// Which it is, of just two witnesses.
+    /// Which it is, of the witnesses of two sides.
     fn witness(&self) -> Option<usize> {
         let place = self.tree.pair()?.iter().position(|&it| it == self.member);
-        place.filter(|_| self.is_in_epoch())
+        place.filter(|_| self.tree.has_two_sides && self.is_in_epoch())
     }
 
     /// Adds to the evidence, and does whatever that calls for.
     fn learn(&mut self, news: Evidence) {
         let mut known = self.evidence.merge(news);
-        if self.acceptor.is_some() {
+        if self.tree.needs_majority() {
             known = self.deliberate(known);
         }
         if self.is_in_epoch() && known.due > self.voter.voted {

@@ -55,6 +55,11 @@ impl Tree {
         }
     }
 
+    /// Whether calls are settled by most of the deciders, as they are unless there are only two sides, or one member.
+    pub fn needs_majority(&self) -> bool {
+        !self.witnesses.is_empty() && !self.has_two_sides
+    }
+
     /// The witnesses, if there are just two, so that the root and either are a majority.
     pub fn pair(&self) -> Option<[Member; 2]> {
         self.witnesses[..].try_into().ok()

@@ -29,7 +29,7 @@ pub enum CommitMessage {
     Vote(u64, CallDigest, Option<Instance>),
     /// From the root to a witness: every member has voted for the numbers below this, with this arbiter.
     Propose(u64, Option<Instance>),
-    /// From one of more than two witnesses: it has accepted the numbers below this.
+    /// From a witness, unless there are only two sides: it has accepted the numbers below this.
     Accept(u64),
     /// The numbers below this have committed.
     Commit(u64),

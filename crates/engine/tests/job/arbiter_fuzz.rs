@@ -12,33 +12,34 @@ use graywire_wire::Rank;
 
 use crate::harness::{DEADLINE, Job, buffers, call};
 
-const HOP: Duration = Duration::from_micros(100);
+pub const HOP: Duration = Duration::from_micros(100);
 
 /// A rank's way to the store. Like the real one, it passes on no entry twice.
 #[derive(Default)]
-struct Client {
+pub struct Client {
     store: usize,
     place: usize,
     read: Vec<Append>,
     outbox: Vec<Append>,
-    is_deaf: bool,
-    is_mute: bool,
+    pub is_deaf: bool,
+    pub is_mute: bool,
 }
 
-struct Trial {
-    job: Job,
-    rng: fastrand::Rng,
-    group: GroupId,
-    members: Vec<Rank>,
-    stores: Vec<Vec<Append>>,
+pub struct Trial {
+    pub job: Job,
+    pub rng: fastrand::Rng,
+    pub group: GroupId,
+    pub members: Vec<Rank>,
+    pub stores: Vec<Vec<Append>>,
     /// Those of the processes that have not been killed.
-    clients: BTreeMap<Rank, Client>,
-    paused: BTreeSet<Rank>,
+    pub clients: BTreeMap<Rank, Client>,
+    pub paused: BTreeSet<Rank>,
     /// The calls of each member's first process, unless that has been killed.
     calls: BTreeMap<Rank, Vec<Ticket>>,
     /// Whether each call has been OK or has failed, on any member.
-    outcomes: BTreeMap<usize, bool>,
+    pub outcomes: BTreeMap<usize, bool>,
     ended: BTreeSet<(Rank, Ticket)>,
+    pub fenced: BTreeSet<Rank>,
 }
 
 fn put(store: &mut Vec<Append>, append: &Append) {
@@ -62,7 +63,7 @@ impl Trial {
         Self::of(rng.choice(shapes).unwrap(), rng)
     }
 
-    fn of((servers, nics, members): (u32, u32, &[Rank]), rng: fastrand::Rng) -> Self {
+    pub fn of((servers, nics, members): (u32, u32, &[Rank]), rng: fastrand::Rng) -> Self {
         let mut job = Job::new(servers, nics);
         let (now, mut group) = (job.now, GroupId::WORLD);
         if members != job.ranks() {
@@ -73,11 +74,11 @@ impl Trial {
         let clients = job.ranks().into_iter().map(|it| (it, Client::default())).collect();
         let calls = members.iter().map(|&it| (it, Vec::new())).collect();
         let (members, stores) = (members.to_vec(), vec![Vec::new()]);
-        let (paused, outcomes, ended) = Default::default();
-        Self { job, rng, group, members, stores, clients, paused, calls, outcomes, ended }
+        let (paused, outcomes, ended, fenced) = Default::default();
+        Self { job, rng, group, members, stores, clients, paused, calls, outcomes, ended, fenced }
     }
 
-    fn call(&mut self, rank: Rank) {
+    pub fn call(&mut self, rank: Rank) {
         let Some(calls) = self.calls.get_mut(&rank).filter(|_| !self.paused.contains(&rank)) else {
             return;
         };
@@ -86,7 +87,7 @@ impl Trial {
         calls.push(self.job.submit(rank, self.group, request).1);
     }
 
-    fn act(&mut self) {
+    pub fn act(&mut self) {
         let one = *self.rng.choice(&self.members).unwrap();
         let (stores, is_so) = (self.stores.len(), self.rng.bool());
         let Some(client) = self.clients.get_mut(&one) else { return };
@@ -114,23 +115,26 @@ impl Trial {
                 self.job.deaf.clear();
                 self.job.muted.clear();
             }
-            13 if is_so && self.rng.bool() => {
-                self.job.kill(one);
-                self.paused.remove(&one);
-                self.calls.remove(&one);
-                self.clients.remove(&one);
-                if self.rng.bool() {
-                    self.job.start(one);
-                    let store = self.rng.usize(..stores);
-                    self.clients.insert(one, Client { store, ..Client::default() });
-                    let now = self.job.now;
-                    if self.group != GroupId::WORLD {
-                        self.job.engine(one).open(now, "", &self.members).unwrap();
-                    }
-                }
-            }
+            13 if is_so && self.rng.bool() => self.kill(one),
             14 => self.deafen(one),
             _ => {}
+        }
+    }
+
+    /// Half of the time it is replaced.
+    pub fn kill(&mut self, rank: Rank) {
+        self.job.kill(rank);
+        self.paused.remove(&rank);
+        self.calls.remove(&rank);
+        self.clients.remove(&rank);
+        if self.rng.bool() {
+            self.job.start(rank);
+            let store = self.rng.usize(..self.stores.len());
+            self.clients.insert(rank, Client { store, ..Client::default() });
+            let now = self.job.now;
+            if self.group != GroupId::WORLD {
+                self.job.engine(rank).open(now, "", &self.members).unwrap();
+            }
         }
     }
 
@@ -141,13 +145,13 @@ impl Trial {
         self.job.muted.extend((layout.servers() == 1).then_some((1 - rank.min(1), rank)));
     }
 
-    fn connect(&mut self, rank: Rank, store: usize) {
+    pub fn connect(&mut self, rank: Rank, store: usize) {
         let client = self.clients.get_mut(&rank).unwrap();
         (client.store, client.place) = (store, 0);
         client.outbox.splice(..0, client.read.iter().cloned());
     }
 
-    fn run_for(&mut self, span: Duration) {
+    pub fn run_for(&mut self, span: Duration) {
         self.job.run_for(span);
         for (rank, append) in self.job.lost_appends.drain(..) {
             self.clients.get_mut(&rank).into_iter().for_each(|it| it.outbox.push(append.clone()));
@@ -181,6 +185,8 @@ impl Trial {
                     continue;
                 }
                 let ended = self.job.wait((rank, ticket));
+                self.fenced
+                    .extend(matches!(ended.result, Err(Error::Fenced { .. })).then_some(rank));
                 let is_ok = match ended.result {
                     Ok(_) => true,
                     Err(Error::Failed { .. }) => false,

@@ -16,6 +16,7 @@ mod inheritance;
 mod joins;
 mod lateness;
 mod majority;
+mod majority_fuzz;
 mod message_fuzz;
 mod messages;
 mod nics;

@@ -1,12 +1,12 @@
-//! Five servers or more, or ranks of one, of which several are lost in the midst of a commit.
+//! Three servers or more, or ranks of one, of which a minority is lost in the midst of a commit.
 
 use std::time::Duration;
 
 use graywire_engine::outcome::Tree;
-use graywire_engine::{Done, Error};
+use graywire_engine::{Done, Error, Ticket};
 use graywire_wire::Rank;
 
-use crate::harness::Job;
+use crate::harness::{DEADLINE, Job};
 use crate::settling::empty_broadcast;
 
 const HOP: Duration = Duration::from_micros(100);
@@ -33,8 +33,12 @@ fn lose(mut job: Job, lost: &[Rank], how: Loss, hops: u32, told: Option<Rank>) {
         if how == Loss::Exit { job.kill(rank) } else { job.set_paused(rank, true) }
     }
     tickets.retain(|&ticket| !lost.contains(&ticket.0) || job.has_ended(ticket));
+    agree(job, tickets, &format!("{how:?} of {lost:?} after {hops} hops"));
+}
+
+fn agree(mut job: Job, tickets: Vec<(Rank, Ticket)>, case: &str) {
     let results = Vec::from_iter(tickets.into_iter().map(|ticket| job.wait(ticket).result));
-    let case = format!("{how:?} of {lost:?} after {hops} hops: {results:?}");
+    let case = format!("{case}: {results:?}");
     let is_fenced = |it| matches!(it, &Err(Error::Fenced { .. }));
     assert!(!results.iter().any(is_fenced), "a healthy rank was fenced by the {case}");
     assert!(results.iter().all(|it| *it == results[0]), "{case}");
@@ -77,6 +81,30 @@ fn nor_does_a_proposal_that_has_reached_one_witness() {
     for (told, other) in (1..5).flat_map(|told| (1..5).map(move |other| (told, other))) {
         for how in [Loss::Exit, Loss::Silence, Loss::SilenceWithTheStore] {
             lose(Job::new(5, 1), &[0, other], how, 0, Some(told));
+        }
+    }
+}
+
+/// One witness is lost unseen, and the other has given up on the proposal when that comes after all.
+#[test]
+fn nor_does_a_late_proposal_beside_the_loss_of_one_witness() {
+    for (servers, nics, late, lost) in [(3, 1, 1, 2), (3, 1, 2, 1), (4, 1, 1, 3), (1, 3, 1, 2)] {
+        for hops in 0..5 {
+            let mut job = Job::new(servers, nics);
+            let ranks = job.ranks();
+            let mut tickets = Vec::from_iter(ranks.iter().map(|&it| empty_broadcast(&mut job, it)));
+            job.run_for(HOP * hops);
+            job.power_off(lost);
+            job.cut.insert((0, late));
+            job.muted.insert((0, late));
+            job.run_for(2 * HOP);
+            job.set_paused(0, true);
+            job.run_for(DEADLINE * 9 / 10);
+            job.set_paused(0, false);
+            job.cut.clear();
+            job.muted.clear();
+            tickets.remove(lost as usize);
+            agree(job, tickets, &format!("loss of {lost} of {ranks:?} after {hops} hops"));
         }
     }
 }

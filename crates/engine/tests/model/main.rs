@@ -165,11 +165,7 @@ enum Step {
 
 impl Protocol {
     fn process(&self, member: Member, incarnation: u32) -> Process {
-        let mut tree = Tree::new(&self.layout, member);
-        if self.rounds.is_some() {
-            // The root among them takes no second seat, and lets three members stand for more.
-            tree.witnesses = (0..self.layout.size()).collect();
-        }
+        let tree = Tree::new(&self.layout, member);
         let mut participant =
             Participant::new(member, incarnation, self.layout.size(), tree.into());
         self.join(&mut participant);
@@ -426,7 +422,8 @@ impl Protocol {
                 state.told.insert((about, evidence));
             }
             let known_now = process.participant.evidence();
-            if self.rounds.is_some() && known_now.due > 0 {
+            // A decider tells of its every answer in a round.
+            if self.rounds.is_some() && known_now.due > 0 || known_now.round.promised != 0 {
                 state.told.insert((epoch, known_now));
             }
             let has_restarted = process.roster != 0;
@@ -530,7 +527,7 @@ impl Model for Protocol {
 
     fn within_boundary(&self, state: &State) -> bool {
         let mut rounds = state.processes.iter().map(|it| it.participant.evidence().round.index);
-        self.rounds.is_none_or(|last| rounds.all(|it| it <= last))
+        rounds.all(|it| it <= self.rounds.unwrap_or(2))
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
@@ -576,11 +573,12 @@ impl Model for Protocol {
             Property::<Self>::sometimes(
                 "the witnesses settle a call between them",
                 |model, state| {
-                    let is_refused = |it: &Process| it.participant.evidence().refused == [1, 1];
+                    // Nobody has frozen below a call that has been proposed.
+                    let known = |at: usize| state.processes[at].participant.evidence();
                     !model.asks
                         || model.layout.size() < 3
-                        || model.rounds.is_some()
-                        || state.processes.iter().any(is_refused)
+                        || (0..3).any(|at| known(at).refused == [1, 1])
+                        || known(0).proposed > 1 && known(1).limit == 1
                 },
             ),
             Property::<Self>::sometimes("the arbiter is asked both ways", |model, state| {

@@ -1,10 +1,10 @@
-//! More than three deciders, of which any minority may be lost.
+//! Three deciders or more, of which any minority may be lost.
 //!
-//! The root and one witness are then no majority. So **a call commits once most of the deciders have accepted its
+//! **A call commits once most of the deciders have accepted its
 //! proposal,** and whoever is left of them includes one that knows. A witness tells the root that it has, and just enough of
 //! the other witnesses that each can count a majority for itself.
 //!
-//! Nor can a refusal be final, or those who are left might be divided with no majority either way. A decider that is
+//! A refusal cannot be final, or those who are left might be divided with no majority either way. A decider that is
 //! asked about a call, and knows of no proposal, begins a [`Round`] to fail it. All take part as they hear of it, by
 //! way of their evidence. If one of them had accepted the opposite, the next round is for that.
 
@@ -46,6 +46,12 @@ impl Participant {
         own
     }
 
+    /// Frees its answers, if they are all about calls that have committed.
+    pub fn shed(&mut self) {
+        let Evidence { proposed, committed, round, .. } = self.evidence;
+        self.acceptor.take_if(|_| proposed <= committed && round.number == 0);
+    }
+
     /// Whether it is a decider, and only a new round can settle what is due.
     pub(super) fn may_begin_round(&self) -> bool {
         let (known, open) = (self.evidence, self.evidence.first_open());
@@ -63,8 +69,7 @@ impl Participant {
 
     /// Takes a witness's word that it has accepted the numbers below `count`.
     pub(super) fn handle_acceptance(&mut self, from: Member, count: u64) {
-        let Some(acceptor) = &mut self.acceptor else { return };
-        let answer = acceptor.answers.entry(from).or_default();
+        let answer = self.acceptor.get_or_insert_default().answers.entry(from).or_default();
         *answer = count.max(*answer);
         // This may have overtaken the proposal.
         self.learn(Evidence { proposed: count, ..Evidence::none(self.evidence.roster) });
@@ -103,9 +108,10 @@ impl Participant {
     fn answer(&mut self, mut known: Evidence) -> Evidence {
         let (seat, open) = (self.seat(self.member), known.first_open());
         let has_quorum = self.is_most(known.round.promised);
-        let takes_part = seat != 0 && self.is_in_epoch() && open < known.limit;
-        let Some(own) = self.acceptor.as_mut().filter(|_| takes_part) else { return known };
-        let round = &mut known.round;
+        if seat == 0 || !self.is_in_epoch() || open >= known.limit {
+            return known;
+        }
+        let (own, round) = (self.acceptor.get_or_insert_default(), &mut known.round);
         if seat == ROOT {
             own.proposal = known.proposed;
         }
