@@ -338,7 +338,7 @@ impl Registration {
             ),
             liveness_connections: LivenessConnections::new(key, own, ports.liveness_connections)
                 .trusting(settings.trusts_network),
-            agent: Agent::of(ports.interfaces.iter().map(|own| own.name.as_str())),
+            agent: Agent::of(&ports.interfaces),
             carrier: CarrierMonitor::of(&ports.interfaces),
         };
         let watch = Monitor::start(watched, inbox.clone()).during("starting the watch's thread")?;

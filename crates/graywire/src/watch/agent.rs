@@ -16,6 +16,7 @@ use nix::unistd::geteuid;
 use crate::control::{drain_version, local};
 use crate::driver::{DriverInbox, DriverInput};
 use crate::fork::Unshared;
+use crate::net::interface::Interface;
 use crate::tuning::PATIENCE;
 
 /// How often to look for an agent while there is none.
@@ -33,22 +34,22 @@ pub struct Agent {
     socket: Option<Unshared<OwnedFd>>,
     /// When to connect, or when the verdicts lapse.
     due: Option<Instant>,
-    /// When it may next look for an agent under a spare name.
-    search_at: Instant,
+    /// When it may next look for an agent under a spare name. A rank on loopback never does: it has no link to be judged,
+    /// and it may be one of thousands on this machine, whose sockets all lengthen each other's lists.
+    search_at: Option<Instant>,
     version: u64,
 }
 
 impl Agent {
-    /// Follows the verdicts on the interfaces with `names`, if there are any. A name may be a label such
-    /// as `eth0:1`.
-    pub fn of<'a>(names: impl Iterator<Item = &'a str>) -> Option<Self> {
-        let device = |name: &str| (name.split(':').next().unwrap_or(name).into(), None);
-        let (interfaces, due): (Vec<_>, _) = (names.map(device).collect(), Some(Instant::now()));
+    /// Follows the verdicts on these interfaces, if there are any. A name may be a label such as `eth0:1`.
+    pub fn of(interfaces: &[Interface]) -> Option<Self> {
+        let device = |it: &Interface| (it.name.split(':').next().unwrap_or(&it.name).into(), None);
+        let due = Some(Instant::now());
         (!interfaces.is_empty()).then_some(Self {
-            interfaces,
+            interfaces: interfaces.iter().map(device).collect(),
             socket: None,
             due,
-            search_at: Instant::now(),
+            search_at: due.filter(|_| interfaces.iter().any(|it| !it.address.is_loopback())),
             version: 0,
         })
     }
@@ -94,9 +95,12 @@ impl Agent {
 
     /// Finds an agent whose usual name another user has taken.
     fn search(&mut self) -> Option<Unshared<OwnedFd>> {
-        let began = Some(Instant::now()).filter(|&now| now >= self.search_at)?;
+        let (due, began) = (self.search_at?, Instant::now());
+        if began < due {
+ return None;
+}
         let names = local::listeners(&format!("{AGENT_SOCKET}/")).ok()?;
-        self.search_at = began + (began.elapsed() * SEARCH_SHARE).min(10 * RETRY);
+        self.search_at = Some(began + (began.elapsed() * SEARCH_SHARE).min(10 * RETRY));
         names.keys().find_map(|name| connect(name))
     }
 
@@ -120,4 +124,24 @@ fn connect(name: &str) -> Option<Unshared<OwnedFd>> {
     let to = Unshared::new(local::connect(name, SockType::SeqPacket).ok()?);
     let user = socket::getsockopt(&*to, PeerCredentials).ok()?.uid();
     (user == 0 || user == geteuid().as_raw()).then_some(to)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_rank_with_a_link_reads_the_list_of_the_machines_sockets() {
+        let will_search = |addresses: &[[u8; 4]]| {
+            let interface = |&it: &[u8; 4]| Interface {
+                name: "e0".into(),
+                address: it.into(),
+                prefix_bits: 8,
+                has_carrier: true,
+            };
+            Agent::of(&Vec::from_iter(addresses.iter().map(interface))).unwrap().search_at.is_some()
+        };
+        assert!(!will_search(&[[127, 0, 0, 1]]));
+        assert!(will_search(&[[127, 0, 0, 1], [10, 0, 0, 1]]));
+    }
 }

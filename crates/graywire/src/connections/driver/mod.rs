@@ -99,7 +99,7 @@ pub(super) fn start(
         ended_at: Time::ZERO,
         proposals: FxHashMap::default(),
         peers: FxHashMap::default(),
-        agent: Agent::of(interfaces.iter().map(|it| it.name.as_str())),
+        agent: Agent::of(&interfaces),
         carrier: CarrierMonitor::of(&interfaces),
         news: DriverInbox::new().during("making an eventfd")?,
         verdicts: FxHashMap::default(),
