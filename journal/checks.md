@@ -236,5 +236,5 @@ In three runs of `post-closes` since, no receive that had to fail came while a t
 None of those results was wrong, no outcome was split, and no message was lost or out of place. Every lie that was planted was caught.
 On that later code the unruly callers held under their stricter rules (seed 915281), and so did six trials of the first audit (915282).
 
-**The largest job.** 768 real ranks on eight cores lost a rank, and the store with all its files, and had summed again 1.1 s later. 1,024 and 2,048 were all told of the failure, and did not recover: [X4604](bugs/X4604-a-large-recovery-floods-its-cores.md).
+**The largest job.** 768 real ranks on eight cores lost a rank, and the store with all its files, and had summed again 1.1 s later. 1,024 and 2,048 were all told of the failure, and did not recover: [X4604](bugs/X4604-a-large-recovery-floods-its-cores.md), which has the sizes that recover since it was mended.
 A campaign of 14,400 seeds found [X4603](bugs/X4603-a-pause-just-before-the-margin.md), and [reading the tests and documents](loose-ends.md) X4601 and X4602.

@@ -24,7 +24,7 @@ the one after it gets a new number ([X1401](X1401-an-incarnation-is-taken-twice.
 `a_file_with_a_good_record_after_a_bad_one_is_refused`, `a_restarted_store_takes_refills_before_anything_new`. `etcd.rs`: `keys_that_are_deleted_are_put_back`. `crates/graywire/tests/store.rs`:
 `a_first_host_that_returns_with_nothing_joins_the_old_job`, `a_store_that_comes_back_with_a_damaged_file_is_refilled`, `a_job_whose_files_are_removed_makes_them_again`. `tools/cli/tests/store.rs`:
 `a_file_is_served_by_one_store_at_a_time`. By hand, 104 rounds of four ranks on two hosts, each with kills and a store that came back with its own, an old, an empty or no file, and some with a paused rank, all recovered.
-1,024 real ranks on three cores, with a deadline of 300 s, lost a rank and the store with its whole file at once: all 1,023 got Failed within 19 s, and 7 s later all had summed again. On later code 768 recovered, and [1,024 and 2,048 did not](X4604-a-large-recovery-floods-its-cores.md).
+1,024 real ranks on three cores, with a deadline of 300 s, lost a rank and the store with its whole file at once: all 1,023 got Failed within 19 s, and 7 s later all had summed again. On later code 768 recovered, and [1,024 and 2,048 did not](X4604-a-large-recovery-floods-its-cores.md), until that was mended.
 
 **Cost.** The embedded store's protocol and file have changed, and the roster has 4 or 5 more bytes a rank. Each rank holds the log in memory. A new connection takes two more round trips before its first write,
 and with etcd reads the whole log and the roster. An exit that coincides with a restart of the store is logged 200 ms later. A replacement waits as long again as the store kept it waiting, up to 400 ms.

@@ -55,7 +55,7 @@ impl Effects {
             epoch: 0,
             kind,
             body,
-            piece_class: graywire_multipath::Class::Bulk,
+            chosen_class: graywire_multipath::Class::Bulk,
         });
     }
 

@@ -21,8 +21,8 @@ pub(crate) struct Message {
     pub epoch: u32,
     pub kind: MessageKind,
     pub body: Bytes,
-    /// How it is to be treated if it is a piece. This is not sent.
-    pub piece_class: fn(u64) -> Class,
+    /// How it is to be treated if it is a piece, an entry or a step of an election. This is not sent.
+    pub chosen_class: fn(u64) -> Class,
 }
 
 /// What a message says. They may arrive out of order, except within a server.
@@ -283,7 +283,9 @@ impl MessageKind {
 impl Message {
     pub fn class(&self) -> Class {
         match self.kind {
-            MessageKind::Piece(_) => (self.piece_class)(self.group.0),
+            MessageKind::Piece(_) | MessageKind::Entry(_) | MessageKind::Election => {
+                (self.chosen_class)(self.group.0)
+            }
             MessageKind::Stream(StreamMessage::Fragment(it)) => {
                 let class =
                     if it.content.bytes() <= SMALL_SEND_BYTES { Class::Small } else { Class::Bulk };
@@ -332,7 +334,7 @@ impl Message {
                 &message.body,
             )?,
             body: message.body,
-            piece_class: Class::Bulk,
+            chosen_class: Class::Bulk,
         })
     }
 

@@ -42,6 +42,20 @@ pub trait Carrier: HealthSource {
         self.send(now, to, token, packet, true);
     }
 
+    /// The same for an urgent packet or a check that is one of a `crowd`, which all come from one rank or all go to one.
+    /// It should be repeated so slowly that together they cannot swamp that rank.
+    fn send_among(
+        &mut self,
+        now: Time,
+        to: EndpointId,
+        token: u64,
+        packet: Packet,
+        _is_check: bool,
+        _crowd: u32,
+    ) {
+        self.send(now, to, token, packet, true);
+    }
+
     /// Sends another carrier's [`CarrierEvent::AckCopy`] to `to`, once, or takes it if that is this endpoint.
     fn pass_ack(&mut self, _now: Time, _to: EndpointId, _copy: Bytes) {}
 

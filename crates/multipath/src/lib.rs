@@ -15,6 +15,7 @@
 //! | `router::{copies, overdue}` | Which paths it is on, and when it needs another |
 //! | `router::{transfers, incoming}` | What goes to the carriers, and what comes from them |
 //! | `router::search` | Finding a path that works when the trusted ones do not |
+//! | `router::crowd` | Doing all that slowly, where every rank may be doing it to the same one |
 //! | `duplicates` | Accepting it once |
 //! | `paths` | Which ways there are to a peer |
 //! | `scheduler`, `baseline`, `share`, `latency`, `rate`, `board` | Which of them to use |
@@ -122,6 +123,9 @@ pub enum Class {
     Small(u64),
     /// A small message of this stream, which goes ahead of payload.
     Urgent(u64),
+    /// The same, where one rank sends such a message to every other, or every other to one. It is sent again only at a
+    /// pace at which that rank can bear them all.
+    Crowded(u64),
     /// A test of the two ranks' own NICs, which goes by no others while those are in service. Nobody waits for it.
     Probe,
     /// The multipath layer's own.
@@ -131,7 +135,7 @@ pub enum Class {
 impl Class {
     /// Whether a message's time is mostly its path's round trip.
     fn is_small(self) -> bool {
-        matches!(self, Self::Small(_) | Self::Urgent(_) | Self::Control)
+        matches!(self, Self::Small(_) | Self::Urgent(_) | Self::Crowded(_) | Self::Control)
     }
 
     fn stream(self) -> Option<u64> {
@@ -139,7 +143,8 @@ impl Class {
             Self::Bulk(stream)
             | Self::Balanced(stream)
             | Self::Small(stream)
-            | Self::Urgent(stream) => Some(stream),
+            | Self::Urgent(stream)
+            | Self::Crowded(stream) => Some(stream),
             Self::Probe | Self::Control => None,
         }
     }

@@ -30,6 +30,8 @@ pub(crate) struct Routed {
     pub is_urgent: bool,
     /// Whether it is for the far rank's multipath layer, and its body a [`Control`](crate::Control).
     pub is_control: bool,
+    /// Whether it is [crowded](crate::Class::Crowded), or a check or a receipt for a message that is.
+    pub is_crowded: bool,
     pub header: [u8; HEADER_BYTES],
     pub body: Bytes,
 }
@@ -75,14 +77,16 @@ struct PacketHead {
 
 const URGENT: u8 = 0x80;
 const CONTROL: u8 = 0x40;
+const CROWDED: u8 = 0x20;
 
 impl RelayOp {
     pub fn encode(self, map: &NicMap) -> Packet {
         let (mut head, mut body) = (PacketHead::new_zeroed(), Bytes::new());
         let mut carry = |op: u8, message: Routed| {
             (head.header, body) = (message.header, message.body);
-            let flags =
-                (u8::from(message.is_urgent) * URGENT) | (u8::from(message.is_control) * CONTROL);
+            let flags = (u8::from(message.is_urgent) * URGENT)
+                | (u8::from(message.is_control) * CONTROL)
+                | (u8::from(message.is_crowded) * CROWDED);
             (op | flags, Some(message.id))
         };
         let ((op, id), path) = match self {
@@ -133,10 +137,11 @@ impl RelayOp {
             id,
             is_urgent: head.op & URGENT != 0,
             is_control: head.op & CONTROL != 0,
+            is_crowded: head.op & CROWDED != 0,
             header: head.header,
             body: packet.body,
         };
-        Some(match head.op & !(URGENT | CONTROL) {
+        Some(match head.op & !(URGENT | CONTROL | CROWDED) {
             0 => Self::Deliver(message),
             1 => Self::Relay(message, path(reader)?),
             2 => Self::Relayed(id, path(sender)?),

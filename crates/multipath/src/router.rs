@@ -10,6 +10,7 @@
 
 mod acks;
 mod copies;
+mod crowd;
 mod incoming;
 mod overdue;
 mod relayed;
@@ -165,6 +166,18 @@ impl<C: Carrier> Router<C> {
         now: Time,
         to: Rank,
         class: Class,
+        contents: ([u8; HEADER_BYTES], Bytes),
+        health: &Health,
+    ) {
+        self.send_as(now, to, (class, matches!(class, Class::Crowded(_))), contents, health);
+    }
+
+    /// As [`send`](Self::send), for a message that may be crowded whatever its class.
+    fn send_as(
+        &mut self,
+        now: Time,
+        to: Rank,
+        (class, is_crowded): (Class, bool),
         (header, body): ([u8; HEADER_BYTES], Bytes),
         health: &Health,
     ) {
@@ -175,6 +188,7 @@ impl<C: Carrier> Router<C> {
             id: MessageId { from: self.rank, to, sequence: 0 },
             is_urgent: !matches!(class, Class::Bulk(_) | Class::Balanced(_) | Class::Small(_)),
             is_control: matches!(class, Class::Control | Class::Urgent(FORWARDED)),
+            is_crowded,
             header,
             body,
         };
@@ -207,7 +221,7 @@ impl<C: Carrier> Router<C> {
         match op {
             RelayOp::Deliver(message) if message.id.to == self.rank => {
                 if !message.is_control && !self.is_local(message.id.from) {
-                    self.relayed.note_arrival(now, message.id);
+                    self.relayed.note_arrival(now, &message);
                 }
                 self.deliver(message, None, health)
             }

@@ -141,14 +141,29 @@ impl Endpoint {
         message: TransportMessage,
         urgent: bool,
     ) {
-        self.queue(now, FlowId { peer: to, urgent }, token, message, FrameKind::Data);
+        self.queue(now, FlowId { peer: to, urgent }, token, message, FrameKind::Data, 0);
     }
 
     /// The same for an urgent message that only tests the path, and whose frames say so.
     pub fn send_check(&mut self, now: Time, to: Rank, token: u64, message: TransportMessage) {
-        // One that is padded may never pass, and must not hold up the urgent messages that would.
-        let urgent = message.body.len() <= message.head.len();
-        self.queue(now, FlowId { peer: to, urgent }, token, message, FrameKind::PathCheck);
+        self.send_among(now, to, token, message, true, 0);
+    }
+
+    /// Queues an urgent message or a check, as one of a `crowd` that one NIC sends or receives together. It is
+    /// repeated more slowly, unless others are queued with it.
+    pub fn send_among(
+        &mut self,
+        now: Time,
+        to: Rank,
+        token: u64,
+        message: TransportMessage,
+        is_check: bool,
+        crowd: u32,
+    ) {
+        // A check that is padded may never pass, and must not hold up the urgent messages that would.
+        let urgent = !is_check || message.body.len() <= message.head.len();
+        let kind = if is_check { FrameKind::PathCheck } else { FrameKind::Data };
+        self.queue(now, FlowId { peer: to, urgent }, token, message, kind, crowd);
     }
 
     fn queue(
@@ -158,6 +173,7 @@ impl Endpoint {
         token: u64,
         message: TransportMessage,
         kind: FrameKind,
+        crowd: u32,
     ) {
         debug_assert!(message.body.len() <= MAX_BODY_BYTES);
         let flow = self.senders.entry(id).or_insert_with(|| {
@@ -177,7 +193,7 @@ impl Endpoint {
             if crosses_uplinks || self.bottlenecks.contains(&id.peer) { 0 } else { HEAD_START };
         let class = if is_coupled { BULK } else { BULK | UNCOUPLED };
         let order = if id.urgent { self.queued } else { (self.queued + wait) | class };
-        let message = QueuedMessage { token, order, kind, queued_at: now, message };
+        let message = QueuedMessage { token, order, kind, crowd, queued_at: now, message };
         flow.sender.push(now, &self.context.config, message);
         self.scheduler.refile(&mut self.context, id, flow);
     }

@@ -19,6 +19,8 @@ pub(crate) struct QueuedMessage {
     /// Its place among all that the endpoint has queued.
     pub order: u64,
     pub kind: FrameKind,
+    /// How many like it may meet at one end of its path, or 0 if few do.
+    pub crowd: u32,
     pub queued_at: Time,
     pub message: TransportMessage,
 }

@@ -76,6 +76,8 @@ pub(crate) struct Sender {
     latest_bytes: usize,
     /// Among how many messages this flow's takes turns.
     interleaved: usize,
+    /// The least [crowd](QueuedMessage::crowd) of the messages that have been queued since it was last idle.
+    crowd: u32,
 }
 
 impl Sender {
@@ -95,6 +97,7 @@ impl Sender {
             probe_due: false,
             latest_bytes: 0,
             interleaved: 0,
+            crowd: 0,
         }
     }
 
@@ -124,6 +127,7 @@ impl Sender {
         if self.outbox.oldest().is_none() && now - self.active_at > 4 * self.rtt.smoothed() {
             self.window.reopen(config);
         }
+        self.crowd = self.outbox.oldest().map_or(message.crowd, |_| self.crowd.min(message.crowd));
         self.latest_bytes = message.message.body.len();
         self.outbox.push(message);
     }
@@ -177,7 +181,7 @@ impl Sender {
         {
             return Some(at);
         }
-        let mut timeout = self.rtt.timeout(*unanswered_probes);
+        let mut timeout = self.rtt.timeout_among(self.crowd, *unanswered_probes);
         let unanswered_bytes = flight.flying_bytes().max(self.latest_bytes);
         if *unanswered_probes == 0 && unanswered_bytes <= config.small_bytes() {
             timeout += config.max_ack_delay();

@@ -13,11 +13,12 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use graywire_multipath::Class;
 use graywire_plan::Member;
 use graywire_wire::{Rank, Time};
 
 use super::Group;
-use super::timing::store_patience;
+use super::timing::{CROWD, store_patience};
 use crate::Cause;
 use crate::effects::Effects;
 use crate::entry::{Close, LogEntry, LogRecord};
@@ -112,6 +113,11 @@ impl Group {
         self.tell(self.running(), Purpose::Tell, entry, effects);
     }
 
+    /// The class of a message that one member may send to all, or all to one.
+    pub fn class_for_all(&self) -> fn(u64) -> Class {
+        if self.membership.size() > CROWD { Class::Crowded } else { Class::Urgent }
+    }
+
     /// Asks again, or nominates or proposes a close, if it is time to.
     pub(super) fn bypass(&mut self, effects: &mut Effects) {
         let now = effects.now;
@@ -177,7 +183,11 @@ impl Group {
     ) {
         let body = Bytes::from(entry.seal(&self.resources.key).value);
         for to in members.into_iter().filter(|&it| it != self.membership.me) {
-            self.context(effects).send(to, MessageKind::Entry(purpose), body.clone());
+            // The deciders are few, and the rest wait for them to agree.
+            let is_among_deciders =
+                self.is_decider() && self.participant.tree().deciders().any(|it| it == to);
+            let class = if is_among_deciders { Class::Urgent } else { self.class_for_all() };
+            self.context(effects).send_as(to, MessageKind::Entry(purpose), body.clone(), class);
         }
     }
 

@@ -128,13 +128,13 @@ impl SendContext<'_> {
         self.send_as(to, kind, body, Class::Bulk);
     }
 
-    /// As [`send`](Self::send), with [`Message::piece_class`] given.
+    /// As [`send`](Self::send), with [`Message::chosen_class`] given.
     pub fn send_as(
         &mut self,
         to: Member,
         kind: MessageKind,
         body: Bytes,
-        piece_class: fn(u64) -> Class,
+        chosen_class: fn(u64) -> Class,
     ) {
         let Self { membership, epoch, .. } = *self;
         let (from, to) = (membership.rank_of(membership.me), membership.rank_of(to));
@@ -145,7 +145,7 @@ impl SendContext<'_> {
             epoch,
             kind,
             body,
-            piece_class,
+            chosen_class,
         });
     }
 }

@@ -19,6 +19,7 @@ use crate::probes::{self, Revocable};
 pub const DEADLINE: Duration = Duration::from_secs(2);
 const WIRE: Duration = Duration::from_micros(100);
 const STORE: Duration = Duration::from_millis(2);
+const QUEUE_FRAMES: usize = 1000;
 
 thread_local! {
     static IS_LIKE_ETCD: Cell<bool> = const { Cell::new(false) };
@@ -41,6 +42,8 @@ enum Input {
 struct Process {
     engine: Engine,
     inbox: VecDeque<(Time, Input)>,
+    /// When it will have read the frames in its inbox, if that takes time.
+    reads_until: Time,
     entries_read: usize,
     wake: Time,
     paused: bool,
@@ -78,6 +81,10 @@ pub struct Job {
     pub rails_are_separate: bool,
     /// How many frames of payload have been sent by or to each link.
     pub payload_frames: BTreeMap<Rank, usize>,
+    /// How many frames of any kind have been sent to each rank.
+    pub frames_to: BTreeMap<Rank, usize>,
+    /// How long these ranks take to read a frame. Each loses those that would wait behind [`QUEUE_FRAMES`] others.
+    pub reading_time: BTreeMap<Rank, Duration>,
     /// Loses the messages within a server, from and to these ranks.
     pub muted: BTreeSet<(Rank, Rank)>,
     /// Loses every frame from and to these links.
@@ -173,6 +180,8 @@ impl Job {
             dead_links: BTreeSet::new(),
             rails_are_separate: false,
             payload_frames: BTreeMap::new(),
+            frames_to: BTreeMap::new(),
+            reading_time: BTreeMap::new(),
             muted: BTreeSet::new(),
             cut: BTreeSet::new(),
             events: Vec::new(),
@@ -199,8 +208,14 @@ impl Job {
         let engine =
             Engine::new(config, Arc::new(PrivateHeap), Arc::new(Revocable(memory)), self.now);
         let inbox = VecDeque::new();
-        self.processes[rank as usize] =
-            Some(Process { engine, inbox, entries_read: 0, wake: self.now, paused: false });
+        self.processes[rank as usize] = Some(Process {
+            engine,
+            inbox,
+            reads_until: self.now,
+            entries_read: 0,
+            wake: self.now,
+            paused: false,
+        });
     }
 
     /// Starts a process with its predecessor's incarnation, as a store that has lost that one may let it.
@@ -413,6 +428,7 @@ impl Job {
     fn carry(&mut self, from: EndpointId, to: EndpointId, frame: &[u8]) {
         let map = &self.config.map;
         let ([near, far], rank) = ([from, to].map(|end| map.nic_of(end)), map.rank_of(to));
+        *self.frames_to.entry(rank).or_default() += 1;
         if FrameKind::of(frame) == Some(FrameKind::Data) {
             for link in [near, far] {
                 *self.payload_frames.entry(link).or_default() += 1;
@@ -431,7 +447,15 @@ impl Job {
 
     fn deliver(&mut self, to: Rank, input: Input) {
         if let Some(process) = &mut self.processes[to as usize] {
-            process.inbox.push_back((self.now + WIRE, input));
+            let mut at = self.now + WIRE;
+            if let (Some(&time), Input::Frame(..)) = (self.reading_time.get(&to), &input) {
+                if process.inbox.len() >= QUEUE_FRAMES {
+                    return;
+                }
+                process.reads_until = process.reads_until.max(at) + time;
+                at = process.reads_until;
+            }
+            process.inbox.push_back((at, input));
         }
     }
 }

@@ -6,6 +6,7 @@ mod calls;
 mod costs;
 mod count_fuzz;
 mod counting;
+mod crowds;
 mod doubles;
 mod evidence;
 mod failures;

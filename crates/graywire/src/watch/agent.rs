@@ -97,8 +97,8 @@ impl Agent {
     fn search(&mut self) -> Option<Unshared<OwnedFd>> {
         let (due, began) = (self.search_at?, Instant::now());
         if began < due {
- return None;
-}
+            return None;
+        }
         let names = local::listeners(&format!("{AGENT_SOCKET}/")).ok()?;
         self.search_at = Some(began + (began.elapsed() * SEARCH_SHARE).min(10 * RETRY));
         names.keys().find_map(|name| connect(name))

@@ -47,13 +47,13 @@ impl<C: Carrier> Router<C> {
             entry.forwarded = Some((path, now));
             return;
         }
-        let at = self.map.rank_of(path.far);
+        let (at, is_crowded) = (self.map.rank_of(path.far), entry.message.is_crowded);
         if !entry.is_delivered {
             entry.delivered_at = at;
         }
         self.note_answer(now, id);
         if self.settle_at(id, at) && id.from != self.rank {
-            self.send_receipt(now, id, at, health);
+            self.send_receipt(now, (id, is_crowded), at, health);
         }
     }
 

@@ -30,7 +30,12 @@ impl<C: Carrier> Router<C> {
             self.deliver(message, Some(by), health);
         } else if let Some(entry) = self.outstanding.get(&message.id) {
             if entry.is_delivered {
-                self.send_receipt(now, message.id, entry.delivered_at, health);
+                self.send_receipt(
+                    now,
+                    (message.id, message.is_crowded),
+                    entry.delivered_at,
+                    health,
+                );
             }
         } else if !health.exited().contains(&to) {
             self.counters.bytes_relayed += message.body.len() as u64;
@@ -55,8 +60,20 @@ impl<C: Carrier> Router<C> {
         }
     }
 
-    pub(super) fn send_receipt(&mut self, now: Time, id: MessageId, at: Rank, health: &Health) {
+    pub(super) fn send_receipt(
+        &mut self,
+        now: Time,
+        (id, is_crowded): (MessageId, bool),
+        at: Rank,
+        health: &Health,
+    ) {
         let receipt = Control::Receipt { to: id.to, sequence: id.sequence, at }.encode();
-        self.send(now, id.from, Class::Urgent(FORWARDED), (CHECK_HEADER, receipt), health);
+        self.send_as(
+            now,
+            id.from,
+            (Class::Urgent(FORWARDED), is_crowded),
+            (CHECK_HEADER, receipt),
+            health,
+        );
     }
 }

@@ -29,6 +29,7 @@ impl<C: Carrier> Router<C> {
             let to = entry.message.id.to;
             // The wait doubles with each copy, in case it is the peer that has stopped.
             let backoff = self.granularity * ((1 << entry.copies.len().clamp(1, 12)) - 2);
+            let backoff = backoff.max(self.copy_interval(&entry.message, entry.copies.len()));
             entry.may_be_sent_again(now)
                 && !entry.copies.is_empty()
                 && !self

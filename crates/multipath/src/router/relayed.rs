@@ -11,7 +11,7 @@ use graywire_wire::{Rank, Time};
 
 use super::Router;
 use crate::health::Health;
-use crate::message::{MessageId, Routed};
+use crate::message::{HEADER_BYTES, MessageId, Routed};
 use crate::{Carrier, Class, Control};
 
 /// How long an addressee collects receipts for.
@@ -20,14 +20,14 @@ const BATCH_TIME: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub(super) struct Relayed {
     kept: BTreeMap<MessageId, (Routed, Class)>,
-    /// The numbers of the messages that relays have passed to this rank, by origin.
-    owed: BTreeMap<Rank, Vec<u64>>,
+    /// The numbers of the messages that relays have passed to this rank, by origin and by whether they were crowded.
+    owed: BTreeMap<(Rank, bool), Vec<u64>>,
     owed_since: Option<Time>,
 }
 
 impl Relayed {
-    pub fn note_arrival(&mut self, now: Time, id: MessageId) {
-        self.owed.entry(id.from).or_default().push(id.sequence);
+    pub fn note_arrival(&mut self, now: Time, &Routed { id, is_crowded, .. }: &Routed) {
+        self.owed.entry((id.from, is_crowded)).or_default().push(id.sequence);
         self.owed_since.get_or_insert(now);
     }
 
@@ -77,8 +77,9 @@ impl<C: Carrier> Router<C> {
     pub(super) fn send_received(&mut self, now: Time, health: &Health) {
         if now >= self.relayed.next_wake() {
             self.relayed.owed_since = None;
-            for (origin, sequences) in std::mem::take(&mut self.relayed.owed) {
-                self.send_control(now, origin, Control::Received(sequences).encode(), health);
+            for ((origin, is_crowded), sequences) in std::mem::take(&mut self.relayed.owed) {
+                let receipt = ([0; HEADER_BYTES], Control::Received(sequences).encode());
+                self.send_as(now, origin, (Class::Control, is_crowded), receipt, health);
             }
         }
     }

@@ -15,9 +15,13 @@ impl<C: Carrier> Router<C> {
         self.note_sent(now, path, bytes);
         self.next_token += 1;
         self.transfers.insert(self.next_token, Transfer { client, id, path, bytes, queued_at });
+        let crowd = self.crowd_of(&message);
         let (is_check, carrier) = (message.is_check(), &mut self.carriers[index]);
         let packet = RelayOp::Deliver(message).encode(&self.map);
         match is_check {
+            _ if crowd > 0 => {
+                carrier.send_among(now, path.far, self.next_token, packet, is_check, crowd)
+            }
             true => carrier.send_check(now, path.far, self.next_token, packet),
             false => carrier.send(now, path.far, self.next_token, packet, is_urgent),
         }

@@ -225,7 +225,7 @@ impl Engine {
             epoch: 0,
             kind: MessageKind::Election,
             body: encode(&Body { origin, latest, step }).into(),
-            piece_class: Class::Bulk,
+            chosen_class: self.groups.get(origin).map_or(Class::Urgent, |it| it.class_for_all()),
         }
     }
 }

@@ -1,0 +1,63 @@
+//! Jobs so large that what all ranks send to one is more than it can read at once.
+
+use std::time::Duration;
+
+use graywire_engine::{Cause, Error, GroupId};
+use graywire_wire::Rank;
+
+use crate::harness::Job;
+
+const SERVERS: u32 = 40;
+const VICTIM: Rank = 171;
+
+/// Has the job lose its store and a rank in mid-call. All the others must be told of that rank.
+fn fail(job: &mut Job) {
+    job.store_is_down = true;
+    let survivors = job.ranks().into_iter().filter(|&it| it != VICTIM);
+    let tickets = Vec::from_iter(survivors.map(|rank| job.all_reduce(rank, 1)));
+    job.run_for(Duration::from_millis(10));
+    job.kill(VICTIM);
+    let killed_at = job.now;
+    for ticket in tickets {
+        let ended = job.wait(ticket);
+        let Err(Error::Failed { cause: Cause::Exited(culprit), .. }) = ended.result else {
+            panic!("{ticket:?}: {:?}", ended.result)
+        };
+        assert_eq!(culprit.rank, VICTIM);
+        assert!(ended.at - killed_at < Duration::from_millis(500), "{ticket:?} was told late");
+    }
+}
+
+#[test]
+fn ranks_that_read_slowly_recover_from_the_loss_of_a_rank_and_the_store() {
+    let mut job = Job::new(SERVERS, 8);
+    let each = job.ranks().into_iter().map(|rank| (rank, Duration::from_micros(200)));
+    job.reading_time.extend(each);
+    fail(&mut job);
+    let most = job.frames_to.values().max().unwrap() / job.ranks().len();
+    assert!(most < 36, "one rank was sent {most} frames for each of the others");
+    job.store_is_down = false;
+    let lost = std::mem::take(&mut job.lost_appends);
+    job.write(lost.into_iter().map(|(_, append)| append));
+    job.start(VICTIM);
+    job.join(GroupId::WORLD, &job.ranks());
+}
+
+#[test]
+fn a_deciders_server_that_answers_nobody_is_not_flooded() {
+    let mut job = Job::new(SERVERS, 8);
+    job.deaf.extend(0..8);
+    job.store_is_down = true;
+    job.ranks().into_iter().for_each(|rank| _ = job.all_reduce(rank, 1));
+    job.kill(VICTIM);
+    job.run_for(Duration::from_secs(1));
+    let frames: usize = job.frames_to.range(0..8).map(|(_, frames)| frames).sum();
+    assert!(frames < 150_000, "its eight ranks were sent {frames} frames in a second");
+}
+
+#[test]
+fn a_rank_whose_link_is_dead_with_no_verdict_is_still_told_in_time() {
+    let mut job = Job::new(SERVERS, 8);
+    job.dead_links.extend([0, 77, 168]);
+    fail(&mut job);
+}

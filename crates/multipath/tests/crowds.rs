@@ -1,0 +1,59 @@
+//! Messages that every rank sends to one.
+
+mod support;
+
+use std::sync::Arc;
+
+use fastrand::Rng;
+use graywire_multipath::*;
+use graywire_topology::{Layout, NicMap};
+use graywire_wire::Rank;
+use support::Network;
+
+const RANKS: u32 = 128;
+
+/// Servers of two ranks.
+fn network() -> Network {
+    Network::sharing(NicMap::one_each(Arc::new(Layout::uniform(RANKS / 2, 2, 8))), true)
+}
+
+fn send(network: &mut Network, from: Rank, class: Class) {
+    let body = u64::from(from).to_le_bytes().to_vec().into();
+    let message = PeerMessage { peer: 0, header: [0; HEADER_BYTES], body };
+    network.ranks[from as usize].send(network.now, class, message);
+}
+
+/// Runs for so many milliseconds, with no way between the first server and those `cut_off`.
+fn run(network: &mut Network, ms: u32, cut_off: impl Fn(u32) -> bool) {
+    let passes = |a: u32, b: u32| a.min(b) >= 2 || !cut_off(a.max(b) / 2);
+    let mut rng = Rng::with_seed(1);
+    (0..ms).for_each(|_| network.tick_with(passes, &mut rng));
+}
+
+#[test]
+fn ranks_take_turns_to_search_for_one_that_is_silent() {
+    let mut network = network();
+    (2..RANKS).for_each(|rank| send(&mut network, rank, Class::Crowded(1)));
+    run(&mut network, 300, |_| true);
+    let held: usize = network.ranks.iter().map(|it| it.carriers()[0].held()).sum();
+    assert!(held < 4 * RANKS as usize, "{held} packets are being repeated");
+}
+
+#[test]
+fn the_last_to_have_its_turn_gets_through_a_third_server() {
+    let mut network = network();
+    send(&mut network, RANKS - 1, Class::Crowded(1));
+    run(&mut network, 16 * RANKS + 300, |server| server == RANKS / 2 - 1);
+    assert_eq!(network.received.get(&(0, u64::from(RANKS - 1))), Some(&1));
+}
+
+#[test]
+fn another_message_does_not_wait_for_a_crowded_search() {
+    let mut network = network();
+    send(&mut network, 2, Class::Crowded(1));
+    run(&mut network, 100, |_| true);
+    send(&mut network, 2, Class::Urgent(2));
+    // The first round's third servers are of no use.
+    run(&mut network, 1000, |server| server < 4);
+    assert_eq!(network.ranks[2].undelivered_bytes(2), 0);
+}
