@@ -103,8 +103,17 @@ fn a_busy_disk_fences_no_rank_of_a_job_that_spans_machines() {
     pause_rank_2_beside_a_busy_disk(Job { adjust, ..Job::of(&[2, 2]) });
 }
 
+/// It stays bound, so that the kernel gives it to no other socket before the store listens there.
 fn free_port() -> u16 {
-    TcpListener::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port()
+    use std::os::fd::{AsRawFd, IntoRawFd};
+
+    use nix::sys::socket::{self, AddressFamily, SockFlag, SockType, SockaddrIn, sockopt};
+    let holder =
+        socket::socket(AddressFamily::Inet, SockType::Stream, SockFlag::SOCK_CLOEXEC, None)
+            .unwrap();
+    socket::setsockopt(&holder, sockopt::ReuseAddr, &true).unwrap();
+    socket::bind(holder.as_raw_fd(), &SockaddrIn::new(0, 0, 0, 0, 0)).unwrap();
+    socket::getsockname::<SockaddrIn>(holder.into_raw_fd()).unwrap().port()
 }
 
 /// Has the job count as spanning machines. Its address is not the loopback's, but it leads there.
