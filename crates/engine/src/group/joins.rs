@@ -263,6 +263,10 @@ impl Group {
         if start.is_resync() {
             self.point_to_point.has_missed_resync = is_lost && !is_first;
         }
+        if is_lost && !is_first {
+            // The calls that it has made since still count.
+            self.participant.count_at_least(self.next_place);
+        }
         if is_lost {
             self.fence.require_resync();
         }

@@ -126,6 +126,8 @@ pub(crate) struct Group {
     causes: Causes,
     fence: Fence,
     last_step: Option<u64>,
+    /// The place after that of its caller's last collective.
+    next_place: u64,
     /// What the root wants the plan to allow for.
     degraded: Vec<DegradedServer>,
 }
@@ -171,6 +173,7 @@ impl Group {
             causes: Causes::default(),
             fence: Fence::default(),
             last_step: None,
+            next_place: 0,
             degraded: Vec::new(),
         }
     }

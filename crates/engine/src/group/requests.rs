@@ -118,7 +118,7 @@ impl Group {
     ) {
         let place = self.participant.calls();
         let step = call.step.unwrap_or(place);
-        self.last_step = Some(step);
+        (self.last_step, self.next_place) = (Some(step), place.saturating_add(1));
         if let Err(error) = self.count_call(place, call.step, effects) {
             if let Error::Fenced { step } = error {
                 // Nothing commits unless every member has run it.

@@ -38,6 +38,10 @@ struct Caller {
     /// A replacement has none until it has resynced, or taken part in a call.
     place: Option<Place>,
     under_way: Option<(Act, Ticket)>,
+    /// A sum that it has made beside that.
+    beside: Option<(Act, Ticket)>,
+    /// The least that its next call's place may be in the engine's count of each communicator, until it is told of a resync.
+    counted: BTreeMap<GroupId, u64>,
 }
 
 struct Run {
@@ -45,6 +49,8 @@ struct Run {
     rng: Rng,
     /// Whether callers also return in every way, replacements make calls at once, and the store may be like etcd.
     varies: bool,
+    /// Whether they also abandon requests, and make calls while they recover or shrink.
+    is_hasty: bool,
     /// Those of the communicator that is shrunk, in its order.
     members: Vec<Rank>,
     callers: BTreeMap<Rank, Caller>,
@@ -69,8 +75,18 @@ impl Run {
         }
         let (callers, lost_entries, outcomes, commits) = Default::default();
         let story = vec![format!("seed {seed}: {members:?}")];
-        let mut run =
-            Self { job, rng, varies, members, callers, lost_entries, outcomes, commits, story };
+        let mut run = Self {
+            job,
+            rng,
+            varies,
+            is_hasty: false,
+            members,
+            callers,
+            lost_entries,
+            outcomes,
+            commits,
+            story,
+        };
         run.members.clone().into_iter().for_each(|rank| run.enter(rank, Some([0, 0])));
         run.job.join(run.callers[&run.members[0]].origin, &run.members);
         run
@@ -83,8 +99,19 @@ impl Run {
             false => self.job.engine(rank).open(now, "some", &ranks).unwrap(),
         };
         let earlier = BTreeMap::from([(origin, ranks.clone())]);
-        self.callers
-            .insert(rank, Caller { origin, group: origin, ranks, earlier, place, under_way: None });
+        self.callers.insert(
+            rank,
+            Caller {
+                origin,
+                group: origin,
+                ranks,
+                earlier,
+                place,
+                under_way: None,
+                beside: None,
+                counted: BTreeMap::new(),
+            },
+        );
     }
 
     fn note(&mut self, what: String) {
@@ -122,8 +149,14 @@ impl Run {
             Act::Shrink(ranks) => (group, Request::Shrink { origin, ranks: ranks.clone() }),
         };
         let (now, deadline) = (self.job.now, DEADLINE / [1, 1, 1, 10][self.rng.usize(..4)]);
-        let ticket = self.job.engine(rank).submit(now, group, request, deadline);
+        let engine = self.job.engine(rank);
+        let ticket = engine.submit(now, group, request, deadline);
         caller.under_way = Some((act.clone(), ticket));
+        let calls = engine.calls(group);
+        if matches!(act, Act::Sum(Some(_))) && calls > 0 {
+            let last = caller.counted.insert(group, calls);
+            self.check(last < Some(calls), "two calls had one place");
+        }
         self.note(format!("{rank} begins {act:?} in {:x}", group.0));
     }
 
@@ -151,6 +184,7 @@ impl Run {
             }
             (Act::Recover | Act::Return(_, false), Ok(_)) => _ = engine.acknowledge(caller.group),
             (Act::Resync | Act::Return(_, true), Ok(Done::Joined { epoch, committed })) => {
+                caller.counted.remove(&caller.group);
                 caller.place = Some([(caller.group.0 >> 48 << 10) as i32 + epoch as i32, 0]);
                 let first = *self.commits.entry((caller.group, epoch)).or_insert(committed);
                 self.check(first == committed, "the counts of committed calls differ");
@@ -168,9 +202,12 @@ impl Run {
     fn run_for(&mut self, span: Duration) {
         self.job.run_for(span);
         for rank in Vec::from_iter(self.callers.keys().copied()) {
-            let under_way = self.callers.get_mut(&rank).map(|it| &mut it.under_way);
+            let Some(Caller { beside, under_way, .. }) = self.callers.get_mut(&rank) else {
+                continue;
+            };
             let has_ended = |it: &mut (Act, Ticket)| self.job.has_ended((rank, it.1));
-            if let Some((act, ticket)) = under_way.and_then(|it| it.take_if(has_ended)) {
+            let ends = [beside, under_way].map(|it| it.take_if(has_ended));
+            for (act, ticket) in ends.into_iter().flatten() {
                 let ended = self.job.wait((rank, ticket));
                 self.end(rank, act, ended);
             }
@@ -231,6 +268,36 @@ impl Run {
         self.job.run_for(DEADLINE);
         paused.iter().for_each(|&rank| self.job.set_paused(rank, false));
         self.job.cut = cut;
+    }
+
+    /// Some callers abandon what they wait for, or make a call beside it.
+    fn hurry(&mut self) {
+        for rank in Vec::from_iter(self.callers.keys().copied()) {
+            let Some(Caller { group, under_way, beside: None, .. }) = self.callers.get_mut(&rank)
+            else {
+                continue;
+            };
+            let group = *group;
+            match (under_way.clone(), self.rng.u32(..5)) {
+                (Some((act, _)), 0) => {
+                    let (now, origin) = (self.job.now, self.callers[&rank].origin);
+                    let id = match act {
+                        Act::Return(id, _) => id,
+                        Act::Regrow => origin,
+                        _ => group,
+                    };
+                    self.job.engine(rank).abandon(now, id);
+                    self.note(format!("{rank} abandons that"));
+                }
+                (Some((Act::Recover | Act::Shrink(_) | Act::Return(_, false), _)), 1) => {
+                    let join = under_way.take();
+                    self.start(rank, Act::Sum(None));
+                    let caller = self.callers.get_mut(&rank).unwrap();
+                    caller.beside = std::mem::replace(&mut caller.under_way, join);
+                }
+                _ => {}
+            }
+        }
     }
 
     fn disturb(&mut self) {
@@ -326,9 +393,17 @@ fn input(place: Option<Place>) -> [i32; 4] {
 }
 
 fn run(seed: u64, varies: bool) -> usize {
-    let mut run = Run::new(seed, varies);
+    play(Run::new(seed, varies))
+}
+
+fn play(mut run: Run) -> usize {
     for _ in 0..60 {
         run.act();
+        if run.is_hasty && run.rng.u32(..4) == 0 {
+            let span = Duration::from_micros(run.rng.u64(1..4000) >> run.rng.u32(..5));
+            run.run_for(span);
+            run.hurry();
+        }
         if run.rng.u32(..3) == 0 {
             let span = Duration::from_micros(run.rng.u64(..8000) >> run.rng.u32(..6));
             run.run_for(span);
@@ -358,6 +433,12 @@ fn nor_has_one_that_returns_to_an_earlier_communicator() {
         .map(|it| run(it, true))
         .sum();
     assert!(sums > seeds().count(), "only {sums} were OK");
+}
+
+#[test]
+fn nor_has_one_that_abandons_its_joins_or_makes_calls_beside_them() {
+    let sums: usize = seeds().map(|it| play(Run { is_hasty: true, ..Run::new(it, true) })).sum();
+    assert!(sums > seeds().count() / 2, "only {sums} were OK");
 }
 
 #[test]

@@ -118,6 +118,33 @@ fn a_rank_that_was_told_that_a_resync_timed_out_is_fenced_if_it_happened() {
 }
 
 #[test]
+fn the_calls_that_it_has_made_meanwhile_still_count() {
+    for asks_again in [false, true] {
+        let mut job = failed_pair();
+        let lost = job.submit(1, WORLD, Request::Resync);
+        job.run_for(MOMENT);
+        job.deaf.insert(1);
+        job.lagging.insert(1, 4 * DEADLINE);
+        let resync = job.submit(0, WORLD, Request::Resync);
+        job.wait(resync).result.unwrap();
+        assert_eq!(job.wait(lost).result, Err(Error::TimedOut(DEADLINE)));
+        let refused = add(&mut job, 1, WORLD, 1);
+        job.wait(refused).result.unwrap_err();
+        let again = asks_again.then(|| job.submit(1, WORLD, Request::Resync));
+        job.deaf.clear();
+        job.lagging.clear();
+        job.run_for(MOMENT);
+        assert_eq!(job.engine(1).calls(WORLD), 1, "its next call has the place of its last");
+
+        let again = again.unwrap_or_else(|| job.submit(1, WORLD, Request::Resync));
+        let own = job.submit(0, WORLD, Request::Resync);
+        assert_eq!(job.wait(own).result.unwrap(), job.wait(again).result.unwrap());
+        assert_eq!([0, 1].map(|rank| job.engine(rank).calls(WORLD)), [1, 1]);
+        assert_in_step(&mut job, WORLD);
+    }
+}
+
+#[test]
 fn a_recovery_returns_though_a_late_commit_is_being_settled() {
     recover_beside_a_late_commit(4, [2, 1], false);
     // A decider settles it as soon as it is asked. For another rank it stays open while the log carries both ways.

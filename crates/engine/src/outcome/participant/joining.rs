@@ -116,6 +116,11 @@ impl Participant {
         self.joining.calls = count;
     }
 
+    /// Takes back the count that a resync has lowered. Its caller must be fenced until the next.
+    pub fn count_at_least(&mut self, calls: u64) {
+        self.joining.calls = self.joining.calls.max(Some(calls));
+    }
+
     /// How many calls come before the present epoch, if it knows that the join has committed.
     fn earlier_calls(&self) -> Option<u64> {
         self.present_start().map(|start| start.calls)
