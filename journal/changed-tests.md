@@ -1092,3 +1092,16 @@ That reader made these changes, which want another. [loose-ends.md](loose-ends.m
 | `agent-onsets` waits for a killed agent's successor before it pauses that | It had crashed, when the kernel took 1.4 s to end the old one. It waits only where it would have crashed |
 | `obeys_old_order`; the audit's needless reroutes and links that return; the unruly callers' messages and crashes | Stricter |
 | `short_queues_that_drop_without_marking_take_no_link_out` | The same, with its body shared by a harder case |
+
+### Shrinks and replacements
+
+These were read by someone who wrote none of them.
+
+| Change | Ruling |
+|---|---|
+| X2404's and X2405's expected failures are ordinary tests | As strict. X2404's has the old case, with true votes, and three more. X2405's replacements have no word of their predecessors, as in the bug |
+| Two tests of `succession.rs` have exits that show no votes | As strict. That is the input that they had before exits told of votes, and their assertions are the same |
+| The liveness connection's forged confirmation has nine bytes, and a dead neighbour's votes are checked | As strict: one byte is no longer a whole confirmation, so the old test would have passed for no reason. The second is stricter |
+| `count_fuzz.rs` takes the greatest of a place and of its negative | Stricter: opposite differences cancelled in a sum. Only the new variant forgets failed calls at a death, which is X4601 |
+| `message_fuzz.rs` acknowledges after a recovery | As strict. It matters only to collectives, which only the new variant makes |
+| `rivals.rs` excuses an old state after a regrowth, and after a recovery with replacements | The second hides no bug in seed 201923. There ranks 3, 5 and 6 shrink unnoticed, sum and die. They are replaced, and all five members of the communicator that they had left ask for it again, which is a regrowth; no process has the newer state. But both were **looser** than their reasons. The first held as soon as a regrowth was asked for, though it failed, and the second though a running rank outside had the newer state. Neither now does, and that seed is run every time |

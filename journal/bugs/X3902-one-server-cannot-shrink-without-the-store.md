@@ -10,6 +10,10 @@
 and must take its replacements, since "a job survives the loss and return of any one host". Both sides would go on, with default settings and a store that forgets nothing. That is [X2405](X2405-a-majority-goes-on-beside-its-replacements.md), which is
 the worse bug, and which a server that has no store on its side now escapes.
 
+A second reader found the argument sound. Of three things one must go: this shrink, the return of any one host, and that replacements do not go on beside the old processes. The shrink costs least, since it only waits for the store.
+It timed out before this was found, too, so the exception in the guarantees corrects a sentence that was false. No frozen promise says that a shrink needs no store, but this case does miss D24, and so stays among the known issues.
+The same holds for [one host that has several servers](X5001-the-loss-of-one-host-bars-a-job.md).
+
 **Test.** `crates/engine/tests/job/doubles.rs`, `known_issue_most_of_a_job_cannot_shrink_without_the_store_if_it_is_one_server`.
 
 **Cost.** None.

@@ -288,7 +288,7 @@ pub enum Error {
     #[error("the communicator has stopped: {0}")]
     Stopped(String),
     /// A process's first join timed out though every rank had started, so the network is the likely cause. Or it was a
-    /// retry, and gave up with another rank's.
+    /// retry, and gave up with another rank's. Or any join or shrink timed out while replacements were barred, as the text says.
     #[error("{0}")]
     NotJoined(String),
     /// The communicator has been closed, but this rank had not confirmed a message that was sent OK.

@@ -39,16 +39,19 @@ impl History {
         self.exits.get(&incarnation).copied().flatten()
     }
 
-    fn may_have_double(&self) -> bool {
+    /// Those that have been replaced since the rank last joined the job, and may still run.
+    fn doubles(&self) -> impl Iterator<Item = u32> {
         let mut next = self.stage.incarnation;
-        while next > self.admitted {
-            match self.ended_from.get(&next).filter(|&&from| from < next) {
-                Some(&from) => next = from,
-                None if self.exits.contains_key(&(next - 1)) => next -= 1,
-                None => return true,
+        std::iter::from_fn(move || {
+            while next > self.admitted {
+                let ended_from = self.ended_from.get(&next).copied().filter(|&from| from < next);
+                next = ended_from.unwrap_or(next - 1);
+                if ended_from.is_none() && !self.exits.contains_key(&next) {
+                    return Some(next);
+                }
             }
-        }
-        false
+            None
+        })
     }
 }
 
@@ -58,6 +61,8 @@ pub(crate) struct Processes {
     histories: BTreeMap<Rank, History>,
     /// Those with a replaced process that still matters, and whose votes are not known.
     in_doubt: BTreeSet<Rank>,
+    /// The hosts of those processes that the driver has told of.
+    hosts: BTreeMap<(Rank, u32), u64>,
     /// Exits seen here, each with when to put it in the log and whether it was orderly.
     unreported: BTreeMap<(Rank, u32), (Time, bool)>,
 }
@@ -82,7 +87,26 @@ impl Processes {
 
     /// The ranks that have been replaced since they last joined the job, though the old process may still run.
     pub fn doubled(&self) -> impl Iterator<Item = Rank> {
-        self.in_doubt.iter().copied().filter(|rank| self.histories[rank].may_have_double())
+        self.in_doubt.iter().copied().filter(|rank| self.histories[rank].doubles().next().is_some())
+    }
+
+    pub fn note_hosts(&mut self, hosts: impl IntoIterator<Item = ((Rank, u32), u64)>) {
+        self.hosts.extend(hosts);
+    }
+
+    pub fn host_of(&self, rank: Rank, incarnation: u32) -> Option<u64> {
+        self.hosts.get(&(rank, incarnation)).copied()
+    }
+
+    /// The one that has all the old processes of these ranks that may still run, if each rank has some.
+    pub fn host_of_doubles(&self, ranks: &[Rank]) -> Option<u64> {
+        let mut hosts = BTreeSet::new();
+        for &rank in ranks {
+            let mut doubles = self.histories.get(&rank)?.doubles().peekable();
+            doubles.peek()?;
+            hosts.extend(doubles.map(|it| self.host_of(rank, it)));
+        }
+        hosts.pop_first().filter(|_| hosts.is_empty())?
     }
 
     /// Whether a process that has exited or been replaced as `rank` may have accepted a claim in this `contest`.
@@ -95,6 +119,13 @@ impl Processes {
                 .chain(exited)
                 .any(|it| history.votes_of(it).is_none_or(|it| it.reach(contest)))
         })
+    }
+
+    /// Whether the exit of a process of `rank` has shown that it accepted a claim in this `contest` of the job's.
+    pub fn has_voted(&self, rank: Rank, contest: Contest) -> bool {
+        let exits =
+            self.histories.get(&rank).into_iter().flat_map(|it| it.exits.range(it.admitted..));
+        exits.filter_map(|(_, votes)| *votes).any(|it| it.reach(contest))
     }
 
     /// Notes an exit that this rank has seen, and says whether the log still has that process as running.

@@ -167,6 +167,11 @@ impl<V: Clone> Proposer<V> {
         Support::of(electorate, counts).max(least)
     }
 
+    /// Whether it has that rank's answer to its present question.
+    pub fn has_answered(&self, rank: Rank) -> bool {
+        self.answers.contains_key(&rank)
+    }
+
     /// Takes a quorum's support. After the last phase its value is chosen, and after the others it has a new question.
     pub fn advance(&mut self, support: Support) -> Option<V> {
         self.phase = match self.phase {

@@ -135,6 +135,67 @@ fn any_one_server_and_any_minority_can_be_replaced_unseen_again_and_again() {
 }
 
 #[test]
+fn so_can_one_server_whose_loss_has_ended_the_rest_unless_they_chose_it_first() {
+    for has_shrunk in [false, true] {
+        let mut job = Job::new(3, 1);
+        job.store_is_down = true;
+        if has_shrunk {
+            shrink(&mut job, WORLD, &[2]).unwrap();
+        }
+        job.store_is_down = false;
+        job.power_off(2);
+        job.kill_in_sight_of_all(1);
+        job.run_for(MOMENT);
+        job.power_off(0);
+        (0..2).for_each(|rank| job.start(rank));
+        replace_unseen(&mut job, &[2]);
+        assert_eq!(grows_whole(&mut job), !has_shrunk);
+    }
+}
+
+fn place(job: &mut Job, incarnation: u32, hosts: &[u64]) {
+    let hosts = || (0..).zip(hosts).map(|(rank, &host)| ((rank, incarnation), host));
+    job.ranks().into_iter().for_each(|rank| job.engine(rank).handle_hosts(hosts()));
+}
+
+#[test]
+fn so_can_one_host_that_has_several_servers() {
+    // The hosts of the first two ranks' processes, by their incarnations.
+    let cases: [(&[[u64; 2]], bool); 5] = [
+        (&[[7, 7], [9, 9]], true),
+        (&[[7, 7], [7, 7]], false),
+        (&[[7, 8], [9, 9]], false),
+        (&[[7, 8], [9, 9], [5, 5]], false),
+        (&[[7, 7], [9, 9], [5, 5]], false),
+    ];
+    for (hosts, goes_on) in cases {
+        let mut job = Job::new(4, 1);
+        hosts[1..].iter().for_each(|_| replace_unseen(&mut job, &[0, 1]));
+        (0..).zip(hosts).for_each(|(incarnation, hosts)| place(&mut job, incarnation, hosts));
+        assert_eq!(grows_whole(&mut job), goes_on, "{hosts:?}");
+    }
+}
+
+#[test]
+fn so_such_a_host_shrinks_only_with_the_store_or_another_host() {
+    // The hosts, whether the store answers, and whether rank 3 does.
+    let cases = [
+        ([7, 7, 7, 8, 9], false, false, false),
+        ([7, 7, 7, 8, 9], true, false, true),
+        ([7, 7, 7, 8, 9], false, true, true),
+        ([7, 7, 7, 7, 7], false, false, true),
+    ];
+    for (hosts, has_store, is_heard, shrinks) in cases {
+        let mut job = Job::new(5, 1);
+        place(&mut job, 0, &hosts);
+        job.set_paused(3, !is_heard);
+        job.set_paused(4, true);
+        job.store_is_down = !has_store;
+        assert_eq!(shrink(&mut job, WORLD, &[0, 1, 2]).is_ok(), shrinks, "{hosts:?}");
+    }
+}
+
+#[test]
 fn so_can_the_ranks_that_a_shrink_has_left_out() {
     let mut job = Job::new(5, 1);
     shrink(&mut job, WORLD, &[0, 1]).unwrap();

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use graywire_engine::{Append, Done, GroupId, Request, Ticket, shrunk_name};
+use graywire_engine::{Append, Done, Event, GroupId, Request, Ticket, shrunk_name};
 use graywire_wire::Rank;
 
 use crate::counting::{WORLD, add};
@@ -30,6 +30,8 @@ struct Callers {
     /// How many sums have succeeded, and the last of them whose result each process has, unless it is new.
     sums: u32,
     states: BTreeMap<Rank, u32>,
+    /// The epochs in which the origin has been joined.
+    whole_in: BTreeSet<u32>,
     story: Vec<String>,
 }
 
@@ -51,7 +53,7 @@ impl Callers {
         }
         let states = job.ranks().into_iter().map(|it| (it, 0)).collect();
         let teams = job.ranks().into_iter().map(|it| (it, Some((origin, job.ranks())))).collect();
-        let (waiting, backup, story) = Default::default();
+        let (waiting, backup, whole_in, story) = Default::default();
         Self {
             job,
             origin,
@@ -62,6 +64,7 @@ impl Callers {
             backup,
             sums: 0,
             states,
+            whole_in,
             story,
         }
     }
@@ -133,10 +136,6 @@ impl Callers {
                 format!("replace {gone:?}")
             }
             14..=17 => {
-                if self.teams.len() == all.len() {
-                    // A job that has grown whole goes on from whichever state its callers choose.
-                    self.states = all.iter().map(|&it| (it, u32::MAX)).collect();
-                }
                 self.ask(&(origin, all), || Request::Resync);
                 let span = Duration::from_micros(self.rng.u64(..8000) >> self.rng.u32(..6));
                 self.run_for(span);
@@ -256,6 +255,7 @@ impl Callers {
     fn run_for(&mut self, span: Duration) {
         let origin = self.origin;
         self.job.run_for(span);
+        self.follow_regrowths();
         let ended = self.waiting.extract_if(.., |&rank, it| self.job.has_ended((rank, it.0)));
         for (rank, (ticket, (mut id, ranks))) in Vec::from_iter(ended) {
             let result = self.job.wait((rank, ticket)).result;
@@ -265,12 +265,28 @@ impl Callers {
                 id = self.job.engine(rank).open(now, &name, &ranks).unwrap();
             }
             let has_replacement = ranks.iter().any(|it| !self.states.contains_key(it));
-            if matches!(result, Ok(Done::Joined { .. })) && has_replacement {
-                // As when the job grows whole, all who could have gone on without this rank are gone or have joined.
+            let is_ahead = |it| !ranks.contains(it) && self.states.get(it) == Some(&self.sums);
+            if matches!(result, Ok(Done::Joined { .. }))
+                && has_replacement
+                && (self.states.get(&rank) >= Some(&self.sums) || !self.teams.keys().any(is_ahead))
+            {
+                // As when the job grows whole, all who have gone on without this rank are gone or have joined.
                 self.states.insert(rank, u32::MAX);
             }
             if result.is_ok() {
                 self.teams.insert(rank, Some((id, ranks)));
+            }
+        }
+    }
+
+    /// A job that has grown whole goes on from whichever state its callers choose.
+    fn follow_regrowths(&mut self) {
+        for (_, event) in std::mem::take(&mut self.job.events) {
+            if let Event::Joined { group, epoch } = event
+                && group == self.origin
+                && self.whole_in.insert(epoch)
+            {
+                self.states = self.job.ranks().into_iter().map(|it| (it, u32::MAX)).collect();
             }
         }
     }
@@ -312,6 +328,7 @@ impl Callers {
                 let sums = Vec::from_iter(ranks.iter().map(|&it| add(job, it, *id, 1)));
                 if sums.into_iter().filter(|&it| job.wait(it).result.is_ok()).count() > 0 {
                     jobs.push(team.clone());
+                    self.follow_regrowths();
                     let state = ranks.iter().filter_map(|it| self.states.get(it)).max();
                     let is_stale = state.is_some_and(|&it| it < self.sums);
                     assert!(
@@ -421,7 +438,8 @@ fn nor_do_they_while_the_winners_are_replaced_and_the_store_goes_back() {
 
 #[test]
 fn nor_with_other_servers_and_stores() {
-    seeds().for_each(|seed| _ = run(seed, 40, true, true));
+    // In the first, a shrunk job grows whole again once all who had left it have been replaced.
+    [201_923].into_iter().chain(seeds()).for_each(|seed| _ = run(seed, 40, true, true));
 }
 
 #[test]

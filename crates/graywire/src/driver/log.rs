@@ -41,7 +41,6 @@ pub struct Log {
     unfelt: BTreeMap<GroupId, (u32, Cause)>,
     /// When a full heap may next be told of.
     heap_warning_at: Time,
-    has_told_of_bar: bool,
 }
 
 impl Log {
@@ -52,7 +51,6 @@ impl Log {
             sink: Sink::from_env(),
             unfelt: BTreeMap::new(),
             heap_warning_at: Time::ZERO,
-            has_told_of_bar: false,
         }
     }
 
@@ -132,19 +130,8 @@ impl Log {
         }
     }
 
-    /// Tells once why replacements cannot join, if this is the first of them.
-    pub fn follow_bar(&mut self, engine: &Engine) {
-        let barred = engine.barred();
-        if barred.first() == Some(&self.rank) && !std::mem::replace(&mut self.has_told_of_bar, true)
-        {
-            let cause = "so much of the job was replaced unseen that the old processes may be going on by themselves; \
-                         stop their machines, and start the new ones with GRAYWIRE_PREDECESSORS_STOPPED=true";
-            self.say(
-                Level::WARN,
-                "barred",
-                vec![("ranks", json!(barred.len())), ("cause", json!(cause))],
-            );
-        }
+    pub fn barred(&self, ranks: usize, cause: &str) {
+        self.say(Level::WARN, "barred", vec![("ranks", json!(ranks)), ("cause", json!(cause))]);
     }
 
     pub fn unreachable(&self, evidence: &str) {

@@ -12,6 +12,7 @@ use graywire_wire::{Key, Rank};
 use parking_lot::Mutex;
 
 use super::answers::{self, DriverCell};
+use super::bar::Bar;
 use super::core::{Core, CoreParts};
 use super::first_join::FirstJoin;
 use super::libfabric::Provider;
@@ -28,6 +29,7 @@ use crate::fork::{ProcessLocal, Unshared};
 use crate::join::bootstrap::Bootstrap;
 use crate::join::membership::{self, JobMembership, RankInfo};
 use crate::join::place::{self, Place};
+use crate::join::presence::Presence;
 use crate::join::{self, Contact, Countdown, Process};
 use crate::net::interface::{self, Interface};
 use crate::net::socket::DatagramSocket;
@@ -56,11 +58,14 @@ struct Ports {
     here: Vec<Interface>,
     rails: Vec<Interface>,
     rank_info: RankInfo,
+    presence: Presence,
 }
 
 /// What a rank knows of the job.
 struct Map {
     nics: Arc<NicMap>,
+    /// For [`Engine::handle_hosts`].
+    hosts: Vec<((Rank, u32), u64)>,
     network: Network,
     route: Destination,
     datagram_bytes: usize,
@@ -229,6 +234,7 @@ impl Ports {
             control: control_socket.address(),
             origin: join::origin::Origin::of_this_process(settings.rank),
             machine: join::host::machine(),
+            network: join::host::network_namespace(),
             server: membership::server(settings),
             rail_bits: prefix_bits.filter(|_| settings.interfaces.len() > 1),
             datagram_bytes,
@@ -246,6 +252,7 @@ impl Ports {
             interfaces,
             here,
             rails,
+            presence: Presence::show(&rank_info).during("listening for successors")?,
             rank_info,
         };
         Ok((ports, control_socket))
@@ -282,6 +289,7 @@ impl Map {
         let layout = Layout::uniform(fabric.servers, fabric.nics, fabric.servers_per_leaf);
         Ok(Self {
             nics: Arc::new(NicMap::one_each(Arc::new(layout))),
+            hosts: Vec::new(),
             network: attachment.network,
             route: Destination::Leaf(attachment.leaf, fabric.attachment(rank).0, attachment.port),
             datagram_bytes: rank_info.datagram_bytes,
@@ -301,6 +309,7 @@ impl Map {
         }
         Self {
             nics,
+            hosts: membership.machines().map(|(rank, machine)| ((rank, 0), machine)).collect(),
             network: membership.network(),
             route: Destination::Direct(addresses),
             datagram_bytes: membership.datagram_bytes,
@@ -320,7 +329,8 @@ impl Registration {
     ) -> Result<Driver, Error> {
         let Self { settings, own, ended_from, inbox, store, bootstrap, countdown } = self;
         let listener = PeerListener::open(run_key, own).during("listening for neighbours")?;
-        let Map { nics, network, route, datagram_bytes, spin } = map;
+        let Map { nics, mut hosts, network, route, datagram_bytes, spin } = map;
+        hosts.push(((own.rank, own.incarnation), ports.rank_info.machine));
         let layout = nics.ranks().clone();
         let (key, Process { rank, incarnation }) = (bootstrap.key, own);
         let local_ranks = layout.members_of(layout.server_of(rank));
@@ -371,7 +381,8 @@ impl Registration {
             policy: settings.policy,
             network,
         };
-        let engine = Engine::new(config, Arc::new(heap.clone()), peers.peer_view(), now());
+        let mut engine = Engine::new(config, Arc::new(heap.clone()), peers.peer_view(), now());
+        engine.handle_hosts(hosts);
         let (log, size) = (Log::new(rank, nics.clone()), settings.size);
         let recorder = Recorder::new(&settings, key, own, &nics);
         let writers = ProcessLocal::new([log.writer().clone(), recorder.writer().clone()]);
@@ -380,6 +391,7 @@ impl Registration {
         let parts = CoreParts {
             first_join: (uses_udp && incarnation == 0).then(|| FirstJoin::new(now())),
             restarts: Restarts::new(own, settings.join_timeout),
+            bar: Bar::new(rank, local_ranks),
             engine,
             sockets,
             reopener,
@@ -394,6 +406,7 @@ impl Registration {
             log,
             recorder,
             _control: control,
+            _presence: ports.presence,
             own,
             size,
         };

@@ -41,6 +41,8 @@ pub struct RankInfo {
     pub control: SocketAddr,
     pub origin: Origin,
     pub machine: u64,
+    /// Its [`network_namespace`].
+    pub network: u64,
     pub server: u64,
     /// The length of its subnet's prefix, if it was told which interface to use.
     pub rail_bits: Option<u32>,
@@ -62,6 +64,8 @@ pub struct JobMembership {
     /// Rank 0's nonce, which no other run has had.
     salt: [u8; 16],
     slots: Vec<RankSlot>,
+    /// By their numbers in the slots. It is empty unless one has several servers.
+    machines: BTreeMap<u32, u64>,
     pub datagram_bytes: usize,
     queue_bytes: usize,
     cross_rail: bool,
@@ -167,6 +171,10 @@ impl JobMembership {
             machine: number(&mut machines, rank_info.machine),
             server: number(&mut servers, rank_info.server),
         });
+        let slots = Vec::from_iter(slots);
+        let is_shared = machines.len() < servers.len();
+        let machines =
+            machines.into_iter().filter(|_| is_shared).map(|(id, at)| (at, id)).collect();
         let least =
             |of: fn(&RankInfo) -> usize| rank_infos.iter().map(of).min().unwrap_or_default();
         let queue_bytes = least(|rank_info| rank_info.queue_bytes);
@@ -182,7 +190,8 @@ impl JobMembership {
         };
         Ok(Self {
             salt: first.nonce,
-            slots: slots.collect(),
+            slots,
+            machines,
             datagram_bytes: least(|rank_info| rank_info.datagram_bytes)
                 .min(queue_bytes / MIN_QUEUE_FRAMES),
             queue_bytes,
@@ -264,6 +273,12 @@ impl JobMembership {
         self.slots.iter().map(|slot| &slot.contact)
     }
 
+    /// The machine of each rank's first process, if one has several servers.
+    pub fn machines(&self) -> impl Iterator<Item = (Rank, u64)> {
+        let slots = (0..).zip(&self.slots);
+        slots.filter_map(|(rank, slot)| Some((rank, *self.machines.get(&slot.machine)?)))
+    }
+
     /// How many ranks compete for the cores of `rank`'s machine.
     pub fn ranks_beside(&self, rank: Rank) -> usize {
         let machine = self.slots[rank as usize].machine;
@@ -313,6 +328,7 @@ mod tests {
             control: address,
             origin: Origin::of_this_process(0),
             machine: 0,
+            network: 0,
             server: nonce.into(),
             rail_bits: Some(24),
             datagram_bytes: 1472,

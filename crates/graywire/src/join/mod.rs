@@ -17,6 +17,7 @@ mod marker;
 pub mod membership;
 pub mod origin;
 pub mod place;
+pub mod presence;
 mod rivals;
 pub mod runtime_dir;
 pub mod spawn;

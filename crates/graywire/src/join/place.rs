@@ -15,6 +15,7 @@ use graywire_wire::{Rank, Time};
 use super::bootstrap::Bootstrap;
 use super::identity::{LAUNCH, check_launch};
 use super::membership::{JobMembership, ROSTER, RankInfo};
+use super::presence::has_left;
 use super::rivals::{Clash, Rivals};
 use super::{Contact, Countdown, Process, check_build, decode, encode};
 use crate::driver::{DriverInbox, DriverInput, GaveUp};
@@ -126,7 +127,7 @@ fn ended_from(claims: &[Vec<u8>], own: &RankInfo) -> u32 {
         let holder = decode::<RankInfo>(&claims[*index], "", "");
         // One that has claimed again had found the first claim free only because the store had lost it.
         claims[index + 1..].contains(&claims[*index])
-            || !holder.is_ok_and(|it| own.origin.succeeds(it.origin))
+            || !holder.is_ok_and(|it| own.origin.succeeds(it.origin) || has_left(&it, own))
     };
     (0..claims.len()).rfind(may_run).map_or(0, |it| it as u32 + 1)
 }
@@ -185,7 +186,10 @@ fn sorter(inbox: Arc<DriverInbox>) -> impl FnMut(Vec<u8>) {
         let moved = entry.strip_prefix(MOVE).and_then(|it| postcard::from_bytes(it).ok());
         let gave_up = entry.strip_prefix(GAVE_UP).and_then(|it| postcard::from_bytes(it).ok());
         inbox.post(match (arrival(&entry), moved, gave_up) {
-            (Some((process, contact)), ..) => DriverInput::Arrival(process, contact),
+            (Some((process, contact, machine)), ..) => {
+                inbox.post(DriverInput::Machine(process, machine));
+                DriverInput::Arrival(process, contact)
+            }
             (_, Some((process, index, address)), _) => DriverInput::Moved(process, index, address),
             (.., Some(word)) => DriverInput::GaveUp(word),
             (None, None, None) => DriverInput::Entry(entry),
@@ -201,7 +205,7 @@ fn arrivals(rank: Rank) -> String {
 /// Tells the job where a replacement is.
 pub fn announce(store: &Client, process: Process, rank_info: RankInfo) -> Result<(), Error> {
     let name = format!("{}{}", arrivals(process.rank), process.incarnation);
-    let body = postcard::to_allocvec(&(process, rank_info.contact));
+    let body = postcard::to_allocvec(&(process, rank_info.contact, rank_info.machine));
     store.append(name, [ARRIVAL, &body.during("writing to the store")?].concat());
     Ok(())
 }
@@ -223,7 +227,7 @@ pub fn announce_giving_up(store: &Client, word: GaveUp) {
 }
 
 /// What [`announce`] wrote, if that is what this entry of the log is.
-fn arrival(entry: &[u8]) -> Option<(Process, Contact)> {
+fn arrival(entry: &[u8]) -> Option<(Process, Contact, u64)> {
     postcard::from_bytes(entry.strip_prefix(ARRIVAL)?).ok()
 }
 

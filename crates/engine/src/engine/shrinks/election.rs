@@ -25,7 +25,7 @@ pub(super) const TURN: Duration = Duration::from_millis(100);
 pub(super) struct Candidacy {
     since: Time,
     proposer: Option<Proposer<Claim>>,
-    /// Whether the log has been given a claim that had no majority.
+    /// Whether the log has been given a claim that had no majority, or one on a single host.
     is_logged: bool,
     pub wake: Time,
 }
@@ -98,7 +98,8 @@ impl Engine {
                 has_question = true;
                 continue;
             };
-            if support == Support::Majority {
+            let is_alone = |it: &Vec<Rank>| self.is_host_alone(it, |it| proposer.has_answered(it));
+            if support == Support::Majority && !electorates.iter().any(is_alone) {
                 return self.announce(chosen);
             }
             // The others may have replaced these ranks, or gone on without them and finished. Only the log can say.
