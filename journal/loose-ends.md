@@ -71,7 +71,7 @@ The documents were compared with those of `5ce9171`. Each of these is what a fix
 | D12 | Also one that is out of step with a shrink, in place of a wrong sum. The sentence that lists the reasons had left that out | None: it is its caller's doing |
 | D15: the margin | It begins earlier by the time to copy a result out, and after waits for a core, by up to half the deadline | [K8](bugs/K8-a-straggler-in-the-margin.md), by H2 and H17 |
 | D15 | A pause of all other servers in direct mode must end 25 ms sooner | [X4603](bugs/X4603-a-pause-just-before-the-margin.md), **new** |
-| D16: an exit is told in 500 ms | Not where a kernel cannot sign | [X4602](bugs/X4602-no-exit-is-seen-where-kernels-cannot-sign.md), **new** |
+| D16: an exit is told in 500 ms | Not where a kernel cannot sign and no process of the server is left | [X4602](bugs/X4602-no-exit-is-seen-where-kernels-cannot-sign.md), **new** |
 | D24: `shrink` works | Not for a minority beside silent ranks | [X2406](bugs/X2406-a-minority-cannot-leave-out-the-silent.md) |
 | D27: a senseless call is not counted | One that can be refused only after it has begun is counted, and fails on all | None: it was T8's wrong sum |
 | D46: an idle rank takes under 1% | Only with `watch_idle_links` off, which is no longer the default | [K34](bugs/K34-an-idle-rank-is-not-cheap.md) |

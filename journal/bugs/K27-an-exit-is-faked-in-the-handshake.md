@@ -17,4 +17,4 @@ To dial again, or to ask the rank, was rejected: the stranger can reset each att
 `what_came_before_the_signing_confirms_nothing`, and for a segment out of order `a_close_that_was_forged_ahead_of_the_stream_is_no_exit`.
 `crates/graywire/tests/forgery.rs`: `a_forged_reset_is_no_exit_where_kernels_cannot_sign`.
 
-**Cost.** Protocol: one more byte in the handshake. Availability: where a kernel cannot sign, or is older than Linux 5.4, the loss of a whole server is noticed only at the deadline, unless `GRAYWIRE_AUTHENTICATE_DATA=false`.
+**Cost.** Protocol: one more byte in the handshake. Availability: where a kernel cannot sign, or is older than Linux 5.4, the loss of a whole server was noticed only at the deadline. That is [X4602](X4602-no-exit-is-seen-where-kernels-cannot-sign.md), most of which has since been mended.

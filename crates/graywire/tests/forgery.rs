@@ -4,16 +4,18 @@
 
 mod job;
 mod segments;
+mod skipping;
 
 use std::os::fd::RawFd;
 use std::time::Duration;
 
-use job::{Job, step};
-use segments::{FIN_ACK, RESET, forge, raw_socket};
+use graywire::{Cause, Error};
+use job::{Job, die, step};
+use segments::{FIN_ACK, RESET, forge, raw_socket, without_signing};
 
 fn survive(flags: u8) {
     let raw = raw_socket();
-    let Ok(raw) = raw else { return eprintln!("skipped: forging needs root") };
+    let Ok(raw) = raw else { return skipping::skip("forging needs root") };
     Job::of(&[1, 1]).run(|world| {
         step(&world, 0, 1000).unwrap();
         std::thread::sleep(Duration::from_secs(1));
@@ -50,7 +52,7 @@ fn stop_signing(socket: RawFd) {
 
 #[test]
 fn a_forged_reset_is_no_exit_where_kernels_cannot_sign() {
-    let Ok(raw) = raw_socket() else { return eprintln!("skipped: forging needs root") };
+    let Ok(raw) = raw_socket() else { return skipping::skip("forging needs root") };
     Job::of(&[1, 1]).run(|world| {
         step(&world, 0, 1000).unwrap();
         std::thread::sleep(Duration::from_secs(1));
@@ -61,4 +63,44 @@ fn a_forged_reset_is_no_exit_where_kernels_cannot_sign() {
         std::thread::sleep(Duration::from_secs(1));
         step(&world, 1, 1000).unwrap();
     });
+}
+
+/// Each end gives up the connections that it takes for closed, and must not have its will written for that.
+#[test]
+fn a_forged_close_brings_out_no_will() {
+    without_signing(|| survive(FIN_ACK));
+}
+
+/// Rank 1, which is a whole server, is killed.
+fn lose_a_server_unsigned(deadline_s: u64, env: Vec<(&'static str, String)>) {
+    without_signing(|| {
+        Job { replaces: false, first: Some(0), env, ..Job::of(&[1, 1, 1]) }.run(|world| {
+            step(&world, 0, 1000).unwrap();
+            if world.rank() == 1 {
+                // Until the others have been told of step 0.
+                world.receive(&mut [0_u8], Some(0), 0).unwrap();
+                world.receive(&mut [0_u8], Some(2), 0).unwrap();
+                die();
+            }
+            let _ = world.send(&[0_u8], 1, 0);
+            let error = step(&world.with_deadline(Duration::from_secs(deadline_s)), 1, 1000);
+            assert!(
+                matches!(error, Err(Error::Failed { cause: Cause::Exited(_), .. })),
+                "it waits for the deadline: {error:?}"
+            );
+        })
+    })
+}
+
+#[test]
+fn an_exit_is_seen_where_kernels_cannot_sign() {
+    lose_a_server_unsigned(30, Vec::new());
+}
+
+/// No `tail` is found, which to the others is as if it were killed with its rank.
+#[test]
+#[should_panic(expected = "it waits for the deadline")]
+fn known_issue_an_unsigned_exit_goes_unseen_if_no_process_outlives_it() {
+    lose_a_server_unsigned(3, vec![("PATH", "/nonexistent".into())]);
+    assert!(job::is_rank(), "it waits for the deadline, as the survivors have panicked to say");
 }

@@ -4,6 +4,7 @@
 
 mod job;
 mod paging;
+mod skipping;
 
 use std::fs::File;
 use std::io::Write;
@@ -58,7 +59,7 @@ fn a_full_standard_error_holds_up_no_breakdown() {
 #[test]
 fn a_neighbours_stalled_input_holds_up_only_its_owner() {
     let Some((stalled, _faults)) = paging::evictable_memory(8 << 20) else {
-        return eprintln!("skipped: there is no userfaultfd");
+        return skipping::skip("there is no userfaultfd");
     };
     paging::evict(stalled.as_ptr().addr(), stalled.len());
     Job { replaces: false, ..Job::of(&[2, 1]) }.run(|world| {
@@ -124,7 +125,7 @@ fn nor_does_it_hold_up_the_news_of_an_exit_or_the_close() {
         // SAFETY: it takes no pointer. Only this thread moves, with those that it starts.
         let is_apart = unsafe { libc::unshare(libc::CLONE_NEWNET) } == 0;
         if !(is_apart && ip("link set lo up") && ip("address add 10.0.0.1/24 dev lo")) {
-            return eprintln!("skipped: there is no network of its own");
+            return skipping::skip("there is no network of its own");
         }
         let first = Settings {
             interfaces: vec!["10.0.0.1".into()],

@@ -248,7 +248,7 @@ fn callers_whose_joins_time_out_in_turn_meet() {
 /// Each withdrawal ends an epoch, and the next comes before the whole job has heard of that.
 #[test]
 fn so_do_they_if_an_epoch_is_slow_to_end() {
-    for (slow, resyncs) in [(8, false), (12, true), (16, false)] {
+    for (slow, resyncs) in [(8, false), (11, false), (11, true), (12, true), (16, false)] {
         let mut job = Job::new(24, 1);
         job.lagging.insert(slow, Duration::from_millis(300));
         retry_in_turn(job, resyncs);

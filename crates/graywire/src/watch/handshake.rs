@@ -6,6 +6,7 @@
 //! listener -> dialler   proof, status                      now the dialler counts it as established
 //! dialler -> listener   status, as a confirmation          and now the listener does
 //! either way            status, when it changes
+//! either way            status, seal                       if it is not signed, once the sender has ended
 //! ```
 //!
 //! A status is the sender's [`Votes`], and a byte that says goodbye. A FIN comes after all that was written, so the votes
@@ -18,6 +19,7 @@
 //! A nonce's last bit says whether that end's kernel can [sign](super::signing) segments. If both can,
 //! the dialler has it begin just after its proof, and the listener just before its own. Each then makes sure that
 //! nothing unsigned is waiting to be read, such as a forged FIN. The end of a connection that is not signed proves nothing.
+//! There each end leaves a [`Will`]: its last status, and a seal that covers that, both nonces and the sender.
 
 use std::io::{self, ErrorKind, Read};
 use std::net::{SocketAddr, TcpStream};
@@ -28,6 +30,7 @@ use graywire_wire::Key;
 use nix::sys::socket::{self, MsgFlags, sockopt};
 
 use super::signing::{can_sign, has_had_gaps, sign, was_signed};
+use super::will::Will;
 use crate::fork::Unshared;
 use crate::fresh_key;
 use crate::join::{Exit, Process};
@@ -37,6 +40,8 @@ const NONCE_BYTES: usize = 16;
 const PROOF_BYTES: usize = 8;
 const HELLO_BYTES: usize = NONCE_BYTES + 8 + PROOF_BYTES;
 const STATUS_BYTES: usize = 8 + 1;
+/// A seal is as long as a status, and ends in this.
+const SEAL: u8 = 2;
 
 type Nonce = [u8; NONCE_BYTES];
 
@@ -64,6 +69,11 @@ pub struct Connection {
     peer_address: Option<SocketAddr>,
     /// Whether a write has failed, which may have taken the news of a reset.
     has_failed: bool,
+    /// The key of its seals, if it is not signed.
+    seal_key: Option<Key>,
+    will: Option<Will<{ 2 * STATUS_BYTES }>>,
+    /// Whether the other end's will has come.
+    is_sealed: bool,
     /// Whom this end dialled, if it did, and on which rail.
     pub target: Option<(Process, usize)>,
 }
@@ -78,37 +88,53 @@ pub struct Credentials {
 
 impl Connection {
     pub fn dialled(socket: TcpStream, peer: Process, rail: usize) -> Self {
-        let (socket, stage) = (Unshared::new(socket), ConnectionStage::Dialling(peer));
-        Self {
-            socket,
-            stage,
-            heard: Vec::new(),
-            peer_address: None,
-            has_failed: false,
-            target: Some((peer, rail)),
-        }
+        Self::new(socket, ConnectionStage::Dialling(peer), Some((peer, rail)))
     }
 
     pub fn accepted(socket: TcpStream) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         let nonce = nonce(&socket)?;
-        let (socket, stage) = (Unshared::new(socket), ConnectionStage::Challenging(nonce));
-        let connection = Self {
-            socket,
+        let connection = Self::new(socket, ConnectionStage::Challenging(nonce), None);
+        connection.say(&nonce).map(|()| connection)
+    }
+
+    fn new(socket: TcpStream, stage: ConnectionStage, target: Option<(Process, usize)>) -> Self {
+        Self {
+            socket: Unshared::new(socket),
             stage,
             heard: Vec::new(),
             peer_address: None,
             has_failed: false,
-            target: None,
-        };
-        connection.say(&nonce).map(|()| connection)
+            seal_key: None,
+            will: None,
+            is_sealed: false,
+            target,
+        }
     }
 
     /// Gives a new status, unless the handshake has yet to give the first.
-    pub fn update(&mut self, votes: Votes, goodbye: bool) {
+    pub fn update(&mut self, Credentials { own, votes, .. }: Credentials, goodbye: bool) {
         if let ConnectionStage::Confirming(_) | ConnectionStage::Established { .. } = self.stage {
+            if let Some((will, key)) = self.will.take().zip(self.seal_key) {
+                self.will = will.amended(sealed(key, own, votes, goodbye)).ok();
+            }
             self.say_status(votes, goodbye);
         }
+    }
+
+    /// Without one, as when no process can be started, this end's exit waits for the deadline.
+    fn make_will(&mut self, own: Process, votes: Votes) {
+        let text = self.seal_key.map(|key| sealed(key, own, votes, false));
+        self.will = text.and_then(|text| Will::new(&self.socket, text).ok());
+    }
+
+    pub fn has_will(&self) -> bool {
+        self.will.is_some()
+    }
+
+    /// Closes it as this rank's exit would. To drop it tells the other end as much only if it is signed.
+    pub fn close_for_good(self) {
+        self.will.into_iter().for_each(Will::execute);
     }
 
     fn say_status(&mut self, votes: Votes, goodbye: bool) {
@@ -126,15 +152,17 @@ impl Connection {
     /// What it shows of the other end, if it was established and has ended in this way.
     pub fn exit(&self, how: ErrorKind) -> Option<(Process, Exit)> {
         let ConnectionStage::Established { peer, mut status } = self.stage else { return None };
-        let is_whole = how == ErrorKind::UnexpectedEof && !self.has_failed || status.is_clean;
+        let is_whole = how == ErrorKind::UnexpectedEof && !self.has_failed
+            || status.is_clean
+            || self.is_sealed;
         status.votes.take_if(|_| !is_whole);
         matches!(how, ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset)
             .then_some((peer, status))
     }
 
-    /// Whether only the other end's kernel can have ended it. Ask once it has ended.
-    pub fn was_signed(&self) -> bool {
-        self.peer_address.is_some_and(|peer| was_signed(&self.socket, peer))
+    /// Whether only the other end's kernel or its will can have ended it. Ask once it has ended.
+    pub fn is_end_genuine(&self) -> bool {
+        self.is_sealed || self.peer_address.is_some_and(|peer| was_signed(&self.socket, peer))
     }
 
     fn say(&self, bytes: &[u8]) -> io::Result<()> {
@@ -176,18 +204,20 @@ impl Connection {
             ["liveness connection dialler", "liveness connection listener"]
                 .map(|role| key.tag(role, &parts).to_le_bytes())
         };
+        // Returns the secret if the kernels cannot use it.
         let protect = |nonces: [&[u8]; 2]| {
             let halves = ["liveness connection secret", "liveness connection secret 2"]
                 .map(|role| key.tag(role, &nonces));
             let can_both = nonces.iter().all(|nonce| nonce[NONCE_BYTES - 1] & 1 == 1);
+            let secret = bytemuck::cast(halves.map(u64::to_le_bytes));
             if can_both {
-                sign(&self.socket, bytemuck::cast(halves.map(u64::to_le_bytes)))?;
+                sign(&self.socket, secret)?;
             }
             // Each end speaks only in answer to the other, so no genuine segment can have come out of order.
             if has_had_gaps(&self.socket) {
                 Err(io::Error::from(ErrorKind::InvalidData))
             } else {
-                Ok(())
+                Ok((!can_both).then_some(Key(secret)))
             }
         };
         match self.stage {
@@ -202,7 +232,7 @@ impl Connection {
                 )?;
                 let [proof, expected] = proofs([heard, &nonce], own, peer);
                 self.say(&[&nonce[..], &own.to_bytes(), &proof].concat())?;
-                protect([heard, &nonce])?;
+                self.seal_key = protect([heard, &nonce])?;
                 Ok(ConnectionStage::Proving { peer, expected })
             }
             ConnectionStage::Challenging(challenge) => {
@@ -214,20 +244,31 @@ impl Connection {
                     return Err(ErrorKind::PermissionDenied.into());
                 }
                 // A reset from before the signing fails one of these, and so counts for nothing.
-                protect([&challenge, nonce])?;
+                self.seal_key = protect([&challenge, nonce])?;
                 if !self.socket.peek(&mut [0]).is_err_and(|it| it.kind() == ErrorKind::WouldBlock) {
                     return Err(ErrorKind::InvalidData.into());
                 }
+                self.make_will(own, votes);
                 self.say(&[&reply[..], &status(votes, false)].concat())?;
                 Ok(ConnectionStage::Confirming(peer))
             }
             ConnectionStage::Proving { peer, expected } if heard == expected => {
                 self.never_give_up();
+                self.make_will(own, votes);
                 // If this fails the peer has gone, as the next read will say.
                 self.say_status(votes, false);
                 Ok(ConnectionStage::Established { peer, status: Exit::default() })
             }
             ConnectionStage::Proving { .. } => Err(ErrorKind::PermissionDenied.into()),
+            ConnectionStage::Established { peer, status } if heard.ends_with(&[SEAL]) => {
+                let will = self
+                    .seal_key
+                    .zip(status.votes)
+                    .map(|(key, votes)| sealed(key, peer, votes, status.is_clean));
+                self.is_sealed = will.is_some_and(|will| will.ends_with(heard));
+                Err(if self.is_sealed { ErrorKind::UnexpectedEof } else { ErrorKind::InvalidData }
+                    .into())
+            }
             ConnectionStage::Confirming(peer) | ConnectionStage::Established { peer, .. } => {
                 if let ConnectionStage::Confirming(_) = self.stage {
                     self.never_give_up();
@@ -250,6 +291,14 @@ impl Connection {
 
 fn status(votes: Votes, goodbye: bool) -> Vec<u8> {
     [&votes.to_bits().to_le_bytes()[..], &[goodbye.into()]].concat()
+}
+
+fn sealed(key: Key, sender: Process, votes: Votes, goodbye: bool) -> [u8; 2 * STATUS_BYTES] {
+    let (status, mut will) = (status(votes, goodbye), [SEAL; 2 * STATUS_BYTES]);
+    let tag = key.tag("liveness connection seal", &[&sender.to_bytes(), &status]);
+    will[..STATUS_BYTES].copy_from_slice(&status);
+    will[STATUS_BYTES..][..PROOF_BYTES].copy_from_slice(&tag.to_le_bytes());
+    will
 }
 
 fn nonce(socket: &TcpStream) -> io::Result<Nonce> {

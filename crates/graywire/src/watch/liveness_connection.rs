@@ -78,8 +78,9 @@ impl LivenessConnections {
     }
 
     /// Whether a close is to count though anyone who reads the traffic could have forged it.
-    pub fn trusting(self, trusts_network: bool) -> Self {
-        Self { trusts_network, ..self }
+    pub fn trusting(mut self, trusts_network: bool) -> Self {
+        self.trusts_network = trusts_network;
+        self
     }
 
     pub fn sockets(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
@@ -117,11 +118,17 @@ impl LivenessConnections {
 
     pub fn serve(&mut self, is_ready: &dyn Fn(&dyn AsFd) -> bool, inbox: &DriverInbox) {
         for mut connection in std::mem::take(&mut self.connections) {
+            let had_will = connection.has_will();
             let result = if is_ready(&connection.socket) {
                 connection.hear(self.credentials)
             } else {
                 Ok(())
             };
+            if connection.has_will() && !had_will {
+                // It may replace one that a stranger has reset at the other end, which only a write would show.
+                let unsigned = self.connections.iter_mut().filter(|it| it.has_will());
+                unsigned.for_each(|it| it.update(self.credentials, false));
+            }
             match result {
                 Ok(()) => self.connections.push(connection),
                 Err(error) => self.hung_up(&connection, error.kind(), inbox),
@@ -145,16 +152,16 @@ impl LivenessConnections {
 
     pub fn publish(&mut self, votes: Votes) {
         (self.credentials.votes, self.review_at) = (votes, Some(now() + BACKLOG_PATIENCE));
-        self.connections.iter_mut().for_each(|it| it.update(votes, false));
+        self.connections.iter_mut().for_each(|it| it.update(self.credentials, false));
     }
 
     pub fn say_goodbye(&mut self) {
-        self.connections.iter_mut().for_each(|it| it.update(self.credentials.votes, true));
+        self.connections.iter_mut().for_each(|it| it.update(self.credentials, true));
     }
 
     fn hung_up(&mut self, connection: &Connection, how: ErrorKind, inbox: &DriverInbox) {
         if let Some((peer, exit)) = connection.exit(how)
-            && (self.trusts_network || connection.was_signed())
+            && (self.trusts_network || connection.is_end_genuine())
         {
             inbox.post(DriverInput::Exit(peer, exit));
         } else if let Some((peer, rail)) = connection.target
@@ -220,6 +227,12 @@ impl LivenessConnections {
             self.connections.remove(oldest);
         }
         self.connections.extend(Connection::accepted(socket));
+    }
+}
+
+impl Drop for LivenessConnections {
+    fn drop(&mut self) {
+        self.connections.drain(..).for_each(Connection::close_for_good);
     }
 }
 

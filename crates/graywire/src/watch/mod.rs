@@ -13,6 +13,7 @@ pub mod liveness_connection;
 pub mod neighbours;
 mod shortage;
 mod signing;
+mod will;
 
 use std::fs::File;
 use std::io::{self, Read};

@@ -50,3 +50,37 @@ pub fn forge(raw: &OwnedFd, victim: RawFd, flags: u8, gap: u32) -> Option<()> {
 pub fn raw_socket() -> nix::Result<OwnedFd> {
     socket(AddressFamily::Inet, SockType::Raw, SockFlag::SOCK_CLOEXEC, SockProtocol::Tcp)
 }
+
+/// Runs `test` as on a kernel that cannot sign, and so every thread and process that it starts.
+pub fn without_signing<T: Send>(test: impl FnOnce() -> T + Send) -> T {
+    let op = |code: u32, jf, k| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+    let load = |offset| op(libc::BPF_LD | libc::BPF_ABS, 0, offset);
+    let unless = |value: i32, skip| op(libc::BPF_JMP | libc::BPF_JEQ, skip, value as u32);
+    // The call's number is at 0, and its arguments are from 16 on.
+    let mut program = [
+        load(0),
+        unless(libc::SYS_setsockopt as i32, 5),
+        load(24),
+        unless(libc::IPPROTO_TCP, 3),
+        load(32),
+        unless(libc::TCP_MD5SIG, 1),
+        op(libc::BPF_RET, 0, libc::SECCOMP_RET_ERRNO | libc::ENOPROTOOPT as u32),
+        op(libc::BPF_RET, 0, libc::SECCOMP_RET_ALLOW),
+    ];
+    let filtered = move || {
+        let filter = libc::sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr() };
+        // SAFETY: the kernel copies the filter.
+        unsafe {
+            assert_eq!(libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1_u64, 0_u64, 0_u64, 0_u64), 0);
+            let mode = u64::from(libc::SECCOMP_MODE_FILTER);
+            assert_eq!(libc::prctl(libc::PR_SET_SECCOMP, mode, &raw const filter), 0);
+        }
+        test()
+    };
+    // The rig finds its test by the thread's name.
+    let name = std::thread::current().name().unwrap_or_default().to_owned();
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().name(name).spawn_scoped(scope, filtered).unwrap();
+        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
+}

@@ -6,6 +6,8 @@ use crate::join::Exit;
 
 #[path = "../../../tests/segments/mod.rs"]
 mod segments;
+#[path = "../../../tests/skipping/mod.rs"]
+mod skipping;
 
 const KEY: Key = Key([3; 16]);
 const DIALLER: Process = Process { rank: 0, incarnation: 0 };
@@ -66,17 +68,74 @@ fn the_end_of_a_confirmed_connection_is_an_exit() {
     assert!(pair.hang_up());
 }
 
-/// Both ends forget their secrets, and so are as on kernels that cannot sign.
+/// What the listener makes of it when `end` has its way with an established connection that is not signed.
+fn end_unsigned(end: impl FnOnce(Connection) + Send) -> Option<Exit> {
+    segments::without_signing(|| {
+        let mut pair = Pair::proving();
+        pair.serve_the_proof();
+        pair.hear();
+        pair.serve_until(|it| {
+            matches!(it.connections[0].stage, ConnectionStage::Established { .. })
+        });
+        pair.hear();
+        end(std::mem::replace(&mut pair.dialler, Pair::proving().dialler));
+        pair.serve_until(|it| it.connections.is_empty());
+        let Some(DriverInput::Exit(DIALLER, exit)) = pair.inbox.pop() else { return None };
+        Some(exit)
+    })
+}
+
 #[test]
-#[should_panic(expected = "it waits for the deadline")]
-fn known_issue_an_exit_goes_unseen_where_kernels_cannot_sign() {
-    let mut pair = Pair::proving();
-    pair.serve_the_proof();
-    pair.hear();
-    pair.serve_until(|it| matches!(it.connections[0].stage, ConnectionStage::Established { .. }));
-    pair.dialler.was_signed();
-    pair.listener.connections[0].was_signed();
-    assert!(pair.hang_up(), "it waits for the deadline");
+fn a_will_tells_of_an_exit_and_its_last_status() {
+    for (votes, goodbye) in [(7, false), (9, true)].map(|it| (Votes::from_bits(it.0), it.1)) {
+        let exit = end_unsigned(|mut dialler| {
+            dialler.update(Credentials { key: KEY, own: DIALLER, votes }, goodbye);
+            dialler.close_for_good();
+        });
+        assert_eq!(exit.map(|it| (it.votes, it.is_clean)), Some((Some(votes), goodbye)));
+    }
+}
+
+/// As it is when a stranger has forged the other end's close.
+#[test]
+fn a_connection_that_is_given_up_leaves_no_will() {
+    assert!(end_unsigned(drop).is_none());
+}
+
+#[test]
+fn neither_a_guess_nor_the_listeners_own_seal_is_a_will() {
+    let guess = |dialler: Connection| (&*dialler.socket).write_all(&[2; 18]).unwrap();
+    let reflect = |mut dialler: Connection| {
+        dialler.update(Credentials { key: KEY, own: LISTENER, votes: Votes::default() }, false);
+        dialler.close_for_good();
+    };
+    assert!(end_unsigned(guess).is_none() && end_unsigned(reflect).is_none());
+}
+
+/// Nobody tells the listener of a reset that is forged to the dialler.
+#[test]
+fn forged_resets_leave_no_executors_behind() {
+    segments::without_signing(|| {
+        let mut pair = Pair::proving();
+        pair.serve_the_proof();
+        pair.hear();
+        pair.serve_until(|it| {
+            matches!(it.connections[0].stage, ConnectionStage::Established { .. })
+        });
+        let (victim, address) = (pair.dialler.socket.as_raw_fd(), pair.dialler.socket.peer_addr());
+        let forge = |raw| segments::forge(&raw, victim, segments::RESET, 0);
+        if segments::raw_socket().ok().and_then(forge).is_none() {
+            return skipping::skip("forging needs root");
+        }
+        let began = now();
+        while pair.dialler.socket.peer_addr().is_ok() && now() - began < PATIENCE {}
+        pair.dialler =
+            Connection::dialled(TcpStream::connect(address.unwrap()).unwrap(), LISTENER, 0);
+        pair.serve_until(|it| it.connections.len() == 2);
+        pair.hear();
+        pair.serve_until(|it| it.connections.len() == 1);
+        assert!(pair.inbox.is_empty());
+    });
 }
 
 #[test]
@@ -115,7 +174,7 @@ fn a_close_that_was_forged_ahead_of_the_stream_is_no_exit() {
     while victim.peek(&mut [0]).is_err() {}
     let forge = |raw| segments::forge(&raw, victim.as_raw_fd(), segments::FIN_ACK, 1);
     if segments::raw_socket().ok().and_then(forge).is_none() {
-        return eprintln!("skipped: forging needs root");
+        return skipping::skip("forging needs root");
     }
     let began = now();
     while !crate::watch::signing::has_had_gaps(victim) && now() - began < PATIENCE {}
@@ -156,7 +215,7 @@ fn a_close_shows_the_last_votes_and_a_reset_shows_none() {
         pair.serve_the_proof();
         pair.hear();
         let votes = Votes::from_bits(7);
-        pair.dialler.update(votes, false);
+        pair.dialler.update(Credentials { key: KEY, own: DIALLER, votes }, false);
         pair.serve_until(|it| {
             matches!(it.connections[0].stage, ConnectionStage::Established { status, .. } if status.votes == Some(votes))
         });
