@@ -91,6 +91,37 @@ def test_a_call_that_failed_on_a_process_that_then_died_succeeds_nowhere(job):
     assert job.results() == [None] * 4
 
 
+@pytest.mark.parametrize("is_labelled", [False, True])
+def test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count(job, is_labelled):
+    """The loop skips what fails. With labels, the replacement goes on from where its predecessor was."""
+    told = fork.Event()
+
+    def main():
+        comm, step = graywire.init(), 1
+        if comm.is_replacement:
+            comm.recover()
+            step = 2 if is_labelled else comm.calls
+        else:
+            with pytest.raises(graywire.StepFailed):
+                comm.all_reduce(np.ones(11 if comm.rank == 2 else 10))
+            if comm.rank == 3:
+                with pytest.raises(graywire.StepFailed):
+                    comm.start.barrier().wait()
+                told.set()
+                die()
+            assert told.wait(PATIENCE_S)
+        try:
+            comm.all_reduce(data := np.array([10**step]), step=step if is_labelled else None)
+        except graywire.StepFailed:
+            return None
+        return data[0]
+
+    job.start(main)
+    job.await_death(3)
+    job.start(main, 3)
+    assert job.results() == [None if is_labelled else 40] * 4
+
+
 def test_a_rank_of_a_shrunk_job_can_be_replaced(job):
     has_shrunk = fork.Barrier(2)
 
@@ -145,11 +176,17 @@ def test_an_old_handle_does_not_fail_a_recovered_communicator(job):
 def test_ctrl_c_abandons_the_call_and_the_rank_must_recover_explicitly(job):
     interrupted = fork.Event()
 
+    def interrupt_call(comm):
+        while not comm.calls:
+            time.sleep(0.01)
+        time.sleep(0.3)
+        os.kill(os.getpid(), signal.SIGINT)
+
     def main():
         comm = graywire.init()
         data = np.ones(1000)
         if comm.rank == 1:
-            threading.Timer(0.3, os.kill, [os.getpid(), signal.SIGINT]).start()
+            threading.Thread(target=interrupt_call, args=[comm]).start()
             with pytest.raises(KeyboardInterrupt):
                 comm.all_reduce(data)
             interrupted.set()
@@ -207,8 +244,8 @@ def test_a_wait_that_times_out_leaves_the_call_running(job):
 
 def test_ctrl_c_ends_the_wait_for_ranks_that_never_start(job):
     def main():
-        threading.Timer(0.3, os.kill, [os.getpid(), signal.SIGINT]).start()
         with pytest.raises(KeyboardInterrupt):
+            threading.Timer(0.3, os.kill, [os.getpid(), signal.SIGINT]).start()
             graywire.init()
 
     job.start(main, 0)
