@@ -140,16 +140,18 @@ class Judge(judge.Judge):
             self.rule("D22", "what was sent before a good `close` arrives", final is send, lambda: f"{self.tell(final)} never came before {self.tell(act)}")
 
     def heralds(self):
-        """The receives that are promised to fail: in each stream, one for each replacement of its sender, before that one's first message. It must say so."""
+        """The receives that are promised to fail: in each stream, one for each replacement of its sender, before that one's first message or a resync. It must say so."""
         found, told = set(), set()
         inits = [act for act in self.acts if act["verb"] == "init"]
+        resyncs = [act for act in self.acts if act["verb"] == "resync" and act["outcome"] == "OK"]
         for act in self.acts:
             if act["verb"] == "receive" and act["outcome"] == "OK":
                 told.add((act["pid"], act["tag"], act["sent"][0]))
             elif act["verb"] == "receive" and f"rank {act['source']} " in act.get("cause", "") and "restarted" in act["cause"]:
-                heirs = [(act["pid"], act["tag"], init["pid"]) for init in inits if init["rank"] == act["source"] and init["began"] < act["t"]][1:]
-                if heirs and heirs[-1] not in told:
-                    found.add((act["pid"], act["id"])), told.add(heirs[-1])
+                for heir in [init for init in inits if init["rank"] == act["source"] and init["began"] < act["t"]][1:][-1:]:
+                    has_resynced = any(each["pid"] == act["pid"] and heir["began"] < each["began"] and each["t"] < act["began"] for each in resyncs)
+                    if not has_resynced and (stream := (act["pid"], act["tag"], heir["pid"])) not in told:
+                        found.add((act["pid"], act["id"])), told.add(stream)
         return found
 
     def partings(self):
