@@ -12,6 +12,9 @@ runs no handler on the way out of them. It does within such a function, and Pyth
 **Fix.** While a frame is watched, its trace function, the thread's profile function and the callbacks of `sys.monitoring` are wrapped by native code, which notes an exception (`python/src/hooks.rs`).
 Graywire's own functions are watched too, if there is such a function or Python is 3.10. The interpreter turns off a function that has raised, but that would not do as the sign: so does a debugger that is told to continue.
 
+The wrapper at first noted only the function's own exceptions. But it puts the profile function back as the frame returns, which runs any audit hook, and an exception in that left the call unfenced too. It now notes all that come out of it.
+And an exception in the watcher itself could take the place of a `StepFailed` with no fence, which two tests of `test_signals.py` showed on Python 3.10. A watcher that is cut short now fences.
+
 An exception in the caller's own frame stays the caller's, and on Python 3.10 or after `f(*args)` the instruction that calls is such a place. `comm.calls` tells it from one before the call.
 
 **Test.** `python/tests/test_hooks.py`. With the fix, the real signals left none of 33,000 interrupted calls unfenced on those three versions.

@@ -1,8 +1,10 @@
 """Exceptions in a debugger's or a profiler's function. A signal handler may raise in any of its lines."""
 
 import array
+import contextlib
 import itertools
 import sys
+from unittest.mock import Mock
 
 import pytest
 import torch
@@ -12,6 +14,7 @@ from test_torch_extras import init
 
 import graywire
 import graywire.torch
+from graywire._unwinding import Watcher
 
 
 def settrace(hear):
@@ -116,6 +119,20 @@ def test_a_failure_that_the_caller_is_told_of_does_not_fence(job, hook):
     job.run(main)
 
 
+def test_but_it_does_if_an_exception_in_the_watcher_takes_its_place(job):
+    job.size = 2
+
+    def main():
+        comm = graywire.init()
+        Watcher._has_told_caller = Mock(side_effect=[Interruption, True])
+        with pytest.raises(Interruption), contextlib.suppress(graywire.GraywireError):
+            sys.setprofile(lambda *_: None)
+            comm.all_reduce(array.array("d", [1] * (1 + comm.rank)))
+        assert isinstance(comm.failure, graywire.Fenced)
+
+    job.run(main)
+
+
 def test_a_profiler_hears_every_return_and_keeps_its_place(job):
     job.size = 1
 
@@ -131,5 +148,26 @@ def test_a_profiler_hears_every_return_and_keeps_its_place(job):
         sys.setprofile(None)
         assert found is profile and events.count("call") == events.count("return")
         assert comm.failure is None
+
+    job.run(main)
+
+
+@pytest.mark.parametrize("point", range(2))
+def test_an_exception_in_an_audit_hook_fences_as_a_profiler_is_moved(job, point):
+    job.size = 1
+
+    def main():
+        comm, moves = graywire.init(), itertools.count(-1)
+
+        def audit(event, _):
+            if event == "sys.setprofile" and next(moves) == point:
+                raise Interruption
+
+        sys.addaudithook(audit)
+        sys.setprofile(lambda *_: None)
+        with pytest.raises(Interruption):
+            comm.barrier()
+        sys.setprofile(None)
+        assert isinstance(comm.failure, graywire.Fenced)
 
     job.run(main)

@@ -41,20 +41,30 @@ impl Wrapper {
         let py = this.py();
         let result = this.get().0.bind(py).call1(args);
         let Some(frame) = running(py).filter(is_covered) else { return result };
-        let result = result.inspect_err(|_| {
+        // An audit hook may run in what follows the function, and a handler may raise in that too.
+        result.and_then(|it| follow(&this, &frame, args, it)).inspect_err(|_| {
             COVERED.with_borrow_mut(|all| all.iter_mut().for_each(|it| it.1 |= it.0.is(&frame)))
-        })?;
-        if !args.get_item(0)?.is(&frame) {
-            return Ok(result); // It is a tool's callback.
-        }
-        let is_last = COVERED.with_borrow(Vec::len) == 1;
-        if is_last && args.get_item(1)?.eq("return")? && profile(py)?.is(&this) {
-            Place::Profile.change(py, unwrap)?;
-        }
-        // A trace function may name another for its frame, in either of two ways.
-        wrap_trace(&frame)?;
-        wrap(result)
+        })
     }
+}
+
+/// Keeps `frame` covered after the function in `wrapper` has answered `args` with `result`.
+fn follow<'py>(
+    wrapper: &Bound<'py, Wrapper>,
+    frame: &Bound<'py, PyAny>,
+    args: &Bound<'py, PyTuple>,
+    result: Bound<'py, PyAny>,
+) -> PyResult<Bound<'py, PyAny>> {
+    if !args.get_item(0)?.is(frame) {
+        return Ok(result); // It is a tool's callback.
+    }
+    let (py, is_last) = (frame.py(), COVERED.with_borrow(Vec::len) == 1);
+    if is_last && args.get_item(1)?.eq("return")? && profile(py)?.is(wrapper) {
+        Place::Profile.change(py, unwrap)?;
+    }
+    // A trace function may name another for its frame, in either of two ways.
+    wrap_trace(frame)?;
+    wrap(result)
 }
 
 /// Whether there is any such function for the thread.

@@ -30,7 +30,7 @@ thread_local! {
 }
 
 /// Calls `watcher` if an exception ends `frame`, and again if a second exception cuts that short. It is given `True`
-/// if the exception was a [hook's](hooks).
+/// then, and if the exception was a [hook's](hooks).
 ///
 /// It takes the place of any watcher that the frame had.
 #[pyfunction]
@@ -66,14 +66,15 @@ pub fn settle(py: Python<'_>) -> PyResult<()> {
         let has_returned = has_returned(&frame)?;
         let watch = WATCHES.with_borrow_mut(|it| it.extract_if(.., |it| it.0.is(&frame)).next());
         let Some((_, watcher)) = watch else { continue };
-        let is_interrupted = hooks::release(&frame);
+        let mut is_interrupted = hooks::release(&frame);
         if has_returned && !is_interrupted {
             continue;
         }
         for _ in 0..MOST_TRIES {
             match if is_interrupted { watcher.call1(py, (true,)) } else { watcher.call0(py) } {
                 Ok(_) => break,
-                Err(error) => done = Err(error),
+                // The caller may get this in place of the call's own error.
+                Err(error) => (done, is_interrupted) = (Err(error), true),
             }
         }
     }
