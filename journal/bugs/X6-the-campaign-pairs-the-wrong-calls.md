@@ -10,7 +10,7 @@ Real callers block in `resync`. One that calls from a second thread meanwhile ca
 In the second, both ranks are killed and the store forgets. The new processes begin again at step 0, in an epoch that has the old one's number. The judge knows a call by its step and attempt, which was the epoch, and so took the two for one.
 
 **Fix.** Only the labels changed, and no rule of the judge. A caller that has a resync under way sees its completions before it moves, in the same instant. Any other still calls ahead of completions that it has not seen.
-An epoch that is joined a second time, with another roster, is another attempt (`lab/sim/src/attempts.rs`). Its inputs differ too, so a piece from the first job would now make a wrong sum in the second, where before it would have passed.
+Where the store forgets, and only there, an epoch that is joined a second time, with another roster, is another attempt (`lab/sim/src/attempts.rs`). Its inputs differ too, so a piece from the first job would now make a wrong sum in the second, where before it would have passed.
 
 **Test.** `lab/sim/tests/known_failures.rs`, `a_call_that_follows_a_resync_at_once_is_counted_from_it` and `a_job_that_starts_afresh_makes_other_calls_than_the_last`.
 Four planted bugs were then each tried on 500 seeds, and all were still caught: `join-forgets-the-count` in 274, `recovery-lifts-the-fence` in 160, `both-shrinks-win` in 144 and `stale-epoch` in 12.

@@ -102,7 +102,7 @@ impl Process {
                 now,
                 engine: &mut engine,
                 job: &setup.scenario.job,
-                attempts: &setup.attempts,
+                attempts: setup.store_forgets.then_some(&setup.attempts),
                 extra_compute: host.extra_compute,
                 progress: &mut output.progress,
             };
@@ -238,7 +238,7 @@ impl Process {
             now,
             engine: &mut self.engine,
             job: &setup.scenario.job,
-            attempts: &setup.attempts,
+            attempts: setup.store_forgets.then_some(&setup.attempts),
             extra_compute: self.extra_compute,
             progress: &mut output.progress,
         };

@@ -31,7 +31,8 @@ pub(crate) struct Context<'a> {
     pub now: Time,
     pub engine: &'a mut Engine,
     pub job: &'a Job,
-    pub attempts: &'a Attempts,
+    /// `None` if the store forgets nothing. An epoch that is joined twice is then a bug, which the judge must see.
+    pub attempts: Option<&'a Attempts>,
     /// What stragglers add to each gap.
     pub extra_compute: Duration,
     /// The milestones of the job's own workload that this rank has passed, each with its attempt.
@@ -222,7 +223,8 @@ impl Worker {
         match (self.phase, completion.result) {
             (Phase::Joining(_), Ok(Done::Joined { epoch, .. })) => {
                 let roster = context.engine.roster(self.group).unwrap_or_default();
-                self.attempt = context.attempts.number(self.group, epoch, roster);
+                self.attempt =
+                    context.attempts.map_or(epoch, |it| it.number(self.group, epoch, roster));
                 // It agrees on the step next, and so need not know how its fenced calls ended.
                 if context.engine.acknowledge(self.group).is_err() {
                     self.resyncs = true;
