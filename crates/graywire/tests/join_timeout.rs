@@ -101,19 +101,19 @@ impl Restarting {
         Settings { size: 3, ..settings(rank, self.0.address(), Self::PATIENCE) }
     }
 
-    /// As `init` does when it comes to the end of its timeout, and waits until the store has had its last word.
-    fn time_out(&self, rank: u32) {
+    /// As `init` does when it comes to the end of its timeout. It says whether the store has had its last word.
+    fn try_once(&self, rank: u32) -> bool {
         let store = Client::connect(&self.0.address().to_string(), KEY, Box::new(drop)).unwrap();
-        loop {
-            let world = Communicator::connect(self.settings(rank)).unwrap();
-            let join = world.submit_within(Request::Join, Duration::from_millis(50));
-            join.wait().unwrap_err();
-            world.give_up();
-            let word = format!("gave-up/{rank}/{}", world.incarnation());
-            if !store.logged(&word, Self::PATIENCE).unwrap().is_empty() {
-                return;
-            }
-        }
+        let world = Communicator::connect(self.settings(rank)).unwrap();
+        let join = world.submit_within(Request::Join, Duration::from_millis(50));
+        join.wait().unwrap_err();
+        world.give_up();
+        let word = format!("gave-up/{rank}/{}", world.incarnation());
+        !store.logged(&word, Self::PATIENCE).unwrap().is_empty()
+    }
+
+    fn time_out(&self, rank: u32) {
+        while !self.try_once(rank) {}
     }
 
     fn init(&self, rank: u32) -> Result<Communicator, Error> {
@@ -146,6 +146,23 @@ fn a_replacement_that_is_no_retry_outwaits_another_ranks_timeout() {
     let patient = Communicator::connect(job.settings(1)).unwrap();
     let join = patient.submit(Request::Join);
     job.time_out(0);
+    job.time_out(0);
+    scope(|scope| {
+        let job = &job;
+        let starts = [0, 2].map(|rank| scope.spawn(move || job.init(rank).unwrap()));
+        join.wait().unwrap();
+        drop(starts.map(|it| it.join().unwrap()));
+    });
+}
+
+/// Ranks that came one after another time out so too, and each would cost the first of them a restart.
+#[test]
+fn a_retry_outwaits_another_ranks_first_timeout() {
+    let job = Restarting::new(7);
+    job.time_out(1);
+    let retry = Communicator::connect(job.settings(1)).unwrap();
+    let join = retry.submit(Request::Join);
+    job.try_once(0);
     scope(|scope| {
         let job = &job;
         let starts = [0, 2].map(|rank| scope.spawn(move || job.init(rank).unwrap()));

@@ -2,8 +2,10 @@
 //!
 //! A join needs every rank at one moment. Once such ranks' timeouts are spread evenly, one of them is always being
 //! restarted, and the job never starts. So they synchronise as pulse-coupled oscillators do (Mirollo and Strogatz, 1990). A
-//! process whose start times out says so in the log, and those that are retries themselves then give up too. All come back
+//! process whose start times out says so in the log, and if it was a retry, the other retries then give up too. All come back
 //! one restart later, and the ranks that were away meanwhile are waiting for them, if a restart takes less than the timeout.
+//!
+//! That happens once in a timeout. If first tries were followed too, each would use up another of a rank's restarts.
 
 use std::time::Duration;
 
@@ -17,7 +19,7 @@ use crate::join::Process;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GaveUp {
     pub process: Process,
-    /// The timeout that ran out. It is `None` if the process only followed another, or they might chase each other for good.
+    /// The timeout that ran out, if others are to follow. None follows a follower, or they might chase each other for good.
     timeout: Option<Duration>,
 }
 
@@ -90,7 +92,7 @@ impl Restarts {
                 )));
                 gave_up(None)
             }
-            (_, Err(Error::TimedOut(_))) => gave_up(Some(self.timeout)),
+            (_, Err(Error::TimedOut(_))) => gave_up(self.is_retry.then_some(self.timeout)),
             _ => None,
         });
     }
@@ -139,5 +141,60 @@ mod tests {
         assert!(!follows(&[earlier, own, other, arrival]));
         assert!(!follows(&[earlier, own, arrival, Logged::GaveUp(1, None)]));
         assert!(!follows(&[earlier, own, arrival, Logged::GaveUp(1, Some(TIMEOUT / 2))]));
+    }
+
+    /// Ranks come at these seconds, and `restart` seconds after each try. Says how many each had begun when they met.
+    fn meet(mut comes_at: Vec<u64>, restart: u64) -> Option<Vec<u32>> {
+        let mut processes = Vec::from_iter(comes_at.iter().map(|_| None));
+        let (mut tries, mut words) = (vec![0; comes_at.len()], vec![None; comes_at.len()]);
+        for now in 0..100 * TIMEOUT.as_secs() {
+            for rank in (0..comes_at.len()).filter(|&rank| comes_at[rank] == now) {
+                let own = Process { rank: rank as Rank, incarnation: tries[rank] };
+                let process = processes[rank].insert(Restarts::new(own, TIMEOUT));
+                words[rank].into_iter().for_each(|word| process.handle_gave_up(word));
+                process.handle_arrival(own);
+                process.handle_join(Ticket(0));
+                tries[rank] += 1;
+            }
+            if processes.iter().all(Option::is_some) {
+                return Some(tries);
+            }
+            for rank in 0..comes_at.len() {
+                let Some(process) = &mut processes[rank] else { continue };
+                let error = match process.poll_abandon() {
+                    true => Error::Fenced { step: 0 },
+                    false if now + 1 == comes_at[rank] + TIMEOUT.as_secs() => {
+                        Error::TimedOut(TIMEOUT)
+                    }
+                    false => continue,
+                };
+                process.handle_completion::<()>(Ticket(0), &mut Err(error));
+                let word = process.last_word().unwrap();
+                (processes[rank], words[rank], comes_at[rank]) =
+                    (None, Some(word), now + 1 + restart);
+                processes.iter_mut().flatten().for_each(|it| it.handle_gave_up(word));
+            }
+        }
+        None
+    }
+
+    #[test]
+    fn ranks_meet_from_any_phases_if_a_restart_takes_less_than_the_timeout() {
+        for (restart, code) in (0..9).flat_map(|it| (0..8000).map(move |code| (it, code))) {
+            let phases = vec![0, code % 20, code / 20 % 20, code / 400];
+            let tries = meet(phases.clone(), restart);
+            assert!(tries.is_some_and(|it| it.iter().all(|&it| it <= 6)), "{phases:?} {restart}");
+        }
+    }
+
+    #[test]
+    fn three_tries_outwait_a_rank_that_is_two_timeouts_late() {
+        assert_eq!(meet(vec![0, 2, 4, 6, 8, 20], 0), Some(vec![3, 3, 3, 3, 3, 1]));
+    }
+
+    #[test]
+    #[should_panic(expected = "they never met")]
+    fn known_issue_ranks_whose_restart_outlasts_the_timeout_may_never_meet() {
+        meet(vec![0, 11], 12).expect("they never met");
     }
 }
