@@ -9,7 +9,7 @@ and the others were told that it had stopped answering. It happened once with se
 The margin is a quarter of such a deadline, so it fell from 75 ms to 37 just when every answer had to wait for a core too. In each of that run's five cases a neighbour had the outcome 4 to 53 ms after the fence.
 The recovery only brought the ranks to the next call at different times, so that it failed. Three busy loops on each core, each in a session of its own, show it on every run.
 
-**Fix.** The driver tells the engine twice the longest recent wait, for a question and its answer, and a call's margin begins that much earlier. The call keeps at least half of its deadline. The fence is where it was, so no call returns later.
+**Fix.** The driver tells the engine twice the longest recent wait, for a question and its answer, and a call's margin begins earlier by as much as that exceeds half of the usual margin. The call keeps at least half of its deadline. The fence is where it was, so no call returns later.
 
 These are the healthy ranks' calls in single runs of 25 faults, leaving out those that recovered first. Only fences that came after 90 ms are counted, and not the refusals that follow them.
 
@@ -19,11 +19,14 @@ These are the healthy ranks' calls in single runs of 25 faults, leaving out thos
 | 4 | 61, 25 | 233, 276 | 0, 0 |
 | 7 | 220, 74 | 454, 540 | 5, 1 |
 
+Those runs added the whole of the delay. That cost a straggler time even where the usual margin was ample: with a deadline of 2 s, a wait of 32 ms failed a step 100 ms early, where it had taken one of 63.
+The judge then finds nothing to explain the failure, and `a_split_a_stall_and_loss_under_load_reach_real_switches` failed so on a busy machine. A wait of over 62 ms, which is [H2](H2-a-starved-rank-returns-late.md)'s cost, can still do that.
+
 Four times the wait left 4 beside three loops, and failed 217. To fence one wait later instead left 0, 5 and 91, but gives up H2's allowance for a caller that must be woken, so it was not kept.
 
 **Why the rest is impossible.** A rank may say that a call failed only on the word of the store or of a decider. Take a run in which those wait for a core from its question until its deadline, and one in which it is cut off for that time.
 It cannot tell them apart, and must return in both. To ask sooner is to fail calls that are merely slow, and with waits of 100 ms, a call and two answers do not fit in 300.
 
-**Test.** `crates/engine/tests/job/costs.rs`, `a_margin_that_allows_for_waits_for_a_core_fences_nobody`. `known_issue_waits_for_a_core_that_no_margin_can_hold_fence` shows what is left.
+**Test.** `crates/engine/tests/job/costs.rs`, `a_margin_that_allows_for_waits_for_a_core_fences_nobody` and `a_delay_that_the_usual_margin_holds_takes_no_time_from_a_straggler`. `known_issue_waits_for_a_core_that_no_margin_can_hold_fence` shows what is left.
 
-**Cost.** Availability: on a starved machine a straggler has less time again, and up to a fifth more calls failed above. With a deadline of 5 s, a wait of 10 ms costs it 20 ms.
+**Cost.** Availability: on a starved machine a straggler has less time again, and up to a fifth more calls failed above. With a deadline of 5 s, waits of up to 62 ms cost it nothing more, and one of 100 ms costs 75.

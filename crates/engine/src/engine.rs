@@ -182,7 +182,7 @@ impl Engine {
     }
 
     /// Learns by how much waits for a core may lengthen the settling of an outcome. The margins of the collectives that
-    /// are called or [brought forward](Self::bring_forward) from now on begin that much earlier.
+    /// are called or [brought forward](Self::bring_forward) from now on allow for that.
     pub fn handle_settling_delay(&mut self, delay: Duration) {
         self.effects.settling_delay = delay;
     }

@@ -61,11 +61,11 @@ impl PendingCall {
         self.called_at + (self.deadline - self.margin())
     }
 
-    /// The call itself always has half of its deadline.
+    /// Half of the usual margin is there for delays. The call itself always has half of its deadline.
     fn margin(&self) -> Duration {
-        settling_margin(self.deadline)
-            .saturating_add(self.settling_delay)
-            .min(part(self.deadline, 2))
+        let usual = settling_margin(self.deadline);
+        let more = self.settling_delay.saturating_sub(part(usual, 2));
+        usual.saturating_add(more).min(part(self.deadline, 2))
     }
 
     /// When a write must be made if all are to read it before the fence, to judge by how long the first

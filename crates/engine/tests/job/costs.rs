@@ -307,6 +307,18 @@ fn a_margin_that_allows_for_waits_for_a_core_fences_nobody() {
     assert!(matches!(starved_call(wait, 2 * wait), Err(Error::Failed { .. })));
 }
 
+#[test]
+fn a_delay_that_the_usual_margin_holds_takes_no_time_from_a_straggler() {
+    let mut job = Job::new(3, 1);
+    job.engine(0).handle_settling_delay(Duration::from_millis(120));
+    let first = job.all_reduce(0, 1);
+    job.run_for(DEADLINE - Duration::from_millis(300));
+    let others = [1, 2].map(|rank| job.all_reduce(rank, 1));
+    for call in [first].into_iter().chain(others) {
+        job.wait(call).result.unwrap();
+    }
+}
+
 /// The rank cannot tell this from being cut off, and must return by its deadline either way.
 #[test]
 #[should_panic(expected = "Fenced")]
