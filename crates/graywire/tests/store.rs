@@ -3,7 +3,7 @@
 mod job;
 
 use std::fs::File;
-use std::net::{IpAddr, TcpListener, TcpStream};
+use std::net::{IpAddr, TcpStream};
 use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
@@ -156,7 +156,7 @@ fn pause_rank_2_beside_a_busy_disk(job: Job) {
 /// Every rank has closed at some time, but rank 1 has been replaced, so the job is not over.
 #[test]
 fn the_store_outlasts_the_masters_last_rank_while_a_replacement_runs_elsewhere() {
-    let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let port = free_port();
     let key = Some(graywire::fresh_key().unwrap());
     // This address is not the loopback's, so the job counts as spanning machines, but it leads there.
     let on_master = |rank| Settings {
