@@ -1105,3 +1105,13 @@ These were read by someone who wrote none of them.
 | `count_fuzz.rs` takes the greatest of a place and of its negative | Stricter: opposite differences cancelled in a sum. Only the new variant forgets failed calls at a death, which is X4601 |
 | `message_fuzz.rs` acknowledges after a recovery | As strict. It matters only to collectives, which only the new variant makes |
 | `rivals.rs` excuses an old state after a regrowth, and after a recovery with replacements | The second hides no bug in seed 201923. There ranks 3, 5 and 6 shrink unnoticed, sum and die. They are replaced, and all five members of the communicator that they had left ask for it again, which is a regrowth; no process has the newer state. But both were **looser** than their reasons. The first held as soon as a regrowth was asked for, though it failed, and the second though a running rank outside had the newer state. Neither now does, and that seed is run every time |
+
+### The tests of starts and retries, read by another
+
+| Change | Ruling |
+|---|---|
+| X6: an epoch that is joined again with another roster is another attempt | It was looser, since it held in every family, and with a store that forgets nothing such a join is a bug. It now holds only where the store forgets. 1,500 plain and 1,500 rejoining seeds then broke no promise of safety |
+| X6: a caller with a resync open sees its completions first | As strict. It changes only the order within one instant, whose label was wrong |
+| X8: a first process whose join failed asks to shrink too | Another workload, and no rule changed. Scripts with one side still have such a process only retry its join |
+| `retry_in_turn`, `remove_files` | The same, moved |
+| N1's test under libfabric | Stricter: the other NIC is dead, and the address changes twice |
