@@ -137,7 +137,7 @@ fn a_missing_master_is_named() {
         return;
     }
     let site = Site::new(2, 1);
-    let alone = ends(site.launch(1, [1], "GRAYWIRE_JOIN_TIMEOUT=1", STEP_FOR_EVER));
+    let alone = ends(site.launch(1, [1], "GRAYWIRE_JOIN_TIMEOUT=8", STEP_FOR_EVER));
     assert_says(&alone[0].1, "either rank 0 has not started, or TCP to 10.0.0.1:29501 is blocked");
 }
 

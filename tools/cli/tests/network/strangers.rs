@@ -103,7 +103,7 @@ fn a_provider_that_cannot_be_closed_to_strangers_is_refused() {
     let said = |provider| {
         let blind =
             "unshare -m sh -ec 'mkdir -p empty; mount --bind empty /proc/$$/fd; exec \"$@\"' -";
-        let variables = format!("GRAYWIRE_LIBFABRIC={provider} GRAYWIRE_JOIN_TIMEOUT=1 {blind}");
+        let variables = format!("GRAYWIRE_LIBFABRIC={provider} GRAYWIRE_JOIN_TIMEOUT=8 {blind}");
         ends(site.launch(1, [1], &variables, STEP_FOR_EVER)).remove(0).1
     };
     assert_says(&said("tcp"), "GRAYWIRE_LIBFABRIC=tcp,trusted");
