@@ -74,6 +74,7 @@ fn under_libfabric_a_job_follows_a_nic_to_another_address_and_back() {
     let site = Site::new(3, 2);
     let _job = site.step(1, "GRAYWIRE_LIBFABRIC=tcp GRAYWIRE_PORTS=20000-20099");
     renumber(&site, 1);
+    eventually("it carries payload beside the other", watch_for_payload(&site, 1));
     site.filter(&kill_link("h1-nic0"));
     eventually("it carries payload", watch_for_payload(&site, 1));
     site.hosts[1].shell("ip address flush dev nic1; ip address add 10.2.0.2/24 dev nic1");
