@@ -1115,3 +1115,21 @@ These were read by someone who wrote none of them.
 | X8: a first process whose join failed asks to shrink too | Another workload, and no rule changed. Scripts with one side still have such a process only retry its join |
 | `retry_in_turn`, `remove_files` | The same, moved |
 | N1's test under libfabric | Stricter: the other NIC is dead, and the address changes twice |
+
+### The check's changes, the tests of hangs, and changes that nobody had listed
+
+These were read by someone who wrote none of them. `audit/check` was compared with the saved check, file by file.
+
+| Change | Ruling |
+|---|---|
+| `agent-onsets` waits for a killed agent's successor | Sound. No fault, limit, seed or rule differs. The loop runs only where the next line would have raised `KeyError`, draws no random number, and leaves the pause its 0.7 s. It is the only change since `04ee869` to a trial that was saved |
+| The rule on orderly exits excuses one receive for each replacement | The old rule was wrong. The new one was **a little looser** than the documents, which want no such failure once the caller has resynced. It now asks that too. Six kept runs still hold, and both of its lies are caught |
+| `recovery/` can be imported | As strict. The one new branch, for a shrink that loses nobody, is for subgroups |
+| `obeys_old_order`; the audit's reroutes, returning links, messages and crashes; `short_queues_...` | Stricter, or the same |
+| N1's expected failure under libfabric | **Looser, and mended.** It had asked for payload on the renumbered NIC while the other worked, and its successor only once the other was dead. It now asks both. The old 4 s were the wait of an expected failure, and no promise |
+| `callers_whose_joins_time_out_in_turn_meet` | As strict: its body only moved |
+| `so_do_they_if_an_epoch_is_slow_to_end` (not listed) | Its first two cases had been replaced by three that fail without the fix. They pass, and are back beside those |
+| The agent's `STATE_BYTES`; `bounds.rs`; `test_the_start`; the engine rig's `IS_LIKE_ETCD` (not listed) | Stricter, or additions |
+| The search's checks are padded with `0x7f`, not `0xff` (A10) | **Honest.** The padding is a constant, and takes only its length from a message, so no caller's byte is in it and no call waits for its content. The tap is meant to count "payload, which no probe or report looks like", and these are probes. Real payload is still all ones to it, and it has since counted some. But the change mends nothing in the product: it only stops a miscount, and checks of up to 1 KB still enter a link that is out, as A10 says |
+
+That reader changed these, which want another: two Ctrl-Cs of `test_failures.py`, whose assertions are the same; the rule above; and X4602's expected failure, which became `an_exit_is_seen_where_kernels_cannot_sign`, with real processes.

@@ -39,8 +39,25 @@ went through the lists against the code after `04ee869`. This is what became of 
 
 ## Tests that depend on the clock
 
-[K37](bugs/K37-doctor-blames-a-sound-nic.md) is mended. The other tests of that list still use real time, as they must to show anything of real processes. They were not examined for this page.
-`with_no_path_left_every_rank_has_an_error` still asserts on elapsed time, with wide margins. Tests of networks still count as passed without root, and those of CUDA are skipped without a GPU.
+[K37](bugs/K37-doctor-blames-a-sound-nic.md) is mended. The other tests of that list still use real time, as they must to show anything of real processes. Each was read, and run four at once on three cores: first alone, and then
+beside six busy loops. No limit, deadline or workload was changed. So few runs can show only a frequent failure.
+
+| Test | Can a busy machine fail it? | Failed alone; beside the loops |
+|---|---|---|
+| `a_pause_past_the_deadline_fails_the_step_everywhere`, and the two others of `graywire/tests/faults.rs` | Only if a healthy rank suddenly stands still for most of the margin of 250 ms (H2, X2903), or calls 2 s late | 0 of 20; 0 of 20 |
+| `pausing_the_rank_that_started_the_store_fences_no_other`, and its two siblings | The same | 0 of 12; 0 of 8 |
+| `test_signals.py` | Not by its timer of 20 ms, which is set again until the call has been made | 0 of 8; 0 of 4, for all the Python tests of this table |
+| `test_failures.py` | It could: two Ctrl-Cs came after 300 ms, whether or not the call had begun. **Mended:** one waits until the call is counted, and the other's timer starts inside `pytest.raises` | |
+| `test_counting.py` | Yes, if two ranks take over 500 ms to vote for a join, or a join takes over 3 s. Not mended: no status shows that a vote has left | |
+| `test_a_rank_paused_past_the_deadline_catches_up` | It waits for events. Only repeated failures of a deadline of 3 s would fail it | |
+| `tools/cli/tests/faults.rs` | **Yes, and it did:** [X5201](bugs/X5201-the-judge-knows-no-shortened-deadline.md), which is open | 0 of 8; **1 of 8** |
+| `run.rs` | Its partition is open to X5201 too, and asks for an exact count of fenced ranks | 0 of 4; 0 of 4 |
+| `operate.rs` | Hardly. It waits for states, and its emulated jobs have a deadline of 600 s | 0 of 4; 0 of 4 |
+| `with_no_path_left_every_rank_has_an_error` | Only by standing still for 1 s just before the cut, or for 17 s after it | 0 of 8; 0 of 8 |
+| `tools/cli/tests/agent` | Its loss of 0.1 to 2% is measured from a few random losses, and so can fail by chance on any machine. The odds were not measured | 0 of 8 (three tests); 0 of 4 (all) |
+
+Rust's harness cannot be told that a test was skipped, so without root the tests of networks still count as passed. Each now prints that it was skipped, which those of forgery, stalls and eBPF did only where the harness hid it,
+and `scripts/test` says so at its end. Those of CUDA are skipped without a GPU.
 
 ## Statements that were false
 

@@ -24,7 +24,7 @@ the proof in [X1407](X1407-the-loss-of-the-first-of-two-fences.md) would give a 
 - Five of the nine deciders of a job of eleven servers or more. Of 512 servers, ten that are lost at random in the same commit include five deciders once in 9 million times, where they included two of three once in 980.
   A run of consecutive servers must be half of the job. To close the gap every server would have to decide, at two more passes over the tree in every call.
 
-**Test.** `crates/engine/tests/job/majority.rs`, which loses every pair of ranks and minorities of the deciders at each hop, by exit, by silence, and with the store; its two `known_issue_` tests show what is open.
+**Test.** `crates/engine/tests/job/majority.rs`, which loses every pair of ranks and minorities of the deciders at each hop, by exit, by silence, and with the store; its `known_issue_the_loss_of_five_deciders_of_forty_servers_fences_nobody` and `known_issue_the_loss_of_two_deciders_of_four_servers_fences_nobody` show what is open.
 `crates/engine/tests/model/majority.rs` explores three deciders through three rounds, and walks at random with five and nine; the walks caught each of four mistakes that were planted in the rounds.
 With real processes, the outside check's `two-of-five` fenced nobody in 16 losses, on a seed on which it had. The campaign's judge excuses a fence only if most deciders were lost, and so has become stricter.
 
