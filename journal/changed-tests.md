@@ -1104,7 +1104,7 @@ These were read by someone who wrote none of them.
 | The liveness connection's forged confirmation has nine bytes, and a dead neighbour's votes are checked | As strict: one byte is no longer a whole confirmation, so the old test would have passed for no reason. The second is stricter |
 | `count_fuzz.rs` takes the greatest of a place and of its negative | Stricter: opposite differences cancelled in a sum. Only the new variant forgets failed calls at a death, which is X4601 |
 | `message_fuzz.rs` acknowledges after a recovery | As strict. It matters only to collectives, which only the new variant makes |
-| `rivals.rs` excuses an old state after a regrowth, and after a recovery with replacements | The second hides no bug in seed 201923. There ranks 3, 5 and 6 shrink unnoticed, sum and die. They are replaced, and all five members of the communicator that they had left ask for it again, which is a regrowth; no process has the newer state. But both were **looser** than their reasons. The first held as soon as a regrowth was asked for, though it failed, and the second though a running rank outside had the newer state. Neither now does, and that seed is run every time |
+| `rivals.rs` excuses an old state after a regrowth, and after a recovery with replacements | Both were **looser** than they should be. The first held as soon as a regrowth was asked for, and now needs it to have committed. The second was added when seed 201923 failed, and hid a bug, [X5004](bugs/X5004-replacements-bring-back-a-shrunk-job.md). It is gone, and that seed is run every time |
 
 ### The tests of starts and retries, read by another
 

@@ -121,11 +121,14 @@ impl Processes {
         })
     }
 
-    /// Whether the exit of a process of `rank` has shown that it accepted a claim in this `contest` of the job's.
-    pub fn has_voted(&self, rank: Rank, contest: Contest) -> bool {
-        let exits =
-            self.histories.get(&rank).into_iter().flat_map(|it| it.exits.range(it.admitted..));
-        exits.filter_map(|(_, votes)| *votes).any(|it| it.reach(contest))
+    /// Whether the exit of a process of `rank`, of the incarnation `first` or later, has shown that it accepted a claim in
+    /// this `contest`.
+    pub fn has_voted(&self, rank: Rank, first: u32, contest: Contest) -> bool {
+        self.histories.get(&rank).is_some_and(|history| {
+            let first =
+                if contest.origin == GroupId::WORLD { first.max(history.admitted) } else { first };
+            history.exits.range(first..).filter_map(|(_, votes)| *votes).any(|it| it.reach(contest))
+        })
     }
 
     /// Notes an exit that this rank has seen, and says whether the log still has that process as running.

@@ -142,6 +142,7 @@ impl Engine {
         if let LogEntry::Replaced { .. } = entry {
             // Only the log can bring a new process to the present epoch.
             self.effects.entries.extend(self.unconfirmed.take_held());
+            self.retire_forsaken();
         }
         match entry {
             LogEntry::Shrunk(claim) => {

@@ -64,6 +64,8 @@ struct Lineage {
     is_disowned: bool,
     /// Another claim to the last generation, which may have been chosen by processes that had not heard of the first.
     rival: Option<Claim>,
+    /// The epoch of this process's last join of the last winner, and the incarnations of the ranks replaced by then.
+    joined_with: Option<(u32, BTreeMap<Rank, u32>)>,
 }
 
 impl Lineage {
@@ -196,6 +198,7 @@ impl Engine {
 
     pub(super) fn advance_shrinks(&mut self) {
         self.advance_doubles();
+        self.follow_winners();
         self.follow_joins();
         for id in std::mem::take(&mut self.effects.missed_joins) {
             self.retire_after(id);

@@ -264,15 +264,6 @@ impl Callers {
                 let (now, name) = (self.job.now, shrunk_name(origin, generation));
                 id = self.job.engine(rank).open(now, &name, &ranks).unwrap();
             }
-            let has_replacement = ranks.iter().any(|it| !self.states.contains_key(it));
-            let is_ahead = |it| !ranks.contains(it) && self.states.get(it) == Some(&self.sums);
-            if matches!(result, Ok(Done::Joined { .. }))
-                && has_replacement
-                && (self.states.get(&rank) >= Some(&self.sums) || !self.teams.keys().any(is_ahead))
-            {
-                // As when the job grows whole, all who have gone on without this rank are gone or have joined.
-                self.states.insert(rank, u32::MAX);
-            }
             if result.is_ok() {
                 self.teams.insert(rank, Some((id, ranks)));
             }
@@ -438,8 +429,8 @@ fn nor_do_they_while_the_winners_are_replaced_and_the_store_goes_back() {
 
 #[test]
 fn nor_with_other_servers_and_stores() {
-    // In the first, a shrunk job grows whole again once all who had left it have been replaced.
-    [201_923].into_iter().chain(seeds()).for_each(|seed| _ = run(seed, 40, true, true));
+    // In these two, replacements once brought back a shrunk job that their predecessors had left.
+    [201_923, 804_524].into_iter().chain(seeds()).for_each(|seed| _ = run(seed, 40, true, true));
 }
 
 #[test]

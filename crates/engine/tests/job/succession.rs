@@ -165,6 +165,46 @@ fn a_rank_that_was_left_out_does_not_go_on_once_every_witness_and_the_store_are_
     }
 }
 
+/// Two of a shrunk job's three ranks are cut off, end, and are replaced. It returns the third's recovery.
+fn recover_with_replacements(has_shrunk_again: bool, shows_votes: bool) -> Result<Done, Error> {
+    let mut job = Job::new(4, 1);
+    let first = shrink(&mut job, WORLD, &[0, 1, 2]).unwrap();
+    job.run_for(MOMENT);
+    cut_apart(&mut job, &[0, 1], &[2, 3]);
+    job.store_is_down = true;
+    if has_shrunk_again {
+        let second = shrink(&mut job, first, &[0, 1]).unwrap();
+        assert_sums(&mut job, second, &[0, 1]);
+    }
+    for rank in 0..2 {
+        if shows_votes { job.kill_in_sight_of_all(rank) } else { job.power_off(rank) }
+    }
+    job.store_is_down = false;
+    job.cut.clear();
+    (0..2).for_each(|rank| job.start(rank));
+    job.run_for(MOMENT);
+    let request = || Request::Shrink { origin: WORLD, ranks: vec![0, 1, 2] };
+    let entries = [0, 1].map(|rank| job.submit(rank, WORLD, request()));
+    let recovery = job.submit(2, first, Request::Join);
+    let result = job.wait(recovery).result;
+    entries.into_iter().for_each(|it| _ = job.wait(it));
+    resync(&mut job, WORLD, &[0, 1, 2, 3]);
+    result
+}
+
+#[test]
+fn nor_do_the_winners_replacements_bring_back_the_shrunk_job_that_it_is_in() {
+    assert_eq!(recover_with_replacements(true, true), Err(Error::LeftOut));
+    [true, false].into_iter().for_each(|it| _ = recover_with_replacements(false, it).unwrap());
+}
+
+/// The third rank has the same input as if they had not shrunk again.
+#[test]
+#[should_panic(expected = "it goes on")]
+fn known_issue_they_do_if_nobody_has_seen_the_winners_votes() {
+    assert!(recover_with_replacements(true, false).is_err(), "it goes on");
+}
+
 #[test]
 fn a_rank_outlives_voters_whose_choice_it_knows_and_a_few_whose_votes_it_does_not() {
     let mut job = Job::new(6, 1);

@@ -87,7 +87,7 @@ impl Engine {
         candidates.extend(accepted.map(|it| it.runs.ranks().collect()));
         let remains = |&rank: &Rank| self.processes.is_admitted(rank) && !self.has_exited(rank);
         let may_vote = |rank| self.processes.may_have_voted(rank, contest);
-        let has_voted = |&&rank: &&Rank| self.processes.has_voted(rank, contest);
+        let has_voted = |&&rank: &&Rank| self.processes.has_voted(rank, 0, contest);
         candidates.iter().any(|ranks| match ranks.iter().any(remains) {
             true => {
                 ranks.iter().any(|it| doubled.contains(it))

@@ -3,8 +3,10 @@
 //! Its members may have missed that join. The next claim then needs a quorum of them, and those that accept it *retire*
 //! their communicator, as do those that hear of the join late.
 
+use super::Lineage;
 use crate::entry::Claim;
 use crate::group::Position;
+use crate::outcome::paxos::Support;
 use crate::{Engine, GroupId};
 
 impl Engine {
@@ -34,6 +36,34 @@ impl Engine {
                 && group.was_whole_since(first.since)
             {
                 from_it.map(|it| it.id).chain([child]).for_each(|id| self.retire(id));
+            }
+        }
+    }
+
+    /// Notes with which processes this one has last joined each winner.
+    pub(super) fn follow_winners(&mut self) {
+        for Lineage { latest, joined_with, .. } in self.shrinks.lineages.values_mut() {
+            let start = latest.as_ref().and_then(|it| self.groups.get(it.child)?.latest_start());
+            if let Some(start) = start
+                && joined_with.as_ref().is_none_or(|it| it.0 != start.epoch)
+            {
+                *joined_with = Some((start.epoch, self.processes.incarnations().collect()));
+            }
+        }
+    }
+
+    /// Comes when a process is replaced. Ends for good each winner of which a quorum has accepted a later claim, and has
+    /// exited since it was last whole. They may have gone on, and their replacements must not bring it back.
+    pub(in crate::engine) fn retire_forsaken(&mut self) {
+        let joined = |it: &Lineage| Some((it.latest.clone()?, it.joined_with.clone()?.1));
+        for (winner, firsts) in Vec::from_iter(self.shrinks.lineages.values().filter_map(joined)) {
+            let contest = self.contest(winner.origin);
+            let first = |rank| firsts.get(&rank).copied().unwrap_or(0);
+            let has_voted = |rank| self.processes.has_voted(rank, first(rank), contest);
+            if Support::of(&Vec::from_iter(winner.runs.ranks()), has_voted) != Support::Short
+                && !self.is_outgrown(&winner)
+            {
+                self.retire(winner.child);
             }
         }
     }
