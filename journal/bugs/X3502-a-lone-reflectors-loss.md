@@ -17,7 +17,7 @@ becomes a reflector like any other. A test with two reflectors takes such a one 
 | Seeds | Why a healthy link is left |
 |---|---|
 | 13, 15, 705, 1027, 1121, 1179, 1182, 2113, 2381 | One reflector, and no route between the rails |
-| 238, 521, 725, 1491, 2466 | Every path that the NIC has crosses one faulty spine or uplink, and hosts cannot choose another ([R6](R6-a-gray-spine-is-never-left.md)) |
+| 238, 521, 725, 1491, 2466 | Every path that the NIC has crosses one faulty spine or uplink, and probes cannot choose another. Since flows can ([R6](R6-a-gray-spine-is-never-left.md)), only 238 and 2466 are left |
 | 996 | So do those to all three reflectors of its rail. Other rails could tell, but a rail of four or more never asks them, lest a slow router hold up every test |
 
 **Failed attempt.** NICs of other rails were first tried as reflectors without knowing whether they could be reached. Where no route joins the rails each takes 100 ms to prove mute, and the other end's test of its way down then always wins, right or wrong (seed 420).

@@ -4,6 +4,7 @@
 //! go-back-N receiver takes reordering for loss.
 
 use graywire_detect::Piggyback;
+use graywire_wire::datagram::SOURCE_PORTS;
 use graywire_wire::{Frame, Rank};
 
 use crate::port::{NeighbourState, Port};
@@ -46,6 +47,8 @@ impl Switch {
         let groups = topology.group_of_leaf(own) + topology.group_of_leaf(leaf);
         let turn = place + groups * self.host_ports;
         if self.config.plain.is_some() {
+            let turn =
+                if frame.path.is_multiple_of(SOURCE_PORTS) { turn } else { port_hash(frame) };
             return Some(self.host_ports + turn.checked_rem(topology.spines)?);
         }
         let spine = (turn + u32::from(frame.path)).checked_rem(topology.spines)?;
@@ -112,6 +115,15 @@ impl Port {
             NeighbourState::Host(_) => PortSet::default(),
         }
     }
+}
+
+/// A plain switch cannot read a frame's path. It hashes the addresses and the source port that stands for it, so
+/// another path is by any spine, the last one included.
+#[cold]
+fn port_hash(frame: &Frame<'_>) -> u32 {
+    let mix = |word: u32| (word ^ word >> 15).wrapping_mul(0x9E37_79B9);
+    let port = u32::from(frame.path % SOURCE_PORTS);
+    mix(mix(mix(frame.source << 16 | frame.destination) ^ port)) >> 16
 }
 
 /// How bad the way from one leaf to another through an uplink is; zero if nothing is known against it.

@@ -32,6 +32,8 @@ pub const ENVELOPE_BYTES: usize = 16;
 pub const PREFIX_BYTES: usize = 2;
 /// The largest UDP payload over IPv4.
 pub const MAX_BYTES: usize = 65_507;
+/// In direct mode a NIC sends from up to this many ports, by a frame's [`path`](crate::Frame::path) modulo this.
+pub const SOURCE_PORTS: u8 = 16;
 
 /// A whole datagram, which says only that the carrier works. It needs no seal: a forged one can do no
 /// more than make a real silence count.

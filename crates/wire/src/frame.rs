@@ -107,7 +107,7 @@ impl<'a> Frame<'a> {
         (crc32c(covered) == u32::from_le_bytes(*check)).then_some(Self {
             kind: FrameKind::of(header)?,
             congested: header[1] & CONGESTED != 0,
-            path: header[1] >> 1,
+            path: path_of(header),
             source: u16::from_le_bytes([header[2], header[3]]).into(),
             destination: u16::from_le_bytes([header[4], header[5]]).into(),
             body,
@@ -143,6 +143,12 @@ impl<'a> Frame<'a> {
             _ => 1,
         }
     }
+}
+
+/// The [`path`](Frame::path) of a frame that has not been checked.
+#[inline]
+pub fn path_of(frame: &[u8]) -> u8 {
+    frame.get(1).map_or(0, |flags| flags >> 1)
 }
 
 /// Completes a frame whose `body_bytes` are already at `out[HEADER_BYTES..]`, and returns its length.

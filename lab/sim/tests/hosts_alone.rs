@@ -135,6 +135,34 @@ fn a_jobs_first_burst_silences_no_slow_link() {
     assert!(report.reroutes.is_empty(), "a healthy link was left: {report}");
 }
 
+/// What steps cost for good once one of two spines loses this much. No link may be left for it.
+fn cost_of_a_spine(seed: u64, rate: f64) -> f64 {
+    let fabric = r#"servers = 8, nics = 2, servers_per_leaf = 4, spines = 2, nic_rate = "1Gbit""#;
+    let spine = format!(r#"at = "100ms", target = "spine0", kind = "loss", rate = {rate:?}"#);
+    let job = r#"steps = 14, compute = "30ms", buckets = ["f32[131072]"]"#;
+    let report = report(seed, fabric, job, &[&spine]);
+    assert!(report.reroutes.is_empty(), "a healthy link was left: {report}");
+    report.faults[0].settled_comm_ratio.unwrap()
+}
+
+/// By the one spine, steps take three times as long at 10%, and never end at 100%.
+#[test]
+fn flows_leave_a_spine_that_loses_much_or_everything() {
+    for rate in [0.1, 1.0] {
+        let cost = cost_of_a_spine(1, rate);
+        assert!(cost < 1.5, "steps cost {cost} times at a loss of {rate}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "over 15%")]
+fn known_issue_small_steps_are_slow_to_leave_a_spine_that_loses_little() {
+    for seed in 1..=4 {
+        assert!(cost_of_a_spine(seed, 0.005) <= 1.15, "over 15% on seed {seed}");
+    }
+}
+
+/// Each flow leaves by itself, so there is no moment at which the spine is out of service.
 #[test]
 #[should_panic(expected = "never left")]
 fn known_issue_a_gray_spine_is_never_left() {

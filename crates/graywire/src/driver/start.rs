@@ -360,9 +360,13 @@ impl Registration {
         let frame_bytes = network.frame_bytes;
         let endpoint = nics.endpoint_on(rank, nics.homes_of(rank)[0]).unwrap_or(rank);
         let wiring = NicConfig { key, endpoint, incarnation, datagram_bytes, frame_bytes };
-        let sockets = SocketSet::new(ports.sockets, nics.clone(), route, wiring, &heap)
+        let mut sockets = SocketSet::new(ports.sockets, nics.clone(), route, wiring, &heap)
             .and_then(|sockets| sockets.with_ofi(ports.ofi, wiring, &heap))
             .during("setting up epoll")?;
+        // A range has no ports to spare, and a firewall may drop what comes from outside it.
+        if settings.ports.is_none() {
+            sockets.vary_source_ports();
+        }
         let (poller, interest, outer_poller) =
             sleep::create_pollers(&sockets, sockets.others(), &*inbox.eventfd)
                 .during("setting up epoll")?;

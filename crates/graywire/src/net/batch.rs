@@ -11,10 +11,12 @@ use std::ops::Range;
 use bytes::Bytes;
 use graywire_engine::{Batching, Outbound};
 use graywire_wire::datagram::{Addressee, ENVELOPE_BYTES, Envelope, MAX_BYTES, PREFIX_BYTES};
+use graywire_wire::frame::path_of;
 use graywire_wire::{Key, Time};
 use smallvec::SmallVec;
 
 use super::socket::{DatagramSocket, Outgoing, Sent};
+use super::source_ports::SourcePorts;
 use super::splice::{DatagramParts, Splicer};
 use crate::now;
 use crate::tuning::SEND_PATIENCE;
@@ -40,6 +42,8 @@ enum Span {
 
 struct GsoBatch {
     to: SocketAddr,
+    /// The index of its source port.
+    from: usize,
     spans: SmallVec<[Span; 4]>,
     bytes: usize,
     datagrams: usize,
@@ -104,6 +108,7 @@ impl Batch {
     /// Takes frames from `poll` until it has none, or returns true if the arena fills first.
     pub fn fill(
         &mut self,
+        ports: &SourcePorts,
         mut poll: impl FnMut(&mut [u8]) -> Option<(Option<DatagramPath>, Outbound)>,
     ) -> bool {
         let mut free = 0..self.arena.len();
@@ -112,11 +117,12 @@ impl Batch {
             let Some((to, frame)) = poll(&mut out[..self.frame_room]) else {
                 return false;
             };
+            let from = ports.index_of(path_of(out));
             prefix.copy_from_slice(&(frame.length as u16).to_le_bytes());
             let span = free.start..free.start + PREFIX_BYTES + frame.length;
             free.start = span.end;
             if let Some(to) = to {
-                self.place(to, &span, &mut free).append_frame(span, frame);
+                self.place(from, to, &span, &mut free).append_frame(span, frame);
             }
         }
         true
@@ -125,12 +131,13 @@ impl Batch {
     /// A train whose last datagram has room for the frame at this place in the arena.
     fn place(
         &mut self,
+        from: usize,
         DatagramPath { to, max_bytes }: DatagramPath,
         frame: &Range<usize>,
         free: &mut Range<usize>,
     ) -> &mut GsoBatch {
         let mut recent = self.trains.iter().enumerate().rev().take(OPEN_TRAINS);
-        let latest = recent.find(|(_, train)| train.to == to);
+        let latest = recent.find(|(_, train)| train.to == to && train.from == from);
         // An emulated link loses frames one by one, however they ride.
         let batching = self.seal.map_or_else(
             || Batching::of(&self.arena[frame.start + PREFIX_BYTES..frame.end]),
@@ -142,6 +149,7 @@ impl Batch {
         let (index, fit) = found.unwrap_or_else(|| {
             self.trains.push(GsoBatch {
                 to,
+                from,
                 spans: SmallVec::new(),
                 bytes: 0,
                 datagrams: 0,
@@ -193,9 +201,10 @@ impl Batch {
     }
 
     /// Hands the kernel all that it will take. What it refuses outright, or for long, is lost, as on any wire.
-    pub fn send(&mut self, socket: &DatagramSocket) {
+    pub fn send(&mut self, first: &DatagramSocket, ports: &SourcePorts) {
         while self.sent < self.trains.len() {
             let blocked_since = self.blocked_since.take();
+            let socket = ports.socket(first, self.trains[self.sent].from);
             match self.splice_next(socket).unwrap_or_else(|| self.copy_next(socket)) {
                 Sent::Taken(count) => self.sent += count,
                 Sent::Blocked if blocked_since.is_some_and(|at| now() - at > SEND_PATIENCE) => {
@@ -206,7 +215,7 @@ impl Batch {
                     return;
                 }
                 Sent::Refused => {
-                    socket.pin_again();
+                    first.pin_again();
                     self.sent += 1;
                 }
                 Sent::CannotSegment => {
@@ -235,10 +244,12 @@ impl Batch {
         sent
     }
 
-    /// Sends the next train, and all that follow it until one that is for splicing.
+    /// Sends the next train, and all that follow it until one that is for splicing or from another port.
     fn copy_next(&self, socket: &DatagramSocket) -> Sent {
-        let is_copied = |train: &&GsoBatch| self.splicer.is_none() || !train.is_for_splicing();
         let (next, later) = self.trains[self.sent..].split_at(1);
+        let is_copied = |train: &&GsoBatch| {
+            train.from == next[0].from && (self.splicer.is_none() || !train.is_for_splicing())
+        };
         socket.send(next.iter().chain(later.iter().take_while(is_copied)).map(|train| Outgoing {
             to: train.to,
             spans: train.slices(&self.arena),
@@ -296,7 +307,7 @@ mod tests {
         ) {
             let mut batch = Batch::new(Envelope::default(), 1472, 1454, max_segments);
             let mut source = frames.iter().zip(0_u8..);
-            batch.fill(|out| {
+            batch.fill(&SourcePorts::default(), |out| {
                 let (&(port, length), number) = source.next()?;
                 out[..length].fill(number);
                 let payload = (number % 2 == 0 && length > 20).then(|| vec![number; length - 20].into());

@@ -10,6 +10,7 @@ pub mod interface;
 mod ofi;
 pub mod socket;
 mod sockets;
+mod source_ports;
 mod splice;
 
 use std::net::SocketAddr;
@@ -25,6 +26,7 @@ use allowance::ReadAllowance;
 use batch::{Batch, DatagramPath};
 use socket::{DatagramSocket, RecvBatch};
 pub use sockets::SocketSet;
+use source_ports::SourcePorts;
 
 /// What a datagram of one frame holds beside its payload, at most. A probe of the path's MTU has just this much.
 const LONGEST_HEADERS_BYTES: usize =
@@ -66,6 +68,7 @@ pub struct NicConfig {
 
 struct UdpNic {
     socket: DatagramSocket,
+    source_ports: SourcePorts,
     recv_batch: RecvBatch,
     batch: Batch,
     cable: Cable,
@@ -103,6 +106,7 @@ impl UdpNic {
         Self {
             batch,
             socket,
+            source_ports: SourcePorts::default(),
             recv_batch: RecvBatch::new(heap, wiring.frame_bytes),
             cable: Cable {
                 key: wiring.key,
@@ -174,7 +178,7 @@ impl UdpNic {
         let (mut more, mut bytes) = (false, 0);
         if !self.is_blocked() {
             self.batch.set_receipt(self.cable.gaps.receipt());
-            more = self.batch.fill(|out| {
+            more = self.batch.fill(&self.source_ports, |out| {
                 let frame =
                     (bytes < most_bytes).then(|| engine.poll_outbound(now, index, out))??;
                 bytes += frame.length;
@@ -186,7 +190,7 @@ impl UdpNic {
                 Some((path, frame))
             });
         }
-        self.batch.send(&self.socket);
+        self.batch.send(&self.socket, &self.source_ports);
         more || bytes >= most_bytes
     }
 

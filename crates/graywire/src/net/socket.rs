@@ -122,6 +122,14 @@ impl DatagramSocket {
         Ok(socket)
     }
 
+    /// A socket on the same address and a port of the kernel's choice, which is only for sending.
+    pub fn on_another_port(&self) -> io::Result<Self> {
+        let socket = Self::bind_freely(SocketAddr::new(self.address()?.ip(), 0))?;
+        // It is never read, so strays must not pile up in it.
+        socket.set(libc::SOL_SOCKET, libc::SO_RCVBUF, 0);
+        Ok(socket)
+    }
+
     /// Duplicates a socket that the launcher left open.
     pub fn inherit(number: RawFd) -> io::Result<Self> {
         // SAFETY: a bad number only makes the call fail, and a new descriptor has no other owner.
@@ -167,13 +175,25 @@ impl DatagramSocket {
 
     /// Makes datagrams leave by the interface of this name, even if the routing table prefers another. `None` ends that.
     pub fn leave_by(&self, interface: Option<&str>) {
-        const IP_UNICAST_IF: i32 = 50;
         *self.pin.lock() = interface.map(|name| (name.into(), now()));
         if let Ok(index) = interface.map_or(Ok(0), nix::net::if_::if_nametoindex) {
-            self.set(libc::IPPROTO_IP, IP_UNICAST_IF, index.to_be() as i32);
-            self.set(libc::IPPROTO_IPV6, libc::IPV6_UNICAST_IF, index.to_be() as i32);
-            self.index.store(index, Ordering::Relaxed);
+            self.leave_by_index(index);
         }
+    }
+
+    /// Makes datagrams leave by the interface that `other`'s now do.
+    pub fn leave_as(&self, other: &Self) {
+        let index = other.index.load(Ordering::Relaxed);
+        if !self.leaves_by(Some(index)) {
+            self.leave_by_index(index);
+        }
+    }
+
+    fn leave_by_index(&self, index: u32) {
+        const IP_UNICAST_IF: i32 = 50;
+        self.set(libc::IPPROTO_IP, IP_UNICAST_IF, index.to_be() as i32);
+        self.set(libc::IPPROTO_IPV6, libc::IPV6_UNICAST_IF, index.to_be() as i32);
+        self.index.store(index, Ordering::Relaxed);
     }
 
     /// Whether its datagrams are known to leave by the interface of this index.

@@ -14,6 +14,7 @@ use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTime
 use super::allowance::ReadAllowance;
 use super::ofi::OfiNic;
 use super::socket::DatagramSocket;
+use super::source_ports::SourcePorts;
 use super::{Carriers, Destination, NicConfig, UdpNic};
 use crate::now;
 use crate::shm::heap::SharedHeap;
@@ -68,6 +69,16 @@ impl SocketSet {
         Ok(self)
     }
 
+    /// Lets each frame leave from the port that stands for its path, wherever plain switches may be on the way.
+    pub fn vary_source_ports(&mut self) {
+        let is_direct = !self.has_leaf();
+        for nic in &mut self.nics {
+            if is_direct && nic.socket.address().is_ok_and(|it| !it.ip().is_loopback()) {
+                nic.source_ports = SourcePorts::all();
+            }
+        }
+    }
+
     /// Whether all further input will make a descriptor readable.
     pub fn may_sleep(&mut self) -> bool {
         self.ofi_nics.iter_mut().all(|nic| nic.endpoint.may_sleep())
@@ -120,6 +131,7 @@ impl SocketSet {
                 let _ = self.others.delete(&nic.socket);
             }
             (nic.socket, nic.overflows) = (socket, 0);
+            nic.source_ports.close();
         }
         Ok(address)
     }

@@ -69,6 +69,24 @@ fn a_rank_that_steps_but_cannot_be_asked_blocks_nothing() {
 }
 
 #[test]
+fn a_job_goes_round_a_spine_that_drops_what_one_port_sends() {
+    if !can_run(&["nft"]) {
+        return;
+    }
+    let site = Site::new(3, 1);
+    // The first of this host's ports to send a large datagram is the one that hashes to the dead spine.
+    site.switch.shell(
+        "nft 'add table bridge faults; add set bridge faults dead { typeof udp sport; size 1; flags dynamic; }'",
+    );
+    site.filter(
+        "iifname \"h1-nic0\" udp length > 1000 add @dead { udp sport }; iifname \"h1-nic0\" udp sport @dead drop",
+    );
+    let job = site.launch(1, 0..3, "", "perf all-reduce -b 64K -e 64K");
+    ends(job).iter().for_each(|(status, text)| assert_eq!(*status, 0, "{text}"));
+    assert_says(&site.switch.shell("nft list set bridge faults dead"), "elements");
+}
+
+#[test]
 fn with_one_nic_no_traffic_is_said_to_move() {
     if !can_run(&["nft"]) {
         return;
