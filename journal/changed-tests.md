@@ -1133,3 +1133,6 @@ These were read by someone who wrote none of them. `audit/check` was compared wi
 | The search's checks are padded with `0x7f`, not `0xff` (A10) | **Honest.** The padding is a constant, and takes only its length from a message, so no caller's byte is in it and no call waits for its content. The tap is meant to count "payload, which no probe or report looks like", and these are probes. Real payload is still all ones to it, and it has since counted some. But the change mends nothing in the product: it only stops a miscount, and checks of up to 1 KB still enter a link that is out, as A10 says |
 
 That reader changed these, which want another: two Ctrl-Cs of `test_failures.py`, whose assertions are the same; the rule above; and X4602's expected failure, which became `an_exit_is_seen_where_kernels_cannot_sign`, with real processes.
+
+`a_provider_that_cannot_be_closed_to_strangers_is_refused` and `a_missing_master_is_named` give the start 8 s, where it had 1. **As strict.** They ask only for an error's words, which are unchanged, and never asked when it came.
+With 1 s they were wrong: since X3801 that second also bounds the listing of interfaces, so a start may rightly run out before it gets to the error. That a start keeps to its timeout is for `bounds.rs` and `test_bounds.py`.

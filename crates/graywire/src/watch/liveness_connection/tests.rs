@@ -122,6 +122,10 @@ fn forged_resets_leave_no_executors_behind() {
         pair.serve_until(|it| {
             matches!(it.connections[0].stage, ConnectionStage::Established { .. })
         });
+        // A late acknowledgement would tell it.
+        pair.serve_until(|it| !has_backlog(&it.connections[0].socket));
+        let began = now();
+        while has_backlog(&pair.dialler.socket) && now() - began < PATIENCE {}
         let (victim, address) = (pair.dialler.socket.as_raw_fd(), pair.dialler.socket.peer_addr());
         let forge = |raw| segments::forge(&raw, victim, segments::RESET, 0);
         if segments::raw_socket().ok().and_then(forge).is_none() {
