@@ -17,6 +17,8 @@ use crate::{Buffers, Completion, Done, Error, Event, GroupId, Ticket};
 pub(crate) struct Effects {
     /// The latest time that the driver gave.
     pub now: Time,
+    /// When this rank last found that it had not been running.
+    pub woke_at: Option<Time>,
     /// Since when the store has not answered, as the driver last reported.
     pub store_silent_since: Option<Time>,
     /// By how much the driver expects waits for a core to lengthen the settling of an outcome.

@@ -65,6 +65,14 @@ fn a_report_that_has_missed_the_store_convicts_nobody() {
     assert_eq!(campaign::run_seed(Family::Forgetful, 45_002_608).violations, []);
 }
 
+/// A decider woke to a proposal of a close, whose proposer had long since taken another from the log.
+#[test]
+fn a_stale_proposal_gives_no_second_cause() {
+    for seed in [49_003_584, 49_003_885] {
+        assert_eq!(campaign::run_seed(Family::Forgetful, seed).violations, []);
+    }
+}
+
 /// Two deciders could hear the other server, and closed without the store though it could not hear them.
 #[test]
 fn those_that_gave_two_causes_pass() {

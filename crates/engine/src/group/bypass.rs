@@ -41,6 +41,8 @@ pub(super) struct Bypass {
     /// The deciders that have nominated that cause, and those that have proposed it.
     nominators: BTreeSet<Member>,
     proposers: BTreeSet<Member>,
+    /// A close that most have proposed, though perhaps long ago, and when it is to take effect all the same.
+    carried: Option<(Time, Close)>,
 }
 
 impl Bypass {
@@ -86,7 +88,7 @@ impl Group {
         match (purpose, log_record) {
             (Purpose::Propose, LogRecord::Close(close)) if is_current => {
                 if self.second(from, purpose, close, effects) {
-                    self.spread(close.clone(), effects);
+                    self.carry(close, effects);
                 }
                 return epoch != self.epoch.number;
             }
@@ -121,6 +123,9 @@ impl Group {
     /// Asks again, or nominates or proposes a close, if it is time to.
     pub(super) fn bypass(&mut self, effects: &mut Effects) {
         let now = effects.now;
+        if let Some((_, close)) = self.epoch.bypass.carried.take_if(|it| it.0 <= now) {
+            return self.spread(close, effects);
+        }
         if self.ask_at() <= now {
             self.epoch.bypass.asked_at = now;
             self.epoch.bypass.questions += 1;
@@ -147,7 +152,8 @@ impl Group {
 
     /// When [`bypass`](Self::bypass) next has something to do.
     pub(super) fn bypass_at(&self) -> Time {
-        self.ask_at().min(self.nominate_at()).min(self.propose_at())
+        let carry_at = self.epoch.bypass.carried.as_ref().map_or(Time::NEVER, |it| it.0);
+        self.ask_at().min(self.nominate_at()).min(self.propose_at()).min(carry_at)
     }
 
     /// Until when this member leaves the close to the deciders, given when it `knew` of the trouble and when it `read` of it.
@@ -219,6 +225,20 @@ impl Group {
             && self.participant.tree().deciders().all(|it| it != to);
         let purpose = if asks_back { Purpose::Ask } else { Purpose::Tell };
         self.tell([to], purpose, &self.membership.entry(epoch, record), effects);
+    }
+
+    /// Takes a close that most of the deciders have proposed. If that was while this member was stopped, they may
+    /// have taken another from the log since. So it proposes this one back, and gives them time to answer.
+    fn carry(&mut self, close: &Close, effects: &mut Effects) {
+        let patience = store_patience(self.epoch.termination.deadline) / 2;
+        match effects.woke_at.map(|at| at + patience).filter(|&at| at > effects.now) {
+            None => self.spread(close.clone(), effects),
+            Some(at) if self.epoch.bypass.carried.is_none() => {
+                self.epoch.bypass.carried = Some((at, close.clone()));
+                self.tell_deciders(Purpose::Propose, LogRecord::Close(close.clone()), effects);
+            }
+            Some(_) => {}
+        }
     }
 
     /// Applies a close that the log may lack, writes it there, and tells every member.

@@ -103,6 +103,7 @@ impl SelfTest {
         if now - self.next_tick > tick(self.deadline) {
             self.stopped.begin(self.next_tick);
             self.stopped.end(now);
+            effects.woke_at = Some(now);
         }
         // An earlier call may outlast the last one, but had it been overdue it would have said so by now.
         let idle = now - self.called_at;
