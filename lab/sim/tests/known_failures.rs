@@ -65,6 +65,12 @@ fn a_report_that_has_missed_the_store_convicts_nobody() {
     assert_eq!(campaign::run_seed(Family::Forgetful, 45_002_608).violations, []);
 }
 
+/// Three servers of seven and the store were lost, and one of the rest was named for not reaching them.
+#[test]
+fn a_rank_that_many_servers_miss_is_named() {
+    assert_eq!(campaign::run_seed(Family::Forgetful, 5697).violations, []);
+}
+
 /// A decider woke to a proposal of a close, whose proposer had long since taken another from the log.
 #[test]
 fn a_stale_proposal_gives_no_second_cause() {

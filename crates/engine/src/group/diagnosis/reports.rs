@@ -122,7 +122,12 @@ impl Reports {
         let was_asked = |rank| rank == by || self.logged.is_empty() || self.logged.contains(&by);
         let is_absent =
             |rank, other| self.wants_reply(rank) && was_prompt(other) && was_asked(rank);
-        let is_gone = is_absent(silent, by) && self.stalls.iter().all(|it| it.0 != silent);
+        // Or it is silent to too many servers for the fault to be theirs.
+        let reporters =
+            self.silences().filter(|ends| ends[1] == silent).map(|ends| server(ends[0]));
+        let is_missed = BTreeSet::from_iter(reporters).len() > 2 && self.wants_reply(silent);
+        let is_gone =
+            (is_missed || is_absent(silent, by)) && self.stalls.iter().all(|it| it.0 != silent);
         // If all of a NIC's targets are gone, it was they that could not be reached, and for as long.
         let is_own = |it: &&(Rank, Stall)| (it.1.rank, it.1.kind) == (by, StallKind::Unreachable);
         let own = self.stalls.iter().find(is_own).filter(|_| is_gone);
