@@ -123,3 +123,16 @@ fn a_rank_that_its_own_link_made_late_must_be_named() {
     run.scenario.events[0].targets = vec![Target::Rank(6)];
     assert!(run.misnaming().is_some());
 }
+
+/// A server is cut off as a commit comes down. The rest are idle when it returns, and close before any of them has reported.
+#[test]
+fn an_idle_root_does_not_name_itself_for_a_server_that_was_cut_off() {
+    let seed = 45_002_761;
+    let mut file = scenario(Family::Leisurely, seed);
+    for (from, to) in [("= 5\n", "= 4\n"), ("\"s3\"", "\"s2\""), ("s2.n1", "s1.n1")] {
+        file = file.replace(from, to);
+    }
+    let run = SeedRun::run_file(Family::Leisurely, seed, &file).unwrap();
+    assert!(run.recording.observations.iter().any(|it| matches!(it.event, Seen::Fenced { .. })));
+    assert_eq!(run.misnaming(), None);
+}

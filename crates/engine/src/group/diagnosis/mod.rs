@@ -213,6 +213,9 @@ impl Diagnosis {
         if can_hear && self.replied < self.round && self.reports.wants_reply(me) {
             self.replied = self.round;
             let (round, local) = (self.round, slightest());
+            if local.is_none() {
+                self.reports.note_running(me);
+            }
             append(LogRecord::Report(Report { round, is_reply: true, local, peer: None }));
         }
         if let Some(mismatch) = self.mismatch.as_ref().filter(|_| self.described_at.is_none())

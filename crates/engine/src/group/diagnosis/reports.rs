@@ -22,7 +22,7 @@ const MOST_CROSS_CHECKS: usize = 8;
 pub(super) struct Reports {
     /// Each with the rank that reported it.
     stalls: Vec<(Rank, Stall)>,
-    /// The ranks that have written anything.
+    /// The ranks that have written anything, or are otherwise known to run.
     writers: BTreeSet<Rank>,
     /// Those of them that have reached the store.
     logged: BTreeSet<Rank>,
@@ -63,6 +63,11 @@ impl Reports {
                 }
             }
         }
+    }
+
+    /// Takes this member's own word that it has been running, which a close may not wait to read.
+    pub fn note_running(&mut self, me: Rank) {
+        self.writers.insert(me);
     }
 
     pub fn note_freeze(&mut self) {
