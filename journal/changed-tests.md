@@ -1136,3 +1136,19 @@ That reader changed these, which want another: two Ctrl-Cs of `test_failures.py`
 
 `a_provider_that_cannot_be_closed_to_strangers_is_refused` and `a_missing_master_is_named` give the start 8 s, where it had 1. **As strict.** They ask only for an error's words, which are unchanged, and never asked when it came.
 With 1 s they were wrong: since X3801 that second also bounds the listing of interfaces, so a start may rightly run out before it gets to the error. That a start keeps to its timeout is for `bounds.rs` and `test_bounds.py`.
+
+### Commit by majority
+
+Read by someone who wrote none of these.
+
+| Change | Ruling |
+|---|---|
+| The model keeps evidence in a set, outside the log | Stricter: any process may read it in any order, or never |
+| The model's `pruning.rs` | Sound. Evidence is dropped only once nobody lacks it. Records of doomed calls are read only by properties that their absence would break. A process that has left the last epoch can send, write and return nothing. Six bugs planted in `majority.rs` were each caught |
+| `floors.rs`: one level must beat 1.26 floors and two levels, where it had to beat 0.95 of two levels | As strict. The ratio was the wrong test, since it failed when both schedules got faster and two levels gained more. 0.95 of the old 24.4 ms is 1.26 floors, so one level is held to the very time that it was. The ratio itself is now 0.97, and is no longer asked for |
+| `a_rank_that_its_own_link_made_late_must_be_named` has eight servers | As strict. It needs a rank that does not decide, and has the same assertions |
+| `pairing.rs` compares no causes of a process that was later replaced | **Looser** than its reason, which covers only a step that is made again. The unruly families now also compare the causes of each epoch, which includes such processes |
+| X1406's, X1409's and K30's expected failures | Ordinary tests now, with their old seeds |
+
+That reader made one change, which wants another. Three members of the model now settle a call by rounds, as the engine's do. They tell of each answer, and are explored as far as round 2.
+That the witnesses settle a call between them is now shown by their failing one that the root has proposed. No other bound changed.

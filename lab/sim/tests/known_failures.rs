@@ -153,3 +153,9 @@ fn no_late_rank_is_named_in_place_of_a_later() {
 fn a_pause_that_ends_just_before_the_margin_fails_no_step() {
     assert_eq!(campaign::run_seed(Family::Short, 9085).violations, []);
 }
+
+/// In both, the first server and the store are paused together, beside another fault.
+#[test]
+fn known_issue_a_store_that_forgets_costs_a_cause_or_a_name() {
+    replay(Family::Forgetful, &[(2779, "two causes"), (49_000_040, "was wrongly put down to")]);
+}

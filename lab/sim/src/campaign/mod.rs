@@ -177,7 +177,8 @@ impl SeedRun {
         let breach = breach.or_else(|| (self.late_reads > 0).then(late_read));
         let injustice = self.needless_fencing().or_else(|| self.needless_failure());
         let two_causes = self.two_causes();
-        let mistakes = [self.false_reroute(), self.lost_link(), self.misnaming(), two_causes];
+        let mistakes =
+            [self.false_reroute(), self.lost_link(), self.misnaming(), two_causes.clone()];
         let Self {
             scenario,
             recording,
@@ -197,7 +198,7 @@ impl SeedRun {
         if let Some(((endings, have_settled), script)) = unruly.zip(script) {
             tally.admit_endings(&script, &endings, &incarnations)?;
             let unsettled = (!have_settled).then(|| "plain retries never succeeded".into());
-            return unsettled.or(breach).map_or(Ok(()), Err);
+            return unsettled.or(breach).or(two_causes).map_or(Ok(()), Err);
         }
 
         let doomed = |index: usize, entries: &[Entry]| {
