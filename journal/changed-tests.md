@@ -1152,3 +1152,17 @@ Read by someone who wrote none of these.
 
 That reader made one change, which wants another. Three members of the model now settle a call by rounds, as the engine's do. They tell of each answer, and are explored as far as round 2.
 That the witnesses settle a call between them is now shown by their failing one that the root has proposed. No other bound changed.
+
+### The scoreboard's tests, the wire's copies and the short calls, read by another
+
+| Change | Ruling |
+|---|---|
+| Copies have a line of their own on the emulated wire | Sound. It does make scenarios with both faults easier, but the old wire did not do what they said: it made frames 30 ms late, which the judge calls a fault when a scenario asks for it. Two seeds pass by this alone, and show nothing of the detector. With such frames a link is still left, in 20 runs of 20 |
+| The two expected failures of `duplicates.rs` | Stricter. Seed 37 is among the 200, with the same faults and times, and the other's faults and limit are the first of its 40 cases |
+| X7's and X2701's seeds in `known_failures.rs` | Stricter: they must have no violation at all. That includes 7022589, which had left the list when its plan changed |
+| `a_death_excuses_no_failure_after_the_recovery` | Stricter. The old assertion must hold, and the judge only lost an excuse |
+| The digest in `rounding.rs`, twice | Plans changed on purpose. `a_short_call_counts_each_contribution_once_and_keeps_its_order` now covers such calls, which the other random jobs seldom were |
+| `a_few_small_calls_leave_no_healthy_link_idle`, seed 9085, and the parted leaf | Stricter: the same seeds and scenario must now pass |
+| `known_issue_a_cut_of_under_100_ms_hides_a_verdict` | Weaker than the passing test that it replaced, and rightly: that test's fix was undone, and R16 and the README say so. Neither was there before the fix |
+| Seed 751 left the list of misses | Stricter, though nobody traced why it is now in time |
+| X7's two expected failures (by this reader) | Ordinary tests now, with the same seeds, faults and assertions |

@@ -34,3 +34,5 @@ But 0.5% of all frames, which is the commoner fault, was late in 15 where it had
 **Cost.** A number in each probe, and two flags in a report. Eight bytes a port, found by packing others with the crate `bitfield-struct`. For 2 s after a late or doubled frame a link carries up to 1.2 Mbit/s of numbered probes,
 which tells only where it would have had minimal ones: 10% of a link of 12 Mbit/s.
 For the scoreboard, a probe's number grew to 32 bits in the same 12 bytes, and a report has one more flag. After a loss such a link carries up to 12 Mbit/s of probes. Its verdict says 0.5%, whatever is lost, unless the counters know better.
+Frames that are 10 to 15 ms late now count as lost, as those of 30 ms did: with 1% of them 15 ms late, a link is left in 20 runs of 20, where it was in 0 to 4. The judge allows that beyond 5 ms.
+Probes have no tag, and forged numbers can fail a scoreboard. To put them on a link takes reading the emulated fabric's sealed datagrams, which [limit 15](../../docs/guarantees.md#strangers) leaves to those who are trusted.

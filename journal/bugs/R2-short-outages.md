@@ -13,8 +13,23 @@ rarer or shorter. Its hold-down is the first that is half as long again as the t
 Leaving on the second, within half a second, would allow 3.7. Even leaving only on a second one in the same direction and within the 200 ms would allow 2.7 for outages of 20 ms, and 1.1 for those of 30 ms.
 So for outages up to that length, no verdict before the third can keep both promises. From there to the 40 ms of silence it would use up 0.6 or more of the hour's one reroute.
 
+**An attempt at the longer ones.** A link is in fact found silent only after 56 to 64 ms, so the band reaches that far. Runs of 30 ms or more were given such a weight that two overflow the bucket.
+The false reroutes are those of 8,192 links that lose 1e-5 in outages of the worst length, over 20 hours. The onsets are of outages that come every 140 ms.
+
+| Weight, of 173 | From | False reroutes an hour | Onsets of 24 in time, at 30, 38 and 46 ms |
+|---|---|---|---|
+| 62, as it is | | 0.1 | 0, 0, 0 |
+| 87 | 30 ms | 2.0 | 0, 0, 0 |
+| 88 | 30 ms | 5.3 | 11, 14, 12 |
+| 88 | 40 ms | 2.9 | 4, 11, 9 |
+
+Each breaks the one reroute an hour, and none finds much over half in time, so none was kept. A bucket for each direction would halve the false ones, which is still too many for those that gain anything.
+
+**On the way down alone,** outages that are 100 ms apart or less take more than three: of 20 ms in every 100, nine on an idle link and four or five on a busy one, and of 20 in every 70, up to 23.
+The likely cause is that the probes which each orders raise the count of frames by which the next is timed. No fix was tried.
+
 **Test.** `lab/link/tests/detection/patterns.rs`: `a_link_with_short_outages_is_left_and_stays_out_until_they_end` and `rare_outages_take_no_link_out`.
-`known_issue_short_outages_are_late_from_the_first` shows the rest.
+`known_issue_short_outages_are_late_from_the_first` and `known_issue_close_outages_on_the_way_down_take_more_than_three` show the rest.
 
 **Cost.** Three bytes a port, found by packing others: the switch is as large as it was. A link whose outages were over 0.7 s apart is first held for 4 s, not 1.
 

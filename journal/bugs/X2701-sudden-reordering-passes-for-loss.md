@@ -14,4 +14,6 @@ The uplink of forgetful seed 101797 was [X4301](X4301-late-frames-wait-for-copie
 
 **Test.** `lab/link/tests/detection/duplicates.rs`, `a_link_that_duplicates_and_reorders_is_not_taken_for_lossy`; `reordering.rs`, `sudden_heavy_reordering_on_a_slow_link_does_not_pass_for_loss`.
 
-**Cost.** A loss of 2 to 75% is found 16 ms later: 5% takes about 40 ms at 400 Mbit/s.
+**Cost.** A loss of 2 to 75% is found 16 ms later: 5% takes about 40 ms at 400 Mbit/s. With a host that keeps time, none of 1,500 such onsets at 10 to 400 Mbit/s took over 200 ms.
+With one that runs for 5 ms in every 19, this and X7's wait made 46 of them late, where 17 had been; at 50 Mbit/s, 5 of 300 where 1 had
+(`known_issue_a_heavy_loss_is_late_if_its_host_seldom_runs`).

@@ -1,6 +1,6 @@
 # X7: A healthy link is left beside other faults
 
-**State:** partly mended. The five causes below are, but extreme reordering can still pass for loss. Seed 7011708 has another, which is [X3502](X3502-a-lone-reflectors-loss.md)'s.
+**State:** partly mended. The causes below are, but extreme reordering can still pass for loss as the load rises. Seed 7011708 has another, which is [X3502](X3502-a-lone-reflectors-loss.md)'s.
 
 **How it showed.** In the campaign's seeds from 7,000,000: three of 20,000 short ones, two more that are forgetful, and five of 5,000 leisurely ones. On the detector's own rig, with random
 reordering, copies, pauses and changes of load and no loss at all, the link was then left in 163 onsets of 4,000.
@@ -19,11 +19,17 @@ reordering, copies, pauses and changes of load and no loss at all, the link was 
 as an access link does, its leaf's verdict follows it, and a link's own verdict no longer hides a far worse one of its leaf's. On a link that reorders, a case that reaches the threshold must double again, with no more probes ordered:
 frames in the air stop growing in number, and losses do not. Such a link's loss is now found by a [scoreboard](R15-duplicates-hide-loss.md).
 
-The rig then left the link in 2 onsets of 30,000. One was at 1 Gbit/s, with frames of 200 bytes, six in ten of them 5 ms late, and a load that changed. In the other, copies that were 30 ms late kept coming from a paused host, and made it seem to be running.
+The rig then left the link in 2 onsets of 30,000. One was at 1 Gbit/s, with frames of 200 bytes, six in ten of them 5 ms late, and a load that changed. In the other, copies that were 30 ms late kept coming from a paused host. Both are mended:
+
+- The byte that holds a link's disorder now counts in steps above 192, and reaches 4,224 frames (`disorder.rs`). Two bytes did not fit a switch. Of 600 onsets of that very reordering, each with five changes of load, 32 had left the link, and 1 does.
+- The first copy was seen during the pause. From then on no surplus is counted, so the late frames in the open case were never given back. A case is now closed if copies begin while no report comes. Closing it whenever they begin was tried:
+  0.5% at 12 Mbit/s was then late in 24 onsets of 600, where it had been in 9 and is in 12. Of 40,000 onsets with such copies and a pause, one leaves the link, and that is the rig's doing: it hands a host that wakes its newest frames before those that waited.
+
+**What is left.** That one of 600. A case is doubted only once, and there the load trebles afterwards.
 
 With these changes and those for R15 and X2701, 30,000 fresh short seeds left no healthy link, and the 5,000 leisurely ones from 7,010,000 only 7011708's. `healthy_hours 0.1 1e-5 8 0 64` had no reroute, no case of `false_alarms 0.02` passed 3 of the threshold's 18,
 and a full switch's high-water mark is 31,632 bytes.
 
-**Test.** `lab/link/tests/detection/reordering.rs`, the three that begin with `nor_does`, `a_host_that_runs_only_now_and_then_still_has_its_loss_found`, `known_issue_extreme_reordering_under_a_changing_load_can_pass_for_loss` and `known_issue_late_copies_make_a_paused_host_seem_to_run`; `switches.rs`, `a_leaf_that_was_cut_off_revives_with_its_uplinks_and_no_sooner`; `lab/sim/tests/known_failures.rs`, `no_healthy_link_is_left_beside_other_faults`.
+**Test.** `lab/link/tests/detection/reordering.rs`, the three that begin with `nor_does`, `a_host_that_runs_only_now_and_then_still_has_its_loss_found`, `extreme_reordering_under_a_changing_load_does_not_pass_for_loss`, `nor_do_late_frames_whose_copies_come_while_their_host_is_paused` and `known_issue_extreme_reordering_can_pass_for_loss_as_the_load_rises`; `switches.rs`, `a_leaf_that_was_cut_off_revives_with_its_uplinks_and_no_sooner`; `lab/sim/tests/known_failures.rs`, `no_healthy_link_is_left_beside_other_faults`.
 
 **Cost.** A gray link whose host is paused before the verdict is left only once that runs again. A leaf that is cut off gives one more verdict for each of its links.

@@ -51,6 +51,11 @@ impl Timestamp {
         Self((self.0 & !1).wrapping_sub(other.0 & !1) | (self.0 | other.0) & 1)
     }
 
+    /// Whether this is at least `span` after `earlier`.
+    pub(crate) fn is_after(self, earlier: Self, span: Duration) -> bool {
+        self.minus(earlier).0 >= Self::units_in(span)
+    }
+
     fn units_in(span: Duration) -> u16 {
         (span.as_nanos() / u128::from(Self::UNIT_NS)).try_into().unwrap_or(u16::MAX)
     }

@@ -11,6 +11,8 @@ use bitfield_struct::bitfield;
 const WAIT_TICKS: u8 = 3;
 /// After one that was only late, so many in a row must be lost before the link is taken to keep order.
 const DOUBT: u8 = 3;
+/// After the two ends meet, the numbers are only followed for so many ticks. Some may be of an earlier boot.
+const FOLLOWED_TICKS: u16 = 6;
 /// For how long a surplus is remembered.
 const SURPLUS_TICKS: u8 = u8::MAX;
 
@@ -29,7 +31,7 @@ pub(crate) enum Surplus {
 #[repr(C, packed)]
 pub(crate) struct DuplicateFilter {
     next: u16,
-    /// The number that is awaited, while `wait_ticks` is not zero.
+    /// The number that is awaited, while `wait_ticks` is not zero. Until `is_in_step`, the ticks begun since any came.
     skipped: u16,
     surplus_ticks: u8,
     seen: Seen,
@@ -48,7 +50,8 @@ struct Seen {
     has_gap: bool,
     /// Whether frames since the last probe crossed the link, but found no room at this end.
     is_excused: bool,
-    __: bool,
+    /// Whether the other end's numbers are known.
+    is_in_step: bool,
 }
 
 impl DuplicateFilter {
@@ -56,7 +59,12 @@ impl DuplicateFilter {
     #[inline]
     pub fn handle_probe(&mut self, number: u16, count: u16) {
         let (ahead, seen) = (number.wrapping_sub(self.next) as i16, &mut self.seen);
-        if ahead >= 0 {
+        if !seen.is_in_step() {
+            if ahead < 0 && self.skipped > 0 {
+                self.surplus_ticks = SURPLUS_TICKS;
+            }
+            (self.next, self.skipped) = (number.wrapping_add(count), self.skipped.max(1));
+        } else if ahead >= 0 {
             if ahead > 0 && !seen.is_excused() {
                 seen.set_has_gap(true);
                 if seen.wait_ticks() == 0 {
@@ -73,6 +81,11 @@ impl DuplicateFilter {
             seen.set_has_copies(true);
             self.surplus_ticks = SURPLUS_TICKS;
         }
+    }
+
+    /// Whether the other end's numbers are known.
+    pub fn is_in_step(&self) -> bool {
+        self.seen.is_in_step()
     }
 
     /// The number after the highest that has come.
@@ -111,5 +124,11 @@ impl DuplicateFilter {
             .with_doubt(seen.doubt().saturating_sub((seen.wait_ticks() == 1).into()))
             .with_wait_ticks(seen.wait_ticks().saturating_sub(1))
             .with_has_copies(seen.has_copies() && self.surplus_ticks > 0);
+        if !seen.is_in_step() && self.skipped > 0 {
+            self.skipped += 1;
+            // Until then a probe that is behind, and any surplus, is put down to late frames.
+            self.seen = (self.seen.with_doubt((self.surplus_ticks > 0).into()))
+                .with_is_in_step(self.skipped > FOLLOWED_TICKS);
+        }
     }
 }

@@ -43,6 +43,8 @@ pub struct ReportSummary {
     pub(crate) round_trip: Timestamp,
     /// Whether it left behind other frames.
     pub(crate) was_queued: bool,
+    /// When it left, by the other end's clock.
+    pub(crate) sent_at: Timestamp,
     /// Why frames have lately been in surplus, on the way in and on the way out.
     pub(crate) surpluses: [Option<Surplus>; 2],
     /// Whether the other end's scoreboard has found the way out lossy.
@@ -139,7 +141,7 @@ impl LinkEnd {
 
     /// Whether a [`Scoreboard`](crate::Scoreboard) is wanted for the way in, since frames have lately come late or twice.
     pub fn wants_scoreboard(&self) -> bool {
-        self.duplicates.surplus().is_some()
+        self.duplicates.is_in_step() && self.duplicates.surplus().is_some()
     }
 
     /// Reads a report that has just been counted. `None` if it is forged or stale.
@@ -304,8 +306,7 @@ impl LinkEnd {
         let before = self.inbound;
         let mut copies = 0;
         if restarted {
-            // Each end starts its numbers afresh when it meets the other.
-            (self.probe_number, self.duplicates) = Default::default();
+            self.duplicates = DuplicateFilter::default();
         } else if comparable {
             let (sample, _) = before.after(report, received, self.received_large).since(before);
             copies = self.duplicates.take_copies(sample.lost);
@@ -341,6 +342,7 @@ impl LinkEnd {
             received: report.received.get(),
             round_trip: arrival.minus(Timestamp(report.peer_time.get())),
             was_queued: Timestamp(report.time.get()).is_queued(),
+            sent_at: Timestamp(report.time.get()),
             surpluses: [self.duplicates.surplus(), report.surplus()],
             misses_probes: current && report.has(MISSES_PROBES),
         })

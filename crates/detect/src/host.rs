@@ -252,7 +252,7 @@ impl HostPort {
         else {
             return;
         };
-        self.scoreboard.take_if(|_| heard.restarted);
+        self.scoreboard.iter_mut().for_each(|it| it.handle_report(&heard));
         let is_nearly_dead = |it: Sample| i64::from(it.lost) * 8 > i64::from(it.frames) * 7;
         if !heard.inbound.is_some_and(|(all, _)| is_nearly_dead(all)) {
             self.renew_lease(met_before);

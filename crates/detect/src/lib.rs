@@ -25,6 +25,7 @@ mod counts;
 mod cusum;
 mod damping;
 mod delay;
+mod disorder;
 mod duplicates;
 mod end;
 mod host;

@@ -15,6 +15,7 @@ use bitfield_struct::bitfield;
 
 use crate::counts::Counts;
 use crate::cusum::{Cusum, FAULTY_PPM, LONGEST_RUN, TOLERATED_PPM, Weights};
+use crate::disorder::Disorder;
 use crate::duplicates::Surplus;
 use crate::{DetectorTuning, ProbeRequest, Sample};
 
@@ -88,7 +89,7 @@ pub struct Score {
     state: State,
     /// The most frames that lately turned up late or twice at once. A link that does that shows gaps
     /// with no loss.
-    disorder: u8,
+    disorder: Disorder,
     /// A surplus of frames in the last sample, which the next is expected to cancel.
     surplus: u8,
     /// The gaps since one that held a small frame.
@@ -108,13 +109,13 @@ impl Score {
         let all = self.cancel_late_report(all);
         if all.lost < 0 {
             let late = all.lost.unsigned_abs();
-            self.disorder = self.disorder.max(late.try_into().unwrap_or(u8::MAX));
+            self.disorder.raise(late);
             self.past.take_back(self.tests[ALL].case.take_back(late));
             self.tests[LARGE] = Cusum::default();
         }
         // A run that took small frames too says nothing of size. And among reordered frames, a late large one
         // and an early small one would pass for a loss.
-        let lost = if self.disorder > 0 || large.lost < all.lost { 0 } else { all.lost };
+        let lost = if self.disorder.is_any() || large.lost < all.lost { 0 } else { all.lost };
         // Those that a full queue took are excused only in the count of all frames, and were never tried.
         let untried = large.lost.saturating_sub(all.lost.max(0)).max(0).unsigned_abs();
         let samples = [all, Sample { frames: large.frames.saturating_sub(untried), lost, ..large }];
@@ -160,7 +161,7 @@ impl Score {
         let loss_ppm = self.tests[ALL].case.loss_ppm();
         let is_heavy = (HEAVY_PPM..REPORTLESS_PPM).contains(&loss_ppm);
         let needed =
-            if self.disorder > 0 || is_heavy { DISORDERLY_SETTLE_TICKS } else { SETTLE_TICKS };
+            if self.disorder.is_any() || is_heavy { DISORDERLY_SETTLE_TICKS } else { SETTLE_TICKS };
         if awaits_report && loss_ppm < REPORTLESS_PPM {
             self.state.set_settle_ticks(self.state.settle_ticks().min(needed - 2));
         }
@@ -172,9 +173,8 @@ impl Score {
         self.search_debt = self.search_debt.saturating_sub(1);
         if tick.is_multiple_of(FORGET_TICKS) {
             // Losses that reordering explained are forgotten with it.
-            let forgotten = self.disorder.div_ceil(2);
-            self.disorder -= forgotten;
-            self.tests[ALL].case.take_back(LOST_PER_DISORDER * u32::from(forgotten));
+            let forgotten = self.disorder.halve();
+            self.tests[ALL].case.take_back(LOST_PER_DISORDER * forgotten);
         }
         self.review_average();
         let (height, threshold) = (self.height(), u32::from(threshold));
@@ -185,7 +185,7 @@ impl Score {
         if height < threshold || settle_ticks < needed {
             return None;
         }
-        if self.disorder > 0 && !self.state.was_doubted() && self.doubt_case() {
+        if self.disorder.is_any() && !self.state.was_doubted() && self.doubt_case() {
             return None;
         }
         Some(self.fail())
@@ -200,9 +200,9 @@ impl Score {
         }
         let frames_for = |class: usize, searches: bool| {
             let (test, frames_per_loss) = (self.tests[class], self.weights(class).frames_per_loss);
-            let allowance = test.allowance(frames_per_loss, u32::from(self.disorder) / 2);
+            let allowance = test.allowance(frames_per_loss, self.disorder.frames() / 2);
             let search = if searches { test.search.into() } else { 0 };
-            match self.disorder {
+            match self.disorder.frames() {
                 0 => (allowance + search).min(SEARCH_FRAMES[ALL]) as u16,
                 // In a burst, many frames would be late at once, and raise the doubt.
                 _ => allowance.min(frames_per_loss) as u16,
@@ -232,18 +232,25 @@ impl Score {
         self.tests = Default::default();
     }
 
+    /// Learns that the counts begin afresh, so that frames which were in the air will never be seen to arrive.
+    pub(crate) fn handle_restart(&mut self) {
+        if self.disorder.is_any() {
+            self.close_cases();
+        }
+    }
+
     /// Learns from the probes' numbers what the counters show only in time, or cannot tell.
     pub(crate) fn handle_surplus(&mut self, cause: Option<Surplus>) {
-        self.disorder = match cause {
-            Some(Surplus::Copies) => 0,
-            Some(Surplus::Late | Surplus::Unexplained) => self.disorder.max(1),
-            None => self.disorder,
-        };
+        match cause {
+            Some(Surplus::Copies) => self.disorder = Disorder::default(),
+            Some(Surplus::Late | Surplus::Unexplained) => self.disorder.raise(1),
+            None => {}
+        }
     }
 
     /// The frames since the last loss, as far as they are counted, or none if a gap may be only disorder.
     pub(crate) fn clean_frames(&self) -> u16 {
-        if self.disorder > 0 || self.surplus > 0 { 0 } else { self.clean }
+        if self.disorder.is_any() || self.surplus > 0 { 0 } else { self.clean }
     }
 
     /// The ticks since the last loss, as far as they are counted.
@@ -265,7 +272,7 @@ impl Score {
 
     /// The greater of the two sums, which [`tick`](Self::tick) compares with its threshold.
     pub fn height(&self) -> u32 {
-        let doubtful = LOST_PER_DISORDER * u32::from(self.disorder);
+        let doubtful = LOST_PER_DISORDER * self.disorder.frames();
         let height = |class: usize| self.tests[class].height(self.weights(class), doubtful);
         // That no small frame is lost among the probes rules out bad luck on a link that loses all sizes alike.
         let by_size = self.large_streak >= SIGNIFICANT_GAPS && height(LARGE) > 1;
@@ -290,7 +297,7 @@ impl Score {
     /// How far short of `threshold` a case begins to settle, and how far beyond it probes go on. Where frames are
     /// reordered, probes keep some in the air, so the case settles only once they have stopped.
     fn lead(&self, threshold: u32) -> u32 {
-        if self.disorder > 0 { 0 } else { threshold / 2 }
+        if self.disorder.is_any() { 0 } else { threshold / 2 }
     }
 
     fn weights(&self, class: usize) -> Weights {
@@ -327,9 +334,8 @@ impl Score {
             return false;
         }
         let lost = u32::from(case.lost);
-        let disorder = lost.div_ceil(LOST_PER_DISORDER).try_into().unwrap_or(u8::MAX);
-        self.disorder = self.disorder.max(disorder);
-        case.take_back(lost.saturating_sub(LOST_PER_DISORDER * u32::from(self.disorder)));
+        self.disorder.raise(lost.div_ceil(LOST_PER_DISORDER));
+        case.take_back(lost.saturating_sub(LOST_PER_DISORDER * self.disorder.frames()));
         self.state.set_was_doubted(true);
         true
     }
@@ -368,7 +374,7 @@ impl Score {
             if ppm >= FAULTY_PPM / 10 * 9 {
                 self.state.set_level(Level::Unknown);
             }
-        } else if gaps >= SIGNIFICANT_GAPS && self.disorder == 0 && !self.is_diluted() {
+        } else if gaps >= SIGNIFICANT_GAPS && !self.disorder.is_any() && !self.is_diluted() {
             // Eight standard errors, since it is looked at in every tick and runs may vary in length.
             let is_mild = ppm + 8 * ppm / u32::from(gaps).isqrt() < FAULTY_PPM;
             // Long runs are not counted in full, so their average cannot show that a failure was mild.

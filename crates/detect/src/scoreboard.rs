@@ -9,7 +9,9 @@
 use graywire_wire::{Frame, FrameKind};
 
 use crate::prober::probe_number;
-use crate::{DetectorTuning, LinkEnd, ProbeRequest, ReportFields, Sample, Score};
+use crate::{
+    DetectorTuning, LinkEnd, ProbeRequest, ReportFields, ReportSummary, Sample, Score, Timestamp,
+};
 
 /// So many probes of each tick are judged, and no more are ordered. At 0.5% loss a verdict takes some six ticks' worth.
 const BLOCK_PROBES: u32 = 1024;
@@ -31,6 +33,9 @@ pub struct Scoreboard {
     newer: u8,
     /// How many more blocks are not to be judged.
     excused_ticks: u8,
+    /// The other end's clock in its latest report, and in the last one before this tick.
+    reported_at: Timestamp,
+    began_at: Timestamp,
     score: Score,
 }
 
@@ -82,8 +87,21 @@ impl Scoreboard {
         }
     }
 
+    /// Takes a fresh report.
+    pub fn handle_report(&mut self, heard: &ReportSummary) {
+        self.reported_at = heard.sent_at;
+        if heard.restarted {
+            self.clear();
+        }
+    }
+
     /// Ends tick number `tick`, which must have had its full length, and judges the probes of the one before.
+    /// It goes on unless as long has passed at the other end, since a switch that is stalled holds up its wires too.
     pub fn tick(&mut self, tick: u32, tuning: &DetectorTuning) {
+        if !self.reported_at.is_after(self.began_at, tuning.tick * 3 / 4) {
+            return;
+        }
+        self.began_at = self.reported_at;
         self.newer ^= 1;
         let block = &mut self.blocks[usize::from(self.newer)];
         // Only a probe that another has overtaken can be missed.

@@ -128,6 +128,11 @@ impl SilenceDetector {
         self.away_ticks >= LONG_AWAY_TICKS
     }
 
+    /// Whether the last two ticks brought no report.
+    pub fn missed_reports(&self) -> bool {
+        self.away_ticks >= 2
+    }
+
     /// Forgets the silence so far.
     pub fn excuse(&mut self) {
         (self.inbound, self.outbound) = Default::default();

@@ -5,6 +5,7 @@ use graywire_wire::{Direction, Frame, LinkFault, Symptom, Time};
 
 use crate::cusum::FAULTY_PPM;
 use crate::delay::DelayMonitor;
+use crate::duplicates::Surplus;
 use crate::ledger::CounterTotals;
 use crate::outages::OutageBucket;
 use crate::pace::RateMonitor;
@@ -45,7 +46,10 @@ struct Flags {
     /// Whether a scoreboard has found the way in lossy in this tick, or the way out.
     misses_in: bool,
     misses_out: bool,
-    #[bits(5)]
+    /// Whether the last report left a surplus on the way in uncounted as copies, or on the way out.
+    copies_in: bool,
+    copies_out: bool,
+    #[bits(3)]
     __: u8,
 }
 
@@ -149,6 +153,10 @@ impl LinkMonitor {
     /// Weighs a report.
     pub fn handle_report(&mut self, heard: &ReportSummary, tuning: &DetectorTuning) {
         let lost_before = self.lost();
+        if heard.restarted {
+            self.inbound.handle_restart();
+            self.outbound.handle_restart();
+        }
         self.inbound.handle_surplus(heard.surpluses[0]);
         self.outbound.handle_surplus(heard.surpluses[1]);
         if let Some((sample, large)) = heard.inbound {
@@ -174,6 +182,7 @@ impl LinkMonitor {
             }
             self.echo = echo;
         }
+        self.note_copies(heard.surpluses);
         if self.lost() != lost_before || !comparable {
             self.silence.handle_loss();
         }
@@ -246,6 +255,20 @@ impl LinkMonitor {
 
     fn symptom(&self) -> Option<Symptom> {
         self.damping.fault().map(|it| it.symptom)
+    }
+
+    /// Once copies are seen, no surplus is counted. If that began while no report came, an open case may hold late
+    /// frames that it will never get back.
+    fn note_copies(&mut self, surpluses: [Option<Surplus>; 2]) {
+        let [copies_in, copies_out] = surpluses.map(|it| matches!(it, Some(Surplus::Copies)));
+        let missed_reports = self.silence.missed_reports();
+        if missed_reports && copies_in && !self.flags.copies_in() {
+            self.inbound.close_cases();
+        }
+        if missed_reports && copies_out && !self.flags.copies_out() {
+            self.outbound.close_cases();
+        }
+        self.flags = self.flags.with_copies_in(copies_in).with_copies_out(copies_out);
     }
 
     fn count_outage(&mut self, sample: Sample, tuning: &DetectorTuning) {

@@ -137,10 +137,8 @@ impl Switch {
             return;
         };
         it.watch.handle_report(&heard, &tuning);
-        if heard.restarted
-            && let Some(scoreboard) = self.evidence.scoreboard(port)
-        {
-            scoreboard.clear();
+        if let Some(scoreboard) = self.evidence.scoreboard(port) {
+            scoreboard.handle_report(&heard);
         }
         if self.config.detection == DetectionMode::Counters {
             it.watch.order_probes(&mut it.end, &tuning);

@@ -168,6 +168,39 @@ proptest! {
     }
 }
 
+/// Calls of under two windows, whose chunks each server sends in an order of its own, and each owner by other links.
+fn short_calls() -> impl Strategy<Value = Job> {
+    let layout = (2..14u32, 1..9u32, 1..6u32);
+    let degraded = btree_map(0..13u32, (1..1000u16, 0..256u64), 0..5);
+    let sizes = (select(vec![16, 64, 256]), select(vec![1, 2, 4, 8]));
+    (jobs(1200), layout, degraded, sizes).prop_map(|(job, layout, degraded, sizes)| {
+        let ((servers, nics, per_leaf), (piece_bytes, element_bytes)) = (layout, sizes);
+        let degraded = degraded.into_iter().map(|(server, (permille, channels_out))| {
+            DegradedServer { server, permille, channels_out }
+        });
+        Job {
+            layout: Layout::uniform(servers, nics, per_leaf),
+            options: Options { piece_bytes, window_bytes: 1 << 16, ..job.options },
+            degraded: degraded.collect(),
+            shape: Shape { element_bytes, ..job.shape },
+        }
+    })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(16))]
+
+    #[test]
+    fn a_short_call_counts_each_contribution_once_and_keeps_its_order(job in short_calls()) {
+        job.sums(Collective::AllReduce, |_| 0..job.shape.elements);
+        if job.shape.fixed_order {
+            let mut healthy = Job { degraded: vec![], ..job.clone() };
+            healthy.shape.turn = 0;
+            prop_assert!(job.run(|_| Collective::AllReduce) == healthy.run(|_| Collective::AllReduce));
+        }
+    }
+}
+
 /// So that a short buffer has chunks for every owner of a large job.
 const TINY_PIECES: Options = Options {
     schedule: Schedule::Auto,

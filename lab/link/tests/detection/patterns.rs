@@ -220,3 +220,17 @@ fn known_issue_short_outages_are_late_from_the_first() {
     rig.heal();
     assert!(rig.run_until(ms(180), is_out).is_some(), "late");
 }
+
+/// The probes that each one orders make the next seem short.
+#[test]
+#[should_panic(expected = "late")]
+fn known_issue_close_outages_on_the_way_down_take_more_than_three() {
+    let mut rig = Rig::new(pair(0));
+    for _ in 0..3 {
+        rig.inject(Site::Access(0), Down, Effect::CUT);
+        rig.run(ms(20));
+        rig.heal();
+        rig.run(ms(80));
+    }
+    assert!(is_out(&rig), "late");
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use graywire_link::SwitchId::Leaf;
+use graywire_link::SwitchId::{Leaf, Spine};
 use graywire_link::{Config, Effect, Fault, Site};
 use graywire_wire::Direction::{Both, Down, Up};
 use graywire_wire::{Rate, Symptom};
@@ -178,10 +178,9 @@ fn known_issue_late_frames_hide_a_loss_of_large_frames_alone() {
     assert!(rig.run_until(ms(200), is_out).is_some(), "hidden");
 }
 
-/// More frames are in the air than the counters can allow for, and their number follows the load.
+/// Well over a thousand frames are in the air, and their number follows the load.
 #[test]
-#[should_panic(expected = "left")]
-fn known_issue_extreme_reordering_under_a_changing_load_can_pass_for_loss() {
+fn extreme_reordering_under_a_changing_load_does_not_pass_for_loss() {
     let (nic_rate, link_delay) = (Rate(1000 * MBIT), Duration::from_micros(250));
     let mut rig = Rig::new(Config { nic_rate, link_delay, frame_bytes: 200, ..pair(15_271) });
     rig.load(1, 1.0);
@@ -194,9 +193,9 @@ fn known_issue_extreme_reordering_under_a_changing_load_can_pass_for_loss() {
     }
 }
 
+/// The first copy comes during the pause, and the surplus of the late frames is then left uncounted too.
 #[test]
-#[should_panic(expected = "left")]
-fn known_issue_late_copies_make_a_paused_host_seem_to_run() {
+fn nor_do_late_frames_whose_copies_come_while_their_host_is_paused() {
     let (nic_rate, link_delay) = (Rate(50 * MBIT), Duration::from_micros(20));
     let mut rig = Rig::new(Config { nic_rate, link_delay, frame_bytes: 200, ..pair(18_720) });
     rig.inject(Site::Access(0), Both, copies(0.005, 30));
@@ -207,4 +206,83 @@ fn known_issue_late_copies_make_a_paused_host_seem_to_run() {
     rig.run(ms(50));
     rig.hosts[0].paused = false;
     assert!(rig.run_until(ms(40), is_out).is_none(), "it was left");
+}
+
+/// The frames on its wires are held up with it, while its neighbours' clocks run.
+#[test]
+fn a_switch_that_stalls_makes_no_late_frame_a_lost_one() {
+    let uplink = Site::Uplink { leaf: 0, spine: 0 };
+    for (site, stalled) in [(Site::Access(0), Leaf(0)), (uplink, Leaf(0)), (uplink, Spine(0))] {
+        let mut rig = Rig::new(Config { nic_rate: Rate(50 * MBIT), ..fabric(0) });
+        let mut random = fastrand::Rng::with_seed(0);
+        rig.inject(site, Both, reorder(0.3, 5));
+        for _ in 0..40 {
+            rig.run(Duration::from_micros(random.u64(100..20_000)));
+            rig.stall_switch(stalled, Duration::from_micros(random.u64(100..25_000)));
+        }
+        assert_eq!(rig.changes, [], "{site:?}, {stalled:?}");
+    }
+}
+
+/// The leaf's probes that meet the new host bear numbers from long before.
+#[test]
+fn a_host_that_restarts_among_late_frames_keeps_its_link_until_that_loses() {
+    for seed in 0..12 {
+        let mut rig = Rig::new(pair(seed));
+        rig.inject(Site::Access(0), Both, copies([0.0, 0.05][seed as usize / 2 % 2], 30));
+        rig.inject(Site::Access(0), Both, reorder(0.05, 5));
+        rig.run(ms(200 + 150 * seed));
+        rig.start_host(0);
+        assert_eq!(rig.run_until(ms(300), is_out), None, "seed {seed}");
+        rig.inject(Site::Access(0), [Up, Down][seed as usize % 2], Effect::loss(0.005));
+        assert!(rig.run_until(ms(200), is_out).is_some(), "seed {seed}");
+    }
+}
+
+/// A case is doubted only once, and here the load trebles after that.
+#[test]
+#[should_panic(expected = "left")]
+fn known_issue_extreme_reordering_can_pass_for_loss_as_the_load_rises() {
+    let mut rig = Rig::new(Config { nic_rate: Rate(1000 * MBIT), frame_bytes: 200, ..pair(104) });
+    rig.load(1, 0.3);
+    rig.inject(Site::Access(0), Both, copies(0.0, 30));
+    rig.run(ms(4));
+    rig.inject(Site::Access(0), Down, reorder(0.6, 5));
+    rig.run(Duration::from_micros(800));
+    rig.hosts[0].paused = true;
+    rig.run(ms(50));
+    rig.hosts[0].paused = false;
+    for (load, span_ms) in [(0.3, 129), (1.0, 38), (0.3, 12)] {
+        rig.load(1, load);
+        assert!(rig.run_until(ms(span_ms), is_out).is_none(), "it was left");
+    }
+}
+
+#[test]
+#[should_panic(expected = "left")]
+fn known_issue_a_host_that_keeps_restarting_among_late_frames_can_lose_its_link() {
+    let mut rig = Rig::new(Config { nic_rate: Rate(12 * MBIT), ..pair(775) });
+    rig.load(1, 1.0);
+    rig.inject(Site::Access(0), Both, copies(0.0, 5));
+    rig.inject(Site::Access(0), Both, reorder(0.05, 5));
+    for span_us in [119_611, 91_067, 104_589, 171_349] {
+        rig.run(Duration::from_micros(span_us));
+        rig.start_host(0);
+    }
+    assert_eq!(rig.removals(), 0, "it was left");
+}
+
+/// The wait for late frames counts only the ticks in which the host has run.
+#[test]
+#[should_panic(expected = "late")]
+fn known_issue_a_heavy_loss_is_late_if_its_host_seldom_runs() {
+    for seed in 0..60 {
+        let mut rig = Rig::new(Config { nic_rate: Rate(10 * MBIT), ..pair(seed) });
+        rig.inject(Site::Access(0), Both, Effect::loss(0.72));
+        for now_ms in 0..200 {
+            rig.hosts[0].paused = now_ms % 19 >= 5;
+            rig.run(ms(1));
+        }
+        assert!(is_out(&rig), "late");
+    }
 }
