@@ -27,7 +27,7 @@ Every wait for such a message grows with the job, as RTCP's interval does, so th
 | A search, for which ranks take turns | Up to 16 ms | Up to 66 s | 50 ms |
 | Each round of it | 16 ms | 66 s | Up to 200 ms |
 
-A message that has no trusted path searches at once. A flow or a search that any other message needs keeps its usual pace, so payload and votes are not slowed.
+A message that has no trusted path searches at once. A flow or a search that any other message needs keeps its usual pace, so payload and votes are not slowed. Nor are they bounded: an all-to-all among thousands with one rank paused was not tried.
 A rank that uses only loopback has no link to be judged, and no longer searches for an agent.
 
 Afterwards, with each time running from the one before:
@@ -37,7 +37,11 @@ Afterwards, with each time running from the one before:
 | 1,280 | 12 | 5.5 GB | 10 s | 2.6 s | 1.8 s |
 | 2,304 | 12 | 11 GB | 36 s | 8.0 s | 7.8 s |
 | 2,560 | 8 | 12 GB | 44 s | 2.2 s | 5.3 s |
-| 4,096 | 12 | 25 GB | 159 s | 122 s | Stopped after about 10 s |
+| 3,328 | 12 | 17 GB | 76 s | 3.2 s | 3.5 s |
+| 4,096 | 12 | 24 GB | 128 s | 12 s | 21 s |
+
+4,096 ranks have 28,700 threads, which is about all that one machine allows, and two other runs of them were stopped unfinished. One shared its cores with a suite of tests: all had `StepFailed` only after 122 s, and it was stopped some 10 s later.
+The other had eight cores, and had not joined in 420 s. Neither was traced.
 
 **Test.** `crates/engine/tests/job/crowds.rs` has 320 ranks lose one and the store. If each takes 200 µs to read a frame, they recover; without the fix the busiest was sent 51 frames for each rank, and not 20, before all had been told.
 A decider's server that answers nobody is sent under 150,000 frames in a second, and was sent 293,000. `crates/multipath/tests/crowds.rs` has the turns, and `watch/agent.rs` the search for an agent.
