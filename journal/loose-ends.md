@@ -50,8 +50,8 @@ beside six busy loops. No limit, deadline or workload was changed. So few runs c
 | `test_failures.py` | It could: two Ctrl-Cs came after 300 ms, whether or not the call had begun. **Mended:** one waits until the call is counted, and the other's timer starts inside `pytest.raises` | |
 | `test_counting.py` | Yes, if two ranks take over 500 ms to vote for a join, or a join takes over 3 s. Not mended: no status shows that a vote has left | |
 | `test_a_rank_paused_past_the_deadline_catches_up` | It waits for events. Only repeated failures of a deadline of 3 s would fail it | |
-| `tools/cli/tests/faults.rs` | **Yes, and it did:** [X5201](bugs/X5201-the-judge-knows-no-shortened-deadline.md), which is open | 0 of 8; **1 of 8** |
-| `run.rs` | Its partition is open to X5201 too, and asks for an exact count of fenced ranks | 0 of 4; 0 of 4 |
+| `tools/cli/tests/faults.rs` | **Yes, and it did:** [X5201](bugs/X5201-the-judge-knows-no-shortened-deadline.md), which is mended | 0 of 8; **1 of 8**, and 0 of 24 since |
+| `run.rs` | Its partition was open to X5201 too. It asks for an exact count of fenced ranks | 0 of 4; 0 of 4 |
 | `operate.rs` | Hardly. It waits for states, and its emulated jobs have a deadline of 600 s | 0 of 4; 0 of 4 |
 | `with_no_path_left_every_rank_has_an_error` | Only by standing still for 1 s just before the cut, or for 17 s after it | 0 of 8; 0 of 8 |
 | `tools/cli/tests/agent` | Its loss of 0.1 to 2% is measured from a few random losses, and so can fail by chance on any machine. The odds were not measured | 0 of 8 (three tests); 0 of 4 (all) |

@@ -20,7 +20,7 @@ These are the healthy ranks' calls in single runs of 25 faults, leaving out thos
 | 7 | 220, 74 | 454, 540 | 5, 1 |
 
 Those runs added the whole of the delay. That cost a straggler time even where the usual margin was ample: with a deadline of 2 s, a wait of 32 ms failed a step 100 ms early, where it had taken one of 63.
-The judge then finds nothing to explain the failure, and `a_split_a_stall_and_loss_under_load_reach_real_switches` failed so on a busy machine. A wait of over 62 ms, which is [H2](H2-a-starved-rank-returns-late.md)'s cost, can still do that.
+The judge then finds nothing to explain the failure, and `a_split_a_stall_and_loss_under_load_reach_real_switches` failed so on a busy machine. A wait of over 62 ms, which is [H2](H2-a-starved-rank-returns-late.md)'s cost, did that too until [the judge was told of it](X5201-the-judge-knows-no-shortened-deadline.md).
 
 Four times the wait left 4 beside three loops, and failed 217. To fence one wait later instead left 0, 5 and 91, but gives up H2's allowance for a caller that must be woken, so it was not kept.
 

@@ -168,6 +168,11 @@ impl Communicator {
         self.driver().shortened_for(self.deadline)
     }
 
+    /// The longest wait for a core that this rank's last call, or one that overlapped it, allowed for by giving up sooner.
+    pub fn allowed_wait(&self) -> Result<Duration, Error> {
+        self.driver().allowed_wait()
+    }
+
     /// The same communicator, whose calls end within `deadline`.
     pub fn with_deadline(&self, deadline: Duration) -> Self {
         Self { deadline, ..self.clone() }

@@ -69,6 +69,7 @@ const CASES: &[Case] = &[
             it.fenced_calls()?,
             it.snapshot()?,
             it.shortened_for()?,
+            it.allowed_wait()?,
             it.acknowledge(),
         );
         Ok(())

@@ -1,13 +1,13 @@
 //! P2: one outcome for each collective, by the deadline, and no error without a cause.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use graywire_engine::settling_margin;
 use graywire_wire::{Rank, Time};
 
 use crate::ledger::{Ledger, Part, last_call};
-use crate::{Act, CallId, Disturbance, Harm, History, Outcome, Violation};
+use crate::{CallId, Disturbance, Harm, History, Outcome, Violation};
 
 /// The most that the transport waits between probes of a silent peer, unless its round trip is longer.
 const LONGEST_BACKOFF: Duration = Duration::from_millis(100);
@@ -19,16 +19,20 @@ fn patience(deadline: Duration) -> Duration {
     deadline - settling_margin(deadline).min(deadline / 4)
 }
 
+/// The same for a rank that has lately had to `wait` for a core, by limit 2 of `docs/guarantees.md`.
+fn starved_patience(deadline: Duration, wait: Duration) -> Duration {
+    let twice = wait.saturating_mul(2);
+    let rest = deadline - twice.min(deadline / 2).max(wait.min(patience(deadline)));
+    let longer = twice.saturating_sub((rest - patience(rest)) / 2);
+    patience(rest).saturating_sub(longer).max(rest / 2)
+}
+
 pub(crate) fn check(history: &History, ledger: &Ledger<'_>, slack: Duration) -> Vec<Violation> {
     let court = CheckContext::new(history, ledger, slack);
     let mut violations = Vec::new();
     for entry in &ledger.strays {
-        let (Act::Called { problem: crate::Problem { id, .. }, .. }
-        | Act::Returned { id, .. }
-        | Act::Inspected { id, .. }
-        | Act::Compared { id, .. }) = entry.act;
         let what = format!("rank {} has an entry that is repeated or follows no call", entry.rank);
-        violations.push(Violation { id, what });
+        violations.push(Violation { id: entry.act.id(), what });
     }
     let mut failed_attempt = None;
     for (&id, parts) in &ledger.collectives {
@@ -187,7 +191,7 @@ impl<'a> CheckContext<'a> {
         };
         was_broken_up
             || joining_from.is_some_and(|at| self.join_timed_out(at, until, patience(deadline)))
-            || recent.any(|parts| self.timed_out(parts, until))
+            || recent.any(|earlier| self.timed_out(earlier, parts, until))
     }
 
     /// Whether the job had recovered from the loss of `ranks`, which `restarted`, when it began `id`'s attempt. A
@@ -216,14 +220,22 @@ impl<'a> CheckContext<'a> {
         until - from + self.slack >= patience && (was_hindered || was_stalled)
     }
 
-    /// Whether a rank had waited out its patience by `until`, and with reason.
-    fn timed_out(&self, parts: &[Part<'_>], until: Time) -> bool {
-        let patience = patience(parts[0].deadline);
-        let waited = |part: &&Part<'_>| {
-            part.returned_at().unwrap_or(until).min(until) - part.called + self.slack >= patience
-        };
-        let first = parts.iter().filter(waited).min_by_key(|part| part.called);
-        first.is_some_and(|part| self.was_held_up(parts, part.called, patience))
+    /// Whether a rank had waited out its patience by `until`, and with reason. Its part in the collective that `failed`
+    /// says how starved it was.
+    fn timed_out(&self, parts: &[Part<'_>], failed: &[Part<'_>], until: Time) -> bool {
+        let waits = failed.iter().filter_map(|it| Some((it.rank, it.wait_for_core?)));
+        let waits = BTreeMap::from_iter(waits);
+        let gave_up = parts.iter().filter_map(|part| {
+            let wait = waits.get(&part.rank).copied().unwrap_or_default();
+            let patience = starved_patience(parts[0].deadline, wait);
+            let waited = part.returned_at().unwrap_or(until).min(until) - part.called;
+            (waited + self.slack >= patience).then_some((patience, part.called))
+        });
+        // Of those that are equally patient, the first to call gives up first.
+        let mut firsts = Vec::from_iter(gave_up);
+        firsts.sort_unstable();
+        firsts.dedup_by_key(|it| it.0);
+        firsts.into_iter().any(|(patience, called)| self.was_held_up(parts, called, patience))
     }
 
     /// Whether the network was at fault, or stragglers and pauses left too little of `patience`.

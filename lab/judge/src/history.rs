@@ -57,9 +57,27 @@ pub enum Act {
         /// Whether the input was still there.
         intact: bool,
     },
+    /// It learnt why a call that was not OK may have given up early.
+    Starved {
+        /// Which.
+        id: CallId,
+        /// The longest recent wait for a core, by the scheduler's count.
+        wait: Duration,
+    },
 }
 
 impl Act {
+    /// The call that it concerns.
+    pub fn id(&self) -> CallId {
+        match self {
+            Self::Called { problem: Problem { id, .. }, .. }
+            | Self::Returned { id, .. }
+            | Self::Inspected { id, .. }
+            | Self::Compared { id, .. }
+            | Self::Starved { id, .. } => *id,
+        }
+    }
+
     /// Checks `rank`'s buffer after a call that ended so, which takes time: keep it off timed paths.
     pub fn after(problem: &Problem, rank: Rank, outcome: &Outcome, buffer: &[u8]) -> Self {
         let id = problem.id;

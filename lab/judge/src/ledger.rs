@@ -17,6 +17,7 @@ pub(crate) struct Part<'a> {
     pub returned: Option<(Time, &'a Outcome)>,
     pub inspection: Option<Inspection>,
     pub intact: Option<bool>,
+    pub wait_for_core: Option<Duration>,
 }
 
 impl<'a> Part<'a> {
@@ -81,24 +82,21 @@ impl<'a> Ledger<'a> {
                 returned: None,
                 inspection: None,
                 intact: None,
+                wait_for_core: None,
             };
             if entry.rank >= problem.ranks || parts.insert(problem.id, part).is_some() {
                 self.strays.push(entry);
             }
         }
-        for &entry in entries {
-            let (Act::Returned { id, .. } | Act::Inspected { id, .. } | Act::Compared { id, .. }) =
-                entry.act
-            else {
-                continue;
-            };
-            let part = parts.get_mut(&id);
+        for &entry in entries.iter().filter(|it| !matches!(it.act, Act::Called { .. })) {
+            let part = parts.get_mut(&entry.act.id());
             let is_first = part.is_some_and(|part| match &entry.act {
                 Act::Returned { outcome, .. } => {
                     part.returned.replace((entry.at, outcome)).is_none()
                 }
                 Act::Inspected { inspection, .. } => part.inspection.replace(*inspection).is_none(),
                 Act::Compared { intact, .. } => part.intact.replace(*intact).is_none(),
+                Act::Starved { wait, .. } => part.wait_for_core.replace(*wait).is_none(),
                 Act::Called { .. } => false,
             });
             if !is_first {

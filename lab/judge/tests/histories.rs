@@ -192,6 +192,24 @@ fn a_failure_needs_a_cause() {
     fails(300).with(Harm::Network, 105, 990).breaks("explains");
 }
 
+#[test]
+fn a_wait_for_a_core_explains_an_early_failure_only_as_far_as_it_shortens_the_deadline() {
+    let starved = |wait_ms, after_ms: u64| {
+        let mut story = Story::new().errs(&[0, 1, 2], 100 + after_ms, failed());
+        let wait = Duration::from_millis(wait_ms);
+        story.note(1, 100 + after_ms, Act::Starved { id: problem(1).id, wait });
+        story
+    };
+    let hindered = |wait_ms, after_ms| starved(wait_ms, after_ms).with(Harm::Network, 105, 990);
+    for (wait_ms, patience_ms) in [(0, 750), (20, 720), (100, 500), (300, 250), (600, 200)] {
+        hindered(wait_ms, patience_ms).holds();
+        hindered(wait_ms, patience_ms - 1).breaks("explains");
+        // Something must still have held the call up.
+        starved(wait_ms, patience_ms).breaks("explains");
+    }
+    hindered(u64::MAX, 124).breaks("explains");
+}
+
 /// Every rank calls `attempt` of step 1 at `called_ms`, and fails 10 ms later.
 fn fails_at_once(mut story: Story, attempt: u32, called_ms: u64) -> Story {
     let problem = Problem { id: CallId { attempt, ..problem(1).id }, ..problem(1) };

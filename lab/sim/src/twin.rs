@@ -1,6 +1,6 @@
 //! Finds a twin within its scenario's own run: until the first fault, the two are the same run.
 
-use graywire_judge::{Act, Entry, Recording};
+use graywire_judge::{Entry, Recording};
 use graywire_scenario::{Scenario, UNTIMED_STEPS};
 
 /// The longest start of `run` that has no fault, if that has a timed step, and up to `most_steps`.
@@ -32,8 +32,5 @@ fn first(scenario: &Scenario, run: &Recording, steps: u64) -> Option<Recording> 
 }
 
 fn step(entry: &Entry) -> u64 {
-    match &entry.act {
-        Act::Called { problem, .. } => problem.id.step,
-        Act::Returned { id, .. } | Act::Inspected { id, .. } | Act::Compared { id, .. } => id.step,
-    }
+    entry.act.id().step
 }

@@ -24,6 +24,8 @@ pub struct Deadlines {
     outputs: usize,
     rates: CopyRates,
     starvation: Starvation,
+    /// The longest wait for a core that has been allowed for since a request last found none open.
+    allowed_wait: Duration,
 }
 
 pub struct OpenRequest {
@@ -104,6 +106,8 @@ impl Deadlines {
     }
 
     pub fn add(&mut self, ticket: Ticket, request: OpenRequest) {
+        let earlier = if self.open.is_empty() { Duration::ZERO } else { self.allowed_wait };
+        self.allowed_wait = earlier.max(self.starvation.worst(request.called_at));
         self.margins.insert((request.margin_at(), ticket));
         if !request.copy_time.is_zero() {
             *self.copy_times.entry(request.group).or_default() += request.copy_time;
@@ -145,6 +149,10 @@ impl Deadlines {
         self.starvation.remembered_for(now, given / 20)
     }
 
+    pub fn allowed_wait(&self) -> Duration {
+        self.allowed_wait
+    }
+
     /// To settle an outcome takes a question and an answer, and each may wait for a core as long as this rank has had to.
     pub fn settling_delay(&self, now: Time) -> Duration {
         2 * self.starvation.worst(now)
@@ -157,6 +165,7 @@ impl Deadlines {
 
     /// Each call is left its whole margin, or it would be fenced where it might have failed.
     fn bring_forward(&mut self, now: Time, wait: Duration) -> bool {
+        self.allowed_wait = self.allowed_wait.max(wait);
         let mut any = false;
         for (&ticket, request) in &mut self.open {
             let least = (now - request.called_at).saturating_add(settling_margin(request.given));
@@ -291,6 +300,20 @@ mod tests {
     fn known_issue_the_first_long_wait_for_a_core_is_not_foreseen() {
         let deadline = add(&mut Deadlines::default(), 0, vec![1]);
         assert!(deadline + (GIVEN / 4).as_millis() <= GIVEN.as_millis(), "it may return late");
+    }
+
+    #[test]
+    fn a_wait_that_was_allowed_for_is_known_until_the_next_calls_begin() {
+        let (deadlines, wait) = (&mut Deadlines::default(), Duration::from_millis(200));
+        add(deadlines, 0, vec![1]);
+        deadlines.bring_forward(Time::ZERO, wait);
+        add(deadlines, 1, vec![1]);
+        for ticket in 0..2 {
+            deadlines.remove(Ticket(ticket), &mut Err(Error::Fenced { step: 0 }));
+        }
+        assert_eq!(deadlines.allowed_wait(), wait);
+        add(deadlines, 2, vec![1]);
+        assert_eq!(deadlines.allowed_wait(), Duration::ZERO);
     }
 
     #[test]

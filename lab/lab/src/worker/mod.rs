@@ -118,6 +118,7 @@ impl Worker {
                 turn.step += 1;
                 continue;
             }
+            self.record_starvation(slots);
             self.reporter.say(RankMessage::Arrived(now(), Position::left(turn.epoch)));
             turn = std::thread::scope(|scope| {
                 scope.spawn(|| self.do_housekeeping_tasks(slots, None));
@@ -229,6 +230,14 @@ impl Worker {
         slot.unchecked = Some(outcome.clone());
         self.record(now(), Act::Returned { id, outcome });
         slot.buffer = handle.take_buffers();
+    }
+
+    /// A rank that has had to wait for a core gives up sooner, which the judge must know of the step's first error.
+    fn record_starvation(&self, slots: &[Slot]) {
+        let erred = slots.iter().find(|it| it.unchecked != Some(Outcome::Ok));
+        if let Some((slot, wait)) = erred.zip(self.world.allowed_wait().ok()) {
+            self.record(now(), Act::Starved { id: slot.problem.id, wait });
+        }
     }
 
     fn record(&self, at: Time, act: Act) {

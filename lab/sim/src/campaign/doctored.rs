@@ -81,7 +81,8 @@ fn an_early_fence_explains_no_failure_of_a_later_epoch() {
             let (Act::Called { problem: Problem { id, .. }, .. }
             | Act::Returned { id, .. }
             | Act::Inspected { id, .. }
-            | Act::Compared { id, .. }) = &mut entry.act;
+            | Act::Compared { id, .. }
+            | Act::Starved { id, .. }) = &mut entry.act;
             id.attempt += recoveries;
         }
         // Only the failed attempt is kept, since results depend on the attempt's number.
