@@ -1166,3 +1166,18 @@ That the witnesses settle a call between them is now shown by their failing one 
 | `known_issue_a_cut_of_under_100_ms_hides_a_verdict` | Weaker than the passing test that it replaced, and rightly: that test's fix was undone, and R16 and the README say so. Neither was there before the fix |
 | Seed 751 left the list of misses | Stricter, though nobody traced why it is now in time |
 | X7's two expected failures (by this reader) | Ordinary tests now, with the same seeds, faults and assertions |
+
+### The hosts' second round of tests, read by another
+
+| Test | Ruling |
+|---|---|
+| Five expected failures that became ordinary tests | As strict or stricter: the same bodies, or more seeds and a limit of 200 ms |
+| Two dead links among three servers, now dead both ways | As strict. The old, deaf case is an ordinary test with the same seeds, and asks more |
+| A lone reflector's loss, now with no route between the rails | As strict. The old case is an ordinary test, which also asks for 200 ms |
+| `shallow_queues_that_count_bytes_take_no_link_out` | The same seeds, queues and limits |
+| The rig says whether a frame came by its own NIC | Sound, but it makes every job of two or three servers a routed one unless it sends frames astray. The tests of A8 do. The unrouted case of a paused reflector was tested too gently: see X5301 |
+| `time_to_a_verdict`, stored again twice | A record. No row crossed 200 ms. The most that a median rose was 16 ms, to 195 |
+| `known_issue_one_of_two_servers_cannot_tell_that_it_was_cut_off`, with three onsets | As strict: the old onset is the first, and it must still fail by a leak |
+| `a_busy_link_that_loses_its_large_frames_is_left` | Unchanged. It was mended in the detector, as it should be |
+
+That reader made one expected failure ordinary, which wants another: seed 7011708 must now pass (X5302).

@@ -12,7 +12,7 @@ answers through a third server made `reach.rs` fail, so those do not count.
 
 Packets were still seen to enter afterwards, in two of three runs. Some were the search's padded checks, whose padding was all ones, which is also how the audit's tap knows payload. Checks must cross a link that is out, since it may be
 the only path, and they carry nothing that anybody waits for. They are now padded with `0x7f`. A tap for that saw 1 to 6 packets on a link in 4 of 13 runs. The tap for payload has since seen none in 12 runs of 13.
-In the other, on cores that a compiler shared and with reroutes of 226 and 312 ms, it saw 90 and 109. That fits the case below, but was not traced.
+In the other, on cores that a compiler shared and with reroutes of 226 and 312 ms, it saw 90 and 109. That fits the case below, but was not traced. It did not recur in four more runs, on cores that compilers and simulations shared.
 
 **What is left.** Take two networks. In one, every rail in service holds all frames of a pair for 300 ms. In the other those rails are dead for that pair, and the link that is out is its only path. For 300 ms the sender sees the same in both,
 so it does the same. P3 wants payload off the dead rails by 200 ms, which is before it can tell, and then that payload enters the link in the first network too. A longer wait only moves the case: for any wait, a longer queue exists.

@@ -51,7 +51,11 @@ Between calls, large probes wait for any test of small ones. And a test that has
 
 **What is left.** At 40 Mbit/s the job keeps up to 100 ms of its own frames queued, and a verdict needs two round trips. Among lossy links the first 100 ms give 640 probes, which lose 1.3 if the link is sound and 4.5 if not, so one onset in five or six
 does not stand out in time; more probes would mend that only at a cost to every such network. Once a queue has overflowed, only probes that met empty queues count for 500 ms, and a tenant at 90% or a busy job leaves too few.
-A loss on the way out, beside a tenant that fills the way in, was never found in 12 runs. To count it would take the delay of each direction apart, which was not tried.
+A loss on the way out, beside a tenant that fills the way in, was never found in 12 runs.
+
+**An attempt at that,** which is not kept. An echo carried the reflector's clock, as in OWAMP. The offset was learnt from an echo that met no queue, and followed a drift of up to 200 ppm. If a train had not queued on the way out, the reflector's count told what was lost there.
+All 12 losses, of 0.5 and 5%, were then found, at a median of 98 ms, but four took 258 to 1,210 ms: each round trip takes the full queue's 30 ms. Long trains did no better than short ones.
+And a link that lost 90% took 247 ms on one seed of `the_jobs_old_queues_do_not_hold_up_the_verdict_on_a_link_that_loses_nearly_everything`, which was not traced. It is worth another try.
 
 **What cannot be met.** Take a link whose queue a tenant never lets fall under 4 ms. If that queue is RED's or PIE's and drops 0.5%, it does so singly, at random, and at the delay of the frames that it admits. The link is healthy, and P4 forbids a verdict.
 If the queue only drops its tail and the wire loses 0.5%, hosts see the very same. The server's other NICs meet neither. No rule on what hosts see keeps both promises there, and this one keeps P4. Agents count past the queue, and missed 0 of 33.
@@ -65,4 +69,6 @@ and `known_issue_so_is_one_that_loses_on_the_way_that_the_tenant_leaves_free`. I
 
 **Cost.** An idle rank in direct mode takes 10 to 14% of a core, where it took about 1%.
 A network that loses 0.1% gets about 1.4 times a clean one's probes, where it got fewer. In 200 simulated jobs on healthy links, calls took 1.01 times as long at the median; beside a tenant, one job in ten took 1.2 times or more, and the worst 1.43. A dead link in a busy job is left up to 20 ms later. The NICs of a server tell each other one more byte.
-The second attempt costs a healthy job of real ranks on slow links up to 11% of its median step, in five pairs of runs of three shapes, of which one was X2902's.
+The second attempt costs a healthy job of real ranks on slow links up to 11% of its median step, in five pairs of runs of three shapes, of which one was X2902's. Where the processor is the limit it costs more: twelve ranks on four cores, with calls of 16 KB and no pause,
+took 6 to 9 ms a step in four runs, against 4 to 5 ms before, and 4 ms on both builds with detection off. Their timers were only 0.2 ms late, so they did not count as crowded.
+Neither the time for which frames lay unread nor the share spent waiting for a core told them from the check's `direct-nonstop`, which needs the probes.

@@ -1,6 +1,6 @@
 # X2902: Hosts' probes make a healthy job several times slower
 
-**State:** mended, by undoing three of A9's and X3's fixes. They are [back](A9-hosts-alone-are-late.md), but only while the process does not wait for a core.
+**State:** mended, by undoing three of A9's and X3's fixes. They are [back](A9-hosts-alone-are-late.md), but only while the process's timers are prompt. A job of small calls on crowded cores may still take half as long again.
 
 **How it showed.** Eight real ranks with four NICs of 40 Mbit/s each, on three or four cores and with no fault, took 0.3 to 2 s a step, and about 0.15 s with detection off. In the check, steps failed with no fault in force, which may have had this cause.
 

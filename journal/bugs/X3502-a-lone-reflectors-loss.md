@@ -18,7 +18,10 @@ becomes a reflector like any other. A test with two reflectors takes such a one 
 |---|---|
 | 13, 15, 705, 1027, 1121, 1179, 1182, 2113, 2381 | One reflector, and no route between the rails |
 | 238, 521, 725, 1491, 2466 | Every path that the NIC has crosses one faulty spine or uplink, and probes cannot choose another. Since flows can ([R6](R6-a-gray-spine-is-never-left.md)), only 238 and 2466 are left |
-| 996 | So do those to all three reflectors of its rail. Other rails could tell, but a rail of four or more never asks them, lest a slow router hold up every test |
+| 996 | So do those to all three reflectors of its rail. Mended since: see below |
+
+A rail of four or more asks other rails only from the sixth round of a silence, lest a slow router hold up every test. An echo that comes in by this NIC ends the silence, and any other is ignored. That mends seed 996.
+Giving such a rail's tests a fourth reflector on another rail mended no further seed.
 
 **Failed attempt.** NICs of other rails were first tried as reflectors without knowing whether they could be reached. Where no route joins the rails each takes 100 ms to prove mute, and the other end's test of its way down then always wins, right or wrong (seed 420).
 
@@ -26,7 +29,8 @@ becomes a reflector like any other. A test with two reflectors takes such a one 
 The healthy one has no partner left, so no bandwidth is lost by it. Under libfabric the interface is not known, so a route between subnets is not found.
 
 **Test.** `crates/probe/tests/blame.rs`: `of_a_rails_last_two_links_only_the_gray_one_is_left`, `a_route_between_the_rails_tells_which_end_of_two_servers_is_faulty`, `and_it_clears_the_third_link_of_a_rail_whose_other_two_are_faulty`
-and `known_issue_a_lone_reflectors_loss_takes_the_healthy_end_out`. `known_issue_a_healthy_link_is_left_for_its_lone_reflectors_silence` replays the campaign's seed. `an_arrival_says_whether_it_came_by_the_sockets_own_interface` is in `crates/graywire/src/net/socket.rs`. No real job has run over a router.
+and `known_issue_a_lone_reflectors_loss_takes_the_healthy_end_out`. `an_arrival_says_whether_it_came_by_the_sockets_own_interface` is in `crates/graywire/src/net/socket.rs`. `a_long_rail_asks_another_before_it_takes_a_dead_uplink_for_its_own_link` is in `lab/sim/tests/direct.rs`.
+Two real hosts with a router between their rails left the right link in six onsets of six, within 200 ms.
 
 **Cost.** Such a test waits for the link that is out. By the code, one that lets only a rare echo through can hold it up, and one that has just died does so for 100 ms. So can a slow router, in a job of two or three servers.
-Each datagram has one more control message.
+Each datagram has one more control message, and each later round of a silence one more probe.

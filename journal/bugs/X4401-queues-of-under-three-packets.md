@@ -7,7 +7,19 @@
 **Cause.** Three were traced. A test that had asked for its controls, and then forgotten its losses as a queue's, could later fail at once, before the next trains had shown the queue again. Two NICs' trains of large probes meet at one reflector, whose queue
 drops one of them with no delay to show for it. And a lone large probe is dropped though the small one before it waited only for one frame, which passes for empty queues.
 
-**Fix.** A test that forgets its losses waits for its controls again. That mends the first cause only, and 4 of the 48 still left a link. Nothing was tried for the other two.
+**Fix.** A test that forgets its losses waits for its controls again. That mends the first cause only, and 4 of the 48 still left a link.
+
+**Failed attempts.** Three rules were built for the other two causes, and run on 96 seeds with the queue of 4,000 bytes.
+
+| Rule for large probes | Runs that left a link |
+|---|--:|
+| None | 9 |
+| Queues count as empty only up to 25 µs, not 100 | 7 |
+| After an overflow they go singly for 4.5 s, not 0.5 | 5 |
+| A train counts only if its head met empty queues | 9 |
+| All three | 3 |
+
+None ends it, and all three together hide real faults. Of 16 simulated links that lost 2 to 100% of their large frames, 8 were then never left, where all had been.
 
 **Test.** `crates/probe/tests/blame.rs`: `shallow_queues_that_count_bytes_take_no_link_out`, which showed the first cause once other changes had moved its timing, and `known_issue_queues_of_under_three_packets_now_and_then_take_a_link_out`.
 

@@ -1,6 +1,6 @@
 # X7: A healthy link is left beside other faults
 
-**State:** partly mended. The causes below are, but extreme reordering can still pass for loss as the load rises. Seed 7011708 has another, which is [X3502](X3502-a-lone-reflectors-loss.md)'s.
+**State:** partly mended. The causes below are, but extreme reordering can still pass for loss as the load rises. Seed 7011708 had another, which is [X5302](X5302-a-lossy-leaf-silences-anothers-link.md)'s.
 
 **How it showed.** In the campaign's seeds from 7,000,000: three of 20,000 short ones, two more that are forgetful, and five of 5,000 leisurely ones. On the detector's own rig, with random
 reordering, copies, pauses and changes of load and no loss at all, the link was then left in 163 onsets of 4,000.

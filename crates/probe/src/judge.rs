@@ -166,7 +166,14 @@ impl Judge {
 
     fn furthest(&self, size: Size) -> Option<(&SequentialTest, Hypotheses)> {
         let tests = self.open_tests(size).map(|(_, test, rates)| (test, rates));
-        tests.max_by_key(|&(test, rates)| test.is_promising(rates))
+        // One that only waits for its lone reflector to clear itself has no use for trains.
+        tests.max_by_key(|&(test, rates)| {
+            (!self.is_lone(test) || test.undecided(rates) > 0, test.is_promising(rates))
+        })
+    }
+
+    fn is_lone(&self, test: &SequentialTest) -> bool {
+        targets::lone_one(&self.sessions, test.targets()).is_some()
     }
 
     /// Opens the tests that are not open yet, and says whether there were any.
@@ -331,12 +338,13 @@ impl Judge {
         }
     }
 
-    /// Finds other reflectors for the tests that have lost one, and opens those that are owed.
+    /// Finds other reflectors for the tests that have lost one or have only one, and opens those that are owed.
     pub fn review(&mut self, now: Time) {
         for kind in 0..KINDS {
             let is_gone = |it: &Session| it.is_mute(now) || it.is_excluded && self.is_in_service();
-            let is_stuck =
-                |test: &SequentialTest| test.targets().any(|it| is_gone(&self.sessions[it]));
+            let is_stuck = |test: &SequentialTest| {
+                self.is_lone(test) || test.targets().any(|it| is_gone(&self.sessions[it]))
+            };
             if self.tests[kind].as_ref().map_or(self.owed[kind], is_stuck) {
                 self.open_kind(now, kind);
             }

@@ -125,6 +125,8 @@ pub(crate) struct Session {
     pub is_excluded: bool,
     /// Whether there may be no route to it, so that it is asked only now and then, in a silence, or in a silent one's place.
     pub is_last_resort: bool,
+    /// Whether it is a last resort of a rail that has reflectors enough, and so may only end a silence.
+    pub is_bystander: bool,
     /// When it last said that its own link had been cleared on the way up.
     pub cleared_at: Time,
     queues_mark: bool,
@@ -155,6 +157,7 @@ impl Session {
             location,
             is_excluded: false,
             is_last_resort: false,
+            is_bystander: false,
             cleared_at: Time::ZERO,
             queues_mark,
             next_number: 0,

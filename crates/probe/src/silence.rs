@@ -115,8 +115,11 @@ impl EchoTimeout {
     }
 
     /// Takes a sparse echo, and says whether the silence goes on. If so the single probes go to that reflector, whose
-    /// echoes will soon be dense if the link is sound.
+    /// echoes will soon be dense if the link is sound. Beyond a leaf that echoes, the loss is as likely the reflector's.
     pub fn outlasts(&mut self, now: Time, reflector: Rank, met_empty_queues: bool) -> bool {
+        if self.scope == Scope::BeyondTheLeaf {
+            return false;
+        }
         self.drained_at = if met_empty_queues { now } else { self.drained_at };
         let credit = self.trickle.map_or(0, |it| it.1);
         let credit = credit.checked_add_signed(if met_empty_queues { TRICKLE_CREDIT } else { -1 });

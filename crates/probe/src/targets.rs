@@ -23,7 +23,7 @@ use crate::signal::{SMALL_DOWN, WAYS};
 /// The most reflectors that one test hears.
 pub(crate) const TARGETS: usize = 3;
 /// How many are known of each kind: near, far on the same rail, and on other rails.
-const EACH_KIND: usize = 4;
+pub(crate) const EACH_KIND: usize = 4;
 
 /// Where a NIC's frames can go.
 #[derive(Clone, Copy, Debug, Default)]
@@ -92,9 +92,12 @@ pub(crate) fn sessions(
     let mut sessions: Vec<_> = loopback.into_iter().chain(same_rail).map(reflector).collect();
     // On a short rail, one dead link and one paused rank leave two ends that hear nobody. Other rails may be
     // reachable though their addresses do not show it, which an echo that comes in by this NIC proves.
-    if reach.cross_rail || !reach.steered && (1..TARGETS).contains(&sessions.len()) {
+    // On a long one, all of the reflectors may be behind one dead uplink.
+    let is_long = sessions.len() >= TARGETS;
+    if reach.cross_rail || !reach.steered && !sessions.is_empty() {
         sessions.extend(across.take(EACH_KIND).map(reflector).map(|mut session| {
             session.is_last_resort = !reach.cross_rail;
+            session.is_bystander = session.is_last_resort && is_long;
             session
         }));
     }
@@ -151,7 +154,9 @@ pub(crate) fn for_a_test(
     let answering = |excluded: bool, last_resort: bool| {
         (0..all.len()).filter(move |&index| {
             let it = &all[index];
-            (it.is_excluded, it.is_last_resort) == (excluded, last_resort) && !it.is_mute(now)
+            (it.is_excluded, it.is_last_resort) == (excluded, last_resort)
+                && !it.is_bystander
+                && !it.is_mute(now)
         })
     };
     if all.first().is_some_and(|it| it.location == Location::Loopback) {

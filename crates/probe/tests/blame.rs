@@ -87,6 +87,22 @@ fn among_three_servers_a_paused_reflector_hides_no_loss_on_the_way_in() {
     }
 }
 
+/// The test of the way in has one reflector, and waits for it to clear itself.
+#[test]
+fn nor_does_a_test_that_waits_hold_up_the_other() {
+    for seed in 0..24 {
+        let mut job = Job { busy: seed % 2 == 0, ..unrouted(seed) };
+        for (nic, turn) in job.star.hosts.iter_mut().zip(seed..) {
+            nic.slice = (1 + seed % 4, turn % (1 + seed % 4));
+        }
+        job.star.faults[2].paused_until = job.star.now + 9000 * MS;
+        job.run(200 * MS);
+        let took = job.detect(Fault { loss_up: 0.05, ..down(0.05) });
+        assert!(took < 200, "seed {seed}: {took} ms");
+        assert_eq!(job.blamed(), [0].into(), "seed {seed}");
+    }
+}
+
 /// The job overflows queues of so many `bytes` by itself, and a tenant helps if its volleys may have frames.
 fn assert_shallow_queues_take_no_link_out(seed: u64, bytes: usize, volley: usize) {
     let links = Links { rate: Rate(100_000_000), queue_frames: 16, ..DIRECT };

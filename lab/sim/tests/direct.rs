@@ -105,3 +105,9 @@ fn only_routed_rails_reach_each_other() {
 fn a_pause_on_the_only_other_server_is_no_outage() {
     assert_eq!(campaign::run_seed(Family::Direct, 2420).violations, []);
 }
+
+/// All three reflectors of the NIC's own rail are behind that uplink.
+#[test]
+fn a_long_rail_asks_another_before_it_takes_a_dead_uplink_for_its_own_link() {
+    assert_eq!(campaign::run_seed(Family::Direct, 996).misjudged, []);
+}

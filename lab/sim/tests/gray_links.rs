@@ -344,3 +344,17 @@ fn so_is_one_that_goes_gray_in_it() {
         assert!(report.faults[1].rerouted_ms.is_some_and(|ms| ms <= 200.0), "late: {report}");
     }
 }
+
+/// The other server's links let only a few echoes through.
+#[test]
+fn a_lossy_leaf_takes_no_link_of_another_out() {
+    let fabric = r#"servers = 2, nics = 2, wiring = "packed", servers_per_leaf = 1, spines = 2, link_delay = "100us""#;
+    let job = r#"steps = 3, deadline = "20s", compute = "100ms", buckets = ["f32[256]"], detection = "host""#;
+    for (at_ms, rate) in (11..=22).zip([0.3, 0.5].into_iter().cycle()) {
+        let fault = format!(
+            r#"at = "{at_ms}ms", for = "280ms", target = "leaf0", kind = "corrupt", rate = {rate}"#
+        );
+        let report = report(fabric, job, &[&fault]);
+        assert!(report.reroutes.iter().all(|it| !it.link.starts_with("s1")), "{report}");
+    }
+}

@@ -105,8 +105,8 @@ fn no_healthy_link_is_left_beside_other_faults() {
 
 /// Hosts alone, on two servers of which the other is cut off one way.
 #[test]
-fn known_issue_a_healthy_link_is_left_for_its_lone_reflectors_silence() {
-    replay(Family::Short, &[(7_011_708, "was taken out")]);
+fn a_few_echoes_from_beyond_the_leaf_clear_a_link() {
+    assert_eq!(campaign::run_seed(Family::Short, 7_011_708).violations, []);
 }
 
 /// The caller's next move is due in the instant in which its resync ends.
