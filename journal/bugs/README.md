@@ -6,47 +6,43 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 
 ## Open
 
-- [R6: Hosts alone never leave a gray uplink or spine](R6-a-gray-spine-is-never-left.md).
-- [X6: The campaign mistakes which calls belong together](X6-the-campaign-pairs-the-wrong-calls.md). Open. It is the simulator's fault: both seeds were traced, and neither has a wrong sum.
-- [X7: A healthy link is left beside other faults](X7-a-healthy-link-is-left-beside-a-pause.md). Open. It has not been traced.
-- [X8: Callers that lose a server before their first join never go on](X8-a-subgroup-never-has-its-first-join.md). Open. It has not been traced to its end, and may be the fault of the campaign's callers.
-- [X1406: Healthy ranks are fenced when two of the three deciders are lost in mid-commit](X1406-the-loss-of-two-deciders-fences.md). Open. It is a cost of O1's fix: the store used to settle such a call.
-- [X2201: Agents are late for a loss that spares their probes](X2201-a-loss-that-spares-probes.md).
-- [X2404: A rank that was left out goes on once every witness and the store are lost](X2404-every-witness-of-a-shrink-is-lost.md). Open. It was thought impossible, but there is a fix left to try.
-- [X2405: Most of a job that is cut off shrinks, and goes on beside its replacements](X2405-a-majority-goes-on-beside-its-replacements.md). Open. No fix is free, and the one that would cost only availability has not been tried.
-- [X2703: The judge takes one death for the cause of two failed attempts](X2703-one-cause-excuses-two-failures.md). Open. It is a blind spot of the judge's, and no run is known to have failed so.
-- [X2903: A healthy rank is fenced just after a recovery, on a crowded machine](X2903-fenced-just-after-a-recovery.md). Open. It has not been traced, and may be only a rank that got no core.
-- [X3203: A few small calls leave a healthy link without payload](X3203-small-calls-leave-a-link-idle.md). Open. No sum or outcome is touched, and no link leaves service.
-- [X3204: Hosts alone no longer leave all of a slow rail](X3204-a-slow-rail-is-not-all-left.md). Open. It costs time only.
-- [X3503: Hosts alone leave some links when all begin to lose alike](X3503-loss-that-rises-everywhere.md).
-- [X3504: Hosts alone are late for a light loss of large frames, and on a link that is not watched](X3504-late-rows-of-the-table.md).
-- [X3801: Ranks that restart one by one with a short timeout never start, and `init` outlasts it](X3801-ranks-that-restart-singly-never-start.md). Open. It was seen once, and has not been traced.
+- [X2201: Agents are late for a loss that spares their probes](X2201-a-loss-that-spares-probes.md). Open. For a loss of large frames two attempts have failed, and one that spares every probe cannot be told in time from a backlog.
+- [X3504: Hosts alone are late for a light loss of large frames, and on a link that is not watched](X3504-late-rows-of-the-table.md). Open on a managed fabric, and impossible on a link that is not watched.
+- [X4906: With a store that forgets, a rare failure has two causes, or its two names in the wrong order](X4906-two-rare-seeds-with-a-store-that-forgets.md). Open. Sums, outcomes and steps were right. No fix was tried, and only the scenarios and their events were read.
+- [X5303: A cut that falls within a recovery gets a healthy rank named](X5303-a-cut-in-a-recovery-names-a-healthy-rank.md).
 
 ## Partly mended
 
-- [A8: Among three hosts, a link that receives nothing is never left](A8-a-deaf-link-among-three-hosts.md). Partly mended. Beside a paused rank, one that only loses part of what it receives still stays. Two deaf links take the third with them.
-- [A9: Hosts alone miss the 200 ms](A9-hosts-alone-are-late.md). Partly mended. A network that loses 0.1% is now mostly in time, and not always. A job that never pauses is often late, since its fix was undone. A light loss in the direction that a tenant keeps full cannot be, and a link that it nearly fills is still late.
-- [A10: Payload enters a gray link seconds after all have left it](A10-payload-enters-a-link-that-is-out.md). Partly mended. One case is impossible: every rail in service gives no sign at all for over 200 ms, and then answers. The check and the repro have each seen one packet enter since, and it is not known whether that was this case.
+- [A9: Hosts alone miss the 200 ms](A9-hosts-alone-are-late.md). Partly mended. A job that never pauses is now mostly in time at 100 Mbit/s, and a network that loses 0.1% too, but not always. A light loss in the direction that a tenant keeps full cannot be, and other losses beside it are still late.
+- [A10: Payload enters a gray link seconds after all have left it](A10-payload-enters-a-link-that-is-out.md). Partly mended. One case is impossible: every rail in service gives no sign at all for over 200 ms, and then answers.
 - [H2 = A7 = K17: A starved rank returns long after its deadline](H2-a-starved-rank-returns-late.md). Partly mended, and the rest is impossible: a wait for a core that is longer than any of the last 15 s, or nearly as long as the deadline, can make a call late.
-- [K30: An error may name a healthy rank](K30-an-error-names-a-healthy-rank.md). Partly mended. Of several late ranks, one that was not the latest may still be named.
+- [H17 = K18: A result is copied out after the deadline](H17-a-result-is-copied-out-after-the-deadline.md). Partly mended, and the rest is impossible: a copy that is slower than is usual, and than the last one was, can make a call late.
 - [K33: Memory grows for good, with names, failures and an idle communicator's re-plans](K33-memory-grows-for-good.md). Partly mended. Re-plans are, and the engine keeps a fifth of what it did for each failure. A name cannot be forgotten, and the log of failures is still never cut.
-- [N1: A NIC that is deleted and made again is never used again](N1-remade-interface.md). Partly mended. With another address it is still not used by a running rank under libfabric.
 - [R2: A link with short, repeated outages is never left](R2-short-outages.md). Partly mended. It is left at the third outage; 200 ms from the first is impossible when they are further apart than that.
 - [R3 = A11: A link that loses in long runs is found late, and taken back while it is still gray](R3-loss-in-runs.md). Partly mended. It stays out (R3). It is still late from its onset (A11).
-- [R7, R20: A re-plan gives a whole cell to one NIC, and cuts too coarsely for scattered faults](R7-coarse-cuts.md). Partly mended. R7 is; scattered faults still cost 1.26 with four NICs and buckets of 512 KiB. Where a call has only one piece for each owner, [R9](R9-short-calls.md) remains.
-- [R8: An `ordered` ring is never relieved](R8-ordered-ring.md). Partly mended. Eight NICs cost 1.11 to 1.12, where they cost 1.15 to 1.16. Four cost 1.24, where they cost 1.34.
-- [R9: Short calls miss the 15%](R9-short-calls.md). Partly mended. Rings are, and most shapes in direct mode; some there, and two levels with eight NICs, are not.
+- [R6: Hosts alone never leave a gray uplink or spine](R6-a-gray-spine-is-never-left.md). Partly mended. Each flow now leaves by itself, but not within 200 ms at a light loss, and not with `GRAYWIRE_PORTS` or libfabric.
+- [R7, R20: A re-plan gives a whole cell to one NIC, and cuts too coarsely for scattered faults](R7-coarse-cuts.md). Partly mended. R7 is; scattered faults still cost 1.27 with four NICs and buckets of 512 KiB, and the attempts at that failed. Where a call has only one piece for each owner, [R9](R9-short-calls.md) remains.
+- [R8: An `ordered` ring is never relieved](R8-ordered-ring.md). Partly mended. Eight NICs cost 1.11 to 1.13, where they cost 1.15 to 1.16. Four cost 1.24 to 1.29, where they cost 1.34, and the attempts at that failed.
+- [R9: Short calls miss the 15%](R9-short-calls.md). Partly mended. Rings are, two levels, and most shapes in direct mode. The attempts at the others failed.
 - [R10: Loss of large frames alone is never found beside another tenant](R10-large-frames-beside-a-tenant.md). Partly mended. It is found, in 0.3 to 2 s.
-- [R14: Two leaves with no clean spine in common go on using gray uplinks](R14-crossed-uplinks.md). Partly mended. Payload leaves them, dead or lossy, but the repro's steps then cost 1.155.
-- [R15: Duplicates hide loss](R15-duplicates-hide-loss.md). Partly mended. Copies still hide loss on a link that also reorders.
-- [R16: A rank that was out of touch sends into a link that has been left](R16-stale-sender.md). Partly mended, for a rank that can tell that it was cut off.
+- [R14: Two leaves with no clean spine in common go on using gray uplinks](R14-crossed-uplinks.md). Partly mended. Payload leaves them, dead or lossy, and the repro's steps then cost 1.145. Longer steps cost 1.22 to 1.24, and the attempts at that failed.
+- [R15: Duplicates hide loss](R15-duplicates-hide-loss.md). Partly mended. Neither copies nor late frames now hide a loss of all frames. They still hide one of large frames alone, and links that reorder together are judged in turn.
+- [R16: A rank that was out of touch sends into a link that has been left](R16-stale-sender.md). Partly mended. Cuts of under 100 ms are left, and two servers in direct mode. The attempts at both failed.
 - [X3: Hosts alone miss some losses of large frames](X3-large-frames-and-hosts-alone.md). Partly mended. Such a link is now mostly found, but late.
+- [X7: A healthy link is left beside other faults](X7-a-healthy-link-is-left-beside-a-pause.md). Partly mended. The causes below are, but extreme reordering can still pass for loss as the load rises. Seed 7011708 had another, which is [X5302](X5302-a-lossy-leaf-silences-anothers-link.md)'s.
 - [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md). Partly mended. It is in time on the model. With real ranks on busy cores it is now left, but may be late.
-- [X1405: One failure is given two causes](X1405-two-causes-for-one-failure.md). Partly mended. Ranks that reach two of the three deciders are given one cause; across a cut that is impossible. The outcome and the step are always the same.
-- [X1409: A store that forgets now and then costs a name, or fences a rank](X1409-rare-seeds-with-a-store-that-forgets.md). Partly mended. Sums and outcomes are right in all of these seeds.
-- [X2701: Heavy reordering that begins on a slow link can pass for loss](X2701-sudden-reordering-passes-for-loss.md). Partly mended. It still happened in 1 onset of 1,280.
-- [X2801: Hosts alone leave a healthy link whose queue is very long or very short](X2801-queues-that-pass-for-faults.md). Partly mended. The job's own burst no longer does it. A tenant on a shallow queue still may.
-- [X3502: A link with one reflector is left for that one's fault](X3502-a-lone-reflectors-loss.md). Partly mended. It remains where no third link of the rail answers: among two servers, or when the others are dead.
+- [X1405: One failure is given two causes](X1405-two-causes-for-one-failure.md). Partly mended. Ranks that reach most of the deciders are given one cause, and the rest is impossible. The outcome and the step are always the same.
+- [X1406: Healthy ranks are fenced when two of the three deciders are lost in mid-commit](X1406-the-loss-of-two-deciders-fences.md). Partly mended. From five servers on, any two may be lost, and up to four; so may any two ranks of a lone server. The loss of half of the servers is impossible to mend. Two other cases are open.
+- [X2301: Callers whose joins time out in turn never meet](X2301-staggered-joins-never-meet.md). Partly mended. Callers still do not meet if a rank takes over half their timeout to hear that an epoch has ended.
+- [X2801: Hosts alone leave a healthy link whose queue is very long or very short](X2801-queues-that-pass-for-faults.md). Partly mended. The job's own burst no longer does it. A tenant that shuts the job out altogether cannot be told from a fault, and [X4401](X4401-queues-of-under-three-packets.md) has the shallowest queues.
+- [X2903: A healthy rank is fenced just after a recovery, on a crowded machine](X2903-fenced-just-after-a-recovery.md). Partly mended, and the rest is impossible: a rank is fenced if the waits for a core that its answer needs are longer than its margin can be made.
+- [X3502: A link with one reflector is left for that one's fault](X3502-a-lone-reflectors-loss.md). Partly mended, and the rest impossible: it remains where no third link of the rail answers and no route joins the rails.
+- [X3503: Hosts alone leave some links when all begin to lose alike](X3503-loss-that-rises-everywhere.md). Partly mended. It is now rare.
+- [X3801: Ranks that restart one by one with a short timeout never start, and `init` outlasts it](X3801-ranks-that-restart-singly-never-start.md). Partly mended. Ranks may still never meet if a restart takes longer than their timeout.
+- [X4401: Hosts alone leave a healthy link whose queue holds under three packets](X4401-queues-of-under-three-packets.md).
+- [X4602: Where a kernel cannot sign, the loss of a whole server is told only at the deadline](X4602-no-exit-is-seen-where-kernels-cannot-sign.md). Partly mended. It is still so if every process of that server is killed at once, as when a container or a control group ends, or if `tail` cannot be run.
+- [X4603: A pause that ends just before the margin can fail the step](X4603-a-pause-just-before-the-margin.md). Partly mended. It is a cost of the fix of [R16](R16-stale-sender.md). The rest is impossible: a pause of all other servers at once, in direct mode.
+- [X5102: A host that restarts on a link that reorders loses that link, or hides its loss](X5102-a-restart-on-a-link-that-reorders.md). Partly mended. About one restart in 3,000 still takes such a link out.
 
 ## Impossible
 
@@ -54,6 +50,8 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [K34: An idle rank takes more than 1% of a core](K34-an-idle-rank-is-not-cheap.md). Impossible. With a kernel's sockets, no rate of probes keeps both that and the 200 ms, which come first.
 - [X1408: A job of two servers that loses one of them and the store is fenced](X1408-two-servers-lose-one-and-the-store.md). Impossible. That is, without breaking another promise; it was so before A5's fix too.
 - [X2406: Half of a job or less cannot leave out ranks that are silent](X2406-a-minority-cannot-leave-out-the-silent.md). Impossible. It is a cost of [X1501](X1501-a-store-that-forgets-lets-two-shrinks-win.md)'s fix, and narrows D24: at 5ce9171 any ranks could shrink, and so both sides of a cut did.
+- [X3902: Most of a job cannot shrink without the store if it is all on one server](X3902-one-server-cannot-shrink-without-the-store.md). Impossible, without a second job. It narrows [K3](K3-no-shrink-while-the-first-host-is-away.md).
+- [X4601: A call that failed on a process which then died can succeed with its replacement](X4601-a-dead-process-takes-its-count-with-it.md). Impossible, where the dead process's machine is lost with it. On a machine that lives on it is open. It is the second sentence of limit 4, and only a caller that ignores the first gets a wrong sum by it.
 
 ## By design
 
@@ -63,6 +61,7 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 
 - [A1 = A2: The caller cannot tell whether an interrupted call was counted](A1-an-interrupted-call-is-counted.md).
 - [A5 = K3, K2, K4, L4, K19, K20, K21: Healthy ranks are fenced because the store is lost or slow](A5-failed-needs-the-store.md). Mended. A job of two servers that loses one of them and the store is still fenced ([X1408](X1408-two-servers-lose-one-and-the-store.md)), and ranks may be given different causes ([X1405](X1405-two-causes-for-one-failure.md)). K3's shrink has [a file of its own](K3-no-shrink-while-the-first-host-is-away.md).
+- [A8: Among three hosts, a link that receives nothing is never left](A8-a-deaf-link-among-three-hosts.md). Mended, but for two links that are dead both ways, which is impossible.
 - [A12: Congestion on a shallow queue takes healthy links out](A12-shallow-queues.md).
 - [C1: A conjugate or negative CUDA view is sent with the wrong sign](C1-conjugate-cuda-views.md). Mended. It was tested with a stand-in only, as no GPU could be had.
 - [C2, C3: A call has no deadline while it waits for the GPU, and holds up other groups](C2-no-deadline-while-waiting-for-the-gpu.md). Mended. It was tested with a stand-in only, as no GPU could be had.
@@ -78,7 +77,6 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [H14, the driver's part: A short lack of descriptors or threads is for good](H14-a-shortage-of-descriptors-is-for-good.md).
 - [H14 (threads): A rank that cannot start a thread never reads the log again](H14-a-shortage-of-threads-is-for-good.md).
 - [H15: A dead neighbour's heap is freed inside a turn](H15-a-dead-neighbours-heap-is-freed-in-a-turn.md).
-- [H17 = K18: A result is copied out after the deadline](H17-a-result-is-copied-out-after-the-deadline.md). Mended, for a machine that copies as quickly as is assumed.
 - [H18, L3: A healthy etcd fences ranks, with many communicators or one silent follower](H18-etcd-is-slow-to-settle.md). Mended. This is also the store's half of L4.
 - [K1: By default, someone on the path changes a sum](K1-payload-altered-in-transit.md).
 - [K2: One dead NIC on the master's network cuts a rank off from the store](K2-the-store-behind-a-dead-nic.md).
@@ -87,11 +85,13 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [K7: After a replacement, a new subgroup needs the store](K7-a-new-subgroup-needs-the-store.md).
 - [K9: After `shrink`, `status` calls a stepping job blocked for good](K9-status-after-shrink.md).
 - [K10 = K25: Steps are mixed after a fence, a resync, a replacement or a late interrupt](K10-the-count-after-an-error.md).
+- [K20: A leaf dies with no message in `chaos`](K20-a-paused-leaf-dies-in-chaos.md). Mended. K20's fence is [A5](A5-failed-needs-the-store.md).
 - [K21: A Rust program with no store command serves it on a thread, whose pause fences all](K21-the-store-on-a-ranks-thread.md). Mended. A rank that is alone on one of two servers takes that server with it, which is A5's unavoidable case.
 - [K23: At 4,096 ranks and 12 Mbit/s, uplinks left service 2,521 times](K23-the-storm-at-4096-ranks.md). Mended as far as one machine shows. A storm like it was reproduced, and its cause is gone. 4,096 real ranks have not been run again.
 - [K24: With every link far slower than declared, go-back-N collapses](K24-collapse-on-slow-links.md). Mended. The job goes on, though the step in which the links slow down takes twice as long as the later ones.
 - [K27, and the handshake of H11: A liveness connection that never opened tells of an exit](K27-an-exit-is-faked-in-the-handshake.md).
 - [K28: Another user can keep a job from starting, and read its flight records](K28-another-user-keeps-a-job-from-starting.md). Mended. A fixed port can still be taken first, as from any program.
+- [K30: An error may name a healthy rank](K30-an-error-names-a-healthy-rank.md). Mended. A name is still only the likeliest, as limit 6 says.
 - [K32: Path reports are filed by the far NIC alone](K32-reports-filed-by-the-far-nic.md).
 - [K35: One death pages as several failures](K35-one-death-pages.md). Mended. Its other half, the clock that is behind, is with S16.
 - [K37: `doctor` calls a sound path slow when its machine is busy](K37-doctor-blames-a-sound-nic.md).
@@ -111,6 +111,7 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [M9: `ulimit -f` or `-v` stops the engine in mid-call](M9-a-ulimit-breaks-the-engine.md).
 - [M10: Floating-point traps kill the rank](M10-floating-point-traps-kill-the-rank.md).
 - [M11: An `ordered` sum on a ring depends on the MTU](M11-ordered-ring-follows-the-mtu.md).
+- [N1: A NIC that is deleted and made again is never used again](N1-remade-interface.md).
 - [N2: One NIC without an address stops every new connection, and every replacement](N2-nic-without-address.md).
 - [N3: The plugin fails a peer that is only late to connect](N3-plugin-late-peer.md).
 - [N4: With one NIC a server, no third server is ever tried](N4-one-nic-no-third-server.md).
@@ -188,6 +189,8 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X2: Two jobs that share a key and a port, with no launcher, become one](X2-two-jobs-with-one-key-and-port.md). Mended wherever anything tells the two apart; the rest is impossible.
 - [X4: A test reads PyTorch's flight recorder too soon](X4-a-test-reads-the-recorder-too-soon.md). Mended. It was the test's fault.
 - [X5: A test counts a run's switches when they have no name, or have gone](X5-a-test-counts-switches-that-are-not-there.md). Mended. It was the test's fault.
+- [X6: The campaign mistakes which calls belong together](X6-the-campaign-pairs-the-wrong-calls.md). Mended. It was the simulator's fault, and neither seed had a wrong sum.
+- [X8: Callers that lose a server before their first join never go on](X8-a-subgroup-never-has-its-first-join.md). Mended. It was the fault of the campaign's callers.
 - [X401: The plugin takes a message that is longer than it advertises, and misreports its size](X401-plugin-takes-too-long-a-message.md).
 - [X701: `scripts/fuzz` stopped at a stale assertion, and several parsers had no target](X701-the-fuzzer-stopped-early.md).
 - [X801: A switch's tick count saturates after 397 days](X801-clocks-of-an-old-switch.md).
@@ -197,7 +200,7 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X904, X907: A replacement from a checkpoint joins the wrong call of `train`](X904-a-checkpoint-vouches-for-itself.md).
 - [X905, X906: Since `resync` became a rendezvous, `train` fails with no fault](X905-train-fails-with-no-fault.md).
 - [X1102: A dead link is kept while its server's healthy one is held out](X1102-a-dead-link-beside-one-that-is-held-out.md).
-- [X1104: `init` can take twice its timeout](X1104-init-outlasts-its-timeout.md). Mended. But `init` has since outlasted its timeout for a reason that is not known ([X3801](X3801-ranks-that-restart-singly-never-start.md)).
+- [X1104: `init` can take twice its timeout](X1104-init-outlasts-its-timeout.md). Mended. Other waits of the start were bounded later ([X3801](X3801-ranks-that-restart-singly-never-start.md)).
 - [X1105: Across a one-way cut between two halves, no shrink may win](X1105-no-shrink-wins-across-a-one-way-cut.md).
 - [X1201: Ordinary launches of a job with no key or name are refused](X1201-ordinary-launches-are-refused.md).
 - [X1301: Padded checks leave small messages without a path](X1301-padded-checks-strand-small-messages.md).
@@ -210,6 +213,7 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X1403: A close that missed the store keeps a job from ever recovering](X1403-a-close-never-reaches-the-log.md).
 - [X1404: A replacement on a store that is behind receives its predecessor's messages](X1404-a-replacement-gets-an-old-message.md).
 - [X1407: The loss of the first of two ranks, or of two servers, in mid-commit fences the second](X1407-the-loss-of-the-first-of-two-fences.md). Mended. That is with the embedded store, which is the default; with etcd, or if the store's process is lost too, it is impossible.
+- [X1409: A store that forgets now and then costs a name, or fences a rank](X1409-rare-seeds-with-a-store-that-forgets.md). Mended. Sums and outcomes were right in all of these seeds.
 - [X1501: A store that forgets lets two shrinks win](X1501-a-store-that-forgets-lets-two-shrinks-win.md).
 - [X1502: A rank that reads of a shrink late misses that the job has been whole since](X1502-a-late-reader-misses-that-the-job-is-whole.md).
 - [X1504: A rank that was told that its resync timed out goes on with its old streams](X1504-a-missed-resync-shifts-messages.md).
@@ -224,25 +228,30 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X2101: A fault changes the last bits of a gradient that `train` keeps](X2101-a-kept-gradient-is-rounded-otherwise.md).
 - [X2102: A signal handler that interrupts a CUDA copy runs on the side stream](X2102-a-handler-runs-on-the-side-stream.md). Mended. It was tested with a stand-in only, as no GPU could be had.
 - [X2103: A replacement whose checkpoint ends a call of `train` ends the job](X2103-a-checkpoint-that-ends-a-call.md).
-- [X2301: Callers whose joins time out in turn never meet](X2301-staggered-joins-never-meet.md).
 - [X2401, X2402: A shrunk job of replacements goes on beside another](X2401-replacements-go-on-beside-a-rank-that-saw-only-exits.md).
 - [X2403: A shrink that was chosen by ranks that then exit goes on beside the next](X2403-a-win-is-read-after-its-voters-have-exited.md).
+- [X2404: A rank that was left out goes on once every witness and the store are lost](X2404-every-witness-of-a-shrink-is-lost.md). Mended. For a shrunk job whose processes are all new, and whose store has gone back, it is impossible.
+- [X2405: Most of a job that is cut off shrinks, and goes on beside its replacements](X2405-a-majority-goes-on-beside-its-replacements.md). Mended. Where all that was lost lies on one host, it is impossible.
 - [X2407: A call that is submitted before the first join has ended shifts the rest](X2407-a-call-before-the-first-join-shifts-the-rest.md).
 - [X2408: A resync that the others only recover from fills the log](X2408-a-lone-resync-fills-the-log.md).
 - [X2409: Any collective's error passes for the news of a replacement](X2409-any-error-passes-for-news-of-a-replacement.md).
 - [X2410: A shrink goes on from counts that are equal and mean different calls](X2410-a-shrink-joins-counts-that-mean-different-calls.md).
-- [X2411: A PyTorch send is OK though its message has not arrived](X2411-a-confirmed-send-is-ok-unconfirmed.md).
+- [X2411: A PyTorch send is OK though its message has not arrived](X2411-a-confirmed-send-is-ok-unconfirmed.md). Mended. A stall that was seen once in trying to break the fix is open, and has no test.
 - [X2501: A recovery under PyTorch can take several times its timeout](X2501-a-recovery-takes-several-timeouts.md).
 - [X2601: A link that goes gray in its hold-down is kept while its healthy sibling is held out](X2601-a-revived-link-goes-gray.md).
+- [X2701: Heavy reordering that begins on a slow link can pass for loss](X2701-sudden-reordering-passes-for-loss.md).
 - [X2702: The judge misses faults that follow each other, and excuses too much](X2702-the-judge-misses-more.md).
+- [X2703: The judge takes one death for the cause of two failed attempts](X2703-one-cause-excuses-two-failures.md).
 - [X2704: One slow link of two or three is left although that is far slower](X2704-one-slow-link-of-two-is-left.md). Mended. It is what the fix for [R5](R5-slow-links-are-all-left.md) had left.
 - [X2901: A job's store is taken for a rank's double](X2901-a-store-taken-for-a-double.md).
-- [X2902: Hosts' probes make a healthy job several times slower](X2902-hosts-probes-slow-a-healthy-job.md). Mended, by undoing three of A9's and X3's fixes.
+- [X2902: Hosts' probes make a healthy job several times slower](X2902-hosts-probes-slow-a-healthy-job.md). Mended, by undoing three of A9's and X3's fixes. They are [back](A9-hosts-alone-are-late.md), but only while the process's timers are prompt. A job of small calls on crowded cores may still take half as long again.
 - [X3001: A shrink that once timed out goes on from the count that it had then](X3001-a-shrink-that-timed-out-keeps-its-count.md).
 - [X3002: A resync breaks the stream of a send that it fails](X3002-a-resync-breaks-the-stream-of-a-send.md). Mended. It came with [X2411](X2411-a-confirmed-send-is-ok-unconfirmed.md)'s fix.
 - [X3003: A shrunk job that grows whole by `recover` adds up different steps](X3003-a-regrowth-by-recover-adds-up-different-steps.md).
 - [X3101: The start waits without end if PyTorch's store is paused](X3101-a-paused-pytorch-store-hangs-the-start.md).
 - [X3202: A NIC's new address is missed at a rank's start](X3202-changes-of-address-that-are-missed.md). Mended. Both cases were left by the fix for [N1](N1-remade-interface.md).
+- [X3203: A few small calls leave a healthy link without payload](X3203-small-calls-leave-a-link-idle.md).
+- [X3204: Hosts alone no longer leave all of a slow rail](X3204-a-slow-rail-is-not-all-left.md).
 - [X3301: Under a profiler or a debugger, a signal can hang a rank for good](X3301-a-handler-hangs-under-a-profiler.md). Mended. The fixes of K10 and W4 had brought it.
 - [X3302: `os.system` on another thread leaves Ctrl-C ignored for good](X3302-ctrl-c-is-ignored-for-good.md). Mended. W4's fix had brought it.
 - [X3303: Of two signals that come together, one is lost](X3303-one-of-two-signals-is-lost.md). Mended. W4's fix had brought it.
@@ -250,3 +259,23 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X3306: On Python 3.10, two signals together leave an interrupted call unfenced](X3306-two-signals-on-python-3-10.md).
 - [X3501: Hosts alone take a link that only reorders for silent](X3501-reordering-passes-for-silence.md). Mended. The fix of X1001 had caused it.
 - [X3601: One end of a cut is named alone, for a shorter trouble beside it](X3601-one-end-of-a-cut-is-named-alone.md).
+- [X3901: Callers that recover a communicator which they had left add up different calls](X3901-callers-come-back-to-counts-that-are-out-of-date.md). Mended. It is what [X3003](X3003-a-regrowth-by-recover-adds-up-different-steps.md)'s fix had missed.
+- [X4101: A replacement that comes while the job's files are gone begins another job](X4101-a-replacement-comes-while-the-files-are-gone.md).
+- [X4201: An exception in a debugger's or a profiler's function does not fence](X4201-an-exception-in-a-trace-function.md). Mended. It is a case that K10's fix missed.
+- [X4301: The emulated wire holds a late frame behind a later copy](X4301-late-frames-wait-for-copies.md).
+- [X4302: The agent's state is 8 bytes larger than was promised](X4302-the-agents-state-outgrew-its-promise.md).
+- [X4501: A very slow link that its own queue silences comes back as if it were sound](X4501-a-very-slow-link-revives-as-sound.md).
+- [X4604: A recovery of 1,024 ranks on eight cores floods a few of them, and does not end](X4604-a-large-recovery-floods-its-cores.md).
+- [X4605: A resync that was told as timed out sets the count back, so two calls have one step number](X4605-a-missed-resync-sets-the-count-back.md).
+- [X4801: A rank's retries of `init` are all spent within moments](X4801-retries-are-spent-at-once.md). Mended. It came with [X3801](X3801-ranks-that-restart-singly-never-start.md)'s fix.
+- [X4901: One lost witness and a late proposal fence every rank of three or four servers](X4901-one-lost-witness-and-a-late-proposal.md).
+- [X4902: A healthy rank is named for not replying to a report that it never saw](X4902-a-report-that-missed-the-store.md).
+- [X4903: A decider that wakes to an old proposal gives a second cause](X4903-a-stale-proposal-gives-a-second-cause.md). Mended. The outcome and the step were the same for all.
+- [X4904 = X4905: A healthy rank is named beside three lost servers, or for a server that was cut off](X4904-two-more-healthy-ranks-are-named.md). Mended. A name is still only the likeliest.
+- [X5001: The loss and return of one host bars a job for good](X5001-the-loss-of-one-host-bars-a-job.md). Mended. It came with [X2405](X2405-a-majority-goes-on-beside-its-replacements.md)'s fix.
+- [X5002 = X5003: Containers that are restarted together are barred, and their error does not say why](X5002-restarted-containers-are-barred.md). Mended. Containers that come back with new networks too still need the launcher's word, if nobody saw the old ones exit.
+- [X5004: Replacements bring back a shrunk job that their predecessors had left](X5004-replacements-bring-back-a-shrunk-job.md). Mended. Where no exit shows the votes, it is impossible.
+- [X5101: A switch that stalls makes late frames pass for lost](X5101-a-stalled-switch-makes-late-frames-lost.md). Mended. It came with the scoreboard of [R15](R15-duplicates-hide-loss.md).
+- [X5201: On a crowded machine the laboratory's judge finds no cause for a step that a real cut failed](X5201-the-judge-knows-no-shortened-deadline.md). Mended. It was a false alarm of the judge's.
+- [X5301: Among three hosts with one paused, a link that loses both ways stays](X5301-a-test-that-waits-starves-the-other.md).
+- [X5302: A lossy leaf gets a healthy link of another leaf left](X5302-a-lossy-leaf-silences-anothers-link.md).
