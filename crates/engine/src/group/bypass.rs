@@ -115,9 +115,14 @@ impl Group {
         self.tell(self.running(), Purpose::Tell, entry, effects);
     }
 
+    /// Whether its members are so many that what all send to one has to be paced.
+    pub fn is_crowd(&self) -> bool {
+        self.membership.size() > CROWD
+    }
+
     /// The class of a message that one member may send to all, or all to one.
     pub fn class_for_all(&self) -> fn(u64) -> Class {
-        if self.membership.size() > CROWD { Class::Crowded } else { Class::Urgent }
+        if self.is_crowd() { Class::Crowded } else { Class::Urgent }
     }
 
     /// Asks again, or nominates or proposes a close, if it is time to.

@@ -6,6 +6,7 @@ use graywire_engine::{Cause, Error, GroupId};
 use graywire_wire::Rank;
 
 use crate::harness::Job;
+use crate::shrinks::{assert_sums, cut_apart, shrink};
 
 const SERVERS: u32 = 40;
 const VICTIM: Rank = 171;
@@ -59,5 +60,29 @@ fn a_deciders_server_that_answers_nobody_is_not_flooded() {
 fn a_rank_whose_link_is_dead_with_no_verdict_is_still_told_in_time() {
     let mut job = Job::new(SERVERS, 8);
     job.dead_links.extend([0, 77, 168]);
+    fail(&mut job);
+}
+
+fn ranks_of(servers: impl IntoIterator<Item = u32>) -> Vec<Rank> {
+    servers.into_iter().flat_map(|it| 8 * it..8 * (it + 1)).collect()
+}
+
+/// The first rank wins the election, and announces it.
+#[test]
+fn a_shrink_without_the_store_goes_round_a_cut_between_two_servers() {
+    let mut job = Job::new(SERVERS, 8);
+    fail(&mut job);
+    cut_apart(&mut job, &ranks_of([0]), &ranks_of([10]));
+    let survivors = Vec::from_iter(job.ranks().into_iter().filter(|&it| it != VICTIM));
+    let group = shrink(&mut job, GroupId::WORLD, &survivors).unwrap();
+    assert_sums(&mut job, group, &survivors);
+}
+
+#[test]
+#[should_panic(expected = "Fenced")]
+fn known_issue_a_server_that_reaches_only_one_other_is_fenced_without_the_store() {
+    let mut job = Job::new(SERVERS, 8);
+    let others = (0..SERVERS).filter(|it| ![25, 26].contains(it));
+    cut_apart(&mut job, &ranks_of([25]), &ranks_of(others));
     fail(&mut job);
 }

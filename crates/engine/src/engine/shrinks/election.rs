@@ -130,7 +130,8 @@ impl Engine {
         let winner = latest.as_ref().map_or(origin, |it| it.child);
         match latest {
             Some(claim) if !claim.fits(self.config.layout().size()) => return,
-            Some(claim) => self.learn(claim),
+            Some(claim) if matches!(step, Step::Learn) => self.pass_on(claim),
+            Some(claim) => _ = self.learn(claim),
             None => {}
         }
         let lineage = self.shrinks.lineages.entry(origin).or_default();
@@ -195,21 +196,41 @@ impl Engine {
 
     /// Tells the winners. The others read it in the log, or are told when they ask.
     fn announce(&mut self, claim: Claim) {
-        let (origin, child, me) = (claim.origin, claim.child, self.config.rank);
-        let epoch = self.groups.get(child).map_or(0, |it| it.epoch());
+        let epoch = self.groups.get(claim.child).map_or(0, |it| it.epoch());
         self.learn(claim.clone());
-        for to in claim.runs.ranks().filter(|&it| it != me) {
-            // As one of the winners' own messages, it is given up with their epoch.
-            let message = self.step(origin, to, Step::Learn);
-            self.effects.messages.push_back(Message { group: child, epoch, ..message });
+        self.tell_winners(&claim, epoch, claim.runs.ranks());
+    }
+
+    /// Takes a claim that has been announced. A crowded message is slow to go round a cut, so in a crowd each winner
+    /// tells two others far from it, one on each side.
+    fn pass_on(&mut self, claim: Claim) {
+        let epoch = self.groups.get(claim.child).map_or(0, |it| it.epoch());
+        let is_crowd = self.groups.get(claim.origin).is_some_and(|it| it.is_crowd());
+        if self.learn(claim.clone()) && is_crowd {
+            let ranks = Vec::from_iter(claim.runs.ranks());
+            let Some(me) = ranks.iter().position(|&it| it == self.config.rank) else { return };
+            let (size, stride) = (ranks.len(), ranks.len() / 3 + 1);
+            let others = [me + stride, me + size - stride].map(|it| ranks[it % size]);
+            self.tell_winners(&claim, epoch, others.into_iter());
         }
     }
 
-    /// Takes a chosen claim that the log may lack, and a replacement will need.
-    fn learn(&mut self, claim: Claim) {
-        if self.read_claim(claim.clone()) {
+    fn tell_winners(&mut self, claim: &Claim, epoch: u32, ranks: impl Iterator<Item = Rank>) {
+        let me = self.config.rank;
+        for to in ranks.filter(|&it| it != me) {
+            // As one of the winners' own messages, it is given up with their epoch.
+            let message = self.step(claim.origin, to, Step::Learn);
+            self.effects.messages.push_back(Message { group: claim.child, epoch, ..message });
+        }
+    }
+
+    /// Takes a chosen claim that the log may lack, and a replacement will need. Says whether it was news.
+    fn learn(&mut self, claim: Claim) -> bool {
+        let is_news = self.read_claim(claim.clone());
+        if is_news {
             self.effects.entries.push_back(LogEntry::Shrunk(claim));
         }
+        is_news
     }
 
     pub(super) fn send_step(&mut self, origin: GroupId, to: Rank, step: Step) {
