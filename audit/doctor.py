@@ -6,7 +6,7 @@ The oracle is tried too, against fractions, by a method that has nothing in comm
 import bisect
 import copy
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from fractions import Fraction
 
 import check
@@ -20,12 +20,12 @@ KEPT = 60  # Collectives whose results are worked out again for each lie.
 STEP_S = 0.1  # What a step takes in a record whose baseline has been levelled.
 
 
-def find(record: Record, outcome: str, kind: str = "all_reduce") -> tuple[dict, dict]:
-    """A call of this kind that had this outcome on every rank, and its return."""
+def find_all(record: Record, outcome: str) -> Iterator[tuple[dict, dict]]:
+    """Each all-reduce that had this outcome on every rank: one rank's call, and its return."""
     for calls in check.pair_calls(record).values():
         spec = calls[0].get("spec", {})
         if (
-            spec.get("kind") == kind
+            spec.get("kind") == "all_reduce"
             and spec["elements"]
             and all(c["outcome"] == outcome for c in calls)
         ):
@@ -34,18 +34,27 @@ def find(record: Record, outcome: str, kind: str = "all_reduce") -> tuple[dict, 
                 for e in record.of("return")
                 if (e["life"], e["call"]) == (calls[0]["life"], calls[0]["call"])
             )
-            return calls[0], next(ends)
+            yield calls[0], next(ends)
+
+
+def find(record: Record, outcome: str) -> tuple[dict, dict]:
+    if found := next(find_all(record, outcome), None):
+        return found
     raise LookupError
 
 
 def wrong_result(record: Record, spoil: Callable[[workload.Data, np.ndarray], None]) -> None:
-    call, end = find(record, "ok")
+    """Spoils the first result that this changes: an addend may be too small to count, even twice."""
     if record.job["sum"] != "exact":
         raise LookupError
-    data = workload.Data(workload.Call(**call["spec"]))
-    array, out = data.after(0)
-    spoil(data, array)
-    end["after"] = workload.digest((array, out))
+    for call, end in find_all(record, "ok"):
+        data = workload.Data(workload.Call(**call["spec"]))
+        array, out = data.after(0)
+        spoil(data, array)
+        if (spoilt := workload.digest((array, out))) != end["after"]:
+            end["after"] = spoilt
+            return
+    raise LookupError
 
 
 def flip_last_bit(_: workload.Data, array: np.ndarray) -> None:
