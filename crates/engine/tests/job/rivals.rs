@@ -32,6 +32,8 @@ struct Callers {
     states: BTreeMap<Rank, u32>,
     /// The epochs in which the origin has been joined.
     whole_in: BTreeSet<u32>,
+    /// Whether all have been asked to grow whole since the last of those.
+    is_regrowing: bool,
     story: Vec<String>,
 }
 
@@ -65,6 +67,7 @@ impl Callers {
             sums: 0,
             states,
             whole_in,
+            is_regrowing: false,
             story,
         }
     }
@@ -136,6 +139,7 @@ impl Callers {
                 format!("replace {gone:?}")
             }
             14..=17 => {
+                self.is_regrowing |= self.teams.len() == all.len();
                 self.ask(&(origin, all), || Request::Resync);
                 let span = Duration::from_micros(self.rng.u64(..8000) >> self.rng.u32(..6));
                 self.run_for(span);
@@ -276,6 +280,7 @@ impl Callers {
             if let Event::Joined { group, epoch } = event
                 && group == self.origin
                 && self.whole_in.insert(epoch)
+                && std::mem::take(&mut self.is_regrowing)
             {
                 self.states = self.job.ranks().into_iter().map(|it| (it, u32::MAX)).collect();
             }
