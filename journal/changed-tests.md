@@ -1181,3 +1181,23 @@ That the witnesses settle a call between them is now shown by their failing one 
 | `a_busy_link_that_loses_its_large_frames_is_left` | Unchanged. It was mended in the detector, as it should be |
 
 That reader made one expected failure ordinary, which wants another: seed 7011708 must now pass (X5302).
+
+### The last readers' own changes, and the large job's rig
+
+Read by someone who wrote none of them.
+
+| Change | Ruling |
+|---|---|
+| `free_port`, in `store.rs` and `test_rendezvous.py`, keeps its port bound | As strict. The port still refuses until the store listens there, and no assertion changed |
+| `a_replacement_that_is_no_retry_outwaits_another_ranks_timeout`: rank 0 times out twice | Stricter. The replacement must outwait the first timeout, as before, and now a retry's too |
+| Two joins of one epoch are told apart only where the store forgets | Stricter, and elsewhere as at `04ee869` |
+| Seed 7011708 (X5302), and X7's two expected failures | Stricter: the same seeds and faults must now pass |
+| `count_fuzz.rs` allows no place twice, and has hasty callers | Stricter. Only the new variant draws more random numbers |
+| `rivals.rs` has no excuse for a recovery with replacements, and pins two seeds | Stricter |
+| `rivals.rs` excuses an old state once a regrowth has committed | Narrower in one way, but **looser in another, and mended.** It took every join of the whole job for a regrowth, the very first too, so a rank that was left out before the first sum could never be stale. The regrowth must now have been asked for, as it had to be, and have committed. 300 seeds of each family pass |
+| The engine's rig can count frames and read them slowly (X4604) | As strict. Only the new tests ask for it, and no older test changed |
+
+That reader changed two things, which want another: the excuse above, and the first audit's lie of an addend counted twice. With seed 4 that lie fell on two floats whose first addends were too small to move the sum, so it was the truth, and was rightly not caught.
+It is now planted in the first result that it changes. In that same record it is then caught, by the same rule.
+
+*What the excuse still covers.* In seed 153 a regrowth commits, but the shrunk job's members time out, and go on summing. The others, who never got their state, later win a shrink. No two jobs run and no sum is wrong, but those steps are lost to callers who shrink after a regrowth without first sharing their state.
