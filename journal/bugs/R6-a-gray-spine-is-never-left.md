@@ -1,6 +1,6 @@
 # R6: Hosts alone never leave a gray uplink or spine
 
-**State:** partly mended. Each flow now leaves by itself, but not within 200 ms at a light loss, and not with `GRAYWIRE_PORTS` or libfabric.
+**State:** partly mended. Each flow now leaves by itself, but not within 200 ms at a light loss, and not with `GRAYWIRE_PORTS`, libfabric or NCCL's plugin.
 
 **How it showed.** In direct mode a spine at 1% cost 1.3 to 1.6 times for good, where the other spine allows 1.00, and with a dead one the job never finished. With Graywire's switches it is left in 31 ms.
 
@@ -29,7 +29,8 @@ When all links begin to lose 1% at once (X3503), one was left in 7 of 30 runs, w
   Nothing is ever out of service, so the judge still says "never routed around". To be quicker, hosts would have to probe each port of each pair, since a hash tells nothing of one flow from another's. That was not tried.
   Nor was it traced why the smaller steps cost 1.2 once a dead spine has been left.
 - *Probes keep to the first port.* So a NIC whose reflectors all lie beyond the faulty spine can still be blamed for it: seeds 238 and 2466, but no longer 521, 725 and 1491.
-- *With `GRAYWIRE_PORTS` no other port is opened,* since the range may have none to spare, and a firewall may drop what comes from outside it. Libfabric's endpoints have one port too. The simulator models neither.
+- *With `GRAYWIRE_PORTS` no other port is opened,* since the range may have none to spare, and a firewall may drop what comes from outside it. Libfabric's endpoints have one port too, as have the NICs of NCCL's plugin. The simulator models none of these.
+- *A firewall that admits only the first ports* now makes losses stall a job: [X5603](X5603-a-firewall-that-admits-only-the-first-ports.md).
 
 **Test.** `lab/sim/tests/hosts_alone.rs`, `flows_leave_a_spine_that_loses_much_or_everything`; `tools/cli/tests/network/main.rs`, `a_job_goes_round_a_spine_that_drops_what_one_port_sends`, with real ranks;
 and `each_path_leaves_from_a_port_of_its_own`, beside the code. What is left: `known_issue_a_gray_spine_is_never_left` and `known_issue_small_steps_are_slow_to_leave_a_spine_that_loses_little`. No real switch's hash was tried.

@@ -61,3 +61,14 @@ impl PathSelector {
         (self.number, self.moved_at) = (self.number.wrapping_add(1), now);
     }
 }
+
+/// A firewall may admit only the first source port at each end.
+#[test]
+#[should_panic(expected = "30 probes")]
+fn known_issue_a_flow_is_slow_to_return_to_the_only_port_that_passes() {
+    let passes = |path: u8| path.is_multiple_of(graywire_wire::datagram::SOURCE_PORTS);
+    let mut selector = PathSelector { number: 2, ..PathSelector::default() };
+    let paths = (PATIENT_PROBES + 1..).map(|probes| selector.choose(Time::ZERO, probes));
+    let probes = 1 + paths.take_while(|&it| !(passes(it) && passes(reverse(it)))).count();
+    assert!(probes <= 4, "it took {probes} probes");
+}
