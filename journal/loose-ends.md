@@ -48,7 +48,7 @@ beside six busy loops. No limit, deadline or workload was changed. So few runs c
 | `pausing_the_rank_that_started_the_store_fences_no_other`, and its two siblings | The same | 0 of 12; 0 of 8 |
 | `test_signals.py` | Not by its timer of 20 ms, which is set again until the call has been made | 0 of 8; 0 of 4, for all the Python tests of this table |
 | `test_failures.py` | It could: two Ctrl-Cs came after 300 ms, whether or not the call had begun. **Mended:** one waits until the call is counted, and the other's timer starts inside `pytest.raises` | |
-| `test_counting.py` | Yes, if two ranks take over 500 ms to vote for a join, or a join takes over 3 s. Not mended: no status shows that a vote has left | |
+| `test_counting.py` | It could, if two ranks took over 500 ms to vote for a join. **Mended:** it waits until their status shows the vote. It still can if a join takes over 3 s | 0 of 20 for the mended test, beside eight loops |
 | `test_a_rank_paused_past_the_deadline_catches_up` | It waits for events. Only repeated failures of a deadline of 3 s would fail it | |
 | `tools/cli/tests/faults.rs` | **Yes, and it did:** [X5201](bugs/X5201-the-judge-knows-no-shortened-deadline.md), which is mended | 0 of 8; **1 of 8**, and 0 of 24 since |
 | `run.rs` | Its partition was open to X5201 too. It asks for an exact count of fenced ranks | 0 of 4; 0 of 4 |

@@ -5,6 +5,7 @@ Every rank's input at step s is 10**s, so a sum shows which steps went into it.
 
 import os
 import signal
+import threading
 import time
 
 import numpy as np
@@ -35,11 +36,16 @@ def test_a_loop_that_skips_survives_a_missed_epoch(job, label, explicit):
     """Rank 2 is paused after it has voted to join, so rank 3 hears nothing of the epoch of step 1."""
     recovering, paused, failed = fork.Barrier(3), fork.Event(), fork.Event()
 
+    def await_vote(comm):
+        while not any(group["epoch"] and group["voted"] for group in comm.status()["groups"]):
+            time.sleep(0.01)
+        recovering.wait()
+
     def main():
         comm = graywire.init()
         fail_step(comm, 0)
         if comm.rank >= 2:
-            recovering.wait()
+            threading.Thread(target=await_vote, args=[comm]).start()
         else:
             assert paused.wait(PATIENCE_S)
         if comm.rank == 0:
@@ -55,8 +61,7 @@ def test_a_loop_that_skips_survives_a_missed_epoch(job, label, explicit):
         return sums
 
     job.start(main)
-    recovering.wait()
-    time.sleep(0.5)
+    recovering.wait(PATIENCE_S)
     job.signal(2, signal.SIGSTOP)
     paused.set()
     assert failed.wait(PATIENCE_S)

@@ -79,6 +79,9 @@ pub struct GroupSnapshot {
     pub epoch: u32,
     /// Whether it takes calls.
     pub joined: bool,
+    /// Whether it has passed on its vote for this epoch's join, with those of the members below it.
+    #[serde(default)]
+    pub voted: bool,
     /// Collectives called here.
     pub called: u64,
     /// Collectives known here to have committed.

@@ -91,6 +91,7 @@ pub(super) fn serve(
                     group: GroupId::WORLD,
                     epoch: 0,
                     joined: true,
+                    voted: true,
                     called: 0,
                     committed: 0,
                     step: None,

@@ -44,6 +44,7 @@ fn survey(late: Rank, wait: Duration) -> Survey {
             group: GroupId::WORLD,
             epoch: 0,
             joined: true,
+            voted: true,
             called: 7 + u64::from(rank != late),
             committed: 7,
             step: Some(6 + u64::from(rank != late)),

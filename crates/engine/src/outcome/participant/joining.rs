@@ -75,6 +75,11 @@ impl Participant {
         self.voter.is_willing
     }
 
+    /// Whether it has also had its subtree's votes for that, and passed them on.
+    pub fn has_cast_ballot(&self) -> bool {
+        self.voter.voted > 0
+    }
+
     /// Counts a call, unless this member has never joined, and says what becomes of it.
     pub fn call(&mut self) -> Admission {
         if self.member_state == MemberState::New {
