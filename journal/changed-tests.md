@@ -1201,3 +1201,17 @@ That reader changed two things, which want another: the excuse above, and the fi
 It is now planted in the first result that it changes. In that same record it is then caught, by the same rule.
 
 *What the excuse still covers.* In seed 153 a regrowth commits, but the shrunk job's members time out, and go on summing. The others, who never got their state, later win a shrink. No two jobs run and no sum is wrong, but those steps are lost to callers who shrink after a regrowth without first sharing their state.
+
+### Wills, Ctrl-C and the receives that tell of a restart
+
+Read by someone who wrote none of these.
+
+| Change | Ruling |
+|---|---|
+| `known_issue_an_exit_goes_unseen_where_kernels_cannot_sign` became `an_exit_is_seen_where_kernels_cannot_sign` | Stricter. It showed a bare close counting for nothing, which `a_connection_that_is_given_up_leaves_no_will` still does. The new one needs real processes to be told of an exit as the cause. Neither times the 500 ms |
+| Two Ctrl-C tests of `test_failures.py` | As strict, with the same assertions. The first signal still comes 300 ms into a call that cannot end. The second could come before `init` on a machine that stood still, which would pass and show nothing, where it used to fail |
+| `heralds` in the recovery's rules | Stricter: it only lost an excuse, for a receive made after a resync that began after the replacement did |
+| `so_do_they_if_an_epoch_is_slow_to_end` | Stricter: two more cases, and none gone |
+
+That reader made three changes, which want another. The laboratory's judge allows for a recorded wait for a core ([X5201](bugs/X5201-the-judge-knows-no-shortened-deadline.md)). `test_a_loop_that_skips_survives_a_missed_epoch` waits for two votes
+where it slept. And `known_issue_an_unsigned_exit_goes_unseen_if_no_process_outlives_it` kills the rank's executors, where it emptied `PATH`, which no longer hides them.

@@ -65,6 +65,16 @@ extern "C" fn in_child() {
     }
 }
 
+/// Those that an `exec` would leave open, but for the standard three.
+pub fn inheritable_descriptors() -> std::io::Result<Vec<RawFd>> {
+    let is_inherited = |fd: &RawFd| {
+        // SAFETY: this only reads a descriptor's flags. Rust and Python open theirs with `FD_CLOEXEC`.
+        *fd > 2 && unsafe { libc::fcntl(*fd, libc::F_GETFD) } == 0
+    };
+    let open = std::fs::read_dir("/proc/self/fd")?.flatten();
+    Ok(open.filter_map(|it| it.file_name().to_str()?.parse().ok()).filter(is_inherited).collect())
+}
+
 /// A value that only the process which made it may drop. In a child its descriptors' numbers and its addresses may
 /// have been reused, and its locks may be held for ever, so there it is leaked.
 pub struct ProcessLocal<T> {

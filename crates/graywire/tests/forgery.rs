@@ -72,14 +72,15 @@ fn a_forged_close_brings_out_no_will() {
 }
 
 /// Rank 1, which is a whole server, is killed.
-fn lose_a_server_unsigned(deadline_s: u64, env: Vec<(&'static str, String)>) {
+fn lose_a_server_unsigned(deadline_s: u64, before_dying: fn()) {
     without_signing(|| {
-        Job { replaces: false, first: Some(0), env, ..Job::of(&[1, 1, 1]) }.run(|world| {
+        Job { replaces: false, first: Some(0), ..Job::of(&[1, 1, 1]) }.run(|world| {
             step(&world, 0, 1000).unwrap();
             if world.rank() == 1 {
                 // Until the others have been told of step 0.
                 world.receive(&mut [0_u8], Some(0), 0).unwrap();
                 world.receive(&mut [0_u8], Some(2), 0).unwrap();
+                before_dying();
                 die();
             }
             let _ = world.send(&[0_u8], 1, 0);
@@ -94,13 +95,16 @@ fn lose_a_server_unsigned(deadline_s: u64, env: Vec<(&'static str, String)>) {
 
 #[test]
 fn an_exit_is_seen_where_kernels_cannot_sign() {
-    lose_a_server_unsigned(30, Vec::new());
+    lose_a_server_unsigned(30, || {});
 }
 
-/// No `tail` is found, which to the others is as if it were killed with its rank.
 #[test]
 #[should_panic(expected = "it waits for the deadline")]
 fn known_issue_an_unsigned_exit_goes_unseen_if_no_process_outlives_it() {
-    lose_a_server_unsigned(3, vec![("PATH", "/nonexistent".into())]);
+    lose_a_server_unsigned(3, || {
+        for executor in job::children_named("tail") {
+            nix::sys::signal::kill(executor, nix::sys::signal::SIGKILL).unwrap();
+        }
+    });
     assert!(job::is_rank(), "it waits for the deadline, as the survivors have panicked to say");
 }

@@ -84,14 +84,8 @@ pub fn read_line(mut pipe: impl Read + AsFd, patience: Duration) -> io::Result<V
 
 /// Leaves the rank's children, the process group that its launcher signals, and its open files.
 /// Returns what was the standard output.
-#[allow(unsafe_code)]
 pub fn detach() -> io::Result<File> {
-    let is_inherited = |fd: &i32| {
-        // SAFETY: this only reads a descriptor's flags. Rust and Python open theirs with `FD_CLOEXEC`.
-        *fd > 2 && unsafe { libc::fcntl(*fd, libc::F_GETFD) } == 0
-    };
-    let open = std::fs::read_dir("/proc/self/fd")?.flatten();
-    for fd in open.filter_map(|it| it.file_name().to_str()?.parse().ok()).filter(is_inherited) {
+    for fd in crate::fork::inheritable_descriptors()? {
         let _ = nix::unistd::close(fd);
     }
     let answer = io::stdout().as_fd().try_clone_to_owned()?;

@@ -125,7 +125,8 @@ impl Connection {
     /// Without one, as when no process can be started, this end's exit waits for the deadline.
     fn make_will(&mut self, own: Process, votes: Votes) {
         let text = self.seal_key.map(|key| sealed(key, own, votes, false));
-        self.will = text.and_then(|text| Will::new(&self.socket, text).ok());
+        self.will =
+            text.and_then(|text| Will::new(&self.socket, text, [SEAL; 2 * STATUS_BYTES]).ok());
     }
 
     pub fn has_will(&self) -> bool {

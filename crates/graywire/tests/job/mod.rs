@@ -58,6 +58,17 @@ pub fn store_daemons(settings: &Settings) -> Vec<Pid> {
     std::fs::read_dir("/proc").unwrap().flatten().filter_map(store_daemon).collect()
 }
 
+/// This process's children that run a program of that `name`.
+pub fn children_named(name: &str) -> Vec<Pid> {
+    let child = |entry: std::fs::DirEntry| {
+        let stat = std::fs::read_to_string(entry.path().join("stat")).ok()?;
+        let (id, rest) = stat.split_once(&format!(" ({name}) "))?;
+        let is_child = rest.split(' ').nth(1)?.parse() == Ok(std::process::id());
+        id.parse().ok().filter(|_| is_child).map(Pid::from_raw)
+    };
+    std::fs::read_dir("/proc").unwrap().flatten().filter_map(child).collect()
+}
+
 /// The signal is for this very thread, which would otherwise run on until another had taken it.
 pub fn pause() {
     raise(Signal::SIGSTOP).unwrap();

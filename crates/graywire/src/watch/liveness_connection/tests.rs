@@ -103,6 +103,22 @@ fn a_connection_that_is_given_up_leaves_no_will() {
 }
 
 #[test]
+#[allow(unsafe_code)]
+fn nor_does_it_if_the_rank_has_since_lost_the_right_to_kill_its_executor() {
+    if !nix::unistd::geteuid().is_root() {
+        return skipping::skip("changing users needs root");
+    }
+    // SAFETY: the bare call takes no pointers, and changes this thread alone.
+    let become_user = |id: u64| unsafe { libc::syscall(libc::SYS_setresuid, id, id, 0_u64) };
+    let exit = end_unsigned(|dialler| {
+        become_user(65_534);
+        drop(dialler);
+        become_user(0);
+    });
+    assert!(exit.is_none());
+}
+
+#[test]
 fn neither_a_guess_nor_the_listeners_own_seal_is_a_will() {
     let guess = |dialler: Connection| (&*dialler.socket).write_all(&[2; 18]).unwrap();
     let reflect = |mut dialler: Connection| {
