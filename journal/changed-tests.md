@@ -1153,6 +1153,16 @@ Read by someone who wrote none of these.
 That reader made one change, which wants another. Three members of the model now settle a call by rounds, as the engine's do. They tell of each answer, and are explored as far as round 2.
 That the witnesses settle a call between them is now shown by their failing one that the root has proposed. No other bound changed.
 
+Another has since read that change.
+
+| Change | Ruling |
+|---|---|
+| Three members of the model stop at round 2 | Sound, and no looser, since they had no rounds before. Rounds have no end, so some bound is needed, and `three_that_decide_by_rounds` goes to round 3. Run once as far as round 4, and that test as far as 5, it and the models of three that ask found nothing |
+| They tell of each answer in a round | It is what the engine does, and any process may still read it or not |
+| The witnesses settle a call by failing one that was proposed | As strict. With every member's vote cast, only a round can set that limit |
+| `arbiter_fuzz.rs` has a method for `kill` | The same draws in the same order |
+| X4906's expected failure (by this reader) | Its two seeds must now pass, and another seed shows what is left |
+
 ### The scoreboard's tests, the wire's copies and the short calls, read by another
 
 | Change | Ruling |

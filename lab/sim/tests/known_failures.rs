@@ -156,6 +156,13 @@ fn a_pause_that_ends_just_before_the_margin_fails_no_step() {
 
 /// In both, the first server and the store are paused together, beside another fault.
 #[test]
-fn known_issue_a_store_that_forgets_costs_a_cause_or_a_name() {
-    replay(Family::Forgetful, &[(2779, "two causes"), (49_000_040, "was wrongly put down to")]);
+fn a_close_without_the_deciders_has_their_cause_and_its_names_in_order() {
+    for seed in [2779, 49_000_040] {
+        assert_eq!(campaign::run_seed(Family::Forgetful, seed).violations, []);
+    }
+}
+
+#[test]
+fn known_issue_a_store_that_forgets_costs_a_cause() {
+    replay(Family::Forgetful, &[(57_004_037, "two causes")]);
 }

@@ -9,8 +9,9 @@
 //!
 //! If none comes from the store in time, a decider that is in touch with another server *proposes* the close again, and
 //! a majority makes it take effect. Whoever learns of a close by this way tells every member.
+//! Should most have proposed and yet no cause have a majority, the first decider's is taken, just before anyone would be fenced.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use graywire_multipath::Class;
@@ -43,6 +44,8 @@ pub(super) struct Bypass {
     proposers: BTreeSet<Member>,
     /// A close that most have proposed, though perhaps long ago, and when it is to take effect all the same.
     carried: Option<(Time, Close)>,
+    /// What the deciders that stand by other causes have proposed, and when each may be given way to.
+    rivals: BTreeMap<Member, (Time, Close)>,
 }
 
 impl Bypass {
@@ -84,6 +87,13 @@ impl Group {
             if let (Purpose::Tell, LogRecord::Known { .. }) = (purpose, log_record) {
                 self.epoch.bypass.answered_at = Some(effects.now);
             }
+        }
+        if let LogRecord::Known { report: Some((rank, report)), .. } = log_record
+            && is_current
+            && !self.is_decider()
+            && self.deciders().any(|it| it == from)
+        {
+            self.epoch.diagnosis.adopt(*rank, report.clone(), &self.membership);
         }
         match (purpose, log_record) {
             (Purpose::Propose, LogRecord::Close(close)) if is_current => {
@@ -131,6 +141,9 @@ impl Group {
         if let Some((_, close)) = self.epoch.bypass.carried.take_if(|it| it.0 <= now) {
             return self.spread(close, effects);
         }
+        if let Some((_, close)) = self.tiebreak().filter(|it| it.0 <= now) {
+            return self.spread(close.clone(), effects);
+        }
         if self.ask_at() <= now {
             self.epoch.bypass.asked_at = now;
             self.epoch.bypass.questions += 1;
@@ -158,6 +171,7 @@ impl Group {
     /// When [`bypass`](Self::bypass) next has something to do.
     pub(super) fn bypass_at(&self) -> Time {
         let carry_at = self.epoch.bypass.carried.as_ref().map_or(Time::NEVER, |it| it.0);
+        let carry_at = self.tiebreak().map_or(carry_at, |it| it.0.min(carry_at));
         self.ask_at().min(self.nominate_at()).min(self.propose_at()).min(carry_at)
     }
 
@@ -266,6 +280,9 @@ impl Group {
     ) -> bool {
         let (left, bypass) = (self.deciders().count(), &mut self.epoch.bypass);
         if *bypass.cause.get_or_insert_with(|| close.cause.clone()) != close.cause {
+            if purpose == Purpose::Propose {
+                self.note_rival(from, close, effects);
+            }
             return false;
         }
         let backers = match purpose {
@@ -279,6 +296,23 @@ impl Group {
             self.tell_deciders(purpose, LogRecord::Close(close.clone()), effects);
         }
         is_carried
+    }
+
+    /// Keeps a proposal of another cause for the last moment. One that has just woken first hears what became of it.
+    fn note_rival(&mut self, from: Member, close: &Close, effects: &Effects) {
+        let patience = store_patience(self.epoch.termination.deadline);
+        let last = self.alarm_at().min(effects.now) + 4 * patience;
+        let at = effects.woke_at.map_or(last, |it| last.max(it + patience / 2));
+        self.epoch.bypass.rivals.entry(from).or_insert((at, close.clone()));
+    }
+
+    /// The close that this decider gives way to if no other has come, and when.
+    fn tiebreak(&self) -> Option<&(Time, Close)> {
+        let (Bypass { rivals, proposers, .. }, me) = (&self.epoch.bypass, self.membership.me);
+        let (&first, rival) = rivals.first_key_value()?;
+        let is_ready = |it: &Member| *it == me || rivals.contains_key(it) || proposers.contains(it);
+        let is_most = 2 * self.deciders().filter(is_ready).count() > self.deciders().count();
+        (is_most && first < me && proposers.iter().all(|&it| first < it)).then_some(rival)
     }
 
     /// Whether a member beyond its server has answered it since it knew that the epoch has to end, or none need.

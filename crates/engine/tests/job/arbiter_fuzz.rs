@@ -128,14 +128,51 @@ impl Trial {
         self.calls.remove(&rank);
         self.clients.remove(&rank);
         if self.rng.bool() {
-            self.job.start(rank);
-            let store = self.rng.usize(..self.stores.len());
-            self.clients.insert(rank, Client { store, ..Client::default() });
-            let now = self.job.now;
-            if self.group != GroupId::WORLD {
-                self.job.engine(rank).open(now, "", &self.members).unwrap();
+            self.replace(rank);
+        }
+    }
+
+    fn replace(&mut self, rank: Rank) {
+        self.job.start(rank);
+        let store = self.rng.usize(..self.stores.len());
+        self.clients.insert(rank, Client { store, ..Client::default() });
+        let now = self.job.now;
+        if self.group != GroupId::WORLD {
+            self.job.engine(rank).open(now, "", &self.members).unwrap();
+        }
+    }
+
+    /// Mends everything, and resyncs unless every call was OK. The old stores remain. Says whether the epoch went on.
+    pub fn recover(&mut self) -> bool {
+        self.job.cut.clear();
+        self.job.muted.clear();
+        std::mem::take(&mut self.paused).into_iter().for_each(|it| self.job.set_paused(it, false));
+        for rank in self.members.clone() {
+            if !self.clients.contains_key(&rank) {
+                self.replace(rank);
             }
         }
+        self.stores.push(Vec::new());
+        for rank in Vec::from_iter(self.clients.keys().copied()) {
+            self.connect(rank, self.stores.len() - 1);
+            self.clients.entry(rank).and_modify(|it| (it.is_deaf, it.is_mute) = (false, false));
+        }
+        (0..50).for_each(|_| self.run_for(DEADLINE / 50));
+        let goes_on = self.calls.len() == self.members.len()
+            && self.fenced.is_empty()
+            && self.outcomes.values().all(|&it| it);
+        let request = |goes_on| if goes_on { Request::Join } else { Request::Resync };
+        let members = self.members.iter();
+        let joins = members.map(|&it| self.job.submit(it, self.group, request(goes_on)));
+        let joins = Vec::from_iter(joins);
+        (0..50).for_each(|_| self.run_for(DEADLINE / 50));
+        for join in joins {
+            self.job.wait(join).result.unwrap();
+            self.job.engine(join.0).acknowledge(self.group).unwrap();
+            self.calls.insert(join.0, Vec::new());
+        }
+        (self.outcomes, self.ended, self.fenced) = Default::default();
+        goes_on
     }
 
     /// Has this member's side hear nothing from the other.

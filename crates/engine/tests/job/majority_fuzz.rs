@@ -137,7 +137,8 @@ impl Siege {
     }
 
     /// Gives the latest round that was written of.
-    fn run(mut self) -> u8 {
+    fn run(&mut self) -> u8 {
+        self.trial.job.events.clear();
         self.trial.stores.push(Vec::new());
         self.begin();
         self.trial.run_for(DEADLINE * 87 / 100);
@@ -176,6 +177,36 @@ fn no_outcome_is_split() {
 #[test]
 fn nobody_who_reaches_most_deciders_is_fenced() {
     contests(0..200, true);
+}
+
+/// Besieges three deciders again and again, and says how often an epoch went on.
+fn series(seeds: Range<u64>) -> usize {
+    let sieges = seeds.map(|seed| (seed, Siege::new(seed, seed % 2 == 0)));
+    let sieges = sieges.filter(|(_, it)| {
+        Tree::new(&it.trial.job.config.layout().subset(&it.trial.members), 0).pair().is_some()
+    });
+    let repeat = |(seed, mut siege): (u64, Siege)| {
+        println!("seed {seed}");
+        let goes_on = |_: &u32| {
+            siege.run();
+            siege.trial.recover()
+        };
+        (0..4).filter(goes_on).count()
+    };
+    sieges.map(repeat).sum()
+}
+
+#[test]
+fn nor_is_one_split_in_later_epochs() {
+    assert!(series(0..200) > 0);
+}
+
+/// The third decider is lost and the store fails, after the other two have each nominated a cause.
+#[test]
+fn two_deciders_that_stand_by_different_causes_fence_nobody() {
+    for seed in [10_642, 501_584] {
+        series(seed..seed + 1);
+    }
 }
 
 #[test]

@@ -117,6 +117,13 @@ impl Diagnosis {
         self.certain.get_or_insert(cause);
     }
 
+    /// Takes a decider's reason in place of this member's own, so that those who close without the deciders agree.
+    pub fn adopt(&mut self, rank: Rank, report: FaultReport, membership: &Membership) {
+        let own = self.certain.take();
+        self.note(rank, report, membership);
+        self.certain = self.certain.take().or(own);
+    }
+
     pub fn is_unused(&self) -> bool {
         self.round == 0 && self.reported == 0
     }
@@ -213,9 +220,7 @@ impl Diagnosis {
         if can_hear && self.replied < self.round && self.reports.wants_reply(me) {
             self.replied = self.round;
             let (round, local) = (self.round, slightest());
-            if local.is_none() {
-                self.reports.note_running(me);
-            }
+            self.reports.note_reply(me, local);
             append(LogRecord::Report(Report { round, is_reply: true, local, peer: None }));
         }
         if let Some(mismatch) = self.mismatch.as_ref().filter(|_| self.described_at.is_none())

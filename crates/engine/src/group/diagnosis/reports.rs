@@ -26,6 +26,8 @@ pub(super) struct Reports {
     writers: BTreeSet<Rank>,
     /// Those of them that have reached the store.
     logged: BTreeSet<Rank>,
+    /// This member, once it has replied, though it may not have read that yet.
+    replier: Option<Rank>,
     /// A reply's stall may be slight, so it can explain a silence but names nobody by itself.
     replies: BTreeMap<Rank, Option<Stall>>,
     /// The ranks that had replied when the first vote was frozen. Later replies race with the close.
@@ -65,9 +67,10 @@ impl Reports {
         }
     }
 
-    /// Takes this member's own word that it has been running, which a close may not wait to read.
-    pub fn note_running(&mut self, me: Rank) {
-        self.writers.insert(me);
+    /// Takes this member's own reply, which a close may not wait to read. One that finds nothing wrong shows that it has been running.
+    pub fn note_reply(&mut self, me: Rank, local: Option<Stall>) {
+        self.replier = Some(me);
+        self.writers.extend(local.is_none().then_some(me));
     }
 
     pub fn note_freeze(&mut self) {
@@ -154,7 +157,8 @@ impl Reports {
         // The likelier end has yet to reply, or else has any stall, or else is silent to more ranks.
         let suspicion = |rank| {
             let reporters = self.silences().filter(|ends| ends[1] == rank).count();
-            (self.wants_reply(rank), worst_near(rank).map(|it| it.0), reporters)
+            let owes_reply = self.wants_reply(rank) && self.replier != Some(rank);
+            (owes_reply, worst_near(rank).map(|it| it.0), reporters)
         };
         let [likelier, other] =
             if suspicion(by) > suspicion(silent) { [by, silent] } else { [silent, by] };
