@@ -1,14 +1,25 @@
 # X5303: A cut that falls within a recovery gets a healthy rank named
 
-**State:** open.
+**State:** partly mended. It remains if the cut heals in about the last 30 ms before the call would be fenced. [X5901](X5901-a-recovery-that-times-out-leaves-the-last-cause.md) is another way to a wrong name.
 
 **How it showed.** In the audit's `direct-silences`, with three trials on four cores, two seeds of three each had one step whose error said that a healthy rank had stopped answering. All ranks agreed on the outcome.
+Server 0 was cut off within a few milliseconds of finishing a recovery. Its ranks made their next call, while the other four were still recovering, and stayed so until the cut healed, at about that call's margin.
 
-**Cause.** One record was read. Server 0 was cut off within a few milliseconds of finishing a recovery. Its ranks made their next call, while the other four were still recovering, and stayed so until the cut healed, about 15 ms before that call's margin.
-Rank 3 had not yet joined when the call failed, and was named, though it had only been waiting for server 0. Who gave that name was not traced.
+**Cause.** Ranks that wait for a join have no call, so they report nothing until they have read a report about themselves. Server 0's reports said that its NICs reached nobody, and that a neighbour was silent.
+The first counts for nothing until a second server has written, since all the others may have stopped ([K30](K30-an-error-names-a-healthy-rank.md)).
+When the cut healed, the root read its own reports and its frozen vote together, and chose the cause at once, before anybody could reply. The other deciders seconded it.
 
-**Fix.** None has been tried.
+**Fix.** While all that is known comes from one server that reached no other, the epoch is not ripe for a close (`ripe_at` in `group/termination.rs`). It waits a fifth of the margin from when the store or another server first answered,
+or half of the time left to the fence if that is less, and any report from a second server ends the wait.
+In the engine's rig, 960 cuts healed at random from 1,600 to 1,950 ms into a deadline of 2 s, with the store back up to 200 ms later. They named a healthy rank 458 times before, and 5 times now, at 1,947 ms or later in the four that were read.
+They gave two causes 7 times before, and once now, but not in the same cuts: the one in the expected failure had one cause, a wrong one, before. No rank was fenced. The audit's trial was not run again.
 
-**Test.** None that is deterministic. In the simulator, twelve cuts that began with a step and healed near its margin broke no promise, so it seems to need the recovery.
+*A first attempt,* which is not kept, said instead that the reporter had lost touch with its neighbour. None of the 960 then named a healthy rank first. But it blamed the one rank that runs while the store is down and all others are paused,
+which sees the same until somebody replies: `nor_does_one_that_had_lost_the_store_too` and seed 112206 failed.
 
-**Cost.** None.
+*What is left.* A server that is back too late for a reply still names its neighbour, and the others may then have chosen another cause. To name nobody there would take a new kind of cause, which was not tried.
+
+**Test.** `crates/engine/tests/job/recoveries.rs`: `a_server_that_reached_nobody_does_not_blame_those_that_waited_for_it` and `all_are_given_one_cause_though_the_root_is_last_to_reach_the_store`.
+For the rest, `known_issue_a_server_that_is_back_just_before_its_fence_blames_another` and `known_issue_a_server_that_is_back_just_before_its_fence_gives_a_second_cause`.
+
+**Cost.** If every other server really has stopped, the one that runs learns of the failure up to a fifth of the margin later (50 ms at a deadline of 2 s), which leaves a slow store that much less time before it is fenced.

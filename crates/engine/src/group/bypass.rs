@@ -34,6 +34,8 @@ pub(super) struct Bypass {
     pub heard_at: Option<Time>,
     /// When one last answered it, which shows that the way there works too.
     answered_at: Option<Time>,
+    /// When one first did, in the present trouble.
+    pub first_answered_at: Option<Time>,
     asked_at: Time,
     questions: u32,
     has_proposed: bool,
@@ -51,7 +53,7 @@ pub(super) struct Bypass {
 impl Bypass {
     /// Notes that nothing is left to settle.
     pub fn rest(&mut self) {
-        self.questions = 0;
+        (self.questions, self.first_answered_at) = (0, None);
     }
 }
 
@@ -86,6 +88,7 @@ impl Group {
             self.epoch.diagnosis.heard_at = effects.now;
             if let (Purpose::Tell, LogRecord::Known { .. }) = (purpose, log_record) {
                 self.epoch.bypass.answered_at = Some(effects.now);
+                self.epoch.bypass.first_answered_at.get_or_insert(effects.now);
             }
         }
         if let LogRecord::Known { report: Some((rank, report)), .. } = log_record

@@ -162,7 +162,8 @@ impl Group {
     }
 
     /// When the epoch is ripe for a close, if this member first had word `at` that it must end. It waits
-    /// for members to describe calls that differ, and for whoever might still settle a call that is in doubt.
+    /// for members to describe calls that differ, for a second server's word on a silence,
+    /// and for whoever might still settle a call that is in doubt.
     pub(super) fn ripe_at(&self, at: Time) -> Time {
         let known = self.participant.evidence();
         if !known.is_troubled() || !self.participant.is_in_epoch() {
@@ -173,6 +174,13 @@ impl Group {
         }
         let at = self.epoch.termination.settled_at.map_or(at, |it| it.max(at));
         let diagnosis = &self.epoch.diagnosis;
+        if diagnosis.is_one_sided(&self.membership) {
+            // It may be only just back, and the others have had no time to say that they ran.
+            let from = at.max(self.epoch.bypass.first_answered_at.unwrap_or(at));
+            let fence_at = self.epoch.executor.pressing().map_or(Time::NEVER, |it| it.fence_at());
+            return from
+                + store_patience(self.epoch.termination.deadline).min((fence_at - from) / 2);
+        }
         let awaits_calls_from = diagnosis.awaits_calls_from();
         let Some(from) = awaits_calls_from.filter(|_| !diagnosis.is_certain(&self.membership))
         else {

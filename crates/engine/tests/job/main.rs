@@ -23,6 +23,7 @@ mod messages;
 mod nics;
 mod probes;
 mod rails;
+mod recoveries;
 mod rivals;
 mod settling;
 mod shrinks;

@@ -2,7 +2,8 @@
 //!
 //! While a call is overdue, the [`ProgressProbe`] and the [`SelfTest`] measure who is stalling it. Shortly
 //! *before* its alarm, members write the worst that they have seen in the last deadline to the log, where
-//! [`reports`] weighs it. A report ends nothing, and a close waits for none: it names whom its writer has read of.
+//! [`reports`] weighs it. A report ends nothing, and a close names whom its writer has read of.
+//! It waits for no report, unless all that it has are from one server that reached nobody.
 
 mod intervals;
 mod mismatch;
@@ -135,6 +136,12 @@ impl Diagnosis {
     /// If calls differ, when this member's own description was read, or the beginning of time if it gives none.
     pub fn awaits_calls_from(&self) -> Option<Time> {
         self.mismatch.as_ref().map(|_| self.described_at.unwrap_or(Time::ZERO))
+    }
+
+    /// Whether any word from a second server would change the cause.
+    pub fn is_one_sided(&self, membership: &Membership) -> bool {
+        let reports = self.earlier.as_ref().unwrap_or(&self.reports);
+        self.certain.is_none() && self.mismatch.is_none() && reports.is_one_sided(membership)
     }
 
     /// Whether more entries could not change the cause.

@@ -99,6 +99,11 @@ impl Reports {
         causes.rev().max_by_key(|&(weight, _)| weight).map(|(_, cause)| cause)
     }
 
+    /// Whether all that is known comes from one server, which reached no other. Either it was cut off, or they all stopped.
+    pub fn is_one_sided(&self, membership: &Membership) -> bool {
+        self.stalls.iter().any(|(_, it)| !self.is_telling(it, membership))
+    }
+
     /// Whether it is any evidence against its rank. A sound NIC too reaches nobody, if no other server is running.
     fn is_telling(&self, stall: &Stall, membership: &Membership) -> bool {
         let server = |rank| membership.culprit(rank).server;
