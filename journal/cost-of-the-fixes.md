@@ -67,3 +67,32 @@ Each figure below is from its bug's file.
 | [X2902](bugs/X2902-hosts-probes-slow-a-healthy-job.md) | With three fixes undone, hosts alone again often miss the 200 ms in a job that never pauses |
 
 Formats changed too: votes, the log's entries, claims, the embedded store's protocol, the liveness handshake, acknowledgements, probes and reports. So builds from before and after cannot join each other.
+
+## The third set of fixes
+
+The same six runs again. The machine's own speed drifted by a fifth between them.
+
+| Median (worst) | `5ce9171` | `d7762d9` |
+|---|--:|--:|
+| 16 ranks, 64 MiB, all by sockets: ms | 179 (191) | 148 (176) |
+| The same as two servers: ms | 71 (88) | **82 (86)** |
+| 16 ranks, 4 KiB, all by sockets: us | 332 (339) | 325 (331) |
+| The same as two servers: us | 104 (109) | **122 (127)** |
+| `link-bound.toml`, a step with no fault: ms | 696 (697) | 694 (701) |
+| Its gray link is left after: ms | 46 (52) | 52 (53) |
+| And then costs | 1.018 (1.023) | 1.026 (1.026) |
+
+| Fix | Cost, from its bug's file |
+|---|---|
+| [X1406](bugs/X1406-the-loss-of-two-deciders-fences.md) | From five servers on, 10 to 38 more small messages a call |
+| [A9](bugs/A9-hosts-alone-are-late.md) | Healthy jobs on slow links take up to 11% longer a step. Twelve ranks on four cores with calls of 16 KB take 6 to 9 ms, where they took 4 to 5 |
+| [X2701](bugs/X2701-sudden-reordering-passes-for-loss.md), [R15](bugs/R15-duplicates-hide-loss.md) | A switch finds a loss of 2 to 75% 16 ms later, and a link that reorders carries up to 12 Mbit/s of probes after a loss |
+| [R9](bugs/R9-short-calls.md) | Up to twice the messages in a short call beside a much weaker server |
+| [R6](bugs/R6-a-gray-spine-is-never-left.md) | Up to 15 more sockets for each NIC, and a firewall must admit any source port unless `GRAYWIRE_PORTS` is set |
+| [X2405](bugs/X2405-a-majority-goes-on-beside-its-replacements.md) | Most of a job that is lost unseen, on several hosts, comes back only on its launcher's word that the old processes have stopped |
+| [X2903](bugs/X2903-fenced-just-after-a-recovery.md) | A rank that is starved of processor time fails more calls, in place of being fenced |
+| [X3801](bugs/X3801-ranks-that-restart-singly-never-start.md), [X2301](bugs/X2301-staggered-joins-never-meet.md) | A start or a join that is a retry may time out early |
+| [X4602](bugs/X4602-no-exit-is-seen-where-kernels-cannot-sign.md) | Where a kernel cannot sign, a child process for each liveness connection |
+| [X4604](bugs/X4604-a-large-recovery-floods-its-cores.md) | Beyond 256 ranks with no store, news is repeated more slowly, and a server that is badly cut off may be fenced |
+
+The commit protocol, the log's entries, the liveness handshake, the heap's header, probes, reports and plans changed again.
