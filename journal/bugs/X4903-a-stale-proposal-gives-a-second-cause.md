@@ -8,6 +8,6 @@
 
 **Fix.** A decider that has only just woken proposes such a close back, and waits for a tenth of the margin (`carry` in `group/bypass.rs`). A proposer that is still in the epoch makes it take effect, and one that has left answers with its close.
 
-**Test.** `lab/sim/tests/known_failures.rs`, `a_stale_proposal_gives_no_second_cause`.
+**Test.** `lab/sim/tests/known_failures.rs`, `a_stale_proposal_gives_no_second_cause`. Its first two seeds now also pass by X4906's fix, so it has a third, which needs this one.
 
 **Cost.** Without the store, a decider that has just woken learns of a failure one round trip later. If it was paused beyond its own deadline it is fenced, where the old proposal would have told it Failed.

@@ -74,7 +74,7 @@ fn a_rank_that_many_servers_miss_is_named() {
 /// A decider woke to a proposal of a close, whose proposer had long since taken another from the log.
 #[test]
 fn a_stale_proposal_gives_no_second_cause() {
-    for seed in [49_003_584, 49_003_885] {
+    for seed in [49_003_584, 49_003_885, 58_011_260] {
         assert_eq!(campaign::run_seed(Family::Forgetful, seed).violations, []);
     }
 }
@@ -160,6 +160,11 @@ fn a_close_without_the_deciders_has_their_cause_and_its_names_in_order() {
     for seed in [2779, 49_000_040] {
         assert_eq!(campaign::run_seed(Family::Forgetful, seed).violations, []);
     }
+}
+
+#[test]
+fn known_issue_a_store_that_forgets_fences_a_rank() {
+    replay(Family::Forgetful, &[(58_015_212, "needlessly fenced")]);
 }
 
 #[test]
