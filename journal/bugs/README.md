@@ -8,8 +8,10 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 
 - [X2201: Agents are late for a loss that spares their probes](X2201-a-loss-that-spares-probes.md). Open. For a loss of large frames two attempts have failed, and one that spares every probe cannot be told in time from a backlog.
 - [X3504: Hosts alone are late for a light loss of large frames, and on a link that is not watched](X3504-late-rows-of-the-table.md). Open on a managed fabric, and impossible on a link that is not watched.
-- [X4906: With a store that forgets, a rare failure has two causes, or its two names in the wrong order](X4906-two-rare-seeds-with-a-store-that-forgets.md). Open. Sums, outcomes and steps were right. No fix was tried, and only the scenarios and their events were read.
-- [X5303: A cut that falls within a recovery gets a healthy rank named](X5303-a-cut-in-a-recovery-names-a-healthy-rank.md).
+- [X5602: Beyond 256 ranks and without the store, a rank that needs another path may be fenced before it tries one](X5602-a-crowd-is-slow-to-find-a-third-server.md). Open. It is what [X4604](X4604-a-large-recovery-floods-its-cores.md) cost, and that bug was worse.
+- [X5603: A firewall that admits only the ranks' first source ports makes every few losses a stall](X5603-a-firewall-that-admits-only-the-first-ports.md). Open. It came with [R6](R6-a-gray-spine-is-never-left.md)'s fix, and the dead spine was worse. `GRAYWIRE_PORTS` avoids it.
+- [X5702: With a store that forgets, a healthy rank is now and then fenced or named](X5702-a-store-that-forgets-fences-or-names-a-healthy-rank.md). Open. Sums, outcomes and steps were right. No fix was tried, and none of the seeds was traced.
+- [X5901: A recovery that times out on some ranks leaves the next call with the last failure's cause](X5901-a-recovery-that-times-out-leaves-the-last-cause.md). Open. The name is wrong; the outcome and the step are right.
 
 ## Partly mended
 
@@ -20,7 +22,7 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [K33: Memory grows for good, with names, failures and an idle communicator's re-plans](K33-memory-grows-for-good.md). Partly mended. Re-plans are, and the engine keeps a fifth of what it did for each failure. A name cannot be forgotten, and the log of failures is still never cut.
 - [R2: A link with short, repeated outages is never left](R2-short-outages.md). Partly mended. It is left at the third outage; 200 ms from the first is impossible when they are further apart than that.
 - [R3 = A11: A link that loses in long runs is found late, and taken back while it is still gray](R3-loss-in-runs.md). Partly mended. It stays out (R3). It is still late from its onset (A11).
-- [R6: Hosts alone never leave a gray uplink or spine](R6-a-gray-spine-is-never-left.md). Partly mended. Each flow now leaves by itself, but not within 200 ms at a light loss, and not with `GRAYWIRE_PORTS` or libfabric.
+- [R6: Hosts alone never leave a gray uplink or spine](R6-a-gray-spine-is-never-left.md). Partly mended. Each flow now leaves by itself, but not within 200 ms at a light loss, and not with `GRAYWIRE_PORTS`, libfabric or NCCL's plugin.
 - [R7, R20: A re-plan gives a whole cell to one NIC, and cuts too coarsely for scattered faults](R7-coarse-cuts.md). Partly mended. R7 is; scattered faults still cost 1.27 with four NICs and buckets of 512 KiB, and the attempts at that failed. Where a call has only one piece for each owner, [R9](R9-short-calls.md) remains.
 - [R8: An `ordered` ring is never relieved](R8-ordered-ring.md). Partly mended. Eight NICs cost 1.11 to 1.13, where they cost 1.15 to 1.16. Four cost 1.24 to 1.29, where they cost 1.34, and the attempts at that failed.
 - [R9: Short calls miss the 15%](R9-short-calls.md). Partly mended. Rings are, two levels, and most shapes in direct mode. The attempts at the others failed.
@@ -42,7 +44,9 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X4401: Hosts alone leave a healthy link whose queue holds under three packets](X4401-queues-of-under-three-packets.md).
 - [X4602: Where a kernel cannot sign, the loss of a whole server is told only at the deadline](X4602-no-exit-is-seen-where-kernels-cannot-sign.md). Partly mended. It is still so if every process of that server is killed at once, as when a container or a control group ends, or if `tail` cannot be run.
 - [X4603: A pause that ends just before the margin can fail the step](X4603-a-pause-just-before-the-margin.md). Partly mended. It is a cost of the fix of [R16](R16-stale-sender.md). The rest is impossible: a pause of all other servers at once, in direct mode.
+- [X4906: With a store that forgets, a rare failure has two causes, or its two names in the wrong order](X4906-two-rare-seeds-with-a-store-that-forgets.md). Partly mended. Both seeds pass, but six forgetful seeds of 26,000 still give two causes. Sums, outcomes and steps were right.
 - [X5102: A host that restarts on a link that reorders loses that link, or hides its loss](X5102-a-restart-on-a-link-that-reorders.md). Partly mended. About one restart in 3,000 still takes such a link out.
+- [X5303: A cut that falls within a recovery gets a healthy rank named](X5303-a-cut-in-a-recovery-names-a-healthy-rank.md). Partly mended. It remains if the cut heals in about the last 30 ms before the call would be fenced. [X5901](X5901-a-recovery-that-times-out-leaves-the-last-cause.md) is another way to a wrong name.
 
 ## Impossible
 
@@ -279,3 +283,6 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X5201: On a crowded machine the laboratory's judge finds no cause for a step that a real cut failed](X5201-the-judge-knows-no-shortened-deadline.md). Mended. It was a false alarm of the judge's.
 - [X5301: Among three hosts with one paused, a link that loses both ways stays](X5301-a-test-that-waits-starves-the-other.md).
 - [X5302: A lossy leaf gets a healthy link of another leaf left](X5302-a-lossy-leaf-silences-anothers-link.md).
+- [X5501: A will's executor is found by `PATH`, keeps the rank's descriptors, and may outlive its revocation](X5501-a-will-is-trusted-too-far.md). Mended. All three needed a kernel that cannot sign.
+- [X5601: Without the store, one cut between two servers makes a large shrink time out](X5601-a-large-shrink-times-out-beside-a-cut.md).
+- [X5701: Deciders that differ on the cause fence every rank while the store is out](X5701-deciders-that-differ-on-the-cause-fence-everyone.md).
