@@ -6,6 +6,8 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 
 ## Open
 
+- [X9: In one simulated job, callers that lose a server and the store never settle](X9-callers-never-settle.md). Open. It has not been traced.
+- [X10: Two rare failures are given a wrong or a second cause, with a store that forgets nothing](X10-two-rare-causes.md). Open. Neither has been traced. Sums, outcomes and steps were right.
 - [X2201: Agents are late for a loss that spares their probes](X2201-a-loss-that-spares-probes.md). Open. For a loss of large frames two attempts have failed, and one that spares every probe cannot be told in time from a backlog.
 - [X3504: Hosts alone are late for a light loss of large frames, and on a link that is not watched](X3504-late-rows-of-the-table.md). Open on a managed fabric, and impossible on a link that is not watched.
 - [X5602: Beyond 256 ranks and without the store, a rank that needs another path may be fenced before it tries one](X5602-a-crowd-is-slow-to-find-a-third-server.md). Open. It is what [X4604](X4604-a-large-recovery-floods-its-cores.md) cost, and that bug was worse.

@@ -171,3 +171,14 @@ fn known_issue_a_store_that_forgets_fences_a_rank() {
 fn known_issue_a_store_that_forgets_costs_a_cause() {
     replay(Family::Forgetful, &[(57_004_037, "two causes")]);
 }
+
+#[test]
+fn known_issue_callers_that_lose_a_server_and_the_store_never_settle() {
+    replay(Family::Rejoining, &[(61_103_859, "plain retries never succeeded")]);
+}
+
+#[test]
+fn known_issue_a_sound_store_and_a_wrong_or_second_cause() {
+    replay(Family::Short, &[(61_003_391, "wrongly put down to")]);
+    replay(Family::Unruly, &[(61_068_494, "and another")]);
+}
