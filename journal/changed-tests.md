@@ -1225,3 +1225,13 @@ Read by someone who wrote none of these.
 
 That reader made three changes, which want another. The laboratory's judge allows for a recorded wait for a core ([X5201](bugs/X5201-the-judge-knows-no-shortened-deadline.md)). `test_a_loop_that_skips_survives_a_missed_epoch` waits for two votes
 where it slept. And `known_issue_an_unsigned_exit_goes_unseen_if_no_process_outlives_it` kills the rank's executors, where it emptied `PATH`, which no longer hides them.
+
+### The judge's allowance for a starved rank, read by another
+
+| Change | Ruling |
+|---|---|
+| The judge expects less patience of a rank that has waited for a core (X5201) | Sound, and the same where no wait is recorded, as in the simulator. For a starved rank it **does accept more** than it did: the old rule was wrong by limit 2, whose formula this is. A fault must still have held the call up, and no rule on sums, outcomes or lateness changed. The wait is the library's own word, so a rank that overstated it would not be caught here |
+| `test_a_loop_that_skips_survives_a_missed_epoch` waits for two votes, where it slept | As strict. The votes are what the sleep stood for, and the assertions are the same |
+| X4602's expected failure kills the rank's `tail`s, where it had no path | As strict: the same deadline and assertion, and nearer to the case that it stands for |
+
+The same reader read the tests of the deciders' ties. **Stricter:** X4906's two seeds must now have no violation, the test of a stale proposal gained a seed, and the sieges gained later epochs. `replace` left `kill` with the same draws in the same order.

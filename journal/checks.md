@@ -202,11 +202,75 @@ Two healthy ranks were fenced while the first rank was paused and another host w
 
 ## After the second round's last fixes
 
-A fourth person ran the three checks once each, in 17 minutes, on a release build of `2fdf37d`, with seeds 763620 to 763622. [docs/audit.md](../docs/audit.md) has each promise's counts, and every failure.
+A fourth person ran the three checks once each, in 17 minutes, on a release build of `2fdf37d`, with seeds 763620 to 763622. Each promise's counts, and every failure, are below.
 One bug was new, [X3801](bugs/X3801-ranks-that-restart-singly-never-start.md). X2903 did not show, and no payload entered a link that was out.
 
 **A fault of the check, not yet mended.** The rule that an orderly exit leaves the others' messages alone blamed the one receive that is promised to fail after a replacement.
 Rank 1 had been replaced 0.3 s earlier, and rank 0's first receive from it came while rank 2 was closed. And a trial that cannot start is judged by no rule, so the late returns of X3801 were counted by hand.
+
+| | Command | Result |
+|---|---|---|
+| The check | [`audit/check/run --seed 763620`](../audit/check/README.md): 68 trials of 69, 1,242 faults | Broke B2, B3, B9, D10 and D22, in 63 judgements, of which D22's is the check's own mistake. One trial could not start. It caught all 48 planted lies |
+| Unruly callers | `python audit/unruly.py --seed 763621`: 206 faults | Held |
+| The first audit | [`audit/run --seed 763622`](../audit/README.md): 33 trials | Broke the 200 ms, the name in an error and the limit on needless reroutes, in 12 judgements |
+
+### Each promise
+
+Judgements that broke, of all that were made. Most are of one call on one rank.
+
+| Promise | The check | Unruly callers | The first audit |
+|---|--:|--:|--:|
+| B1: a result is exact | 0 of 136,828 | 0 of 82,503 | 0 of 186,894 |
+| B1: a buffer is intact after an error | 0 of 10,050 | 0 of 29,295 | 0 of 8,544 |
+| B1: it is not touched once its call has ended | 0 of 60,126 | | 0 of 7,906 |
+| B2: never OK here and Failed there | 0 of 33,511 | 0 of 32,137 | 0 of 30,010 |
+| B2: all are told the same step | 0 of 2,412 | 0 of 7,583 | 0 of 813 |
+| B2: a call ends by its deadline | 0 of 202,121 | 0 of 100,225 | 0 of 226,312 |
+| B2, D25: a join ends by its timeout | 0 of 9,241 | | |
+| B2, D25: the same in the trial that could not start, counted by hand | **11** of 292 | | |
+| B2, D12: only a rank that was struck is fenced | **5** of 501 | | 0 of 436 |
+| B2: the first host's loss fences nobody (counted only when it does) | **10** | | |
+| B3: a link is left in 200 ms, by switches | **4** of 30 | | 0 of 51 if it flaps |
+| B3: by agents | **2** of 15 | | |
+| B3: by hosts alone | **17** of 58 | | **5** of 120 if it flaps |
+| B3: in the first audit's other trials, by switches or hosts | | | **1** of 37 |
+| B3: no payload enters a link that all have left | 0 of 78 | | |
+| B3, B6: steps then stay within 15% | 0 of 7 | | 0 of 10 |
+| B4, B7, B8: no healthy link is left, in a trial | 0 of 21 | | **1** of 14 |
+| B5: a switch stays within 32 KB | 0 of 1,610 | | 0 of 6,804 |
+| B9: no step fails without a cause | **22** of 10,882 | 0 of 27,393 | 0 of 819 |
+| B9: the job goes on once its faults are over | 0 of 390 | 0 of 30 | 0 of 380 |
+| B9, D24: of competing shrinks one wins | 0 of 35 | | |
+| D10: all are told the same cause | **2** of 2,412 | 0 of 7,583 | 0 of 813 |
+| D16: an exit is told in 500 ms | 0 of 79 | | 0 of 214 |
+| D21: the error names the culprit | 0 of 253 | | **5** of 732 |
+| D22: a message comes whole, once and in order | 0 of 25,137 | 0 of 13,910 | 0 of 11,925 |
+| D22: an orderly exit leaves the others' messages alone | **1** of 150 | | |
+| D66: `train` leaves the weights of a run with no fault | 0 of 394 | | |
+
+No other rule broke. A stall of the machine could explain 30 more failed calls and one more late link, which are not counted as broken.
+
+### Every failure
+
+Each was matched to its bug by its trial and its record. The start, the queued calls, the wrong link and the receive were also read call by call or verdict by verdict. [X2903](bugs/X2903-fenced-just-after-a-recovery.md) did not show.
+
+| What happened | Trial | Times | Bug |
+|---|---|--:|---|
+| Eight ranks with 0.7 s for `init`, restarted one by one, did not start in 40 s. `init` took up to 1.93 s to fail | `tempest-skippers` | 1 job, and 11 late calls | [X3801](bugs/X3801-ranks-that-restart-singly-never-start.md), **new** |
+| The second of two servers was fenced at the loss of the first, with the store | `two-servers-head` | 10 | [X1408](bugs/X1408-two-servers-lose-one-and-the-store.md) |
+| The loss of two of the three deciders fenced healthy ranks | `two-of-five` | 5 | [X1406](bugs/X1406-the-loss-of-two-deciders-fences.md) |
+| After a leaf's pause, two ranks queued five calls with a deadline of 1 s, which took about 160 ms each. The fifth met the margin and named a healthy rank, and the calls behind it failed until all had recovered | `fabric-unruly` | 22 | [K8](bugs/K8-a-straggler-in-the-margin.md) and [K30](bugs/K30-an-error-names-a-healthy-rank.md) |
+| The two sides of a cut were told different causes | `fabric-chaos` | 2 | [X1405](bugs/X1405-two-causes-for-one-failure.md) |
+| Beside a pause and a one-way cut, an error named a healthy rank | `direct-silences` | 1 | Perhaps [X5303](bugs/X5303-a-cut-in-a-recovery-names-a-healthy-rank.md), which was partly mended afterwards |
+| Two steps that failed beside a NIC of 10 Mbit/s named nobody | `lone`, `lone-ordered` | 4 | [Limit 6](../docs/guarantees.md) |
+| Among three hosts with a paused rank, a link flapped for 750 ms and stayed. The only other link of its rail that answered was left instead | `direct-flapping` | 5 and 1 | [X3502](bugs/X3502-a-lone-reflectors-loss.md) |
+| Switches took up to 472 ms over loss in runs | `fabric-odd-loss` | 4 | [R3](bugs/R3-loss-in-runs.md) |
+| Agents took 253 and 559 ms over a loss of large frames | `agent-large` | 2 | [X2201](bugs/X2201-a-loss-that-spares-probes.md) |
+| Hosts took over 600 ms for the same | `direct-large` | 3 | [X3](bugs/X3-large-frames-and-hosts-alone.md) |
+| Hosts took up to 800 ms or more in a job that never pauses, among links that all lose, and beside a tenant | `direct-nonstop`, `direct-noisy` | 10 | [A9](bugs/A9-hosts-alone-are-late.md) |
+| Hosts took 231, 259, 377 and over 700 ms in a job that does pause | `direct-onsets`, `-held`, `-links` | 4 | A9 |
+| Among three hosts, a link that lost 90% took 486 ms | `direct-three` | 1 | [X1001](bugs/X1001-a-link-that-loses-nearly-everything.md) |
+| A receive failed while a third rank was closed. It was the one that [must fail](../docs/guarantees.md) before a replacement's first message, and every message then came in order | `post-closes` | 1 | None: the rule overlooks that promise |
 
 ## The third round of fixes
 
@@ -238,3 +302,15 @@ On that later code the unruly callers held under their stricter rules (seed 9152
 
 **The largest job.** 768 real ranks on eight cores lost a rank, and the store with all its files, and had summed again 1.1 s later. 1,024 and 2,048 were all told of the failure, and did not recover: [X4604](bugs/X4604-a-large-recovery-floods-its-cores.md), which has the sizes that recover since it was mended.
 A campaign of 14,400 seeds found [X4603](bugs/X4603-a-pause-just-before-the-margin.md), and [reading the tests and documents](loose-ends.md) X4601 and X4602.
+
+## After the third round's last fixes
+
+The three checks ran once each on a release build of `10e6f8c`, with seeds 580953 to 580955: see [docs/audit.md](../docs/audit.md). Half an hour before, these ran on a release build of `bac0a6d`.
+
+| What ran | Result |
+|---|---|
+| The repros of 141 mended bugs | 136 held, and none showed its bug. Those of A5, H7, O10, H14 and O6 cannot run on the mended code, and [have been replaced](changed-tests.md) |
+| `recovery/`, seed 580101: 82,970 OK results, 711 faults | 4 calls were fenced by X1408. One had two causes, across a split that left one side without the store (X1405) |
+| `variety/` but Rust's, seed 580102: 63,277 OK results, 387 faults | 13 calls were fenced in jobs of three servers. In those that were read, two of the servers had been struck at once (X1406) |
+
+No result was wrong, no outcome was split, no message was lost, and all 34 lies were caught. One lie of the first audit [could be the truth](changed-tests.md#the-last-readers-own-changes-and-the-large-jobs-rig), and is mended.

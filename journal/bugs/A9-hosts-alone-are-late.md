@@ -29,6 +29,8 @@ In the check those are `direct-nonstop`, `direct-onsets` and `direct-noisy`.
 | The same, beside a tenant that fills the link | 3 of 3 | 3 of 3 |
 | Simulated, never pausing, at 100 and at 40 Mbit/s | 3 and 7 of 10 | 0 and 6 of 10 |
 
+In [the last check](../../docs/audit.md) a job that never pauses was always in time. One that pauses was late three times, by up to 212 ms, and a dead link among three hosts with a paused rank took 258 ms. Those were not traced.
+
 The real runs vary much with the machine's load: earlier ones, of nearly the same code, had 2 to 4 of 10 late.
 
 In 2,500 seeds of `campaign --direct`, 32 miss the 200 ms and 26 leave a healthy link or name a wrong rank, against 37 and 23. The five new ones that were read are jobs of two or three servers, most with one reflector, which is faulty (limit 12).
