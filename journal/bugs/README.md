@@ -13,6 +13,8 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X5602: Beyond 256 ranks and without the store, a rank that needs another path may be fenced before it tries one](X5602-a-crowd-is-slow-to-find-a-third-server.md). Open. It is what [X4604](X4604-a-large-recovery-floods-its-cores.md) cost, and that bug was worse.
 - [X5603: A firewall that admits only the ranks' first source ports makes every few losses a stall](X5603-a-firewall-that-admits-only-the-first-ports.md). Open. It came with [R6](R6-a-gray-spine-is-never-left.md)'s fix, and the dead spine was worse. `GRAYWIRE_PORTS` avoids it.
 - [X5702: With a store that forgets, a healthy rank is now and then fenced or named](X5702-a-store-that-forgets-fences-or-names-a-healthy-rank.md). Open. Sums, outcomes and steps were right. No fix was tried, and none of the seeds was traced.
+- [X5801: In direct mode a dead link once cost real ranks a third](X5801-a-dead-link-cost-real-ranks-a-third.md). Open. It was seen once, in the last check, and has not been traced.
+- [X5802: With switches, a step once failed beside a flapping link and a paused rank](X5802-a-step-fails-beside-a-flapping-link.md). Open. It was seen once, in the last check, and has not been traced.
 - [X5901: A recovery that times out on some ranks leaves the next call with the last failure's cause](X5901-a-recovery-that-times-out-leaves-the-last-cause.md). Open. The name is wrong; the outcome and the step are right.
 
 ## Partly mended
