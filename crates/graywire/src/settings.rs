@@ -62,6 +62,11 @@ pub struct Settings {
     /// The ports on which a rank may listen in direct mode. By default the kernel chooses.
     pub ports: Option<RangeInclusive<u16>>,
     /// The libfabric provider that carries direct mode's frames, such as `tcp`. By default UDP does.
+    ///
+    /// It gains a way through a network that blocks UDP. It is off because it is slower, and hides losses from the
+    /// hosts' detector: `tcp` took 1.11 to 1.53 times as long as UDP, and signing has since more than halved its
+    /// rate. What RDMA would gain was not measured. Turn it on where UDP is blocked. See `journal/libfabric.md`, and
+    /// S13 in `journal/bugs`.
     pub libfabric: Option<String>,
     /// How long a call may take.
     pub deadline: Duration,
@@ -73,8 +78,17 @@ pub struct Settings {
     pub policy: Policy,
     /// Whether payload may leave loopback with only a checksum. If not, the default, it is then authenticated,
     /// whatever the policy says. On the emulated fabric the policy alone decides.
+    ///
+    /// It gains processor time: two ranks on loopback moved 1.08 GB/s without the tag, and 0.90 with it. It is off
+    /// because anyone on the path could then change a sum. Turn it on only where the processor is the limit and no
+    /// stranger can reach the network. See `journal/bugs/K1-payload-altered-in-transit.md`.
     pub trusts_network: bool,
     /// The launcher's word that every process that has held this rank has ended, though nobody may have seen it.
+    ///
+    /// It lets replacements join after most of a job was lost unseen, where they would otherwise time out. That is
+    /// no gain in speed, and nothing was measured. It is off because, if it is untrue, the old processes and the new
+    /// may both go on as the job. Turn it on for replacements once the old processes are known to have been stopped.
+    /// See `journal/bugs/X2405-a-majority-goes-on-beside-its-replacements.md`.
     pub predecessors_stopped: bool,
     /// Where this rank plugs into the emulated fabric. `None` is direct mode.
     pub fabric: Option<Attachment>,
@@ -93,6 +107,11 @@ pub struct Attachment {
     pub socket: Socket,
     /// Whether the ranks of a server read each other's inputs where they lie. A read waits for the owner's page
     /// faults, so this is only for programs none of whose pages can be evicted.
+    ///
+    /// It saves a copy of each input, which should tell where ranks outnumber cores. That gain was not measured, and
+    /// with a core for each rank there was none: 64 MiB took 34 to 42 ms, against 31 staged. It is off because a
+    /// neighbour's stalled page would hold this rank past its deadline. `graywire run` turns it on for its own
+    /// workers, if the machine has no swap. See `journal/bugs/H6-a-neighbours-page-fault-holds-a-reader.md`.
     #[serde(default)]
     pub reads_in_place: bool,
 }

@@ -95,6 +95,10 @@ pub enum Striping {
     #[default]
     Dynamic,
     /// Each NIC keeps its share unless it is taken out of service.
+    ///
+    /// It gains steadier steps while nothing is wrong: 128 modelled servers took 1.21 floors, against 1.22 to 1.27.
+    /// It is not the default because a slow link then slows the whole job until it is left. Choose it for
+    /// comparison. See `journal/tight-sums.md` and `journal/no-hooks.md`.
     Static,
 }
 
@@ -106,8 +110,14 @@ pub enum Detour {
     #[default]
     Spread,
     /// To the next NIC alone, with no re-plan: what other libraries do, kept for comparison.
+    ///
+    /// It gains nothing, and is not the default because the demo's fault then cost 1.80 times, against 1.20. Choose
+    /// it only to show that. See `journal/rulings.md`.
     Backup,
     /// Over all the server's other NICs, with no re-plan: a rival in the regret campaign.
+    ///
+    /// No gain was measured. It is not the default because a degraded server keeps its full share of the work.
+    /// Choose it only to see what a re-plan is worth. See `journal/regret.md`.
     Relay,
 }
 

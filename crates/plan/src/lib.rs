@@ -60,8 +60,15 @@ pub enum Schedule {
     #[default]
     Auto,
     /// Every tree is a path round the servers.
+    ///
+    /// It gains a comparison with the rings of other libraries; no gain in time is recorded. It is not the default
+    /// because an all-reduce of N servers takes 2 (N - 1) hops. Choose it to stand for such a ring. See
+    /// `journal/schedules.md`.
     Ring,
     /// Every server owns some slices, first within its leaf group, then across groups.
+    ///
+    /// It gains one shape for every size of call; no gain in time is recorded. It is not the default because `Auto`
+    /// saves hops where it can. Choose it to rule that out in a comparison. See `journal/schedules.md`.
     Tree,
 }
 

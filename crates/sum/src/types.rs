@@ -59,6 +59,10 @@ pub enum SumMode {
     #[default]
     Exact,
     /// At native width, in an order that no fault changes.
+    ///
+    /// It gains time, since fewer bytes move: Corvane's step took 1.02 to 1.08 floors in the model, against 1.19 to
+    /// 1.28. It is not the default because its result is not the exact sum. Choose it where repeatable bits are
+    /// enough and the network is the limit. See `journal/tight-sums.md`.
     Ordered,
 }
 

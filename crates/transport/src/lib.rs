@@ -92,6 +92,10 @@ pub struct TransportMessage {
 #[serde(rename_all = "kebab-case")]
 pub enum Recovery {
     /// Everything from the lost frame on is sent again.
+    ///
+    /// It gains no speed, but behaves as an RDMA NIC does. It is not the library's default because at 0.5% loss a
+    /// flow keeps 51% of its link, against 97%. Choose it to stand for such NICs, as scenarios do. See
+    /// `journal/transport.md`.
     GoBackN,
     /// Only the lost frame is.
     #[default]

@@ -44,6 +44,11 @@ pub struct Direct {
     /// How the NICs are addressed.
     pub subnets: Subnets,
     /// Whether queues mark frames before they drop them.
+    ///
+    /// Marks let senders slow down before a frame is lost. That gain was not measured in direct mode. It is off
+    /// because a plain switch need not mark, and the hosts' detector must then tell a queue's drops from a wire's by
+    /// itself. Turn it on to stand for a network that is set up for ECN. See "Queues that do not mark" in
+    /// `journal/host-detector.md`.
     pub ecn: bool,
     /// The size of receive buffer that each rank is told that it has.
     pub socket_bytes: usize,

@@ -48,8 +48,16 @@ pub struct Job {
     /// Where a faulty link's traffic goes.
     pub detour: Detour,
     /// Whether payload is authenticated too, and not just checksummed.
+    ///
+    /// It gains what real NICs have by default, that nobody on the path can change a sum. It is off because the
+    /// emulated fabric has no strangers, and it takes two to three times the transport's work. Turn it on to test
+    /// the tag, or to include its cost. See `journal/hostile-input.md`.
     pub authenticate_data: bool,
     /// Whether real ranks have the library allocate their buffers.
+    ///
+    /// It saves the copies in and out: `floor.toml` took 1.26 to 1.28 floors, against 1.47 to 1.50. It is off
+    /// because PyTorch cannot use such buffers, so a run would flatter what training gets. Turn it on to stand for a
+    /// caller of `allocate`. See `journal/processor-cost.md`.
     pub shared_buffers: bool,
 }
 
@@ -73,6 +81,9 @@ pub enum Detection {
     /// Nobody.
     Off,
     /// The switches, by a plain threshold on drops of any cause: kept for comparison.
+    ///
+    /// It gains nothing, and is not the default because it takes a full queue for a bad wire. Choose it only to show
+    /// that. See `journal/detector.md`.
     Naive,
 }
 

@@ -53,6 +53,10 @@ pub struct Scenario {
     #[serde(default)]
     pub scale: Scale,
     /// Whether the simulation of such a model lets computing take time.
+    ///
+    /// It gains truer times: with computing free, the model was 8 to 18% faster than real processes. It is off so
+    /// that the campaign's seeds do not depend on one machine's prices. `sim --model` turns it on, as does a
+    /// scenario that is too large to simulate in full. Use that to predict a time. See `journal/model-costs.md`.
     #[serde(default)]
     pub charges_computing: bool,
 }

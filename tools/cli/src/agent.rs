@@ -29,9 +29,14 @@ pub struct Agent {
     /// Where to take submissions, and word from neighbours whose link is dead (UDP)
     #[arg(long, value_name = "ADDRESS", default_value_t = ([0; 4], DEFAULT_PORT).into())]
     listen: SocketAddr,
+    // It gains a history of each link's loss; there is no figure for that, or for its cost. It is off because it
+    // opens a port that asks for no key. Turn it on where Prometheus scrapes. See `journal/operator.md`.
     /// Serve Prometheus metrics here, as in 127.0.0.1:9465
     #[arg(long, value_name = "ADDRESS")]
     metrics: Option<SocketAddr>,
+    // It gains an action outside Graywire, such as draining a node in Slurm; nothing was measured. It is off because
+    // that action is each site's own. Turn it on where something should follow a verdict. No journal entry covers
+    // it; see "Hooks, and Slurm" in `docs/agent.md`.
     /// Run this for each verdict, which it finds in its environment
     #[arg(long, value_name = "PROGRAM")]
     hook: Option<PathBuf>,

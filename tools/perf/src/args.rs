@@ -48,6 +48,9 @@ pub struct Args {
     /// With no launcher: how many ranks each has.
     #[arg(short = 'g', long, default_value_t = 2)]
     pub(crate) nics: u32,
+    // It saves the copies in and out: 64 MiB among 16 lone ranks took 134 to 139 ms, against 157 to 162. It is off
+    // because PyTorch cannot use such buffers. Turn it on to measure what a caller of `allocate` gets. See
+    // `journal/processor-cost.md`.
     /// Have the library allocate the buffers of an all-reduce in place
     #[arg(long)]
     pub shared_buffers: bool,

@@ -21,6 +21,11 @@ pub struct CmaHandle(Pid);
 ///
 /// Most systems let a user's processes read each other anyway. Those that do not (Yama) let a process
 /// name an ancestor whose descendants may.
+///
+/// There the variable lets the workers of `graywire run` read in place, which saves a copy of each input. That gain
+/// was not measured. It is off because all of the launcher's descendants could then trace the rank. Turn it on for a
+/// run of more ranks than cores under Yama, if they are all trusted. See
+/// `journal/bugs/H6-a-neighbours-page-fault-holds-a-reader.md`.
 #[allow(unsafe_code)]
 pub fn admit_siblings() -> u64 {
     let launcher = getppid().as_raw();

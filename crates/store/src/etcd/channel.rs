@@ -25,6 +25,10 @@ const MAX_REPLY_BYTES: usize = 256 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 
 /// How to reach an etcd that wants TLS or a login. Files are read for each connection, so they may be rotated.
+///
+/// They gain an etcd that strangers can neither read nor erase. Their cost was not measured. Both are off because
+/// they need files and a user that only the operator has. Turn them on whenever others can reach etcd. See
+/// `journal/store.md`.
 #[derive(Clone, Default)]
 pub struct Credentials {
     /// The authorities that may sign a member's certificate, as PEM. Naming them turns TLS on.
