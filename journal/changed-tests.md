@@ -1235,3 +1235,13 @@ where it slept. And `known_issue_an_unsigned_exit_goes_unseen_if_no_process_outl
 | X4602's expected failure kills the rank's `tail`s, where it had no path | As strict: the same deadline and assertion, and nearer to the case that it stands for |
 
 The same reader read the tests of the deciders' ties. **Stricter:** X4906's two seeds must now have no violation, the test of a stale proposal gained a seed, and the sieges gained later epochs. `replace` left `kill` with the same draws in the same order.
+
+### A regrowth that the winners missed
+
+With [X6401](bugs/X6401-a-regrowth-that-the-winners-missed.md).
+
+| Change | Why |
+|---|---|
+| `rivals.rs` excuses only the states from before a regrowth, and none if the shrunk job's members have all timed out. It pins seed 2885 too | Stricter. Its faults and random numbers are the same |
+| `winners_that_missed_the_regrowth_do_not_go_on_beside_the_next` | It required the bug: that the rest win a shrink after the winners have summed. That must now time out. The next shrink takes one of three winners along, and the other two must fail and be `LeftOut` as before |
+| `a_member_that_may_have_missed_the_regrowth_lets_no_replacement_in` | Its set-up needed the same win. Rank 3, which votes, is now told of the regrowth. Rank 4 and the assertion are the same |

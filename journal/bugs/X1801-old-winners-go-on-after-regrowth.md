@@ -9,7 +9,7 @@ voted for that, and both sides went on with OK sums (X1801). Where the old winne
 
 **Fix.** `engine/shrinks/succession.rs`. A rank that accepts or learns a claim retires the communicators that it passes over: they fail, and a join of one gives `LeftOut`. Such a claim proves the regrowth, so this is right
 even if it is never chosen. Until a call has committed in the regrown job, a claim needs a quorum of every later communicator, so it now names their ranks.
-Two joins also end that need, as every engine has then heard of the first. A caller may have been told that both timed out, so an engine that hears of such a join late retires the later communicators at once.
+Two joins also ended that need, until [X6401](X6401-a-regrowth-that-the-winners-missed.md). A caller may have been told that a join timed out, so an engine that hears of such a join late retires the later communicators at once.
 
 **Test.** `crates/engine/tests/job/shrinks.rs`: `winners_that_missed_the_regrowth_do_not_go_on_beside_the_next` and the one after it. `rivals.rs` has callers that shrink, recover and regrow at random, among replacements too; its seed 600165 has the two joins.
 

@@ -6,13 +6,14 @@
 //! that generation, and an [`election`] chooses one claim only.
 //!
 //! Only a member of the last winner may claim the next generation, unless one of its ancestors has been whole
-//! since. A process that has taken over a rank and joined nothing yet may take part, but cannot claim. What else
-//! holds for replacements is in [`enquiry`] and [`doubles`].
+//! since, and its members have [been told so](regrowths). A process that has taken over a rank and joined nothing yet
+//! may take part, but cannot claim. What else holds for replacements is in [`enquiry`] and [`doubles`].
 
 mod detours;
 mod doubles;
 mod election;
 mod enquiry;
+mod regrowths;
 mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,6 +45,9 @@ pub(super) struct Shrinks {
     stays: BTreeMap<GroupId, Stay>,
     /// The origin of each communicator of those.
     origins: BTreeMap<GroupId, GroupId>,
+    /// Those that this process has asked for before it was [known](Engine::is_known), until it may reopen them. The same
+    /// name may have won long ago, with other processes.
+    unvouched: BTreeSet<GroupId>,
     votes: Votes,
     /// Whether the barred ranks have changed since the requests to join were last pursued.
     has_bar_moved: bool,
@@ -79,6 +83,11 @@ impl Lineage {
 
     fn ancestors(&self) -> Vec<Ancestor> {
         self.latest.as_ref().map_or(Vec::new(), |it| it.ancestors.clone())
+    }
+
+    /// From the origin down to the last winner.
+    fn chain(&self, origin: GroupId) -> Vec<GroupId> {
+        self.ancestors().iter().map(|it| it.id).chain([self.winner(origin)]).collect()
     }
 }
 
@@ -213,6 +222,7 @@ impl Engine {
             };
             self.end_shrink(shrink, result);
         }
+        self.vote_for_stays();
     }
 
     pub(super) fn abandon_shrinks(&mut self, parent: GroupId) {
@@ -267,6 +277,7 @@ impl Engine {
             return Err(Error::LeftOut);
         }
         let may_claim = self.may_claim(shrink, is_known) && self.effects.barred.is_empty();
+        self.note_candidate(shrink, generation + 1, is_known);
         let mut has_left = true;
         for &id in held.keys() {
             has_left &= self
@@ -297,13 +308,8 @@ impl Engine {
 
     /// Whether this process knows all that its rank has had a part in: it is the first, or has been through a join.
     fn is_known(&mut self, origin: GroupId) -> bool {
-        let lineage = self.shrinks.lineages.entry(origin).or_default();
-        let winner = lineage.winner(origin);
-        let mut lineage = lineage.ancestors().into_iter().map(|it| it.id).chain([winner]);
-        self.config.incarnation == 0
-            || lineage.any(|id| {
-                self.groups.fetch(id, &mut self.effects).is_some_and(|it| it.has_joined())
-            })
+        let chain = self.shrinks.lineages.entry(origin).or_default().chain(origin);
+        self.config.incarnation == 0 || chain.into_iter().any(|id| self.has_entered(id))
     }
 
     /// The ranks of each communicator that some member may take for the job. One that has been whole again does not

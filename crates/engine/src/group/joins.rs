@@ -141,9 +141,15 @@ impl Group {
             || is_ending && self.epoch.number >= epoch
     }
 
-    /// Whether every member is known to have heard of such a join.
+    /// The last epoch whose join it has voted for, and does not know to have failed.
+    pub fn last_possible_join(&self) -> Option<u32> {
+        let present = self.participant.has_voted_to_join().then_some(self.epoch.number);
+        present.max(self.doubts.joined_in).max(self.latest_start().map(|it| it.epoch))
+    }
+
+    /// Whether a collective is known to have committed since such a join, so that every caller has been told of one.
     pub fn was_used_since(&self, epoch: u32) -> bool {
-        self.participant.was_used_since(epoch) || self.joined_in[0] >= Some(epoch)
+        self.participant.was_used_since(epoch) || self.used_in >= Some(epoch)
     }
 
     /// Takes this member out of the present epoch, for a shrink. It says whether that is done, and so whether its
@@ -230,7 +236,6 @@ impl Group {
 
     /// Follows a join of this member's, which may have committed some epochs ago.
     pub(super) fn finish_joining(&mut self, start: Start, is_first: bool, effects: &mut Effects) {
-        self.joined_in = [self.joined_in[1], Some(start.epoch)];
         self.has_timed_out = false;
         self.epoch.first_seq = self.participant.ledger().earlier_collectives();
         if start.epoch == self.epoch.number {

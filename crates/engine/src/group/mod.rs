@@ -120,8 +120,8 @@ pub(crate) struct Group {
     joiners: Vec<Joiner>,
     /// Whether a request to join has timed out since the last join.
     has_timed_out: bool,
-    /// The epochs of its last two joins, as far as it remembers. Every member has heard of the first.
-    joined_in: [Option<u32>; 2],
+    /// The last epoch to have ended in which a collective committed, as far as it remembers.
+    used_in: Option<u32>,
     doubts: Doubts,
     causes: Causes,
     fence: Fence,
@@ -168,7 +168,7 @@ impl Group {
             copy_out: CopyOut::default(),
             joiners: Vec::new(),
             has_timed_out: false,
-            joined_in: [None; 2],
+            used_in: None,
             doubts: Doubts::default(),
             causes: Causes::default(),
             fence: Fence::default(),
@@ -441,6 +441,9 @@ impl Group {
         self.fence.settle(record);
         if record.limit > 0 {
             self.doubts.joined_in = Some(record.epoch);
+        }
+        if record.committed > 1 {
+            self.used_in = Some(record.epoch);
         }
         let close = self.causes.close_of(record.epoch);
         let cause = close.map_or(Cause::Deadline, |it| it.cause.clone());

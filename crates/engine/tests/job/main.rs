@@ -24,6 +24,7 @@ mod nics;
 mod probes;
 mod rails;
 mod recoveries;
+mod regrowths;
 mod rivals;
 mod settling;
 mod shrinks;

@@ -34,6 +34,10 @@ struct Callers {
     whole_in: BTreeSet<u32>,
     /// Whether all have been asked to grow whole since the last of those.
     is_regrowing: bool,
+    /// The ranks that made the last sum.
+    last_job: Vec<Rank>,
+    /// Those of them whose part in the last regrowth has yet to time out, and the states that it has excused.
+    regrowth: Option<(BTreeSet<Rank>, BTreeMap<Rank, u32>)>,
     story: Vec<String>,
 }
 
@@ -55,7 +59,7 @@ impl Callers {
         }
         let states = job.ranks().into_iter().map(|it| (it, 0)).collect();
         let teams = job.ranks().into_iter().map(|it| (it, Some((origin, job.ranks())))).collect();
-        let (waiting, backup, whole_in, story) = Default::default();
+        let (waiting, backup, whole_in, last_job, story) = Default::default();
         Self {
             job,
             origin,
@@ -68,6 +72,8 @@ impl Callers {
             states,
             whole_in,
             is_regrowing: false,
+            last_job,
+            regrowth: None,
             story,
         }
     }
@@ -264,6 +270,7 @@ impl Callers {
         for (rank, (ticket, (mut id, ranks))) in Vec::from_iter(ended) {
             let result = self.job.wait((rank, ticket)).result;
             self.note(format!("  {rank} in {ranks:?}: {result:?}"));
+            self.follow_timeouts(rank, result.is_err());
             if let Ok(Done::Shrunk { generation }) = result {
                 let (now, name) = (self.job.now, shrunk_name(origin, generation));
                 id = self.job.engine(rank).open(now, &name, &ranks).unwrap();
@@ -274,7 +281,7 @@ impl Callers {
         }
     }
 
-    /// A job that has grown whole goes on from whichever state its callers choose.
+    /// A job that has grown whole goes on from whichever state its callers choose, of those that there were by then.
     fn follow_regrowths(&mut self) {
         for (_, event) in std::mem::take(&mut self.job.events) {
             if let Event::Joined { group, epoch } = event
@@ -282,7 +289,31 @@ impl Callers {
                 && self.whole_in.insert(epoch)
                 && std::mem::take(&mut self.is_regrowing)
             {
-                self.states = self.job.ranks().into_iter().map(|it| (it, u32::MAX)).collect();
+                let is_in_job = |rank| {
+                    self.states.get(rank) == Some(&self.sums)
+                        && self.teams.get(rank).is_some_and(|team| {
+                            team.as_ref().is_some_and(|it| it.0 != group && it.1 == self.last_job)
+                        })
+                };
+                let is_shrunk = !self.last_job.is_empty() && self.last_job.iter().all(is_in_job);
+                let job = is_shrunk.then(|| self.last_job.clone());
+                let states = self.job.ranks().into_iter().map(|it| (it, self.sums)).collect();
+                let excused = std::mem::replace(&mut self.states, states);
+                self.regrowth = job.map(|it| (BTreeSet::from_iter(it), excused));
+            }
+        }
+    }
+
+    /// A regrowth excuses nothing if all members of the shrunk job are told that it has failed.
+    fn follow_timeouts(&mut self, rank: Rank, has_failed: bool) {
+        let Some((mut rest, excused)) = self.regrowth.take() else { return };
+        if !rest.remove(&rank) || has_failed && self.states.contains_key(&rank) {
+            if !rest.is_empty() {
+                self.regrowth = Some((rest, excused));
+                return;
+            }
+            for (rank, state) in self.states.iter_mut().filter(|it| !self.last_job.contains(it.0)) {
+                *state = excused.get(rank).copied().unwrap_or(*state);
             }
         }
     }
@@ -332,7 +363,8 @@ impl Callers {
                         "{ranks:?} go on from an old state:\n{}",
                         self.story.join("\n")
                     );
-                    self.sums += 1;
+                    (self.sums, self.last_job) = (self.sums + 1, ranks.clone());
+                    self.regrowth = None;
                     self.states.extend(ranks.iter().map(|&it| (it, self.sums)));
                 }
             }
@@ -423,8 +455,11 @@ pub fn seeds() -> Range<u64> {
 
 #[test]
 fn callers_never_go_on_as_two_jobs() {
-    // These four once ended with two.
-    [46, 115, 153, 600_165].into_iter().chain(seeds()).for_each(|it| _ = run(it, 40, false, false));
+    // These once ended with two, or with an old state.
+    [46, 115, 153, 2885, 600_165]
+        .into_iter()
+        .chain(seeds())
+        .for_each(|it| _ = run(it, 40, false, false));
 }
 
 #[test]

@@ -335,8 +335,17 @@ fn a_job_that_has_grown_whole_and_recovered_since_needs_no_quorum_of_the_last_wi
 
 /// All resync the whole job, and only the `rest` hear that it has committed. They are paused at once.
 pub fn regrow_without_telling(job: &mut Job, uninformed: &[Rank], rest: &[Rank]) {
+    regrow_to_without_telling(job, WORLD, uninformed, rest);
+}
+
+pub fn regrow_to_without_telling(
+    job: &mut Job,
+    group: GroupId,
+    uninformed: &[Rank],
+    rest: &[Rank],
+) {
     let resyncs = |job: &mut Job, ranks: &[Rank]| {
-        Vec::from_iter(ranks.iter().map(|&it| job.submit(it, WORLD, Request::Resync)))
+        Vec::from_iter(ranks.iter().map(|&it| job.submit(it, group, Request::Resync)))
     };
     let missed = resyncs(job, uninformed);
     job.run_for(MOMENT);
@@ -353,13 +362,14 @@ pub fn regrow_without_telling(job: &mut Job, uninformed: &[Rank], rest: &[Rank])
 
 #[test]
 fn winners_that_missed_the_regrowth_do_not_go_on_beside_the_next() {
-    let mut job = Job::new(5, 1);
-    let first = shrink(&mut job, WORLD, &[3, 4]).unwrap();
-    regrow_without_telling(&mut job, &[3, 4], &[0, 1, 2]);
-    assert_sums(&mut job, first, &[3, 4]);
+    let mut job = Job::new(6, 1);
+    let first = shrink(&mut job, WORLD, &[3, 4, 5]).unwrap();
+    regrow_without_telling(&mut job, &[3, 4, 5], &[0, 1, 2]);
+    assert_sums(&mut job, first, &[3, 4, 5]);
     (0..3).for_each(|rank| job.set_paused(rank, false));
-    shrink(&mut job, WORLD, &[0, 1, 2]).unwrap();
-    for ticket in [3, 4].map(|rank| add(&mut job, rank, first, 1)) {
+    assert_eq!(shrink(&mut job, WORLD, &[0, 1, 2]), Err(Error::TimedOut(DEADLINE)));
+    shrink(&mut job, WORLD, &[0, 1, 2, 5]).unwrap();
+    for ticket in [3, 4, 5].map(|rank| add(&mut job, rank, first, 1)) {
         assert!(job.wait(ticket).result.is_err(), "both go on");
     }
     let recovery = job.submit(3, first, Request::Join);

@@ -116,12 +116,12 @@ fn a_win_that_is_read_after_its_voters_have_exited_makes_no_second_job() {
 fn a_member_that_may_have_missed_the_regrowth_lets_no_replacement_in() {
     let mut job = Job::new(5, 1);
     let first = shrink(&mut job, WORLD, &[3, 4]).unwrap();
-    regrow_without_telling(&mut job, &[3, 4], &[0, 1, 2]);
+    regrow_without_telling(&mut job, &[4], &[0, 1, 2, 3]);
     let old_disk = job.wipe_store();
     job.write(old_disk.clone());
     job.set_paused(4, true);
     cut_apart(&mut job, &[4], &[0, 1, 2]);
-    (0..3).for_each(|rank| job.set_paused(rank, false));
+    (0..4).for_each(|rank| job.set_paused(rank, false));
     shrink(&mut job, WORLD, &[0, 1, 2]).unwrap();
     job.run_for(MOMENT);
     (0..3).for_each(|rank| job.set_paused(rank, true));

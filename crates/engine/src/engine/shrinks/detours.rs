@@ -14,7 +14,7 @@ use crate::{Engine, GroupId};
 
 /// Where the caller is among one lineage's communicators.
 pub(super) struct Stay {
-    group: GroupId,
+    pub group: GroupId,
     fresh: BTreeSet<GroupId>,
     /// Whether it has made a call there, since it came or last resynced.
     has_called: bool,

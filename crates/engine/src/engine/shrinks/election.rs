@@ -40,7 +40,8 @@ struct Body {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Step {
-    Ask(Question<Claim>),
+    /// With the proposer's [depth](Engine::depth_joined).
+    Ask(Question<Claim>, usize),
     Answer {
         state: Acceptor<Claim>,
         remembers: bool,
@@ -79,10 +80,10 @@ impl Engine {
         loop {
             if has_question {
                 self.drop_questions(origin);
-                let question = proposer.question();
+                let (question, depth) = (proposer.question(), self.depth_joined(origin));
                 for &to in BTreeSet::from_iter(electorates.iter().flatten()) {
                     if to != me && !self.has_exited(to) {
-                        self.send_step(origin, to, Step::Ask(question.clone()));
+                        self.send_step(origin, to, Step::Ask(question.clone(), depth));
                     }
                 }
                 proposer.handle_answer(me, self.accept(origin, question), self.remembers(origin));
@@ -134,16 +135,18 @@ impl Engine {
             Some(claim) => _ = self.learn(claim),
             None => {}
         }
+        let (stay, joined) = (self.depth_of_stay(origin), self.depth_joined(origin));
         let lineage = self.shrinks.lineages.entry(origin).or_default();
         if generation < lineage.generation() {
             return self.send_step(origin, from, Step::Learn);
         }
         match step {
-            Step::Ask(question) => {
-                // A rival that only polls may never get further, and is not waited for.
+            Step::Ask(_, depth) if depth < stay => {}
+            Step::Ask(question, depth) => {
+                // A rival that only polls may never get further, and is not waited for. Nor is one that others may not answer.
                 let is_fellow = |it: &Shrink| it.origin == origin && it.ranks.contains(&from);
                 if !matches!(question, Question::Poll)
-                    || self.shrinks.requests.iter().any(is_fellow)
+                    || depth >= joined && self.shrinks.requests.iter().any(is_fellow)
                 {
                     lineage.asked_at = Some(self.effects.now);
                 }

@@ -9,8 +9,8 @@
 
 use graywire_wire::Rank;
 
-use super::Shrink;
 use super::election::{Step, TURN};
+use super::{Shrink, shrunk_name};
 use crate::entry::Claim;
 use crate::{Engine, GroupId};
 
@@ -22,12 +22,29 @@ impl Engine {
         let has_vouched = |rank: &Rank| replies.get(rank) == Some(&true);
         let mut awaited = self.outsiders(shrink.origin);
         awaited.retain(|it| !has_vouched(it));
-        let may_reopen = awaited.is_empty()
-            || shrink.ranks.iter().any(has_vouched)
-            || self.groups.fetch(winner, &mut self.effects).is_some_and(|it| it.has_joined());
+        let may_reopen =
+            awaited.is_empty() || shrink.ranks.iter().any(has_vouched) || self.has_entered(winner);
+        if may_reopen {
+            self.shrinks.unvouched.remove(&winner);
+        }
         awaited.extend(&shrink.ranks);
         self.enquire(shrink, if may_reopen { &[] } else { &awaited });
         may_reopen
+    }
+
+    /// Comes before this process joins a communicator that has yet to win this `generation`, as far as it has read.
+    pub(super) fn note_candidate(&mut self, shrink: &Shrink, generation: u32, is_known: bool) {
+        let child = self.id_of(&shrunk_name(shrink.origin, generation), &shrink.ranks);
+        match is_known {
+            true => self.shrinks.unvouched.remove(&child),
+            false => self.shrinks.unvouched.insert(child),
+        };
+    }
+
+    /// Whether this process has joined the communicator, and had the right to.
+    pub(super) fn has_entered(&mut self, id: GroupId) -> bool {
+        !self.shrinks.unvouched.contains(&id)
+            && self.groups.fetch(id, &mut self.effects).is_some_and(|it| it.has_joined())
     }
 
     /// Whether this process may claim the next generation, given whether it [`is_known`](Self::is_known).

@@ -1,0 +1,42 @@
+//! Keeps a shrunk job from being left out by a regrowth that its callers were not told of.
+//!
+//! A join commits at its root, so the ranks that were left out may be told that the job is whole, and the shrunk job's
+//! members that it is not. Those alone have the job's state, and may go on with it. So a rank whose caller is still in a
+//! shrunk communicator answers no proposer that has never joined that, and its exit shows that it had stayed there.
+
+use crate::{Engine, GroupId};
+
+impl Engine {
+    /// How many shrinks below the `origin` this process has joined a communicator, among those that may be the job.
+    pub(super) fn depth_joined(&mut self, origin: GroupId) -> usize {
+        let chain = self.shrinks.lineages.entry(origin).or_default().chain(origin);
+        chain.iter().rposition(|&id| self.has_entered(id)).unwrap_or(0)
+    }
+
+    /// The same for the one that its caller is in.
+    pub(super) fn depth_of_stay(&mut self, origin: GroupId) -> usize {
+        let chain = self.shrinks.lineages.entry(origin).or_default().chain(origin);
+        let stay = self.shrinks.stays.get(&origin).map(|it| it.group);
+        chain.iter().position(|&it| Some(it) == stay).unwrap_or(0)
+    }
+
+    /// Takes a caller that stays behind after a regrowth, which may have committed, to have voted against the next shrink.
+    pub(super) fn vote_for_stays(&mut self) {
+        let super::Shrinks { stays, lineages, votes, .. } = &mut self.shrinks;
+        for (origin, stay) in stays {
+            let Some(winner) = lineages.get(origin).and_then(|it| it.latest.as_ref()) else {
+                continue;
+            };
+            for ancestor in winner.ancestors.iter().take_while(|it| it.id != stay.group) {
+                let group = self.groups.get(ancestor.id).filter(|it| !it.is_joining());
+                let Some(epoch) = group.and_then(|it| it.last_possible_join()) else { continue };
+                match ancestor.id == *origin {
+                    _ if epoch < ancestor.since => {}
+                    true => votes.add(*origin, 0, epoch.saturating_add(1)),
+                    // Votes have room for the origin's epoch alone.
+                    false => votes.add(*origin, winner.generation + 1, 0),
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! A regrowth that a shrunk job's members were not told of gives nobody the right to go on without them.
+
+use graywire_engine::{Error, GroupId, Request};
+use graywire_wire::Rank;
+
+use crate::counting::{MOMENT, WORLD};
+use crate::harness::{DEADLINE, Job};
+use crate::shrinks::{
+    assert_sums, regrow_to_without_telling, regrow_without_telling, resync, shrink,
+};
+
+const WINNERS: [Rank; 2] = [3, 4];
+const REST: [Rank; 3] = [0, 1, 2];
+
+/// The rest are left paused.
+fn job_whose_winners_missed_the_regrowth() -> (Job, GroupId) {
+    let mut job = Job::new(5, 1);
+    let group = shrink(&mut job, WORLD, &WINNERS).unwrap();
+    assert_sums(&mut job, group, &WINNERS);
+    regrow_without_telling(&mut job, &WINNERS, &REST);
+    (job, group)
+}
+
+fn resume(job: &mut Job, ranks: &[Rank]) {
+    ranks.iter().for_each(|&rank| job.set_paused(rank, false));
+}
+
+#[track_caller]
+fn assert_cannot_go_on(job: &mut Job, parent: GroupId, ranks: &[Rank]) {
+    assert!(shrink(job, parent, ranks).is_err(), "{ranks:?} go on from an old state");
+}
+
+#[test]
+fn the_rest_cannot_shrink_away_winners_that_missed_the_regrowth() {
+    for has_summed in [false, true] {
+        let (mut job, group) = job_whose_winners_missed_the_regrowth();
+        if has_summed {
+            assert_sums(&mut job, group, &WINNERS);
+        }
+        resume(&mut job, &REST);
+        assert_cannot_go_on(&mut job, WORLD, &REST);
+
+        // A regrowth that all are told of does give the right.
+        resync(&mut job, WORLD, &[0, 1, 2, 3, 4]);
+        shrink(&mut job, WORLD, &REST).unwrap();
+    }
+}
+
+#[test]
+fn nor_can_they_once_the_winners_have_missed_two() {
+    let (mut job, group) = job_whose_winners_missed_the_regrowth();
+    assert_sums(&mut job, group, &WINNERS);
+    resume(&mut job, &REST);
+    job.run_for(DEADLINE);
+    regrow_without_telling(&mut job, &WINNERS, &REST);
+    resume(&mut job, &REST);
+    assert_cannot_go_on(&mut job, WORLD, &REST);
+}
+
+#[test]
+fn nor_once_the_winners_have_exited() {
+    for is_replaced in [false, true] {
+        let (mut job, group) = job_whose_winners_missed_the_regrowth();
+        assert_sums(&mut job, group, &WINNERS);
+        WINNERS.into_iter().for_each(|rank| job.kill_in_sight_of_all(rank));
+        resume(&mut job, &REST);
+        WINNERS.into_iter().filter(|_| is_replaced).for_each(|rank| job.start(rank));
+        assert_cannot_go_on(&mut job, WORLD, &REST);
+    }
+}
+
+#[test]
+fn nor_can_the_rest_of_a_job_that_was_itself_shrunk() {
+    for have_exited in [false, true] {
+        let mut job = Job::new(6, 1);
+        let first = shrink(&mut job, WORLD, &[0, 1, 2, 3, 4]).unwrap();
+        let second = shrink(&mut job, first, &WINNERS).unwrap();
+        regrow_to_without_telling(&mut job, first, &WINNERS, &REST);
+        assert_sums(&mut job, second, &WINNERS);
+        WINNERS.into_iter().filter(|_| have_exited).for_each(|it| job.kill_in_sight_of_all(it));
+        resume(&mut job, &REST);
+        assert_cannot_go_on(&mut job, first, &REST);
+    }
+}
+
+#[test]
+fn any_of_the_winners_may_take_the_rest_along() {
+    for ranks in [&[3, 4][..], &[4], &[0, 1, 2, 4]] {
+        let (mut job, group) = job_whose_winners_missed_the_regrowth();
+        assert_sums(&mut job, group, &WINNERS);
+        resume(&mut job, &REST);
+        assert_cannot_go_on(&mut job, WORLD, &REST);
+        let next = shrink(&mut job, WORLD, ranks).unwrap();
+        resync(&mut job, next, ranks);
+        assert_sums(&mut job, next, ranks);
+    }
+}
+
+/// It must not wait for rank 0 to propose, whom the other winners do not answer.
+#[test]
+fn so_may_the_only_winner_that_was_told() {
+    let mut job = Job::new(6, 1);
+    shrink(&mut job, WORLD, &[3, 4, 5]).unwrap();
+    regrow_without_telling(&mut job, &[4, 5], &[0, 1, 2, 3]);
+    resume(&mut job, &[0, 1, 2, 3]);
+    shrink(&mut job, WORLD, &[0, 3]).unwrap();
+}
+
+#[test]
+fn a_regrowth_that_timed_out_does_not_count_against_a_later_one() {
+    let mut job = Job::new(5, 1);
+    shrink(&mut job, WORLD, &WINNERS).unwrap();
+    job.set_paused(0, true);
+    for ticket in WINNERS.map(|rank| job.submit(rank, WORLD, Request::Resync)) {
+        assert_eq!(job.wait(ticket).result, Err(Error::TimedOut(DEADLINE)));
+    }
+    job.set_paused(0, false);
+    resync(&mut job, WORLD, &[0, 1, 2, 3, 4]);
+    job.run_for(MOMENT);
+    WINNERS.into_iter().for_each(|rank| job.kill_in_sight_of_all(rank));
+    shrink(&mut job, WORLD, &REST).unwrap();
+}
+
+/// Rank 0's replacement has read of no shrink, and so joins a communicator of the first winner's name for its own.
+#[test]
+fn a_replacement_that_reads_late_of_a_winner_does_not_reopen_it_after_a_regrowth() {
+    for ranks in [&[0][..], &[0, 1]] {
+        let mut job = Job::new(5, 1);
+        shrink(&mut job, WORLD, ranks).unwrap();
+        resync(&mut job, WORLD, &[0, 1, 2, 3, 4]);
+        assert_sums(&mut job, WORLD, &[0, 1, 2, 3, 4]);
+        ranks.iter().for_each(|&rank| job.kill(rank));
+        job.run_for(MOMENT);
+        let (lost, kept): (Vec<_>, Vec<_>) =
+            job.wipe_store().into_iter().partition(|it| it.key.contains("shrunk"));
+        job.write(kept);
+        ranks.iter().for_each(|&rank| job.start(rank));
+        assert!(shrink(&mut job, WORLD, ranks).is_err());
+        job.write(lost);
+        job.run_for(MOMENT);
+        assert!(shrink(&mut job, WORLD, ranks).is_err(), "both go on");
+        assert!(shrink(&mut job, WORLD, &[0]).is_err(), "both go on");
+        shrink(&mut job, WORLD, &[2, 3, 4]).unwrap();
+    }
+}
