@@ -23,5 +23,5 @@ then cut off as it returns with the same disk. The new processes have the same i
 With real processes: `a_rank_that_was_left_out_unawares_does_not_go_on_after_the_winners_have_died` in `crates/graywire/tests/store.rs`.
 
 **Cost.** The liveness handshake, the shared header and the log's entry for an exit have changed. Each rank waits once in a shrink for its watch's thread.
-Availability: the survivors cannot shrink if a quorum was lost by resets, or was replaced unseen and has not joined since, or had accepted a claim that no survivor knows to be chosen. Votes in one subgroup's shrinks count for those of another that has had fewer shrinks or epochs.
+Availability: the survivors cannot shrink if a quorum was lost by resets, or was replaced unseen and has not joined since, or had accepted a claim that no survivor knows to be chosen. Votes in one subgroup's shrinks count for those of another that has had fewer shrinks or epochs, [beyond the first seven](X6303-votes-in-another-subgroup-end-a-shrunk-one.md).
 A connection that was cut while it carried a vote would hold back a FIN until its next retransmission, long after the cut. So its dialler tries for another every 250 ms until one gets through, and keeps both. An exit within 250 ms of the cut's end counts as one during it.

@@ -39,6 +39,14 @@ class Job:
             "GRAYWIRE_STORE": address,
             "GRAYWIRE_DEADLINE": "60",
         }
+        self._start_store()
+
+    def empty_store(self) -> None:
+        self._store.kill()
+        self._store.wait()
+        self._start_store()
+
+    def _start_store(self) -> None:
         with tempfile.TemporaryFile() as log:
             command = [sys.executable, "-m", "graywire", "internal", "store"]
             self._store = subprocess.Popen(

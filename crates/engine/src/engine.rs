@@ -18,7 +18,7 @@ use self::shrinks::Shrinks;
 pub use self::shrinks::shrunk_name;
 use crate::agent_verdicts::AgentVerdicts;
 use crate::effects::Effects;
-use crate::entry::{LogEntry, encode};
+use crate::entry::{LogEntry, Predecessors, encode};
 use crate::group::{Budget, Group, Membership, SelfTest, tick};
 use crate::groups::Groups;
 use crate::links::Links;
@@ -74,7 +74,11 @@ impl Engine {
         let mut effects = Effects { now, ..Effects::default() };
         let mut groups = Groups::default();
         groups.add(GroupId::WORLD, world, &mut effects);
-        let announcement = LogEntry::Replaced { rank, incarnation, started: now, ended_from };
+        let predecessors = match config.predecessors_stopped {
+            true => Predecessors::Stopped,
+            false => Predecessors::EndedFrom(ended_from),
+        };
+        let announcement = LogEntry::Replaced { rank, incarnation, started: now, predecessors };
         effects.entries.extend((incarnation > 0).then_some(announcement));
         Self {
             started: now,

@@ -24,10 +24,19 @@ pub struct Append {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum LogEntry {
     Exited { rank: Rank, incarnation: u32, orderly: bool, votes: Option<Votes> },
-    Replaced { rank: Rank, incarnation: u32, started: Time, ended_from: u32 },
+    Replaced { rank: Rank, incarnation: u32, started: Time, predecessors: Predecessors },
     LogRecord { group: GroupId, epoch: u32, by: Rank, log_record: LogRecord },
     Shrunk(Claim),
     Admitted { rank: Rank, incarnation: u32 },
+}
+
+/// What a replacement knows of the processes that had its rank before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Predecessors {
+    /// It has seen that one process of this incarnation, and of each later one, has ended.
+    EndedFrom(u32),
+    /// Its launcher says that all have.
+    Stopped,
 }
 
 /// The members of `child` have all left its ancestors and joined it, and are the job if this is chosen.

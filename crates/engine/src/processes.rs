@@ -7,7 +7,7 @@ use std::time::Duration;
 use graywire_wire::{Rank, Time};
 
 use crate::effects::Effects;
-use crate::entry::LogEntry;
+use crate::entry::{LogEntry, Predecessors};
 use crate::votes::Contest;
 use crate::{GroupId, Votes};
 
@@ -32,6 +32,12 @@ struct History {
     exits: BTreeMap<u32, Option<Votes>>,
     /// For each replacement, the first of those just before it that it knew to have ended.
     ended_from: BTreeMap<u32, u32>,
+    /// When each replacement started.
+    started: BTreeMap<u32, Time>,
+    /// Those that a store which went back has given to several processes. The end of one says nothing of the others.
+    shared: BTreeSet<u32>,
+    /// The launcher has said that all before this one have ended.
+    stopped_before: u32,
 }
 
 impl History {
@@ -39,11 +45,17 @@ impl History {
         self.exits.get(&incarnation).copied().flatten()
     }
 
+    /// The same, unless they may be another process's.
+    fn proved_votes_of(&self, incarnation: u32) -> Option<Votes> {
+        self.votes_of(incarnation).filter(|_| !self.shared.contains(&incarnation))
+    }
+
     /// Those that have been replaced since the rank last joined the job, and may still run.
     fn doubles(&self) -> impl Iterator<Item = u32> {
-        let mut next = self.stage.incarnation;
-        std::iter::from_fn(move || {
-            while next > self.admitted {
+        let (first, mut next) = (self.admitted.max(self.stopped_before), self.stage.incarnation);
+        let shared = self.shared.range(first.min(next)..next).copied();
+        shared.chain(std::iter::from_fn(move || {
+            while next > first {
                 let ended_from = self.ended_from.get(&next).copied().filter(|&from| from < next);
                 next = ended_from.unwrap_or(next - 1);
                 if ended_from.is_none() && !self.exits.contains_key(&next) {
@@ -51,7 +63,7 @@ impl History {
                 }
             }
             None
-        })
+        }))
     }
 }
 
@@ -95,7 +107,9 @@ impl Processes {
     }
 
     pub fn host_of(&self, rank: Rank, incarnation: u32) -> Option<u64> {
-        self.hosts.get(&(rank, incarnation)).copied()
+        let is_shared =
+            self.histories.get(&rank).is_some_and(|it| it.shared.contains(&incarnation));
+        self.hosts.get(&(rank, incarnation)).copied().filter(|_| !is_shared)
     }
 
     /// The one that has all the old processes of these ranks that may still run, if each rank has some.
@@ -117,7 +131,7 @@ impl Processes {
             let exited = history.exits.range(first..).map(|(&it, _)| it);
             (first..history.stage.incarnation)
                 .chain(exited)
-                .any(|it| history.votes_of(it).is_none_or(|it| it.reach(contest)))
+                .any(|it| history.proved_votes_of(it).is_none_or(|it| it.reach(contest)))
         })
     }
 
@@ -157,8 +171,21 @@ impl Processes {
     }
 
     /// Likewise.
-    pub fn read_replacement(&mut self, rank: Rank, incarnation: u32, ended_from: u32) -> bool {
-        self.change(rank, |it| it.ended_from.insert(incarnation, ended_from));
+    pub fn read_replacement(
+        &mut self,
+        (rank, incarnation): (Rank, u32),
+        started: Time,
+        predecessors: Predecessors,
+    ) -> bool {
+        self.change(rank, |it| {
+            if *it.started.entry(incarnation).or_insert(started) != started {
+                it.shared.insert(incarnation);
+            }
+            match predecessors {
+                Predecessors::EndedFrom(first) => _ = it.ended_from.insert(incarnation, first),
+                Predecessors::Stopped => it.stopped_before = it.stopped_before.max(incarnation),
+            }
+        });
         self.reach(rank, ProcessStage { incarnation, has_exited: false })
     }
 
@@ -198,7 +225,8 @@ impl Processes {
     fn change<T>(&mut self, rank: Rank, change: impl FnOnce(&mut History) -> T) -> T {
         let history = self.histories.entry(rank).or_default();
         let result = change(history);
-        match (history.admitted..history.stage.incarnation).all(|it| history.votes_of(it).is_some())
+        match (history.admitted..history.stage.incarnation)
+            .all(|it| history.proved_votes_of(it).is_some())
         {
             true => self.in_doubt.remove(&rank),
             false => self.in_doubt.insert(rank),

@@ -10,8 +10,10 @@ use crate::GroupId;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Votes {
     job: Latest,
-    /// The most for any subgroup.
-    subgroups: Latest,
+    /// For the first subgroups that it has voted in, each with its [`tag`].
+    subgroups: [(u32, Latest); Self::WORDS - 1],
+    /// The most for any other.
+    rest: Latest,
 }
 
 /// Each stops at its greatest value, which then stands for any.
@@ -34,27 +36,50 @@ pub(crate) struct Contest {
 }
 
 impl Votes {
-    /// As one word, which is 0 until the first vote.
-    pub fn to_bits(self) -> u64 {
-        u64::from(u32::from(self.subgroups)) << 32 | u64::from(u32::from(self.job))
+    /// How many words they take.
+    pub const WORDS: usize = 8;
+
+    /// As words, which are 0 until the first vote, and can be published one at a time.
+    pub fn to_words(self) -> [u64; Self::WORDS] {
+        let word = |(high, low): (u32, Latest)| u64::from(high) << 32 | u64::from(u32::from(low));
+        std::array::from_fn(|index| match index {
+            0 => word((self.rest.into(), self.job)),
+            _ => word(self.subgroups[index - 1]),
+        })
     }
 
-    /// The reverse of [`to_bits`](Self::to_bits).
-    pub fn from_bits(bits: u64) -> Self {
-        Self { job: (bits as u32).into(), subgroups: ((bits >> 32) as u32).into() }
+    /// The reverse of [`to_words`](Self::to_words).
+    pub fn from_words([first, others @ ..]: [u64; Self::WORDS]) -> Self {
+        let halves = |word: u64| ((word >> 32) as u32, Latest::from(word as u32));
+        let (rest, job) = halves(first);
+        Self { job, subgroups: others.map(halves), rest: rest.into() }
     }
 
     pub(crate) fn add(&mut self, origin: GroupId, generation: u32, epoch: u32) {
-        let last = if origin == GroupId::WORLD { &mut self.job } else { &mut self.subgroups };
+        let last = self.place_of(origin);
         last.generation = last.generation.max(saturate(generation));
         last.epoch = last.epoch.max(saturate(epoch));
     }
 
     /// Whether one may have been in this contest, or a later one.
-    pub(crate) fn reach(self, Contest { origin, generation, regrown_in }: Contest) -> bool {
-        let last = if origin == GroupId::WORLD { self.job } else { self.subgroups };
+    pub(crate) fn reach(mut self, Contest { origin, generation, regrown_in }: Contest) -> bool {
+        let last = *self.place_of(origin);
         last.generation >= saturate(generation)
             || regrown_in.is_some_and(|it| last.epoch >= saturate(it.saturating_add(1)))
+    }
+
+    /// A subgroup that has no place takes the first that is free.
+    fn place_of(&mut self, origin: GroupId) -> &mut Latest {
+        if origin == GroupId::WORLD {
+            return &mut self.job;
+        }
+        match self.subgroups.iter_mut().find(|it| it.0 == tag(origin) || it.0 == 0) {
+            Some((owner, latest)) => {
+                *owner = tag(origin);
+                latest
+            }
+            None => &mut self.rest,
+        }
     }
 }
 
@@ -68,6 +93,11 @@ impl From<Latest> for u32 {
     fn from(Latest { generation, epoch }: Latest) -> Self {
         u32::from(epoch) << 16 | u32::from(generation)
     }
+}
+
+/// Never 0. Subgroups that have the same only share their votes.
+fn tag(origin: GroupId) -> u32 {
+    origin.0 as u32 | 1
 }
 
 fn saturate(number: u32) -> u16 {

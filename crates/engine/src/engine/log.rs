@@ -142,7 +142,6 @@ impl Engine {
         if let LogEntry::Replaced { .. } = entry {
             // Only the log can bring a new process to the present epoch.
             self.effects.entries.extend(self.unconfirmed.take_held());
-            self.retire_forsaken();
         }
         match entry {
             LogEntry::Shrunk(claim) => {
@@ -168,8 +167,9 @@ impl Engine {
             LogEntry::Exited { rank, incarnation, votes, .. } => {
                 (rank, incarnation, true, self.processes.read_exit(rank, incarnation, votes))
             }
-            LogEntry::Replaced { rank, incarnation, ended_from, .. } => {
-                let is_news = self.processes.read_replacement(rank, incarnation, ended_from);
+            LogEntry::Replaced { rank, incarnation, started, predecessors } => {
+                let is_news =
+                    self.processes.read_replacement((rank, incarnation), started, predecessors);
                 (rank, incarnation, false, is_news)
             }
             LogEntry::Admitted { rank, incarnation } => {

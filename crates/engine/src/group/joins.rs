@@ -162,6 +162,12 @@ impl Group {
         !self.participant.has_voted_to_join()
     }
 
+    /// Leaves it for good, since the job has gone on without it.
+    pub fn retire(&mut self, effects: &mut Effects) {
+        self.answer_joiners(|_| true, Err(Error::LeftOut), effects);
+        self.leave(effects);
+    }
+
     pub fn position(&self) -> Position {
         let is_in_doubt =
             self.doubts.resynced_in.is_some_and(|it| self.may_have_been_whole_since(it));

@@ -67,6 +67,8 @@ impl Run {
         let mut rng = Rng::with_seed(seed);
         let job = Job::adjusted(rng.u32(2..=5), rng.u32(1..=3) / 3 + 1, |job| {
             job.store_instance.take_if(|_| varies && rng.bool());
+            // Processes share incarnations here, so only the launcher can say that they have all ended.
+            job.config.predecessors_stopped = true;
         });
         let mut members = job.ranks();
         if members.len() > 2 && rng.bool() {

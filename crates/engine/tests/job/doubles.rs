@@ -109,6 +109,32 @@ fn so_it_does_on_the_word_of_the_launcher() {
     assert!(grows_whole(&mut job));
 }
 
+/// The store has gone back, and gives two short-lived processes the incarnations of those that are cut off.
+#[test]
+fn the_end_of_one_process_is_not_taken_for_that_of_another_with_its_incarnation() {
+    for (is_exit_seen, has_word) in [(true, false), (false, false), (true, true)] {
+        let mut job = Job::new(3, 1);
+        job.run_for(MOMENT);
+        (1..3).for_each(|rank| job.kill_in_sight_of_all(rank));
+        (1..3).for_each(|rank| job.start(rank));
+        assert!(grows_whole(&mut job));
+        job.run_for(MOMENT);
+        (1..3).for_each(|rank| job.power_off(rank));
+        let forgotten = job.wipe_store();
+        (1..3).for_each(|rank| job.start_with_the_last_incarnation(rank));
+        job.run_for(MOMENT);
+        job.write(forgotten);
+        // Otherwise their successors see for themselves that they have ended.
+        for rank in 1..3 {
+            if is_exit_seen { job.kill_in_sight_of_all(rank) } else { job.power_off(rank) }
+        }
+        (job.replaces_blindly, job.config.predecessors_stopped) = (is_exit_seen, has_word);
+        (1..3).for_each(|rank| job.start(rank));
+        job.run_for(MOMENT);
+        assert_eq!(grows_whole(&mut job), has_word, "both go on, or neither");
+    }
+}
+
 #[test]
 fn a_process_that_reads_of_its_successor_says_that_it_has_ended() {
     let mut other = Job::new(2, 1);

@@ -55,7 +55,7 @@ pub struct Job {
     processes: Vec<Option<Process>>,
     incarnations: Vec<u32>,
     /// Those of each rank's last process to have ended.
-    last_votes: BTreeMap<Rank, Votes>,
+    pub last_votes: BTreeMap<Rank, Votes>,
     /// Whether an exit shows no votes at all, as if a process could have kept them to itself.
     pub hides_votes: bool,
     /// Whether replacements are on other machines, with no word that their predecessors have ended.
@@ -146,6 +146,7 @@ impl Job {
             rank: 0,
             incarnation: 0,
             ended_from: 0,
+            predecessors_stopped: false,
             map: Arc::new(NicMap::one_each(Arc::new(Layout::uniform(servers, nics, 32)))),
             key: Key([7; 16]),
             policy: Policy { detection: Detection::Off, ..Policy::default() },

@@ -12,6 +12,7 @@ mod evidence;
 mod failures;
 mod fencing;
 mod forks;
+mod forsaken;
 mod harness;
 mod inheritance;
 mod joins;

@@ -142,8 +142,16 @@ impl Terms {
             derive(key, &sender.token.to_le_bytes()),
             Policy { detection: Detection::Off, authenticate_data, ..sender.policy },
         );
-        let config =
-            Config { rank: own.rank(), incarnation: 0, ended_from: 0, map, key, policy, network };
+        let config = Config {
+            rank: own.rank(),
+            incarnation: 0,
+            ended_from: 0,
+            predecessors_stopped: false,
+            map,
+            key,
+            policy,
+            network,
+        };
         Self { config, datagram_bytes, addresses }
     }
 }

@@ -380,6 +380,7 @@ impl Registration {
             rank,
             incarnation,
             ended_from,
+            predecessors_stopped: settings.predecessors_stopped,
             map: nics.clone(),
             key: run_key,
             policy: settings.policy,

@@ -64,7 +64,7 @@ pub struct JobMembership {
     /// Rank 0's nonce, which no other run has had.
     salt: [u8; 16],
     slots: Vec<RankSlot>,
-    /// By their numbers in the slots. It is empty unless one has several servers.
+    /// By their numbers in the slots.
     machines: BTreeMap<u32, u64>,
     pub datagram_bytes: usize,
     queue_bytes: usize,
@@ -172,9 +172,7 @@ impl JobMembership {
             server: number(&mut servers, rank_info.server),
         });
         let slots = Vec::from_iter(slots);
-        let is_shared = machines.len() < servers.len();
-        let machines =
-            machines.into_iter().filter(|_| is_shared).map(|(id, at)| (at, id)).collect();
+        let machines = machines.into_iter().map(|(id, at)| (at, id)).collect();
         let least =
             |of: fn(&RankInfo) -> usize| rank_infos.iter().map(of).min().unwrap_or_default();
         let queue_bytes = least(|rank_info| rank_info.queue_bytes);
@@ -273,7 +271,7 @@ impl JobMembership {
         self.slots.iter().map(|slot| &slot.contact)
     }
 
-    /// The machine of each rank's first process, if one has several servers.
+    /// The machine of each rank's first process.
     pub fn machines(&self) -> impl Iterator<Item = (Rank, u64)> {
         let slots = (0..).zip(&self.slots);
         slots.filter_map(|(rank, slot)| Some((rank, *self.machines.get(&slot.machine)?)))
@@ -342,6 +340,14 @@ mod tests {
     fn runs_that_share_a_secret_share_no_key() {
         let key_of = |nonce| JobMembership::of(&[rank_info(nonce)]).unwrap().run_key(Key([1; 16]));
         assert_ne!(key_of(1), key_of(2));
+    }
+
+    /// A replacement may come to any of them, and they must then be told from its own.
+    #[test]
+    fn machines_are_listed_though_each_has_one_server() {
+        let on = |machine: u8| RankInfo { machine: machine.into(), ..rank_info(machine) };
+        let membership = JobMembership::of(&[on(7), on(8)]).unwrap();
+        assert_eq!(Vec::from_iter(membership.machines()), [(0, 7), (1, 8)]);
     }
 
     proptest! {

@@ -4,6 +4,7 @@
 //! membership names each rank's first process, and the log announces the others, and those are given back.
 //! If all who could do that are away, two processes may yet take the same, which the engine then tells apart.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use super::identity::{LAUNCH, check_launch};
 use super::membership::{JobMembership, ROSTER, RankInfo};
 use super::presence::has_left;
 use super::rivals::{Clash, Rivals};
-use super::{Contact, Countdown, Process, check_build, decode, encode};
+use super::{Countdown, Process, check_build, decode, encode};
 use crate::driver::{DriverInbox, DriverInput, GaveUp};
 use crate::error::During;
 use crate::net::interface::Interface;
@@ -94,7 +95,7 @@ fn enter(
     let own =
         check_launch(store, settings, countdown.rest()).and_then(|()| claim(0, rivals.as_ref()));
     let (mut own, holders, clash) = own.map_err(|error| bootstrap.explain(error))?;
-    let mut ended_from = ended_from(&holders, rank_info);
+    let mut ended_from = 0;
     let roster = match settings.fabric {
         Some(_) => check_build(store, rank, countdown.rest()).map(|()| None)?,
         None => Some(JobMembership::agree(store, rank, size, countdown)?),
@@ -106,30 +107,47 @@ fn enter(
         // A store that has kept this process waiting may only just be back, and the others still refilling it.
         std::thread::sleep(began.elapsed().min(SHORT_PATIENCE).min(countdown.rest()));
         let entries = store.logged(&arrivals(rank), countdown.rest()).during("claiming a rank")?;
-        let announced = entries.iter().filter_map(|(_, entry)| Some(arrival(entry)?.0.incarnation));
-        let taken = Vec::from_iter(announced.chain([0]));
+        let mut known = Vec::from_iter(
+            entries
+                .iter()
+                .filter_map(|(_, entry)| arrival(entry))
+                .map(|(it, info)| (it.incarnation, info)),
+        );
+        let mut claims = BTreeMap::from_iter((0..).zip(holders));
+        let taken = Vec::from_iter(known.iter().map(|it| it.0).chain([0]));
         if taken.contains(&own.incarnation) {
-            own = claim(taken.into_iter().max().unwrap_or(0).saturating_add(1), None)?.0;
-            ended_from = own.incarnation;
+            let next = taken.into_iter().max().unwrap_or(0).saturating_add(1);
+            let (later, holders, _) = claim(next, None)?;
+            own = later;
+            claims.extend((next..).zip(holders));
         }
+        // A claim may have been free only because the store had lost it, so the membership and the log come first.
+        for (incarnation, claim) in claims {
+            let is_true = |holder: &RankInfo| match incarnation {
+                0 => membership.as_ref().is_none_or(|it| it.lists(rank, holder)),
+                _ => known.iter().all(|it| it.0 != incarnation),
+            };
+            let holder = decode::<RankInfo>(&claim, "", "").ok().filter(is_true);
+            known.extend(holder.map(|it| (incarnation, it)));
+        }
+        ended_from = first_ended(&known, own.incarnation, rank_info);
     }
     let launch = settings.launch.as_ref().map(|it| (LAUNCH, it.as_bytes()));
     let charter =
         Vec::from_iter(launch.into_iter().chain(roster.as_deref().map(|it| (ROSTER, it))));
     let on_notice = move |notice: Notice| inbox.post(DriverInput::Store(notice));
     store.keep(&charter, Box::new(on_notice)).during("claiming a rank")?;
-    Ok((own, if settings.predecessors_stopped { 0 } else { ended_from }, membership, clash))
+    Ok((own, ended_from, membership, clash))
 }
 
-/// Takes the claims of all the incarnations before this process's.
-fn ended_from(claims: &[Vec<u8>], own: &RankInfo) -> u32 {
-    let may_run = |index: &usize| {
-        let holder = decode::<RankInfo>(&claims[*index], "", "");
-        // One that has claimed again had found the first claim free only because the store had lost it.
-        claims[index + 1..].contains(&claims[*index])
-            || !holder.is_ok_and(|it| own.origin.succeeds(it.origin) || has_left(&it, own))
+/// The first incarnation from which this process can see that all before its own have ended, given those that are `known`.
+fn first_ended(known: &[(u32, RankInfo)], incarnation: u32, own: &RankInfo) -> u32 {
+    let has_ended = |it: &RankInfo| own.origin.succeeds(it.origin) || has_left(it, own);
+    let may_run = |&earlier: &u32| {
+        let mut holders = known.iter().filter(|it| it.0 == earlier).peekable();
+        holders.peek().is_none() || !holders.all(|it| has_ended(&it.1))
     };
-    (0..claims.len()).rfind(may_run).map_or(0, |it| it as u32 + 1)
+    (0..incarnation).rfind(may_run).map_or(0, |it| it + 1)
 }
 
 /// Claims the first incarnation from that of `process` on that is free, and returns the claims before it too.
@@ -186,7 +204,7 @@ fn sorter(inbox: Arc<DriverInbox>) -> impl FnMut(Vec<u8>) {
         let moved = entry.strip_prefix(MOVE).and_then(|it| postcard::from_bytes(it).ok());
         let gave_up = entry.strip_prefix(GAVE_UP).and_then(|it| postcard::from_bytes(it).ok());
         inbox.post(match (arrival(&entry), moved, gave_up) {
-            (Some((process, contact, machine)), ..) => {
+            (Some((process, RankInfo { contact, machine, .. })), ..) => {
                 inbox.post(DriverInput::Machine(process, machine));
                 DriverInput::Arrival(process, contact)
             }
@@ -205,7 +223,7 @@ fn arrivals(rank: Rank) -> String {
 /// Tells the job where a replacement is.
 pub fn announce(store: &Client, process: Process, rank_info: RankInfo) -> Result<(), Error> {
     let name = format!("{}{}", arrivals(process.rank), process.incarnation);
-    let body = postcard::to_allocvec(&(process, rank_info.contact, rank_info.machine));
+    let body = postcard::to_allocvec(&(process, rank_info));
     store.append(name, [ARRIVAL, &body.during("writing to the store")?].concat());
     Ok(())
 }
@@ -227,7 +245,7 @@ pub fn announce_giving_up(store: &Client, word: GaveUp) {
 }
 
 /// What [`announce`] wrote, if that is what this entry of the log is.
-fn arrival(entry: &[u8]) -> Option<(Process, Contact, u64)> {
+fn arrival(entry: &[u8]) -> Option<(Process, RankInfo)> {
     postcard::from_bytes(entry.strip_prefix(ARRIVAL)?).ok()
 }
 

@@ -38,12 +38,12 @@ pub enum Header {
     Sleep = 0,
     /// Set when it leaves the job on purpose.
     Goodbye = 128,
-    /// Its [`Votes`].
-    Votes = 192,
 }
 
-/// Where the rank's words of the [`Board`] follow them.
-const BOARD_AT: usize = 256;
+/// Where its [`Votes`] follow them.
+const VOTES_AT: usize = 192;
+/// And then its words of the [`Board`].
+const BOARD_AT: usize = VOTES_AT + 8 * Votes::WORDS;
 const _: () = assert!(BOARD_AT + 8 * BOARD_WORDS <= super::heap::HEADER_BYTES);
 
 impl Header {
@@ -240,10 +240,11 @@ impl Peers {
         let mut gone = self.neighbours.remove(index);
         self.peer_view.lenders.lock().retain(|_, lender| !Arc::ptr_eq(lender, &gone.lender));
         gone.receive(&self.heap, &mut deliver);
-        let read = |word: Header| word.of(&gone.lender.mapping).load(Relaxed);
+        let mapping = &gone.lender.mapping;
+        let votes = mapping.words(VOTES_AT).each_ref().map(|it| it.load(Relaxed));
         Exit {
-            is_clean: read(Header::Goodbye) != 0,
-            votes: Some(Votes::from_bits(read(Header::Votes))),
+            is_clean: Header::Goodbye.of(mapping).load(Relaxed) != 0,
+            votes: Some(Votes::from_words(votes)),
         }
     }
 
@@ -295,7 +296,8 @@ impl Peers {
 
     /// Leaves this rank's votes where the neighbours will find them once it has exited.
     pub fn publish(&self, votes: Votes) {
-        Header::Votes.of(self.heap.mapping()).store(votes.to_bits(), SeqCst);
+        let places = self.heap.mapping().words::<{ Votes::WORDS }>(VOTES_AT);
+        places.iter().zip(votes.to_words()).for_each(|(place, word)| place.store(word, SeqCst));
     }
 
     /// Tells the neighbours that this rank's exit is on purpose.

@@ -39,7 +39,8 @@ use crate::tuning::PATIENCE;
 const NONCE_BYTES: usize = 16;
 const PROOF_BYTES: usize = 8;
 const HELLO_BYTES: usize = NONCE_BYTES + 8 + PROOF_BYTES;
-const STATUS_BYTES: usize = 8 + 1;
+const STATUS_BYTES: usize = 8 * Votes::WORDS + 1;
+const _: () = assert!(HELLO_BYTES <= STATUS_BYTES);
 /// A seal is as long as a status, and ends in this.
 const SEAL: u8 = 2;
 
@@ -179,7 +180,7 @@ impl Connection {
             ConnectionStage::Challenging(_) => HELLO_BYTES,
             ConnectionStage::Confirming(_) | ConnectionStage::Established { .. } => STATUS_BYTES,
         };
-        let mut bytes = [0; HELLO_BYTES];
+        let mut bytes = [0; STATUS_BYTES];
         match (&*self.socket).read(&mut bytes[..wanted - self.heard.len()]) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Ok(count) => self.heard.extend(&bytes[..count]),
@@ -274,8 +275,9 @@ impl Connection {
                 if let ConnectionStage::Confirming(_) = self.stage {
                     self.never_give_up();
                 }
-                let (bits, goodbye) = heard.split_first_chunk().ok_or(ErrorKind::InvalidData)?;
-                let votes = Some(Votes::from_bits(u64::from_le_bytes(*bits)));
+                let (words, goodbye) = heard.as_chunks();
+                let words = words.first_chunk().ok_or(ErrorKind::InvalidData)?;
+                let votes = Some(Votes::from_words(words.map(u64::from_le_bytes)));
                 Ok(ConnectionStage::Established {
                     peer,
                     status: Exit { is_clean: goodbye != [0], votes },
@@ -291,7 +293,7 @@ impl Connection {
 }
 
 fn status(votes: Votes, goodbye: bool) -> Vec<u8> {
-    [&votes.to_bits().to_le_bytes()[..], &[goodbye.into()]].concat()
+    [votes.to_words().map(u64::to_le_bytes).as_flattened(), &[goodbye.into()]].concat()
 }
 
 fn sealed(key: Key, sender: Process, votes: Votes, goodbye: bool) -> [u8; 2 * STATUS_BYTES] {

@@ -21,8 +21,8 @@ impl Engine {
         &self.effects.barred
     }
 
-    /// Learns on which hosts these processes run, each given by its rank and incarnation. A driver need say only if a host
-    /// has several servers, and must then tell of this process before any entry.
+    /// Learns on which hosts these processes run, each given by its rank and incarnation. A driver that says must tell
+    /// of all first processes, and of this one, before any entry.
     pub fn handle_hosts(&mut self, hosts: impl IntoIterator<Item = ((Rank, u32), u64)>) {
         self.processes.note_hosts(hosts);
         self.review_doubles();
@@ -49,6 +49,7 @@ impl Engine {
 
     /// Comes after each change in what is known of the job's processes or shrinks.
     pub(in crate::engine) fn review_doubles(&mut self) {
+        self.retire_forsaken();
         let doubled = BTreeSet::from_iter(self.processes.doubled());
         let barred = if self.may_be_a_job(&doubled) { doubled } else { BTreeSet::new() };
         if barred != self.effects.barred {

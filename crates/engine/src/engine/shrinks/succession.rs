@@ -52,17 +52,34 @@ impl Engine {
         }
     }
 
-    /// Comes when a process is replaced. Ends for good each winner of which a quorum has accepted a later claim, and has
-    /// exited since it was last whole. They may have gone on, and their replacements must not bring it back.
-    pub(in crate::engine) fn retire_forsaken(&mut self) {
-        let joined = |it: &Lineage| Some((it.latest.clone()?, it.joined_with.clone()?.1));
-        for (winner, firsts) in Vec::from_iter(self.shrinks.lineages.values().filter_map(joined)) {
+    /// Ends for good each winner that some members may have left for a later one, once they have been replaced. They may
+    /// have gone on, and their replacements must not bring it back.
+    pub(super) fn retire_forsaken(&mut self) {
+        let has_newcomer = |it: &&Lineage| {
+            let Some((winner, (_, firsts))) = it.latest.as_ref().zip(it.joined_with.as_ref())
+            else {
+                return false;
+            };
+            let is_new = |(rank, now)| now > firsts.get(&rank).copied().unwrap_or(0);
+            !self.shrinks.is_retired(winner.child)
+                && self.processes.incarnations().any(|it| winner.runs.contains(it.0) && is_new(it))
+        };
+        let joined = |it: &Lineage| {
+            Some((it.latest.clone()?, it.joined_with.clone()?.1, it.acceptor.accepted().cloned()))
+        };
+        let lineages = self.shrinks.lineages.values().filter(has_newcomer);
+        for (winner, firsts, accepted) in Vec::from_iter(lineages.filter_map(joined)) {
+            // Of the quorum that chose the later one, either some process still runs, or all have shown their votes.
+            let accepted = accepted.filter(|it| !self.is_outgrown(it));
             let contest = self.contest(winner.origin);
             let first = |rank| firsts.get(&rank).copied().unwrap_or(0);
+            let is_replaced = |rank| self.processes.stage_of(rank).incarnation > first(rank);
             let has_voted = |rank| self.processes.has_voted(rank, first(rank), contest);
-            if Support::of(&Vec::from_iter(winner.runs.ranks()), has_voted) != Support::Short
-                && !self.is_outgrown(&winner)
-            {
+            let is_forsaken = accepted.is_some_and(|claim| {
+                claim.runs.ranks().filter(|&it| winner.runs.contains(it)).all(is_replaced)
+            }) || Support::of(&Vec::from_iter(winner.runs.ranks()), has_voted)
+                != Support::Short;
+            if is_forsaken && !self.is_outgrown(&winner) {
                 self.retire(winner.child);
             }
         }
@@ -71,7 +88,7 @@ impl Engine {
     pub(super) fn retire(&mut self, id: GroupId) {
         self.shrinks.retired.insert(id);
         if let Some(group) = self.groups.fetch(id, &mut self.effects) {
-            group.leave(&mut self.effects);
+            group.retire(&mut self.effects);
         }
     }
 

@@ -70,7 +70,7 @@ fn a_dead_neighbours_last_messages_outlive_it() {
     let (mut a, mut b) = (end(0, 0), end(1, 0));
     connect(&mut a, &mut b);
     post(&mut a, 1, 7);
-    let (process, votes) = (a.process, Votes::from_bits(3));
+    let (process, votes) = (a.process, Votes::from_words([3; Votes::WORDS]));
     a.peers.publish(votes);
     drop(a);
     let mut messages = Vec::new();

@@ -87,7 +87,9 @@ fn end_unsigned(end: impl FnOnce(Connection) + Send) -> Option<Exit> {
 
 #[test]
 fn a_will_tells_of_an_exit_and_its_last_status() {
-    for (votes, goodbye) in [(7, false), (9, true)].map(|it| (Votes::from_bits(it.0), it.1)) {
+    for (votes, goodbye) in
+        [(7, false), (9, true)].map(|it| (Votes::from_words([it.0; Votes::WORDS]), it.1))
+    {
         let exit = end_unsigned(|mut dialler| {
             dialler.update(Credentials { key: KEY, own: DIALLER, votes }, goodbye);
             dialler.close_for_good();
@@ -234,7 +236,7 @@ fn a_close_shows_the_last_votes_and_a_reset_shows_none() {
         let mut pair = Pair::proving();
         pair.serve_the_proof();
         pair.hear();
-        let votes = Votes::from_bits(7);
+        let votes = Votes::from_words([7; Votes::WORDS]);
         pair.dialler.update(Credentials { key: KEY, own: DIALLER, votes }, false);
         pair.serve_until(|it| {
             matches!(it.connections[0].stage, ConnectionStage::Established { status, .. } if status.votes == Some(votes))
@@ -281,7 +283,7 @@ fn an_exit_does_not_wait_behind_a_status_that_was_lost() {
     // SAFETY: the kernel copies the filter.
     unsafe { libc::setsockopt(socket, libc::SOL_SOCKET, libc::SO_ATTACH_FILTER, value, length) };
 
-    let votes = Votes::from_bits(1);
+    let votes = Votes::from_words([1; Votes::WORDS]);
     dialler.publish(votes);
     connect(2, [&mut dialler, &mut listener]);
     drop(dialler);
