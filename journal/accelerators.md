@@ -100,3 +100,10 @@ Gloo does much worse here than beside the GPU, so its row says nothing of the ai
 
 **Neither was kept.** The first changes how CUDA tensors are staged, and has never met a GPU. At ordinary priority it also lost three pairs of four at 25 MiB. The second is the one to pursue, since a GPU's host has cores to spare.
 But it puts a queue between every frame and its socket, and has met no fault test; and where ranks fill the cores, [it gained nothing](direct-speed.md#what-did-not-at-first).
+
+## CUDA tensors again, at `dc44c44`
+
+One H200, with PyTorch 2.11. The eight tests of `test_cuda.py` passed. `train.py graywire` then trained in three namespaces of four NICs, while one NIC lost 0.5%, 5% and everything.
+With DDP and with FSDP2 the weights were those of the fault-free run, bit for bit. A step took 108 ms with no fault and 117 to 123 in one (DDP), and 231 against 229 to 241 (FSDP2), beside other work.
+
+The plugin was not tested. A wrapper round `ip` replaced `LD_LIBRARY_PATH`, so NCCL never found the library, and the GPU could not be had again.

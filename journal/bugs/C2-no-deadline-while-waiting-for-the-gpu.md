@@ -1,6 +1,6 @@
 # C2, C3: A call has no deadline while it waits for the GPU, and holds up other groups
 
-**State:** mended. It was tested with a stand-in only, as no GPU could be had.
+**State:** mended. The new way of waiting has run on a GPU, but a stuck stream has met only a stand-in.
 
 **How it showed.** They were found by reading.
 

@@ -148,6 +148,26 @@ def test_a_fenced_rank_that_only_recovers_gets_errors_and_no_mixed_sum(job, reac
     assert job.run(main) == [[None] * 3] * 4
 
 
+def test_a_number_that_is_out_of_range_is_a_value_error(job):
+    def main():
+        comm, array = graywire.init(), np.ones(1)
+        for call in [
+            lambda: comm.receive(array, -1),
+            lambda: comm.send(array, -1),
+            lambda: comm.send(array, 0, 2**32),
+            lambda: comm.all_reduce(array, step=-1),
+            lambda: comm.subgroup("pair", [0, -1]),
+            lambda: comm.shrink([-1]),
+            lambda: comm.start.within(float("inf")),
+        ]:
+            with pytest.raises(ValueError, match="out of range"):
+                call()
+        assert comm.calls == 0 and comm.failure is None
+        comm.barrier()
+
+    job.run(main)
+
+
 def test_an_invalid_asynchronous_call_raises_at_once_and_is_not_counted(job):
     def main():
         comm, out = graywire.init(), np.zeros(4)

@@ -1,5 +1,6 @@
 //! Keeps verdicts of silence on disk, as an empty file for each port. Agents meet only over their link, so
-//! if both restart while it is dead, nothing else would say that it ever worked.
+//! if both restart while it is dead, nothing else would say that it ever worked. A link between two agents that has
+//! lost its carrier is kept as silent too, or it would pass for an unused port.
 
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File};

@@ -30,6 +30,8 @@ pub struct Trial {
     answered_ticks: u16,
     /// Whether an agent has been known at the other end. If not, the carrier and the NIC are all that can be asked.
     pub has_far_agent: bool,
+    /// Whether an operator has cleared it since it last had a carrier.
+    pub is_unplugged_for_good: bool,
 }
 
 impl Trial {
@@ -37,6 +39,12 @@ impl Trial {
         self.answered_ticks = self.answered_ticks(port).saturating_add(port.is_answered().into());
         (self.neighbour, self.ticks) = (port.neighbour(), self.ticks.saturating_add(1));
         self.has_far_agent |= self.neighbour.is_some();
+    }
+
+    /// Whether it joined two agents and has lost its carrier, which must be remembered.
+    pub fn follow_carrier(&mut self, has_carrier: bool) -> bool {
+        self.is_unplugged_for_good &= !has_carrier;
+        self.has_far_agent && !has_carrier && !self.is_unplugged_for_good
     }
 
     /// The standing of a link against which there is no verdict, if there is anything to say yet.

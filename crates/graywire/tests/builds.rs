@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use graywire::control::Job;
 use graywire::{Communicator, Error, Key, Settings};
 use graywire_store::{Client, Server};
 
@@ -61,4 +62,26 @@ fn a_replacement_of_another_build_is_refused_before_it_ends_an_epoch() {
         reader.append("first".into(), b"first".to_vec());
         assert_eq!(log.recv_timeout(PATIENCE).unwrap(), b"first");
     }
+}
+
+#[test]
+fn an_operator_is_told_of_a_job_whose_directory_it_cannot_read() {
+    let (server, client) = store();
+    client.claim("member/0/0", &foreign_entry(), PATIENCE).unwrap();
+    let error = Job::at(&server.address().to_string(), KEY).unwrap_err();
+    assert!(error.to_string().contains(&format!("the job runs {OTHER}")), "{error}");
+}
+
+#[test]
+fn a_process_that_was_refused_does_not_hide_its_rank_from_an_operator() {
+    let (server, client) = store();
+    let (key, store) = (Some(KEY), server.address().to_string());
+    let settings = Settings { key, store: Some(store.clone()), ..Settings::new(0, 1) };
+    let _world = Communicator::init(settings.clone()).unwrap();
+    let before = Job::at(&store, KEY).unwrap().ranks;
+
+    let refused = Communicator::connect(Settings { size: 2, ..settings });
+    assert!(matches!(refused, Err(Error::Settings(_))));
+    client.claim("member/2/0", &foreign_entry(), PATIENCE).unwrap();
+    assert_eq!(Job::at(&store, KEY).unwrap().ranks, before);
 }

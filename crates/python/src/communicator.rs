@@ -8,7 +8,7 @@ use graywire::{Call, Collective, Error, FencedCall, Member, Rank, Request, Setti
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
-use crate::error::{parse, raise};
+use crate::error::{in_range, parse, raise};
 use crate::handle::{Handle, SIGNAL_PERIOD, interruptibly};
 use crate::memory::{Memory, PinnedBuffers};
 use crate::standing::Standing;
@@ -165,7 +165,7 @@ impl Communicator {
     fn collective(
         &self,
         call: Described,
-        step: Option<u64>,
+        #[pyo3(from_py_with = in_range)] step: Option<u64>,
         deadline: Option<Duration>,
     ) -> PyResult<Handle> {
         let collective = match call.kind.as_str() {
@@ -199,8 +199,8 @@ impl Communicator {
     fn send(
         &self,
         message: Py<Memory>,
-        to: Member,
-        tag: u32,
+        #[pyo3(from_py_with = in_range)] to: Member,
+        #[pyo3(from_py_with = in_range)] tag: u32,
         deadline: Option<Duration>,
         confirms: bool,
     ) -> PyResult<Handle> {
@@ -215,19 +215,27 @@ impl Communicator {
     fn receive(
         &self,
         room: Py<Memory>,
-        from: Option<Member>,
-        tag: u32,
+        #[pyo3(from_py_with = in_range)] from: Option<Member>,
+        #[pyo3(from_py_with = in_range)] tag: u32,
         deadline: Option<Duration>,
     ) -> PyResult<Handle> {
         let buffers = PinnedBuffers::new(None, Some(room))?;
         self.checked(Request::Receive { from, tag, buffers }, deadline)
     }
 
-    fn open(&self, py: Python<'_>, name: &str, members: Vec<Member>) -> PyResult<Self> {
+    fn open(
+        &self,
+        py: Python<'_>,
+        name: &str,
+        #[pyo3(from_py_with = in_range)] members: Vec<Member>,
+    ) -> PyResult<Self> {
         py.detach(|| self.0.open(name, &members)).map(Self::of).map_err(raise)
     }
 
-    fn members_without(&self, servers: Vec<u32>) -> PyResult<Vec<Member>> {
+    fn members_without(
+        &self,
+        #[pyo3(from_py_with = in_range)] servers: Vec<u32>,
+    ) -> PyResult<Vec<Member>> {
         self.0.members_without(&servers).map_err(raise)
     }
 
@@ -235,7 +243,7 @@ impl Communicator {
     fn shrink(
         &self,
         py: Python<'_>,
-        members: Vec<Member>,
+        #[pyo3(from_py_with = in_range)] members: Vec<Member>,
         timeout: Option<Duration>,
     ) -> PyResult<Self> {
         let request = self.prepare(self.0.shrink_request(&members).map_err(raise)?, None)?;

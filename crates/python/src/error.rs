@@ -1,7 +1,7 @@
 //! The library's errors, as the exceptions of `graywire._errors`.
 
 use graywire::Error;
-use pyo3::exceptions::PyValueError;
+use pyo3::exceptions::{PyOverflowError, PyValueError};
 use pyo3::import_exception;
 use pyo3::prelude::*;
 
@@ -36,4 +36,17 @@ pub fn raise(error: Error) -> PyErr {
 /// Reads a name such as `"bf16"` or `"max"`.
 pub fn parse<T: serde::de::DeserializeOwned>(name: &str) -> PyResult<T> {
     serde_json::from_value(name.into()).map_err(|error| PyValueError::new_err(error.to_string()))
+}
+
+/// Converts an argument. A number that its type cannot hold makes no sense, like any other that is out of range.
+pub fn in_range<'py, T>(value: &Bound<'py, PyAny>) -> PyResult<T>
+where
+    T: for<'a> FromPyObject<'a, 'py, Error = PyErr>,
+{
+    value.extract().map_err(|error: PyErr| {
+        match error.is_instance_of::<PyOverflowError>(value.py()) {
+            true => PyValueError::new_err(format!("{value} is out of range")),
+            false => error,
+        }
+    })
 }

@@ -1,5 +1,6 @@
 //! Takes access links out of service on an operator's word, and says so only once it is true.
 
+use std::collections::BTreeSet;
 use std::io::{Error, ErrorKind, Result};
 use std::time::{Duration, Instant};
 
@@ -22,6 +23,7 @@ pub fn order(job: &Job, names: &str, drained: bool) -> Result<String> {
         names.split(',').map(|name| resolve(&survey, name.trim())).collect::<Result<Vec<_>>>()?;
     if drained {
         spare_a_path(&survey, &links)?;
+        spare_a_rail(&survey, &links)?;
     }
     let version = drain_version();
     let (observers, until) = (survey.observers(job), Instant::now() + PATIENCE);
@@ -72,6 +74,33 @@ fn spare_a_path(survey: &Survey, links: &[Rank]) -> Result<()> {
     Ok(())
 }
 
+/// Where no route joins the rails, two servers keep using the last rail that they share, whatever is said of it.
+fn spare_a_rail(survey: &Survey, links: &[Rank]) -> Result<()> {
+    let overview = &survey.overview;
+    if overview.cross_rail {
+        return Ok(());
+    }
+    let avoided = BTreeSet::from_iter(overview.excluded.iter().copied().chain(survey.unattended()));
+    let is_in_job = |nic: &Rank| !overview.left_out.contains(&overview.nics[*nic as usize].owner);
+    let mut servers = survey.servers();
+    servers.retain(|_, nics| nics.iter().any(is_in_job));
+    let touched = servers.iter().filter(|(_, nics)| nics.iter().any(|it| links.contains(it)));
+    for (server, ours) in touched {
+        for (other, theirs) in servers.iter().filter(|(other, _)| *other != server) {
+            let rails = || ours.iter().zip(theirs).map(|(near, far)| [near, far]);
+            let is_working = |ends: &[&Rank; 2]| !ends.iter().any(|it| avoided.contains(it));
+            let is_drained = |ends: [&Rank; 2]| ends.iter().any(|it| links.contains(it));
+            if rails().any(is_drained) && rails().filter(is_working).all(is_drained) {
+                let problem = format!(
+                    "that would leave servers {server} and {other} with no clean rail in common"
+                );
+                return Err(Error::new(ErrorKind::InvalidInput, problem));
+            }
+        }
+    }
+    Ok(())
+}
+
 /// `None` until the job shows the order carried out.
 fn outcome(status: &Status, name: &str, drained: bool) -> Option<String> {
     match (status.faulty_links.iter().find(|faulty| faulty.link == name), drained) {
@@ -84,5 +113,30 @@ fn outcome(status: &Status, name: &str, drained: bool) -> Option<String> {
         }
         (None, false) if status.answering > 0 => Some(format!("{name} is in service")),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use graywire::control::{NicPlace, Overview};
+
+    use super::*;
+
+    /// Three servers of two NICs, of which `s1.n1` is out of service.
+    fn survey(cross_rail: bool, left_out: Vec<Rank>) -> Survey {
+        let nics = NicPlace::one_each(3, 2);
+        let overview =
+            Overview { nics, excluded: vec![3], cross_rail, left_out, ..Overview::default() };
+        Survey { overview, ..Survey::default() }
+    }
+
+    #[test]
+    fn the_last_rail_between_two_servers_is_not_drained() {
+        let error = spare_a_rail(&survey(false, vec![]), &[0]).unwrap_err();
+        assert!(error.to_string().contains("servers 0 and 1"), "{error}");
+        spare_a_rail(&survey(false, vec![]), &[1, 3, 5]).unwrap();
+        spare_a_rail(&survey(true, vec![]), &[0]).unwrap();
+        spare_a_rail(&survey(false, vec![2, 3]), &[0]).unwrap();
+        spare_a_rail(&survey(false, vec![2, 3]), &[0, 5]).unwrap_err();
     }
 }

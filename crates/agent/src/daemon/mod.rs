@@ -222,7 +222,8 @@ impl Daemon {
             let (port, mut device) = watched.split(&mut self.machine);
             port.tick(&mut device, liveness, submitted, &self.port_config);
             watched.trial.tick(&watched.port);
-            self.silences.set(&watched.interface, watched.port.is_silent());
+            let is_unplugged = watched.trial.follow_carrier(watched.interface.has_carrier);
+            self.silences.set(&watched.interface, watched.port.is_silent() || is_unplugged);
         }
         if self.ticks.is_multiple_of(REPORT_TICKS) {
             self.send_reports();
@@ -356,6 +357,7 @@ impl Daemon {
         if fault.is_none() && watched.port.silence().is_some() {
             watched.port.forget_silence();
         }
+        watched.trial.is_unplugged_for_good |= fault.is_none();
         watched.submitted = fault.map(|mut it| {
             it.loss_ppm = it.loss_ppm.min(1_000_000);
             (it, Instant::now() + Duration::from_millis(it.hold_ms.into()))

@@ -61,7 +61,9 @@ impl Daemon {
                     known.interface = interface;
                 }
                 // A port that has never had a carrier is unused, not faulty.
-                None if interface.has_carrier => self.add(interface),
+                None if interface.has_carrier || self.silences.contains(&interface) => {
+                    self.add(interface)
+                }
                 None => {}
             }
         }

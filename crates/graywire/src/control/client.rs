@@ -73,7 +73,10 @@ impl Job {
         })?;
         let mut job = Self::new(name, key);
         if listeners.iter().any(|listener| !listener.address.ip().is_loopback()) {
-            job.store_trouble = job.consult(&store).err().map(|error| error.to_string());
+            match job.consult(&store) {
+                Err(error) if error.kind() == ErrorKind::InvalidData => return Err(error),
+                result => job.store_trouble = result.err().map(|error| error.to_string()),
+            }
         }
         for ControlListener { rank, address, .. } in listeners {
             match rank {
@@ -97,9 +100,7 @@ impl Job {
 
     fn consult(&mut self, store: &str) -> Result<(), Error> {
         let client = Client::connect(store, self.key, Box::new(drop)).map_err(Error::other)?;
-        let found = join::control_addresses(&client, SHORT_PATIENCE)
-            .map_err(|error| Error::other(format!("cannot read the job's directory: {error}")))?;
-        for (rank, (address, alternates)) in found {
+        for (rank, (address, alternates)) in join::control_addresses(&client, SHORT_PATIENCE)? {
             self.ranks.insert(rank, address);
             self.alternates.insert(address, alternates);
         }
@@ -107,7 +108,7 @@ impl Job {
     }
 
     /// Asks all of `whom` at once, and returns the answers that come within `patience`. A rank that does not
-    /// answer is asked again by all its NICs.
+    /// answer is asked again by all its NICs. An answer that cannot be read is an error, and not a silence.
     pub fn ask<T: DeserializeOwned>(
         &self,
         whom: &[SocketAddr],
@@ -134,7 +135,7 @@ impl Job {
                 round.receive();
             }
         }
-        Ok(round.replies)
+        round.replies.into_iter().map(|(from, reply)| Ok((from, reply?))).collect()
     }
 }
 
@@ -146,7 +147,7 @@ struct Poll<T> {
     /// A query's nonce is this plus its index.
     first_nonce: u64,
     queries: Vec<Query>,
-    replies: BTreeMap<SocketAddr, Reply<T>>,
+    replies: BTreeMap<SocketAddr, Result<Reply<T>, Error>>,
 }
 
 impl<T: DeserializeOwned> Poll<T> {
@@ -196,8 +197,8 @@ impl<T: DeserializeOwned> Poll<T> {
         parts.insert(packet.part, packet.body.into());
         if parts.len() == usize::from(packet.parts) {
             let bytes: Vec<u8> = std::mem::take(parts).into_values().flatten().collect();
-            let answer = postcard::from_bytes(&bytes).ok()?;
-            self.replies.insert(*to, Reply { answer, asked: *asked, heard: Instant::now() });
+            let reply = |answer| Reply { answer, asked: *asked, heard: Instant::now() };
+            self.replies.insert(*to, join::decode_answer(&bytes).map(reply));
         }
         Some(())
     }
@@ -267,6 +268,21 @@ mod tests {
 
         let stranger = Job::new(job.name, Key([0; 16]));
         assert!(stranger.ask::<Vec<u8>>(&whom, Question::Vitals, RETRY).unwrap().is_empty());
+    }
+
+    #[test]
+    fn an_answer_of_another_build_is_an_error() {
+        for answer in [vec![], vec![1, 2]] {
+            let key = fresh_key().unwrap();
+            let post = ControlSocket::bind(Ipv4Addr::LOCALHOST.into(), "").unwrap();
+            let whom = [post.address()];
+            let _endpoint =
+                post.open(None, Some(0), key, String::new(), move |_| Some(answer.clone()));
+            let job = Job::new(String::new(), key);
+            let error =
+                job.ask::<u8>(&whom, Question::Vitals, Duration::from_secs(60)).unwrap_err();
+            assert!(error.to_string().contains("runs another build"), "{error}");
+        }
     }
 
     #[test]

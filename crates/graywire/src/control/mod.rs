@@ -156,6 +156,8 @@ pub struct Overview {
     pub exited: Vec<Rank>,
     /// Whether a faulty link's traffic goes to all its server's other NICs, and not just the next.
     pub spreads: bool,
+    /// Whether NICs of different rails can be relied on to reach each other.
+    pub cross_rail: bool,
     /// Whether this is one machine of an NCCL job, which has no steps that Graywire can see.
     pub is_under_nccl: bool,
 }

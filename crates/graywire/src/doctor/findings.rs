@@ -6,12 +6,10 @@ use std::fmt;
 
 use serde::Serialize;
 
+use super::loss::is_lossy;
 use super::measure::PathResult;
 use super::rail::Host;
 
-/// The least loss that is reported: one datagram in so many, and so many of them.
-const LOSS_ONE_IN: u64 = 1000;
-const LEAST_LOST: u64 = 3;
 /// A path is slow if the upper quartile of all paths is so many times quicker.
 const SLOW_FACTOR: f64 = 4.0;
 const MOST_PRINTED: usize = 32;
@@ -121,10 +119,9 @@ impl Report {
                     .unwrap_or_default();
                 format!("drops packets of more than {passes} bytes, though the MTU is {set}")
             }),
-            (
-                &|it| it.loss.map(|(lost, sent)| lost >= LEAST_LOST && lost >= sent / LOSS_ONE_IN),
-                &|bad| format!("loses {:.2}%", loss_rate(bad).unwrap_or(0.0) * 100.0),
-            ),
+            (&|it| it.loss.map(|(lost, sent)| is_lossy(lost, sent)), &|bad| {
+                format!("loses {:.2}%", loss_rate(bad).unwrap_or(0.0) * 100.0)
+            }),
             (&is_slow, &|bad| {
                 let best = quantile(bad.iter().filter_map(|it| it.bits_per_second()), 1.0);
                 format!("carries {} where others carry {}", rate(best), rate(Some(usual_rate)))

@@ -17,6 +17,7 @@ use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, socko
 use nix::sys::time::{TimeVal, TimeValLike};
 use serde::{Deserialize, Serialize};
 
+use super::loss;
 use super::rail::{Host, Nic, Rail};
 use super::rate::{Arrivals, Rate, Tally};
 use crate::error::During;
@@ -30,11 +31,8 @@ const NEAR_SPAN: usize = 2;
 const REACH_ROUNDS: u32 = 15;
 /// How often a query is sent before its size is taken for too large, or its peer for gone.
 const TRIES: u32 = 5;
-/// Enough to lose 20 at 0.5%.
-const LOSS_DATAGRAMS: u64 = 4000;
 /// Short enough that no queue overflows.
 const LOSS_TRAIN: usize = 8;
-const LOSS_TIME: Duration = Duration::from_secs(2);
 const RATE_TRAIN_BYTES: usize = 1 << 20;
 const SHORT_TRAINS: usize = 8;
 const LEAST_TRAIN: usize = 2;
@@ -295,11 +293,11 @@ impl Prober<'_> {
         // All the peer's near peers may send at once.
         let train =
             (self.link.nic(to)?.queue_bytes / (4 * NEAR_SPAN) / mtu.max(1)).clamp(1, LOSS_TRAIN);
-        let (mut sent, until) = (0, Instant::now() + LOSS_TIME);
-        while sent < LOSS_DATAGRAMS && Instant::now() < until {
+        let (mut lost, mut sent, began) = (0, 0, Instant::now());
+        while !loss::is_settled(lost, sent, began.elapsed()) {
             self.link.send(to, [FILLER, 0, 0, 0], mtu, train);
             sent += train as u64;
-            self.arrivals(to, round_trip);
+            lost = self.arrivals(to, round_trip).map_or(lost, |it| sent.saturating_sub(it.count));
         }
         // A query may overtake the filler.
         std::thread::sleep(Duration::from_millis(20));

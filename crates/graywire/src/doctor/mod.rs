@@ -5,6 +5,7 @@
 //! puts each bad path down to a NIC, a pair of NICs or a whole rail (`findings`).
 
 mod findings;
+mod loss;
 pub(crate) mod measure;
 mod rail;
 mod rate;

@@ -83,7 +83,7 @@ impl Driver {
     fn overview(&self) -> Option<Overview> {
         let Snapshot { faulty, excluded, exited, .. } =
             self.inspect(|engine| engine.snapshot()).ok()?;
-        let Identity { nics, settings, .. } = self.identity();
+        let Identity { nics, settings, cross_rail, .. } = self.identity();
         Some(Overview {
             homes: (0..settings.size).map(|rank| nics.homes_of(rank)[0]).collect(),
             nics: (0..nics.nics().size()).map(|nic| NicPlace::of(nics, nic)).collect(),
@@ -93,6 +93,7 @@ impl Driver {
             exited,
             left_out: self.command(|engine, _| engine.left_out()).ok()?,
             spreads: settings.policy.detour == Detour::Spread,
+            cross_rail: *cross_rail,
             is_under_nccl: false,
         })
     }

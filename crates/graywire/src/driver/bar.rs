@@ -1,4 +1,5 @@
-//! Says why nobody can join while replacements are [barred](Engine::barred), and what to do about it.
+//! Says why nobody can join while replacements are [barred](Engine::barred) or [misplaced](Placement), and what to do
+//! about it.
 
 use std::collections::BTreeSet;
 
@@ -6,6 +7,8 @@ use graywire_engine::{Done, Engine, Error, Ticket};
 use graywire_wire::Rank;
 
 use super::log::Log;
+use super::placement::Placement;
+use crate::join::Process;
 
 const CAUSE: &str = "so much of the job was replaced unseen that the old processes may be going on by themselves; \
                      make sure that they have ended, and start the new ones again with GRAYWIRE_PREDECESSORS_STOPPED=true";
@@ -16,18 +19,28 @@ pub struct Bar {
     neighbours: Vec<Rank>,
     /// The open requests to join, resync or shrink.
     joins: BTreeSet<Ticket>,
+    placement: Placement,
+    /// Whether the present problem of placement has been logged.
+    has_told_of_placement: bool,
 }
 
 impl Bar {
-    pub fn new(own: Rank, neighbours: &[Rank]) -> Self {
-        Self { own, neighbours: neighbours.to_vec(), joins: BTreeSet::new() }
+    pub fn new(own: Rank, neighbours: &[Rank], placement: Placement) -> Self {
+        let (neighbours, joins) = (neighbours.to_vec(), BTreeSet::new());
+        Self { own, neighbours, joins, placement, has_told_of_placement: false }
+    }
+
+    pub fn handle_process(&mut self, process: Process, network: u64) {
+        self.placement.handle_process(process, network);
+        self.has_told_of_placement &= self.placement.problem().is_some();
     }
 
     pub fn handle_join(&mut self, ticket: Ticket) {
         self.joins.insert(ticket);
     }
 
-    /// Tells of it at once, and only once, if this is the first of its server's ranks that are barred.
+    /// Tells of it at once, and only once: of a bar if this is the first of its server's ranks that are barred, and
+    /// of a neighbour that is elsewhere if this rank is waiting to join.
     pub fn watch(&mut self, engine: &Engine, log: &Log) {
         let barred = engine.barred();
         if barred.contains(&self.own)
@@ -35,6 +48,13 @@ impl Bar {
         {
             self.neighbours.clear();
             log.barred(barred.len(), CAUSE);
+        }
+        if !self.joins.is_empty()
+            && !self.has_told_of_placement
+            && let Some(problem) = self.placement.problem()
+        {
+            self.has_told_of_placement = true;
+            log.misplaced(&problem);
         }
     }
 
@@ -46,14 +66,19 @@ impl Bar {
         barred: &BTreeSet<Rank>,
     ) {
         if self.joins.remove(&ended)
-            && let (Err(error @ Error::TimedOut(_)), Some(first)) = (&*result, barred.first())
+            && let Err(error @ Error::TimedOut(_)) = &*result
+            && let Some(reason) = describe(barred).or_else(|| self.placement.problem())
         {
-            let ranks = match barred.len() - 1 {
-                0 => format!("rank {first}"),
-                more => format!("rank {first} and {more} more"),
-            };
-            *result =
-                Err(Error::NotJoined(format!("{error}: {ranks} may not join, since {CAUSE}")));
+            *result = Err(Error::NotJoined(format!("{error}: {reason}")));
         }
     }
+}
+
+fn describe(barred: &BTreeSet<Rank>) -> Option<String> {
+    let first = barred.first()?;
+    let ranks = match barred.len() - 1 {
+        0 => format!("rank {first}"),
+        more => format!("rank {first} and {more} more"),
+    };
+    Some(format!("{ranks} may not join, since {CAUSE}"))
 }

@@ -36,6 +36,8 @@ pub enum DriverInput {
     Arrival(Process, Contact),
     /// The running kernel that a process is on.
     Machine(Process, u64),
+    /// The network namespace that a replacement runs in.
+    Namespace(Process, u64),
     GaveUp(GaveUp),
     Store(Notice),
     Neighbour(Link),

@@ -134,6 +134,10 @@ impl Log {
         self.say(Level::WARN, "barred", vec![("ranks", json!(ranks)), ("cause", json!(cause))]);
     }
 
+    pub fn misplaced(&self, cause: &str) {
+        self.say(Level::WARN, "misplaced", vec![("cause", json!(cause))]);
+    }
+
     pub fn unreachable(&self, evidence: &str) {
         self.say(Level::WARN, "unreachable", vec![("cause", json!(evidence))]);
     }

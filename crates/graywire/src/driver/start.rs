@@ -17,6 +17,7 @@ use super::core::{Core, CoreParts};
 use super::first_join::FirstJoin;
 use super::libfabric::Provider;
 use super::log::Log;
+use super::placement::Placement;
 use super::restarts::Restarts;
 use super::ring::{self, Ring};
 use super::slot::Completions;
@@ -352,8 +353,14 @@ impl Registration {
             carrier: CarrierMonitor::of(&ports.interfaces),
         };
         let watch = Monitor::start(watched, inbox.clone()).during("starting the watch's thread")?;
-        // Not before now, so that a process that is refused has ended no epoch.
+        let mut placement = Placement::new(rank, ports.rank_info.network, local_ranks);
         if incarnation > 0 {
+            // The log tells only of replacements.
+            for (first, network) in place::first_namespaces(&store, local_ranks, countdown.rest())?
+            {
+                placement.handle_process(first, network);
+            }
+            // Not before now, so that a process that is refused has ended no epoch.
             place::announce(&store, own, ports.rank_info)?;
         }
 
@@ -396,7 +403,7 @@ impl Registration {
         let parts = CoreParts {
             first_join: (uses_udp && incarnation == 0).then(|| FirstJoin::new(now())),
             restarts: Restarts::new(own, settings.join_timeout),
-            bar: Bar::new(rank, local_ranks),
+            bar: Bar::new(rank, local_ranks, placement),
             engine,
             sockets,
             reopener,
@@ -416,7 +423,14 @@ impl Registration {
             size,
         };
         Ok(Driver {
-            identity: Identity { settings, layout, nics, incarnation, heap: callers_heap },
+            identity: Identity {
+                settings,
+                layout,
+                nics,
+                cross_rail: network.cross_rail,
+                incarnation,
+                heap: callers_heap,
+            },
             core: ProcessLocal::new(Mutex::new(Some(Core::new(parts)))),
             driver_lock: ProcessLocal::new(Mutex::new(poller)),
             outer_poller: ProcessLocal::new(outer_poller),

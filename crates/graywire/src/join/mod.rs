@@ -24,6 +24,7 @@ pub mod spawn;
 pub mod store_daemon;
 
 use std::collections::BTreeMap;
+use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -34,7 +35,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::error::During;
-pub use build::{OWN as BUILD, decode, encode};
+pub use build::{OWN as BUILD, decode, decode_answer, encode};
 pub use countdown::Countdown;
 pub use membership::Contact;
 use membership::RankInfo;
@@ -91,20 +92,25 @@ pub fn contact_of(store: &Client, process: Process, timeout: Duration) -> Result
 }
 
 /// Where the latest process of each rank answers an operator: on the NIC that it prefers, and on its others.
+/// A process that was refused has made a claim too, so a replacement counts only once it has been announced.
 pub fn control_addresses(
     store: &Client,
     timeout: Duration,
-) -> Result<BTreeMap<Rank, (SocketAddr, Vec<SocketAddr>)>, graywire_store::Error> {
-    let entries = store.wait_all("member/", 1, timeout)?;
-    let read = |(name, value): &(String, Vec<u8>)| {
-        let process = Process::of_entry(name)?;
-        let RankInfo { control, contact, .. } = build::decode_any(value)?;
+) -> io::Result<BTreeMap<Rank, (SocketAddr, Vec<SocketAddr>)>> {
+    let unread = |error| io::Error::other(format!("cannot read the job's directory: {error}"));
+    let claims = store.wait_all("member/", 1, timeout).map_err(unread)?;
+    let announced = place::announced(store, timeout).map_err(unread)?;
+    let claims = claims.iter().filter_map(|(name, claim)| Some((Process::of_entry(name)?, claim)));
+    let admitted: BTreeMap<_, _> =
+        claims.filter(|(it, _)| it.incarnation == 0 || announced.contains(it)).collect();
+    let latest: BTreeMap<_, _> = admitted.into_iter().map(|(it, claim)| (it.rank, claim)).collect();
+    let read = |(rank, claim): (Rank, &Vec<u8>)| {
+        let RankInfo { control, contact, .. } = build::decode_any(claim)?;
         let others = contact
             .nics
             .iter()
             .filter(|nic| nic.ip() != control.ip() && !nic.ip().is_unspecified());
-        Some((process, (control, others.map(|nic| (nic.ip(), control.port()).into()).collect())))
+        Ok((rank, (control, others.map(|nic| (nic.ip(), control.port()).into()).collect())))
     };
-    let processes: BTreeMap<_, _> = entries.iter().filter_map(read).collect();
-    Ok(processes.into_iter().map(|(process, address)| (process.rank, address)).collect())
+    latest.into_iter().map(read).collect()
 }

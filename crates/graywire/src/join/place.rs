@@ -4,11 +4,11 @@
 //! membership names each rank's first process, and the log announces the others, and those are given back.
 //! If all who could do that are away, two processes may yet take the same, which the engine then tells apart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use graywire_store::{Client, Notice};
 use graywire_wire::{Rank, Time};
@@ -29,6 +29,8 @@ use crate::{Error, Settings};
 const ARRIVAL: &[u8] = b"graywire arrival";
 const MOVE: &[u8] = b"graywire move";
 const GAVE_UP: &[u8] = b"graywire gave up";
+/// What the names of all announcements begin with.
+const ARRIVALS: &str = "arrival/";
 
 /// A process's place in its job.
 pub struct Place {
@@ -204,7 +206,8 @@ fn sorter(inbox: Arc<DriverInbox>) -> impl FnMut(Vec<u8>) {
         let moved = entry.strip_prefix(MOVE).and_then(|it| postcard::from_bytes(it).ok());
         let gave_up = entry.strip_prefix(GAVE_UP).and_then(|it| postcard::from_bytes(it).ok());
         inbox.post(match (arrival(&entry), moved, gave_up) {
-            (Some((process, RankInfo { contact, machine, .. })), ..) => {
+            (Some((process, RankInfo { contact, machine, network, .. })), ..) => {
+                inbox.post(DriverInput::Namespace(process, network));
                 inbox.post(DriverInput::Machine(process, machine));
                 DriverInput::Arrival(process, contact)
             }
@@ -217,7 +220,33 @@ fn sorter(inbox: Arc<DriverInbox>) -> impl FnMut(Vec<u8>) {
 
 /// What the names of a rank's announcements begin with.
 fn arrivals(rank: Rank) -> String {
-    format!("arrival/{rank}/")
+    format!("{ARRIVALS}{rank}/")
+}
+
+/// The replacements that have been admitted. Only the names are read, which every build writes alike.
+pub fn announced(
+    store: &Client,
+    timeout: Duration,
+) -> Result<BTreeSet<Process>, graywire_store::Error> {
+    let read = |name: &str| {
+        let (rank, incarnation) = name.strip_prefix(ARRIVALS)?.split_once('/')?;
+        Some(Process { rank: rank.parse().ok()?, incarnation: incarnation.parse().ok()? })
+    };
+    Ok(store.logged(ARRIVALS, timeout)?.iter().filter_map(|(name, _)| read(name)).collect())
+}
+
+/// The network namespaces of the first processes of these `ranks`, as far as the store remembers them.
+pub fn first_namespaces(
+    store: &Client,
+    ranks: &[Rank],
+    timeout: Duration,
+) -> Result<Vec<(Process, u64)>, Error> {
+    let firsts = ranks.iter().map(|&rank| Process { rank, incarnation: 0 });
+    let claims = store.read_each(firsts.clone().map(Process::entry), timeout);
+    let namespace = |(process, claim): (Process, Option<Vec<u8>>)| {
+        Some((process, decode::<RankInfo>(&claim?, "", "").ok()?.network))
+    };
+    Ok(firsts.zip(claims.during("reading the directory")?).filter_map(namespace).collect())
 }
 
 /// Tells the job where a replacement is.

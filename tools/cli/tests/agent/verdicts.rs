@@ -122,6 +122,32 @@ fn a_dead_link_stays_condemned_when_both_its_agents_are_killed() {
     eventually("it is forgotten", || are_sick() == [false; 2] && are_kept() == [false; 2]);
 }
 
+#[test]
+fn a_lost_carrier_outlasts_a_restart_of_the_agent() {
+    if !can_run(&[]) {
+        return;
+    }
+    let [a, b] = [(); 2].map(|()| Machine::new());
+    a.connect("e0", &b, "e0");
+    a.connect("e1", &b, "e1");
+    let is_kept = || a.attempt("ls silent/e1-*").0 == 0;
+    let (agent, _far) = (a.agent("", ""), b.agent("", ""));
+    agent.says("e1: linked to");
+    rounds(&a, 20.0);
+    b.shell("ip link set e1 down");
+    eventually("it is kept", is_kept);
+    drop(agent);
+    let _agent = a.agent("", "");
+    eventually("it is still sick", || a.metric("link_sick", "e1") == 1.0);
+    b.shell("ip link set e1 up");
+    eventually("it is forgotten", || a.metric("link_sick", "e1") == 0.0 && !is_kept());
+
+    b.shell("ip link set e1 down");
+    eventually("it is kept again", is_kept);
+    a.shell("$GRAYWIRE agent submit e1 --clear --key-file key");
+    eventually("an operator has ended it", || !is_kept());
+}
+
 /// To hold the kernel's lock would stall every other test, so here rtnetlink's answers are dropped instead.
 #[test]
 fn an_idle_link_is_judged_while_rtnetlink_does_not_answer() {

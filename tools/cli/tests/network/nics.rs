@@ -157,6 +157,38 @@ fn a_replacement_tells_of_a_nic_that_has_its_first_address_again() {
     together(|| first.barrier().unwrap(), || second.barrier().unwrap());
 }
 
+#[test]
+fn a_replacement_that_is_placed_apart_from_its_server_is_told_so() {
+    if !can_run(&["nft"]) {
+        return;
+    }
+    let (site, key) = (Site::new(2, 1), graywire::fresh_key().ok());
+    let connect = |rank: u32, host: usize| {
+        let settings = Settings {
+            key,
+            master: "10.0.0.1".into(),
+            interfaces: vec!["nic0".into()],
+            join_timeout: Duration::from_secs(60),
+            ..Settings::new(rank, 2)
+        };
+        site.hosts[host].within(|| Communicator::connect(settings).unwrap())
+    };
+    let (first, second) = together(|| connect(0, 0), || connect(1, 0));
+    together(|| first.recover().unwrap(), || second.recover().unwrap());
+    drop(second);
+    first.barrier().unwrap_err();
+    let misplaced = connect(1, 1);
+    for rank in [&misplaced, &first] {
+        eventually("a join that times out says why", || {
+            let join = rank.submit_within(graywire::Request::Join, Duration::from_millis(100));
+            join.wait().unwrap_err().to_string().contains("start a server's ranks again together")
+        });
+    }
+    drop(misplaced);
+    let beside = connect(1, 0);
+    together(|| first.recover().unwrap(), || beside.recover().unwrap());
+}
+
 fn together<A: Send, B>(first: impl FnOnce() -> A + Send, second: impl FnOnce() -> B) -> (A, B) {
     std::thread::scope(|scope| {
         let (first, second) = (scope.spawn(first), second());

@@ -33,6 +33,7 @@ fn overview(faulty: impl Iterator<Item = Rank> + Clone) -> Overview {
         exited: Vec::new(),
         left_out: Vec::new(),
         spreads: true,
+        cross_rail: true,
     }
 }
 
