@@ -38,13 +38,13 @@ def shrink_to(parent: Communicator, members: list[int], timeout: timedelta | Non
     return shrunk
 
 
-def recover_all(communicators: Sequence[Communicator]) -> None:
+def recover_all(communicators: Sequence[Communicator], timeout: timedelta) -> None:
     """Returns once every member of the first, which spans the others, has them all whole.
 
     All of them go on from here, whichever calls each had made, so every communicator is resynced.
     """
     world, others = communicators[0], communicators[1:]
-    rest = _countdown(world._native.join_timeout)
+    rest = _countdown(timeout)
     while True:
         # A peer may be waiting in a group that has not failed, on a call that this rank will now never
         # make. Worse, that call could be paired with one from the retry.

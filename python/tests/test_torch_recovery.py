@@ -1,7 +1,13 @@
 """Making and recovering process groups hides no failure, and needs no common step."""
 
+import contextlib
+import math
 import os
 import signal
+import threading
+import time
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 import torch
@@ -11,6 +17,7 @@ from conftest import PATIENCE_S, fork
 import graywire
 import graywire.torch
 from graywire._plugin import torch_version
+from graywire.torch import _callbacks
 
 
 def total(value, group=None):
@@ -84,3 +91,61 @@ def test_of_two_sides_that_shrink_each_other_away_one_is_left_out(job):
         return total(1)
 
     assert job.run(main) in ([0, 0, 2, 2], [2, 2, 0, 0])
+
+
+def post_receive():
+    return dist.irecv(torch.ones(1), 1)
+
+
+def start_sum():
+    return dist.all_reduce(torch.ones(1), async_op=True)
+
+
+def fail_with_a_callback(start, callback):
+    """Rank 0 chains it to a call that rank 1 never answers."""
+    second = dist.new_group()
+    future = start().get_future().then(lambda _: callback(second)) if not dist.get_rank() else None
+    with contextlib.suppress(graywire.GraywireError):
+        dist.barrier(second)
+    graywire.torch.communicator().abandon()
+    with pytest.raises(graywire.GraywireError):
+        dist.barrier()
+    return second, future
+
+
+@pytest.mark.parametrize("start", [start_sum, post_receive])
+def test_a_callback_of_a_failed_step_makes_no_call_in_the_retry(job, start):
+    job.size = 2
+
+    def late(group):
+        time.sleep(0.5)
+        total(1, group)
+
+    def main():
+        graywire.torch.init_process_group()
+        second, future = fail_with_a_callback(start, late)
+        graywire.torch.recover()
+        if future:
+            with contextlib.suppress(RuntimeError):
+                future.wait()
+        return total(10, second)
+
+    assert job.run(main) == [20] * 2
+
+
+def test_a_callback_that_never_returns_holds_a_recovery_up_only_for_its_timeout(job):
+    job.size = 2
+
+    def main():
+        graywire.torch.init_process_group()
+        may_return = threading.Event()
+        fail_with_a_callback(start_sum, lambda _: may_return.wait())
+        if dist.get_rank() == 0:
+            clock = SimpleNamespace(monotonic=lambda: math.inf)
+            with mock.patch.object(_callbacks, "time", clock), pytest.raises(graywire.TimedOut):
+                graywire.torch.recover()
+        may_return.set()
+        graywire.torch.recover()
+        return total(10)
+
+    assert job.run(main) == [20] * 2

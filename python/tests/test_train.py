@@ -1,5 +1,6 @@
 """What `graywire.torch.train` hands over, rolls back and refuses."""
 
+import contextlib
 import os
 import signal
 import time
@@ -176,6 +177,97 @@ class Adaptive(nn.Linear):
 @pytest.mark.parametrize(("fault", "at"), [(die, 4), (give_up, 0), (give_up, 3)])
 def test_buffers_are_handed_over_and_rolled_back_whatever_becomes_of_them(fault, at):
     changes_nothing(plain_script(Adaptive, at), fault)
+
+
+class Trailing(nn.Linear):
+    """Its forward pass moves parameters: in place, through ``data``, and by replacing them."""
+
+    def __init__(self):
+        super().__init__(8, 1)
+        self.table = nn.Embedding(1, 8, max_norm=0.7)
+        self.mean, self.last, self.count = (nn.Parameter(torch.ones(1, 8), False) for _ in range(3))
+
+    def forward(self, x):
+        self.mean.data.lerp_(self.last.data, 0.5)
+        self.last.data = self.weight.data + self.last.data / 2
+        self.count = nn.Parameter(self.count + 1, False)
+        return super().forward(x * self.mean / self.count + self.table(torch.tensor([0])))
+
+
+@pytest.mark.parametrize(("fault", "at"), [(die, 4), (give_up, 0)])
+def test_parameters_that_the_forward_pass_moves_are_rolled_back(fault, at):
+    def script(rank, stumble):
+        model = Trailing()
+        optimizer = torch.optim.SGD([it for it in model.parameters() if it.requires_grad], 0.1)
+        train(model, optimizer, fitting(rank, stumble, at), 6)
+        return weights(model)
+
+    changes_nothing(script, fault)
+
+
+def test_the_buffers_of_a_module_beside_the_model_are_handed_over():
+    def script(rank, stumble):
+        model, beside = nn.Linear(8, 1), Adaptive()
+        optimizer = torch.optim.SGD(model.parameters(), 0.1)
+
+        def backward(wrapped, step):
+            shift = beside(torch.ones(4, 8)).detach()
+            fitting(rank, stumble, 4)(lambda x: wrapped(x) + shift, step)
+
+        train(model, optimizer, backward, 6, also=[beside])
+        return weights(model)
+
+    changes_nothing(script)
+
+
+def test_a_survivor_takes_a_buffer_that_has_come_round_to_its_first_value():
+    """Rank 0's update of step 1 is torn, which puts its place in the queue back by one."""
+
+    def script(rank, stumble):
+        model = nn.Linear(8, 1)
+        model.register_buffer("place", torch.zeros(()), persistent=False)
+
+        def after_step(step):
+            model.place.add_(1).remainder_(2)
+            if step == 1:
+                with contextlib.suppress(graywire.GraywireError):
+                    dist.barrier()
+                stumble()
+
+        def wrap(module):
+            return DistributedDataParallel(module, broadcast_buffers=False)
+
+        optimizer = torch.optim.SGD(model.parameters(), 0.1)
+        train(model, optimizer, fitting(rank, stumble, None), 3, after_step=after_step, wrap=wrap)
+        return float(model.place)
+
+    def tear():
+        give_up()
+        dist.barrier()
+
+    changes_nothing(script, tear)
+
+
+def test_master_weights_that_only_the_optimizer_holds_are_handed_over():
+    def script(rank, stumble):
+        model = nn.Linear(8, 1)
+        pairs = [(it, nn.Parameter(it.detach().double())) for it in model.parameters()]
+        optimizer = torch.optim.Adam([master for _, master in pairs], 0.1)
+
+        def backward(wrapped, step):
+            model.zero_grad()
+            fitting(rank, stumble, 3)(wrapped, step)
+            for weight, master in pairs:
+                master.grad = weight.grad.double()
+
+        def after_step(_):
+            for weight, master in pairs:
+                weight.data.copy_(master)
+
+        train(model, optimizer, backward, 6, after_step=after_step)
+        return weights(model)
+
+    changes_nothing(script)
 
 
 def test_gradients_that_are_kept_stay_views_of_ddps_buckets():

@@ -17,6 +17,7 @@ from graywire._communicator import start_world
 from graywire._plugin import NAME, torch_version
 from graywire._recovery import open_subgroup, recover_all, shrink_to
 from graywire.torch._backend import GraywireBackend, label_shrunk_groups
+from graywire.torch._callbacks import await_callbacks
 from graywire.torch._completer import join_apart
 from graywire.torch._group import Group
 from graywire.torch._process_group import GraywireProcessGroup
@@ -58,16 +59,27 @@ def recover() -> None:
     """After a failed step, waits until all the process groups of this rank are whole again.
 
     Every survivor must call it, and so must a replacement, once it has made its groups as the first
-    process did. Calls that are still under way in other groups are abandoned.
+    process did. Calls that are still under way in other groups are abandoned, and the callbacks of
+    their futures are waited for.
     """
+    rest = end_calls()
+    with _waiting():
+        recover_all([group.communicator for group in _live()], rest)
+
+
+def end_calls() -> timedelta:
+    """Leaves nothing that could call in the place of a retry. Returns the rest of the join timeout."""
     groups = list(_live())
     if has_failed():
         abandon()
-    # A call that was held back must not start after the recovery, in the place of its retry.
     for group in groups:
         group.stream.drain()
-    with _waiting():
-        recover_all([group.communicator for group in groups])
+    until = time.monotonic() + groups[0].communicator._native.join_timeout.total_seconds()
+    await_callbacks(until)
+    # The callbacks may have made calls that were held back.
+    for group in groups:
+        group.stream.drain()
+    return timedelta(seconds=max(until - time.monotonic(), 0))
 
 
 def meet() -> None:

@@ -29,9 +29,20 @@ class _History:
         self.calls, self.steps = 0, -1
         self.is_numbered = self.has_one_model = True
         self.origin = digest(list(model.parameters()))
-        self.first_buffers = {name: digest(it) for name, it in _state.buffers_of(model).items()}
-        #: The buffers that DDP gives every rank.
+        #: Digests of each module's buffers, from when ``train`` was first given it.
+        self._first_buffers = weakref.WeakKeyDictionary[Module, dict[str, int]]()
+        #: The model's buffers that DDP gives every rank.
         self.shared_buffers: set[str] = set()
+
+    def note(self, module: Module) -> None:
+        if module not in self._first_buffers:
+            buffers = _state.buffers_of(module)
+            self._first_buffers[module] = {name: digest(it) for name, it in buffers.items()}
+
+    def constants(self, module: Module) -> set[str]:
+        """The buffers that are in no checkpoint, and are as they were at first."""
+        first, buffers = self._first_buffers[module], _state.buffers_of(module)
+        return {name for name, it in buffers.items() if not it[1] and digest(it) == first.get(name)}
 
 
 _histories: weakref.WeakKeyDictionary[Communicator, _History] = weakref.WeakKeyDictionary()
@@ -50,6 +61,8 @@ class Replica:
         if self._world not in _histories:
             _histories[self._world] = _History(model)
         self._history = history = _histories[self._world]
+        for module in _modules(self._holders):
+            history.note(module)
         history.has_one_model &= history.model() is model
         self._is_numbered = history.is_numbered and steps > history.steps
         self.done, self._steps = start, steps
@@ -101,7 +114,7 @@ class Replica:
             # The gradients stay as it left them: it rounds otherwise if they are not views of its buckets.
             self._snapshot.restore_modules()
         else:
-            self._snapshot = Snapshot(self._holders)
+            self._renew_snapshot()
         names = set(_state.buffers_of(self._model)) - set(wrapped.parameters_to_ignore)
         self._history.shared_buffers = names if wrapped.broadcast_buffers else set()
         self._standing = Standing.WHOLE
@@ -112,11 +125,11 @@ class Replica:
         self._standing = Standing.TORN
 
     def end_update(self) -> None:
-        self._snapshot = Snapshot(self._holders)
+        self._renew_snapshot()
         self.done, self._standing = self.done + 1, Standing.WHOLE
 
     def roll_back(self) -> None:
-        """The forward pass that is to be run again has already moved the running statistics."""
+        """The forward pass that is to be run again has already moved running statistics, or weights."""
         self._has_failed = True
         self._snapshot.restore()
 
@@ -125,6 +138,11 @@ class Replica:
         history.calls += 1
         history.steps, history.is_numbered = self._steps, self._is_numbered
         history.may_be_ahead = self._may_be_ahead
+
+    def _renew_snapshot(self) -> None:
+        # The last one goes first, or the weights would be held three times.
+        self._snapshot = Snapshot([])
+        self._snapshot = Snapshot(self._holders)
 
     def _progress(self) -> Progress:
         history = self._history
@@ -165,24 +183,27 @@ class Replica:
 
     def _save(self, holders: Sequence[Stateful]) -> bytes:
         history, states = self._history, [holder.state_dict() for holder in holders]
-        # A constant that is in no checkpoint, and that DDP leaves alone, may be each rank's own.
-        buffers = {
-            name: it
-            for name, it in _state.buffers_of(self._model).items()
-            if it[1]
-            or name in history.shared_buffers
-            or digest(it) != history.first_buffers.get(name)
-        }
+        buffers = []
+        for module in _modules(holders):
+            shared = history.shared_buffers if module is self._model else set()
+            buffers.append((_state.buffers_of(module), list(history.constants(module) - shared)))
+        loose = [it.detach() for it in _state.loose_parameters(holders)]
         gradients = [it.grad for it in _state.never_zeroed(holders)]
-        return _state.save((states, buffers, gradients, self._has_wrapped))
+        return _state.save((states, buffers, loose, gradients, self._has_wrapped))
 
     def _load(self, saved: bytes | bytearray, holders: Sequence[Stateful]) -> None:
         """An error is kept for the comparison, in which every rank raises."""
         self._inexact = [True] * len(self._holders)
         try:
-            states, buffers, gradients, self._has_wrapped = _state.load(saved)
+            states, buffers, loose, gradients, self._has_wrapped = _state.load(saved)
             self._has_wrapped &= len(holders) > 1
-            _state.load_buffers(self._model, buffers)
+            for module, (given, constants) in zip(_modules(holders), buffers, strict=True):
+                # One that neither rank has changed, and that DDP leaves alone, may be each rank's own.
+                own = self._history.constants(module).intersection(constants)
+                _state.load_buffers(
+                    module, {name: given[name] for name in given if name not in own}
+                )
+            _state.load_tensors(_state.loose_parameters(holders), loose)
             for parameter, gradient in zip(_state.never_zeroed(holders), gradients, strict=True):
                 parameter.grad = gradient
             for index, (holder, state) in enumerate(zip(holders, states, strict=True)):
@@ -193,7 +214,7 @@ class Replica:
             if len(holders) == 1:
                 raise
             _log.exception("this rank could not load its peer's state")
-        self._snapshot = Snapshot(self._holders)
+        self._renew_snapshot()
 
     def _compare(self, source: int, keepers: list[int], takers: list[int], has_taken: bool) -> None:
         """Raises on every rank if they would now train different models."""
@@ -201,7 +222,8 @@ class Replica:
         # What DDP is told to ignore may be each rank's own, so long as no rank has had to take it.
         own = () if has_taken else getattr(model, "_ddp_params_and_buffers_to_ignore", ())
         parameters = {name: it for name, it in self._model.named_parameters() if name not in own}
-        present = [parameters, None if own else optimizer.state_dict()]
+        loose = _state.loose_parameters(self._holders[:2]) if has_taken else []
+        present = [parameters, None if own else (optimizer.state_dict(), loose)]
         present += [holder.state_dict() for holder in also]
         told = zip(map(digest, present), [0, 0, *self._first_also], self._inexact, strict=True)
         rows = _gather([number for it in told for number in it], "of train's digests")
@@ -219,6 +241,10 @@ class Replica:
                 )
         self._has_failed = self._has_taken = False
         self._inexact = [False] * len(self._holders)
+
+
+def _modules(holders: Sequence[Stateful]) -> list[Module]:
+    return [it for it in holders if isinstance(it, Module)]
 
 
 def _is_own(now: list[int], first: list[int], keepers: list[int]) -> bool:

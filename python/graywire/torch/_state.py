@@ -10,6 +10,7 @@ import numpy as np
 import torch
 from torch import Tensor
 from torch.nn import Module
+from torch.nn.parameter import is_lazy
 
 
 class Stateful(Protocol):
@@ -18,14 +19,22 @@ class Stateful(Protocol):
 
 
 class Snapshot:
-    """What the two passes may change: modules' buffers and extra state, and the gradients that are kept."""
+    """What the two passes may change: modules' tensors and extra state, and the gradients that are kept.
+
+    Every parameter is copied, since nothing tells of a change that is made through ``data``.
+    """
 
     def __init__(self, holders: Sequence[Stateful]) -> None:
         roots = [it for it in holders if isinstance(it, Module)]
         modules = [module for root in roots for module in root.modules()]
-        self._values = [(it, it.detach().clone()) for root in roots for it in root.buffers()]
+        parameters = {it for holder in holders for it in _parameters(holder) if not is_lazy(it)}
+        buffers = [it for root in roots for it in root.buffers()]
+        self._memory = [(it, it.data) for it in parameters]
+        self._values = [(it, it.detach().clone()) for it in [*parameters, *buffers]]
         self._gradients = [(it, _copy_of(it.grad)) for it in never_zeroed(holders)]
-        self._modules = [(it, dict(it._buffers), dict(vars(it))) for it in modules]
+        self._modules = [
+            (it, dict(it._parameters), dict(it._buffers), dict(vars(it))) for it in modules
+        ]
         self._extra = [
             (it, copy.deepcopy(it.get_extra_state()))
             for it in modules
@@ -38,14 +47,16 @@ class Snapshot:
         self.restore_modules()
 
     def restore_modules(self) -> None:
-        for buffer, value in self._values:
-            _overwrite(buffer, value)
-        for module, buffers, attributes in self._modules:
-            if _identities(module._buffers) != _identities(buffers):
+        # One that was given other memory may now share it, as after `key.data = query.data`.
+        for parameter, memory in self._memory:
+            parameter.data = memory
+        for tensor, value in self._values:
+            _overwrite(tensor, value)
+        for module, parameters, buffers, attributes in self._modules:
+            _put_back(module._parameters, parameters)
+            if _put_back(module._buffers, buffers):
                 # A table that has been replaced often has its length in a plain attribute.
                 vars(module).update(attributes)
-                module._buffers.clear()
-                module._buffers.update(buffers)
         for module, extra in self._extra:
             module.set_extra_state(copy.deepcopy(extra))
 
@@ -59,6 +70,20 @@ def never_zeroed(holders: Sequence[Stateful]) -> list[Tensor]:
     return list(kept.values())
 
 
+def loose_parameters(holders: Sequence[Stateful]) -> list[Tensor]:
+    """Those of the optimizers' that are in no module, such as master weights. No state holds them."""
+    held = {
+        id(it) for holder in holders if isinstance(holder, Module) for it in holder.parameters()
+    }
+    loose = {id(it): it for holder in holders for it in _parameters(holder) if id(it) not in held}
+    return list(loose.values())
+
+
+def load_tensors(tensors: Sequence[Tensor], values: Sequence[Tensor]) -> None:
+    for tensor, value in zip(tensors, values, strict=True):
+        _overwrite(tensor, value)
+
+
 def _parameters(holder: Stateful) -> list[Tensor]:
     if isinstance(holder, Module):
         return list(holder.parameters())
@@ -70,8 +95,17 @@ def _copy_of(gradient: Tensor | None) -> Tensor | None:
     return None if gradient is None else gradient.detach().clone()
 
 
-def _identities(buffers: Mapping[str, Tensor | None]) -> dict[str, int]:
-    return {name: id(buffer) for name, buffer in buffers.items()}
+def _put_back(tensors: dict[str, Any], earlier: Mapping[str, Tensor | None]) -> bool:
+    """Says whether any of a module's ``tensors`` had been replaced, added or removed."""
+    if _identities(tensors) == _identities(earlier):
+        return False
+    tensors.clear()
+    tensors.update(earlier)
+    return True
+
+
+def _identities(tensors: Mapping[str, Tensor | None]) -> dict[str, int]:
+    return {name: id(tensor) for name, tensor in tensors.items()}
 
 
 def _overwrite(tensor: Tensor, value: Tensor) -> None:
@@ -162,7 +196,7 @@ def digest(state: Any) -> int:
 
 
 def _bytes(tensor: Tensor) -> Any:
-    if torch.nn.parameter.is_lazy(tensor):
+    if is_lazy(tensor):
         return b""
     dense = tensor.int_repr() if tensor.is_quantized else tensor.detach().to_dense()
     # It must be a copy, as a tensor that NumPy has seen can never be resized again.

@@ -10,7 +10,7 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
 
 from graywire import Fenced, TimedOut
-from graywire.torch._job import abandon, communicator, has_failed, label, meet, recover
+from graywire.torch._job import abandon, communicator, end_calls, has_failed, label, meet, recover
 from graywire.torch._replica import Replica
 from graywire.torch._state import Stateful
 
@@ -100,6 +100,8 @@ def train(
             label(None)
             if wrapped is not None:
                 wrapped._remove_autograd_hooks()
+        # A hook's callback may still be writing to what is rolled back.
+        end_calls()
         replica.roll_back()
     replica.leave()
 

@@ -1,0 +1,59 @@
+"""The callbacks that futures have yet to run. One that outlived a recovery would call into the retry."""
+
+import os
+import threading
+import time
+import weakref
+from collections.abc import Sequence
+
+from torch.futures import Future
+
+from graywire import TimedOut
+from graywire.torch._operation import Operation
+from graywire.torch._stream import Stream
+
+_POLL_S = 0.002
+
+#: Each is held by the thread or the queue that is to run it.
+_pending: set[weakref.ref["Callbacks"]] = set()
+os.register_at_fork(after_in_child=_pending.clear)
+
+
+class Callbacks:
+    """A job that completes a future once some calls have ended, and so runs what was chained to it."""
+
+    def __init__(self, stream: Stream, operations: Sequence[Operation], future: Future[None]):
+        self._stream, self._operations, self._future = stream, operations, future
+        self._thread: int | None = None
+        self._is_over = False
+
+    def __call__(self) -> None:
+        self._thread = threading.get_ident()
+        try:
+            self._stream.see_through(self._operations)
+            self._future.set_result(None)
+        finally:
+            self._is_over = True
+
+    def track(self) -> None:
+        """Comes once it is sure to be run."""
+        _pending.add(weakref.ref(self, _pending.discard))
+
+    def _is_due(self) -> bool:
+        """A receive that is still posted holds nothing up."""
+        return self._stream.wait(self._operations, 0)
+
+
+def await_callbacks(until: float) -> None:
+    """Waits for those of all the calls that have ended, unless it is one of them that asks."""
+    while True:
+        known = _pending.copy()
+        pending = [it for held in known if (it := held()) and not it._is_over]
+        if any(it._thread == threading.get_ident() for it in pending):
+            return
+        # One that has just returned may have left another.
+        if not any(it._is_due() for it in pending) and _pending <= known:
+            return
+        if time.monotonic() > until:
+            raise TimedOut("a callback of a future from before the recovery has not returned")
+        time.sleep(_POLL_S)
