@@ -12,8 +12,11 @@ as it does after a forged close, was taken for dead by its peer.
 
 **What held.** Stopping, hanging up on and killing the executors, and a fork of the rank, failed no step. No child is started where both kernels sign. By reading: a child starts only after the other end has proved that it has the key;
 a seal covers the votes, the sender and both nonces, and only the last is ever written; and a will is amended before its votes are announced, or revoked. An executor that is killed is not replaced, so that exit waits for the deadline, as the guarantees say.
-Someone who relays a handshake and withholds its last message leaves the listener a connection, and so a child, each time that the dialler tries again. That was not built.
 
-**Test.** `crates/graywire/tests/wills.rs`, and `nor_does_it_if_the_rank_has_since_lost_the_right_to_kill_its_executor` in `crates/graywire/src/watch/liveness_connection/tests.rs`, which needs root.
+**A relay.** Someone who relays a dialler's handshakes, with or without their last message, and keeps the listener's ends open, left that a child for each try: twelve for twelve, once the attack was built.
+Now a listener keeps only the four newest unsigned connections from one process to one address, and revokes the will of the one that it drops. A dialler that still has three does not dial again, or each new one would push out another.
+Nothing is dropped where a close would count as an exit: on a signed connection, which has no child and ends by TCP's own timeout, or on a network that is trusted.
 
-**Cost.** Where a kernel cannot sign and `tail` is in neither directory, an exit waits for the deadline.
+**Test.** `crates/graywire/tests/wills.rs`, and `nor_does_it_if_the_rank_has_since_lost_the_right_to_kill_its_executor` in `crates/graywire/src/watch/liveness_connection/tests.rs`, which needs root. For the relay, `relayed_handshakes_leave_few_executors_behind` and `a_connection_that_is_dropped_to_make_room_is_no_exit_and_is_not_dialled_again`, in the same file.
+
+**Cost.** Where a kernel cannot sign and `tail` is in neither directory, an exit waits for the deadline. A relay can make a listener drop a genuine connection, which is then dialled again.

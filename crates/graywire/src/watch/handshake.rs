@@ -134,6 +134,17 @@ impl Connection {
         self.will.is_some()
     }
 
+    /// The process that has proved that it dialled, and the address that was reached, if the connection is not signed.
+    pub fn unsigned_origin(&self) -> Option<(Process, SocketAddr)> {
+        let (ConnectionStage::Confirming(peer) | ConnectionStage::Established { peer, .. }) =
+            self.stage
+        else {
+            return None;
+        };
+        let is_unsigned_call = self.seal_key.is_some() && self.target.is_none();
+        Some((peer, self.socket.local_addr().ok()?)).filter(|_| is_unsigned_call)
+    }
+
     /// Closes it as this rank's exit would. To drop it tells the other end as much only if it is signed.
     pub fn close_for_good(self) {
         self.will.into_iter().for_each(Will::execute);

@@ -25,6 +25,8 @@ use crate::{now, ports};
 
 /// How many callers may be waiting to prove themselves; beyond that the oldest is turned away.
 const MAX_STRANGERS: usize = 64;
+/// How many unsigned connections a process may have made to one address. It needs a second to go round a backlog.
+const MAX_UNSIGNED: usize = 4;
 /// Longer than a kernel delays an acknowledgement.
 const BACKLOG_PATIENCE: Duration = Duration::from_millis(250);
 
@@ -117,6 +119,7 @@ impl LivenessConnections {
     }
 
     pub fn serve(&mut self, is_ready: &dyn Fn(&dyn AsFd) -> bool, inbox: &DriverInbox) {
+        let mut ended = Vec::new();
         for mut connection in std::mem::take(&mut self.connections) {
             let had_will = connection.has_will();
             let result = if is_ready(&connection.socket) {
@@ -125,14 +128,18 @@ impl LivenessConnections {
                 Ok(())
             };
             if connection.has_will() && !had_will {
+                self.make_room_for(&connection);
                 // It may replace one that a stranger has reset at the other end, which only a write would show.
                 let unsigned = self.connections.iter_mut().filter(|it| it.has_will());
                 unsigned.for_each(|it| it.update(self.credentials, false));
             }
             match result {
                 Ok(()) => self.connections.push(connection),
-                Err(error) => self.hung_up(&connection, error.kind(), inbox),
+                Err(error) => ended.push((connection, error.kind())),
             }
+        }
+        for (connection, how) in ended {
+            self.hung_up(&connection, how, inbox);
         }
         self.shortage = Shortage::default();
         for index in 0..self.listeners.len() {
@@ -165,10 +172,17 @@ impl LivenessConnections {
         {
             inbox.post(DriverInput::Exit(peer, exit));
         } else if let Some((peer, rail)) = connection.target
+            && !self.is_surplus(connection)
             && let Some((_, targets)) = self.watched.get_mut(&peer.rank).filter(|it| it.0 == peer)
         {
             targets[rail].dial_later();
         }
+    }
+
+    /// Whether the listener may have dropped it to [make room](Self::make_room_for), and would only drop another.
+    fn is_surplus(&self, ended: &Connection) -> bool {
+        let is_alike = |it: &&Connection| it.target == ended.target && it.has_will();
+        ended.has_will() && self.connections.iter().filter(is_alike).count() >= MAX_UNSIGNED - 1
     }
 
     /// A status that has met a cut is repeated ever more rarely, and a FIN would wait behind it long after the cut has
@@ -215,6 +229,18 @@ impl LivenessConnections {
             let is_established = |it: &Connection| matches!(it.stage, ConnectionStage::Established { peer, status } if peer == *process && status.votes.is_some());
             !self.connections.iter().any(is_established) && !targets.iter().all(Target::has_failed)
         });
+    }
+
+    /// Whoever relays a dialler's handshakes can keep the listener's ends open, each with its executor, while the dialler
+    /// gives its own up and tries again. So the oldest is dropped, which unless the network is trusted is no exit.
+    fn make_room_for(&mut self, newest: &Connection) {
+        let origin = newest.unsigned_origin().filter(|_| !self.trusts_network);
+        let is_alike = |it: &Connection| origin.is_some() && it.unsigned_origin() == origin;
+        if self.connections.iter().filter(|it| is_alike(it)).count() >= MAX_UNSIGNED
+            && let Some(oldest) = self.connections.iter().position(is_alike)
+        {
+            self.connections.remove(oldest);
+        }
     }
 
     fn challenge(&mut self, socket: TcpStream) {

@@ -13,6 +13,11 @@ const KEY: Key = Key([3; 16]);
 const DIALLER: Process = Process { rank: 0, incarnation: 0 };
 const LISTENER: Process = Process { rank: 1, incarnation: 0 };
 
+fn end(own: Process) -> (LivenessConnections, SocketAddr) {
+    let (sockets, port) = listen(&[Ipv4Addr::LOCALHOST.into()], None).unwrap();
+    (LivenessConnections::new(KEY, own, sockets), (Ipv4Addr::LOCALHOST, port).into())
+}
+
 /// A listener, which the test drives step by step, and a dialler of it.
 struct Pair {
     listener: LivenessConnections,
@@ -160,6 +165,57 @@ fn forged_resets_leave_no_executors_behind() {
     });
 }
 
+/// A relay keeps the listener's end of each of the dialler's tries open, with or without its last message.
+#[test]
+fn relayed_handshakes_leave_few_executors_behind() {
+    for confirms in [false, true] {
+        segments::without_signing(|| {
+            let mut pair = Pair::proving();
+            let (address, mut kept) = (pair.dialler.socket.peer_addr().unwrap(), Vec::new());
+            for _ in 0..3 * MAX_UNSIGNED {
+                pair.serve_the_proof();
+                if confirms {
+                    pair.hear();
+                }
+                let next = Connection::dialled(TcpStream::connect(address).unwrap(), LISTENER, 0);
+                kept.push(std::mem::replace(&mut pair.dialler, next));
+                pair.serve_until(|it| !it.connections.iter().all(Connection::has_will));
+                pair.hear();
+            }
+            let executors = pair.listener.connections.iter().filter(|it| it.has_will()).count();
+            assert_eq!(executors, MAX_UNSIGNED);
+            assert!(pair.inbox.is_empty());
+        });
+    }
+}
+
+/// Each cut that a dialler goes round leaves it one more connection.
+#[test]
+fn a_connection_that_is_dropped_to_make_room_is_no_exit_and_is_not_dialled_again() {
+    segments::without_signing(|| {
+        let ((mut dialler, _), (mut listener, address)) = (end(DIALLER), end(LISTENER));
+        let (inbox, began) = (DriverInbox::new().unwrap(), now());
+        dialler.watch(LISTENER, &[address]);
+        for _ in 0..MAX_UNSIGNED {
+            dialler.watched.get_mut(&LISTENER.rank).unwrap().1[0].dial_at = Time::ZERO;
+            dialler.dial();
+        }
+        while dialler.connections.len() > MAX_UNSIGNED
+            || !dialler.connections.iter().all(Connection::has_will)
+        {
+            assert!(now() - began < Duration::from_secs(30));
+            listener.serve(&|_| true, &inbox);
+            dialler.serve(&|_| true, &inbox);
+        }
+        assert!(inbox.is_empty() && dialler.patience().is_none());
+        drop(dialler);
+        while !matches!(inbox.pop(), Some(DriverInput::Exit(DIALLER, _))) {
+            assert!(now() - began < Duration::from_secs(30));
+            listener.serve(&|_| true, &inbox);
+        }
+    });
+}
+
 #[test]
 fn a_dialler_that_gives_up_in_the_handshake_has_not_exited() {
     let mut pair = Pair::proving();
@@ -210,10 +266,6 @@ fn a_close_that_was_forged_ahead_of_the_stream_is_no_exit() {
 
 #[test]
 fn a_join_waits_until_its_successors_exit_would_be_seen() {
-    let end = |own| {
-        let (sockets, port) = listen(&[Ipv4Addr::LOCALHOST.into()], None).unwrap();
-        (LivenessConnections::new(KEY, own, sockets), (Ipv4Addr::LOCALHOST, port).into())
-    };
     let ((mut dialler, _), (mut listener, address)) = (end(DIALLER), end(LISTENER));
     let (inbox, (waiter, closed), began) = (DriverInbox::new().unwrap(), mpsc::channel(), now());
     dialler.watch(LISTENER, &[address]);
@@ -257,10 +309,6 @@ fn a_close_shows_the_last_votes_and_a_reset_shows_none() {
 #[test]
 #[allow(unsafe_code)]
 fn an_exit_does_not_wait_behind_a_status_that_was_lost() {
-    let end = |own| {
-        let (sockets, port) = listen(&[Ipv4Addr::LOCALHOST.into()], None).unwrap();
-        (LivenessConnections::new(KEY, own, sockets), (Ipv4Addr::LOCALHOST, port).into())
-    };
     let ((mut dialler, _), (mut listener, address)) = (end(DIALLER), end(LISTENER));
     let (inbox, began) = (DriverInbox::new().unwrap(), now());
     let connect = |count, [dialler, listener]: [&mut LivenessConnections; 2]| {
