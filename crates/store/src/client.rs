@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::backend::{Backend, Cursor, Purpose, StoreEntry};
 use crate::dial::Dialer;
+use crate::embedded::Caller;
 use crate::history::{History, Notice, Role};
 use crate::replica::{OnEntry, OnNotice, Replica};
 use crate::resolver::{Resolver, Sources};
@@ -75,7 +76,14 @@ impl Client {
         credentials: Credentials,
         on_entry: OnEntry,
     ) -> Result<Self, Error> {
-        Self::open(address, key, credentials, Arc::new(|_| Vec::new()), on_entry)
+        let caller = Caller { key, is_visitor: false };
+        Self::open(address, caller, credentials, Arc::new(|_| Vec::new()), on_entry)
+    }
+
+    /// Like [`connect`](Self::connect), for one who only looks. A store that ends with its job does not stay for it.
+    pub fn visit(address: &str, key: Key) -> Result<Self, Error> {
+        let (caller, sources) = (Caller { key, is_visitor: true }, Arc::new(|_| Vec::new()));
+        Self::open(address, caller, Credentials::from_env(), sources, Box::new(drop))
     }
 
     /// Like [`connect`](Self::connect), for a machine with several NICs. If an address of the store does not
@@ -86,12 +94,13 @@ impl Client {
         sources: Sources,
         on_entry: OnEntry,
     ) -> Result<Self, Error> {
-        Self::open(address, key, Credentials::from_env(), sources, on_entry)
+        let caller = Caller { key, is_visitor: false };
+        Self::open(address, caller, Credentials::from_env(), sources, on_entry)
     }
 
     fn open(
         address: &str,
-        key: Key,
+        caller @ Caller { key, .. }: Caller,
         credentials: Credentials,
         sources: Sources,
         on_entry: OnEntry,
@@ -101,9 +110,13 @@ impl Client {
                 let root = etcd::Root::new(key, credentials)?;
                 Self::start::<etcd::EtcdConnection>(members, key, root, sources, on_entry)
             }
-            Address::Embedded(one) => {
-                Self::start::<embedded::EmbeddedConnection>(vec![one], key, key, sources, on_entry)
-            }
+            Address::Embedded(one) => Self::start::<embedded::EmbeddedConnection>(
+                vec![one],
+                key,
+                caller,
+                sources,
+                on_entry,
+            ),
         }
     }
 

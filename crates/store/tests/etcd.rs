@@ -122,3 +122,19 @@ fn strangers_and_compaction_change_nothing() {
     etcd.control(0, &["put", claimed, "forged, and long enough to hold a tag"]);
     assert!(matches!(member.client.wait("name", FOREVER), Err(Error::Tampered(_))));
 }
+
+/// The old cluster's connections are never closed, as when its machines have lost power.
+#[test]
+fn a_cluster_that_has_gone_silent_gives_way_to_another_which_is_refilled() {
+    let (Some(old), Some(new)) = (Etcd::start(), Etcd::start()) else { return };
+    let relay = Relay::to(new.members()[0]);
+    relay.cut();
+    let member = Member::keep(&old.address_of(&[old.members()[0], relay.address]), "run");
+    member.say("before");
+    member.read(1);
+    old.pause(0);
+    relay.reopen();
+    member.say("after");
+    assert_eq!(member.read(2), ["before", "after"]);
+    assert_eq!(Member::join(&new.address()).read(2), ["before", "after"]);
+}

@@ -99,7 +99,7 @@ impl Job {
     }
 
     fn consult(&mut self, store: &str) -> Result<(), Error> {
-        let client = Client::connect(store, self.key, Box::new(drop)).map_err(Error::other)?;
+        let client = Client::visit(store, self.key).map_err(Error::other)?;
         for (rank, (address, alternates)) in join::control_addresses(&client, SHORT_PATIENCE)? {
             self.ranks.insert(rank, address);
             self.alternates.insert(address, alternates);

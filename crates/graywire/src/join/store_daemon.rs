@@ -257,6 +257,20 @@ mod tests {
     }
 
     #[test]
+    fn an_operator_who_keeps_looking_does_not_keep_a_store_alive() {
+        let (args, key) = job(0);
+        let (daemon, runtime_dir) = (start(&args), args.runtime_dir.clone());
+        let (address, began) = (daemon.server.address(), Instant::now());
+        let outliving = spawn(move || daemon.outlive_job(&runtime_dir).unwrap());
+        while !outliving.is_finished() {
+            assert!(began.elapsed() < FOREVER / 2, "it outlived its job");
+            let _ = crate::control::Job::at(&format!("127.0.0.1:{}", address.port()), key);
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        outliving.join().unwrap();
+    }
+
+    #[test]
     fn a_job_that_is_too_large_for_the_limit_on_descriptors_is_told_so() {
         let args = DaemonArgs { size: u32::MAX, ..job(0).0 };
         assert!(StoreDaemon::start(&args).is_err_and(|error| error.to_string().contains("ulimit")));

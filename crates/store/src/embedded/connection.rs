@@ -14,11 +14,18 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::{JoinHandle, spawn_local};
 
 use super::channel::{self, ChannelReader, ChannelWriter};
-use super::{WireReply, WireRequest, invalid};
+use super::{VISIT, WireReply, WireRequest, invalid};
 use crate::backend::{Backend, Batch, Cursor, Purpose, Status, StoreEntry};
 
 /// Where the replies to each open request go. It is emptied when the connection fails.
 type Waiting = RefCell<BTreeMap<u64, UnboundedSender<WireReply>>>;
+
+/// Who a client is.
+pub struct Caller {
+    pub key: Key,
+    /// Whether the store is to leave it out of its [`Census`](super::Census).
+    pub is_visitor: bool,
+}
 
 pub struct EmbeddedConnection {
     requests: UnboundedSender<(u64, WireRequest)>,
@@ -72,10 +79,10 @@ impl EmbeddedConnection {
 }
 
 impl Backend for EmbeddedConnection {
-    type Context = Key;
+    type Context = Caller;
 
-    async fn open(stream: TcpStream, _: &str, key: Rc<Key>) -> io::Result<Self> {
-        let (reader, writer) = channel::greet(stream, *key).await?;
+    async fn open(stream: TcpStream, _: &str, caller: Rc<Caller>) -> io::Result<Self> {
+        let (reader, writer) = channel::greet(stream, caller.key).await?;
         let (requests, queued) = unbounded_channel();
         let waiting = Rc::<Waiting>::default();
         let shared = waiting.clone();
@@ -84,6 +91,9 @@ impl Backend for EmbeddedConnection {
             tracing::debug!(%error, "the connection to the store ended");
             shared.take();
         });
+        if caller.is_visitor {
+            let _ = requests.send((VISIT, WireRequest::Cancel));
+        }
         Ok(Self { requests, requests_made: Cell::new(0), waiting, pump })
     }
 

@@ -14,11 +14,14 @@ use std::num::NonZeroU64;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use connection::EmbeddedConnection;
+pub use connection::{Caller, EmbeddedConnection};
 pub use server::{Options, Server};
 pub use service::Census;
 
 use crate::backend::{Cursor, Purpose, Status, StoreEntry};
+
+/// A client that is only looking first cancels this number. A new kind of request would shut it out of an older job's store.
+const VISIT: u64 = u64::MAX;
 
 /// Every request travels with a number of the client's choosing, which its replies repeat.
 #[derive(Serialize, Deserialize)]

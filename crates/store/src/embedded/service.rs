@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::channel::{self, ChannelReader, ChannelWriter, FULL_BYTES};
 use super::disk::Disk;
 use super::table::Table;
-use super::{WireReply, WireRequest};
+use super::{VISIT, WireReply, WireRequest};
 use crate::backend::{Purpose, Status, StoreEntry};
 use crate::seal::tag_of;
 
@@ -33,7 +33,7 @@ const KEEPALIVE: Duration = Duration::from_secs(60);
 /// What a [`Server`](super::Server) knows of its clients, and of itself.
 #[derive(Clone, Debug)]
 pub struct Census {
-    /// How many connections holders of the key have open.
+    /// How many connections holders of the key have open, but for [visitors](crate::Client::visit).
     pub clients: usize,
     /// When one of them was last heard. A client that runs, and can reach the store, is heard every second.
     pub heard_at: std::time::Instant,
@@ -145,7 +145,11 @@ impl Service {
     pub async fn serve(&self, reader: ChannelReader, writer: ChannelWriter) {
         use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
         self.census.send_modify(|census| census.clients += 1);
-        let Err(error) = self.converse(reader, writer).await;
+        let mut is_visitor = false;
+        let Err(error) = self.converse(reader, writer, &mut is_visitor).await;
+        if is_visitor {
+            return;
+        }
         self.census.send_modify(|census| {
             census.clients -= 1;
             census.is_complete &=
@@ -157,6 +161,7 @@ impl Service {
         &self,
         mut reader: ChannelReader,
         mut writer: ChannelWriter,
+        is_visitor: &mut bool,
     ) -> io::Result<Infallible> {
         let mut committed = self.published.subscribe();
         let (mut held, mut puts, mut watches) = (Vec::new(), VecDeque::new(), BTreeMap::new());
@@ -170,10 +175,7 @@ impl Service {
             let opening =
                 async { sleep_until(self.opens_at.get().unwrap_or_else(Instant::now)).await };
             tokio::select! {
-                filled = reader.fill() => {
-                    filled?;
-                    self.census.send_modify(|census| census.heard_at = std::time::Instant::now());
-                }
+                filled = reader.fill() => filled?,
                 () = news => {}
                 () = opening, if !held.is_empty() => {}
             }
@@ -195,7 +197,14 @@ impl Service {
                         let after = self.table.borrow().count_before(after).unwrap_or(0);
                         watches.insert(number, Subscription { prefix, after, fresh: true });
                     }
-                    WireRequest::Cancel => drop(watches.remove(&number)),
+                    WireRequest::Cancel if number != VISIT => drop(watches.remove(&number)),
+                    WireRequest::Cancel => {
+                        let was_counted = !std::mem::replace(is_visitor, true);
+                        self.census.send_modify(|it| it.clients -= usize::from(was_counted));
+                    }
+                }
+                if !*is_visitor {
+                    self.census.send_modify(|census| census.heard_at = std::time::Instant::now());
                 }
             }
             if self.opens_at.get().is_none_or(|at| at <= Instant::now()) {

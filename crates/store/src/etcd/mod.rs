@@ -8,7 +8,7 @@
 mod channel;
 mod messages;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashSet;
 use std::io;
 use std::ops::ControlFlow;
@@ -21,7 +21,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use graywire_wire::Key;
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::MAX_ENTRY_BYTES;
 use crate::backend::{Backend, Batch, Cursor, Purpose, Status, StoreEntry};
@@ -35,6 +35,8 @@ use messages::*;
 const PUT_INTERVAL: Duration = Duration::from_millis(250);
 /// The most entries in one transaction. By default etcd takes 128 operations, nested ones included.
 const MOST_PUTS: usize = 64;
+/// A cluster that has answered no connection for this long may have been restored as another. Each pings it every second.
+const CLUSTER_PATIENCE: Duration = Duration::from_secs(3);
 
 /// What a job's connections have in common.
 pub struct Root {
@@ -43,6 +45,8 @@ pub struct Root {
     credentials: Credentials,
     /// The cluster to which connections are open.
     cluster: RefCell<Weak<u64>>,
+    /// When it last answered a ping or a greeting.
+    answered_at: Cell<Option<Instant>>,
 }
 
 impl Root {
@@ -50,7 +54,25 @@ impl Root {
     pub fn new(key: Key, credentials: Credentials) -> io::Result<Self> {
         credentials.tls()?;
         let prefix = format!("graywire/{:016x}/", key.tag("store root", &[]));
-        Ok(Self { prefix, credentials, cluster: RefCell::default() })
+        Ok(Self { prefix, credentials, cluster: RefCell::default(), answered_at: Cell::default() })
+    }
+
+    /// Admits a connection to the cluster of this `id`, unless another is in use and still answers.
+    fn admit(&self, id: u64) -> io::Result<Arc<u64>> {
+        let is_alive = self.answered_at.get().is_some_and(|it| it.elapsed() < CLUSTER_PATIENCE);
+        let present = self.cluster.borrow().upgrade().filter(|it| **it == id || is_alive);
+        let cluster = present.unwrap_or_else(|| Arc::new(id));
+        self.cluster.replace(Arc::downgrade(&cluster));
+        self.note_answer(id).map(|()| cluster)
+    }
+
+    /// Fails for any cluster but the present one.
+    fn note_answer(&self, id: u64) -> io::Result<()> {
+        if self.cluster.borrow().upgrade().is_none_or(|it| *it != id) {
+            return Err(io::Error::other("it is of another cluster than the other members given"));
+        }
+        self.answered_at.set(Some(Instant::now()));
+        Ok(())
     }
 
     /// The entries among `pairs` that were created beyond `revision`, in order. Moves `revision` past them.
@@ -115,16 +137,13 @@ impl Backend for EtcdConnection {
         let channel = Channel::open(stream, member, &root.credentials).await?;
         let mut connection = Self { channel, root: root.clone(), cluster: Arc::default() };
         let id = connection.get("").await?.header.map_or(0, |header| header.cluster_id);
-        connection.cluster = root.cluster.borrow().upgrade().unwrap_or_else(|| Arc::new(id));
-        if *connection.cluster != id {
-            return Err(io::Error::other("it is of another cluster than the other members given"));
-        }
-        root.cluster.replace(Arc::downgrade(&connection.cluster));
+        connection.cluster = root.admit(id)?;
         Ok(connection)
     }
 
     async fn ping(&self) -> io::Result<Status> {
-        self.get("").await.map(|_| Status::default())
+        self.get("").await?;
+        self.root.note_answer(*self.cluster).map(|()| Status::default())
     }
 
     async fn tag_of(&self, key: &str) -> io::Result<Option<u64>> {
@@ -207,6 +226,7 @@ pub fn exercise(input: &[u8]) {
         prefix: "/".into(),
         credentials: Credentials::default(),
         cluster: RefCell::default(),
+        answered_at: Cell::default(),
     };
     let _ = (TxnResponse::decode(input), messages::AuthenticateResponse::decode(input));
     let events = messages::WatchResponse::decode(input).into_iter().flat_map(|it| it.events);
