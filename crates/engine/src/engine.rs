@@ -80,9 +80,13 @@ impl Engine {
         };
         let announcement = LogEntry::Replaced { rank, incarnation, started: now, predecessors };
         effects.entries.extend((incarnation > 0).then_some(announcement));
+        let mut links = Links::new(&config, Arc::clone(&heap), Arc::clone(&neighbours), now);
+        if incarnation > 0 {
+            links.handle_start(config.map.endpoints_of(rank), now);
+        }
         Self {
             started: now,
-            links: Links::new(&config, Arc::clone(&heap), Arc::clone(&neighbours), now),
+            links,
             agent: AgentVerdicts::default(),
             self_test: SelfTest::new(
                 rank,

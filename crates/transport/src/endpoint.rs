@@ -131,6 +131,12 @@ impl Endpoint {
         }
     }
 
+    /// Ties the tags of every stream to `receiver`, which may be this endpoint, to one process. Both ends must be given
+    /// the same `salt`. What was sent to any other process then proves nothing, even if it had the same incarnation.
+    pub fn set_salt(&mut self, receiver: Rank, salt: u64) {
+        self.context.signer.salts.insert(receiver, salt);
+    }
+
     /// Queues `message`, to be retried until it is delivered or withdrawn. An `urgent` one goes ahead
     /// of all that are not, and its body is always authenticated.
     pub fn send(

@@ -1,7 +1,8 @@
-//! Message authentication codes (SipHash), which tie frames to the job, the pair of NICs and the stream.
+//! Message authentication codes (SipHash), which tie frames to the job, the pair of NICs, the stream and its receiver.
 
 use graywire_wire::{Key, Rank};
 use highway::{HighwayHash, HighwayHasher};
+use rustc_hash::FxHashMap;
 
 /// The size of a tag.
 pub(crate) const TAG_BYTES: usize = 8;
@@ -26,12 +27,14 @@ impl StreamId {
 pub(crate) struct Signer {
     key: Key,
     payload_key: [u64; 4],
+    /// Of the endpoints whose processes have one.
+    pub salts: FxHashMap<Rank, u64>,
 }
 
 impl Signer {
     pub fn new(key: Key) -> Self {
         let payload_key = [0, 1, 2, 3].map(|word| key.tag("payload key", &[&[word]]));
-        Self { key, payload_key }
+        Self { key, payload_key, salts: FxHashMap::default() }
     }
 
     /// The number of a stream's first segment. It is as good as random, so a segment of any other
@@ -47,7 +50,7 @@ impl Signer {
             [] => 0,
             _ => HighwayHasher::new(highway::Key(self.payload_key)).hash64(payload),
         };
-        let parts = [&stream.to_bytes()[..], header, &digest.to_le_bytes()];
+        let parts = [&self.name_of(stream)[..], header, &digest.to_le_bytes()];
         self.key.tag("segment", &parts).to_le_bytes()
     }
 
@@ -58,7 +61,14 @@ impl Signer {
 
     /// The tag of an acknowledgement of `stream`.
     pub fn ack(&self, stream: StreamId, fields: &[u8]) -> [u8; TAG_BYTES] {
-        let parts = [&stream.to_bytes()[..], fields];
+        let parts = [&self.name_of(stream)[..], fields];
         self.key.tag("ack", &parts).to_le_bytes()
+    }
+
+    fn name_of(&self, stream: StreamId) -> [u8; 24] {
+        let (salt, mut name) = (self.salts.get(&stream.destination).unwrap_or(&0), [0; 24]);
+        name[..16].copy_from_slice(&stream.to_bytes());
+        name[16..].copy_from_slice(&salt.to_le_bytes());
+        name
     }
 }

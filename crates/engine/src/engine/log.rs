@@ -139,7 +139,10 @@ impl Engine {
         if !is_news {
             return;
         }
-        if let LogEntry::Replaced { .. } = entry {
+        if let LogEntry::Replaced { rank, started, .. } = entry {
+            if rank != self.config.rank {
+                self.links.handle_start(self.config.map.endpoints_of(rank), started);
+            }
             // Only the log can bring a new process to the present epoch.
             self.effects.entries.extend(self.unconfirmed.take_held());
         }

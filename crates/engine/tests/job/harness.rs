@@ -83,6 +83,8 @@ pub struct Job {
     pub payload_frames: BTreeMap<Rank, usize>,
     /// How many frames of any kind have been sent to each rank.
     pub frames_to: BTreeMap<Rank, usize>,
+    /// The frames that have been sent to these ranks.
+    pub recordings: BTreeMap<Rank, Vec<Vec<u8>>>,
     /// How long these ranks take to read a frame. Each loses those that would wait behind [`QUEUE_FRAMES`] others.
     pub reading_time: BTreeMap<Rank, Duration>,
     /// Loses the messages within a server, from and to these ranks.
@@ -182,6 +184,7 @@ impl Job {
             rails_are_separate: false,
             payload_frames: BTreeMap::new(),
             frames_to: BTreeMap::new(),
+            recordings: BTreeMap::new(),
             reading_time: BTreeMap::new(),
             muted: BTreeSet::new(),
             cut: BTreeSet::new(),
@@ -430,6 +433,7 @@ impl Job {
         let map = &self.config.map;
         let ([near, far], rank) = ([from, to].map(|end| map.nic_of(end)), map.rank_of(to));
         *self.frames_to.entry(rank).or_default() += 1;
+        self.recordings.entry(rank).and_modify(|it| it.push(frame.to_vec()));
         if FrameKind::of(frame) == Some(FrameKind::Data) {
             for link in [near, far] {
                 *self.payload_frames.entry(link).or_default() += 1;

@@ -26,6 +26,7 @@ mod probes;
 mod rails;
 mod recoveries;
 mod regrowths;
+mod replays;
 mod rivals;
 mod settling;
 mod shrinks;
