@@ -14,6 +14,8 @@ the scheduler's count of its waits (`driver/starvation.rs`), and brings the dead
 and by half at most, or by the wait itself if that is over half. The clock would not do for that: a pause would then shorten the deadline that it has to fit in.
 With 0.5% of a core the longest call now took 4.2 and 4.0 s of 5. Beside the busy loops, one call of about 500 was still late, in one of four runs; it was not traced. Waits were then forgotten too soon (X1303), which may be why.
 
+Since [X5802](X5802-a-step-fails-beside-a-flapping-link.md) it allows for the two longest waits, and not twice for the longest.
+
 **Why the rest is impossible.** A call with deadline D is open at time t, and its rank has a core. Take two runs that are alike until then. In one the rank keeps its core, and a straggler comes just after t,
 so the call must go on. In the other the rank next runs at t + w. The rank cannot tell them apart, so it goes on in both, and returns late in the second whenever w > D - t. So only a wait that is known beforehand can be
 allowed for, by giving up at D - w, and if w > D even a call that fails at once can lose its core on the way out. What can be had is that a rank returns when it next runs, as after a pause.

@@ -19,3 +19,6 @@ The same faults did not show it again, nor did 37,824 like them in jobs of engin
 **The stall is still open.** It was hunted again with stacks and every rank's errors kept, through 3,100 faults of the mended code with deadlines of 0.4 and 0.7 s, 950 with 2 s, and 1,860 with X3002's fix undone, since the stalled run predates that. It did not show.
 Jobs stood still only while busy loops took their cores, and those logged failures all along. The stalled run's log is silent for the whole minute, so no collective waited for its deadline: every rank was in a join, or one had left its loop by an exception that the driver never collected.
 X3002 is not the cause, since the replacement's own resync follows the first, and discards its gap. No test can show the stall until it is seen again.
+
+It was then sought by reading `recover_all`, the join and the message's work, and was not found. That log's silence proves less than it seemed to: a recovery's barriers wait for the join timeout, and a message's timeout is not logged,
+so ranks may have been in either. A test that only ran the ring would pass nearly always, and would show nothing, so none was added.

@@ -10,6 +10,7 @@ The margin is a quarter of such a deadline, so it fell from 75 ms to 37 just whe
 The recovery only brought the ranks to the next call at different times, so that it failed. Three busy loops on each core, each in a session of its own, show it on every run.
 
 **Fix.** The driver tells the engine twice the longest recent wait, for a question and its answer, and a call's margin begins earlier by as much as that exceeds half of the usual margin. The call keeps at least half of its deadline. The fence is where it was, so no call returns later.
+Since [X5802](X5802-a-step-fails-beside-a-flapping-link.md) it tells the sum of the third and fourth longest.
 
 These are the healthy ranks' calls in single runs of 25 faults, leaving out those that recovered first. Only fences that came after 90 ms are counted, and not the refusals that follow them.
 

@@ -1,6 +1,6 @@
 # X3801: Ranks that restart one by one with a short timeout never start, and `init` outlasts it
 
-**State:** partly mended. Ranks may still never meet if a restart takes longer than their timeout.
+**State:** partly mended. Ranks may still never meet if their restarts differ by more than their timeout, which cannot be avoided, or if those are longer than it and the store goes with rank 0.
 
 **How it showed.** In `tempest-skippers` of `audit/check/run --seed 763620`, eight ranks give `init` 0.7 s, and each is started again when its `init` fails. The first try failed because two ranks said that they had no answer from the store.
 All 292 calls of the next 40 s failed, and the longest took 1.93 s. That breaks D25, as [X1104](X1104-init-outlasts-its-timeout.md) did. That run's records are gone, so the waits below were found by reading, and which of them it met is not known.
@@ -20,11 +20,15 @@ These waits had no part in the timeout:
 Ranks are sure to meet in this way if a restart takes less than their timeout, less its margins. Earlier claims are read in batches that double.
 
 Eight real ranks with a timeout of 2 s, the last of them 9 s late, met 0.5 s after it came if restarts took up to 1.4 s. With restarts of 0 to 3 s, 2.2 to 2.6 s, or 1 to 6 s, they had not met after 70 s.
-A rank can leave early but never stay late. So if restarts may differ by more than the timeout, they can keep two ranks apart whatever those do. For restarts that are long and all alike, nothing has been tried. The remedy is a timeout longer than a restart.
+A rank can leave early but never stay late. So if restarts may differ by more than the timeout, they can keep two ranks apart whatever those do. The remedy is a timeout longer than a restart.
+
+Restarts that are long and alike are mended too. A retry that finds in the log a whole timeout of another rank's since its predecessor left knows that a restart takes longer than that. If rank 0 is away at half its time, it gives up then,
+and so comes earlier each time until it overlaps with rank 0, and they fall into step. In the model, four ranks met from every phase that was tried, with restarts of up to three timeouts. That needs a store that outlives the ranks, since nothing is read or written while it is away.
+A first version asked that rank 0 had given up before the retry came, and missed a rank 0 that was just leaving, each time round.
 
 Whatever takes no timeout runs on a thread that the start can leave behind (`Countdown::within`), and the error says what it was waiting for. The other waits share the countdown. Links are followed on a thread of their own, for which nothing waits. The log is waited for once, and by a failed start for 0.2 s beyond its time.
 
 **Test.** `crates/graywire/tests/join_timeout.rs`, `a_start_that_is_a_retry_gives_up_with_another_so_that_they_come_back_together` and `a_replacement_that_is_no_retry_outwaits_another_ranks_timeout`; the tests in `driver/restarts.rs` and `join/place.rs`;
-`crates/graywire/tests/stalls.rs`, `a_kernel_that_does_not_list_the_interfaces_holds_up_no_start`, `nor_does_it_hold_up_the_news_of_an_exit_or_the_close` and `a_full_standard_error_holds_up_a_failed_start_only_briefly`. `known_issue_ranks_whose_restart_outlasts_the_timeout_may_never_meet`, in `restarts.rs`, shows what is left. The waits of the third item have no test of their own.
+`crates/graywire/tests/stalls.rs`, `a_kernel_that_does_not_list_the_interfaces_holds_up_no_start`, `nor_does_it_hold_up_the_news_of_an_exit_or_the_close` and `a_full_standard_error_holds_up_a_failed_start_only_briefly`. `known_issue_restarts_that_differ_by_more_than_the_timeout_can_keep_ranks_apart`, in `restarts.rs`, shows what is left. The waits of the third item have no test of their own.
 
 **Cost.** Availability: a start that is a retry may end long before its timeout, which uses one of its launcher's restarts ([X4801](X4801-retries-are-spent-at-once.md)). A rival is given half of a short timeout to leave. One more thread and two descriptors for a rank on real interfaces. Format: a new kind of entry in the log.

@@ -12,7 +12,7 @@ use graywire_wire::Time;
 use rustc_hash::FxHashMap;
 
 use super::copy_rates::{CopyRates, Output};
-use super::starvation::{Starvation, ThreadTimes};
+use super::starvation::{Starvation, ThreadTimes, Waits};
 
 #[derive(Default)]
 pub struct Deadlines {
@@ -45,9 +45,9 @@ impl OpenRequest {
         self.called_at + (self.deadline - settling_margin(self.deadline))
     }
 
-    /// A collective's deadline if the rank may have to `wait` so long for a core: once to end the call, and once to return.
-    fn deadline_if(&self, wait: Duration) -> Option<Duration> {
-        let reserve = self.copy_reserve? + 2 * wait;
+    /// A collective's deadline if these `waits` for a core may come again.
+    fn deadline_if(&self, waits: Waits) -> Option<Duration> {
+        let (reserve, wait) = (self.copy_reserve? + waits.to_return(), waits.worst());
         let margin = settling_margin(self.given);
         // The engine leaves a tenth of the margin unused anyway.
         let usual = less(self.given, reserve.saturating_sub(margin / 10));
@@ -87,7 +87,8 @@ impl Deadlines {
                 }
                 open.copy_time = self.rates.time_to_fill(open.output);
                 open.copy_reserve = Some(self.copy_reserve(group, open.copy_time));
-                open.deadline = open.deadline_if(self.starvation.worst(called_at)).unwrap_or(given);
+                open.deadline =
+                    open.deadline_if(self.starvation.longest(called_at)).unwrap_or(given);
             }
             Request::Receive { buffers, .. } => {
                 open.output = Output::of(&mut **buffers);
@@ -107,7 +108,7 @@ impl Deadlines {
 
     pub fn add(&mut self, ticket: Ticket, request: OpenRequest) {
         let earlier = if self.open.is_empty() { Duration::ZERO } else { self.allowed_wait };
-        self.allowed_wait = earlier.max(self.starvation.worst(request.called_at));
+        self.allowed_wait = earlier.max(self.starvation.longest(request.called_at).worst());
         self.margins.insert((request.margin_at(), ticket));
         if !request.copy_time.is_zero() {
             *self.copy_times.entry(request.group).or_default() += request.copy_time;
@@ -141,10 +142,10 @@ impl Deadlines {
             return false;
         }
         self.starvation.handle_turn(now, ThreadTimes::read)
-            && self.bring_forward(now, self.starvation.worst(now))
+            && self.bring_forward(now, self.starvation.longest(now))
     }
 
-    /// For how long waits for a core that are past will take over a tenth from a deadline of `given`.
+    /// For how long waits for a core that are past may take over a tenth from a deadline of `given`.
     pub fn shortened_for(&self, now: Time, given: Duration) -> Duration {
         self.starvation.remembered_for(now, given / 20)
     }
@@ -153,9 +154,9 @@ impl Deadlines {
         self.allowed_wait
     }
 
-    /// To settle an outcome takes a question and an answer, and each may wait for a core as long as this rank has had to.
+    /// To settle an outcome takes a question and an answer, and each may wait for a core as this rank has had to.
     pub fn settling_delay(&self, now: Time) -> Duration {
-        2 * self.starvation.worst(now)
+        self.starvation.longest(now).to_settle()
     }
 
     /// The deadline that the engine is to keep.
@@ -164,13 +165,13 @@ impl Deadlines {
     }
 
     /// Each call is left its whole margin, or it would be fenced where it might have failed.
-    fn bring_forward(&mut self, now: Time, wait: Duration) -> bool {
-        self.allowed_wait = self.allowed_wait.max(wait);
+    fn bring_forward(&mut self, now: Time, waits: Waits) -> bool {
+        self.allowed_wait = self.allowed_wait.max(waits.worst());
         let mut any = false;
         for (&ticket, request) in &mut self.open {
             let least = (now - request.called_at).saturating_add(settling_margin(request.given));
             if let Some(deadline) = request
-                .deadline_if(wait)
+                .deadline_if(waits)
                 .map(|it| it.max(least))
                 .filter(|&it| it < request.deadline)
             {
@@ -194,6 +195,10 @@ mod tests {
     use crate::{Call, Dtype, Op, SumMode};
 
     const GIVEN: Duration = Duration::from_secs(6);
+
+    fn recurring(wait: Duration) -> Waits {
+        Waits([wait; _])
+    }
 
     /// Returns the engine's deadline, in milliseconds.
     fn add(deadlines: &mut Deadlines, ticket: u64, output: Vec<u8>) -> u128 {
@@ -272,8 +277,19 @@ mod tests {
     fn known_issue_one_long_wait_for_a_core_fails_a_healthy_step() {
         let (deadlines, step) = (&mut Deadlines::default(), GIVEN / 2);
         add(deadlines, 0, vec![1]);
-        deadlines.bring_forward(Time::ZERO, GIVEN * 2 / 3);
+        deadlines.bring_forward(Time::ZERO, recurring(GIVEN * 2 / 3));
         assert!(step < deadlines.of(Ticket(0)).unwrap(), "a healthy step fails");
+    }
+
+    /// Four times a wait of an eighth of the deadline would leave a peer's pause under half of it.
+    #[test]
+    fn each_wait_for_a_core_is_allowed_for_only_as_often_as_it_has_come() {
+        let (deadlines, wait) = (&mut Deadlines::default(), GIVEN / 8);
+        for (ticket, expected) in (0..).zip([(5275, 0), (4525, 0), (4525, 750), (4525, 1500)]) {
+            assert!(deadlines.starvation.handle_wait(Time::ZERO, wait));
+            let deadline = add(deadlines, ticket, vec![1]);
+            assert_eq!((deadline, deadlines.settling_delay(Time::ZERO).as_millis()), expected);
+        }
     }
 
     #[test]
@@ -290,7 +306,7 @@ mod tests {
     fn a_wait_of_most_of_the_deadline_is_allowed_for() {
         let (deadlines, wait) = (&mut Deadlines::default(), GIVEN * 2 / 3);
         add(deadlines, 0, vec![1]);
-        deadlines.bring_forward(Time::ZERO, wait);
+        deadlines.bring_forward(Time::ZERO, recurring(wait));
         assert!(deadlines.of(Ticket(0)).unwrap() + wait <= GIVEN, "it may return late");
     }
 
@@ -306,7 +322,7 @@ mod tests {
     fn a_wait_that_was_allowed_for_is_known_until_the_next_calls_begin() {
         let (deadlines, wait) = (&mut Deadlines::default(), Duration::from_millis(200));
         add(deadlines, 0, vec![1]);
-        deadlines.bring_forward(Time::ZERO, wait);
+        deadlines.bring_forward(Time::ZERO, recurring(wait));
         add(deadlines, 1, vec![1]);
         for ticket in 0..2 {
             deadlines.remove(Ticket(ticket), &mut Err(Error::Fenced { step: 0 }));
@@ -330,8 +346,10 @@ mod tests {
         ] {
             let deadlines = &mut Deadlines::default();
             add(deadlines, 0, vec![1]);
-            deadlines
-                .bring_forward(Time::ZERO + Duration::from_millis(at), Duration::from_millis(wait));
+            deadlines.bring_forward(
+                Time::ZERO + Duration::from_millis(at),
+                recurring(Duration::from_millis(wait)),
+            );
             assert_eq!(deadlines.of(Ticket(0)), Some(Duration::from_millis(expected)));
             assert_eq!(
                 deadlines.first_margin(),

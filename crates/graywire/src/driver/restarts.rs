@@ -6,11 +6,15 @@
 //! one restart later, and the ranks that were away meanwhile are waiting for them, if a restart takes less than the timeout.
 //!
 //! That happens once in a timeout. If first tries were followed too, each would use up another of a rank's restarts.
+//!
+//! If a restart takes longer than the timeout, a rank may never be there with rank 0, and so neither follows the other. A retry
+//! that sees this in the log stays for only half its time, unless rank 0 comes. It is then earlier each time, until they overlap.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use graywire_engine::{Error, Ticket};
-use graywire_wire::Rank;
+use graywire_wire::{Rank, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::join::Process;
@@ -32,7 +36,20 @@ pub struct Restarts {
     has_arrived: bool,
     /// The rank with which this one is to give up.
     leader: Option<Rank>,
+    missed: Missed,
+    /// Whether rank 0 has given up, and is not back.
+    is_first_rank_away: bool,
+    /// When half of the first join's time will have gone.
+    halfway: Time,
     stage: Stage,
+}
+
+/// What happened between the end of this rank's last process and the arrival of this one.
+#[derive(Default)]
+struct Missed {
+    arrivals: BTreeSet<Rank>,
+    /// Whether one of those ran out its timeout too, which shows that a restart takes longer than that.
+    has_whole_try: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -45,39 +62,69 @@ enum Stage {
 
 impl Restarts {
     pub fn new(own: Process, timeout: Duration) -> Self {
-        let (is_retry, has_arrived, leader) = Default::default();
-        Self { own, timeout, is_retry, has_arrived, leader, stage: Stage::Starting }
+        let (is_retry, has_arrived, leader, missed, is_first_rank_away) = Default::default();
+        let (halfway, stage) = (Time::NEVER, Stage::Starting);
+        Self {
+            own,
+            timeout,
+            is_retry,
+            has_arrived,
+            leader,
+            missed,
+            is_first_rank_away,
+            halfway,
+            stage,
+        }
     }
 
-    /// Takes the log's announcement of a process of this rank.
+    /// Takes the log's announcement of a process.
     pub fn handle_arrival(&mut self, process: Process) {
-        self.has_arrived |= process == self.own;
-        self.is_retry &= self.has_arrived;
+        self.is_first_rank_away &= process.rank != 0;
+        if process.rank == self.own.rank {
+            self.has_arrived |= process == self.own;
+            self.is_retry &= self.has_arrived;
+            if !self.has_arrived {
+                self.missed = Missed::default();
+            }
+        } else if self.is_retry && !self.has_arrived {
+            self.missed.arrivals.insert(process.rank);
+        }
     }
 
     /// A shorter timeout than its own is not followed, since this process might need the rest.
     pub fn handle_gave_up(&mut self, GaveUp { process, timeout }: GaveUp) {
+        self.is_first_rank_away |= process.rank == 0;
         if process.rank == self.own.rank {
             self.is_retry |= !self.has_arrived;
         } else if self.is_retry && self.has_arrived && timeout >= Some(self.timeout) {
             self.leader = Some(process.rank);
+        } else if !self.has_arrived && self.missed.arrivals.contains(&process.rank) {
+            self.missed.has_whole_try |= timeout >= Some(self.timeout);
         }
     }
 
     /// Takes a request to join the job, or to shrink it.
-    pub fn handle_join(&mut self, ticket: Ticket) {
+    pub fn handle_join(&mut self, ticket: Ticket, halfway: Time) {
         if let Stage::Starting = self.stage {
-            self.stage = Stage::Joining(ticket);
+            (self.stage, self.halfway) = (Stage::Joining(ticket), halfway);
         }
     }
 
     /// Says, once, that the first join is to be abandoned.
-    pub fn poll_abandon(&mut self) -> bool {
-        let (Stage::Joining(ticket), Some(leader)) = (self.stage, self.leader) else {
-            return false;
-        };
+    pub fn poll_abandon(&mut self, now: Time) -> bool {
+        let leader = self.leader.or((self.next_wake() <= now).then_some(0));
+        let (Stage::Joining(ticket), Some(leader)) = (self.stage, leader) else { return false };
         self.stage = Stage::Following(ticket, leader);
         true
+    }
+
+    /// When it leaves early, so as to come nearer to rank 0's tries.
+    pub fn next_wake(&self) -> Time {
+        let is_apart = self.missed.has_whole_try && self.is_first_rank_away;
+        match self.stage {
+            Stage::Joining(_) if is_apart && self.has_arrived => self.halfway,
+            _ => Time::NEVER,
+        }
     }
 
     /// Takes the end of any request, and gives the reason if it was abandoned here.
@@ -109,6 +156,10 @@ mod tests {
 
     const TIMEOUT: Duration = Duration::from_secs(10);
 
+    fn at(seconds: u64) -> Time {
+        Time::ZERO + Duration::from_secs(seconds)
+    }
+
     #[derive(Clone, Copy)]
     enum Logged {
         Arrival(u32),
@@ -127,8 +178,8 @@ mod tests {
                     .handle_gave_up(GaveUp { process: Process { rank, incarnation: 0 }, timeout }),
             }
         }
-        restarts.handle_join(Ticket(0));
-        restarts.poll_abandon()
+        restarts.handle_join(Ticket(0), at(5));
+        restarts.poll_abandon(at(0))
     }
 
     #[test]
@@ -144,16 +195,26 @@ mod tests {
     }
 
     /// Ranks come at these seconds, and `restart` seconds after each try. Says how many each had begun when they met.
-    fn meet(mut comes_at: Vec<u64>, restart: u64) -> Option<Vec<u32>> {
+    fn meet(comes_at: Vec<u64>, restart: u64) -> Option<Vec<u32>> {
+        meet_with(comes_at, |now, _| now + 1 + restart)
+    }
+
+    /// The same, where `back_at` is told when a try ends, and when each rank came or will.
+    fn meet_with(mut comes_at: Vec<u64>, back_at: impl Fn(u64, &[u64]) -> u64) -> Option<Vec<u32>> {
         let mut processes = Vec::from_iter(comes_at.iter().map(|_| None));
-        let (mut tries, mut words) = (vec![0; comes_at.len()], vec![None; comes_at.len()]);
+        let (mut tries, mut log) = (vec![0; comes_at.len()], Vec::new());
+        let read = |process: &mut Restarts, entry| match entry {
+            Ok(arrival) => process.handle_arrival(arrival),
+            Err(word) => process.handle_gave_up(word),
+        };
         for now in 0..100 * TIMEOUT.as_secs() {
             for rank in (0..comes_at.len()).filter(|&rank| comes_at[rank] == now) {
                 let own = Process { rank: rank as Rank, incarnation: tries[rank] };
+                processes.iter_mut().flatten().for_each(|it| read(it, Ok(own)));
+                log.push(Ok(own));
                 let process = processes[rank].insert(Restarts::new(own, TIMEOUT));
-                words[rank].into_iter().for_each(|word| process.handle_gave_up(word));
-                process.handle_arrival(own);
-                process.handle_join(Ticket(0));
+                log.iter().for_each(|&entry| read(process, entry));
+                process.handle_join(Ticket(0), at(now) + TIMEOUT / 2);
                 tries[rank] += 1;
             }
             if processes.iter().all(Option::is_some) {
@@ -161,7 +222,7 @@ mod tests {
             }
             for rank in 0..comes_at.len() {
                 let Some(process) = &mut processes[rank] else { continue };
-                let error = match process.poll_abandon() {
+                let error = match process.poll_abandon(at(now)) {
                     true => Error::Fenced { step: 0 },
                     false if now + 1 == comes_at[rank] + TIMEOUT.as_secs() => {
                         Error::TimedOut(TIMEOUT)
@@ -170,8 +231,8 @@ mod tests {
                 };
                 process.handle_completion::<()>(Ticket(0), &mut Err(error));
                 let word = process.last_word().unwrap();
-                (processes[rank], words[rank], comes_at[rank]) =
-                    (None, Some(word), now + 1 + restart);
+                (processes[rank], comes_at[rank]) = (None, back_at(now, &comes_at));
+                log.push(Err(word));
                 processes.iter_mut().flatten().for_each(|it| it.handle_gave_up(word));
             }
         }
@@ -193,8 +254,22 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "they never met")]
-    fn known_issue_ranks_whose_restart_outlasts_the_timeout_may_never_meet() {
+    fn they_meet_too_if_their_restarts_are_longer_and_alike() {
         meet(vec![0, 11], 12).expect("they never met");
+        for restart in [9, 10, 11, 12, 15, 20, 30] {
+            for code in (0..8000).step_by(7) {
+                let phases = [0, code % 20, code / 20 % 20, code / 400].map(|it| 2 * it + code % 3);
+                let tries = meet(phases.to_vec(), restart);
+                assert!(tries.is_some(), "{phases:?} {restart}");
+            }
+        }
+    }
+
+    /// Each comes back just as the other's time has run out, and no rank can stay longer than that.
+    #[test]
+    #[should_panic(expected = "they never met")]
+    fn known_issue_restarts_that_differ_by_more_than_the_timeout_can_keep_ranks_apart() {
+        let back_at = |_, comes_at: &[u64]| comes_at[0].max(comes_at[1]) + TIMEOUT.as_secs();
+        meet_with(vec![0, 10], back_at).expect("they never met");
     }
 }

@@ -3,7 +3,6 @@
 //! The clock could not tell that from a pause, which says nothing of how promptly the rank will run next.
 
 use std::cell::Cell;
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use graywire_wire::Time;
@@ -12,10 +11,48 @@ use graywire_wire::Time;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 /// For how long a wait is expected to come again.
 const MEMORY: Duration = Duration::from_secs(15);
+/// A call that fails needs a core so many times: to ask for its outcome, to hear it, to end, and to return.
+const WAITS_A_CALL: usize = 4;
+/// Shorter waits fit in any margin, and are not kept.
+const LEAST_WAIT: Duration = Duration::from_micros(100);
 
 thread_local! {
     /// When this thread last read its count, and the reading. Callers and the engine's thread drive in turn.
     static BASELINE: Cell<(Time, Option<ThreadTimes>)> = const { Cell::new((Time::ZERO, None)) };
+}
+
+/// The longest recent waits, longest first. Each is expected once more, so one that came alone is allowed for only once.
+#[derive(Clone, Copy, Default)]
+pub struct Waits(pub [Duration; WAITS_A_CALL]);
+
+impl Waits {
+    pub fn worst(self) -> Duration {
+        self.0[0]
+    }
+
+    /// What it may take to end a call and to return. The deadline comes first, so these are the longest.
+    pub fn to_return(self) -> Duration {
+        self.0[0] + self.0[1]
+    }
+
+    /// What a question about an outcome and its answer may take beside that.
+    pub fn to_settle(self) -> Duration {
+        self.0[2] + self.0[3]
+    }
+
+    fn with(mut self, mut wait: Duration) -> Self {
+        for longer in &mut self.0 {
+            (*longer, wait) = (wait.max(*longer), wait.min(*longer));
+        }
+        self
+    }
+}
+
+struct Wait {
+    found_at: Time,
+    length: Duration,
+    /// How many since have been as long.
+    matched: usize,
 }
 
 #[derive(Default)]
@@ -24,25 +61,25 @@ pub struct Starvation {
     busy: Option<(Time, Time)>,
     /// The longest time between two turns since then. No single wait was longer.
     longest_gap: Duration,
-    /// When each wait was found that is longer than any since: a monotonic queue, as for a sliding maximum.
-    waits: VecDeque<(Time, Duration)>,
-    /// The wait that the open requests' deadlines all allow for.
-    allowed: Duration,
+    /// Those that may yet be among the longest, oldest first, as for a sliding maximum.
+    waits: Vec<Wait>,
+    /// The waits that the open requests' deadlines all allow for.
+    allowed: Waits,
 }
 
 impl Starvation {
-    /// The longest recent wait.
-    pub fn worst(&self, now: Time) -> Duration {
-        self.waits.iter().find(|it| now - it.0 < MEMORY).map_or(Duration::ZERO, |it| it.1)
+    pub fn longest(&self, now: Time) -> Waits {
+        let recent = self.waits.iter().filter(|it| now - it.found_at < MEMORY);
+        recent.fold(Waits::default(), |longest, it| longest.with(it.length))
     }
 
     /// For how long some wait of over `least` will still be expected.
     pub fn remembered_for(&self, now: Time, least: Duration) -> Duration {
-        let last = self.waits.iter().rfind(|it| it.1 > least);
-        last.map_or(Duration::ZERO, |it| MEMORY.saturating_sub(now - it.0))
+        let last = self.waits.iter().rfind(|it| it.length > least);
+        last.map_or(Duration::ZERO, |it| MEMORY.saturating_sub(now - it.found_at))
     }
 
-    /// Follows a turn in which requests are open, and says whether it has found a wait that is clearly the worst.
+    /// Follows a turn in which requests are open, and says whether it has found a wait that was clearly not allowed for.
     pub fn handle_turn(&mut self, now: Time, read: impl FnOnce() -> Option<ThreadTimes>) -> bool {
         let (since, last) = self.busy.unwrap_or((now, now));
         (self.busy, self.longest_gap) = (Some((since, now)), self.longest_gap.max(now - last));
@@ -60,14 +97,21 @@ impl Starvation {
         let intervals = after.ran.saturating_sub(before.ran).div_duration_f64(SAMPLE_INTERVAL);
         let wait = after.waited.saturating_sub(before.waited).div_f64(intervals.max(1.0));
         let wait = wait.min(self.longest_gap);
-        self.allowed = self.allowed.min(self.worst(now));
-        self.waits.retain(|&(at, other)| now - at < MEMORY && other > wait);
-        self.waits.push_back((now, wait));
-        let is_worst = wait > self.allowed * 5 / 4;
-        if is_worst {
-            self.allowed = wait;
-        }
-        is_worst
+        wait >= LEAST_WAIT && self.handle_wait(now, wait)
+    }
+
+    pub fn handle_wait(&mut self, now: Time, length: Duration) -> bool {
+        let before = self.longest(now);
+        self.waits.retain_mut(|it| {
+            it.matched += usize::from(length >= it.length);
+            now - it.found_at < MEMORY && it.matched < WAITS_A_CALL
+        });
+        self.waits.push(Wait { found_at: now, length, matched: 0 });
+        let allowed = std::array::from_fn(|at| self.allowed.0[at].min(before.0[at]));
+        let after = before.with(length);
+        let is_worse = after.0.iter().zip(allowed).any(|(&it, allowed)| it > allowed * 5 / 4);
+        self.allowed = if is_worse { after } else { Waits(allowed) };
+        is_worse
     }
 
     /// With no request open, what a caller's thread waits for is its own business.
@@ -104,7 +148,7 @@ mod tests {
     fn turn(starvation: &mut Starvation, now: u64, ran: u64, waited: u64) -> u128 {
         let [ran, waited] = [ran, waited].map(Duration::from_millis);
         starvation.handle_turn(at(now), || Some(ThreadTimes { ran, waited }));
-        starvation.worst(at(now)).as_millis()
+        starvation.longest(at(now)).worst().as_millis()
     }
 
     #[test]
@@ -115,6 +159,18 @@ mod tests {
             turns.map(|(now, waited)| turn(starvation, now, 0, waited)),
             [0, 500, 500, 500, 0]
         );
+    }
+
+    #[test]
+    fn the_next_longest_waits_take_the_places_of_those_that_are_forgotten() {
+        let starvation = &mut Starvation::default();
+        for (now, wait) in (0..).step_by(1000).zip([90, 80, 70, 10, 60, 50, 20, 40, 30]) {
+            starvation.handle_wait(at(now), Duration::from_millis(wait));
+        }
+        let longest = |now| starvation.longest(at(now)).0.map(|it| it.as_millis());
+        assert_eq!(longest(9000), [90, 80, 70, 60]);
+        assert_eq!(longest(17_500), [60, 50, 40, 30]);
+        assert_eq!(longest(20_500), [40, 30, 20, 0]);
     }
 
     #[test]
