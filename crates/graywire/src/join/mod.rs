@@ -23,7 +23,7 @@ pub mod runtime_dir;
 pub mod spawn;
 pub mod store_daemon;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -39,6 +39,9 @@ pub use build::{OWN as BUILD, decode, decode_answer, encode};
 pub use countdown::Countdown;
 pub use membership::Contact;
 use membership::RankInfo;
+
+/// What the names of the log's announcements of replacements begin with.
+const ARRIVALS: &str = "arrival/";
 
 /// One of the processes that have held a rank.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -91,6 +94,18 @@ pub fn contact_of(store: &Client, process: Process, timeout: Duration) -> Result
     Ok(rank_info.map_err(Error::Settings)?.contact)
 }
 
+/// The replacements that have been admitted. Only the names are read, which every build writes alike.
+fn announced(
+    store: &Client,
+    timeout: Duration,
+) -> Result<BTreeSet<Process>, graywire_store::Error> {
+    let read = |name: &str| {
+        let (rank, incarnation) = name.strip_prefix(ARRIVALS)?.split_once('/')?;
+        Some(Process { rank: rank.parse().ok()?, incarnation: incarnation.parse().ok()? })
+    };
+    Ok(store.logged(ARRIVALS, timeout)?.iter().filter_map(|(name, _)| read(name)).collect())
+}
+
 /// Where the latest process of each rank answers an operator: on the NIC that it prefers, and on its others.
 /// A process that was refused has made a claim too, so a replacement counts only once it has been announced.
 pub fn control_addresses(
@@ -99,7 +114,7 @@ pub fn control_addresses(
 ) -> io::Result<BTreeMap<Rank, (SocketAddr, Vec<SocketAddr>)>> {
     let unread = |error| io::Error::other(format!("cannot read the job's directory: {error}"));
     let claims = store.wait_all("member/", 1, timeout).map_err(unread)?;
-    let announced = place::announced(store, timeout).map_err(unread)?;
+    let announced = announced(store, timeout).map_err(unread)?;
     let claims = claims.iter().filter_map(|(name, claim)| Some((Process::of_entry(name)?, claim)));
     let admitted: BTreeMap<_, _> =
         claims.filter(|(it, _)| it.incarnation == 0 || announced.contains(it)).collect();

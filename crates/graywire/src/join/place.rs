@@ -4,7 +4,7 @@
 //! membership names each rank's first process, and the log announces the others, and those are given back.
 //! If all who could do that are away, two processes may yet take the same, which the engine then tells apart.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use super::identity::{LAUNCH, check_launch};
 use super::membership::{JobMembership, ROSTER, RankInfo};
 use super::presence::has_left;
 use super::rivals::{Clash, Rivals};
-use super::{Countdown, Process, check_build, decode, encode};
+use super::{ARRIVALS, Countdown, Process, check_build, decode, encode};
 use crate::driver::{DriverInbox, DriverInput, GaveUp};
 use crate::error::During;
 use crate::net::interface::Interface;
@@ -29,8 +29,6 @@ use crate::{Error, Settings};
 const ARRIVAL: &[u8] = b"graywire arrival";
 const MOVE: &[u8] = b"graywire move";
 const GAVE_UP: &[u8] = b"graywire gave up";
-/// What the names of all announcements begin with.
-const ARRIVALS: &str = "arrival/";
 
 /// A process's place in its job.
 pub struct Place {
@@ -221,18 +219,6 @@ fn sorter(inbox: Arc<DriverInbox>) -> impl FnMut(Vec<u8>) {
 /// What the names of a rank's announcements begin with.
 fn arrivals(rank: Rank) -> String {
     format!("{ARRIVALS}{rank}/")
-}
-
-/// The replacements that have been admitted. Only the names are read, which every build writes alike.
-pub fn announced(
-    store: &Client,
-    timeout: Duration,
-) -> Result<BTreeSet<Process>, graywire_store::Error> {
-    let read = |name: &str| {
-        let (rank, incarnation) = name.strip_prefix(ARRIVALS)?.split_once('/')?;
-        Some(Process { rank: rank.parse().ok()?, incarnation: incarnation.parse().ok()? })
-    };
-    Ok(store.logged(ARRIVALS, timeout)?.iter().filter_map(|(name, _)| read(name)).collect())
 }
 
 /// The network namespaces of the first processes of these `ranks`, as far as the store remembers them.
