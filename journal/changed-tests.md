@@ -1259,3 +1259,12 @@ With [X6212](bugs/X6212-the-end-of-a-process-with-the-same-incarnation.md) and [
 |---|---|
 | `known_issue_ranks_whose_restart_outlasts_the_timeout_may_never_meet` became `they_meet_too_if_their_restarts_are_longer_and_alike` (X3801) | It passes, with 8,000 more cases. The model now gives each process the whole log and the time, as the driver does. The other assertions on it are unchanged |
 | The tests of `deadlines.rs` give `bring_forward` a wait that has come four times (X5802) | It takes the four longest, where it took the longest. Every figure is as it was |
+
+### A dead process's count
+
+With [X4601](bugs/X4601-a-dead-process-takes-its-count-with-it.md).
+
+| Change | Why |
+|---|---|
+| `test_a_call_that_failed_on_a_process_that_then_died_succeeds_nowhere` must pass | It is expected to fail only in a new case, with one rank to a server |
+| `test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count` makes two calls | It required the bug: that the call which had failed on the dead process sum. That one must now end alike on all, with one cause, and the next must have the right sum. With labels both must fail |

@@ -1,24 +1,31 @@
 # X4601: A call that failed on a process which then died can succeed with its replacement
 
-**State:** impossible, where the dead process's machine is lost with it. On a machine that lives on it is open. It is the second sentence of limit 4, and only a caller that ignores the first gets a wrong sum by it.
+**State:** partly mended. It is mended where another member on the dead process's server lives on, and impossible where its machine is lost with it. In between, what was tried has failed. It is the second sentence of limit 4, and only a caller that ignores the first gets a wrong sum by it.
 
 **How it showed.** The model and the unruly callers' judge both leave such calls out, by rules that were added after they had failed. With four real ranks: step 0 fails on all, rank 3 alone calls step 1,
 is told that it failed, and is killed. Its replacement and the other three then make call 1, and it is OK. So one process was told Failed of a place in the count that is OK on others.
 
 **Cause.** A rank answers such a call by itself, since the communicator has failed, and tells the others how many it has made only when it recovers.
 
-**Fix.** None. Take a second run, in which rank 3 is killed just before it calls step 1. It has sent the same frames in both, so the others and the replacement see the same, and do the same. In the second run
+**Fix.** Before a rank tells its caller that a call has failed, it writes its count in its shared header (`shm/failures.rs`), which its neighbours can read after its death too. Their votes for a join carry the most that they have read,
+and the join goes on from there as if that process had voted. So the survivors' calls fail until they have made as many. A replacement begins at the survivors' count, and fails the same calls for the same cause.
+To begin it at the dead process's count would need no new field in a join. But its first call would then no longer be the survivors' next, and a caller that relies on that, as it may, would mix two steps.
+
+*What is left.* The count is still lost if no other member of that communicator shares the dead process's server and outlives it, or if one of the 256 entries was displaced by another communicator's. Two ways to reach those were worked out, and neither was built, since each brings back a worse bug.
+
+- A file that the successor reads would be written before each failed call returns. A stalled directory would then hold the call past its deadline ([H1](H1-a-log-line-blocks-the-engine.md)), and shared memory may have no name. A new container would not find it either.
+- The liveness connections could carry it, as they do votes. But a process that dies with a status unread resets its connections, and its votes are then unknown. Every failure would write such a status to ranks that often exit just then, and their survivors could [not shrink](X2404-every-witness-of-a-shrink-is-lost.md).
+
+If the machine is lost, nothing can help. Take a second run, in which rank 3 is killed just before it calls step 1. It has sent the same frames in both, so the others and the replacement see the same, and do the same. In the second run
 their retry must succeed at some place in the count, and a first run can have made that many calls. The only way out is to tell nobody Failed until a record of the call would outlive its process.
 A rank that is cut off could then never be told Failed, and each such call would cost a round trip to another server. That would break D10's "however late it makes the call" and D18 for living ranks, to keep a promise to a dead one.
 It matters only to a caller that has saved, outside the process, that the step failed.
-
-**Read by another.** The argument holds for a replacement that has only the network to go by. One on the same machine could read a count that its predecessor had kept in a shared file, at no round trip. That was not built.
 
 This file used to say that no sum is wrong by it, which was too much. Take a loop that skips what fails, saves its next step after every call, and has a replacement go on from there with no label. With four real ranks,
 and inputs of 10 to the power of the step, it was given 130: three ranks' step 1 and the replacement's step 2. That loop breaks limit 4 and python.md, by which a replacement's first call must be the survivors' next.
 It also mixes steps without this bug, if the process dies between a call and saving it (301, in a second run), so no record of the count would make it safe. With labels the same loop gets only errors, and from `comm.calls` the right sums.
 
-**Test.** `python/tests/test_failures.py`, `test_a_call_that_failed_on_a_process_that_then_died_succeeds_nowhere`, which is expected to fail;
-and `test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count`.
+**Test.** `python/tests/test_failures.py`, `test_a_call_that_failed_on_a_process_that_then_died_succeeds_nowhere`, which is still expected to fail for a rank that is alone on its server;
+and `test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count`. The last test of `count_fuzz.rs` has random callers that can read each other's counts, and excuses no call; 3,000 seeds pass.
 
-**Cost.** None.
+**Cost.** A join's votes and its commit have one more number each, and the shared header has changed. After a process that was told of more failures than the others has died, they and its replacement fail as many calls, as they would had it lived.

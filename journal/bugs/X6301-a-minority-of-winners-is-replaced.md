@@ -14,6 +14,6 @@ all its votes are in its exits. It looks after every change in what is known of 
 
 This also covers winners that end unseen, as long as one rank that voted for them runs.
 
-**Test.** `crates/engine/tests/job/forsaken.rs`, `not_if_the_winners_were_a_minority_of_it` and the two after it.
+**Test.** `crates/engine/tests/job/forsaken.rs`, `not_if_the_winners_were_a_minority_of_it` and the two after it; and seed 993 of `rivals.rs`.
 
 **Cost.** Availability: if a claim has been accepted and never chosen, and all its members are replaced before the job has recovered, the rest must grow whole to go on.

@@ -63,12 +63,15 @@ def test_survivors_can_shrink_to_their_servers(job):
     assert job.results(0, 2, 3) == [None, (0, 2, 5), (1, 2, 5)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X4601: the count died with it")
-def test_a_call_that_failed_on_a_process_that_then_died_succeeds_nowhere(job):
+COUNT_DIES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="X4601: no neighbour")
+
+
+@pytest.mark.parametrize("is_alone", [False, pytest.param(True, marks=COUNT_DIES)])
+def test_a_call_that_failed_on_a_process_that_then_died_succeeds_nowhere(job, is_alone):
     told = fork.Event()
 
     def main():
-        comm = graywire.init()
+        comm = graywire.init(variables={"GRAYWIRE_SERVER": os.environ["RANK"]} if is_alone else {})
         if not comm.is_replacement:
             with pytest.raises(graywire.StepFailed):
                 comm.all_reduce(np.ones(11 if comm.rank == 2 else 10))
@@ -110,16 +113,25 @@ def test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count(
                 told.set()
                 die()
             assert told.wait(PATIENCE_S)
+        return [attempt(comm, it) for it in (step, step + 1)]
+
+    def attempt(comm, step):
         try:
             comm.all_reduce(data := np.array([10**step]), step=step if is_labelled else None)
-        except graywire.StepFailed:
-            return None
+        except graywire.StepFailed as error:
+            return None if is_labelled else str(error)
         return data[0]
 
     job.start(main)
     job.await_death(3)
     job.start(main, 3)
-    assert job.results() == [None if is_labelled else 40] * 4
+    results = job.results()
+    assert results == [results[0]] * 4
+    first, second = results[0]
+    if is_labelled:
+        assert first is second is None
+    else:
+        assert str(first).startswith("step 1 failed") and second == 400
 
 
 def test_a_rank_of_a_shrunk_job_can_be_replaced(job):

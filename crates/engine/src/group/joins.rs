@@ -238,6 +238,10 @@ impl Group {
     pub(super) fn heed_bar(&mut self, effects: &Effects) {
         let is_member = |&rank: &Rank| self.membership.member_of(rank).is_some();
         self.participant.set_barred(effects.barred.iter().any(is_member));
+        if self.is_joining() {
+            self.participant
+                .note_failed_calls(self.resources.neighbours.failed_calls(self.membership.id));
+        }
     }
 
     /// Follows a join of this member's, which may have committed some epochs ago.
@@ -267,7 +271,7 @@ impl Group {
             self.joiners.iter().any(|it| it.intent == Intent::Resync && is_answered(it));
         let is_lost = match is_first {
             // The members of a shrink had stopped at different calls, and may mean to go on or to start again.
-            true => self.participant.calls() < start.calls,
+            true => self.participant.calls() < start.resumed_at(),
             // Its caller has been told that the resync did not happen.
             false => start.is_resync() && !is_awaited,
         };

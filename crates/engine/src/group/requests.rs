@@ -96,6 +96,7 @@ impl Group {
                 effects.garbage.add(pieces);
             }
             let error = self.refusal(place, call.step);
+            self.publish_failure(place, &error);
             self.note_failed_call(&error);
             if let Error::Fenced { step } = error {
                 self.fence.add_undecided(place, step, number);
@@ -124,6 +125,7 @@ impl Group {
                 // Nothing commits unless every member has run it.
                 self.fence.add(FencedCall { place, step, committed: Some(false) });
             }
+            self.publish_failure(place, &error);
             self.note_failed_call(&error);
             return effects.complete(ticket, Err(error), Some(buffers));
         }
@@ -151,6 +153,13 @@ impl Group {
             settling_delay: effects.settling_delay,
             run: None,
         });
+    }
+
+    /// The others may not have made this call yet, and it must fail there too, even if this process dies first.
+    fn publish_failure(&self, place: u64, error: &Error) {
+        if let Error::Failed { .. } = error {
+            self.resources.neighbours.publish_failure(self.membership.id, place.saturating_add(1));
+        }
     }
 
     /// Counts a collective, and says whether it takes the epoch's next number.

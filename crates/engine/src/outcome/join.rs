@@ -26,6 +26,8 @@ pub struct Start {
     pub roster: u64,
     /// The most calls that any caller had made.
     pub calls: u64,
+    /// How many of those only a caller that has died since had made.
+    pub orphaned: u32,
     /// The most collectives that any member knew to have committed.
     pub collectives: u64,
     /// The epoch of the latest join that was a resync, which may be this one.
@@ -33,6 +35,11 @@ pub struct Start {
 }
 
 impl Start {
+    /// The most calls among the callers that joined, which is where one that has no count begins.
+    pub fn resumed_at(&self) -> u64 {
+        self.calls.saturating_sub(self.orphaned.into())
+    }
+
     /// Whether every member counts as having made [`calls`](Self::calls).
     pub fn is_resync(&self) -> bool {
         self.resynced_in == Some(self.epoch)
@@ -46,6 +53,8 @@ impl Start {
 pub struct Ballot {
     /// The most calls that any of their callers has made.
     calls: u64,
+    /// The most that any knows to have been made by a caller that may have died since.
+    failed_calls: u64,
     /// The most collectives that any of them knows to have committed.
     collectives: u64,
     /// Whether any wants to keep its place. One that has none yet takes whichever it is given.
@@ -60,13 +69,14 @@ pub struct Ballot {
 impl Ballot {
     pub(super) fn new(
         intent: Intent,
-        calls: Option<u64>,
+        (calls, failed_calls): (Option<u64>, u64),
         collectives: u64,
         latest: Option<Start>,
         unheard_from: u32,
     ) -> Self {
         Self {
             calls: calls.unwrap_or(0),
+            failed_calls,
             collectives,
             recovers: intent == Intent::Recover && calls.is_some(),
             resyncs: intent == Intent::Resync,
@@ -78,6 +88,7 @@ impl Ballot {
     pub(super) fn merge(self, other: Self) -> Self {
         Self {
             calls: self.calls.max(other.calls),
+            failed_calls: self.failed_calls.max(other.failed_calls),
             collectives: self.collectives.max(other.collectives),
             recovers: self.recovers || other.recovers,
             resyncs: self.resyncs || other.resyncs,
@@ -95,7 +106,9 @@ impl Ballot {
             true => Some(epoch),
             false => self.latest.and_then(|it| it.resynced_in),
         };
-        let Self { calls, collectives, .. } = self;
-        missed.unwrap_or(Start { epoch, roster, calls, collectives, resynced_in })
+        let (calls, collectives) = (self.calls.max(self.failed_calls), self.collectives);
+        let orphaned = if self.recovers { calls - self.calls } else { 0 };
+        let orphaned = orphaned.try_into().unwrap_or(u32::MAX);
+        missed.unwrap_or(Start { epoch, roster, calls, orphaned, collectives, resynced_in })
     }
 }

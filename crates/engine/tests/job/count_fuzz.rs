@@ -11,6 +11,7 @@ use graywire_wire::Rank;
 
 use crate::counting::WORLD;
 use crate::harness::{DEADLINE, Ended, Job, buffers, call, like_etcd};
+use crate::probes::Failures;
 use crate::rivals::seeds;
 use crate::shrinks::cut_apart;
 
@@ -64,11 +65,16 @@ struct Run {
 
 impl Run {
     fn new(seed: u64, varies: bool) -> Self {
+        Self::with(seed, varies, None)
+    }
+
+    fn with(seed: u64, varies: bool, failures: Option<Failures>) -> Self {
         let mut rng = Rng::with_seed(seed);
         let job = Job::adjusted(rng.u32(2..=5), rng.u32(1..=3) / 3 + 1, |job| {
             job.store_instance.take_if(|_| varies && rng.bool());
             // Processes share incarnations here, so only the launcher can say that they have all ended.
             job.config.predecessors_stopped = true;
+            job.failures = failures;
         });
         let mut members = job.ranks();
         if members.len() > 2 && rng.bool() {
@@ -327,8 +333,9 @@ impl Run {
             }
             5 | 7 if self.callers.remove(&one).is_some() => {
                 self.job.kill(one);
-                // The calls that it alone has made may yet succeed.
-                self.outcomes.retain(|_, &mut is_ok| is_ok || !self.varies);
+                // The calls that it alone has made may yet succeed, unless others can read of them.
+                let are_forgotten = self.varies && self.job.failures.is_none();
+                self.outcomes.retain(|_, &mut is_ok| is_ok || !are_forgotten);
                 format!("kill {one}")
             }
             6 if !self.callers.contains_key(&one) => {
@@ -446,4 +453,12 @@ fn nor_has_one_that_abandons_its_joins_or_makes_calls_beside_them() {
 #[test]
 fn nor_without_an_arbiter() {
     assert!(like_etcd(|| (100..120).map(|it| run(it, false)).sum::<usize>()) > 40);
+}
+
+#[test]
+fn a_call_that_failed_on_a_dead_process_succeeds_nowhere_if_others_can_read_of_it() {
+    // In these three, such a call once succeeded.
+    for seed in [104, 1247, 1499].into_iter().chain(seeds()) {
+        play(Run::with(seed, true, Some(Failures::default())));
+    }
 }

@@ -14,7 +14,7 @@ use graywire_plan::{Collective, Layout};
 use graywire_sum::{Dtype, Op, SumMode};
 use graywire_wire::{FrameKind, Key, Rank, Time};
 
-use crate::probes::{self, Revocable};
+use crate::probes::{self, Failures, Revocable};
 
 pub const DEADLINE: Duration = Duration::from_secs(2);
 const WIRE: Duration = Duration::from_micros(100);
@@ -60,6 +60,8 @@ pub struct Job {
     pub hides_votes: bool,
     /// Whether replacements are on other machines, with no word that their predecessors have ended.
     pub replaces_blindly: bool,
+    /// If the ranks can read each other's.
+    pub failures: Option<Failures>,
     log: Vec<(Time, Append)>,
     /// Writes asked of the store, repeats included.
     pub appends: usize,
@@ -172,6 +174,7 @@ impl Job {
             last_votes: BTreeMap::new(),
             hides_votes: false,
             replaces_blindly: false,
+            failures: None,
             log: Vec::new(),
             appends: 0,
             store_instance: (!IS_LIKE_ETCD.get()).then_some(Instance::MIN),
@@ -209,8 +212,12 @@ impl Job {
         let config = Config { rank, incarnation, ended_from, ..self.config.clone() };
         // Only some ranks can read their peers, so that offers and staging are mixed.
         let memory = (rank % 64 == 1).then(|| File::open("/proc/self/mem").unwrap());
-        let engine =
-            Engine::new(config, Arc::new(PrivateHeap), Arc::new(Revocable(memory)), self.now);
+        let engine = Engine::new(
+            config,
+            Arc::new(PrivateHeap),
+            Arc::new(Revocable(memory, self.failures.clone())),
+            self.now,
+        );
         let inbox = VecDeque::new();
         self.processes[rank as usize] = Some(Process {
             engine,

@@ -5,10 +5,12 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Mutex};
 
-use graywire_engine::Neighbours;
+use graywire_engine::{GroupId, Neighbours};
 use graywire_wire::Rank;
 
 thread_local! {
@@ -59,7 +61,10 @@ unsafe impl GlobalAlloc for Counting {
 }
 
 /// Reads through `/proc/self/mem`, if it has that, and only while [`READS_LEFT`] lasts.
-pub struct Revocable(pub Option<File>);
+pub struct Revocable(pub Option<File>, pub Option<Failures>);
+
+/// What all of a job's processes have published of their failed calls, as if they were all neighbours.
+pub type Failures = Arc<Mutex<BTreeMap<GroupId, u64>>>;
 
 impl graywire_engine::Board for Revocable {
     fn publish(&self, _: usize, _: u64) {}
@@ -83,5 +88,14 @@ impl Neighbours for Revocable {
         let mut word = [0; 8];
         let read = |out, at| self.0.as_ref().is_some_and(|it| it.read_exact_at(out, at).is_ok());
         is_allowed && read(out, address) && read(&mut word, guard) && word == secret.to_ne_bytes()
+    }
+
+    fn publish_failure(&self, group: GroupId, calls: u64) {
+        let most = calls.max(self.failed_calls(group));
+        self.1.iter().for_each(|it| _ = it.lock().unwrap().insert(group, most));
+    }
+
+    fn failed_calls(&self, group: GroupId) -> u64 {
+        self.1.as_ref().and_then(|it| it.lock().unwrap().get(&group).copied()).unwrap_or(0)
     }
 }

@@ -469,8 +469,11 @@ fn nor_do_they_while_the_winners_are_replaced_and_the_store_goes_back() {
 
 #[test]
 fn nor_with_other_servers_and_stores() {
-    // In these two, replacements once brought back a shrunk job that their predecessors had left.
-    [201_923, 804_524].into_iter().chain(seeds()).for_each(|seed| _ = run(seed, 40, true, true));
+    // In these, replacements once brought back a shrunk job that their predecessors had left.
+    [993, 201_923, 804_524]
+        .into_iter()
+        .chain(seeds())
+        .for_each(|seed| _ = run(seed, 40, true, true));
 }
 
 #[test]

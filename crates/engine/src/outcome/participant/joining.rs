@@ -21,6 +21,8 @@ pub(super) struct Joining {
     pub intent: Option<Intent>,
     /// How many calls its caller has made. A process has no count until it first joins.
     calls: Option<u64>,
+    /// The most that it knows another caller to have made, and to have seen fail.
+    failed_calls: u64,
     /// The latest join of its own that it knows to have committed.
     latest: Option<Start>,
     /// The latest epoch whose join it knows to have committed, with or without this process.
@@ -68,6 +70,11 @@ impl Participant {
     /// Holds back its votes to join, or lets them go when it next asks.
     pub fn set_barred(&mut self, is_barred: bool) {
         self.joining.is_barred = is_barred;
+    }
+
+    /// Learns that some caller has seen the last of so many calls fail, so that no join goes on from fewer.
+    pub fn note_failed_calls(&mut self, calls: u64) {
+        self.joining.failed_calls = calls;
     }
 
     /// Whether it takes part in the present epoch, or has asked to.
@@ -196,12 +203,12 @@ impl Participant {
 
     /// Adds its own vote to those of its subtree, which have all come.
     pub(super) fn cast_ballot(&mut self) {
-        let Joining { asked, calls, latest, ref unheard, .. } = self.joining;
+        let Joining { asked, calls, failed_calls, latest, ref unheard, .. } = self.joining;
         let (epoch, roster) = (self.ledger.epoch(), self.ledger.roster());
         let unheard_from = unheard.first().map_or(epoch, |&(first, _)| first);
         let (intent, collectives) =
             (asked.unwrap_or(Intent::Recover), self.ledger.earlier_collectives());
-        let own = Ballot::new(intent, calls, collectives, latest, unheard_from);
+        let own = Ballot::new(intent, (calls, failed_calls), collectives, latest, unheard_from);
         let all = self.joining.ballot.take().unwrap_or_default().merge(own);
         match self.tree.parent {
             Some(_) => self.send_up(CommitMessage::Join(all, roster)),
@@ -231,7 +238,7 @@ impl Participant {
         let is_wanted = joining.intent.take().is_some();
         joining.is_heard_by_all = false;
         if start.is_resync() || joining.calls.is_none() {
-            joining.calls = Some(start.calls);
+            joining.calls = Some(start.resumed_at());
         }
         // A member that has outrun the count, or withdrawn, is frozen.
         let may_call = is_present && is_wanted && joining.calls <= Some(start.calls);
