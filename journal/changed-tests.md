@@ -1268,3 +1268,10 @@ With [X4601](bugs/X4601-a-dead-process-takes-its-count-with-it.md).
 |---|---|
 | `test_a_call_that_failed_on_a_process_that_then_died_succeeds_nowhere` must pass | It is expected to fail only in a new case, with one rank to a server |
 | `test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count` makes two calls | It required the bug: that the call which had failed on the dead process sum. That one must now end alike on all, with one cause, and the next must have the right sum. With labels both must fail |
+
+### Callers that cannot shrink, and the causes of failures
+
+| Change | Why |
+|---|---|
+| The campaign's unruly callers go back to recovering if a quorum of them was lost unseen, and they have not settled in half of their time ([X9](bugs/X9-callers-never-settle.md)) | Their shrinks must then time out. They must still settle in the same time, and no seed that settled in half of it changes. It wants another reader |
+| The expected failures of X9, X10, X5303, X5602, X5702 and X5901 must now pass | Their bodies and seeds are the same. X4906, X5602 and X5901 each have a new expected failure for what is left |

@@ -6,7 +6,7 @@
 
 **Cause.** One window for all tags, and no way past it.
 
-**Fix.** A send that waits puts a request in the order of messages, and its receiver clears it once a receive waits for that very message. It also sends a probe along the ranks that wait for each other's windows, and goes on for 16 MiB if that comes back. The probe does not follow waits for a collective, a receive or another communicator: a send that is 256 MiB ahead of such a receiver still waits, as every send does on Gloo.
+**Fix.** A send that waits puts a request in the order of messages, and its receiver clears it once a receive waits for that very message. It also sends a probe along the ranks that wait for each other's windows, and goes on for 16 MiB if that comes back. The probe does not follow waits for a collective or a receive: a send that is 256 MiB ahead of such a receiver still waits, as every send does on Gloo.
 
 **Test.** `crates/engine/tests/job/messages.rs`: `a_message_that_is_awaited_passes_a_full_window`, `members_that_all_send_first_do_not_wait_for_each_others_windows`.
 

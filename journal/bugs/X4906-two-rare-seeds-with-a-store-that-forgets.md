@@ -1,6 +1,6 @@
 # X4906: With a store that forgets, a rare failure has two causes, or its two names in the wrong order
 
-**State:** partly mended. Both seeds pass, but six forgetful seeds of 26,000 still give two causes. Sums, outcomes and steps were right.
+**State:** partly mended. About one forgetful seed in 7,000 still gives two causes. Sums, outcomes and steps were right.
 
 **How it showed.** Forgetful seeds 2779 and 49000040, of 11,000 that were run. In the first a server is killed, and some ranks name one of its processes and some another.
 In the second, one of two ranks is cut off, and paused with the store. The error says that they lost touch, which is true, but names the healthy one first.
@@ -11,10 +11,16 @@ In the second, the rank chose the cause after it had replied to its own report, 
 **Fix.** A member that does not decide takes the reason that a decider tells it in place of its own (`adopt` in `diagnosis/mod.rs`). A member that has replied no longer counts itself as owing a reply.
 These also mend seeds 57001144, 58013167, 58013613, 58016272 and 58017486.
 
-*What is left.* Of seeds 57000000 to 57005999, four gave two causes before and three do now: 57001381, 57004037 and 57005362. Only their events were read. In each, a second close comes from or reaches a rank that had missed the first.
-[X1405](X1405-two-causes-for-one-failure.md) shows that this cannot be avoided while those who had the first are out of reach. That they were has not been shown for these.
-Of 20,000 more, 58000663, 58014092 and 58019187 give two causes, and were not read.
+Of 26,000 more seeds, six gave two causes, and these were traced later.
 
-**Test.** `lab/sim/tests/known_failures.rs`, `a_close_without_the_deciders_has_their_cause_and_its_names_in_order`, and for the rest `known_issue_a_store_that_forgets_costs_a_cause`.
+- In 57004037 and 57005362 the store had lost the close, and a member that had missed it wrote another without asking anyone. It now asks the deciders first, unless there are over 256 members (`ask_at` in `group/bypass.rs`).
+- In 57001381 the store came back together with a decider. The time that members leave to the deciders had run out meanwhile, so each wrote its own close at once. They now wait again, for at most a quarter of the time left to the fence (`defers_until`).
+- The other three passed with the fixes of [X5702](X5702-a-store-that-forgets-fences-or-names-a-healthy-rank.md).
 
-**Cost.** None.
+*What is left.* A member's own close may still be on its way through a slow or paused store when the deciders go round that store with another. Some then read the one, and some are told the other. In seed 65001829 they are 0.2 ms apart.
+A write cannot be taken back, so only members that never write a close of their own would avoid that. They would be fenced whenever most of the deciders are lost, as [X1405](X1405-two-causes-for-one-failure.md) shows.
+To tell every member of a nomination that has carried would make it rarer, and has not been tried.
+
+**Test.** `lab/sim/tests/known_failures.rs`: `a_close_without_the_deciders_has_their_cause_and_its_names_in_order`, `a_member_asks_the_deciders_before_it_writes_a_close`, `the_deciders_are_given_time_to_agree_when_the_store_comes_back`, and for the rest `known_issue_a_store_that_forgets_costs_a_cause`.
+
+**Cost.** Where the store is slow and the deciders answer but do not agree, a failure is known up to two fifths of the margin later, and the store has that much less time before the fence.

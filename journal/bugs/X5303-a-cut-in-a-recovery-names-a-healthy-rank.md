@@ -1,6 +1,6 @@
 # X5303: A cut that falls within a recovery gets a healthy rank named
 
-**State:** partly mended. It remains if the cut heals in about the last 30 ms before the call would be fenced. [X5901](X5901-a-recovery-that-times-out-leaves-the-last-cause.md) is another way to a wrong name.
+**State:** mended. [X5901](X5901-a-recovery-that-times-out-leaves-the-last-cause.md) is another way to a wrong name.
 
 **How it showed.** In the audit's `direct-silences`, with three trials on four cores, two seeds of three each had one step whose error said that a healthy rank had stopped answering. All ranks agreed on the outcome.
 Server 0 was cut off within a few milliseconds of finishing a recovery. Its ranks made their next call, while the other four were still recovering, and stayed so until the cut healed, at about that call's margin.
@@ -17,9 +17,11 @@ They gave two causes 7 times before, and once now, but not in the same cuts: the
 *A first attempt,* which is not kept, said instead that the reporter had lost touch with its neighbour. None of the 960 then named a healthy rank first. But it blamed the one rank that runs while the store is down and all others are paused,
 which sees the same until somebody replies: `nor_does_one_that_had_lost_the_store_too` and seed 112206 failed.
 
-*What is left.* A server that is back too late for a reply still names its neighbour, and the others may then have chosen another cause. To name nobody there would take a new kind of cause, which was not tried.
+*The last 30 ms.* A server that was back too late for a reply still named its neighbour, since the wait was cut short to spare it the fence. It now always waits a fifth of the margin from when its reports first got out, by the store or to another server.
+Of 300 cuts that healed at random from 1,600 to 2,050 ms, with a long join timeout, none named a healthy rank or gave two causes.
 
-**Test.** `crates/engine/tests/job/recoveries.rs`: `a_server_that_reached_nobody_does_not_blame_those_that_waited_for_it` and `all_are_given_one_cause_though_the_root_is_last_to_reach_the_store`.
-For the rest, `known_issue_a_server_that_is_back_just_before_its_fence_blames_another` and `known_issue_a_server_that_is_back_just_before_its_fence_gives_a_second_cause`.
+**Test.** `crates/engine/tests/job/recoveries.rs`: `a_server_that_reached_nobody_does_not_blame_those_that_waited_for_it`, `all_are_given_one_cause_though_the_root_is_last_to_reach_the_store`,
+`a_server_that_is_back_just_before_its_fence_blames_no_other` and `a_server_that_is_back_just_before_its_fence_gives_no_second_cause`.
 
 **Cost.** If every other server really has stopped, the one that runs learns of the failure up to a fifth of the margin later (50 ms at a deadline of 2 s), which leaves a slow store that much less time before it is fenced.
+A server that has reached neither the store nor another server until the last fifth of the margin before its fence is fenced, where it was told of the failure.

@@ -1,6 +1,6 @@
 # X5602: Beyond 256 ranks and without the store, a rank that needs another path may be fenced before it tries one
 
-**State:** open. It is what [X4604](X4604-a-large-recovery-floods-its-cores.md) cost, and that bug was worse.
+**State:** partly mended. It remains for a dead link with no verdict and a very short deadline, and beyond about a hundred servers. It is what [X4604](X4604-a-large-recovery-floods-its-cores.md) cost, and that bug was worse.
 
 **How it showed.** Jobs on the engine's test rig lost a rank in mid-call, with and without the pacing of crowded messages. They had deadlines from 0.2 to 2 s, random loss, and mostly no store.
 
@@ -15,9 +15,17 @@ No outcome was split, and no call outlived its deadline. A fenced rank is told o
 **Cause.** What a member asks the deciders, and the close that they tell it, are crowded. A search for a third server then waits for its turn, and its second round comes 16 ms for each rank later.
 The first copy by another rail waits 25 µs for each rank, which with 1,024 is half of the margin of a deadline of 0.2 s.
 
-**Fix.** None. A member that had heard from no other server was made to ask one ordinary member too, at the usual pace and another each time. Of 30 runs like the last row's, 21 fenced a rank, where 22 did, and 14 with no pacing.
-Why it gained so little was not traced. It would also give every rank of an overloaded job a search at the usual pace, which is how the collapse began.
+With no pacing, a search tried only the two servers after its own, and then one more in every two rounds.
 
-**Test.** `crates/engine/tests/job/crowds.rs`, `known_issue_a_server_that_reaches_only_one_other_is_fenced_without_the_store`, which passes with no pacing.
+**Fix.** Only a few ranks send to all. Once all but four servers have had such a rank's messages, it searches for the rest out of turn, and through four new third servers in each round (`router/crowd.rs`). The checks stay crowded.
+Of 15 jobs of 320 ranks in which one server, drawn at random, reached only one other, all were then told of an exit within 500 ms.
 
-**Cost.** None.
+*Failed attempts.* A member that had heard from no other server was made to ask one ordinary member too. That gained next to nothing: it does not know of the exit, and so asks only at its alarm.
+To give those searches the usual pace in every way sent a deaf server 289,000 frames in a second, as many as before X4604. With no new third servers, 7 of the 15 jobs were told late.
+
+*What is left.* Nine deciders try 36 third servers in a round of up to 200 ms. With 512 servers the right one may take 3 s to find, and a call with less time left is fenced. So is one on a fifth such server. The row for dead links was not worked on.
+
+**Test.** `crates/engine/tests/job/crowds.rs`: `a_server_that_reaches_only_one_other_is_told_in_time_without_the_store`, `and_so_is_one_that_reaches_only_a_server_that_is_far_from_the_deciders`,
+and for the rest `known_issue_five_servers_that_reach_only_one_other_are_fenced_without_the_store`.
+
+**Cost.** A server that answers nobody is sent more frames, though still under the 150,000 in a second that X4604's test allows.

@@ -92,6 +92,33 @@ def test_a_blocking_transfer_recovers_only_if_it_must(job):
     assert job.run(main)[2] == [1, 2]
 
 
+@pytest.mark.parametrize("kind", ["send", "receive"])
+def test_a_transfer_whose_recovery_times_out_breaks_its_stream(job, kind):
+    job.size, meet = 2, fork.Barrier(2, timeout=PATIENCE_S)
+
+    def main():
+        comm, data = graywire.init(), np.ones(1)
+        if comm.rank == 1:
+            comm.abandon()
+        else:
+            with pytest.raises(graywire.StepFailed):
+                comm.barrier()
+            comm.recover = lambda: comm._native.join(timedelta(seconds=0.2)).result()
+            with pytest.raises(graywire.TimedOut):
+                getattr(comm, kind)(data, 1)
+            del comm.recover
+        meet.wait()
+        comm.recover()
+        if comm.rank == 1 and kind == "receive":
+            comm.send(data, 0)
+        else:
+            with pytest.raises(graywire.StreamBroken):
+                (comm.receive if comm.rank else getattr(comm, kind))(data, 1 - comm.rank)
+        meet.wait()
+
+    job.run(main)
+
+
 def test_a_wait_that_times_out_takes_its_receive_with_it(job):
     job.size, given_up = 2, fork.Barrier(2)
 

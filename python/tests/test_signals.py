@@ -1,5 +1,6 @@
 """Exceptions from signal handlers, which can arrive between any two Python calls, and forks."""
 
+import contextlib
 import itertools
 import os
 import signal
@@ -171,6 +172,50 @@ def test_a_call_that_is_interrupted_at_any_point_changes_nothing_later(job, kind
     # A caller that was not fenced would take the call for one that had not happened, and repeat it.
     assert after_result == fenced_after_result
     assert after_result > 0 or kind == "start"
+
+
+@pytest.mark.parametrize("kind", ["send", "receive"])
+def test_a_transfer_that_is_interrupted_and_repeated_shifts_no_message(job, kind):
+    job.size = 2
+    meet, is_over = fork.Barrier(2, timeout=PATIENCE_S), fork.RawValue("b", False)
+
+    def main():
+        comm, data, got = graywire.init(), np.zeros(1), []
+        is_sender = (comm.rank == 0) == (kind == "send")
+
+        def transfer(number):
+            if is_sender:
+                return comm.send(np.full(1, float(number)), 1 - comm.rank)
+            return comm.receive(data, 1 - comm.rank)
+
+        def transfer_from(first):
+            with contextlib.suppress(graywire.StreamBroken):
+                for number in range(first, 3):
+                    transfer(number)
+                    got.append(data[0])
+
+        for point in itertools.count():
+            got.clear()
+            if comm.rank == 1 and is_sender:
+                transfer_from(1)
+            comm.barrier()
+            meet.wait()
+            if comm.rank == 0:
+                is_over.value = not interrupt(lambda: transfer(1), point)
+            meet.wait()
+            if is_over.value:
+                return
+            comm.abandon()
+            meet.wait()
+            comm.recover()
+            assert comm.acknowledge() == []
+            if comm.rank == 0 or not is_sender:
+                transfer_from(1)
+            assert is_sender or got == [1, 2][: len(got)], f"{got} at point {point}"
+            meet.wait()
+            comm.resync()
+
+    job.run(main)
 
 
 @pytest.mark.parametrize("kind", ["all_reduce", "all_gather", "async", "recv"])

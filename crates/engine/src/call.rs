@@ -159,7 +159,27 @@ pub enum Request {
     },
 }
 
+/// One end of the messages of a tag between two processes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StreamEnd {
+    /// Those to this member, with this tag.
+    To(Member, u32),
+    /// Those from this member, or from anyone, with this tag.
+    From(Option<Member>, u32),
+}
+
 impl Request {
+    /// The stream of a send or a receive.
+    pub fn stream(&self) -> Option<StreamEnd> {
+        match *self {
+            Self::Send { to, tag, .. } | Self::Deliver { to, tag, .. } => {
+                Some(StreamEnd::To(to, tag))
+            }
+            Self::Receive { from, tag, .. } => Some(StreamEnd::From(from, tag)),
+            Self::Join | Self::Resync | Self::Shrink { .. } | Self::Collective(..) => None,
+        }
+    }
+
     pub(crate) fn into_buffers(self) -> Option<Box<dyn Buffers>> {
         match self {
             Self::Join | Self::Resync | Self::Shrink { .. } => None,
@@ -268,7 +288,7 @@ pub enum Error {
     /// An earlier send or receive of this tag between these members timed out, and this one would take its place.
     /// Or a resync did, which has yet taken effect.
     #[error(
-        "a send or a receive with tag {tag} has timed out, or a resync has, and later ones fail until a resync"
+        "a send or a receive with tag {tag} has timed out or been interrupted, or a resync has timed out, and later ones fail until a resync"
     )]
     StreamBroken {
         /// The tag.

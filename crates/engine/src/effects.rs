@@ -10,6 +10,7 @@ use crate::entry::LogEntry;
 use crate::garbage::Garbage;
 use crate::message::{Message, MessageKind};
 use crate::outcome::Instance;
+use crate::probes::Probes;
 use crate::{Buffers, Completion, Done, Error, Event, GroupId, Ticket};
 
 /// What the engine's parts have produced, and the engine has yet to pass on.
@@ -27,6 +28,8 @@ pub(crate) struct Effects {
     pub store_instance: Option<Instance>,
     /// The ranks with which no communicator may be joined for now.
     pub barred: BTreeSet<Rank>,
+    /// The ranks that have no link in service, and depend on others of their servers.
+    pub unlinked: BTreeSet<Rank>,
     pub messages: VecDeque<Message>,
     pub entries: VecDeque<LogEntry>,
     /// Communicators in which a join has turned out to have committed, after the caller was told that it had not.
@@ -35,6 +38,7 @@ pub(crate) struct Effects {
     pub answered_joins: Vec<(GroupId, bool)>,
     pub completions: VecDeque<Completion>,
     pub events: VecDeque<(Time, Event)>,
+    pub probes: Probes,
     pub garbage: Garbage,
     pub stale_messages: u64,
     /// The deadline of a call that is overdue, here or at a neighbour.

@@ -221,6 +221,9 @@ impl Engine {
         self.bypass_store(told);
         steps.into_iter().for_each(|(from, body)| self.handle_election(from, &body));
         let Self { links, self_test, groups, effects, .. } = self;
+        while let Some(probe) = effects.probes.poll(self.config.rank, self.config.layout().size()) {
+            groups.active.values_mut().for_each(|group| group.handle_probe(probe, effects));
+        }
         let has_changed = links.multipath.take_change();
         if has_changed {
             self.agent.pass_on(now, &self.config, &mut links.multipath);
@@ -234,8 +237,8 @@ impl Engine {
                 Detour::Spread => health.degraded_servers(),
                 Detour::Backup | Detour::Relay => BTreeMap::new(),
             };
-            let unlinked = health.ranks_without_link();
-            groups.active.values_mut().for_each(|group| group.set_degraded(&degraded, &unlinked));
+            effects.unlinked = health.ranks_without_link();
+            groups.active.values_mut().for_each(|it| it.set_degraded(&degraded, &effects.unlinked));
         }
 
         self.has_work = false;

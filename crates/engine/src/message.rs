@@ -116,7 +116,7 @@ pub(crate) enum StreamMessage {
     Arrived { bytes: u64, messages: u64 },
     /// A receive waits for the send that made this request.
     Clear { tag: u32, request: u32 },
-    /// A send of member `origin` waits for the receiver, directly or through other members' sends.
+    /// A send of rank `origin` waits for the receiver, directly or through other ranks' sends.
     Probe { origin: u32, number: u64 },
 }
 

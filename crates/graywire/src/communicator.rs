@@ -5,7 +5,7 @@ mod subgroups;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use graywire_engine::{Done, Engine, Event, FencedCall, GroupId, Request, Snapshot};
+use graywire_engine::{Done, Engine, Event, FencedCall, GroupId, Request, Snapshot, StreamEnd};
 use graywire_plan::{Layout, Member};
 use graywire_sum::SumMode;
 use graywire_wire::{Rank, Time};
@@ -384,6 +384,12 @@ impl Communicator {
     pub fn limit_all(&self, time: Duration) {
         // A stopped engine has none.
         let _ = self.driver().command(|engine, now| engine.limit(self.group, None, now + time));
+    }
+
+    /// Breaks a stream as a timeout would. That is for a caller who cannot tell whether a send or a receive took effect.
+    pub fn break_stream(&self, stream: StreamEnd) {
+        // A stopped engine has none.
+        let _ = self.driver().command(|engine, now| engine.break_stream(now, self.group, stream));
     }
 
     /// Whether this send or receive would fail for want of a [`recover`](Self::recover). One whose message is here

@@ -54,7 +54,8 @@ pub use settings::{Attachment, Settings, Socket, derive_key, fresh_key, read_key
 
 pub use graywire_engine::{
     Buffers, Call, Cause, Detection, Detour, Done, Event, FailedRank, FencedCall, GroupId,
-    GroupSnapshot, Network, NicLoad, Policy, Request, SharedBuffer, Snapshot, Striping, Uplinks,
+    GroupSnapshot, Network, NicLoad, Policy, Request, SharedBuffer, Snapshot, StreamEnd, Striping,
+    Uplinks,
 };
 pub use graywire_plan::{Collective, Layout, Member, Schedule};
 pub use graywire_sum::{Dtype, Op, SumMode};

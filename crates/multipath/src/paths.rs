@@ -113,6 +113,19 @@ impl Paths {
         paths
     }
 
+    /// A path through each of a few more third servers, and others in each `round`. The [`candidates`](Self::candidates)
+    /// try every rail of one before they go on to the next.
+    pub fn more_thirds(&self, to: Rank, round: usize, health: &Health) -> Vec<Path> {
+        let (own, servers) = (self.server_of(self.rank), self.map.nics().servers());
+        let turns = (round * EACH_ROUND..).skip(EACH_ROUND / 2).take(EACH_ROUND);
+        let thirds = turns.map(|turn| (own + 1 + turn as u32) % servers);
+        let is_favoured =
+            |&it: &Path| self.tier_of(it, to, health) == Tier::Forwarded && health.is_attended(it);
+        let path = |(near, far)| self.between(near, far, to);
+        let first_hop = |third| self.rails(third).map(path).find(is_favoured);
+        thirds.filter(|&it| it != own).filter_map(first_hop).collect()
+    }
+
     /// What kind of way to `to` a path is, by the verdicts.
     pub fn tier_of(&self, path: Path, to: Rank, health: &Health) -> Tier {
         let (nics, [near, far]) =

@@ -35,6 +35,7 @@ use crate::message::{HEADER_BYTES, MessageId, RelayOp, Routed};
 use crate::scheduler::Scheduler;
 use crate::usage::Usage;
 use crate::{Carrier, CarrierEvent, Class, MultipathConfig, Packet, RouterCounters, Striping};
+use crowd::Broadcast;
 use relayed::Relayed;
 use search::{Search, SearchId};
 
@@ -111,6 +112,7 @@ pub(crate) struct Router<C> {
     stuck_after: Duration,
     striping: Striping,
     searches: BTreeMap<SearchId, Search>,
+    broadcast: Broadcast,
     /// When to look for overdue messages, if any are on their way.
     review_at: Time,
     first_sequence: u64,
@@ -143,6 +145,7 @@ impl<C: Carrier> Router<C> {
             stuck_after: search::stuck_after(config),
             striping: config.striping,
             searches: BTreeMap::new(),
+            broadcast: Broadcast::default(),
             review_at: Time::NEVER,
             first_sequence: first_sequence(config.incarnation),
             next_sequences: FxHashMap::default(),
@@ -169,7 +172,11 @@ impl<C: Carrier> Router<C> {
         contents: ([u8; HEADER_BYTES], Bytes),
         health: &Health,
     ) {
-        self.send_as(now, to, (class, matches!(class, Class::Crowded(_))), contents, health);
+        let is_crowded = matches!(class, Class::Crowded(_));
+        if is_crowded {
+            self.broadcast.add(to);
+        }
+        self.send_as(now, to, (class, is_crowded), contents, health);
     }
 
     /// As [`send`](Self::send), for a message that may be crowded whatever its class.
@@ -259,7 +266,9 @@ impl<C: Carrier> Router<C> {
         self.flush_cancellations();
         if self.scheduler.is_idle() && self.outstanding.is_empty() {
             self.review_at = Time::NEVER;
+            self.review_broadcast();
         } else if now >= self.review_at {
+            self.review_broadcast();
             self.review(now, health);
         }
         self.scheduler.publish_load();

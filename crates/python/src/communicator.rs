@@ -117,13 +117,19 @@ impl Communicator {
     }
 
     /// Fences this rank, whose caller was interrupted in these calls and cannot tell how they ended. If it
-    /// `counts` them, those that had not started do so now, and are refused.
+    /// `counts` them, the collectives that had not started do so now, and are refused. No list tells of a send or a
+    /// receive that took effect, so that breaks its stream.
     fn interrupt(&self, py: Python<'_>, calls: Vec<Py<Handle>>, counts: bool) {
         self.abandon(py);
         if counts {
-            calls.iter().for_each(|call| call.get().start(py, false));
-            // A receive that has only just started may have found its message, and be copying it.
+            let counted = calls.iter().map(Py::get).filter(|call| call.stream.is_none());
+            counted.for_each(|call| call.start(py, false));
             self.abandon(py);
+        }
+        for call in calls.iter().map(Py::get).filter(|call| call.stream.is_some()) {
+            if call.under_way().is_some_and(|it| py.detach(|| it.wait()).is_ok()) {
+                call.break_stream(py);
+            }
         }
         let step = py.detach(|| {
             calls.iter().filter_map(|call| call.get().under_way()).for_each(|it| self.0.fence(it));

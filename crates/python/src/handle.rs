@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
-use graywire::{Done, Request};
+use graywire::{Done, Request, StreamEnd};
 use pyo3::prelude::*;
 
 use crate::error::{GraywireError, raise};
@@ -39,6 +39,8 @@ pub struct Handle {
     communicator: graywire::Communicator,
     standing: Arc<Standing>,
     request: Mutex<Request>,
+    /// If it is a send or a receive.
+    pub stream: Option<StreamEnd>,
     allowed: Mutex<Option<Duration>>,
     /// How many recoveries there had been when the request started.
     recoveries: OnceLock<u64>,
@@ -77,6 +79,11 @@ impl Handle {
             let request = self.request.lock().unwrap_or_else(PoisonError::into_inner);
             self.communicator.needs_recovery(&request)
         })
+    }
+
+    /// Breaks the stream of a send or a receive.
+    pub fn break_stream(&self, py: Python<'_>) {
+        py.detach(|| self.stream.into_iter().for_each(|it| self.communicator.break_stream(it)));
     }
 
     /// Whether the request ends within `timeout`. If a signal handler raises, the communicator's calls
@@ -136,7 +143,8 @@ impl Handle {
         request: Request,
     ) -> Self {
         let (allowed, recoveries, started) = Default::default();
-        Self { communicator, standing, request: Mutex::new(request), allowed, recoveries, started }
+        let (stream, request) = (request.stream(), Mutex::new(request));
+        Self { communicator, standing, request, stream, allowed, recoveries, started }
     }
 
     /// The request, if it has started.

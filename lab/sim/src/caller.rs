@@ -8,7 +8,7 @@
 //! acknowledge, and shrinks the communicator to its own side while the other side tries the same.
 
 use std::any::Any;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -37,6 +37,15 @@ pub(crate) struct Script {
     pub resyncs: bool,
     /// If they shrink, how many of the members are on the first side.
     pub first_side: Option<usize>,
+}
+
+impl Script {
+    /// Whether these ranks could have shrunk by themselves. If they were lost unseen, the others' shrinks must time out.
+    pub fn may_have_won(&self, ranks: &BTreeSet<Rank>) -> bool {
+        let count = self.members.iter().filter(|it| ranks.contains(it)).count();
+        let has_lowest = self.members.iter().min().is_some_and(|it| ranks.contains(it));
+        2 * count + usize::from(has_lowest) > self.members.len()
+    }
 }
 
 /// One process's `nth` call, from 1.
@@ -137,6 +146,13 @@ impl Caller {
         self.shrink == Some(ticket)
             || self.joins.iter().any(|&(own, _)| own == ticket)
             || self.in_flight.iter().any(|&(own, _)| own == ticket)
+    }
+
+    /// Goes back to recovering, unless a shrink has won.
+    pub fn stop_shrinking(&mut self) {
+        if self.last.generation == 0 && self.shrink.is_none() && self.script.first_side.is_some() {
+            (self.script.first_side, self.wants_shrink, self.has_failed) = (None, false, true);
+        }
     }
 
     /// Makes its next move, if that is due.

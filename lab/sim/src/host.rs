@@ -8,6 +8,7 @@ use graywire_judge::Entry;
 use graywire_wire::{Rank, Time};
 
 use crate::batch::Batch;
+use crate::caller::Caller;
 use crate::process::{Boot, Input, Output, Process};
 use crate::setup::Setup;
 use crate::view::View;
@@ -95,6 +96,11 @@ impl Host {
     /// Whether it has a process, and that one's unruly caller, if any, has had its retries succeed.
     pub fn is_settled(&self) -> bool {
         self.process.as_ref().is_some_and(|it| it.caller.as_ref().is_none_or(|it| it.is_settled))
+    }
+
+    /// Has that caller recover from now on, where it would have shrunk.
+    pub fn stop_shrinking(&mut self) {
+        self.process.iter_mut().flat_map(|it| &mut it.caller).for_each(Caller::stop_shrinking);
     }
 
     pub fn do_housekeeping_tasks(&mut self) {

@@ -162,9 +162,12 @@ impl World {
         let monitor_peer = (rank + topology.nics) % topology.ranks();
         let is_in_touch =
             !self.partition(rank).to_store && !self.partition(monitor_peer).from_store;
+        let mut is_seen = false;
         for observer in (first..first + topology.nics).chain(is_in_touch.then_some(monitor_peer)) {
+            is_seen |= self.host(observer).life != Life::Dead;
             post(&mut self.servers, observer, self.now, Input::Exit { process, votes });
         }
+        self.lost_unseen.extend((!is_seen).then_some(rank));
     }
 }
 

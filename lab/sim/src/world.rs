@@ -5,7 +5,7 @@
 //! servers, each on any thread, and every frame still has its exact time. Between rounds frames
 //! change hands, the store works and the scenario's events strike. Idle time is skipped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use graywire_engine::{Event as Seen, GroupId};
@@ -46,6 +46,8 @@ pub(crate) struct World {
     pub recording: Recording,
     /// All that the switches have been charged for.
     pub switched: Work,
+    /// The ranks that have had a process end with nobody to see it.
+    pub lost_unseen: BTreeSet<Rank>,
     /// How many ranks have passed each milestone, in each attempt.
     passed: BTreeMap<(Milestone, u32), u32>,
     /// For each workload, the most steps that any rank has behind it, and since when.
@@ -75,6 +77,7 @@ impl World {
                 ..Recording::default()
             },
             switched: Work::default(),
+            lost_unseen: BTreeSet::new(),
             passed: BTreeMap::new(),
             foremost: vec![0; setup.workloads.len()],
             furthest: vec![(0, Time::ZERO); setup.workloads.len()],
@@ -112,10 +115,15 @@ impl World {
 
     /// Runs on until the unruly callers have settled, and returns how their calls ended and whether they did.
     pub fn settle(&mut self, patience: Duration) -> Result<(Vec<Ending>, bool), ConfigError> {
-        let limit = self.now + patience;
+        let (midway, limit) = (self.now + patience / 2, self.now + patience);
         let is_settled =
             |it: &Self| it.servers.iter().flat_map(|it| &it.hosts).all(Host::is_settled);
+        let script = self.setup.script.as_ref();
+        let must_recover = script.is_some_and(|it| it.may_have_won(&self.lost_unseen));
         while !is_settled(self) && self.now < limit {
+            if must_recover && self.now >= midway {
+                self.servers.iter_mut().flat_map(|it| &mut it.hosts).for_each(Host::stop_shrinking);
+            }
             self.round(limit)?;
         }
         let endings = self.servers.iter_mut().flat_map(|it| it.output.endings.drain(..)).collect();

@@ -162,23 +162,69 @@ fn a_close_without_the_deciders_has_their_cause_and_its_names_in_order() {
     }
 }
 
+/// A fault that comes and goes has the store restart every few milliseconds.
 #[test]
-fn known_issue_a_store_that_forgets_fences_a_rank() {
-    replay(Family::Forgetful, &[(58_015_212, "needlessly fenced")]);
+fn a_close_does_not_wait_behind_repeated_entries() {
+    for seed in [58_003_182, 58_012_675, 58_015_024, 58_015_212] {
+        assert_eq!(campaign::run_seed(Family::Forgetful, seed).violations, []);
+    }
 }
 
+/// The store had forgotten an epoch, so that a replacement took itself for a member of the next.
+#[test]
+fn a_process_that_had_no_part_in_an_epoch_does_not_close_it() {
+    for seed in [58_011_741, 58_000_663, 65_102_310] {
+        assert_eq!(campaign::run_seed(Family::Forgetful, seed).violations, []);
+    }
+}
+
+/// Each of the two is silent to the other, and finds nothing wrong with itself.
+#[test]
+fn the_root_is_not_named_before_the_only_neighbour_that_misses_it() {
+    assert_eq!(campaign::run_seed(Family::Forgetful, 58_007_782).violations, []);
+}
+
+#[test]
+fn a_rank_whose_link_is_drained_is_not_named_for_its_paused_relay() {
+    assert_eq!(campaign::run_seed(Family::Forgetful, 58_016_570).violations, []);
+}
+
+/// The store has lost the close, and the deciders have it.
+#[test]
+fn a_member_asks_the_deciders_before_it_writes_a_close() {
+    for seed in [57_004_037, 57_005_362] {
+        assert_eq!(campaign::run_seed(Family::Forgetful, seed).violations, []);
+    }
+}
+
+#[test]
+fn the_deciders_are_given_time_to_agree_when_the_store_comes_back() {
+    for seed in [57_001_381, 65_003_430, 65_104_788] {
+        assert_eq!(campaign::run_seed(Family::Forgetful, seed).violations, []);
+    }
+}
+
+/// The deciders go round a slow store just as it shows another member's close.
 #[test]
 fn known_issue_a_store_that_forgets_costs_a_cause() {
-    replay(Family::Forgetful, &[(57_004_037, "two causes")]);
+    replay(Family::Forgetful, &[(65_001_829, "two causes")]);
+}
+
+/// Their shrinks must time out, since the half with the lowest rank was lost unseen.
+#[test]
+fn callers_that_lose_a_server_and_the_store_recover_where_they_cannot_shrink() {
+    assert_eq!(campaign::run_seed(Family::Rejoining, 61_103_859).violations, []);
+}
+
+/// The root's server, which alone knew of a straggler, is cut off shortly before the reports.
+#[test]
+fn members_that_had_nothing_to_report_look_again() {
+    assert_eq!(campaign::run_seed(Family::Short, 61_003_391).violations, []);
 }
 
 #[test]
-fn known_issue_callers_that_lose_a_server_and_the_store_never_settle() {
-    replay(Family::Rejoining, &[(61_103_859, "plain retries never succeeded")]);
-}
-
-#[test]
-fn known_issue_a_sound_store_and_a_wrong_or_second_cause() {
-    replay(Family::Short, &[(61_003_391, "wrongly put down to")]);
-    replay(Family::Unruly, &[(61_068_494, "and another")]);
+fn a_close_that_lacks_its_join_gives_the_same_cause_as_one_that_has_it() {
+    for seed in [61_068_494, 65_100_522] {
+        assert_eq!(campaign::run_seed(Family::Unruly, seed).violations, []);
+    }
 }

@@ -33,7 +33,7 @@ impl Engine {
     pub fn handle_store_instance(&mut self, instance: Instance) {
         if self.effects.store_instance.replace(instance).is_some_and(|it| it != instance) {
             // A call that is being settled cannot wait until the whole log has been given back.
-            self.effects.entries.extend(self.recent.take(self.effects.now));
+            self.effects.entries.extend(self.recent.repeat(self.effects.now));
         }
     }
 
@@ -185,6 +185,7 @@ impl Engine {
             return false;
         }
         self.self_test.forget(self.effects.now, rank);
+        self.effects.probes.handle_replacement(rank);
         match (rank == self.config.rank, has_exited) {
             (true, true) => {}
             (true, false) => {

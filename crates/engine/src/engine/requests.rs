@@ -8,7 +8,7 @@ use graywire_wire::{Rank, Time};
 use super::Engine;
 use super::shrinks::Shrink;
 use crate::group::{Group, Membership};
-use crate::{Delivery, Error, FencedCall, GroupId, Request, Ticket};
+use crate::{Delivery, Error, FencedCall, GroupId, Request, StreamEnd, Ticket};
 
 impl Engine {
     /// Opens the communicator of `ranks`, which become its members in that order. All of them must
@@ -153,6 +153,14 @@ impl Engine {
     /// and for its messages that have yet to arrive.
     pub fn limit(&mut self, group: GroupId, ticket: Option<Ticket>, until: Time) {
         self.groups.get_mut(group).into_iter().for_each(|it| it.limit(ticket, until));
+    }
+
+    /// Breaks a stream as a timeout would, since its caller cannot tell which of its messages comes next.
+    pub fn break_stream(&mut self, now: Time, group: GroupId, stream: StreamEnd) {
+        self.effects.now = now;
+        if let Some(group) = self.groups.get_mut(group) {
+            group.break_stream(stream, &mut self.effects);
+        }
     }
 
     /// Whether this send or receive would fail for want of a recovery. One whose message is here does not, nor does

@@ -38,6 +38,7 @@ pub(super) struct Bypass {
     pub first_answered_at: Option<Time>,
     asked_at: Time,
     questions: u32,
+    nominated_at: Time,
     has_proposed: bool,
     /// The cause that this member has nominated, proposed or seconded.
     pub cause: Option<Cause>,
@@ -98,14 +99,18 @@ impl Group {
         {
             self.epoch.diagnosis.adopt(*rank, report.clone(), &self.membership);
         }
+        // A process that had no part in the join knows no outcome, and its close would fence those that had.
+        let roster = self.start().map(|it| it.roster);
+        let is_fit =
+            |close: &Close| is_current && roster.is_none_or(|it| it == close.evidence.roster);
         match (purpose, log_record) {
-            (Purpose::Propose, LogRecord::Close(close)) if is_current => {
+            (Purpose::Propose, LogRecord::Close(close)) if is_fit(close) => {
                 if self.second(from, purpose, close, effects) {
                     self.carry(close, effects);
                 }
                 return epoch != self.epoch.number;
             }
-            (Purpose::Nominate, LogRecord::Close(close)) if is_current => {
+            (Purpose::Nominate, LogRecord::Close(close)) if is_fit(close) => {
                 if self.second(from, purpose, close, effects) {
                     self.write_close(close.clone(), effects);
                 }
@@ -153,6 +158,7 @@ impl Group {
             self.tell_deciders(Purpose::Ask, self.knowledge(), effects);
         }
         if self.nominate_at() <= now {
+            self.epoch.bypass.nominated_at = now;
             let close = self.closing();
             self.epoch.bypass.cause = Some(close.cause.clone());
             match self.is_last_decider() {
@@ -185,16 +191,21 @@ impl Group {
         let is_unanswered = termination.has_written && bypass.heard_at < Some(knew);
         // A call that stays in doubt has waited for the deciders already.
         if self.deciders().next().is_none() || !self.participant.evidence().is_settled() {
-            Time::ZERO
-        } else if self.epoch.executor.pressing().is_none() {
-            // It may only just be back, and the others may have a close that the store has lost.
-            self.ripe_at(read) + 2 * patience
-        } else if is_unanswered || self.is_decider() && bypass.cause.is_some() {
-            self.ripe_at(knew) + patience / 2
-        } else {
-            // They may need that long to go round the store.
-            self.ripe_at(knew) + 2 * patience
+            return Time::ZERO;
         }
+        let Some(call) = self.epoch.executor.pressing() else {
+            // It may only just be back, and the others may have a close that the store has lost.
+            return self.ripe_at(read) + 2 * patience;
+        };
+        if is_unanswered {
+            return self.ripe_at(knew) + patience / 2;
+        }
+        // They may need the longer time to go round the store.
+        let has_chosen = self.is_decider() && bypass.cause.is_some();
+        let wait = if has_chosen { patience / 2 } else { 2 * patience };
+        // They can nominate nothing until the store is back, so they are given some of that time again.
+        let from = self.ripe_at(read).max(bypass.nominated_at);
+        (self.ripe_at(knew) + wait).max(from + wait.min((call.fence_at() - from) / 4))
     }
 
     pub(super) fn tell_deciders(&self, purpose: Purpose, record: LogRecord, effects: &mut Effects) {
@@ -329,7 +340,8 @@ impl Group {
         !self.membership.is_local(member) || self.membership.layout.servers() == 1
     }
 
-    /// A member that has written nothing has no need to ask before its own alarm.
+    /// A member that has written nothing has no need to ask before its own alarm, unless it is about to write a close.
+    /// The deciders may have one that the store has lost.
     fn ask_at(&self) -> Time {
         let (termination, bypass) = (&self.epoch.termination, &self.epoch.bypass);
         let Some(at) = termination.unsettled_at.filter(|_| bypass.questions < MOST_QUESTIONS)
@@ -337,9 +349,13 @@ impl Group {
             return Time::NEVER;
         };
         let is_involved = termination.has_written || self.is_decider();
-        let from = if is_involved { at } else { at.max(self.alarm_at()) };
-        from.max(bypass.asked_at)
-            + store_patience(termination.deadline) / 2 * (1 << bypass.questions)
+        let patience = store_patience(termination.deadline);
+        let from = match is_involved {
+            true => at,
+            false if self.is_crowd() => self.alarm_at(),
+            false => self.alarm_at().min(self.close_at() - patience),
+        };
+        from.max(at).max(bypass.asked_at) + patience / 2 * (1 << bypass.questions)
     }
 
     /// A decider first reads the log up to the trouble, and so has the reports that led to it.

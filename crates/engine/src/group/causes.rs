@@ -1,10 +1,11 @@
 //! Which epoch's end failed which calls.
 //!
 //! Members make the same call at different times: one before an epoch ends, and another several epochs later.
-//! So the cause that a call is given depends only on its place in the count of calls, and on the closes.
+//! So the cause that a call is given depends only on its place in the count of calls, on the closes, and on the joins.
 
-use crate::Cause;
 use crate::entry::Close;
+use crate::outcome::Start;
+use crate::{Cause, FailedRank};
 
 /// The close of each epoch that has ended.
 #[derive(Default)]
@@ -19,8 +20,35 @@ impl Causes {
         self.0.get(epoch as usize)
     }
 
-    /// Why the call that came after this many others failed. An epoch whose join nobody is known to have
-    /// seen commit was a recovery that did not finish, and changes no cause.
+    /// Learns that an epoch's join had committed, though its close may not say so.
+    pub fn note_start(&mut self, start: Start, root: FailedRank) {
+        let close = self.0.get_mut(start.epoch as usize);
+        if let Some(close) = close.filter(|it| it.start.is_none()) {
+            close.start = Some(start);
+            // It stopped waiting only because the root's word did not reach it, nor whoever closed the epoch.
+            if let Cause::Withdrew(who) = close.cause {
+                close.cause = Cause::Partitioned(root, who);
+            }
+        }
+    }
+
+    /// Whether a join may have committed unheard, by this `epoch`. Those who had heard would give the next call
+    /// another cause. None has with a process that had exited.
+    pub fn is_in_doubt(&self, epoch: u32) -> bool {
+        let last = self.0.iter().rposition(|it| it.start.is_some()).unwrap_or(0);
+        let mut broken = None;
+        self.0.iter().take(epoch as usize + 1).skip(last).any(|it| {
+            let roster = Some(it.evidence.roster);
+            let is_in_doubt = it.start.is_none() && it.evidence.limit > 0 && roster != broken;
+            if let Cause::Exited(_) = it.cause {
+                broken = roster;
+            }
+            is_in_doubt
+        })
+    }
+
+    /// Why the call that came after this many others failed. An epoch whose join did not commit was a recovery that
+    /// did not finish, and changes no cause.
     pub fn of(&self, calls: u64) -> Cause {
         let close = self.0.iter().rfind(|it| it.start.is_some_and(|it| it.calls <= calls));
         close.or(self.0.first()).map_or(Cause::Deadline, |it| it.cause.clone())

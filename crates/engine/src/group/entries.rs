@@ -3,7 +3,7 @@
 use super::Group;
 use crate::effects::Effects;
 use crate::entry::{Close, FaultReport, LogEntry, LogRecord};
-use crate::outcome::{Evidence, Fact};
+use crate::outcome::{Evidence, Fact, Start};
 
 impl Group {
     /// Takes an entry from the store.
@@ -52,8 +52,8 @@ impl Group {
                         self.epoch.termination.read(effects.now, by, roster, evidence);
                     }
                     // A join that will never commit leaves nothing for a close to add.
-                    // If this member has seen it commit, the writer has another roster, and its own idea of the cause.
-                    let is_joined = self.participant.present_start().is_some();
+                    // If it has committed, the writer has another roster, and its own idea of the cause.
+                    let is_joined = self.start().is_some();
                     Some(match evidence.limit == 0 && is_logged && !is_joined {
                         true => Fact::Closed(number, evidence),
                         false => Fact::Known(number, evidence),
@@ -73,7 +73,7 @@ impl Group {
         }
         self.epoch.diagnosis.read(effects.now, entry, is_logged, &self.membership);
         let Some(fact) = fact else { return };
-        let own = self.closing();
+        let (own, start) = (self.closing(), self.start());
         let has_withdrawn = matches!(fact, Fact::Closed(_, it) if it.limit == 0)
             && self.spare_next_epoch(effects.now);
         self.participant.handle_fact(fact);
@@ -85,11 +85,17 @@ impl Group {
                 self.context(effects).append(LogRecord::Close(close.clone()));
             }
             self.causes.add(close);
+            start.into_iter().for_each(|it| self.note_start(it));
         } else if has_withdrawn {
             self.freeze(FaultReport::Withdrew, effects);
         }
         self.follow_outcome(effects);
         self.observe(effects.now);
+    }
+
+    /// Learns that a join has committed, which its epoch's close may not have said.
+    pub(super) fn note_start(&mut self, start: Start) {
+        self.causes.note_start(start, self.membership.culprit(self.membership.rank_of(0)));
     }
 
     /// Reads again the entries that came before their epoch.

@@ -247,6 +247,7 @@ impl Group {
     /// Follows a join of this member's, which may have committed some epochs ago.
     pub(super) fn finish_joining(&mut self, start: Start, is_first: bool, effects: &mut Effects) {
         self.has_timed_out = false;
+        self.note_start(start);
         self.epoch.first_seq = self.participant.ledger().earlier_collectives();
         if start.epoch == self.epoch.number {
             self.epoch.diagnosis.probe.free_since = Some(effects.now);

@@ -178,6 +178,8 @@ impl Group {
             }
             Admission::Refused => Err(match self.refusal(place, label) {
                 Error::Failed { .. } if self.fence.is_up() => fenced,
+                // Its recovery timed out, and may have taken effect on others, who would give another cause.
+                Error::Failed { .. } if self.may_have_missed_join() => fenced,
                 error => error,
             }),
             // The others may be running this call, and must not wait for it.
@@ -196,6 +198,11 @@ impl Group {
                 self.admit().map_err(|_| fenced)
             }
         }
+    }
+
+    fn may_have_missed_join(&self) -> bool {
+        self.participant.present_start().is_none()
+            && self.doubts.joined_in.is_some_and(|it| self.causes.is_in_doubt(it))
     }
 
     fn admit(&self) -> Result<(), Error> {

@@ -169,6 +169,10 @@ impl Group {
         if !known.is_troubled() || !self.participant.is_in_epoch() {
             return Time::NEVER;
         }
+        if self.start().is_some_and(|it| it.roster != known.roster) {
+            // Other processes joined it. Only their close can give the outcomes.
+            return at + LATE_VOTES;
+        }
         if !known.is_settled() {
             return if self.participant.is_stalemate() { at + LATE_VOTES } else { Time::NEVER };
         }
@@ -176,10 +180,13 @@ impl Group {
         let diagnosis = &self.epoch.diagnosis;
         if diagnosis.is_one_sided(&self.membership) {
             // It may be only just back, and the others have had no time to say that they ran.
-            let from = at.max(self.epoch.bypass.first_answered_at.unwrap_or(at));
+            let patience = store_patience(self.epoch.termination.deadline);
+            let answered_at = self.epoch.bypass.first_answered_at;
+            let from = at.max(answered_at.unwrap_or(at));
             let fence_at = self.epoch.executor.pressing().map_or(Time::NEVER, |it| it.fence_at());
-            return from
-                + store_patience(self.epoch.termination.deadline).min((fence_at - from) / 2);
+            // If its reports have only just got out, it is fenced rather than name one that could not reply.
+            let told_at = diagnosis.logged_at.into_iter().chain(answered_at).fold(from, Time::min);
+            return (from + patience.min((fence_at - from) / 2)).max(told_at + patience);
         }
         let awaits_calls_from = diagnosis.awaits_calls_from();
         let Some(from) = awaits_calls_from.filter(|_| !diagnosis.is_certain(&self.membership))
@@ -213,7 +220,8 @@ impl Group {
         SendContext { membership: &self.membership, epoch: self.epoch.number, effects }
     }
 
-    fn start(&self) -> Option<Start> {
+    /// The epoch's join, if any member is known to have seen it commit.
+    pub(super) fn start(&self) -> Option<Start> {
         self.epoch.start.or(self.participant.present_start())
     }
 
@@ -293,7 +301,7 @@ impl Group {
     }
 
     /// When to close the epoch itself, since the deciders have not.
-    fn close_at(&self) -> Time {
+    pub(super) fn close_at(&self) -> Time {
         let termination = &self.epoch.termination;
         let (Some(at), Some(troubled_at), Some((_, first)), false) = (
             self.first_read_at(),

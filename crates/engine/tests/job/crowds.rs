@@ -79,10 +79,27 @@ fn a_shrink_without_the_store_goes_round_a_cut_between_two_servers() {
 }
 
 #[test]
-#[should_panic(expected = "Fenced")]
-fn known_issue_a_server_that_reaches_only_one_other_is_fenced_without_the_store() {
+fn a_server_that_reaches_only_one_other_is_told_in_time_without_the_store() {
     let mut job = Job::new(SERVERS, 8);
     let others = (0..SERVERS).filter(|it| ![25, 26].contains(it));
     cut_apart(&mut job, &ranks_of([25]), &ranks_of(others));
+    fail(&mut job);
+}
+
+/// No decider's server is just before the one that is reached, so their searches do not begin with it.
+#[test]
+fn and_so_is_one_that_reaches_only_a_server_that_is_far_from_the_deciders() {
+    let mut job = Job::new(SERVERS, 8);
+    let others = (0..SERVERS).filter(|it| ![13, 33].contains(it));
+    cut_apart(&mut job, &ranks_of([13]), &ranks_of(others));
+    fail(&mut job);
+}
+
+#[test]
+#[should_panic(expected = "Fenced")]
+fn known_issue_five_servers_that_reach_only_one_other_are_fenced_without_the_store() {
+    let (mut job, few) = (Job::new(SERVERS, 8), [10, 11, 12, 13, 15]);
+    let others = (0..SERVERS).filter(|it| !few.contains(it) && *it != 33);
+    cut_apart(&mut job, &ranks_of(few), &ranks_of(others));
     fail(&mut job);
 }

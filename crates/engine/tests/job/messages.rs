@@ -319,6 +319,33 @@ fn members_that_all_send_first_do_not_wait_for_each_others_windows() {
 }
 
 #[test]
+fn nor_do_they_if_each_sends_with_several_tags() {
+    let mut job = Job::new(1, 2);
+    (0..2).for_each(|rank| job.fill_window(rank, 1 - rank, 9));
+    let mut sends = Vec::new();
+    for (rank, tag) in (0..2).flat_map(|rank| (0..3).map(move |tag| (rank, tag))) {
+        // Each uses up what one probe allows.
+        let send = Request::Send { to: 1 - rank, tag, buffers: zeros(17 << 20) };
+        sends.push(job.submit(rank, WORLD, send));
+    }
+    sends.into_iter().for_each(|send| _ = job.wait(send).result.unwrap());
+}
+
+#[test]
+fn nor_if_each_sends_in_a_communicator_of_its_own() {
+    let mut job = Job::new(1, 2);
+    let now = job.now;
+    let [pair, _] = [0, 1].map(|rank| job.engine(rank).open(now, "pair", &[1, 0]).unwrap());
+    job.join(pair, &[0, 1]);
+    for bytes in [WINDOW_BYTES, 4] {
+        let sends = [(0, WORLD), (1, pair)].map(|(rank, group)| {
+            job.submit(rank, group, Request::Send { to: 1, tag: 0, buffers: zeros(bytes) })
+        });
+        sends.into_iter().for_each(|send| _ = job.wait(send).result.unwrap());
+    }
+}
+
+#[test]
 fn a_receive_with_no_deadline_goes_on_when_its_subgroup_is_dropped() {
     let mut job = Job::new(2, 1);
     let now = job.now;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use graywire_engine::{Cause, Error, GroupId, Request};
+use graywire_engine::{Cause, Error, GroupId, Request, Ticket};
 use graywire_wire::Rank;
 
 use crate::failures::start_all_but;
@@ -31,8 +31,13 @@ impl Cut {
         Self { is_both_ways: false, ends_at, store_at, lag, join_timeout }
     }
 
-    /// Fails a step by a pause of rank 5, recovers into this cut, and returns the causes given for the next step.
-    fn causes(self) -> Vec<Cause> {
+    fn join(self, job: &mut Job, rank: Rank) -> (Rank, Ticket) {
+        let now = job.now;
+        (rank, job.engine(rank).submit(now, GroupId::WORLD, Request::Join, self.join_timeout))
+    }
+
+    /// Fails a step by a pause of rank 5, and recovers into this cut.
+    fn begin(self) -> (Job, BTreeMap<Rank, Ticket>) {
         let mut job = Job::new(3, 2);
         job.set_paused(5, true);
         for ticket in start_all_but(&mut job, &[5]) {
@@ -42,20 +47,21 @@ impl Cut {
         job.all_reduce(5, 1000);
         job.run_for(20 * MILLISECOND);
 
-        let join = |job: &mut Job, rank: Rank| {
-            let now = job.now;
-            (rank, job.engine(rank).submit(now, GroupId::WORLD, Request::Join, self.join_timeout))
-        };
-        let mut joins = BTreeMap::from([0, 2, 3, 4, 5].map(|rank| join(&mut job, rank)));
+        let mut joins = BTreeMap::from([0, 2, 3, 4, 5].map(|rank| self.join(&mut job, rank)));
         job.run_for(100 * MILLISECOND);
-        joins.extend([join(&mut job, 1)]);
+        joins.extend([self.join(&mut job, 1)]);
         for near in 0..2 {
             job.cut.extend((2..6).map(|far| (near, far)));
             job.cut.extend((2..6).map(|far| (far, near)).filter(|_| self.is_both_ways));
             job.storeless.insert(near);
         }
         job.lagging.extend((0..6).map(|rank| (rank, if rank < 2 { LONG } else { self.lag })));
+        (job, joins)
+    }
 
+    /// The causes that are given for the next step.
+    fn causes(self) -> Vec<Cause> {
+        let (mut job, mut joins) = self.begin();
         let mut calls = Vec::new();
         for elapsed in 0..DEADLINE.as_millis() as u32 * 5 / 4 {
             job.cut.retain(|_| elapsed < self.ends_at);
@@ -72,7 +78,7 @@ impl Cut {
                     job.engine(rank).acknowledge(GroupId::WORLD).unwrap();
                     calls.push(job.all_reduce(rank, 1000));
                 } else {
-                    joins.extend([join(&mut job, rank)]);
+                    joins.extend([self.join(&mut job, rank)]);
                 }
             }
         }
@@ -122,20 +128,45 @@ fn all_are_given_one_cause_though_the_root_is_last_to_reach_the_store() {
 }
 
 #[test]
-#[should_panic(expected = "a healthy rank was named")]
-fn known_issue_a_server_that_is_back_just_before_its_fence_blames_another() {
+fn a_server_that_is_back_just_before_its_fence_blames_no_other() {
     Cut::until(1970, LONG).with_a_slow_store(100).assert_the_first_server_is_named();
 }
 
 #[test]
-#[should_panic(expected = "the causes differ")]
-fn known_issue_a_server_that_is_back_just_before_its_fence_gives_a_second_cause() {
+fn a_server_that_is_back_just_before_its_fence_gives_no_second_cause() {
     Cut::until(1949, LONG).with_a_slow_store(100).assert_one_cause_is_given();
 }
 
-/// They end the epoch as one whose join failed, and so the call is given the cause of the step before.
+/// They end the epoch as one whose join failed, and learn only later that it had committed.
 #[test]
-#[should_panic(expected = "a healthy rank was named: rank 5")]
-fn known_issue_a_recovery_that_times_out_on_the_others_leaves_the_last_cause() {
+fn a_recovery_that_times_out_on_the_others_does_not_leave_the_last_cause() {
     Cut::until(1800, DEADLINE).assert_the_first_server_is_named();
+}
+
+/// It cannot tell whether the call comes after the last failure or after the join, and the two have different causes.
+#[test]
+fn a_call_after_a_recovery_that_may_have_taken_effect_is_fenced() {
+    let (mut job, joins) = Cut::until(u32::MAX, DEADLINE).begin();
+    assert!(matches!(job.wait((2, joins[&2])).result, Err(Error::TimedOut(_))));
+    let ticket = job.all_reduce(2, 1000);
+    assert_eq!(job.wait(ticket).result, Err(Error::Fenced { step: 1 }));
+}
+
+#[test]
+fn but_not_after_one_that_has_waited_in_vain_for_a_rank_that_has_exited() {
+    let mut job = Job::new(3, 2);
+    job.kill(0);
+    job.run_for(DEADLINE);
+    let joins = Vec::from_iter((1..6).map(|rank| job.submit(rank, GroupId::WORLD, Request::Join)));
+    joins.into_iter().for_each(|it| _ = job.wait(it).result.unwrap_err());
+    let ticket = job.all_reduce(2, 1000);
+    let result = job.wait(ticket).result;
+    assert!(matches!(result, Err(Error::Failed { cause: Cause::Exited(_), .. })), "{result:?}");
+}
+
+/// The close then has the join, and looks as if the last rank had come to it a moment too late.
+#[test]
+#[should_panic(expected = "stopped waiting")]
+fn known_issue_a_cut_that_heals_as_the_others_recovery_times_out_names_one_of_them() {
+    Cut::until(1649, DEADLINE).with_a_slow_store(100).assert_the_first_server_is_named();
 }

@@ -34,6 +34,8 @@ pub(super) struct Diagnosis {
     pub first_report: Option<(Rank, FaultReport)>,
     /// When it last heard from the store, or from a decider beyond its server.
     pub heard_at: Time,
+    /// When the store first showed it a report of this round.
+    pub logged_at: Option<Time>,
     /// A cause that needs no more evidence.
     certain: Option<Cause>,
     mismatch: Option<Mismatch>,
@@ -51,7 +53,7 @@ pub(super) struct Diagnosis {
     /// The last rounds in which this member wrote its stalls, and a reply.
     reported: u32,
     replied: u32,
-    /// `round_at`, until this member has had its turn to report.
+    /// When the members' turns to report begin, until this one has had its own.
     review_at: Option<Time>,
 }
 
@@ -89,7 +91,9 @@ impl Diagnosis {
                     self.earlier = Some(std::mem::take(&mut self.reports)).filter(|_| is_recent);
                     self.round = report.round;
                     (self.round_at, self.review_at) = (Some(now), Some(now));
+                    self.logged_at.take_if(|_| !is_recent);
                 }
+                self.logged_at = self.logged_at.or(is_logged.then_some(now));
                 self.reports.add(by, report, is_logged);
             }
             _ => {}
@@ -210,16 +214,31 @@ impl Diagnosis {
             });
             self.probe.answer(idle, slightest(), calls, context);
         }
-        let mut append = |record| context.append(record);
         let opens = self.opens_at(calls, slots, membership) <= now;
         let turn = self.review_at.take_if(|at| *at + slots.stagger(membership.me) <= now);
-        if opens || turn.is_some() && self.reported < self.round && !self.reports.is_full() {
+        if turn.is_some() && turn == self.round_at && self.reports.is_empty() {
+            // Whoever saw the stall may have been lost since, and not have been silent for long enough yet.
+            self.review_at = turn.map(|at| at + self.lead / 2);
+        }
+        let is_wanted = match turn == self.round_at {
+            true => self.reported < self.round && !self.reports.is_full(),
+            false => self.reports.is_empty(),
+        };
+        if opens || turn.is_some() && is_wanted {
             let round = self.round + u32::from(opens);
-            let peer = worst(&mut self.probe.stalls(&window, own, membership).rev(), least);
+            // One with no link is silent whenever its relay is, so that one has the better claim.
+            let discount = |it: Stall| match it.kind {
+                StallKind::Silent if context.effects.unlinked.contains(&it.rank) => {
+                    Stall { lasted: it.lasted - it.lasted / OVERDUE_FRACTION, ..it }
+                }
+                _ => it,
+            };
+            let peers = self.probe.stalls(&window, own, membership);
+            let peer = worst(&mut peers.map(discount).rev(), least);
             let local = worst(&mut own.stalls(&window), least);
             if opens || local.or(peer).is_some() {
                 self.reported = round;
-                append(LogRecord::Report(Report { round, is_reply: false, local, peer }));
+                context.append(LogRecord::Report(Report { round, is_reply: false, local, peer }));
             }
         }
         // A reply shows that its writer can hear, so its own report is not enough to prompt one.
@@ -228,7 +247,7 @@ impl Diagnosis {
             self.replied = self.round;
             let (round, local) = (self.round, slightest());
             self.reports.note_reply(me, local);
-            append(LogRecord::Report(Report { round, is_reply: true, local, peer: None }));
+            context.append(LogRecord::Report(Report { round, is_reply: true, local, peer: None }));
         }
         if let Some(mismatch) = self.mismatch.as_ref().filter(|_| self.described_at.is_none())
             && let Some(call) = calls.get(mismatch.number)
@@ -237,7 +256,7 @@ impl Diagnosis {
             self.described_at = Some(Time::NEVER);
             let (signature, call) =
                 (call.digest.signature, call.call.describe(call.buffers.meaning()));
-            append(LogRecord::ReportCall { signature, call });
+            context.append(LogRecord::ReportCall { signature, call });
         }
     }
 }

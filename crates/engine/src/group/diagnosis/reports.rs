@@ -77,6 +77,10 @@ impl Reports {
         self.prompt.get_or_insert_with(|| self.replies.keys().copied().collect());
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.stalls.is_empty()
+    }
+
     pub fn is_full(&self) -> bool {
         self.stalls.len() >= MOST_STALLS
     }
@@ -165,8 +169,9 @@ impl Reports {
             let owes_reply = self.wants_reply(rank) && self.replier != Some(rank);
             (owes_reply, worst_near(rank).map(|it| it.0), reporters)
         };
-        let [likelier, other] =
-            if suspicion(by) > suspicion(silent) { [by, silent] } else { [silent, by] };
+        // All else being equal it is not the root, which has the most neighbours that could have missed it.
+        let odds = |rank| (suspicion(rank), rank != membership.rank_of(0));
+        let [likelier, other] = if odds(by) > odds(silent) { [by, silent] } else { [silent, by] };
         // One report against a rank that replies and is well says as much against the reporter.
         // A brief stall adds too little to that, and so does a much shorter silence.
         let is_like = |it: &&Stall| it.kind == StallKind::Silent && it.lasted >= lasted / 2;

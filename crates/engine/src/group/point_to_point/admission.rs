@@ -13,7 +13,8 @@ use crate::group::Group;
 use crate::group::membership::SendContext;
 use crate::message::{Message, MessageKind};
 use crate::outcome::MemberState;
-use crate::{Cause, Error, Request, Ticket};
+use crate::probes::Probe;
+use crate::{Cause, Error, Request, StreamEnd, Ticket};
 
 impl Group {
     /// Starts a send or a receive.
@@ -82,6 +83,24 @@ impl Group {
         mailbox.limit(ticket, until);
         if ticket.is_none() {
             streams.limit(until);
+        }
+    }
+
+    /// Takes a probe that has come in any communicator.
+    pub fn handle_probe(&mut self, probe: Probe, effects: &mut Effects) {
+        let context =
+            &mut SendContext { membership: &self.membership, epoch: self.epoch.number, effects };
+        self.point_to_point.outbox.handle_probe(probe, &mut self.point_to_point.streams, context);
+    }
+
+    pub fn break_stream(&mut self, stream: StreamEnd, effects: &mut Effects) {
+        let PointToPoint { outbox, streams, mailbox, departures, .. } = &mut self.point_to_point;
+        match stream {
+            StreamEnd::To(peer, tag) if peer < self.membership.size() => {
+                outbox.break_streams([(peer, tag)].into(), streams, departures, effects)
+            }
+            StreamEnd::To(..) => {}
+            StreamEnd::From(peer, tag) => mailbox.break_stream(peer, tag, effects),
         }
     }
 

@@ -120,6 +120,11 @@ impl Mailbox {
         self.unread.extend(left.map(Unread::Whole));
     }
 
+    pub fn break_stream(&mut self, from: Option<Member>, tag: u32, effects: &mut Effects) {
+        self.broken.0.insert((tag, from));
+        self.expire(effects);
+    }
+
     /// Breaks the streams of the receives that are overdue.
     pub fn expire(&mut self, effects: &mut Effects) {
         let overdue = self.waiting.iter().filter(|it| it.expires_at() <= effects.now);

@@ -41,6 +41,7 @@ use super::membership::SendContext;
 use crate::effects::Effects;
 use crate::garbage::Garbage;
 use crate::message::StreamMessage;
+use crate::probes::Probe;
 use crate::{Cause, Error, GroupId};
 
 pub(super) struct PointToPoint {
@@ -93,7 +94,7 @@ impl PointToPoint {
             }
             StreamMessage::Clear { tag, request } => outbox.handle_clear(from, tag, request),
             StreamMessage::Probe { origin, number } => {
-                outbox.handle_probe(origin, number, streams, context)
+                context.effects.probes.add(Probe { origin, number })
             }
         }
     }

@@ -5,8 +5,8 @@
 //!
 //! A full window must deadlock nobody, and so there are two ways past it. As in MPI's rendezvous protocol, a send that
 //! waits sends a *request*, which its receiver *clears* once a receive waits for that very message. And it sends a
-//! *probe*, which each member passes to those whose windows it waits for (Chandy, Misra and Haas, 1983). If the probe
-//! comes back, the members of a cycle are all sending first, and the one that it came back to goes on.
+//! *probe*, which each rank passes to those whose windows it waits for, in any communicator (Chandy, Misra and Haas, 1983).
+//! If the probe comes back, the ranks of a cycle are all sending first, and the one that it came back to goes on.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -23,7 +23,8 @@ use crate::effects::Effects;
 use crate::group::Resources;
 use crate::group::membership::SendContext;
 use crate::group::product::share;
-use crate::message::{Content, StreamMessage};
+use crate::message::Content;
+use crate::probes::Probe;
 use crate::{Done, Error, Ticket};
 
 pub(super) type Sender = Transfer<Member>;
@@ -55,15 +56,13 @@ pub(super) struct Outbox {
     confirming: VecDeque<(Sender, u64)>,
     broken: BTreeSet<StreamId>,
     rendezvous: BTreeMap<StreamId, Rendezvous>,
-    /// The number of each member's latest probe, this one's included.
-    probes: BTreeMap<Member, u64>,
 }
 
 impl Outbox {
     pub fn new(resources: &Resources) -> Self {
         let (heap, piece_bytes) = (Arc::clone(&resources.heap), resources.options.piece_bytes);
-        let (copying, confirming, broken, rendezvous, probes) = Default::default();
-        Self { heap, piece_bytes, copying, confirming, broken, rendezvous, probes }
+        let (copying, confirming, broken, rendezvous) = Default::default();
+        Self { heap, piece_bytes, copying, confirming, broken, rendezvous }
     }
 
     pub fn send(&mut self, sender: Sender, confirms: bool, effects: &mut Effects) {
@@ -82,8 +81,14 @@ impl Outbox {
         departures: &Departures,
         context: &mut SendContext<'_>,
     ) {
-        self.copy(bytes, streams, departures, context.effects);
-        self.expire(streams, departures, context.effects);
+        self.copy(bytes, streams, departures, context);
+        let overdue = self.senders().filter(|it| it.expires_at() <= context.effects.now);
+        self.break_streams(
+            overdue.map(Sender::stream).collect(),
+            streams,
+            departures,
+            context.effects,
+        );
         self.request(streams, departures, context);
     }
 
@@ -103,20 +108,14 @@ impl Outbox {
         }
     }
 
-    pub fn handle_probe(
-        &mut self,
-        origin: Member,
-        number: u64,
-        streams: &mut Streams,
-        context: &mut SendContext<'_>,
-    ) {
-        let (latest, awaited) = (self.probes.get(&origin).copied(), self.awaited(streams));
-        if origin == context.membership.me {
-            awaited.into_iter().for_each(|peer| streams.with(peer).overdraw());
-        } else if origin < context.membership.size() && latest < Some(number) {
-            self.probes.insert(origin, number);
-            let probe = StreamMessage::Probe { origin, number };
-            awaited.into_iter().for_each(|peer| streams.say(peer, probe, context));
+    /// Passes a probe on, or goes on if it is this rank's own.
+    pub fn handle_probe(&self, probe: Probe, streams: &mut Streams, context: &mut SendContext<'_>) {
+        let is_own = probe.origin == context.membership.rank_of(context.membership.me);
+        for peer in self.awaited(streams) {
+            match is_own {
+                true => streams.with(peer).overdraw(),
+                false => streams.say(peer, probe.into(), context),
+            }
         }
     }
 
@@ -161,9 +160,8 @@ impl Outbox {
         }
     }
 
-    /// The new process numbers its probes afresh, and its streams are whole.
+    /// The new process's streams are whole.
     pub fn handle_replacement(&mut self, member: Member) {
-        self.probes.remove(&member);
         self.broken.retain(|&(peer, _)| peer != member);
     }
 
@@ -195,7 +193,7 @@ impl Outbox {
     }
 
     pub fn is_unused(&self) -> bool {
-        self.is_empty() && self.broken.is_empty() && self.probes.is_empty()
+        self.is_empty() && self.broken.is_empty()
     }
 
     fn senders(&self) -> impl Iterator<Item = &Sender> {
@@ -222,7 +220,7 @@ impl Outbox {
         mut bytes: usize,
         streams: &mut Streams,
         departures: &Departures,
-        effects: &mut Effects,
+        context: &mut SendContext<'_>,
     ) {
         while bytes > 0
             && let Some(index) = self.next_to_copy(streams, departures)
@@ -239,18 +237,26 @@ impl Outbox {
             {
                 self.rendezvous.remove(&sender.stream());
                 let number = streams.send(sender.peer, sender.tag, content, bodies);
+                if self.awaited(streams).contains(&sender.peer) {
+                    // The other streams' probes are spent, if they made room for this message.
+                    probe(sender.peer, streams, context);
+                }
                 match confirms {
                     true => self.confirming.push_back((sender, number)),
-                    false => sender.hand_over(number, streams, effects),
+                    false => sender.hand_over(number, streams, context.effects),
                 }
             }
         }
     }
 
-    /// Breaks the streams of the sends that are overdue. A gap tells each receiver where.
-    fn expire(&mut self, streams: &mut Streams, departures: &Departures, effects: &mut Effects) {
-        let overdue = self.senders().filter(|it| it.expires_at() <= effects.now);
-        let broken: BTreeSet<_> = overdue.map(Sender::stream).collect();
+    /// Fails these streams' sends, and all later ones. A gap tells each receiver where.
+    pub fn break_streams(
+        &mut self,
+        broken: BTreeSet<StreamId>,
+        streams: &mut Streams,
+        departures: &Departures,
+        effects: &mut Effects,
+    ) {
         for (sender, _) in extract(&mut self.confirming, |it| broken.contains(&it.0.stream())) {
             sender.fail_as_broken(effects);
         }
@@ -260,8 +266,7 @@ impl Outbox {
         }
         for (peer, tag) in broken {
             self.rendezvous.remove(&(peer, tag));
-            if !departures.contains_key(&peer) {
-                self.broken.insert((peer, tag));
+            if !departures.contains_key(&peer) && self.broken.insert((peer, tag)) {
                 streams.send(peer, tag, Content::Gap, VecDeque::new());
             }
         }
@@ -275,18 +280,22 @@ impl Outbox {
         context: &mut SendContext<'_>,
     ) {
         for Copying { sender, .. } in &self.copying {
-            let ((peer, tag), origin) = (sender.stream(), context.membership.me);
+            let (peer, tag) = sender.stream();
             if !has_room(streams, peer)
                 && !departures.contains_key(&peer)
                 && !self.rendezvous.contains_key(&(peer, tag))
             {
                 let request = streams.send(peer, tag, Content::Request, VecDeque::new());
                 self.rendezvous.insert((peer, tag), Rendezvous::Requested(request as u32));
-                let number = *self.probes.entry(origin).and_modify(|it| *it += 1).or_default();
-                streams.say(peer, StreamMessage::Probe { origin, number }, context);
+                probe(peer, streams, context);
             }
         }
     }
+}
+
+fn probe(peer: Member, streams: &Streams, context: &mut SendContext<'_>) {
+    let probe = context.effects.probes.begin(context.membership.rank_of(context.membership.me));
+    streams.say(peer, probe.into(), context);
 }
 
 fn has_room(streams: &Streams, peer: Member) -> bool {
