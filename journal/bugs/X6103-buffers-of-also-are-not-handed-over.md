@@ -1,11 +1,11 @@
-# X6103: `train` does not hand over every buffer that has changed
+# X6103 = X6105: `train` does not hand over every buffer that has changed
 
 **State:** mended.
 
 **Found by.** An independent tester of the Python clients.
 
 **How it showed.** A loss in `also` kept a running centre in a buffer that was not persistent. A replacement kept its zeros, and all ranks ended with other weights than with no fault, and with no error.
-By reading, a survivor that took a peer's state also kept its own value of such a buffer of the model's, if the peer's had come round to its first value.
+A survivor that took a peer's state also kept its own value of such a buffer of the model's, if the peer's had come round to its first value.
 
 **Cause.** Only the model's buffers were sent beside the `state_dict`s, and only those that the sender had changed.
 

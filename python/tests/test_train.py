@@ -326,6 +326,22 @@ def test_a_constant_of_each_ranks_own_stays_so():
     changes_nothing(plain_script(Masked, wrap=wrap))
 
 
+@pytest.mark.parametrize("victim", [0, 1])
+def test_a_constant_that_ddp_hands_out_only_at_first_reaches_a_replacement(victim):
+    def wrap(module):
+        wrapped = DistributedDataParallel(module)
+        # As `forward_sync_buffers=False` does, which older versions lack.
+        wrapped.broadcast_buffers = False
+        return wrapped
+
+    def script(rank, stumble):
+        model = nn.Linear(8, 1)
+        model.register_buffer("features", torch.full([2], rank + 1.0), persistent=False)
+        return plain_script(lambda: model, wrap=wrap)(rank, stumble)
+
+    changes_nothing(script, victim=victim)
+
+
 def test_rank_0s_weights_are_the_first_even_if_it_dies_before_it_has_shared_them():
     def script(rank, stumble):
         torch.manual_seed(rank)

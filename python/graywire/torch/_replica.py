@@ -108,7 +108,11 @@ class Replica:
             return "again" if rank in early else "leave"
         return "train"
 
-    def note_wrapped(self, wrapped: DistributedDataParallel) -> None:
+    def note_wrapped(self, wrapped: DistributedDataParallel, versions: dict[str, int]) -> None:
+        """Takes the buffers' ``versions`` from before. Nothing else says which DDP has handed out once."""
+        written = {
+            name for name, _ in _state.buffer_versions(self._model).items() - versions.items()
+        }
         if self._has_wrapped:
             # DDP may begin by handing out rank 0's buffers, which a run with no fault has once only.
             # The gradients stay as it left them: it rounds otherwise if they are not views of its buckets.
@@ -116,7 +120,7 @@ class Replica:
         else:
             self._renew_snapshot()
         names = set(_state.buffers_of(self._model)) - set(wrapped.parameters_to_ignore)
-        self._history.shared_buffers = names if wrapped.broadcast_buffers else set()
+        self._history.shared_buffers = names if wrapped.broadcast_buffers else written
         self._standing = Standing.WHOLE
         self._has_wrapped = self._history.has_trained = True
 

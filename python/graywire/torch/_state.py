@@ -130,6 +130,12 @@ def buffers_of(model: Module) -> dict[str, tuple[Tensor | None, bool]]:
     }
 
 
+def buffer_versions(model: Module) -> dict[str, int]:
+    """How often each has been written to, as far as PyTorch counts."""
+    buffers = {name: it for name, (it, _) in buffers_of(model).items() if it is not None}
+    return {name: it._version for name, it in buffers.items() if not it.is_inference()}
+
+
 def load_buffers(model: Module, buffers: Mapping[str, tuple[Tensor | None, bool]]) -> None:
     """``load_state_dict`` leaves out those that are not persistent, and cannot make or resize one."""
     for key, (value, is_persistent) in buffers.items():

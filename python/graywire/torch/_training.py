@@ -12,7 +12,7 @@ from torch.optim import Optimizer
 from graywire import Fenced, TimedOut
 from graywire.torch._job import abandon, communicator, end_calls, has_failed, label, meet, recover
 from graywire.torch._replica import Replica
-from graywire.torch._state import Stateful
+from graywire.torch._state import Stateful, buffer_versions
 
 _log = logging.getLogger("graywire")
 
@@ -67,8 +67,9 @@ def train(
             if next_move == "leave":
                 break
             label(replica.done)
+            versions = buffer_versions(model)
             wrapped = wrap(model)
-            replica.note_wrapped(wrapped)
+            replica.note_wrapped(wrapped, versions)
             while (step := replica.done) < steps:
                 label(step)
                 optimizer.zero_grad()
