@@ -1253,12 +1253,13 @@ With [X6212](bugs/X6212-the-end-of-a-process-with-the-same-incarnation.md) and [
 | The replacements of `count_fuzz.rs` have the launcher's word that their predecessors have stopped | The rig's `ended_from: 0` stood for that word and for a successor's own sight alike. They now differ where an incarnation was given twice, as in seed 7, and only the word lets the job grow whole. Faults, seeds and checks are the same |
 | The tests of liveness connections and neighbours make their votes from eight words | The votes are longer |
 
-### Restarts that are long, and the four longest waits
+### Long restarts, the four longest waits, and retries beside a slow log
 
 | Change | Why |
 |---|---|
 | `known_issue_ranks_whose_restart_outlasts_the_timeout_may_never_meet` became `they_meet_too_if_their_restarts_are_longer_and_alike` (X3801) | It passes, with 8,000 more cases. The model now gives each process the whole log and the time, as the driver does. The other assertions on it are unchanged |
 | The tests of `deadlines.rs` give `bring_forward` a wait that has come four times (X5802) | It takes the four longest, where it took the longest. Every figure is as it was |
+| `known_issue_retries_never_meet_if_an_epoch_takes_over_half_their_timeout_to_end` became `and_if_one_reads_the_log_late_by_over_half_their_timeout` (X2301) | It passes, with the same case and three more |
 
 ### A dead process's count
 

@@ -1,6 +1,6 @@
 # X2301: Callers whose joins time out in turn never meet
 
-**State:** partly mended. Callers still do not meet if a rank takes over half their timeout to hear that an epoch has ended.
+**State:** mended.
 
 **How it showed.** In about one rejoining seed of 3,000, a dozen callers retry `recover` or `resync` for 20 s with no fault, and no join commits. It is older than the arbiter and the nominated close.
 
@@ -12,10 +12,11 @@ Its caller is then away only for as long as it takes to call again. One that may
 
 That left each withdrawal to end an epoch. If one rank read the log 0.3 s late, the next withdrawal came before it had heard of the last, and in 19 of 240 random cases 16 or 24 callers did not meet in 20 s.
 So a retry that has seen four joins fail, and has spent half its time, casts no vote in the next epoch, and ends. Every caller then has half a timeout before it, and all of 1,000 cases met, with timeouts of 1 to 2 s.
-A timeout must still be over twice as long as the news of a close takes: with some as short as 0.4 s, 5 of 1,000 did not meet. What is left to try is that a neighbour passes the close on to a rank whose vote is of an old epoch.
+A timeout still had to be over twice as long as the log took to bring a close: with some as short as 0.4 s, 5 of 1,000 did not meet. So a member whose join has timed out now answers a vote of an earlier epoch with that epoch's close,
+and asks for its own epoch's if the vote is of a later one. Then 24 callers met in a resync whichever of them read the log late, by 0.6 of their timeout or by all of it. The log must still bring a replacement's announcement, but only once.
 A first version withdrew just after the close, when the vote had been cast again, and so kept callers apart while the store was down.
 
 **Test.** `crates/engine/tests/job/joins.rs`, `callers_whose_joins_time_out_in_turn_meet`, with 10 and 40 callers, and `so_do_they_if_an_epoch_is_slow_to_end`.
-`known_issue_retries_never_meet_if_an_epoch_takes_over_half_their_timeout_to_end` shows what is left.
+`and_if_one_reads_the_log_late_by_over_half_their_timeout` has the close that is passed on.
 
 **Cost.** A retry's `TimedOut` may come a margin early, or after half its timeout if four joins have failed meanwhile.

@@ -213,7 +213,7 @@ impl Group {
         self.tell(self.deciders(), purpose, &entry, effects);
     }
 
-    fn tell(
+    pub(super) fn tell(
         &self,
         members: impl IntoIterator<Item = Member>,
         purpose: Purpose,
@@ -244,7 +244,7 @@ impl Group {
         (0..self.membership.size()).filter(|&member| !self.participant.ledger().is_gone(member))
     }
 
-    fn answer(&self, to: Member, epoch: u32, effects: &mut Effects) {
+    pub(super) fn answer(&self, to: Member, epoch: u32, effects: &mut Effects) {
         let record = match self.causes.close_of(epoch) {
             Some(close) => LogRecord::Close(close.clone()),
             None if epoch == self.epoch.number => self.knowledge(),

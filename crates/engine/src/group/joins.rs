@@ -5,7 +5,7 @@
 //!
 //! No join can commit while it waits out that margin. Callers that retry in turn could thus keep each other apart for
 //! good, so a retry ends as soon as it is known to have failed. If epochs are slow to end, the withdrawals
-//! alone could do that, so retries that keep meeting them end together.
+//! alone could do that, so retries that keep meeting them end together, and pass closes on to whoever lacks them.
 
 use std::time::Duration;
 
@@ -17,7 +17,8 @@ use super::membership::SendContext;
 use super::timing::settling_margin;
 use crate::effects::Effects;
 use crate::entry::FaultReport;
-use crate::outcome::{Intent, MemberState, Start};
+use crate::message::{Message, MessageKind, Purpose};
+use crate::outcome::{CommitMessage, Intent, MemberState, Start};
 use crate::{Done, Error, Event, Ticket};
 
 /// How often the others may answer a resync with a recovery before it begins to back off, and the most that it waits.
@@ -296,6 +297,22 @@ impl Group {
         self.doubts.resynced_in =
             self.doubts.resynced_in.filter(|_| is_unanswered).map(|it| it.max(start.epoch + 1));
         self.pursue_joins(effects);
+    }
+
+    /// Takes any message. If a vote to join is of another epoch than this member's, the one that is behind is given the
+    /// close that it lacks. That waits until joins have timed out, since the log is nearly always about to bring it.
+    pub(super) fn level_epochs(&self, message: &Message, effects: &mut Effects) {
+        let is_vote = matches!(message.kind, MessageKind::CommitMessage(CommitMessage::Join(..)));
+        if !is_vote || !self.has_timed_out {
+            return;
+        }
+        let Some(from) = self.membership.member_of(message.from) else { return };
+        if message.epoch < self.epoch.number {
+            self.answer(from, message.epoch, effects);
+        } else if message.epoch > self.epoch.number {
+            let entry = self.membership.entry(self.epoch.number, self.knowledge());
+            self.tell([from], Purpose::Ask, &entry, effects);
+        }
     }
 
     /// Comes before a close that shows this epoch's join to have failed. A retry that has met several, and spent half its

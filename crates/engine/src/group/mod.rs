@@ -202,6 +202,7 @@ impl Group {
     }
 
     pub fn handle_message(&mut self, message: Message, effects: &mut Effects) {
+        self.level_epochs(&message, effects);
         if message.epoch > self.epoch.number {
             return self.premature.push(message);
         }

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use graywire_engine::{Cause, Error, GroupId};
+use graywire_engine::{Cause, Error, GroupId, Request};
+use graywire_plan::Collective;
 use graywire_wire::Rank;
 
-use crate::harness::Job;
+use crate::harness::{Job, buffers, call};
 use crate::shrinks::{assert_sums, cut_apart, shrink};
 
 const SERVERS: u32 = 40;
@@ -102,4 +103,24 @@ fn known_issue_five_servers_that_reach_only_one_other_are_fenced_without_the_sto
     let others = (0..SERVERS).filter(|it| !few.contains(it) && *it != 33);
     cut_apart(&mut job, &ranks_of(few), &ranks_of(others));
     fail(&mut job);
+}
+
+/// Few ranks that read very slowly stand for many that read quickly. With no pause it takes under 0.3 s.
+#[test]
+#[should_panic(expected = "the checks crowd it out")]
+fn known_issue_an_all_to_all_is_slow_to_end_after_a_server_was_paused() {
+    let (mut job, paused) = (Job::new(4, 8), ranks_of([2]));
+    let each = job.ranks().into_iter().map(|rank| (rank, Duration::from_micros(400)));
+    job.reading_time.extend(each);
+    let size = job.ranks().len();
+    let tickets = Vec::from_iter(job.ranks().into_iter().map(|rank| {
+        let all_to_all = Collective::AllToAll { send: vec![1; size], receive: vec![1; size] };
+        let request = Request::Collective(call(all_to_all, 0), buffers(&vec![1; size], size));
+        job.submit(rank, GroupId::WORLD, request)
+    }));
+    for (is_paused, millis) in [(true, 300), (false, 700)] {
+        paused.iter().for_each(|&rank| job.set_paused(rank, is_paused));
+        job.run_for(Duration::from_millis(millis));
+    }
+    assert!(tickets.iter().all(|&it| job.has_ended(it)), "the checks crowd it out");
 }

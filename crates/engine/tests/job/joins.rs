@@ -256,11 +256,12 @@ fn so_do_they_if_an_epoch_is_slow_to_end() {
 }
 
 #[test]
-#[should_panic(expected = "never met")]
-fn known_issue_retries_never_meet_if_an_epoch_takes_over_half_their_timeout_to_end() {
-    let mut job = Job::new(24, 1);
-    job.lagging.insert(21, DEADLINE * 3 / 5);
-    retry_in_turn(job, true);
+fn and_if_one_reads_the_log_late_by_over_half_their_timeout() {
+    for (slow, resyncs, fifths) in [(21, true, 3), (21, false, 3), (0, true, 3), (7, true, 5)] {
+        let mut job = Job::new(24, 1);
+        job.lagging.insert(slow, DEADLINE * fifths / 5);
+        retry_in_turn(job, resyncs);
+    }
 }
 
 fn retry_in_turn(mut job: Job, resyncs: bool) {
