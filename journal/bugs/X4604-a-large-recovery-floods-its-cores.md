@@ -27,7 +27,7 @@ Every wait for such a message grows with the job, as RTCP's interval does, so th
 | A search, for which ranks take turns | Up to 16 ms | Up to 66 s | 50 ms |
 | Each round of it | 16 ms | 66 s | Up to 200 ms |
 
-A message that has no trusted path searches at once. A flow or a search that any other message needs keeps its usual pace, so payload and votes are not slowed. Nor are they bounded: an all-to-all among thousands with one rank paused was not tried.
+A message that has no trusted path searches at once. A flow or a search that any other message needs keeps its usual pace, so payload and votes are not slowed. Nor are they bounded: an all-to-all can still collapse ([X6601](X6601-an-all-to-all-collapses-after-a-pause.md)).
 A rank that uses only loopback has no link to be judged, and no longer searches for an agent.
 
 Afterwards, with each time running from the one before:

@@ -1,0 +1,27 @@
+# X6601: An all-to-all among ranks that read slowly collapses after a server was paused
+
+**State:** open. It is traced, and five attempts failed.
+
+**Found by.** A developer, who tried the case that [X4604](X4604-a-large-recovery-floods-its-cores.md) had left.
+
+**How it showed.** Real ranks on three busy cores, eight a server, exchanged one number each. One server was paused for 3 s. With 128 ranks the call then took 8.7 s more, where it takes 1 s. With 256 it had not ended after 40 s, where it takes 4.
+In jobs of engines, 32 ranks that take 400 µs to read a frame had not ended 1.5 s after a pause of 1 s, and 64 that take 200 µs collapsed with no pause. One paused rank does no harm, since its neighbours acknowledge for it. No result was wrong, and the deadline was not reached.
+Ranks with a core each read a hundred times as quickly, but thousands of them send a hundred times as much, and that was not tried.
+
+**Cause.** Every rank has a message for each rank of the silent server, and so begins a search for each. Many of its checks go through a third server, which takes each for a message of its own: it copies it to its other rails, and searches for it.
+Once the server is back it is sent several times what it can read, so it still seems silent. With no searches, the 32 ranks ended 0.3 s after the pause. With no checks through third servers, 0.5 s after it.
+
+**What was tried.** The first four left the 32 ranks as they were.
+
+- Rounds that go on growing with the search's age.
+- Checks that are repeated at a crowd's pace.
+- Patience that doubles each time that a path which has answered keeps a message waiting.
+- No copies of payload by the paths that have answered.
+- A third server gives up a check that is stuck, if its own messages to that peer are too. The 32 ranks then ended 0.5 s after a pause of 1 s, and the 64 in 1.4 s. But a pause of 0.3 s still failed the test, the 256 real ranks were still stuck,
+  and hosts were late on one seed of `a_busy_link_that_loses_its_large_frames_is_left`. It was not kept.
+
+What is left to try is one search for each server and not for each rank, or to tell the router how many ranks a call sends to one, so that its searches take turns as crowded ones do. Either delays the way round a real cut.
+
+**Test.** `crates/engine/tests/job/crowds.rs`, `known_issue_an_all_to_all_is_slow_to_end_after_a_server_was_paused`.
+
+**Cost.** None.
