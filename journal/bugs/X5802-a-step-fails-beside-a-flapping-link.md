@@ -14,6 +14,9 @@ Waits have a long tail: throughout that run, four times the longest was 1.3 to 2
 **Fix.** Each wait is expected once more, and not four times. The two longest of the last 15 s bring the deadline forward, and the next two lengthen the margin (`driver/starvation.rs`). On a machine that is starved evenly that is as before.
 A wait that came alone now costs its own length, which by H2's argument is the least that is safe.
 
+The old build and the new then ran that trial side by side. In three runs on cores that were only moderately busy, neither failed a step. In a fourth the cores were twice taken away for 0.3 s: the old one failed a step with no grave fault, and the new one none.
+No call was late in any. H2's and X2903's runs beside busy loops were not repeated. Nothing here bears on the link that was not left.
+
 **Test.** `crates/graywire/src/driver/deadlines.rs`, `each_wait_for_a_core_is_allowed_for_only_as_often_as_it_has_come`; `driver/starvation.rs`, `the_next_longest_waits_take_the_places_of_those_that_are_forgotten`.
 
 **Cost.** A rank whose longest wait comes twice in one call's last moments, having come only once before, may return late or be fenced where it was not.
