@@ -56,6 +56,7 @@ impl Effects {
     pub fn send_control(&mut self, from: Rank, to: Rank, kind: MessageKind, body: Bytes) {
         self.messages.push_back(Message {
             from,
+            incarnation: None,
             to,
             group: GroupId::WORLD,
             epoch: 0,

@@ -66,7 +66,7 @@ impl Engine {
     ) -> Self {
         let Config { rank, incarnation, ended_from, .. } = config;
         let world = Group::new(
-            Membership::world(config.layout(), rank),
+            Membership::world(&config),
             &config,
             Arc::clone(&heap),
             Arc::clone(&neighbours),

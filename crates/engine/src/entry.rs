@@ -25,7 +25,7 @@ pub struct Append {
 pub(crate) enum LogEntry {
     Exited { rank: Rank, incarnation: u32, orderly: bool, votes: Option<Votes> },
     Replaced { rank: Rank, incarnation: u32, started: Time, predecessors: Predecessors },
-    LogRecord { group: GroupId, epoch: u32, by: Rank, log_record: LogRecord },
+    LogRecord { group: GroupId, epoch: u32, by: Rank, incarnation: u32, log_record: LogRecord },
     Shrunk(Claim),
     Admitted { rank: Rank, incarnation: u32 },
 }
@@ -214,8 +214,8 @@ impl LogEntry {
             Self::Exited { rank, incarnation, .. } => format!("exited/{rank}/{incarnation}"),
             Self::Replaced { rank, incarnation, .. } => format!("replaced/{rank}/{incarnation}"),
             Self::Shrunk(claim) => format!("{:x}/shrunk/{}", claim.origin.0, claim.generation),
-            Self::LogRecord { group: GroupId(group), epoch, by, log_record } => {
-                format!("{group:x}/{epoch}/{}", log_record.name(*by))
+            Self::LogRecord { group: GroupId(group), epoch, by, incarnation, log_record } => {
+                format!("{group:x}/{epoch}/{}", log_record.name(*by, *incarnation))
             }
         }
     }
@@ -230,7 +230,8 @@ impl LogRecord {
         }
     }
 
-    fn name(&self, by: Rank) -> String {
+    /// A restarted job may use an epoch's number again, and must find the names that matter to it free.
+    fn name(&self, by: Rank, incarnation: u32) -> String {
         match self {
             // The log needs each piece of evidence once, whoever has it. So however many ranks freeze
             // at the same moment, the store has only a few entries to tell everyone of.
@@ -253,9 +254,11 @@ impl LogRecord {
                     local.map(|it| it.lasted.as_millis().max(1).ilog2())
                 )
             }
-            LogRecord::Report(it) => format!("report/{}/{}/{by}", it.round, it.is_reply),
-            LogRecord::ReportCall { .. } => format!("testify/{by}"),
-            LogRecord::Close(_) => "close".into(),
+            LogRecord::Report(it) => {
+                format!("report/{incarnation}/{}/{}/{by}", it.round, it.is_reply)
+            }
+            LogRecord::ReportCall { .. } => format!("testify/{incarnation}/{by}"),
+            LogRecord::Close(it) => format!("{:x}/close", it.evidence.roster),
             LogRecord::Motion(it) => format!("motion/{:x}/{:?}", it.roster, it.ruling),
         }
     }
@@ -298,7 +301,8 @@ mod tests {
             let (committed, limit) = (6 + u64::from(by.is_multiple_of(3)), 7 + u64::from(by % 2));
             let evidence = Evidence { committed, limit, ..Evidence::trouble(0) };
             let log_record = LogRecord::Known { evidence, start: None, report: None };
-            LogEntry::LogRecord { group: GroupId::WORLD, epoch: 0, by, log_record }.name()
+            LogEntry::LogRecord { group: GroupId::WORLD, epoch: 0, by, incarnation: 0, log_record }
+                .name()
         };
         assert_eq!((0..4096).map(name).collect::<BTreeSet<_>>().len(), 4);
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use graywire_multipath::{Class, HEADER_BYTES, PeerMessage};
+use graywire_multipath::{Class, HEADER_BYTES, Incarnation, PeerMessage};
 use graywire_wire::Rank;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -16,6 +16,8 @@ use crate::outcome::{CallDigest, CommitMessage, Instance};
 #[derive(Clone, Debug)]
 pub(crate) struct Message {
     pub from: Rank,
+    /// Which of that rank's processes, in a message that has been received.
+    pub incarnation: Option<Incarnation>,
     pub to: Rank,
     pub group: GroupId,
     pub epoch: u32,
@@ -319,10 +321,11 @@ impl Message {
     }
 
     /// `None` if the header makes no sense.
-    pub fn decode(message: PeerMessage, to: Rank) -> Option<Self> {
+    pub fn decode((message, incarnation): (PeerMessage, Incarnation), to: Rank) -> Option<Self> {
         let head: Head = zerocopy::transmute!(message.header);
         Some(Self {
             from: message.peer,
+            incarnation: Some(incarnation),
             to,
             group: GroupId(head.group.get()),
             epoch: head.epoch.get(),

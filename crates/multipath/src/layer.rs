@@ -13,7 +13,7 @@ use graywire_wire::{LinkFault, Rank, Symptom, Time, Verdict, VerdictSource};
 use crate::gossip::{self};
 use crate::health::HealthUpdate;
 use crate::health::{Health, TOLD_FRESH_FOR};
-use crate::message::{HEADER_BYTES, RelayOp, Routed};
+use crate::message::{HEADER_BYTES, Incarnation, RelayOp, Routed};
 use crate::router::Router;
 use crate::usage::Usage;
 use crate::{
@@ -164,11 +164,16 @@ impl<C: Carrier> Multipath<C> {
 
     /// The next message for the layer above. It must be called until there is none.
     pub fn poll_received(&mut self, now: Time) -> Option<PeerMessage> {
+        self.poll_received_from(now).map(|(message, _)| message)
+    }
+
+    /// The same, with the incarnation of the process that sent it, by whichever relays it has come.
+    pub fn poll_received_from(&mut self, now: Time) -> Option<(PeerMessage, Incarnation)> {
         while let Some(Routed { id, is_control, header, body, .. }) =
             self.router.received.pop_front()
         {
             if !is_control {
-                return Some(PeerMessage { peer: id.from, header, body });
+                return Some((PeerMessage { peer: id.from, header, body }, id.incarnation()));
             }
             match Control::decode(&body) {
                 Some(Control::Verdicts(updates, is_complete)) => {

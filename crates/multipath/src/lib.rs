@@ -58,7 +58,7 @@ pub use event::LinkEvent;
 pub use health::Health;
 pub use layer::Multipath;
 pub use load::NicLoad;
-pub use message::HEADER_BYTES;
+pub use message::{HEADER_BYTES, Incarnation};
 
 /// One rank's settings.
 #[derive(Clone, Debug)]

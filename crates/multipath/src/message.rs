@@ -15,12 +15,31 @@ pub const HEADER_BYTES: usize = 33;
 pub(crate) const COUNT_BITS: u32 = 44;
 pub(crate) const SEQUENCE_MASK: u64 = (1 << 56) - 1;
 
-/// Names a message. Those within a server are not numbered, since they are never sent twice.
+/// As much of a sender's incarnation as its messages bear.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Incarnation(u32);
+
+impl Incarnation {
+    const MODULUS: u32 = (SEQUENCE_MASK >> COUNT_BITS) as u32 + 1;
+
+    /// Whether it comes before `other`, by serial number arithmetic (RFC 1982).
+    pub fn precedes(self, other: u32) -> bool {
+        (1..Self::MODULUS / 2).contains(&(other.wrapping_sub(self.0) % Self::MODULUS))
+    }
+}
+
+/// Names a message. Those within a server are not counted, since they are never sent twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct MessageId {
     pub from: Rank,
     pub to: Rank,
     pub sequence: u64,
+}
+
+impl MessageId {
+    pub fn incarnation(self) -> Incarnation {
+        Incarnation((self.sequence >> COUNT_BITS) as u32)
+    }
 }
 
 /// A message with what is needed to route it.

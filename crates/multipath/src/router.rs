@@ -192,7 +192,7 @@ impl<C: Carrier> Router<C> {
             return;
         }
         let mut message = Routed {
-            id: MessageId { from: self.rank, to, sequence: 0 },
+            id: MessageId { from: self.rank, to, sequence: self.first_sequence },
             is_urgent: !matches!(class, Class::Bulk(_) | Class::Balanced(_) | Class::Small(_)),
             is_control: matches!(class, Class::Control | Class::Urgent(FORWARDED)),
             is_crowded,

@@ -18,8 +18,7 @@ impl Engine {
         let id = self.id_of(name, ranks);
         if self.groups.fetch(id, &mut self.effects).is_none() {
             if !self.memberships.contains_key(ranks) {
-                let membership =
-                    Membership::subset(id, self.config.layout(), ranks, self.config.rank);
+                let membership = Membership::subset(id, ranks, &self.config);
                 self.memberships.insert(ranks.to_vec(), membership.map_err(Error::Invalid)?);
             }
             let group = Group::new(

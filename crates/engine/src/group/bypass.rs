@@ -83,6 +83,9 @@ impl Group {
         else {
             return false;
         };
+        if self.is_by_former_job(entry) {
+            return false;
+        }
         let is_current = epoch == self.epoch.number;
         if self.is_apart_from(from) {
             self.epoch.bypass.heard_at = Some(effects.now);

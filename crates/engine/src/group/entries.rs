@@ -13,6 +13,9 @@ impl Group {
 
     /// Takes an entry, in whatever order they come, and however often.
     pub(super) fn read(&mut self, entry: &LogEntry, is_logged: bool, effects: &mut Effects) {
+        if self.is_by_former_job(entry) {
+            return;
+        }
         self.heed_bar(effects);
         if let LogEntry::LogRecord { group, log_record, .. } = entry
             && let Some(start) = log_record.start().filter(|_| *group == self.membership.id)

@@ -12,7 +12,7 @@ use crate::effects::Effects;
 use crate::entry::{LogEntry, LogRecord};
 use crate::message::{Message, MessageKind};
 use crate::outcome::Tree;
-use crate::{FailedRank, GroupId};
+use crate::{Config, FailedRank, GroupId};
 
 /// Who is in a communicator: the translation between its members and the job's ranks.
 #[derive(Clone)]
@@ -20,6 +20,8 @@ pub(crate) struct Membership {
     pub id: GroupId,
     /// This rank.
     pub me: Member,
+    /// This process's.
+    incarnation: u32,
     /// Where the members sit.
     pub layout: Arc<Layout>,
     /// This rank's place among them, for votes.
@@ -32,18 +34,15 @@ pub(crate) struct Membership {
 type Subset = (Vec<Rank>, FxHashMap<Rank, Member>);
 
 impl Membership {
-    pub fn world(job: &Arc<Layout>, rank: Rank) -> Self {
+    pub fn world(config: &Config) -> Self {
+        let (&Config { rank, incarnation, .. }, job) = (config, config.layout());
         let (layout, job) = (Arc::clone(job), Arc::clone(job));
         let tree = Arc::new(Tree::new(&layout, rank));
-        Self { id: GroupId::WORLD, me: rank, layout, tree, job, subset: None }
+        Self { id: GroupId::WORLD, me: rank, incarnation, layout, tree, job, subset: None }
     }
 
-    pub fn subset(
-        id: GroupId,
-        job: &Arc<Layout>,
-        ranks: &[Rank],
-        rank: Rank,
-    ) -> Result<Self, String> {
+    pub fn subset(id: GroupId, ranks: &[Rank], config: &Config) -> Result<Self, String> {
+        let (&Config { rank, incarnation, .. }, job) = (config, config.layout());
         if let Some(stranger) = ranks.iter().find(|&&rank| rank >= job.size()) {
             return Err(format!("the job has no rank {stranger}"));
         }
@@ -56,6 +55,7 @@ impl Membership {
         Ok(Self {
             id,
             me,
+            incarnation,
             tree: Arc::new(Tree::new(&layout, me)),
             layout,
             job: Arc::clone(job),
@@ -95,7 +95,8 @@ impl Membership {
 
     /// This member's entry about an epoch.
     pub fn entry(&self, epoch: u32, log_record: LogRecord) -> LogEntry {
-        LogEntry::LogRecord { group: self.id, epoch, by: self.rank_of(self.me), log_record }
+        let (by, incarnation) = (self.rank_of(self.me), self.incarnation);
+        LogEntry::LogRecord { group: self.id, epoch, by, incarnation, log_record }
     }
 
     pub fn culprit(&self, rank: Rank) -> FailedRank {
@@ -140,6 +141,7 @@ impl SendContext<'_> {
         let (from, to) = (membership.rank_of(membership.me), membership.rank_of(to));
         self.effects.messages.push_back(Message {
             from,
+            incarnation: None,
             to,
             group: membership.id,
             epoch,

@@ -11,6 +11,7 @@
 //! | [`diagnosis`], [`causes`] | Whose fault that was, and which calls it failed |
 //! | [`requests`], [`fence`] | Counting calls, and those whose end the caller has not been told |
 //! | [`joins`] | Recovering and resyncing |
+//! | [`predecessors`] | Keeping out the processes that have been replaced |
 //! | [`results`], [`copy_out`] | Holding results, and handing them over |
 //! | [`point_to_point`] | Send and receive |
 //! | [`dormant`] | What is left of it once it is dropped |
@@ -29,6 +30,7 @@ mod joins;
 mod membership;
 mod offer;
 mod point_to_point;
+mod predecessors;
 mod product;
 mod replan;
 mod requests;
@@ -205,6 +207,10 @@ impl Group {
         self.level_epochs(&message, effects);
         if message.epoch > self.epoch.number {
             return self.premature.push(message);
+        }
+        if self.is_from_predecessor(&message) {
+            effects.stale_messages += 1;
+            return;
         }
         if let MessageKind::Stream(_) = message.kind {
             return self.handle_stream(message, effects);

@@ -49,6 +49,14 @@ pub struct Record {
     pub limit: u64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Replacement {
+    incarnation: u32,
+    started: Time,
+    /// See [`Ledger::restarted_with`].
+    restarted_with: u32,
+}
+
 /// The state that the log's entries lead to.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Ledger {
@@ -56,13 +64,13 @@ pub struct Ledger {
     epoch: u32,
     earlier_collectives: u64,
     /// The latest process of each member that has been replaced.
-    incarnations: BTreeMap<Member, (u32, Time)>,
+    incarnations: BTreeMap<Member, Replacement>,
     roster: u64,
     troubled: bool,
     /// The most that any entry of this epoch has shown to have committed.
     committed: u64,
-    /// Those whose process has ended, each with whether another has taken over.
-    gone: BTreeMap<Member, bool>,
+    /// Those whose process has ended, each with that one's incarnation if another has taken over.
+    gone: BTreeMap<Member, Option<u32>>,
 }
 
 impl Ledger {
@@ -99,6 +107,17 @@ impl Ledger {
         self.roster
     }
 
+    /// The incarnation of the process that held this member when the epoch began.
+    pub fn began_with(&self, member: Member) -> u32 {
+        let latest = || self.incarnations.get(&member).map_or(0, |it| it.incarnation);
+        self.gone.get(&member).copied().flatten().unwrap_or_else(latest)
+    }
+
+    /// The incarnation of the process that took over this member when all were last replaced in one epoch, or 0.
+    pub fn restarted_with(&self, member: Member) -> u32 {
+        self.incarnations.get(&member).map_or(0, |it| it.restarted_with)
+    }
+
     /// Whether a close is needed.
     pub fn is_troubled(&self) -> bool {
         self.troubled
@@ -116,7 +135,7 @@ impl Ledger {
 
     /// Whether a process has taken over this member in this epoch.
     pub fn is_newcomer(&self, member: Member) -> bool {
-        self.gone.get(&member) == Some(&true)
+        self.gone.get(&member).is_some_and(Option::is_some)
     }
 
     /// Returns the evidence on which the epoch ends, if it does.
@@ -127,13 +146,19 @@ impl Ledger {
                 self.gone.entry(member).or_default();
             }
             Fact::Replaced { member, incarnation, started }
-                if self.incarnations.get(&member).is_none_or(|it| it.0 < incarnation) =>
+                if self.incarnations.get(&member).is_none_or(|it| it.incarnation < incarnation) =>
             {
                 self.troubled = true;
-                self.incarnations.insert(member, (incarnation, started));
-                self.gone.insert(member, true);
-                if self.gone.len() == self.size as usize && self.gone.values().all(|&it| it) {
+                self.gone.insert(member, Some(self.began_with(member)));
+                let restarted_with = self.restarted_with(member);
+                self.incarnations
+                    .insert(member, Replacement { incarnation, started, restarted_with });
+                if self.gone.len() == self.size as usize && self.gone.values().all(Option::is_some)
+                {
                     // Nobody is left who could close the epoch.
+                    self.incarnations
+                        .values_mut()
+                        .for_each(|it| it.restarted_with = it.incarnation);
                     let (committed, roster) = (self.committed, self.roster);
                     return Some(self.end(Evidence { committed, ..Evidence::trouble(roster) }));
                 }
@@ -152,10 +177,12 @@ impl Ledger {
 
     fn end(&mut self, evidence: Evidence) -> Evidence {
         let incarnations = std::mem::take(&mut self.incarnations);
+        let process = |(&member, it): (&Member, &Replacement)| (member, it.incarnation, it.started);
+        let processes = Vec::from_iter(incarnations.iter().map(process));
         *self = Self {
             epoch: self.epoch + 1,
             earlier_collectives: self.earlier_collectives + evidence.committed.saturating_sub(1),
-            roster: if incarnations.is_empty() { 0 } else { FxBuildHasher.hash_one(&incarnations) },
+            roster: if processes.is_empty() { 0 } else { FxBuildHasher.hash_one(processes) },
             incarnations,
             ..Self::new(self.size)
         };

@@ -27,6 +27,7 @@ mod rails;
 mod recoveries;
 mod regrowths;
 mod replays;
+mod restarts;
 mod rivals;
 mod settling;
 mod shrinks;

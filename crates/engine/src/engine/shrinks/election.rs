@@ -245,6 +245,7 @@ impl Engine {
         let latest = self.shrinks.lineages.get(&origin).and_then(|it| it.latest.clone());
         Message {
             from: self.config.rank,
+            incarnation: None,
             to,
             group: stream_of(origin),
             epoch: 0,
