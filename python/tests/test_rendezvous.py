@@ -28,6 +28,12 @@ def free_port() -> int:
 
 
 @pytest.fixture
+def given(job):
+    """The job's own key and store, which ``init`` takes away."""
+    return job.variables
+
+
+@pytest.fixture
 def init(job):
     """Joins through a store that outlives the ranks, as a torchrun agent's does."""
     job.variables, port, is_up = {}, free_port(), fork.Event()
@@ -37,9 +43,9 @@ def init(job):
         is_up.set()
         signal.pause()
 
-    def init():
+    def init(size=4):
         store, rank = dist.TCPStore("127.0.0.1", port), int(os.environ["RANK"])
-        graywire.torch.init_process_group(store=store, rank=rank, world_size=4, timeout=TIMEOUT)
+        graywire.torch.init_process_group(store=store, rank=rank, world_size=size, timeout=TIMEOUT)
         return graywire.torch.communicator().is_replacement
 
     (server := fork.Process(target=serve)).start()
@@ -68,6 +74,22 @@ def test_a_restarted_job_is_a_new_one_whatever_its_agents_have_counted(job, init
         job.signal(rank, signal.SIGKILL)
         job.await_death(rank)
     assert job.run(again) == [(False, 4)] * 4
+
+
+@pytest.mark.parametrize("size", [4, 3])
+def test_a_restart_by_torchrun_is_a_new_job_though_the_store_and_the_key_are_given(
+    given, job, init, size
+):
+    def main(size=4):
+        os.environ |= {**given, "TORCHELASTIC_ERROR_FILE": "/none/attempt/0/error.json"}
+        return init(size), total()
+
+    job.run(main)
+    for rank in range(4):
+        job.signal(rank, signal.SIGKILL)
+        job.await_death(rank)
+    job.start(lambda: main(size), *range(size))
+    assert job.results(*range(size)) == [(False, size)] * size
 
 
 @pytest.mark.parametrize("victim", [0, 3])

@@ -4,6 +4,7 @@
 //! A process has one file, which each failure replaces, so both memory and disk are bounded.
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
@@ -45,7 +46,7 @@ pub struct FlightRecord {
 impl FlightRecord {
     /// Replaces this process's file, and returns its path.
     fn write(&self) -> io::Result<PathBuf> {
-        let directory = match std::env::var_os(DIRECTORY_VARIABLE) {
+        let directory = match given_directory().filter(|it| it != "off") {
             Some(given) => PathBuf::from(given),
             None => runtime_dir::private_root()?.join(format!("flights-{:08x}", self.job)),
         };
@@ -57,6 +58,11 @@ impl FlightRecord {
         file.write_all(&serde_json::to_vec(self)?)?;
         fs::rename(draft, &path).map(|()| path)
     }
+}
+
+/// It may be `off`, and records are then written only when an operator asks.
+fn given_directory() -> Option<OsString> {
+    std::env::var_os(DIRECTORY_VARIABLE).filter(|it| !it.is_empty())
 }
 
 /// What has failed since a communicator that had failed last returned a result.
@@ -99,7 +105,7 @@ impl Recorder {
     pub fn new(settings: &Settings, key: Key, own: Process, map: &NicMap) -> Self {
         // The lab fails steps on purpose, and records every event itself.
         let by_default = settings.fabric.is_none();
-        let directory = std::env::var_os(DIRECTORY_VARIABLE);
+        let directory = given_directory();
         Self {
             flight: FlightRecord {
                 rank: own.rank,

@@ -58,6 +58,7 @@ pub use graywire_engine::{
     Uplinks,
 };
 pub use graywire_plan::{Collective, Layout, Member, Schedule};
+pub use graywire_store::Credentials;
 pub use graywire_sum::{Dtype, Op, SumMode};
 pub use graywire_transport::Recovery;
 pub use graywire_wire::{Key, Rank, Time};

@@ -14,6 +14,7 @@ use std::os::fd::RawFd;
 use std::time::Duration;
 
 use graywire_engine::{Network, Policy};
+use graywire_store::Credentials;
 use graywire_sum::SumMode;
 use graywire_wire::{Key, MAX_RANKS, Rank};
 use serde::{Deserialize, Serialize};
@@ -49,10 +50,14 @@ pub struct Settings {
     /// Which start of the job this process is of, such as a step of Slurm's. Processes that differ in it never
     /// join each other, even if they share a name or a key.
     pub launch: Option<String>,
+    /// Which of a launcher's restarts of all ranks this is. Each is a new job, though they share a key and a store.
+    pub attempt: Option<String>,
     /// The job's secret. A job on one machine makes its own if it has none.
     pub key: Option<Key>,
     /// The store's address. Without one, the ranks on the master start an embedded store.
     pub store: Option<String>,
+    /// What etcd asks of its clients. By default the process's environment says.
+    pub etcd: Option<Credentials>,
     /// Interface names or addresses, indexed by local rank. If empty, the route to the master decides.
     pub interfaces: Vec<String>,
     /// Ranks with the same name share memory. By default, those of one machine and network namespace.
@@ -137,8 +142,10 @@ impl Settings {
             master_port: 29_500,
             job: None,
             launch: None,
+            attempt: None,
             key: None,
             store: None,
+            etcd: None,
             interfaces: Vec::new(),
             server: None,
             mtu: None,
@@ -201,9 +208,11 @@ impl Settings {
             master: env.master(base.size)?.unwrap_or(base.master),
             job: JOB_NAMES.iter().find_map(|name| env.text(name)),
             launch: env.launch(base.size),
+            attempt: env.text("GRAYWIRE_ATTEMPT"),
             master_port: env.get("MASTER_PORT")?.unwrap_or(base.master_port),
             key: env.text("GRAYWIRE_KEY").map(|text| read_key(&text)).transpose()?,
             store: env.text("GRAYWIRE_STORE"),
+            etcd: Credentials::from_lookup(|name| env.raw(name)),
             interfaces: interfaces.split_terminator(',').map(|name| name.trim().into()).collect(),
             server: env.text("GRAYWIRE_SERVER"),
             mtu: env.get("GRAYWIRE_MTU")?,
@@ -234,6 +243,7 @@ impl Settings {
             ("MASTER_PORT", show(self.master_port)),
             ("GRAYWIRE_JOB", show(&self.job)),
             ("GRAYWIRE_LAUNCH", show(&self.launch)),
+            ("GRAYWIRE_ATTEMPT", show(&self.attempt)),
             ("GRAYWIRE_KEY", self.key.map(|key| hex::encode(key.0))),
             ("GRAYWIRE_STORE", show(&self.store)),
             ("GRAYWIRE_INTERFACES", interfaces),
@@ -258,7 +268,7 @@ impl Settings {
             ("GRAYWIRE_FABRIC", show(self.fabric)),
         ];
         let set = variables.into_iter().filter_map(|(name, value)| Some((name.into(), value?)));
-        set.collect()
+        set.chain(self.etcd.iter().flat_map(Credentials::to_env)).collect()
     }
 
     /// The policy of a rank whose payload is, or is not, within a stranger's reach.
@@ -390,6 +400,8 @@ mod tests {
             key: Some(Key([7; 16])),
             interfaces: vec!["eth0".into(), "10.0.0.1".into()],
             server: Some("12".into()),
+            attempt: Some("second".into()),
+            etcd: Some(Credentials { user: Some("me:secret".into()), ..Credentials::default() }),
             ports: Some(40_000..=40_099),
             deadline: Duration::from_millis(1500),
             sum: SumMode::Ordered,

@@ -215,6 +215,73 @@ fn a_store_that_comes_back_with_a_damaged_file_is_refilled() {
     });
 }
 
+/// The disk may have no inode left by then.
+#[test]
+fn a_store_is_started_again_with_no_new_file() {
+    Job::of(&[1]).run(|world| {
+        let (first, log) = daemon_of(&world);
+        let files = || std::fs::read_dir(log.parent().unwrap()).unwrap().count();
+        let before = files();
+        kill(first, Signal::SIGKILL).unwrap();
+        while daemon_of(&world).0 == first {}
+        assert_eq!(files(), before);
+    });
+}
+
+/// The store is the one that its predecessor had started, in a directory that it knows nothing of.
+#[test]
+fn a_rank_on_the_master_uses_its_jobs_store_from_another_directory() {
+    let mut settings =
+        Settings { job: Some(format!("elsewhere-{}", std::process::id())), ..Settings::new(0, 1) };
+    let port = free_port();
+    spread(&mut settings, port);
+    let (address, log) = (([0; 4], port).into(), tempfile::tempfile().unwrap());
+    let _store = Server::start(address, settings.key.unwrap(), log).unwrap();
+    Communicator::init(settings).unwrap().barrier().unwrap();
+}
+
+#[test]
+fn each_attempt_is_a_new_job_and_an_operator_finds_the_latest() {
+    let (key, log) = (graywire::fresh_key().unwrap(), tempfile::tempfile().unwrap());
+    let server = Server::start(([127, 0, 0, 1], 0).into(), key, log).unwrap();
+    let store = server.address().to_string();
+    for (attempt, size) in [("z", 3), ("a", 2)] {
+        let (store, attempt) = (&store, Some(attempt.to_owned()));
+        let join = |rank| {
+            let (store, attempt) = (Some(store.clone()), attempt.clone());
+            Communicator::init(Settings {
+                key: Some(key),
+                store,
+                attempt,
+                ..Settings::new(rank, size)
+            })
+        };
+        let ranks = std::thread::scope(|scope| {
+            let threads = Vec::from_iter((0..size).map(|rank| scope.spawn(move || join(rank))));
+            Vec::from_iter(threads.into_iter().map(|it| it.join().unwrap().unwrap()))
+        });
+        assert!(ranks.iter().all(|it| !it.is_replacement()));
+        // An operator waits for the store only a moment.
+        let found = (0..100).find_map(|_| graywire::control::Job::at(store, key).ok());
+        assert_eq!(found.unwrap().ranks.len(), size as usize);
+    }
+}
+
+#[test]
+fn etcds_credentials_are_taken_from_the_settings() {
+    let variables = [
+        ("RANK", "0"),
+        ("WORLD_SIZE", "1"),
+        ("GRAYWIRE_KEY", "0123456789abcdef"),
+        ("GRAYWIRE_STORE", "etcd://127.0.0.1:1"),
+        ("GRAYWIRE_JOIN_TIMEOUT", "20"),
+        ("GRAYWIRE_ETCD_CACERT", "/absent.pem"),
+    ];
+    let settings = Settings::from_variables(&variables.map(|(a, b)| (a.into(), b.into())).into());
+    let error = Communicator::init(settings.unwrap()).err().unwrap().to_string();
+    assert!(error.contains("absent.pem"), "{error}");
+}
+
 fn remove_files(world: &Communicator) {
     let (_, log) = daemon_of(world);
     let (directory, away) = (log.parent().unwrap(), log.parent().unwrap().with_extension("old"));

@@ -49,6 +49,26 @@ enum Question {
     Wait(Keyspace, Vec<(String, usize)>),
 }
 
+/// Which part of a store a client is to use, and what lets it in.
+#[derive(Clone)]
+pub struct Access {
+    /// The job's secret.
+    pub key: Key,
+    /// Clients that differ in this see nothing of each other's, though they have one key.
+    pub attempt: Option<String>,
+    /// For etcd.
+    pub credentials: Credentials,
+    /// Whether it only looks. A store that ends with its job does not stay for it.
+    pub is_visitor: bool,
+}
+
+impl Access {
+    /// That of a rank, with etcd's credentials from the environment.
+    pub fn new(key: Key) -> Self {
+        Self { key, attempt: None, credentials: Credentials::from_env(), is_visitor: false }
+    }
+}
+
 /// One process's connection to one job's part of the store. It reconnects by itself.
 ///
 /// Everything in the store is written once. Values are authenticated with the job's key, and those
@@ -76,47 +96,37 @@ impl Client {
         credentials: Credentials,
         on_entry: OnEntry,
     ) -> Result<Self, Error> {
-        let caller = Caller { key, is_visitor: false };
-        Self::open(address, caller, credentials, Arc::new(|_| Vec::new()), on_entry)
-    }
-
-    /// Like [`connect`](Self::connect), for one who only looks. A store that ends with its job does not stay for it.
-    pub fn visit(address: &str, key: Key) -> Result<Self, Error> {
-        let (caller, sources) = (Caller { key, is_visitor: true }, Arc::new(|_| Vec::new()));
-        Self::open(address, caller, Credentials::from_env(), sources, Box::new(drop))
+        let access = Access { credentials, ..Access::new(key) };
+        Self::connect_from(address, access, Arc::new(|_| Vec::new()), on_entry)
     }
 
     /// Like [`connect`](Self::connect), for a machine with several NICs. If an address of the store does not
     /// answer, it is also dialled from each of the machine's own that `sources` lists for it.
     pub fn connect_from(
         address: &str,
-        key: Key,
+        Access { key, attempt, credentials, is_visitor }: Access,
         sources: Sources,
         on_entry: OnEntry,
     ) -> Result<Self, Error> {
-        let caller = Caller { key, is_visitor: false };
-        Self::open(address, caller, Credentials::from_env(), sources, on_entry)
-    }
-
-    fn open(
-        address: &str,
-        caller @ Caller { key, .. }: Caller,
-        credentials: Credentials,
-        sources: Sources,
-        on_entry: OnEntry,
-    ) -> Result<Self, Error> {
+        let seal = attempt.map_or(key, |name| {
+            let half = |index| u128::from(key.tag("attempt", &[&[index], name.as_bytes()]));
+            Key((half(0) << 64 | half(1)).to_le_bytes())
+        });
         match address.parse()? {
             Address::Etcd(members) => {
                 let root = etcd::Root::new(key, credentials)?;
-                Self::start::<etcd::EtcdConnection>(members, key, root, sources, on_entry)
+                Self::start::<etcd::EtcdConnection>(members, seal, root, sources, on_entry)
             }
-            Address::Embedded(one) => Self::start::<embedded::EmbeddedConnection>(
-                vec![one],
-                key,
-                caller,
-                sources,
-                on_entry,
-            ),
+            Address::Embedded(one) => {
+                let caller = Caller { key, is_visitor };
+                Self::start::<embedded::EmbeddedConnection>(
+                    vec![one],
+                    seal,
+                    caller,
+                    sources,
+                    on_entry,
+                )
+            }
         }
     }
 

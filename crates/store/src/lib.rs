@@ -37,7 +37,7 @@ mod silence;
 mod worker;
 
 pub use address::Address;
-pub use client::Client;
+pub use client::{Access, Client};
 pub use embedded::{Census, Options, Server};
 pub use error::{Error, MAX_ENTRY_BYTES};
 pub use etcd::Credentials;

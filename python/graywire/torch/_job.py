@@ -35,12 +35,18 @@ def init_process_group(**options: Any) -> None:
     """Like ``dist.init_process_group("graywire")``, but rank 0 can be replaced too.
 
     PyTorch's own store lives in rank 0, and a new rank 0 would wait there for ranks that never come
-    again. When ``GRAYWIRE_STORE`` names the job's store, this leaves PyTorch's out.
+    again. When ``GRAYWIRE_STORE`` names the job's store, this leaves PyTorch's out, unless torchrun
+    serves that.
     """
-    if os.environ.get("GRAYWIRE_STORE"):
+    if os.environ.get("GRAYWIRE_STORE") and not _restarts_with_key():
         rank, size = int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"])
         options = {"store": dist.HashStore(), "rank": rank, "world_size": size, **options}
     dist.init_process_group(NAME, **options)
+
+
+def _restarts_with_key() -> bool:
+    """Whether torchrun may restart all ranks, in another number or order, with the key of the last ones."""
+    return all(os.environ.get(name) for name in ("TORCHELASTIC_ERROR_FILE", "GRAYWIRE_KEY"))
 
 
 def communicator(group: dist.ProcessGroup | None = None) -> graywire.Communicator:
@@ -199,9 +205,13 @@ def start_job(
     if not os.environ.get("GRAYWIRE_JOIN_TIMEOUT"):
         variables["GRAYWIRE_JOIN_TIMEOUT"] = str(timeout.total_seconds())
     rendezvous, began = None, time.monotonic()
-    if not (is_default and os.environ.get("GRAYWIRE_STORE")):
+    has_store = is_default and os.environ.get("GRAYWIRE_STORE")
+    if not has_store or _restarts_with_key():
         rendezvous = Rendezvous(dist.PrefixStore("graywire", store), rank, size, timeout, scope)
-        variables |= {**rendezvous.variables(), "GRAYWIRE_FABRIC": ""}
+        if has_store:
+            variables["GRAYWIRE_ATTEMPT"] = rendezvous.name
+        else:
+            variables |= {**rendezvous.variables(), "GRAYWIRE_FABRIC": ""}
     with rendezvous.waiting() if rendezvous else contextlib.nullcontext():
         spent = timedelta(seconds=time.monotonic() - began)
         world = start_world({**os.environ, **variables}, share=(timeout, spent))

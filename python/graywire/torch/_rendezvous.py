@@ -93,6 +93,11 @@ class Rendezvous:
             self._job = self._meet(timeout.total_seconds())
         _joined.add(self._job.name)
 
+    @property
+    def name(self) -> str:
+        """The job's, which no other has had."""
+        return self._job.name
+
     def variables(self) -> dict[str, str]:
         """These name the job and its key, and say where its ranks are to start a store."""
         job, derive = self._job, self._records.derive

@@ -71,10 +71,8 @@ pub struct Trace {
 impl Whose {
     fn find(&self) -> io::Result<Job> {
         let Some(store) = &self.store else {
-            // A name that is too long for a socket's is replaced, so the variable is only a hint.
-            let hint = std::env::var("GRAYWIRE_JOB").ok().filter(|_| self.job.is_none());
-            let hinted = hint.and_then(|name| Job::find(Some(&name)).ok());
-            return hinted.map_or_else(|| Job::find(self.job.as_deref()), Ok);
+            let variable = std::env::var("GRAYWIRE_JOB").ok().filter(|it| !it.is_empty());
+            return Job::find(self.job.as_deref().or(variable.as_deref()));
         };
         Job::at(store, read_key("--store", self.key_file.as_deref())?)
     }

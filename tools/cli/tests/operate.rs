@@ -32,14 +32,18 @@ impl Watched {
 
     /// Three servers of one rank each.
     fn direct() -> Self {
-        let (bench, name) = (Bench::new(&[]), format!("test{}", std::process::id()));
+        Self::named(&format!("test{}", std::process::id()), "flights")
+    }
+
+    fn named(name: &str, flights: &str) -> Self {
+        let bench = Bench::new(&[]);
+        let flights = if flights == "off" { flights.into() } else { bench.path(flights) };
         let start = |rank: u32| {
             let mut command = Command::new(std::env::current_exe().unwrap());
             command.args(["--exact", "as_a_rank", "--ignored"]).current_dir(bench.path("."));
             command.envs([("RANK", rank.to_string()), ("GRAYWIRE_SERVER", rank.to_string())]);
-            command.envs([("WORLD_SIZE", "3"), ("GRAYWIRE_JOB", &name)]);
-            command
-                .envs([("TMPDIR", bench.path("tmp")), ("GRAYWIRE_FLIGHTS", bench.path("flights"))]);
+            command.envs([("WORLD_SIZE", "3"), ("GRAYWIRE_JOB", name)]);
+            command.envs([("TMPDIR", bench.path("tmp")), ("GRAYWIRE_FLIGHTS", flights.clone())]);
             bench.start(&mut command, &format!("log{rank}"))
         };
         let processes = (0..3).map(start).collect();
@@ -179,6 +183,21 @@ fn a_direct_job_names_who_is_late_and_who_died_and_leaves_a_trace() {
     assert!(job.bench.read("failed.json").contains("failed: rank 0 (server 0) exited"));
     let logs = job.bench.read("log1") + &job.bench.read("log2");
     assert_eq!(logs.matches("event=failure").count(), 1, "{logs}");
+}
+
+#[test]
+fn a_job_that_the_environment_names_is_the_only_one_to_be_drained_or_asked() {
+    let long =
+        format!("a-name-that-is-much-too-long-for-the-name-of-any-socket-{}", std::process::id());
+    let job = Watched::named(&long, "off");
+    let ask = |name: &str, words: &str| {
+        job.bench.command(words).env("GRAYWIRE_JOB", name).output().unwrap().status.code()
+    };
+    for other in ["other", "another name that is too long for any socket"] {
+        assert_eq!([ask(other, "status"), ask(other, "drain rank1")], [Some(2); 2]);
+    }
+    assert_eq!(ask(&long, "trace"), Some(0));
+    assert!(!job.bench.path("off").exists(), "`GRAYWIRE_FLIGHTS=off` was taken for a directory");
 }
 
 #[test]

@@ -6,14 +6,14 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
-use graywire_store::Client;
+use graywire_store::Access;
 use graywire_wire::{Key, Rank};
 use nix::poll::{PollFd, PollFlags, poll};
 use nix::sys::socket::{setsockopt, sockopt};
 use serde::de::DeserializeOwned;
 
 use super::Question;
-use super::listener::{self, ControlListener, job_name};
+use super::listener::{self, ControlListener, job_name, listed_name};
 use super::packet::{ANSWER, MAX_BYTES, Packet, QUESTION};
 use crate::tuning::{QUEUE_BYTES, RETRY, SHORT_PATIENCE};
 use crate::{fresh_key, join};
@@ -99,7 +99,9 @@ impl Job {
     }
 
     fn consult(&mut self, store: &str) -> Result<(), Error> {
-        let client = Client::visit(store, self.key).map_err(Error::other)?;
+        let access = Access { is_visitor: true, ..Access::new(self.key) };
+        let client = join::attempts::latest(store, access, SHORT_PATIENCE)
+            .map_err(|error| Error::other(format!("cannot read the job's directory: {error}")))?;
         for (rank, (address, alternates)) in join::control_addresses(&client, SHORT_PATIENCE)? {
             self.ranks.insert(rank, address);
             self.alternates.insert(address, alternates);
@@ -214,7 +216,7 @@ fn choose(
     }
     if let Some(wanted) = wanted {
         jobs.retain(|(name, _), listeners| {
-            name == wanted || listeners.iter().any(|it| it.pid.to_string() == wanted)
+            *name == listed_name(wanted) || listeners.iter().any(|it| it.pid.to_string() == wanted)
         });
     }
     let is_here =

@@ -14,6 +14,7 @@ use nix::sys::socket::{self};
 use nix::unistd::geteuid;
 
 use super::local::{connect_to_own, is_same_user, names_after};
+use crate::join::host::digest;
 
 const MAX_SOCKET_NAME_BYTES: usize = 107;
 /// So that all the rest fits in that.
@@ -32,14 +33,18 @@ pub struct ControlListener {
     pub salt: String,
 }
 
-/// What a job is called: by its launcher's name for it, if that is short and plain.
+/// What a job is called: by its launcher's name for it, or else by its key.
 pub fn job_name(given: Option<&str>, key: Key) -> String {
-    let is_plain = |name: &&str| {
-        let is_letter = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
-        (1..=MAX_NAME_LETTERS).contains(&name.len()) && name.chars().all(is_letter)
-    };
-    let of_key = || format!("{:08x}", key.tag("job name", &[]) as u32);
-    given.filter(is_plain).map_or_else(of_key, Into::into)
+    given.map_or_else(|| format!("{:08x}", key.tag("job name", &[]) as u32), listed_name)
+}
+
+/// A name that is not short and plain is replaced by its digest.
+pub fn listed_name(name: &str) -> String {
+    let is_letter = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
+    match (1..=MAX_NAME_LETTERS).contains(&name.len()) && name.chars().all(is_letter) {
+        true => name.into(),
+        false => format!("{:08x}", digest(name.as_bytes()) as u32),
+    }
 }
 
 fn prefix() -> String {

@@ -19,6 +19,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::error::During;
+use crate::join::attempts;
 use crate::join::bootstrap::Bootstrap;
 use crate::join::{Countdown, absence, decode, encode, membership};
 use crate::net::interface;
@@ -69,7 +70,7 @@ pub fn examine(settings: &Settings, show: impl FnOnce(&Report)) -> Result<bool, 
         nics: rails.iter().map(|rail| rail.nic.clone()).collect(),
     };
     let mut bootstrap = Bootstrap::find(settings, Countdown::start(settings.join_timeout))?;
-    let store = Client::connect(&bootstrap.store, bootstrap.key, Box::new(drop));
+    let store = attempts::connect(&bootstrap.store, bootstrap.access(settings));
     let store = store.map_err(|error| Error::Settings(error.to_string()))?;
     let (run, plan) = Run::join(&store, &own, settings).map_err(|it| bootstrap.explain(it))?;
     if let Some(absence) = plan.absence {

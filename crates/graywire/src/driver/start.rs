@@ -347,8 +347,12 @@ impl Registration {
                 inbox.eventfd.clone(),
                 settings.fabric.is_some_and(|it| it.reads_in_place),
             ),
-            liveness_connections: LivenessConnections::new(key, own, ports.liveness_connections)
-                .trusting(settings.trusts_network),
+            liveness_connections: LivenessConnections::new(
+                run_key,
+                own,
+                ports.liveness_connections,
+            )
+            .trusting(settings.trusts_network),
             agent: Agent::of(&ports.interfaces),
             carrier: CarrierMonitor::of(&ports.interfaces),
         };

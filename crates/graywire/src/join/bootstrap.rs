@@ -9,12 +9,12 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::time::{Duration, Instant};
 
-use graywire_store::Client;
+use graywire_store::{Access, Client, Credentials};
 use graywire_wire::{Key, Rank};
 
 use super::identity::job_name;
 use super::lease::Lease;
-use super::{Countdown, Process};
+use super::{Countdown, Process, attempts};
 use crate::error::During;
 use crate::net::interface::resolve;
 use crate::tuning::{LINGER, PATIENCE, POLL_INTERVAL};
@@ -27,12 +27,23 @@ pub struct Bootstrap {
     /// Whether ranks on other machines rely on a store on the master.
     is_spread: bool,
     lease: Option<Lease>,
+    /// Rank 0's client that keeps the job among the store's [`attempts`].
+    listing: Option<Client>,
 }
 
 impl Bootstrap {
     pub fn find(settings: &Settings, countdown: Countdown) -> Result<Self, Error> {
+        let mut found = Self::locate(settings, countdown)?;
+        if settings.rank == 0 {
+            let listing = attempts::list(&found.store, &found.access(settings), countdown);
+            found.listing = listing.during("listing the launcher's attempt")?;
+        }
+        Ok(found)
+    }
+
+    fn locate(settings: &Settings, countdown: Countdown) -> Result<Self, Error> {
         if let (Some(key), Some(store)) = (settings.key, settings.store.clone()) {
-            return Ok(Self { key, store, is_spread: false, lease: None });
+            return Ok(Self { key, store, is_spread: false, lease: None, listing: None });
         }
         let master = settings.master.clone();
         let mut address =
@@ -45,7 +56,13 @@ impl Bootstrap {
             let is_master = TcpListener::bind(address).is_ok();
             address.set_port(settings.master_port.wrapping_add(1));
             if !is_master {
-                return Ok(Self { key, store: address.to_string(), is_spread, lease: None });
+                return Ok(Self {
+                    key,
+                    store: address.to_string(),
+                    is_spread,
+                    lease: None,
+                    listing: None,
+                });
             }
         }
         let (name, began) = (job_name(settings), Instant::now());
@@ -72,7 +89,12 @@ impl Bootstrap {
     ) -> io::Result<Self> {
         let lease = Lease::take(settings, name, address, is_spread, countdown)?;
         let store = settings.store.clone().unwrap_or_else(|| lease.address.to_string());
-        Ok(Self { key: lease.key, store, is_spread, lease: Some(lease) })
+        Ok(Self { key: lease.key, store, is_spread, lease: Some(lease), listing: None })
+    }
+
+    pub fn access(&self, settings: &Settings) -> Access {
+        let credentials = settings.etcd.clone().unwrap_or_else(Credentials::from_env);
+        Access { key: self.key, attempt: settings.attempt.clone(), credentials, is_visitor: false }
     }
 
     /// Adds to a failure to reach the store what it takes to reach this one.
@@ -90,6 +112,7 @@ impl Bootstrap {
     /// Leaves as a process that has held a rank, and may be replaced.
     pub fn close(&mut self, store: &Client, process: Process, size: u32, countdown: Countdown) {
         store.retire();
+        self.listing = None;
         if self.is_spread {
             let _ = store.claim(&format!("closed/{}", process.entry()), &[], linger(countdown));
         }

@@ -7,12 +7,14 @@ use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use graywire_store::Client;
 use graywire_wire::Key;
 use parking_lot::Mutex;
 
 use super::Countdown;
 use super::identity::hold_rank;
 use super::marker::Marker;
+use super::membership::ROSTER;
 use super::runtime_dir::{Gate, RuntimeDir, is_removed, lock_within, patiently};
 use super::spawn;
 use super::store_daemon::DaemonArgs;
@@ -142,7 +144,13 @@ impl Terms {
             if settings.store.is_none() {
                 let args =
                     DaemonArgs { is_back: true, ..self.daemon_args(&runtime_dir, countdown)? };
-                address = args.start(countdown)?;
+                // There may be no room for another file when the store has to be started again.
+                runtime_dir.open("heir")?;
+                address = match args.start(countdown) {
+                    // The job's last rank here had another `TMPDIR`, and its store has outlived it.
+                    Err(_) if *is_spread && is_store_of(key, address, countdown) => address,
+                    started => started?,
+                };
             }
             presence.write_all_at(&address.port().to_le_bytes(), 16)?;
         }
@@ -228,6 +236,12 @@ impl Terms {
         }
         Ok(())
     }
+}
+
+/// Whether a store that has this key answers at `address`.
+fn is_store_of(key: Key, address: SocketAddr, countdown: Countdown) -> bool {
+    let client = Client::connect(&address.to_string(), key, Box::new(drop));
+    client.is_ok_and(|it| it.wait_all(ROSTER, 0, PATIENCE.min(countdown.rest())).is_ok())
 }
 
 /// While the rank is on duty, its job's directory, and whether the rank's files have been removed from it.

@@ -7,6 +7,7 @@
 //! ahead of anything that its engine writes there. A process of another [`build`] gets no further than its claim.
 
 pub mod absence;
+pub mod attempts;
 pub mod bootstrap;
 mod build;
 mod countdown;

@@ -62,7 +62,7 @@ impl Place {
             let on_entry = sorter(inbox.clone());
             let store = Client::connect_from(
                 &bootstrap.store,
-                bootstrap.key,
+                bootstrap.access(settings),
                 sources.clone(),
                 Box::new(on_entry),
             );

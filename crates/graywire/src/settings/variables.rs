@@ -12,10 +12,6 @@ use crate::Error;
 
 /// Those that are read elsewhere than in the settings: by the library, the laboratory or the scripts.
 const OTHERS: &[&str] = &[
-    "GRAYWIRE_ETCD_CACERT",
-    "GRAYWIRE_ETCD_CERT",
-    "GRAYWIRE_ETCD_KEY",
-    "GRAYWIRE_ETCD_USER",
     "GRAYWIRE_FEED",
     "GRAYWIRE_FLIGHTS",
     "GRAYWIRE_MONITOR",
@@ -44,8 +40,13 @@ impl<'a> Variables<'a> {
     }
 
     pub fn text(&self, name: &str) -> Option<String> {
+        self.raw(name).filter(|text| !text.is_empty())
+    }
+
+    /// The same, even if it is empty.
+    pub fn raw(&self, name: &str) -> Option<String> {
         self.known.borrow_mut().insert(name.into());
-        (self.lookup)(name).filter(|text| !text.is_empty())
+        (self.lookup)(name)
     }
 
     /// A number, a switch, one of some words, or JSON, as `T` requires.

@@ -33,7 +33,7 @@ const KEEPALIVE: Duration = Duration::from_secs(60);
 /// What a [`Server`](super::Server) knows of its clients, and of itself.
 #[derive(Clone, Debug)]
 pub struct Census {
-    /// How many connections holders of the key have open, but for [visitors](crate::Client::visit).
+    /// How many connections holders of the key have open, but for [visitors](crate::Access::is_visitor).
     pub clients: usize,
     /// When one of them was last heard. A client that runs, and can reach the store, is heard every second.
     pub heard_at: std::time::Instant,

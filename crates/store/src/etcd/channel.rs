@@ -3,6 +3,7 @@
 //! This is `tonic` on a connection that has already been dialled. `etcd-client` would add only the
 //! messages, and cannot be built without `protoc`.
 
+use std::fmt;
 use std::future::ready;
 use std::io;
 use std::path::PathBuf;
@@ -29,7 +30,7 @@ const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 /// They gain an etcd that strangers can neither read nor erase. Their cost was not measured. Both are off because
 /// they need files and a user that only the operator has. Turn them on whenever others can reach etcd. See
 /// `journal/store.md`.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct Credentials {
     /// The authorities that may sign a member's certificate, as PEM. Naming them turns TLS on.
     pub ca: Option<PathBuf>,
@@ -41,14 +42,38 @@ pub struct Credentials {
     pub user: Option<String>,
 }
 
+/// It shows no password.
+impl fmt::Debug for Credentials {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Credentials").finish_non_exhaustive()
+    }
+}
+
 impl Credentials {
-    /// Reads `GRAYWIRE_ETCD_CACERT`, `_CERT`, `_KEY` and `_USER`, which mean what `etcdctl`'s flags do.
+    /// They mean what `etcdctl`'s flags do.
+    const VARIABLES: [&str; 4] =
+        ["GRAYWIRE_ETCD_CACERT", "GRAYWIRE_ETCD_CERT", "GRAYWIRE_ETCD_KEY", "GRAYWIRE_ETCD_USER"];
+
+    /// Reads `GRAYWIRE_ETCD_CACERT`, `_CERT`, `_KEY` and `_USER`.
     pub fn from_env() -> Self {
-        let get = |name| std::env::var(format!("GRAYWIRE_ETCD_{name}")).ok();
-        let [ca, cert, key, user] =
-            ["CACERT", "CERT", "KEY", "USER"].map(|name| get(name).filter(|it| !it.is_empty()));
+        Self::from_lookup(|name| std::env::var(name).ok()).unwrap_or_default()
+    }
+
+    /// Reads those from `lookup`, if it has any of them, even empty.
+    pub fn from_lookup(lookup: impl Fn(&str) -> Option<String>) -> Option<Self> {
+        let values =
+            Some(Self::VARIABLES.map(lookup)).filter(|it| it.iter().any(Option::is_some))?;
+        let [ca, cert, key, user] = values.map(|it| it.filter(|it| !it.is_empty()));
         let [ca, cert, key] = [ca, cert, key].map(|path| path.map(PathBuf::from));
-        Self { ca, cert, key, user }
+        Some(Self { ca, cert, key, user })
+    }
+
+    /// The variables that give these again.
+    pub fn to_env(&self) -> impl Iterator<Item = (String, String)> {
+        let [ca, cert, key] =
+            [&self.ca, &self.cert, &self.key].map(|it| Some(it.as_ref()?.display().to_string()));
+        let values = [ca, cert, key, self.user.clone()].map(Option::unwrap_or_default);
+        Self::VARIABLES.map(String::from).into_iter().zip(values)
     }
 
     pub(super) fn tls(&self) -> io::Result<Option<ClientTlsConfig>> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use graywire_store::{Client, Server};
+use graywire_store::{Access, Client, Server};
 
 use crate::machine::{Machine, can_run};
 
@@ -20,7 +20,8 @@ fn the_store_is_dialled_from_another_nic_of_the_same_subnet() {
         let (key, address) = (graywire::fresh_key().unwrap(), "127.0.0.1:7000");
         let _server = Server::start(address.parse().unwrap(), key, tempfile::tempfile().unwrap());
         let sources = Arc::new(|_| vec![[127, 0, 0, 1].into(), [127, 0, 0, 2].into()]);
-        let client = Client::connect_from(address, key, sources, Box::new(drop)).unwrap();
+        let client =
+            Client::connect_from(address, Access::new(key), sources, Box::new(drop)).unwrap();
         client.claim("name", b"", Duration::from_secs(60)).unwrap();
     });
 }
