@@ -14,15 +14,15 @@ No sum was wrong and no two jobs ran, but committed steps were lost.
 
 - A rank whose caller is still in a shrunk communicator answers only proposers that have joined that one, or a later. The next claim needs a quorum of it, so it must take one of its members along.
 - That need lasts until a call has committed in the whole job. Two joins used to end it too, though a caller may be told that both timed out.
-- Such a rank's exit shows that it had stayed behind, as [a vote](X2404-every-witness-of-a-shrink-is-lost.md) would, so the rest cannot go on as its survivors either.
+- Such a rank's exit shows that it had stayed behind, as [a vote](X2404-every-witness-of-a-shrink-is-lost.md) would, so the rest cannot go on as its survivors either. [That lasts from its vote until it is told.](X6901-the-vote-of-a-stay.md)
 
 To fence a member whose regrowth may have committed was rejected on paper. Every try with a silent first rank is such a one, and would end the shrunk job. To let nobody shrink between a regrowth and its first call
 would break "a job that has been whole may shrink again", for callers that had all been told so.
 
-Callers that have been told that the job is whole must still share their state before they shrink again. So may the rest go on if the winners die before they are told anything: they would have seen the same had those been told OK.
+Callers that have been told that the job is whole must still share their state before they shrink again.
 
-**Test.** `crates/engine/tests/job/regrowths.rs`, of which the first five failed. `rivals.rs` no longer excuses a step that is made after a regrowth, nor any if the shrunk job's members have all timed out; its seed 153 then failed.
+**Test.** `crates/engine/tests/job/regrowths.rs`, of which the first six failed. `rivals.rs` no longer excuses a step that is made after a regrowth, nor any if the shrunk job's members have all timed out; its seed 153 then failed.
 Of 4,000 seeds of each family, two still go on from an old state (1294 and 3889). In both, every process with the newer state had died, and a caller that had been told `LeftOut` resynced an earlier communicator with replacements. That is a regrowth, which the test does not count as one.
 
 **Cost.** The election's question has changed. Availability: after such a regrowth the rest time out in a shrink that takes none of the winners along, until a regrowth that the winners are told of, or their replacements. A job that has grown whole
-and made no call needs a quorum of the last winner, however often it has joined. Where the regrowth was of a communicator that is itself shrunk, a timeout counts as a vote in the next shrink, so the loss of a quorum at once then ends the smaller job.
+and made no call needs a quorum of the last winner, however often it has joined. Where the regrowth was of a communicator that is itself shrunk, a timeout counts as a vote in the next shrink, so the loss of a quorum at once then ends the smaller job, until its callers have joined another.

@@ -76,7 +76,7 @@ impl Engine {
         groups.add(GroupId::WORLD, world, &mut effects);
         let predecessors = match config.predecessors_stopped {
             true => Predecessors::Stopped,
-            false => Predecessors::EndedFrom(ended_from),
+            false => Predecessors::EndedFrom(ended_from, config.unannounced.clone()),
         };
         let announcement = LogEntry::Replaced { rank, incarnation, started: now, predecessors };
         effects.entries.extend((incarnation > 0).then_some(announcement));

@@ -31,10 +31,11 @@ pub(crate) enum LogEntry {
 }
 
 /// What a replacement knows of the processes that had its rank before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Predecessors {
-    /// It has seen that one process of this incarnation, and of each later one, has ended.
-    EndedFrom(u32),
+    /// It has seen that one process of this incarnation, and of each later one, has ended. Of those that are listed it
+    /// had read no announcement.
+    EndedFrom(u32, Vec<u32>),
     /// Its launcher says that all have.
     Stopped,
 }

@@ -34,6 +34,8 @@ struct History {
     ended_from: BTreeMap<u32, u32>,
     /// When each replacement started.
     started: BTreeMap<u32, Time>,
+    /// Those that a successor has known only by their claims. One that is announced as well may be another process.
+    unannounced: BTreeSet<u32>,
     /// Those that a store which went back has given to several processes. The end of one says nothing of the others.
     shared: BTreeSet<u32>,
     /// The launcher has said that all before this one have ended.
@@ -175,16 +177,21 @@ impl Processes {
         &mut self,
         (rank, incarnation): (Rank, u32),
         started: Time,
-        predecessors: Predecessors,
+        predecessors: &Predecessors,
     ) -> bool {
         self.change(rank, |it| {
             if *it.started.entry(incarnation).or_insert(started) != started {
                 it.shared.insert(incarnation);
             }
             match predecessors {
-                Predecessors::EndedFrom(first) => _ = it.ended_from.insert(incarnation, first),
+                Predecessors::EndedFrom(first, unannounced) => {
+                    it.ended_from.insert(incarnation, *first);
+                    it.unannounced.extend(unannounced);
+                }
                 Predecessors::Stopped => it.stopped_before = it.stopped_before.max(incarnation),
             }
+            it.shared
+                .extend(it.unannounced.extract_if(.., |claimed| it.started.contains_key(claimed)));
         });
         self.reach(rank, ProcessStage { incarnation, has_exited: false })
     }

@@ -202,6 +202,7 @@ fn engine(rank: Rank, policy: Policy) -> Engine {
         rank,
         incarnation: 0,
         ended_from: 0,
+        unannounced: Vec::new(),
         predecessors_stopped: false,
         map: Arc::new(NicMap::one_each(Arc::new(Layout::uniform(
             TOPOLOGY.servers,

@@ -101,6 +101,7 @@ impl Setup {
             incarnation,
             // A host starts a process only once the last has ended.
             ended_from: 0,
+            unannounced: Vec::new(),
             predecessors_stopped: false,
             map: self.map.clone(),
             key: self.key,

@@ -170,7 +170,7 @@ impl Engine {
             LogEntry::Exited { rank, incarnation, votes, .. } => {
                 (rank, incarnation, true, self.processes.read_exit(rank, incarnation, votes))
             }
-            LogEntry::Replaced { rank, incarnation, started, predecessors } => {
+            LogEntry::Replaced { rank, incarnation, started, ref predecessors } => {
                 let is_news =
                     self.processes.read_replacement((rank, incarnation), started, predecessors);
                 (rank, incarnation, false, is_news)

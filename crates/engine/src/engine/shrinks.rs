@@ -150,10 +150,16 @@ impl Shrinks {
 }
 
 impl Engine {
-    /// This process's votes so far. Before a driver passes on any output, it must see to it that whoever sees this
+    /// This process's present votes. Before a driver passes on any output, it must see to it that whoever sees this
     /// process exit will be [given](Self::handle_exit_with) these, or else none.
     pub fn votes(&self) -> Votes {
-        self.shrinks.votes
+        let mut votes = self.shrinks.votes;
+        for (&origin, stay) in &self.shrinks.stays {
+            stay.vote
+                .into_iter()
+                .for_each(|(generation, epoch)| votes.add(origin, generation, epoch));
+        }
+        votes
     }
 
     /// The ranks that the job has shrunk away and not taken back, if this rank is one of the rest.

@@ -135,6 +135,24 @@ fn the_end_of_one_process_is_not_taken_for_that_of_another_with_its_incarnation(
     }
 }
 
+/// Those two are refused before they announce themselves, and their successors find their claims.
+#[test]
+fn nor_is_the_end_of_one_that_had_only_claimed_it() {
+    for is_announced in [true, false] {
+        let mut job = Job::new(3, 1);
+        (1..3).for_each(|rank| job.kill_in_sight_of_all(rank));
+        (1..3).for_each(|rank| job.start(rank));
+        if is_announced {
+            assert!(grows_whole(&mut job));
+        }
+        (1..3).for_each(|rank| job.power_off(rank));
+        job.config.unannounced = vec![1];
+        (1..3).for_each(|rank| job.start(rank));
+        job.run_for(MOMENT);
+        assert_eq!(grows_whole(&mut job), !is_announced, "both go on, or neither");
+    }
+}
+
 #[test]
 fn a_process_that_reads_of_its_successor_says_that_it_has_ended() {
     let mut other = Job::new(2, 1);

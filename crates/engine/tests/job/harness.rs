@@ -150,6 +150,7 @@ impl Job {
             rank: 0,
             incarnation: 0,
             ended_from: 0,
+            unannounced: Vec::new(),
             predecessors_stopped: false,
             map: Arc::new(NicMap::one_each(Arc::new(Layout::uniform(servers, nics, 32)))),
             key: Key([7; 16]),

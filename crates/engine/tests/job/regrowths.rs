@@ -70,6 +70,19 @@ fn nor_once_the_winners_have_exited() {
 }
 
 #[test]
+fn nor_if_they_exit_while_they_wait() {
+    let mut job = Job::new(5, 1);
+    let group = shrink(&mut job, WORLD, &WINNERS).unwrap();
+    WINNERS.into_iter().for_each(|rank| _ = job.submit(rank, WORLD, Request::Resync));
+    assert_sums(&mut job, group, &WINNERS);
+    job.run_for(MOMENT);
+    WINNERS.into_iter().for_each(|rank| job.set_paused(rank, true));
+    resync(&mut job, WORLD, &REST);
+    WINNERS.into_iter().for_each(|rank| job.kill_in_sight_of_all(rank));
+    assert_cannot_go_on(&mut job, WORLD, &REST);
+}
+
+#[test]
 fn nor_can_the_rest_of_a_job_that_was_itself_shrunk() {
     for have_exited in [false, true] {
         let mut job = Job::new(6, 1);
@@ -119,6 +132,22 @@ fn a_regrowth_that_timed_out_does_not_count_against_a_later_one() {
     job.run_for(MOMENT);
     WINNERS.into_iter().for_each(|rank| job.kill_in_sight_of_all(rank));
     shrink(&mut job, WORLD, &REST).unwrap();
+}
+
+#[test]
+fn nor_does_one_of_a_job_that_was_itself_shrunk() {
+    let mut job = Job::new(5, 1);
+    let first = shrink(&mut job, WORLD, &[0, 1, 2, 3]).unwrap();
+    shrink(&mut job, first, &[1, 2, 3]).unwrap();
+    job.set_paused(0, true);
+    for ticket in [1, 2, 3].map(|rank| job.submit(rank, first, Request::Resync)) {
+        assert_eq!(job.wait(ticket).result, Err(Error::TimedOut(DEADLINE)));
+    }
+    job.set_paused(0, false);
+    resync(&mut job, WORLD, &[0, 1, 2, 3, 4]);
+    assert_sums(&mut job, WORLD, &[0, 1, 2, 3, 4]);
+    (1..4).for_each(|rank| job.kill_in_sight_of_all(rank));
+    shrink(&mut job, WORLD, &[0, 4]).unwrap();
 }
 
 /// Rank 0's replacement has read of no shrink, and so joins a communicator of the first winner's name for its own.

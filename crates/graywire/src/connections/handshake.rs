@@ -146,6 +146,7 @@ impl Terms {
             rank: own.rank(),
             incarnation: 0,
             ended_from: 0,
+            unannounced: Vec::new(),
             predecessors_stopped: false,
             map,
             key,

@@ -29,7 +29,7 @@ use crate::flight::Recorder;
 use crate::fork::{ProcessLocal, Unshared};
 use crate::join::bootstrap::Bootstrap;
 use crate::join::membership::{self, JobMembership, RankInfo};
-use crate::join::place::{self, Place};
+use crate::join::place::{self, Ended, Place};
 use crate::join::presence::Presence;
 use crate::join::{self, Contact, Countdown, Process};
 use crate::net::interface::{self, Interface};
@@ -77,7 +77,7 @@ struct Map {
 struct Registration {
     settings: Settings,
     own: Process,
-    ended_from: u32,
+    ended: Ended,
     inbox: Arc<DriverInbox>,
     store: Arc<Client>,
     bootstrap: Bootstrap,
@@ -107,7 +107,7 @@ impl Driver {
         let interfaces = ports.interfaces.iter().map(|own| own.name.clone()).collect();
         let control =
             answers::open(control_socket, &settings, &bootstrap, interfaces, driver_cell.clone())?;
-        let Place { own, ended_from, membership, store, inbox, clash } =
+        let Place { own, ended, membership, store, inbox, clash } =
             Place::take(&settings, &bootstrap, &ports.rank_info, ports.rails.clone(), countdown)?;
         let Settings { rank, fabric, .. } = settings;
         let map = match (&membership, fabric) {
@@ -120,7 +120,7 @@ impl Driver {
         let member = Registration {
             settings,
             own,
-            ended_from,
+            ended,
             inbox,
             store: store.clone(),
             bootstrap,
@@ -328,7 +328,7 @@ impl Registration {
         control: ControlEndpoint,
         run_key: Key,
     ) -> Result<Driver, Error> {
-        let Self { settings, own, ended_from, inbox, store, bootstrap, countdown } = self;
+        let Self { settings, own, ended, inbox, store, bootstrap, countdown } = self;
         let listener = PeerListener::open(run_key, own).during("listening for neighbours")?;
         let Map { nics, mut hosts, network, route, datagram_bytes, spin } = map;
         hosts.push(((own.rank, own.incarnation), ports.rank_info.machine));
@@ -390,7 +390,8 @@ impl Registration {
         let config = Config {
             rank,
             incarnation,
-            ended_from,
+            ended_from: ended.first,
+            unannounced: ended.unannounced,
             predecessors_stopped: settings.predecessors_stopped,
             map: nics.clone(),
             key: run_key,

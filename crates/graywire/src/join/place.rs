@@ -33,8 +33,7 @@ const GAVE_UP: &[u8] = b"graywire gave up";
 /// A process's place in its job.
 pub struct Place {
     pub own: Process,
-    /// The first of its predecessors from which all are known to have ended.
-    pub ended_from: u32,
+    pub ended: Ended,
     /// `None` on the emulated fabric.
     pub membership: Option<JobMembership>,
     pub store: Arc<Client>,
@@ -42,6 +41,15 @@ pub struct Place {
     pub inbox: Arc<DriverInbox>,
     /// Why it must give the rank up as soon as the job knows that it has taken it.
     pub clash: Clash,
+}
+
+/// The predecessors that a process can see to have ended.
+#[derive(Default)]
+pub struct Ended {
+    /// The first of them. All later ones have too.
+    pub first: u32,
+    /// Those that it knows only by their claims.
+    pub unannounced: Vec<u32>,
 }
 
 impl Place {
@@ -68,8 +76,8 @@ impl Place {
             );
             let store = Arc::new(store.map_err(|error| Error::Settings(error.to_string()))?);
             match enter(&store, settings, bootstrap, rank_info, inbox.clone(), countdown) {
-                Ok((own, ended_from, membership, clash)) => {
-                    return Ok(Self { own, ended_from, membership, store, inbox, clash });
+                Ok((own, ended, membership, clash)) => {
+                    return Ok(Self { own, ended, membership, store, inbox, clash });
                 }
                 Err(_) if store.has_lapsed() => {}
                 Err(error) => return Err(error),
@@ -85,7 +93,7 @@ fn enter(
     rank_info: &RankInfo,
     inbox: Arc<DriverInbox>,
     countdown: Countdown,
-) -> Result<(Process, u32, Option<JobMembership>, Clash), Error> {
+) -> Result<(Process, Ended, Option<JobMembership>, Clash), Error> {
     let Settings { rank, size, .. } = *settings;
     let began = Instant::now();
     let rivals = Rivals::new(store, settings, bootstrap.key, rank_info, countdown);
@@ -95,7 +103,7 @@ fn enter(
     let own =
         check_launch(store, settings, countdown.rest()).and_then(|()| claim(0, rivals.as_ref()));
     let (mut own, holders, clash) = own.map_err(|error| bootstrap.explain(error))?;
-    let mut ended_from = 0;
+    let mut ended = Ended::default();
     let roster = match settings.fabric {
         Some(_) => check_build(store, rank, countdown.rest()).map(|()| None)?,
         None => Some(JobMembership::agree(store, rank, size, countdown)?),
@@ -128,16 +136,18 @@ fn enter(
                 _ => known.iter().all(|it| it.0 != incarnation),
             };
             let holder = decode::<RankInfo>(&claim, "", "").ok().filter(is_true);
+            ended.unannounced.extend((holder.is_some() && incarnation > 0).then_some(incarnation));
             known.extend(holder.map(|it| (incarnation, it)));
         }
-        ended_from = first_ended(&known, own.incarnation, rank_info);
+        ended.first = first_ended(&known, own.incarnation, rank_info);
+        ended.unannounced.retain(|&it| it >= ended.first);
     }
     let launch = settings.launch.as_ref().map(|it| (LAUNCH, it.as_bytes()));
     let charter =
         Vec::from_iter(launch.into_iter().chain(roster.as_deref().map(|it| (ROSTER, it))));
     let on_notice = move |notice: Notice| inbox.post(DriverInput::Store(notice));
     store.keep(&charter, Box::new(on_notice)).during("claiming a rank")?;
-    Ok((own, ended_from, membership, clash))
+    Ok((own, ended, membership, clash))
 }
 
 /// The first incarnation from which this process can see that all before its own have ended, given those that are `known`.

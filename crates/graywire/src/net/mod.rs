@@ -295,6 +295,7 @@ fn a_socket_is_left_unread_once_its_time_is_up() {
         rank: 0,
         incarnation: 0,
         ended_from: 0,
+        unannounced: Vec::new(),
         predecessors_stopped: false,
         map,
         key,

@@ -15,6 +15,8 @@ use crate::{Engine, GroupId};
 /// Where the caller is among one lineage's communicators.
 pub(super) struct Stay {
     pub group: GroupId,
+    /// The generation and the epoch that its exit [shows](super::regrowths) for as long as it stays there.
+    pub vote: Option<(u32, u32)>,
     fresh: BTreeSet<GroupId>,
     /// Whether it has made a call there, since it came or last resynced.
     has_called: bool,
@@ -99,6 +101,7 @@ impl Engine {
             let mut next = self.stay_in(id, BTreeSet::new());
             let Some(stay) = self.shrinks.stay_of(id) else { return };
             if stay.group == id {
+                next.vote = stay.vote;
                 next.incarnations = std::mem::take(&mut stay.incarnations);
             }
             *stay = next;
@@ -126,6 +129,6 @@ impl Engine {
         let group = self.groups.fetch(id, &mut self.effects);
         let uncommitted_calls = group.map_or(0, |it| it.uncommitted_calls());
         let incarnations = self.processes.incarnations().collect();
-        Stay { group: id, fresh, has_called: false, uncommitted_calls, incarnations }
+        Stay { group: id, vote: None, fresh, has_called: false, uncommitted_calls, incarnations }
     }
 }

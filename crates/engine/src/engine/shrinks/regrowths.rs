@@ -20,7 +20,7 @@ impl Engine {
         chain.iter().position(|&it| Some(it) == stay).unwrap_or(0)
     }
 
-    /// Takes a caller that stays behind after a regrowth, which may have committed, to have voted against the next shrink.
+    /// Takes a caller that may be left behind by a regrowth to have voted in the next shrink, until it is told otherwise.
     pub(super) fn vote_for_stays(&mut self) {
         let super::Shrinks { stays, lineages, votes, .. } = &mut self.shrinks;
         for (origin, stay) in stays {
@@ -28,14 +28,16 @@ impl Engine {
                 continue;
             };
             for ancestor in winner.ancestors.iter().take_while(|it| it.id != stay.group) {
-                let group = self.groups.get(ancestor.id).filter(|it| !it.is_joining());
-                let Some(epoch) = group.and_then(|it| it.last_possible_join()) else { continue };
+                let joined = self.groups.get(ancestor.id).and_then(|it| it.last_possible_join());
+                let Some(joined) = joined.filter(|&it| it >= ancestor.since) else { continue };
+                let (generation, epoch) = stay.vote.get_or_insert_default();
                 match ancestor.id == *origin {
-                    _ if epoch < ancestor.since => {}
-                    true => votes.add(*origin, 0, epoch.saturating_add(1)),
+                    true => *epoch = joined.saturating_add(1).max(*epoch),
                     // Votes have room for the origin's epoch alone.
-                    false => votes.add(*origin, winner.generation + 1, 0),
+                    false => *generation = winner.generation + 1,
                 }
+                // It keeps its place among the words, which are published one at a time.
+                votes.add(*origin, 0, 0);
             }
         }
     }
