@@ -10,7 +10,7 @@ Winners that were a majority did the same if their exits came through a healed c
 **Cause.** The fix looked for a quorum among the exits' votes, but the quorum that chooses a minority is made of ranks that live on, and are never told the result. And it looked only as it read of a replacement.
 
 **Fix.** `retire_forsaken` in `engine/shrinks/succession.rs`. A rank also ends its shrunk communicator if it has itself accepted a later claim, all of whose members have been replaced since the two last joined. Either one of a quorum still runs, or
-all its votes are in its exits. It looks after every change in what is known of the job's processes, before it lifts a bar. A recovery that is waiting then ends with `LeftOut`, where it was `Fenced`.
+all of it is gone, and [its exits tell](X6904-three-holes-in-the-succession.md). It looks after every change in what is known of the job's processes, before it lifts a bar. A recovery that is waiting then ends with `LeftOut`, where it was `Fenced`.
 
 This also covers winners that end unseen, as long as one rank that voted for them runs.
 

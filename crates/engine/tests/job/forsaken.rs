@@ -67,6 +67,23 @@ fn nor_if_their_exits_are_seen_after_the_replacements_have_come() {
     assert_eq!(job.wait(waiting).result, Err(Error::LeftOut));
 }
 
+#[test]
+fn nor_if_one_voter_has_ended_unseen() {
+    let (mut job, ranks) = (Job::new(6, 1), [0, 1, 2, 3, 4]);
+    let first = shrink(&mut job, WORLD, &ranks).unwrap();
+    job.run_for(MOMENT);
+    cut_apart(&mut job, &[0, 1, 2], &[3, 4, 5]);
+    job.store_is_down = true;
+    shrink(&mut job, first, &[0, 2]).unwrap();
+    job.power_off(1);
+    [0, 2].into_iter().for_each(|rank| job.kill_in_sight_of_all(rank));
+    job.store_is_down = false;
+    job.cut.clear();
+    (0..3).for_each(|rank| job.start(rank));
+    job.run_for(MOMENT);
+    assert_eq!(recover(&mut job, first, &ranks, &[0, 1, 2]), [const { Err(Error::LeftOut) }; 2]);
+}
+
 /// Rank 1 wins unknown to the others, and comes back to them.
 #[test]
 fn a_claim_that_the_job_has_outgrown_keeps_no_replacement_out() {

@@ -97,6 +97,18 @@ fn nor_can_the_rest_of_a_job_that_was_itself_shrunk() {
 }
 
 #[test]
+fn nor_does_a_winners_replacement_vote_the_last_of_them_away() {
+    let mut job = Job::new(5, 1);
+    shrink(&mut job, WORLD, &WINNERS).unwrap();
+    job.kill_in_sight_of_all(3);
+    job.start(3);
+    job.run_for(MOMENT);
+    regrow_without_telling(&mut job, &[4], &[0, 1, 2, 3]);
+    resume(&mut job, &[0, 1, 2, 3]);
+    assert_cannot_go_on(&mut job, WORLD, &[0, 1, 2, 3]);
+}
+
+#[test]
 fn any_of_the_winners_may_take_the_rest_along() {
     for ranks in [&[3, 4][..], &[4], &[0, 1, 2, 4]] {
         let (mut job, group) = job_whose_winners_missed_the_regrowth();

@@ -75,6 +75,20 @@ fn replacements_alone_go_on_once_the_ranks_that_were_left_out_have_answered() {
     assert_sums(&mut job, smaller, &[1]);
 }
 
+#[test]
+fn replacements_alone_take_another_along_while_the_rank_that_they_leave_out_is_silent() {
+    let (mut job, ranks) = (Job::new(6, 1), [0, 1, 2, 3, 4]);
+    job.kill_in_sight_of_all(5);
+    let first = shrink(&mut job, WORLD, &ranks).unwrap();
+    assert!((0..3).all(|rank| replace(&mut job, rank, first, &ranks)));
+    job.set_paused(4, true);
+    job.kill_in_sight_of_all(3);
+    job.start(3);
+    job.run_for(MOMENT);
+    let second = shrink(&mut job, WORLD, &ranks[..4]).unwrap();
+    assert_sums(&mut job, second, &ranks[..4]);
+}
+
 /// All who chose ranks 3 and 4 exit. Rank 4 then votes for rank 2, and only after that reads of its own win.
 #[test]
 fn a_win_that_is_read_after_its_voters_have_exited_makes_no_second_job() {

@@ -51,6 +51,8 @@ pub(super) enum Step {
     Enquire(u32),
     Reply {
         vouches: bool,
+        /// Whether the sender is in that winner itself, and would vouch if it were a founder.
+        is_in: bool,
     },
 }
 
@@ -163,8 +165,11 @@ impl Engine {
             // The sender goes by another winner of this generation.
             _ if winner != lineage.winner(origin) => {}
             Step::Enquire(incarnation) => self.handle_enquiry(origin, from, incarnation),
-            Step::Reply { vouches } => {
+            Step::Reply { vouches, is_in } => {
                 *lineage.replies.entry(from).or_default() |= vouches;
+                if is_in && self.has_joined(winner) {
+                    self.shrinks.unvouched.remove(&winner);
+                }
                 self.has_work = true;
             }
             Step::Learn => {}

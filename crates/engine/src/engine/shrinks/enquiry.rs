@@ -62,8 +62,10 @@ impl Engine {
         let winner = self.shrinks.lineages.get(&origin).and_then(|it| it.latest.clone());
         let has_read = self.processes.stage_of(from).incarnation >= incarnation;
         if let Some(winner) = winner.filter(|_| has_read) {
-            let vouches = self.can_vouch(&winner);
-            self.send_step(origin, from, Step::Reply { vouches });
+            let is_job = self.is_still_the_job(&winner);
+            let is_heeded = !winner.runs.contains(self.config.rank) || self.is_founder(origin);
+            let (vouches, is_in) = (is_job && is_heeded, is_job && self.has_entered(winner.child));
+            self.send_step(origin, from, Step::Reply { vouches, is_in });
         }
     }
 
@@ -90,13 +92,12 @@ impl Engine {
     }
 
     /// The job cannot have grown whole without this rank's vote.
-    fn can_vouch(&mut self, winner: &Claim) -> bool {
+    fn is_still_the_job(&mut self, winner: &Claim) -> bool {
         let may_be_outgrown = winner.ancestors.iter().any(|it| {
             let group = self.groups.fetch(it.id, &mut self.effects);
             group.is_some_and(|group| group.may_have_been_whole_since(it.since))
         });
-        let is_heeded = !winner.runs.contains(self.config.rank) || self.is_founder(winner.origin);
-        is_heeded && !may_be_outgrown && !self.shrinks.is_retired(winner.child)
+        !may_be_outgrown && !self.shrinks.is_retired(winner.child)
     }
 
     fn is_founder(&mut self, origin: GroupId) -> bool {

@@ -20,6 +20,16 @@ impl Engine {
         chain.iter().position(|&it| Some(it) == stay).unwrap_or(0)
     }
 
+    /// Whether this process has the rank of one of the last winners, has only joined their regrowth, and would count in
+    /// a quorum of them. It cannot speak for those that have the job's state.
+    pub(super) fn is_stand_in(&mut self, origin: GroupId) -> bool {
+        let winner = self.shrinks.lineages.entry(origin).or_default().latest.clone();
+        self.config.incarnation > 0
+            && winner
+                .is_some_and(|it| it.runs.contains(self.config.rank) && !self.has_entered(it.child))
+            && self.electorates(origin).len() > 1
+    }
+
     /// Takes a caller that may be left behind by a regrowth to have voted in the next shrink, until it is told otherwise.
     pub(super) fn vote_for_stays(&mut self) {
         let super::Shrinks { stays, lineages, votes, .. } = &mut self.shrinks;

@@ -69,16 +69,20 @@ impl Engine {
         };
         let lineages = self.shrinks.lineages.values().filter(has_newcomer);
         for (winner, firsts, accepted) in Vec::from_iter(lineages.filter_map(joined)) {
-            // Of the quorum that chose the later one, either some process still runs, or all have shown their votes.
+            // Of the quorum that chose the later one, either some process still runs, or all are gone, and an exit shows a vote.
             let accepted = accepted.filter(|it| !self.is_outgrown(it));
             let contest = self.contest(winner.origin);
             let first = |rank| firsts.get(&rank).copied().unwrap_or(0);
             let is_replaced = |rank| self.processes.stage_of(rank).incarnation > first(rank);
             let has_voted = |rank| self.processes.has_voted(rank, first(rank), contest);
+            let may_have_voted = |rank| {
+                has_voted(rank) || is_replaced(rank) && self.processes.may_have_voted(rank, contest)
+            };
+            let ranks = Vec::from_iter(winner.runs.ranks());
             let is_forsaken = accepted.is_some_and(|claim| {
                 claim.runs.ranks().filter(|&it| winner.runs.contains(it)).all(is_replaced)
-            }) || Support::of(&Vec::from_iter(winner.runs.ranks()), has_voted)
-                != Support::Short;
+            }) || ranks.iter().copied().any(has_voted)
+                && Support::of(&ranks, may_have_voted) != Support::Short;
             if is_forsaken && !self.is_outgrown(&winner) {
                 self.retire(winner.child);
             }
@@ -118,6 +122,6 @@ impl Engine {
         let rival = self.shrinks.lineages.entry(origin).or_default().rival.clone();
         let is_in_doubt =
             self.config.incarnation > 0 && rival.is_some_and(|it| !self.is_outgrown(&it));
-        self.is_known(origin) && !is_in_doubt
+        self.is_known(origin) && !is_in_doubt && !self.is_stand_in(origin)
     }
 }
