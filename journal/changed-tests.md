@@ -1243,14 +1243,14 @@ With [X6401](bugs/X6401-a-regrowth-that-the-winners-missed.md).
 | Change | Why |
 |---|---|
 | `rivals.rs` excuses only the states from before a regrowth, and none if the shrunk job's members have all timed out. It pins seed 2885 too | Stricter. Its faults and random numbers are the same |
-| `winners_that_missed_the_regrowth_do_not_go_on_beside_the_next` | It required the bug: that the rest win a shrink after the winners have summed. That must now time out. The next shrink takes one of three winners along, and the other two must fail and be `LeftOut` as before |
+| `winners_that_missed_the_regrowth_do_not_go_on_beside_the_next` | It required the bug: that the rest win a shrink after the winners have summed. That must now time out. The next shrink takes one of three winners along, and the other two must fail and be `LeftOut` as before. A new test after it has a next shrink that takes none along |
 | `a_member_that_may_have_missed_the_regrowth_lets_no_replacement_in` | Its set-up needed the same win. Rank 3, which votes, is now told of the regrowth. Rank 4 and the assertion are the same |
 
 With [X6212](bugs/X6212-the-end-of-a-process-with-the-same-incarnation.md) and [X6303](bugs/X6303-votes-in-another-subgroup-end-a-shrunk-one.md).
 
 | Change | Why |
 |---|---|
-| The replacements of `count_fuzz.rs` have the launcher's word that their predecessors have stopped | The rig's `ended_from: 0` stood for that word and for a successor's own sight alike. They now differ where an incarnation was given twice, as in seed 7, and only the word lets the job grow whole. Faults, seeds and checks are the same |
+| The replacements of `count_fuzz.rs` have the launcher's word that their predecessors have stopped, once an incarnation has been shared | The rig's `ended_from: 0` stood for that word and for a successor's own sight alike. They now differ where an incarnation was given twice, as in seed 7, and only the word lets the job grow whole. Faults, seeds and checks are the same |
 | The tests of liveness connections and neighbours make their votes from eight words | The votes are longer |
 
 ### Long restarts, the four longest waits, and retries beside a slow log

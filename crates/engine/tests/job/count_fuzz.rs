@@ -72,8 +72,6 @@ impl Run {
         let mut rng = Rng::with_seed(seed);
         let job = Job::adjusted(rng.u32(2..=5), rng.u32(1..=3) / 3 + 1, |job| {
             job.store_instance.take_if(|_| varies && rng.bool());
-            // Processes share incarnations here, so only the launcher can say that they have all ended.
-            job.config.predecessors_stopped = true;
             job.failures = failures;
         });
         let mut members = job.ranks();
@@ -345,6 +343,8 @@ impl Run {
                 let place = log.iter().rposition(|it| it.key.starts_with(&last));
                 self.job.write(log[..place.unwrap_or(log.len())].to_vec());
                 self.lost_entries.extend(log);
+                // Once processes share an incarnation, only the launcher can say that they have all ended.
+                self.job.config.predecessors_stopped |= place.is_some();
                 match place.is_some() {
                     true => self.job.start_with_the_last_incarnation(one),
                     false => self.job.start(one),

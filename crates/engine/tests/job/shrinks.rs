@@ -377,6 +377,29 @@ fn winners_that_missed_the_regrowth_do_not_go_on_beside_the_next() {
     assert_eq!(shrink(&mut job, first, &[3, 4]), Err(Error::LeftOut));
 }
 
+/// No winner takes part in that shrink, so only their votes for it end their communicator.
+#[test]
+fn nor_do_they_if_most_of_them_were_told_and_voted_for_the_rest() {
+    let mut job = Job::new(6, 1);
+    let first = shrink(&mut job, WORLD, &[3, 4, 5]).unwrap();
+    regrow_without_telling(&mut job, &[5], &[0, 1, 2, 3, 4]);
+    job.set_paused(5, true);
+    (0..5).for_each(|rank| job.set_paused(rank, false));
+    shrink(&mut job, WORLD, &[0, 1, 2]).unwrap();
+    (0..3).for_each(|rank| job.set_paused(rank, true));
+    job.cut.extend((0..5).map(|rank| (rank, 5)));
+    job.lagging.insert(5, 100 * DEADLINE);
+    job.set_paused(5, false);
+    for rank in [3, 4] {
+        let recovery = job.submit(rank, first, Request::Join);
+        assert_eq!(job.wait(recovery).result, Err(Error::LeftOut), "both go on");
+    }
+    job.cut.clear();
+    for ticket in [3, 4, 5].map(|rank| add(&mut job, rank, first, 1)) {
+        assert!(job.wait(ticket).result.is_err(), "both go on");
+    }
+}
+
 /// Ranks 4 to 6 have gone back to their own communicator, and rank 6 alone is the last winner.
 #[test]
 fn a_regrowth_that_some_have_missed_needs_a_quorum_of_every_later_communicator() {
