@@ -1275,4 +1275,5 @@ With [X4601](bugs/X4601-a-dead-process-takes-its-count-with-it.md).
 | Change | Why |
 |---|---|
 | The campaign's unruly callers go back to recovering if a quorum of them was lost unseen, and they have not settled in half of their time ([X9](bugs/X9-callers-never-settle.md)) | Their shrinks must then time out. They must still settle in the same time, and no seed that settled in half of it changes. It wants another reader |
+| `an_exit_is_seen_when_the_servers_on_both_sides_have_been_left_out` and the two tests in `driver/ring.rs` have seven or eight servers ([X6002](bugs/X6002-exits-at-once-are-never-seen.md)) | With four or five, all now watch each other, and the ring would go untested. It wants another reader |
 | The expected failures of X9, X10, X5303, X5602, X5702 and X5901 must now pass | Their bodies and seeds are the same. X4906, X5602 and X5901 each have a new expected failure for what is left |

@@ -292,3 +292,27 @@ def test_a_failure_is_recorded_though_the_replacement_came_before_the_call(job, 
     job.start(main, 3)
     job.results()
     assert len(list(tmp_path.glob("rank[012].0.json"))) == 3
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="X6002: their watchers exit with them"
+)
+def test_the_exits_of_many_servers_at_once_are_all_known(job):
+    job.size, ready, killed = 8, fork.Semaphore(0), fork.Event()
+
+    def main():
+        comm = graywire.init(variables={"GRAYWIRE_SERVER": os.environ["RANK"]})
+        ready.release()
+        if comm.rank:
+            time.sleep(PATIENCE_S)
+        assert killed.wait(PATIENCE_S)
+        time.sleep(1)
+        return comm.status()["exited"]
+
+    job.start(main)
+    assert all(ready.acquire(timeout=PATIENCE_S) for _ in range(job.size))
+    for number in (signal.SIGSTOP, signal.SIGKILL):
+        for rank in range(1, job.size):
+            job.signal(rank, number)
+    killed.set()
+    assert job.results(0) == [list(range(1, job.size))]

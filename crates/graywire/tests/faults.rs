@@ -265,20 +265,39 @@ fn assert_exit_is_seen(group: &Communicator, rank: u32) {
 
 #[test]
 fn an_exit_is_seen_when_the_servers_on_both_sides_have_been_left_out() {
-    Job { replaces: false, ..Job::of(&[1; 5]) }.run(|world| {
+    Job { replaces: false, ..Job::of(&[1; 7]) }.run(|world| {
         step(&world, 0, ELEMENTS).unwrap();
         if world.rank() % 2 == 1 {
             std::thread::sleep(Duration::from_millis(300));
             die();
         }
         world.barrier().unwrap_err();
-        let shrunk = world.shrink(&[1, 3]).unwrap();
+        let shrunk = world.shrink(&[1, 3, 5]).unwrap();
         step(&shrunk, 0, ELEMENTS).unwrap();
         if world.rank() == 2 {
             std::thread::sleep(Duration::from_millis(300));
             die();
         }
         assert_exit_is_seen(&shrunk, 2);
+    });
+}
+
+#[test]
+fn the_first_of_a_few_servers_goes_on_alone_after_the_rest_exit_at_once() {
+    Job { replaces: false, pause: Duration::MAX, ..Job::of(&[1; 5]) }.run(|world| {
+        let mut ids = [0; 5];
+        let gathered = world.all_gather(&[std::process::id() as i32], &mut ids);
+        if world.rank() > 0 {
+            loop {
+                std::thread::park();
+            }
+        }
+        gathered.unwrap();
+        for signal in [Signal::SIGSTOP, Signal::SIGKILL] {
+            ids[1..].iter().for_each(|&id| kill(Pid::from_raw(id), signal).unwrap());
+        }
+        world.barrier().unwrap_err();
+        world.shrink(&[1, 2, 3, 4]).unwrap().barrier().unwrap();
     });
 }
 

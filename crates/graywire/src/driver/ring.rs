@@ -2,6 +2,8 @@
 //!
 //! So each communicator's servers form a ring, which closes again when ranks exit, and which does not lean on servers that a shrink
 //! has left out. Both ends of a connection see it close. None is ever given up, since that would look like an exit.
+//!
+//! Neighbours that exit together take the news of the inner ones with them. So if the servers are few, a rank watches one on each.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -12,11 +14,14 @@ use graywire_wire::Rank;
 
 use crate::join::Process;
 
+/// The most servers that all watch each other. A rank has two connections on each rail for each of the others.
+const FEW_SERVERS: usize = 6;
+
 pub struct Ring {
     own: Rank,
     layout: Arc<Layout>,
     /// For each list of members, whom this rank watches while all of them run.
-    successors: BTreeMap<Arc<[Rank]>, Option<Rank>>,
+    successors: BTreeMap<Arc<[Rank]>, Vec<Rank>>,
     watched: BTreeSet<Rank>,
     /// Each rank's latest process that is known, and where it listens.
     contacts: BTreeMap<Rank, (Process, Vec<SocketAddr>)>,
@@ -44,36 +49,37 @@ impl Ring {
     }
 
     /// Takes a communicator's members. If it had none with just those, it returns whom it watches for them.
-    pub fn add(
-        &mut self,
-        members: &Arc<[Rank]>,
-        has_exited: impl Fn(Rank) -> bool,
-    ) -> Option<Rank> {
+    pub fn add(&mut self, members: &Arc<[Rank]>, has_exited: impl Fn(Rank) -> bool) -> Vec<Rank> {
         if self.successors.contains_key(members) {
-            return None;
+            return Vec::new();
         }
-        let proper = successor(self.own, &self.layout, members.iter().copied());
+        let proper = self.choose(members, |_| false);
         self.successors.insert(members.clone(), proper);
         self.repair(&has_exited);
-        self.nearest(members, proper, has_exited)
+        self.choose(members, has_exited)
     }
 
-    /// Watches the nearest member that runs, which changes with each exit and each replacement.
+    /// Watches the nearest members that run, which change with each exit and each replacement.
     pub fn repair(&mut self, has_exited: impl Fn(Rank) -> bool) {
-        for (members, &proper) in &self.successors {
-            let nearest = self.nearest(members, proper, &has_exited);
-            self.due.extend(nearest.filter(|&rank| self.watched.insert(rank)));
+        for (members, proper) in &self.successors {
+            let nearest = match proper.iter().any(|&it| has_exited(it)) {
+                true => &self.choose(members, &has_exited),
+                false => proper,
+            };
+            self.due.extend(nearest.iter().filter(|&&rank| self.watched.insert(rank)));
         }
     }
 
-    fn nearest(
-        &self,
-        members: &[Rank],
-        proper: Option<Rank>,
-        has_exited: impl Fn(Rank) -> bool,
-    ) -> Option<Rank> {
+    /// One of those that run on the next server, or on each other if they are few.
+    fn choose(&self, members: &[Rank], has_exited: impl Fn(Rank) -> bool) -> Vec<Rank> {
+        let (own, layout) = (self.own, &self.layout);
         let running = members.iter().copied().filter(|&it| !has_exited(it));
-        if has_exited(proper?) { successor(self.own, &self.layout, running) } else { proper }
+        let servers = BTreeSet::from_iter(members.iter().map(|&it| layout.server_of(it)));
+        if servers.len() > FEW_SERVERS {
+            return Vec::from_iter(successor(own, layout, running));
+        }
+        let on = |server| running.clone().filter(move |&it| layout.server_of(it) == server);
+        servers.into_iter().filter_map(|server| successor(own, layout, on(server))).collect()
     }
 
     pub fn poll(&mut self) -> Option<RingOutput> {
@@ -97,13 +103,13 @@ pub fn successor(own: Rank, layout: &Layout, ranks: impl Iterator<Item = Rank>) 
 
 #[test]
 fn a_rank_that_began_while_its_successor_was_away_watches_the_replacement() {
-    let mut ring = Ring::new(0, Arc::new(Layout::uniform(4, 1, 4)));
+    let mut ring = Ring::new(0, Arc::new(Layout::uniform(8, 1, 8)));
     let dialled = |ring: &mut Ring| match ring.poll() {
         Some(RingOutput::Dial(process, _)) => Some(process.rank),
         _ => None,
     };
-    (0..4).for_each(|rank| ring.meet(Process { rank, incarnation: 0 }, Vec::new()));
-    ring.add(&(0..4).collect(), |rank| rank == 1);
+    (0..8).for_each(|rank| ring.meet(Process { rank, incarnation: 0 }, Vec::new()));
+    ring.add(&(0..8).collect(), |rank| rank == 1);
     assert_eq!(dialled(&mut ring), Some(2));
     ring.meet(Process { rank: 1, incarnation: 1 }, Vec::new());
     ring.repair(|_| false);
@@ -113,12 +119,13 @@ fn a_rank_that_began_while_its_successor_was_away_watches_the_replacement() {
 #[test]
 fn whichever_servers_go_and_come_the_next_one_that_runs_is_watched() {
     // The bits of each are the ranks that are away.
-    for (first, second) in (0..32).step_by(2).flat_map(|a| (0..32).step_by(2).map(move |b| (a, b)))
+    for (first, second) in
+        (0..128).step_by(2).flat_map(|a| (0..128).step_by(2).map(move |b| (a, b)))
     {
-        let mut ring = Ring::new(0, Arc::new(Layout::uniform(5, 1, 5)));
-        ring.add(&(0..5).collect(), |rank| first >> rank & 1 == 1);
+        let mut ring = Ring::new(0, Arc::new(Layout::uniform(7, 1, 7)));
+        ring.add(&(0..7).collect(), |rank| first >> rank & 1 == 1);
         ring.repair(|rank| second >> rank & 1 == 1);
-        let next = (1..5).find(|rank| second >> rank & 1 == 0);
-        assert!(next.is_none_or(|it| ring.watched.contains(&it)), "{first:05b}, {second:05b}");
+        let next = (1..7).find(|rank| second >> rank & 1 == 0);
+        assert!(next.is_none_or(|it| ring.watched.contains(&it)), "{first:07b}, {second:07b}");
     }
 }
