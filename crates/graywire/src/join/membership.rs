@@ -61,7 +61,7 @@ impl RankInfo {
 
 #[derive(Serialize, Deserialize)]
 pub struct JobMembership {
-    /// Rank 0's nonce, which no other run has had.
+    /// A digest of every first process's nonce. Some may be an earlier run's, if the store has gone back to a backup.
     salt: [u8; 16],
     slots: Vec<RankSlot>,
     /// By their numbers in the slots.
@@ -186,8 +186,9 @@ impl JobMembership {
                 .rail_bits
                 .is_none_or(|bits| rank_info.contact.nics.iter().all(|nic| is_near(nic, bits)))
         };
+        let nonces = Vec::from_iter(rank_infos.iter().map(|it| &it.nonce[..]));
         Ok(Self {
-            salt: first.nonce,
+            salt: bytemuck::cast(["salt", "salt 2"].map(|it| Key(first.nonce).tag(it, &nonces))),
             slots,
             machines,
             datagram_bytes: least(|rank_info| rank_info.datagram_bytes)
@@ -340,6 +341,13 @@ mod tests {
     fn runs_that_share_a_secret_share_no_key() {
         let key_of = |nonce| JobMembership::of(&[rank_info(nonce)]).unwrap().run_key(Key([1; 16]));
         assert_ne!(key_of(1), key_of(2));
+    }
+
+    /// As on a store that has gone back to when only that rank had come.
+    #[test]
+    fn nor_do_runs_that_share_only_rank_0s_claim() {
+        let run = |nonce| JobMembership::of(&[rank_info(0), rank_info(nonce)]).unwrap();
+        assert_ne!(run(1).run_key(Key([1; 16])), run(2).run_key(Key([1; 16])));
     }
 
     /// A replacement may come to any of them, and they must then be told from its own.
