@@ -1277,3 +1277,11 @@ With [X4601](bugs/X4601-a-dead-process-takes-its-count-with-it.md).
 | The campaign's unruly callers go back to recovering if a quorum of them was lost unseen, and they have not settled in half of their time ([X9](bugs/X9-callers-never-settle.md)) | Their shrinks must then time out. They must still settle in the same time, and no seed that settled in half of it changes. It wants another reader |
 | `an_exit_is_seen_when_the_servers_on_both_sides_have_been_left_out` and the two tests in `driver/ring.rs` have seven or eight servers ([X6002](bugs/X6002-exits-at-once-are-never-seen.md)) | With four or five, all now watch each other, and the ring would go untested. It wants another reader |
 | The expected failures of X9, X10, X5303, X5602, X5702 and X5901 must now pass | Their bodies and seeds are the same. X4906, X5602 and X5901 each have a new expected failure for what is left |
+
+### Attempts, and etcd's credentials in the settings
+
+| Change | Why |
+|---|---|
+| `the_store_is_dialled_from_another_nic_of_the_same_subnet` passes `Access::new(key)` where it passed the key | The call's arguments have changed. It asserts the same |
+| `survives_the_environment` also sets an attempt and credentials | The settings have both now (X6214, X6802) |
+| The direct job of `operate.rs`, and the `init` of `test_rendezvous.py`, take arguments | New tests need another name or size. The old ones get what they had |
