@@ -97,7 +97,7 @@ def test_a_call_that_failed_on_a_process_that_then_died_succeeds_nowhere(job, is
 @pytest.mark.parametrize("is_labelled", [False, True])
 def test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count(job, is_labelled):
     """The loop skips what fails. With labels, the replacement goes on from where its predecessor was."""
-    told = fork.Event()
+    told, recovered = fork.Event(), fork.Barrier(job.size)
 
     def main():
         comm, step = graywire.init(), 1
@@ -113,7 +113,11 @@ def test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count(
                 told.set()
                 die()
             assert told.wait(PATIENCE_S)
-        return [attempt(comm, it) for it in (step, step + 1)]
+        first = attempt(comm, step)
+        # A rank that had yet to recover when the next call failed would wait for the others to.
+        comm.recover()
+        recovered.wait(PATIENCE_S)
+        return first, attempt(comm, step + 1)
 
     def attempt(comm, step):
         try:
