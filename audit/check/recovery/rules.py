@@ -1,5 +1,5 @@
 """The rules for the callers of client.py. Those on deadlines, causes, lives and one outcome for a call are the first judge's, unchanged."""
-import collections, zlib
+import collections, functools, zlib
 
 import judge
 from recovery import oracle
@@ -57,14 +57,27 @@ class Judge(judge.Judge):
                 if act["outcome"] == "OK" and act["verb"] in ("acknowledge", "resync"):
                     owed, since = {}, None
 
+    def restarts(self, rank, until):
+        """How often that rank had been started again by then."""
+        return max(sum(began <= until for began in self.starts[rank]) - 1, 0)
+
+    @functools.cached_property
+    def starts(self):
+        starts = collections.defaultdict(list)
+        for begin in self.of["begin"]:
+            if begin["verb"] == "init":
+                starts[begin["rank"]].append(begin["t"])
+        return starts
+
     def causes(self):
         """One receive of a stream may fail for each replacement of its sender, however long after."""
-        acts, due = self.acts, collections.Counter()
-        starts, self.acts = collections.Counter(act["rank"] for act in acts if act["verb"] == "init"), []
+        acts, due, self.acts = self.acts, collections.Counter(), []
         for act in acts:
+            if act["outcome"] == "StepFailed" and "restarted" in act.get("cause", ""):
+                self.rule("B2 D21", "no step fails for a restart that has not happened", self.restarts(act["blamed"], act["t"]), lambda: self.tell(act))
             if act["verb"] == "receive" and f"rank {act['source']} " in act.get("cause", "") and "restarted" in act["cause"] and not any(fault.get("grave") for fault in self.around(act["began"], act["t"])):
                 due[act["rank"], act["tag"]] += 1
-                if due[act["rank"], act["tag"]] < starts[act["source"]]:
+                if due[act["rank"], act["tag"]] <= self.restarts(act["source"], act["t"]):
                     continue
             self.acts.append(act)
         super().causes()

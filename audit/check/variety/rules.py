@@ -37,12 +37,11 @@ class Group(recovery.rules.Judge):
 
     def causes(self):
         """A receive from anyone may fail once for each replacement of any member."""
-        acts, due = self.acts, collections.Counter()
-        starts, self.acts = collections.Counter(act["rank"] for act in acts if act["verb"] == "init"), []
+        acts, due, self.acts = self.acts, collections.Counter(), []
         for act in acts:
             if act["verb"] == "receive" and "restarted" in act.get("cause", "") and not any(fault.get("grave") for fault in self.around(act["began"], act["t"])):
                 due[act["pid"], act["tag"], act["blamed"]] += 1
-                if due[act["pid"], act["tag"], act["blamed"]] < starts[act["blamed"]]:
+                if due[act["pid"], act["tag"], act["blamed"]] <= self.restarts(act["blamed"], act["t"]):
                     continue
             self.acts.append(act)
         super().causes()
