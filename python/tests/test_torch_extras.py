@@ -273,3 +273,16 @@ def test_shrinking_past_a_dead_rank(job, lost):
 
     job.start(main)
     job.results(*{0, 1, 2, 3} - {lost})
+
+
+def test_a_result_that_goes_through_a_copy_leaves_a_backward_pass_alone(job):
+    def main():
+        init()
+        model = nn.Conv2d(3, 3, 3).to(memory_format=torch.channels_last)
+        loss = model(torch.ones(1, 3, 5, 5, requires_grad=True)).sum()
+        dist.broadcast(model.weight.detach(), 0)
+        loss.backward()
+        return model.weight.tolist()
+
+    first, *others = job.run(main)
+    assert others == [first] * 3

@@ -8,6 +8,7 @@ import sys
 import time
 import weakref
 from datetime import timedelta
+from pathlib import Path
 
 import pytest
 import torch
@@ -325,3 +326,29 @@ def test_a_group_that_is_destroyed_after_a_failure_holds_nothing_of_its_callers(
         assert model() is None
 
     job.run(main)
+
+
+def test_the_threads_of_receives_that_wait_do_not_keep_waking(job):
+    """Each would take the interpreter's lock, and a few thousand would leave it to nobody else."""
+
+    def wakes():
+        lines = (it.read_text().splitlines() for it in Path("/proc/self/task").glob("*/status"))
+        return sum(int(it.split()[1]) for task in lines for it in task if it.startswith("volun"))
+
+    def main():
+        graywire.torch.init_process_group()
+        if dist.get_rank() == 1:
+            dist.barrier()
+            return [dist.send(torch.ones(2), 0, tag=tag) for tag in range(100)] and None
+        tensors = [torch.zeros(2, 2)[:, 0] for _ in range(100)]
+        works = [dist.irecv(it, 1, tag=tag) for tag, it in enumerate(tensors)]
+        time.sleep(0.5)
+        before = wakes()
+        time.sleep(1)
+        woken = wakes() - before
+        dist.barrier()
+        return woken, all(it.wait() for it in works) and bool(torch.cat(tensors).all())
+
+    job.size = 2
+    (woken, has_all), _ = job.run(main)
+    assert has_all and woken < 1000

@@ -382,6 +382,67 @@ def test_a_replacement_skips_the_calls_that_the_job_has_left(is_numbered):
     changes_nothing(epochs(is_numbered))
 
 
+def test_a_replacement_leaves_a_call_that_it_skips_with_no_blank_state_to_save():
+    def script(rank, stumble):
+        model, saved = nn.Linear(8, 1), []
+        optimizer = torch.optim.SGD(model.parameters(), 0.1, momentum=0.9)
+        schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
+        options = {"also": [schedule], "after_step": lambda _, it=schedule: it.step()}
+        for start in range(0, 9, 3):
+            train(model, optimizer, fitting(rank, stumble, 6), start + 3, start=start, **options)
+            momenta = [it["momentum_buffer"].tolist() for it in optimizer.state.values()]
+            saved.append((weights(model), momenta, schedule.last_epoch))
+        return saved
+
+    replaced, survivor, _ = run(script, die)
+    assert replaced == [survivor[1], *survivor[1:]]
+
+
+@pytest.mark.parametrize("is_used_again", [False, True])
+def test_all_raise_if_they_come_back_to_an_optimizer_whose_call_was_skipped(is_used_again):
+    def script(rank, stumble):
+        model = nn.Linear(8, 1)
+        first, second, third = (torch.optim.SGD(model.parameters(), 0.1, 0.9) for _ in range(3))
+        for epoch, optimizer in enumerate([first, second, first if is_used_again else third]):
+            train(model, optimizer, fitting(rank, stumble, 4), 3 * epoch + 3, start=3 * epoch)
+        return weights(model)
+
+    if is_used_again:
+        assert all("the state of SGD" in it for it in run(script, die))
+    else:
+        changes_nothing(script)
+
+
+def test_survivors_say_why_if_replacements_keep_failing_between_the_calls(job):
+    job.size = 3
+
+    def main():
+        graywire.torch.init_process_group()
+        model, rank = nn.Linear(8, 1), dist.get_rank()
+        optimizer = torch.optim.SGD(model.parameters(), 0.1)
+        backward = fitting(rank, lambda is_time: is_time and die(), 3 if rank == 1 else None)
+        try:
+            for start in (0, 2):
+                train(model, optimizer, backward, start + 2, start=start, most_retries=2)
+                dist.all_reduce(torch.ones(1))
+        except graywire.GraywireError as error:
+            return die() if rank == 1 else str(error)
+
+    job.start(main)
+    for _ in range(4):
+        job.await_death(1)
+        job.start(main, 1)
+    assert all("belongs in after_step" in it for it in job.results(0, 2))
+
+
+def test_pytorchs_most_detailed_debugging_changes_nothing():
+    dist.set_debug_level(dist.DebugLevel.DETAIL)
+    try:
+        changes_nothing(plain_script(lambda: nn.Linear(8, 1)))
+    finally:
+        dist.set_debug_level(dist.DebugLevel.OFF)
+
+
 def test_all_raise_if_it_is_unknown_which_call_a_replacement_is_in():
     assert all("which call" in it for it in run(epochs(False, is_seeded=False), die))
 

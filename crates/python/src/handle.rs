@@ -1,5 +1,6 @@
 //! Waiting, in a way that other threads and Ctrl-C can live with.
 
+use std::cell::Cell;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,17 @@ use crate::standing::Standing;
 
 /// How often a waiting thread lets the interpreter run its signal handlers.
 pub const SIGNAL_PERIOD: Duration = Duration::from_millis(50);
+
+thread_local! {
+    static RUNS_HANDLERS: Cell<bool> = const { Cell::new(true) };
+}
+
+/// Says that this thread is not the main one, and so need not wake to run signal handlers while it waits for a call.
+/// Each wake takes the interpreter's lock, which a few thousand such threads would leave to nobody else.
+#[pyfunction]
+pub fn wait_soundly() {
+    RUNS_HANDLERS.set(false);
+}
 
 /// Runs `work`, which knows nothing of signals, on a thread that is left to finish alone if one comes.
 pub fn interruptibly<T: Send + 'static>(
@@ -99,7 +111,8 @@ impl Handle {
                 return Ok(false);
             }
             // A forked child is given an error here, though its copy of the request never ends.
-            if py.detach(|| handle.wait_timeout(left.min(SIGNAL_PERIOD))).is_some() {
+            let turn = if RUNS_HANDLERS.get() { left.min(SIGNAL_PERIOD) } else { left };
+            if py.detach(|| handle.wait_timeout(turn)).is_some() {
                 break;
             }
         }

@@ -30,6 +30,7 @@ mod native {
 
     #[pymodule_export]
     use crate::{
+        handle::wait_soundly,
         hooks::is_hooked,
         shelter::shelter,
         watch::{watch, watcher},

@@ -72,6 +72,20 @@ def label_shrunk_groups() -> None:
     dist.distributed_c10d._create_shrunk_process_group = create
 
 
+def leave_unwrapped() -> None:
+    """``TORCH_DISTRIBUTED_DEBUG=DETAIL`` has PyTorch compare the ranks' calls over a group of Gloo's.
+
+    Graywire compares them itself, and that group could neither outlive a rank nor admit its replacement.
+    """
+    original = dist.distributed_c10d._create_process_group_wrapper
+
+    def wrap(wrapped_pg: Backend, *args: Any, **named: Any) -> Any:
+        is_ours = isinstance(wrapped_pg, GraywireBackend)
+        return wrapped_pg if is_ours else original(wrapped_pg, *args, **named)
+
+    dist.distributed_c10d._create_process_group_wrapper = wrap
+
+
 FORWARDED = (
     *("abort", "shutdown", "set_timeout", "_get_sequence_number_for_group"),
     *("barrier", "monitored_barrier", "broadcast", "reduce", "scatter", "gather", "gather_single"),

@@ -11,6 +11,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
+from graywire import _native
+
 T = TypeVar("T")
 
 _Jobs = queue.SimpleQueue[Callable[[], None] | None]
@@ -46,6 +48,7 @@ class _Thread:
 
     def _run(self, jobs: list[Callable[[], None]]) -> None:
         try:
+            _native.wait_soundly()
             # The job holds tensors, which must be freed before the thread counts as ended.
             jobs.pop()()
         finally:

@@ -16,7 +16,7 @@ import graywire
 from graywire._communicator import start_world
 from graywire._plugin import NAME, torch_version
 from graywire._recovery import open_subgroup, recover_all, shrink_to
-from graywire.torch._backend import GraywireBackend, label_shrunk_groups
+from graywire.torch._backend import GraywireBackend, label_shrunk_groups, leave_unwrapped
 from graywire.torch._callbacks import await_callbacks
 from graywire.torch._completer import join_apart
 from graywire.torch._group import Group
@@ -226,3 +226,4 @@ os.register_at_fork(after_in_child=_disown)
 if _HAS_BACKENDS:
     reveal_failures()
     label_shrunk_groups()
+    leave_unwrapped()

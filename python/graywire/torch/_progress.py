@@ -31,11 +31,14 @@ class Progress(NamedTuple):
     #: Whether ``steps`` has grown with each call, and so tells the calls apart.
     is_numbered: int
     has_one_model: int
+    #: Whether every call has had the same optimizer, and the same in ``also``.
+    has_one_optimizer: int
     #: A digest of the weights that the first call was given.
     origin: int
     #: Whether it joined at the end of the last call, perhaps from a checkpoint that had put it in this one.
     may_be_ahead: int
     #: Whether it has seen a failure, or has taken a state, since the ranks last compared theirs.
+    #: One that has ever skipped a call begins each later one as if it had seen a failure.
     has_failed: int
     has_taken: int
 

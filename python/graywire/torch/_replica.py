@@ -2,6 +2,7 @@
 
 import logging
 import weakref
+from collections import Counter
 from collections.abc import Sequence
 from typing import Literal
 
@@ -23,11 +24,14 @@ _log = logging.getLogger("graywire")
 class _History:
     """What a rank remembers from one call of ``train`` to the next."""
 
-    def __init__(self, model: Module) -> None:
-        self.model = weakref.ref(model)
+    def __init__(self, model: Module, optimizer: Optimizer, also: Sequence[Stateful]) -> None:
+        self.model, self.optimizer = weakref.ref(model), weakref.ref(optimizer)
+        self.outline = _outline(optimizer, also)
         self.has_trained = self.may_be_ahead = False
+        #: Whether it has skipped a call, to whose optimizer a later one may go back.
+        self.has_skipped = False
         self.calls, self.steps = 0, -1
-        self.is_numbered = self.has_one_model = True
+        self.is_numbered = self.has_one_model = self.has_one_optimizer = True
         self.origin = digest(list(model.parameters()))
         #: Digests of each module's buffers, from when ``train`` was first given it.
         self._first_buffers = weakref.WeakKeyDictionary[Module, dict[str, int]]()
@@ -59,26 +63,31 @@ class Replica:
         self._check_loadable()
         self._world = communicator()
         if self._world not in _histories:
-            _histories[self._world] = _History(model)
+            _histories[self._world] = _History(model, optimizer, also)
         self._history = history = _histories[self._world]
         for module in _modules(self._holders):
             history.note(module)
         history.has_one_model &= history.model() is model
+        history.has_one_optimizer &= history.optimizer() is optimizer
+        history.has_one_optimizer &= history.outline == _outline(optimizer, also)
         self._is_numbered = history.is_numbered and steps > history.steps
         self.done, self._steps = start, steps
         first = Standing.NEWCOMER if self._world.is_replacement else Standing.INITIAL
         self._standing = Standing.WHOLE if history.has_trained else first
         self._first_also = [digest(holder.state_dict()) for holder in also]
-        self._has_failed = self._has_taken = self._has_wrapped = self._may_be_ahead = False
+        self._has_failed = history.has_skipped
+        self._has_taken = self._has_wrapped = self._may_be_ahead = False
         #: For each holder, whether its state differs from that which it was last given to load.
         self._inexact = [False] * len(self._holders)
+        #: For each rank, how many of its processes have begun to skip calls since the last step.
+        self._skippers = Counter[int]()
         self._snapshot = Snapshot(self._holders)
 
     @property
     def is_newcomer(self) -> bool:
         return self._standing == Standing.NEWCOMER
 
-    def catch_up(self) -> Literal["train", "leave", "again"]:
+    def catch_up(self, most_retries: int) -> Literal["train", "leave", "again"]:
         """Gives all ranks the state of the one that has come furthest, and says what this one does next.
 
         A rank leaves a call that the job has left, and the others meet it again in its next.
@@ -88,15 +97,17 @@ class Replica:
         job = ranks[source]
         if all(it.standing == Standing.NEWCOMER for it in ranks):
             _log.warning("every rank was replaced, so training begins again at step %d", job.done)
-        # A rank that skips a call takes the model, lest its script save one that is untrained.
-        holders = self._holders[:1] if late else self._holders
+        # A rank that skips a call takes all that the calls share, lest its script save a blank state.
+        holders = self._holders[:1] if late and not job.has_one_optimizer else self._holders
         saved = (
             _broadcast(self._save(holders) if rank == source else b"", source) if takers else b""
         )
         if rank in takers:
             _log.warning("taking the state after %d steps from rank %d", job.done, source)
-            self._load(saved, holders)
+            self._load(saved, holders, is_compared=not late)
+            self._history.has_skipped |= bool(late)
         if late:
+            self._count_skippers([it for it in takers if not ranks[it].call], most_retries)
             return "leave" if rank in late else "again"
         if rank in takers:
             self._follow(job)
@@ -131,6 +142,7 @@ class Replica:
     def end_update(self) -> None:
         self._renew_snapshot()
         self.done, self._standing = self.done + 1, Standing.WHOLE
+        self._skippers.clear()
 
     def roll_back(self) -> None:
         """The forward pass that is to be run again has already moved running statistics, or weights."""
@@ -142,6 +154,15 @@ class Replica:
         history.calls += 1
         history.steps, history.is_numbered = self._steps, self._is_numbered
         history.may_be_ahead = self._may_be_ahead
+
+    def _count_skippers(self, ranks: list[int], most_retries: int) -> None:
+        """Those that die between the calls fail no step, and would be replaced for ever."""
+        self._skippers.update(ranks)
+        if lost := [rank for rank in ranks if self._skippers[rank] > most_retries + 1]:
+            raise GraywireError(
+                f"the replacements of rank {lost[0]} keep ending between the calls of train() that "
+                "they skip; a collective call there fails, and belongs in after_step"
+            )
 
     def _renew_snapshot(self) -> None:
         # The last one goes first, or the weights would be held three times.
@@ -157,6 +178,7 @@ class Replica:
             steps=self._steps,
             is_numbered=self._is_numbered,
             has_one_model=history.has_one_model,
+            has_one_optimizer=history.has_one_optimizer,
             origin=history.origin,
             may_be_ahead=history.may_be_ahead,
             has_failed=self._has_failed,
@@ -167,6 +189,7 @@ class Replica:
         history = self._history
         self.done, self._is_numbered, self._has_taken = job.done, bool(job.is_numbered), True
         history.calls, history.has_one_model = job.call, bool(job.has_one_model)
+        history.has_one_optimizer = bool(job.has_one_optimizer)
         if self.is_newcomer and history.origin != job.origin:
             # One call does not show whether `steps` will tell it from the next.
             self._may_be_ahead = job.call == 0 and job.done + 1 >= job.steps
@@ -195,12 +218,13 @@ class Replica:
         gradients = [it.grad for it in _state.never_zeroed(holders)]
         return _state.save((states, buffers, loose, gradients, self._has_wrapped))
 
-    def _load(self, saved: bytes | bytearray, holders: Sequence[Stateful]) -> None:
-        """An error is kept for the comparison, in which every rank raises."""
+    def _load(
+        self, saved: bytes | bytearray, holders: Sequence[Stateful], *, is_compared: bool
+    ) -> None:
+        """If a comparison follows, an error is kept for that, in which every rank raises."""
         self._inexact = [True] * len(self._holders)
         try:
             states, buffers, loose, gradients, self._has_wrapped = _state.load(saved)
-            self._has_wrapped &= len(holders) > 1
             for module, (given, constants) in zip(_modules(holders), buffers, strict=True):
                 # One that neither rank has changed, and that DDP leaves alone, may be each rank's own.
                 own = self._history.constants(module).intersection(constants)
@@ -215,7 +239,7 @@ class Replica:
                 _state.load_exactly(holder, state)
                 self._inexact[index] = digest(holder.state_dict()) != expected
         except Exception:
-            if len(holders) == 1:
+            if not is_compared:
                 raise
             _log.exception("this rank could not load its peer's state")
         self._renew_snapshot()
@@ -249,6 +273,11 @@ class Replica:
 
 def _modules(holders: Sequence[Stateful]) -> list[Module]:
     return [it for it in holders if isinstance(it, Module)]
+
+
+def _outline(optimizer: Optimizer, also: Sequence[Stateful]) -> tuple[list[int], list[int]]:
+    """What must stay the same for one call's state to fit another's. It keeps nothing alive."""
+    return [len(it["params"]) for it in optimizer.param_groups], list(map(id, also))
 
 
 def _is_own(now: list[int], first: list[int], keepers: list[int]) -> bool:

@@ -103,7 +103,8 @@ class Flat:
         self.is_on_gpu = self._staging is not None
         is_flat = first.is_contiguous() and not first.is_conj() and not first.is_neg()
         if len(tensors) > 1 or not is_flat or self.is_on_gpu or copies:
-            self._tensors = [tensor.detach() for tensor in tensors]
+            # Unlike `detach`, this keeps a result from counting as a new version for autograd.
+            self._tensors = [tensor.data for tensor in tensors]
             counts = [tensor.numel() for tensor in tensors]
             self._copy = torch.empty(
                 sum(counts), dtype=first.dtype, device="cpu", pin_memory=first.is_cuda

@@ -62,7 +62,7 @@ def train(
         come_together()
         come_together = recover
         try:
-            if (next_move := replica.catch_up()) == "again":
+            if (next_move := replica.catch_up(most_retries)) == "again":
                 continue
             if next_move == "leave":
                 break

@@ -1,0 +1,15 @@
+# X7002: Ranks train different models if they go back to an optimizer whose call a replacement skipped
+
+**State:** mended.
+
+**Found by.** A developer, while mending [X7001](X7001-a-skipped-call-leaves-a-blank-optimizer.md).
+
+**How it showed.** Three calls of `train` used one optimizer, another, and the first again. A rank that was replaced in the second call had no momentum in the third, and nobody raised.
+
+**Cause.** The ranks compared their states only just after a recovery, and so only those of the second call.
+
+**Fix.** Once a rank has skipped a call, every later call begins with a comparison, in which all raise if they differ.
+
+**Test.** `python/tests/test_train.py`, `test_all_raise_if_they_come_back_to_an_optimizer_whose_call_was_skipped`.
+
+**Cost.** A digest of the state at the start of each such call.

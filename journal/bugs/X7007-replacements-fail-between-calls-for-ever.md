@@ -1,0 +1,15 @@
+# X7007: Replacements fail for ever if the script makes a collective call between calls of `train`
+
+**State:** mended.
+
+**Found by.** An independent tester of the Python clients.
+
+**How it showed.** A script summed a metric after each epoch's call. A replacement returned at once from the first call, made that sum alone, was told that another rank had asked to resync, and ended. So did every one after it, while the survivors waited without end.
+
+**Cause.** The others made that sum long ago, so it has no partner and no right result. No step failed, so the survivors counted no retry.
+
+**Fix.** The survivors count a rank's replacements that skip calls with no step between. Beyond `most_retries` they raise, and say that such a call belongs in `after_step`, as the documents now do. The script must still be changed.
+
+**Test.** `python/tests/test_train.py`, `test_survivors_say_why_if_replacements_keep_failing_between_the_calls`.
+
+**Cost.** None.
