@@ -43,6 +43,10 @@ pub(crate) enum MessageKind {
     Unreadable {
         number: u64,
     },
+    /// This call, an all-to-all, is overdue. The body says how much the sender gives the receiver in it, and takes.
+    Splits {
+        number: u64,
+    },
     /// The receiver may stage this many more bytes.
     Credit(u64),
     CommitMessage(CommitMessage),
@@ -228,6 +232,7 @@ impl MessageKind {
             Self::Ping(deadline) => (0x20, ms(deadline), 0, 0),
             Self::Pong(unreachable) => (0x21, ms(unreachable), 0, 0),
             Self::Unreadable { number } => (0x49, 0, number, 0),
+            Self::Splits { number } => (0x4a, 0, number, 0),
             Self::Election => (0x32, 0, 0, 0),
             Self::Reader => (13, 0, 0, 0),
             Self::Offer { number, signature } => (14, 0, number, signature),
@@ -267,6 +272,7 @@ impl MessageKind {
             0x20 => Self::Ping(time()),
             0x21 => Self::Pong(time()),
             0x49 => Self::Unreadable { number: first },
+            0x4a => Self::Splits { number: first },
             0x32 => Self::Election,
             13 => Self::Reader,
             14 => Self::Offer { number: first, signature: second },

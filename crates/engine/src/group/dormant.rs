@@ -21,7 +21,9 @@ pub(crate) struct Counters {
     last_step: Option<u64>,
     readers: Box<[Member]>,
     deadline: Option<Duration>,
-    free_since: Option<Time>,
+    /// `Time::NEVER` for none, which is smaller than an option.
+    free_since: Time,
+    last_called_at: Time,
     /// What its epochs' ends have left, if any has ended.
     past: Option<Box<(Causes, Doubts)>>,
     point_to_point: Option<Box<PointToPoint>>,
@@ -54,7 +56,8 @@ impl Dormant {
             last_step,
             readers: epoch.executor.readers.iter().copied().collect(),
             deadline: epoch.termination.deadline,
-            free_since: epoch.diagnosis.probe.free_since,
+            free_since: epoch.diagnosis.probe.free_since.unwrap_or(Time::NEVER),
+            last_called_at: epoch.diagnosis.probe.last_called_at,
             past: (epoch.number > 0).then(|| Box::new((causes, group.doubts))),
             point_to_point: (!point_to_point.is_unused()).then(|| Box::new(point_to_point)),
         }))
@@ -74,7 +77,9 @@ impl Dormant {
         group.epoch.executor.skip_to(results.next_number);
         group.epoch.executor.readers.extend(results.readers);
         group.epoch.termination.deadline = results.deadline;
-        group.epoch.diagnosis.probe.free_since = results.free_since;
+        group.epoch.diagnosis.probe.free_since =
+            Some(results.free_since).filter(|&it| it < Time::NEVER);
+        group.epoch.diagnosis.probe.last_called_at = results.last_called_at;
         (group.causes, group.doubts) = *results.past.unwrap_or_default();
         group.last_step = results.last_step;
         if let Some(point_to_point) = results.point_to_point {

@@ -227,6 +227,7 @@ impl Group {
             MessageKind::Piece(_) | MessageKind::Offer { .. } => {
                 executor.handle_data(from, message.kind, message.body, context)
             }
+            MessageKind::Splits { number } => executor.handle_splits(from, number, &message.body),
             MessageKind::Reader => executor.handle_reader(from),
             MessageKind::Unreadable { number } => {
                 executor.handle_unreadable(from, number, &message.body, context)
@@ -281,6 +282,12 @@ impl Group {
                 break;
             }
         }
+        let epoch = self.epoch.number;
+        self.epoch.executor.compare_splits(&mut SendContext {
+            membership: &self.membership,
+            epoch,
+            effects,
+        });
         while let Some(progress) = self.epoch.executor.poll_progress() {
             match progress {
                 CallProgress::SizeMismatch(number, with) => self.dispute(number, with, effects),
@@ -428,6 +435,7 @@ impl Group {
                 Output::Committed(count) => {
                     while let Some((number, call)) = self.epoch.executor.pop_below(count) {
                         self.epoch.diagnosis.probe.free_since = Some(effects.now);
+                        self.epoch.diagnosis.probe.last_called_at = call.called_at;
                         self.copy_out.push(self.epoch.seq(number), call, effects);
                     }
                 }

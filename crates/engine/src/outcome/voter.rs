@@ -101,9 +101,13 @@ impl Voter {
             digest.balance = digest.balance.wrapping_add(theirs.balance);
             dissenter = dissenter.or((theirs.signature != digest.signature).then_some(child));
         }
-        if let Some(member) = dissenter.or((is_root && digest.balance != 0).then_some(0)) {
+        if let Some(member) = dissenter {
             self.disputed = true;
             return VoteCount::Disagrees(number, member);
+        }
+        if is_root && digest.balance != 0 {
+            // Only the two whose splits differ can say who they are.
+            return VoteCount::Waiting;
         }
         self.uncast.remove(&number);
         self.voted += 1;

@@ -1,9 +1,10 @@
 //! Who is named when several ranks are late, or none is by much.
 
-use graywire_engine::{Cause, Error};
+use graywire_engine::{Cause, Error, GroupId, Request};
+use graywire_plan::Collective;
 
 use crate::failures::{assert_all_fail, start_all_but};
-use crate::harness::{DEADLINE, Job};
+use crate::harness::{DEADLINE, Job, buffers, call};
 
 /// Rank 1 sees only the root, which is late, and only the root sees rank 2, which is later.
 #[test]
@@ -36,4 +37,48 @@ fn a_rank_that_queues_more_calls_than_fit_a_deadline_has_nobody_named() {
     }
     let result = job.wait(queued[5]).result;
     assert!(matches!(result, Err(Error::Failed { cause: Cause::Deadline, .. })), "{result:?}");
+}
+
+/// Steps have committed since the stall, so it has cost this one nothing, though it is less than a deadline ago.
+#[test]
+fn a_stall_that_was_over_before_the_step_began_is_not_named() {
+    let deadline = DEADLINE / 2;
+    let start = |job: &mut Job, is_called: &dyn Fn(&u32) -> bool| {
+        let (now, ranks) = (job.now, job.ranks().into_iter().filter(is_called));
+        Vec::from_iter(ranks.map(|rank| {
+            let request = Request::Collective(call(Collective::AllReduce, 1), buffers(&[1], 1));
+            (rank, job.engine(rank).submit(now, GroupId::WORLD, request, deadline))
+        }))
+    };
+    for (gap, nics) in [0, 1, 4, 7].into_iter().flat_map(|gap| [(gap, 1), (gap, 2)]) {
+        let mut job = Job::new(4, nics);
+        let (stalled, late) = (2 * nics, nics);
+        let first = start(&mut job, &|_| true);
+        job.set_paused(stalled, true);
+        job.run_for(deadline * 5 / 8);
+        job.set_paused(stalled, false);
+        first.into_iter().for_each(|ticket| assert!(job.wait(ticket).result.is_ok()));
+        job.run_for(deadline * gap / 16);
+        for ticket in start(&mut job, &|_| true) {
+            assert!(job.wait(ticket).result.is_ok());
+        }
+        let tickets = start(&mut job, &|&rank| rank != late);
+        let message =
+            format!("step 2 failed: rank {late} (server 1) had not made the call by the deadline");
+        assert_all_fail(&mut job, tickets, &message);
+    }
+}
+
+/// Calls commit in order and an epoch ends for all of them at once, so the later call's alarm ends the earlier too.
+#[test]
+#[should_panic = "the earlier call failed"]
+fn known_issue_a_later_calls_short_deadline_fails_an_earlier_call() {
+    let mut job = Job::new(3, 1);
+    let earlier = start_all_but(&mut job, &[2]);
+    let (now, barrier) = (job.now, call(Collective::Barrier, 0));
+    let later = Request::Collective(barrier, buffers(&[], 0));
+    job.engine(0).submit(now, GroupId::WORLD, later, DEADLINE / 8);
+    job.run_for(DEADLINE / 4);
+    job.all_reduce(2, 1000);
+    assert!(job.wait(earlier[0]).result.is_ok(), "the earlier call failed");
 }

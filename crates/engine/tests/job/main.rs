@@ -31,4 +31,5 @@ mod restarts;
 mod rivals;
 mod settling;
 mod shrinks;
+mod splits;
 mod succession;

@@ -10,7 +10,7 @@ use graywire_wire::Time;
 const MOST_INTERVALS: usize = 64;
 
 /// A call is overdue once it has used this part of its deadline, and a shorter stall is not blamed for missing it.
-pub(super) const OVERDUE_FRACTION: u32 = 8;
+pub(crate) const OVERDUE_FRACTION: u32 = 8;
 
 /// A wait no longer than this is an accident of scheduling, beside a call with this deadline.
 pub(crate) fn tick(deadline: Duration) -> Duration {

@@ -15,8 +15,7 @@ use std::time::Duration;
 
 use graywire_wire::{Rank, Time};
 
-use self::intervals::OVERDUE_FRACTION;
-pub(crate) use self::intervals::tick;
+pub(crate) use self::intervals::{OVERDUE_FRACTION, tick};
 use self::mismatch::Mismatch;
 use self::progress_probe::{ProgressProbe, STALLED};
 use self::reports::{Reports, weight};
@@ -191,7 +190,8 @@ impl Diagnosis {
         context: &mut SendContext<'_>,
     ) {
         let (now, membership) = (context.effects.now, context.membership);
-        let (window, me) = (now - deadline..now, membership.rank_of(membership.me));
+        let window = self.probe.stalls_matter_from(calls).max(now - deadline)..now;
+        let me = membership.rank_of(membership.me);
         self.lead = settling_margin(deadline) / 2;
         self.earlier.take_if(|_| self.round_at.is_some_and(|at| at + self.lead / 2 <= now));
         // A communicator within one server uses no NIC.
@@ -202,17 +202,21 @@ impl Diagnosis {
             stalls.max_by_key(|it| weight(it, membership))
         };
         let least = deadline / OVERDUE_FRACTION;
-        let slightest = || worst(&mut own.stalls(&window), Duration::ZERO);
+        let slightest = || worst(&mut own.stalls(&window, deadline), Duration::ZERO);
         if !self.probe.askers.is_empty() {
             // A member that still waits for an earlier call, or for its join, is not idle.
             let free_since = self.probe.free_since.filter(|_| calls.pending().next().is_none());
             let idle = free_since.map_or(Duration::ZERO, |since| {
                 // If its own stall made the last call end late, then that is no excuse.
                 let last_call = since - deadline..since;
-                let stall = worst(&mut own.stalls(&last_call).filter(|it| it.rank == me), least);
+                let stall =
+                    worst(&mut own.stalls(&last_call, deadline).filter(|it| it.rank == me), least);
                 if stall.is_some() { STALLED } else { now - since }
             });
-            self.probe.answer(idle, slightest(), calls, context);
+            // The asker takes a stall to have ended as it is told, so one from before its call must be left out.
+            let since = self.probe.asked_since().max(window.start)..now;
+            let stall = worst(&mut own.stalls(&since, deadline), Duration::ZERO);
+            self.probe.answer(idle, stall, calls, context);
         }
         let opens = self.opens_at(calls, slots, membership) <= now;
         let turn = self.review_at.take_if(|at| *at + slots.stagger(membership.me) <= now);
@@ -233,9 +237,9 @@ impl Diagnosis {
                 }
                 _ => it,
             };
-            let peers = self.probe.stalls(&window, own, membership);
+            let peers = self.probe.stalls(&window, deadline, own, membership);
             let peer = worst(&mut peers.map(discount).rev(), least);
-            let local = worst(&mut own.stalls(&window), least);
+            let local = worst(&mut own.stalls(&window, deadline), least);
             if opens || local.or(peer).is_some() {
                 self.reported = round;
                 context.append(LogRecord::Report(Report { round, is_reply: false, local, peer }));

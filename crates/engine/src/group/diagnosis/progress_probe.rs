@@ -52,6 +52,8 @@ pub(crate) struct ProgressProbe {
     pub askers: Vec<Member>,
     /// When this member's join or latest collective committed, unless its calls have since failed.
     pub free_since: Option<Time>,
+    /// When it made the latest collective that has committed.
+    pub last_called_at: Time,
 }
 
 #[derive(Default)]
@@ -159,6 +161,19 @@ impl ProgressProbe {
         FirstCaller { number, called_at, idle: called_at - self.free_since.unwrap_or(called_at) }
     }
 
+    /// When the call that this member was last asked about was first made.
+    pub(super) fn asked_since(&self) -> Time {
+        self.first_caller.called_at
+    }
+
+    /// A stall that was over by then has cost the open calls nothing. One in the last call may have, since the others
+    /// can have seen that commit and gone on.
+    pub(super) fn stalls_matter_from(&self, calls: &Executor) -> Time {
+        let oldest = calls.pending().next().map_or(calls.next_number(), |it| it.0);
+        let first = self.first_caller;
+        self.last_called_at.min(if first.number >= oldest { first.called_at } else { Time::NEVER })
+    }
+
     /// Answers the questions that have come, and tells of the `worst` in this server.
     pub(super) fn answer(
         &mut self,
@@ -201,6 +216,7 @@ impl ProgressProbe {
     pub(super) fn stalls(
         &self,
         window: &Range<Time>,
+        deadline: Duration,
         own: &SelfTest,
         membership: &Membership,
     ) -> impl DoubleEndedIterator<Item = Stall> {
@@ -209,7 +225,7 @@ impl ProgressProbe {
             let late = length(&overlap(&waited, &(it.excused_until..Time::NEVER)));
             // An earlier call's stall counts for less once it is made up for, since others may still be behind.
             let late = match late {
-                _ if late < length(window) / LATE_FRACTION => Duration::ZERO,
+                _ if late < deadline / LATE_FRACTION => Duration::ZERO,
                 _ if it.was_stalled && it.has_called => late / 2,
                 _ => late,
             };

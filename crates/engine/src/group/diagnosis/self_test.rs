@@ -170,7 +170,11 @@ impl SelfTest {
     }
 
     /// All that was wrong with this server's ranks during `window`, however briefly.
-    pub(super) fn stalls(&self, window: &Range<Time>) -> impl Iterator<Item = Stall> {
+    pub(super) fn stalls(
+        &self,
+        window: &Range<Time>,
+        deadline: Duration,
+    ) -> impl Iterator<Item = Stall> {
         let peers = self.local_peers.iter().map(move |(&rank, peer)| {
             (
                 rank,
@@ -183,8 +187,8 @@ impl SelfTest {
             [(StallKind::Stopped, stopped), (StallKind::Unreachable, unreachable)]
                 .map(|(kind, lasted)| Stall { rank, kind, lasted })
         });
-        // A verdict comes some time after its fault, so it counts for the whole window.
-        let lossy = |(&rank, _)| Stall { rank, kind: StallKind::Lossy, lasted: length(window) };
+        // A verdict comes some time after its fault, so it counts for the whole deadline.
+        let lossy = move |(&rank, _)| Stall { rank, kind: StallKind::Lossy, lasted: deadline };
         measured.chain(self.lossy.iter().filter(|it| *it.1 <= window.end).map(lossy))
     }
 
@@ -234,7 +238,7 @@ mod tests {
             let effects = &mut Effects { now: test.next_wake(), ..Effects::default() };
             test.advance(|_| true, |nic| nic == 0, effects);
             let window = Time::ZERO..Time::ZERO + deadline;
-            test.stalls(&window).filter(|it| !it.lasted.is_zero()).collect::<Vec<_>>()
+            test.stalls(&window, deadline).filter(|it| !it.lasted.is_zero()).collect::<Vec<_>>()
         });
         assert_eq!(
             stalls,

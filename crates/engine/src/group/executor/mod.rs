@@ -2,6 +2,7 @@
 //! what they have in flight with windows and credits.
 
 mod planning;
+mod splits;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -13,6 +14,7 @@ use graywire_sum::Packing;
 use graywire_wire::Time;
 use rustc_hash::FxHashMap;
 
+use self::splits::Splits;
 use super::Resources;
 use super::deferred::DeferredSends;
 use super::membership::SendContext;
@@ -91,6 +93,7 @@ pub(super) struct Executor {
     scratch: Vec<u8>,
     runnable: Runnable,
     deferred: DeferredSends,
+    splits: Splits,
     progress: VecDeque<CallProgress>,
 }
 
@@ -105,6 +108,7 @@ impl Executor {
             rooted_bytes: network.sizes().rooted_bytes,
             deferred: DeferredSends::new(network.sizes().reserve_bytes),
             runnable: Runnable::default(),
+            splits: Splits::default(),
             first: 1,
             pending: VecDeque::new(),
             pressing: VecDeque::new(),
@@ -126,7 +130,10 @@ impl Executor {
 
     /// Whether it has no call and no piece.
     pub fn is_empty(&self) -> bool {
-        self.pending.is_empty() && self.early.is_empty() && self.deferred.is_empty()
+        self.pending.is_empty()
+            && self.early.is_empty()
+            && self.splits.is_empty()
+            && self.deferred.is_empty()
     }
 
     /// Has a new executor number its calls from `first`.
