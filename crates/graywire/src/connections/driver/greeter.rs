@@ -1,7 +1,11 @@
 //! The socket on one NIC by which sessions are proposed and answered.
 
-use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::io::{self, IoSliceMut};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::os::fd::AsRawFd;
+
+use nix::sys::socket::ControlMessageOwned::{Ipv4RecvErr, Ipv6RecvErr};
+use nix::sys::socket::{MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt};
 
 use crate::fork::Unshared;
 use crate::net::interface::Interface;
@@ -22,14 +26,32 @@ impl Greeter {
         let own = interfaces.iter().find(|it| it.address == address.ip() && interfaces.len() > 1);
         let (socket, port) = (Unshared::new(options.for_probing()?), options.address()?.port());
         socket.set_nonblocking(true)?;
+        // Without this, a peer that has gone is given the whole deadline.
+        let _ = match address {
+            SocketAddr::V4(_) => setsockopt(&socket, sockopt::Ipv4RecvErr, &true),
+            SocketAddr::V6(_) => setsockopt(&socket, sockopt::Ipv6RecvErr, &true),
+        };
         Ok((Self { socket, options, interface: own.map(|it| it.name.clone()) }, port))
+    }
+
+    /// If the next error that ICMP has brought says that a port is closed: where, and how much of the datagram it quotes.
+    pub fn read_refusal(&self, quoted: &mut [u8]) -> Option<(IpAddr, usize)> {
+        let (parts, mut control) = (&mut [IoSliceMut::new(quoted)], vec![0; 256]);
+        let (socket, flags) = (self.socket.as_raw_fd(), MsgFlags::MSG_ERRQUEUE);
+        let error = recvmsg::<SockaddrStorage>(socket, parts, Some(&mut control), flags).ok()?;
+        let is_refusal = error.cmsgs().ok()?.any(|it| {
+            matches!(it, Ipv4RecvErr(it, _) | Ipv6RecvErr(it, _) if it.ee_errno == libc::ECONNREFUSED as u32)
+        });
+        let to = error.address.filter(|_| is_refusal)?;
+        let v4 = to.as_sockaddr_in().map(|it| it.ip().into());
+        Some((v4.or(to.as_sockaddr_in6().map(|it| it.ip().into()))?, error.bytes))
     }
 
     /// `here` is all of the machine's interfaces, since a datagram for one of those must be free to loop back.
     pub fn send(&self, datagram: &[u8], to: SocketAddr, here: &[Interface]) {
         let is_here = here.iter().any(|it| it.address == to.ip());
         self.options.leave_by(self.interface.as_deref().filter(|_| !is_here));
-        // It is sent again if it is lost.
-        let _ = self.socket.send_to(datagram, to);
+        // The first try may only report an earlier datagram's error. It is sent again later if it is lost.
+        let _ = self.socket.send_to(datagram, to).or_else(|_| self.socket.send_to(datagram, to));
     }
 }

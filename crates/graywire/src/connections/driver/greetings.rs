@@ -1,7 +1,7 @@
 //! Starts sessions: proposes them to other processes, and answers theirs.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +29,8 @@ pub(super) struct Proposal {
     greet_at: Time,
     /// Greetings are counted, not timed, so that a pause of this process is no failure.
     greetings: u32,
+    /// The peer's addresses that have not said that its port is closed. A firewall may say so of one rail.
+    hopes: Vec<IpAddr>,
 }
 
 impl Driver {
@@ -42,8 +44,16 @@ impl Driver {
                     | u64::from(SENDER);
                 let (sockets, greeting) = self.open_sockets(token)?;
                 let (connections, greet_at) = (Connections::default(), now());
-                let proposal =
-                    Proposal { handle, greeting, sockets, connections, greet_at, greetings: 0 };
+                let hopes = handle.addresses.clone();
+                let proposal = Proposal {
+                    handle,
+                    greeting,
+                    sockets,
+                    connections,
+                    greet_at,
+                    greetings: 0,
+                    hopes,
+                };
                 self.proposals.insert(token, proposal);
                 token
             }
@@ -58,6 +68,12 @@ impl Driver {
             if GREETING_INTERVAL * proposal.greetings > self.settings.deadline {
                 let refusal = format!(
                     "none of {:?} has answered on UDP port {} within the deadline; is GRAYWIRE_KEY the same there?",
+                    handle.addresses, handle.port
+                );
+                connections.drain().for_each(|(_, it)| drop(it.refusal.set(refusal.clone())));
+            } else if proposal.hopes.is_empty() {
+                let refusal = format!(
+                    "{:?} say that UDP port {} is closed: the peer has exited, or a firewall rejects it",
                     handle.addresses, handle.port
                 );
                 connections.drain().for_each(|(_, it)| drop(it.refusal.set(refusal.clone())));
@@ -79,8 +95,22 @@ impl Driver {
     pub(super) fn read_greetings(&mut self) {
         let mut datagram = [0; 2048];
         for index in 0..self.greeters.len() {
+            if let Some((by, length)) = self.greeters[index].read_refusal(&mut datagram) {
+                self.handle_refusal(by, &datagram[..length]);
+            }
             if let Ok((length, from)) = self.greeters[index].socket.recv_from(&mut datagram) {
                 self.handle_greeting(index, from, &datagram[..length]);
+            }
+        }
+    }
+
+    /// It must quote the greeting's tag, which only someone on the path has seen.
+    fn handle_refusal(&mut self, by: IpAddr, quoted: &[u8]) {
+        for Proposal { handle, greeting, hopes, .. } in self.proposals.values_mut() {
+            if quoted.len() >= size_of::<u64>()
+                && greeting.seal(handle.key(self.settings.key)).starts_with(quoted)
+            {
+                hopes.retain(|&it| it != by);
             }
         }
     }
@@ -202,5 +232,46 @@ impl Driver {
         self.watch(sockets.others(), token)?;
         let peer = Peer { session, sockets, greeting, secret: None, wake: Time::ZERO };
         Ok(self.peers.entry(token).or_insert(peer))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use super::*;
+    use crate::Settings;
+    use crate::connections::Node;
+
+    /// Connects to a peer whose port is closed on the first so many of its two addresses, and silent on any other.
+    fn refusal(closed: usize, deadline: Duration) -> String {
+        let addresses = ["127.0.0.1", "127.0.0.2"].map(|it| it.parse::<IpAddr>().unwrap());
+        let bind = |address| {
+            let socket = UdpSocket::bind(address)?;
+            socket.local_addr().map(|it| (socket, it.port()))
+        };
+        let (sockets, port) = ports::bind_all(&addresses, None, bind).unwrap();
+        // One that is connected elsewhere holds its port, which is closed to everybody else.
+        sockets.iter().take(closed).for_each(|it| it.connect("127.0.0.1:9").unwrap());
+        let interfaces = addresses.iter().map(IpAddr::to_string).collect();
+        let node = Node::start(&Settings { interfaces, deadline, ..Settings::new(0, 1) }).unwrap();
+        let handle = Handle::new(Key([1; 16]), port, addresses.into()).encode();
+        let sender = node.connect(&handle).unwrap();
+        loop {
+            match sender.is_open() {
+                Ok(_) => std::thread::sleep(Duration::from_millis(1)),
+                Err(error) => return error.to_string(),
+            }
+        }
+    }
+
+    #[test]
+    fn a_peer_that_has_exited_before_it_is_greeted_is_noticed_before_the_deadline() {
+        assert!(refusal(2, Duration::from_secs(20)).contains("has exited"));
+    }
+
+    #[test]
+    fn one_rail_that_rejects_a_greeting_is_no_exit() {
+        assert!(refusal(1, Duration::from_millis(300)).contains("within the deadline"));
     }
 }
