@@ -1285,3 +1285,11 @@ With [X4601](bugs/X4601-a-dead-process-takes-its-count-with-it.md).
 | `the_store_is_dialled_from_another_nic_of_the_same_subnet` passes `Access::new(key)` where it passed the key | The call's arguments have changed. It asserts the same |
 | `survives_the_environment` also sets an attempt and credentials | The settings have both now (X6214, X6802) |
 | The direct job of `operate.rs`, and the `init` of `test_rendezvous.py`, take arguments | New tests need another name or size. The old ones get what they had |
+
+### Restarts that had not happened, and resets
+
+| Change | Why |
+|---|---|
+| The check has a new rule: an error that says that a rank was restarted must come after that rank's second start, whatever the faults and stalls. The receives that may fail for a sender's replacements are counted from those that had begun by then, and not from those of the whole run | Stricter. With seed 660601 it missed the lie `every_receive_from_anyone_says_that_a_rank_restarted`. `groups-post` is one grave fault from end to end, so in a rerun only 22 of 1,476 receives could be held to "no step fails", and a stall of the check's own excuses those. With two stalls added to that record the old judge finds none, and the new one 1,008. The lie and the trial are the same |
+| `a_close_shows_the_last_votes_and_a_reset_shows_none` also waits until no reset is in doubt ([X7004](bugs/X7004-a-destroyed-socket-passes-for-an-exit.md)) | A reset is now believed after 200 ms. Its assertions are the same |
+| `a_lossy_link_that_is_in_use_is_a_stall_of_its_own_server` passes the deadline as well as the window ([X6306](bugs/X6306-an-old-stall-is-blamed.md)) | The two may now differ. Its assertion is the same |

@@ -165,12 +165,22 @@ impl Connection {
     /// What it shows of the other end, if it was established and has ended in this way.
     pub fn exit(&self, how: ErrorKind) -> Option<(Process, Exit)> {
         let ConnectionStage::Established { peer, mut status } = self.stage else { return None };
-        let is_whole = how == ErrorKind::UnexpectedEof && !self.has_failed
-            || status.is_clean
-            || self.is_sealed;
-        status.votes.take_if(|_| !is_whole);
+        status.votes.take_if(|_| !self.is_whole(how));
         matches!(how, ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset)
             .then_some((peer, status))
+    }
+
+    /// Whether all that the other end wrote has been read, now that it has ended in this way.
+    pub fn is_whole(&self, how: ErrorKind) -> bool {
+        let has_said_goodbye =
+            matches!(self.stage, ConnectionStage::Established { status, .. } if status.is_clean);
+        how == ErrorKind::UnexpectedEof && !self.has_failed || has_said_goodbye || self.is_sealed
+    }
+
+    /// The process at the other end, once the handshake is over.
+    pub fn peer(&self) -> Option<Process> {
+        let ConnectionStage::Established { peer, .. } = self.stage else { return None };
+        Some(peer)
     }
 
     /// Whether only the other end's kernel or its will can have ended it. Ask once it has ended.

@@ -19,7 +19,7 @@ use super::shortage::Shortage;
 use super::signing::has_backlog;
 use crate::driver::{DriverInbox, DriverInput};
 use crate::fork::Unshared;
-use crate::join::Process;
+use crate::join::{Exit, Process};
 use crate::tuning::{PATIENCE, POLL_INTERVAL};
 use crate::{now, ports};
 
@@ -29,6 +29,8 @@ const MAX_STRANGERS: usize = 64;
 const MAX_UNSIGNED: usize = 4;
 /// Longer than a kernel delays an acknowledgement.
 const BACKLOG_PATIENCE: Duration = Duration::from_millis(250);
+/// How long a process whose kernel has reset a connection has to make another. An exit must be told within 500 ms.
+const RESET_GRACE: Duration = Duration::from_millis(200);
 
 /// One address of a process that this one watches.
 struct Target {
@@ -48,6 +50,10 @@ pub struct LivenessConnections {
     watched: BTreeMap<Rank, (Process, Vec<Target>)>,
     /// When to look for connections whose last status has not arrived.
     review_at: Option<Time>,
+    /// Exits that only a reset has shown, and when the grace of each ends. A kernel also resets the connections of a
+    /// running process if an operator destroys its sockets, as `ss -K` does.
+    resets: BTreeMap<Process, (Time, Exit)>,
+    reset_grace: Duration,
     /// Each is dropped once a connection to its rank is established, or a dial on every rail has failed.
     waiters: Vec<(Rank, mpsc::Sender<()>)>,
 }
@@ -75,6 +81,8 @@ impl LivenessConnections {
             connections,
             watched,
             review_at: None,
+            resets: BTreeMap::new(),
+            reset_grace: RESET_GRACE,
             waiters,
         }
     }
@@ -98,6 +106,7 @@ impl LivenessConnections {
         let dial = dial_at
             .into_iter()
             .chain(self.review_at)
+            .chain(self.resets.iter().map(|(&peer, it)| believed_at(peer, it.0, &self.connections)))
             .min()
             .map(|at| at - now() + Duration::from_millis(1));
         dial.into_iter().chain(self.shortage.patience()).min()
@@ -121,7 +130,7 @@ impl LivenessConnections {
     pub fn serve(&mut self, is_ready: &dyn Fn(&dyn AsFd) -> bool, inbox: &DriverInbox) {
         let mut ended = Vec::new();
         for mut connection in std::mem::take(&mut self.connections) {
-            let had_will = connection.has_will();
+            let (had_will, was_established) = (connection.has_will(), connection.peer().is_some());
             let result = if is_ready(&connection.socket) {
                 connection.hear(self.credentials)
             } else {
@@ -133,6 +142,9 @@ impl LivenessConnections {
                 let unsigned = self.connections.iter_mut().filter(|it| it.has_will());
                 unsigned.for_each(|it| it.update(self.credentials, false));
             }
+            if let Some(peer) = connection.peer().filter(|_| !was_established) {
+                self.resets.remove(&peer);
+            }
             match result {
                 Ok(()) => self.connections.push(connection),
                 Err(error) => ended.push((connection, error.kind())),
@@ -140,6 +152,11 @@ impl LivenessConnections {
         }
         for (connection, how) in ended {
             self.hung_up(&connection, how, inbox);
+        }
+        let is_due =
+            |&peer: &_, it: &mut (Time, _)| believed_at(peer, it.0, &self.connections) <= now();
+        for (peer, (_, exit)) in self.resets.extract_if(.., is_due) {
+            inbox.post(DriverInput::Exit(peer, exit));
         }
         self.shortage = Shortage::default();
         for index in 0..self.listeners.len() {
@@ -167,15 +184,23 @@ impl LivenessConnections {
     }
 
     fn hung_up(&mut self, connection: &Connection, how: ErrorKind, inbox: &DriverInbox) {
-        if let Some((peer, exit)) = connection.exit(how)
-            && (self.trusts_network || connection.is_end_genuine())
-        {
-            inbox.post(DriverInput::Exit(peer, exit));
-        } else if let Some((peer, rail)) = connection.target
+        let exit =
+            connection.exit(how).filter(|_| self.trusts_network || connection.is_end_genuine());
+        if let Some((peer, exit)) = exit {
+            if connection.is_whole(how) {
+                self.resets.remove(&peer);
+                return inbox.post(DriverInput::Exit(peer, exit));
+            }
+            self.resets.entry(peer).or_insert((now() + self.reset_grace, exit));
+        }
+        if let Some((peer, rail)) = connection.target
             && !self.is_surplus(connection)
             && let Some((_, targets)) = self.watched.get_mut(&peer.rank).filter(|it| it.0 == peer)
         {
-            targets[rail].dial_later();
+            match exit.is_some() || how == ErrorKind::ConnectionAborted {
+                true => targets[rail].dial_at = Time::ZERO,
+                false => targets[rail].dial_later(),
+            }
         }
     }
 
@@ -271,6 +296,15 @@ impl Target {
         self.dial_at = now() + self.retry;
         self.retry = (2 * self.retry).min(PATIENCE);
     }
+}
+
+/// When a reset counts as `peer`'s exit. A handshake that it has answered is given longer, since the first signed
+/// segment often comes too soon, and is repeated only after 200 ms.
+fn believed_at(peer: Process, grace_ends: Time, connections: &[Connection]) -> Time {
+    let has_answered = connections.iter().any(|it| {
+        matches!(it.stage, ConnectionStage::Proving { peer: it, .. } | ConnectionStage::Confirming(it) if it == peer)
+    });
+    if has_answered { grace_ends + PATIENCE } else { grace_ends }
 }
 
 /// Starts connecting. The listener speaks first, so the socket turns readable on success or failure.

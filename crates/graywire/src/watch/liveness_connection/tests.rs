@@ -299,10 +299,61 @@ fn a_close_shows_the_last_votes_and_a_reset_shows_none() {
             true => pair.dialler = Pair::proving().dialler,
             false => socket.shutdown(std::net::Shutdown::Write).unwrap(),
         }
-        pair.serve_until(|it| it.connections.is_empty());
+        pair.serve_until(|it| it.connections.is_empty() && it.resets.is_empty());
         let Some(DriverInput::Exit(DIALLER, exit)) = pair.inbox.pop() else { panic!() };
         assert_eq!(exit.votes, (!is_reset).then_some(votes));
     }
+}
+
+/// Does to one end's connection what `ss -K` does, and says whether the other end takes that for an exit.
+fn is_a_destroyed_socket_an_exit(victim: usize, is_paused: bool) -> bool {
+    let ((mut dialler, _), (listener, address)) = (end(DIALLER), end(LISTENER));
+    let (inbox, began) = (DriverInbox::new().unwrap(), now());
+    dialler.watch(LISTENER, &[address]);
+    let mut ends = [dialler, listener];
+    let is_whole = |it: &Connection| matches!(it.stage, ConnectionStage::Established { status, .. } if status.votes.is_some());
+    while !ends.iter().all(|it| it.connections.iter().any(is_whole)) {
+        assert!(now() - began < Duration::from_secs(30));
+        ends.iter_mut().for_each(|it| it.serve(&|_| true, &inbox));
+    }
+    // The test may be kept waiting for longer than the usual grace.
+    ends[1 - victim].reset_grace = if is_paused { RESET_GRACE } else { Duration::from_secs(20) };
+    let destroyed = ends[victim].connections.remove(0);
+    let at_once = libc::linger { l_onoff: 1, l_linger: 0 };
+    socket::setsockopt(&destroyed.socket, socket::sockopt::Linger, &at_once).unwrap();
+    ends[victim].hung_up(&destroyed, ErrorKind::ConnectionAborted, &inbox);
+    drop(destroyed);
+    loop {
+        assert!(now() - began < Duration::from_secs(60));
+        let running = ends.iter_mut().enumerate().filter(|it| it.0 != victim || !is_paused);
+        running.for_each(|(_, it)| it.serve(&|_| true, &inbox));
+        if inbox.pop().is_some() {
+            return true;
+        }
+        if ends.iter().all(|it| it.connections.iter().any(is_whole)) {
+            return ends.iter().any(|it| !it.resets.is_empty());
+        }
+    }
+}
+
+#[test]
+fn a_socket_that_is_destroyed_is_no_exit() {
+    assert!(!is_a_destroyed_socket_an_exit(0, false) && !is_a_destroyed_socket_an_exit(1, false));
+}
+
+#[test]
+fn a_reset_is_not_believed_in_the_middle_of_the_next_handshake() {
+    let mut pair = Pair::proving();
+    pair.serve_the_proof();
+    let grace_ends = now();
+    assert!(believed_at(DIALLER, grace_ends, &pair.listener.connections) > grace_ends);
+    assert_eq!(believed_at(LISTENER, grace_ends, &pair.listener.connections), grace_ends);
+}
+
+#[test]
+#[should_panic = "it was taken to have exited"]
+fn known_issue_a_paused_rank_whose_socket_is_destroyed_passes_for_dead() {
+    assert!(!is_a_destroyed_socket_an_exit(0, true), "it was taken to have exited");
 }
 
 /// The first connection stays cut here, as it does in effect until its next retransmission.
