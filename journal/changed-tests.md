@@ -1293,3 +1293,14 @@ With [X4601](bugs/X4601-a-dead-process-takes-its-count-with-it.md).
 | The check has a new rule: an error that says that a rank was restarted must come after that rank's second start, whatever the faults and stalls. The receives that may fail for a sender's replacements are counted from those that had begun by then, and not from those of the whole run | Stricter. With seed 660601 it missed the lie `every_receive_from_anyone_says_that_a_rank_restarted`. `groups-post` is one grave fault from end to end, so in a rerun only 22 of 1,476 receives could be held to "no step fails", and a stall of the check's own excuses those. With two stalls added to that record the old judge finds none, and the new one 1,008. The lie and the trial are the same |
 | `a_close_shows_the_last_votes_and_a_reset_shows_none` also waits until no reset is in doubt ([X7004](bugs/X7004-a-destroyed-socket-passes-for-an-exit.md)) | A reset is now believed after 200 ms. Its assertions are the same |
 | `a_lossy_link_that_is_in_use_is_a_stall_of_its_own_server` passes the deadline as well as the window ([X6306](bugs/X6306-an-old-stall-is-blamed.md)) | The two may now differ. Its assertion is the same |
+
+
+### The detectors' expected failures, and their snapshot
+
+| Test | Change |
+|---|---|
+| `known_issue_close_outages_on_the_way_down_take_more_than_three` | Now the first case of the ordinary `close_outages_take_no_more_than_those_that_are_far_apart` (R2) |
+| `known_issue_extreme_reordering_can_pass_for_loss_as_the_load_rises`, `known_issue_a_host_that_keeps_restarting_among_late_frames_can_lose_its_link` | Ordinary tests now, with the same bodies (X7, X5102) |
+| `time_to_a_verdict`, stored again | A record. Direct mode's four rows for dead links rose by 48 ms, to 127 at most (X6701). No other row moved |
+| `known_issue_one_of_two_servers_cannot_tell_that_it_was_cut_off` | Its three cases are kept, and no longer leak since X6703's fixes moved their timing: in the runs that were read, the other end leaves its own link too. A fourth, with a route between the rails, shows that R16 is still open |
+| `known_issue_a_job_that_never_pauses_is_late_on_slower_links` | Its six onsets are kept. Which are late moves with any change of timing, so it has twelve more |

@@ -56,6 +56,9 @@ queue overflowing once in each step. Three simulated hours, shared among eight m
 the wires lost 23.4 million and full queues dropped 4.9 billion. **No link left service;** the bound for that many losses is 1.1e-6. At a loss of 0.5% it removes all 8,192 links.
 A repeat at `a3b7ce9` (`sim-healthy-hours.txt`) left none either.
 
+A quarter of an hour of all 8,192 links at `dc44c44` lost 2.1 million frames on wires and 412 million in queues, and left none. Nor did another with the later changes for [R2](bugs/R2-short-outages.md), [X7](bugs/X7-a-healthy-link-is-left-beside-a-pause.md) and
+[X5102](bugs/X5102-a-restart-on-a-link-that-reorders.md), but for X7's last. With those, no case of `false_alarms 0.3` passed 3 for single losses or runs of 5, or 4 for runs of 50, of the threshold's 18. A full switch's high-water mark was 31,648 bytes. The full three hours were not run again.
+
 ### How fast
 
 `cargo run --release -p graywire-link --example detection_times -- 500`: virtual time, 1 KB frames, 1 ms of delay, half the seeds in each

@@ -59,13 +59,30 @@ A loss on the way out, beside a tenant that fills the way in, was never found in
 All 12 losses, of 0.5 and 5%, were then found, at a median of 98 ms, but four took 258 to 1,210 ms: each round trip takes the full queue's 30 ms. Long trains did no better than short ones.
 And a link that lost 90% took 247 ms on one seed of `the_jobs_old_queues_do_not_hold_up_the_verdict_on_a_link_that_loses_nearly_everything`, which was not traced. It is worth another try.
 
+**The ordinary job** was traced train by train, with real ranks on three busy cores. Three causes had bugs of their own: [X6702](X6702-a-peers-pause-holds-up-the-next-verdict.md), [X6703](X6703-a-loss-both-ways-passes-for-a-full-queue.md), and this one.
+The wait for a dead link's echoes allowed for the longest recent queue, counted from the first answer to a liveness check, though the probes had been on their way since the silence began. In direct mode it now counts from then.
+In a simulated job that keeps 110 ms queued, three onsets went from 187, 141 and 238 ms to 157, 93 and 180. Beside six tenants on such a queue, the same 5 runs of 36 left a healthy link with that change and without it.
+
+In the other late onsets that were read, ranks woke 20 to 60 ms apart. The first loss was seen after up to 130 ms, and a verdict then takes three or more round trips.
+In one, a test that was already open had counted so many clean probes that it needed twice the losses. To start a test afresh at its first loss, as a CUSUM does, was tried for that. It brought no verdict of the model's into time,
+and left a healthy link in 8 runs of 48 with shallow queues, against 4. It is not kept.
+
+**Flapping links** seemed to have grown later: the audit broke 5 of 171 judgements on `04ee869`, and 23 on `10e6f8c`. But each rank is judged apart, so one late onset breaks up to eight. The two builds were run in turn, and there was no regression.
+
+| Late onsets of a flapping link, by hosts alone | `04ee869` | `dc44c44` | With X6701 and X6702 |
+|---|---|---|---|
+| Simulated, of 360 | 3 | 0 | Not run |
+| Real ranks on three busy cores, of 108 | 7, in 46 judgements | 6, in 32 | 6, in 18; at another time |
+
+With switches, one rank had once kept a flapping link ([X5802](X5802-a-step-fails-beside-a-flapping-link.md)). Its record is gone, and that did not recur in 36 real onsets or 144 simulated ones.
+
 **What cannot be met.** Take a link whose queue a tenant never lets fall under 4 ms. If that queue is RED's or PIE's and drops 0.5%, it does so singly, at random, and at the delay of the frames that it admits. The link is healthy, and P4 forbids a verdict.
 If the queue only drops its tail and the wire loses 0.5%, hosts see the very same. The server's other NICs meet neither. No rule on what hosts see keeps both promises there, and this one keeps P4. Agents count past the queue, and missed 0 of 33.
 
 A second reader holds that proof to a random loss, on the way in, of a size that such a queue could cause. It does not cover a dead link, or a loss on the way out while the tenant fills only the way in, which the echoes' counts tell apart.
 Nor does it cover a tenant whose bursts let the queue empty. Whatever is late there is open, and not impossible.
 
-**Test.** `lab/sim/tests/hosts_alone.rs`: `an_idle_link_is_left_in_time`, `a_link_is_left_in_time_in_a_job_that_never_pauses`, `known_issue_a_job_that_never_pauses_is_late_on_slower_links`, `known_issue_a_link_that_another_tenant_fills_is_late`
+**Test.** `lab/sim/tests/hosts_alone.rs`: `an_idle_link_is_left_in_time`, `a_link_is_left_in_time_in_a_job_that_never_pauses`, `a_dead_link_is_left_in_time_in_a_job_that_fills_long_queues`, `known_issue_a_job_that_never_pauses_is_late_on_slower_links`, `known_issue_a_link_that_another_tenant_fills_is_late`
 and `known_issue_so_is_one_that_loses_on_the_way_that_the_tenant_leaves_free`. In `crates/probe/tests`: `a_trickle_of_payload_does_not_keep_the_probes_from_a_watched_link`, `known_issue_a_trickle_of_payload_that_never_pauses_keeps_the_probes_away`
 (with `watch_idle_links` off), `among_links_that_all_lose_a_little_a_gray_one_is_mostly_left_in_time` and `known_issue_among_links_that_all_lose_a_little_a_gray_one_is_sometimes_late`.
 

@@ -1,6 +1,6 @@
 # R2: A link with short, repeated outages is never left
 
-**State:** partly mended. It is left at the third outage; 200 ms from the first is impossible when they are further apart than that.
+**State:** partly mended. It is left at the third outage; 200 ms from the first is impossible when three do not fit in that time.
 
 **How it showed.** A link that was dead for 20 ms in every 410, which is 4.9%, stayed in service for good.
 
@@ -25,11 +25,12 @@ The false reroutes are those of 8,192 links that lose 1e-5 in outages of the wor
 
 Each breaks the one reroute an hour, and none finds much over half in time, so none was kept. A bucket for each direction would halve the false ones, which is still too many for those that gain anything.
 
-**On the way down alone,** outages that are 100 ms apart or less take more than three: of 20 ms in every 100, nine on an idle link and four or five on a busy one, and of 20 in every 70, up to 23.
-The likely cause is that the probes which each orders raise the count of frames by which the next is timed. No fix was tried.
+**Outages that are close together** took more than three. On the way down, those of 20 ms in every 100 took nine on an idle link. Those of 20 ms in every 70, or of 12 in every 72 in any direction, were often still in service after twelve.
+The probes that each one orders raised the count of frames by which the next is timed. That count now stands still while the bucket holds an outage and a loss is being followed up. In 288 onsets at 50 and 400 Mbit/s, idle and busy,
+outages of 20 or 30 ms then took three at most, but for three onsets that took four, and those of 12 ms six at most.
 
 **Test.** `lab/link/tests/detection/patterns.rs`: `a_link_with_short_outages_is_left_and_stays_out_until_they_end` and `rare_outages_take_no_link_out`.
-`known_issue_short_outages_are_late_from_the_first` and `known_issue_close_outages_on_the_way_down_take_more_than_three` show the rest.
+So is `close_outages_take_no_more_than_those_that_are_far_apart`. `known_issue_short_outages_are_late_from_the_first` shows the rest.
 
 **Cost.** Three bytes a port, found by packing others: the switch is as large as it was. A link whose outages were over 0.7 s apart is first held for 4 s, not 1.
 

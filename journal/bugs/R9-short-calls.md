@@ -13,7 +13,7 @@ In two levels the cause was another. A degraded server's late piece made a group
 a short call's chunks that are rooted in a server's own group now go last. That adds no messages, and takes 16 servers from 1.28 to 1.06, 12 from 1.23 to 1.05, and 8 from 1.38 to 1.11.
 And beside a much weaker server a short call has eight rounds, not four, which takes four servers of four NICs from 1.22 to 1.14.
 
-**What is left.** In direct mode a call of 1 MiB costs three servers of eight NICs 1.21, where it cost 1.36. Three or four servers of four NICs cost 1.17 to 1.26, and 100 Gbit/s about 1.24. The bytes allow 1.03 to 1.07 with four servers
+**What is left.** In direct mode a call of 1 MiB costs three servers of eight NICs 1.21, where it cost 1.36. Three or four servers of four NICs cost 1.17 to 1.26, and 100 Gbit/s about 1.24. Beside a dead link, a call of 2 MiB costs four servers of eight NICs 1.07 to 1.19 ([X5801](X5801-a-dead-link-cost-real-ranks-a-third.md)). The bytes allow 1.03 to 1.07 with four servers
 or eight NICs, but only if partial sums and results overlap wholly. With no overlap a server that has lost one NIC in `n` takes `n / (n - 1)`, which is 1.14 or 1.33. Two rounds are between the two, and each further round is more messages for ranks that are bound by their processors.
 
 | Attempt | 3 servers, 8 NICs | 4 servers, 4 NICs | 3 servers, 4 NICs | 100 Gbit/s |

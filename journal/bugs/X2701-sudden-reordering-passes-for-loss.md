@@ -17,3 +17,13 @@ The uplink of forgetful seed 101797 was [X4301](X4301-late-frames-wait-for-copie
 **Cost.** A loss of 2 to 75% is found 16 ms later: 5% takes about 40 ms at 400 Mbit/s. With a host that keeps time, none of 1,500 such onsets at 10 to 400 Mbit/s took over 200 ms.
 With one that runs for 5 ms in every 19, this and X7's wait made 46 of them late, where 17 had been; at 50 Mbit/s, 5 of 300 where 1 had
 (`known_issue_a_heavy_loss_is_late_if_its_host_seldom_runs`).
+
+**Failed attempts at that.** Such a host sends one report each time that it runs, and most are lost. Of 2,160 onsets of 3 to 90% at 10 and 50 Mbit/s, 128 are late.
+
+| Attempt | Late | Why it is not kept |
+|---|--:|---|
+| Where frames cross an idle link with no report among them, order 4,096 probes both ways, for the reports that go with them | 14 | Healthy, congested links carried 3% more frames. And in the campaign's seed 163 payload entered an uplink that had been left, since the verdict came while the report that tells the spine could still be lost. To do it only for a far end that had lately been paused did not mend that seed |
+| Order probes for any heavy case that waits for a report | 99 | The self-probes use the same score, and never ended |
+| Beside the first, let any report end the wait on the way in | 17 | It gained nothing |
+
+Ten of the first attempt's 14 were the rig's doing, which hands a host that wakes its newest frames first. That attempt is worth another try, on access links alone.

@@ -12,6 +12,7 @@ const WAIT_TICKS: u8 = 3;
 /// After one that was only late, so many in a row must be lost before the link is taken to keep order.
 const DOUBT: u8 = 3;
 /// After the two ends meet, the numbers are only followed for so many ticks. Some may be of an earlier boot.
+/// One more tick finds the highest, or a probe that has come already would be awaited.
 const FOLLOWED_TICKS: u16 = 6;
 /// For how long a surplus is remembered.
 const SURPLUS_TICKS: u8 = u8::MAX;
@@ -31,7 +32,7 @@ pub(crate) enum Surplus {
 #[repr(C, packed)]
 pub(crate) struct DuplicateFilter {
     next: u16,
-    /// The number that is awaited, while `wait_ticks` is not zero. Until `is_in_step`, the ticks begun since any came.
+    /// The number that is awaited, while `wait_ticks` is not zero. Until `is_in_step`, the ticks in which any came.
     skipped: u16,
     surplus_ticks: u8,
     seen: Seen,
@@ -39,6 +40,7 @@ pub(crate) struct DuplicateFilter {
 
 #[bitfield(u8)]
 struct Seen {
+    /// Until `is_in_step`, 1 if a probe has come in this tick.
     #[bits(2)]
     wait_ticks: u8,
     /// How many more waits must be in vain.
@@ -63,7 +65,11 @@ impl DuplicateFilter {
             if ahead < 0 && self.skipped > 0 {
                 self.surplus_ticks = SURPLUS_TICKS;
             }
-            (self.next, self.skipped) = (number.wrapping_add(count), self.skipped.max(1));
+            if ahead >= 0 || self.skipped <= FOLLOWED_TICKS {
+                self.next = number.wrapping_add(count);
+            }
+            self.skipped = self.skipped.max(1);
+            seen.set_wait_ticks(1);
         } else if ahead >= 0 {
             if ahead > 0 && !seen.is_excused() {
                 seen.set_has_gap(true);
@@ -124,11 +130,12 @@ impl DuplicateFilter {
             .with_doubt(seen.doubt().saturating_sub((seen.wait_ticks() == 1).into()))
             .with_wait_ticks(seen.wait_ticks().saturating_sub(1))
             .with_has_copies(seen.has_copies() && self.surplus_ticks > 0);
-        if !seen.is_in_step() && self.skipped > 0 {
+        // A tick with no probe does not count: those so far may all be of the earlier boot.
+        if !seen.is_in_step() && seen.wait_ticks() > 0 {
             self.skipped += 1;
             // Until then a probe that is behind, and any surplus, is put down to late frames.
             self.seen = (self.seen.with_doubt((self.surplus_ticks > 0).into()))
-                .with_is_in_step(self.skipped > FOLLOWED_TICKS);
+                .with_is_in_step(self.skipped > FOLLOWED_TICKS + 1);
         }
     }
 }

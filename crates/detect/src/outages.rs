@@ -28,12 +28,20 @@ pub(crate) struct OutageBucket {
 }
 
 impl OutageBucket {
-    /// Takes a sample of either direction, which came after so many `clean_frames` in both. Returns whether it
-    /// made the bucket overflow.
-    pub fn add(&mut self, sample: Sample, clean_frames: u16, tuning: &DetectorTuning) -> bool {
+    /// Takes a sample of either direction, which came after so many `clean_frames` in both, on a link that `is_probed`
+    /// for an earlier loss or not. Returns whether it made the bucket overflow.
+    pub fn add(
+        &mut self,
+        sample: Sample,
+        clean_frames: u16,
+        is_probed: bool,
+        tuning: &DetectorTuning,
+    ) -> bool {
         let lost = sample.lost.max(0).unsigned_abs();
         let units = sample.frames.saturating_sub(lost) / UNIT_FRAMES;
-        self.recent = self.recent.saturating_add(units.try_into().unwrap_or(u16::MAX));
+        if self.follows_load(is_probed) {
+            self.recent = self.recent.saturating_add(units.try_into().unwrap_or(u16::MAX));
+        }
         let run = lost / u32::from(sample.gaps.max(1));
         let is_outage = run >= LEAST_RUN && clean_frames >= LEAST_CLEAN;
         if is_outage {
@@ -46,12 +54,19 @@ impl OutageBucket {
     }
 
     /// Ends tick number `tick`, and returns whether the bucket has overflowed.
-    pub fn tick(&mut self, tick: u32) -> bool {
+    pub fn tick(&mut self, tick: u32, is_probed: bool) -> bool {
         let has_overflowed = self.level > CAPACITY;
         self.level =
             self.level.min(CAPACITY).saturating_sub(tick.is_multiple_of(LEAK_TICKS).into());
-        self.recent -= self.recent.div_ceil(RECENT_TICKS);
+        if self.follows_load(is_probed) {
+            self.recent -= self.recent.div_ceil(RECENT_TICKS);
+        }
         has_overflowed
+    }
+
+    /// The probes that one outage orders would make the next seem short, so the load from before it stands meanwhile.
+    fn follows_load(&self, is_probed: bool) -> bool {
+        self.level == 0 || !is_probed
     }
 }
 
@@ -82,7 +97,7 @@ mod tests {
         let (mut random, mut bucket) = (fastrand::Rng::with_seed(0), OutageBucket::default());
         let (mut left, mut now, mut count) = (hours * 3600.0 / tick.as_secs_f64(), 0_u32, 0);
         while left > 0.0 {
-            bucket.add(outage, u16::MAX, &tuning);
+            bucket.add(outage, u16::MAX, false, &tuning);
             let gap = (-(1.0 - random.f64()).ln() * ticks / loss).ceil();
             left -= gap;
             // Nothing happens to an empty bucket.
@@ -91,7 +106,7 @@ mod tests {
                     break;
                 }
                 now = now.wrapping_add(1);
-                count += usize::from(bucket.tick(now));
+                count += usize::from(bucket.tick(now, false));
             }
         }
         count

@@ -35,6 +35,8 @@ const REPORTLESS_PPM: u32 = 750_000;
 const FORGET_TICKS: u32 = 32;
 /// How many losses are doubted for each frame of reordering.
 const LOST_PER_DISORDER: u32 = 3;
+/// How often a case is put down to frames in the air: once for the load that it began with, and once for a rise.
+const DOUBTS: u8 = 2;
 /// An average over fewer gaps says little, and a stretch that should have held this many ends it.
 const SIGNIFICANT_GAPS: u8 = 20;
 
@@ -71,10 +73,19 @@ struct State {
     by_size: bool,
     /// Whether a case has held three losses since the search began.
     is_pressing: bool,
-    /// Whether the open case has once been put down to frames in the air.
-    was_doubted: bool,
-    #[bits(3)]
+    #[bits(4)]
     settle_ticks: u8,
+}
+
+/// Two small counts, in another.
+#[bitfield(u8)]
+struct Tallies {
+    /// The gaps since one that held a small frame, up to `SIGNIFICANT_GAPS`.
+    #[bits(6)]
+    large_streak: u8,
+    /// How often the open case has been put down to frames in the air.
+    #[bits(2)]
+    doubts: u8,
 }
 
 /// The evidence against one direction of a link.
@@ -92,8 +103,7 @@ pub struct Score {
     disorder: Disorder,
     /// A surplus of frames in the last sample, which the next is expected to cancel.
     surplus: u8,
-    /// The gaps since one that held a small frame.
-    large_streak: u8,
+    tallies: Tallies,
     /// A token bucket for searches: how many 255ths of one are spent. Each tick gives one back.
     search_debt: u8,
 }
@@ -132,11 +142,11 @@ impl Score {
             |it: &Cusum| it.case.lost >= 3 || (self.state.is_pressing() && it.search > 0);
         self.state.set_is_pressing(
             is_pressing(&self.tests[ALL])
-                || (self.large_streak >= 3 && is_pressing(&self.tests[LARGE])),
+                || (self.tallies.large_streak() >= 3 && is_pressing(&self.tests[LARGE])),
         );
         if all.lost > 0 {
-            self.large_streak =
-                if lost < all.lost { 0 } else { self.large_streak.saturating_add(1) };
+            let streak = if lost < all.lost { 0 } else { self.tallies.large_streak() + 1 };
+            self.tallies.set_large_streak(streak.min(SIGNIFICANT_GAPS));
             let tokens = u32::from(u8::MAX - core::mem::replace(&mut self.search_debt, u8::MAX));
             for (test, most) in self.tests.iter_mut().zip(SEARCH_FRAMES) {
                 test.search = (u32::from(test.search) + most * tokens / 255).min(most) as u16;
@@ -181,11 +191,11 @@ impl Score {
         let is_settling = height + self.lead(threshold) >= threshold && self.surplus == 0;
         let settle_ticks = if is_settling { self.state.settle_ticks() + 1 } else { 0 };
         self.state.set_settle_ticks(settle_ticks.min(needed));
-        self.state.set_was_doubted(self.state.was_doubted() && self.tests[ALL].is_open());
+        self.tallies.set_doubts(self.tallies.doubts() * u8::from(self.tests[ALL].is_open()));
         if height < threshold || settle_ticks < needed {
             return None;
         }
-        if self.disorder.is_any() && !self.state.was_doubted() && self.doubt_case() {
+        if self.disorder.is_any() && self.tallies.doubts() < DOUBTS && self.doubt_case() {
             return None;
         }
         Some(self.fail())
@@ -195,7 +205,7 @@ impl Score {
     /// earn only the small probes that would cancel them.
     pub fn order(&self, is_busy: bool, tuning: &DetectorTuning) -> ProbeRequest {
         let threshold = u32::from(tuning.threshold);
-        if self.height() >= threshold + self.lead(threshold) || self.state.was_doubted() {
+        if self.height() >= threshold + self.lead(threshold) || self.tallies.doubts() > 0 {
             return ProbeRequest::default();
         }
         let frames_for = |class: usize, searches: bool| {
@@ -232,25 +242,27 @@ impl Score {
         self.tests = Default::default();
     }
 
-    /// Learns that the counts begin afresh, so that frames which were in the air will never be seen to arrive.
-    pub(crate) fn handle_restart(&mut self) {
-        if self.disorder.is_any() {
-            self.close_cases();
-        }
-    }
-
     /// Learns from the probes' numbers what the counters show only in time, or cannot tell.
     pub(crate) fn handle_surplus(&mut self, cause: Option<Surplus>) {
         match cause {
-            Some(Surplus::Copies) => self.disorder = Disorder::default(),
+            // The open case may be of late frames, which the next numbers will show.
+            Some(Surplus::Copies) if self.disorder.is_any() => {
+                self.disorder = Disorder::default();
+                self.state.set_settle_ticks(0);
+            }
             Some(Surplus::Late | Surplus::Unexplained) => self.disorder.raise(1),
-            None => {}
+            Some(Surplus::Copies) | None => {}
         }
     }
 
     /// The frames since the last loss, as far as they are counted, or none if a gap may be only disorder.
     pub(crate) fn clean_frames(&self) -> u16 {
         if self.disorder.is_any() || self.surplus > 0 { 0 } else { self.clean }
+    }
+
+    /// Whether a loss is still being followed up with probes.
+    pub(crate) fn is_following_up(&self) -> bool {
+        self.tests[ALL].is_open() || self.tests[ALL].search > 0
     }
 
     /// The ticks since the last loss, as far as they are counted.
@@ -261,7 +273,7 @@ impl Score {
     /// Whether the last loss was of large frames alone, or the last failure.
     pub(crate) fn suspects_large_frames(&self) -> bool {
         let is_followed_up = self.tests[LARGE].is_open() || self.tests[LARGE].search > 0;
-        (self.large_streak > 0 && is_followed_up)
+        (self.tallies.large_streak() > 0 && is_followed_up)
             || (self.state.by_size() && self.state.level() == Level::Failed)
     }
 
@@ -275,7 +287,7 @@ impl Score {
         let doubtful = LOST_PER_DISORDER * self.disorder.frames();
         let height = |class: usize| self.tests[class].height(self.weights(class), doubtful);
         // That no small frame is lost among the probes rules out bad luck on a link that loses all sizes alike.
-        let by_size = self.large_streak >= SIGNIFICANT_GAPS && height(LARGE) > 1;
+        let by_size = self.tallies.large_streak() >= SIGNIFICANT_GAPS && height(LARGE) > 1;
         height(ALL).max(height(LARGE) + u32::from(by_size))
     }
 
@@ -322,7 +334,7 @@ impl Score {
 
     /// Whether the average is of all frames, though only large ones seem to be lost.
     fn is_diluted(&self) -> bool {
-        !self.state.by_size() && self.large_streak >= SIGNIFICANT_GAPS / 2
+        !self.state.by_size() && self.tallies.large_streak() >= SIGNIFICANT_GAPS / 2
     }
 
     /// A link that reorders keeps some of its frames in the air for as long as it is busy, however many that may be.
@@ -336,7 +348,7 @@ impl Score {
         let lost = u32::from(case.lost);
         self.disorder.raise(lost.div_ceil(LOST_PER_DISORDER));
         case.take_back(lost.saturating_sub(LOST_PER_DISORDER * self.disorder.frames()));
-        self.state.set_was_doubted(true);
+        self.tallies.set_doubts(self.tallies.doubts() + 1);
         true
     }
 
@@ -351,12 +363,9 @@ impl Score {
             self.past = Counts::default();
         }
         self.past.add(case);
-        self.state = self
-            .state
-            .with_level(Level::Failed)
-            .with_by_size(by_size)
-            .with_settle_ticks(0)
-            .with_was_doubted(false);
+        self.state =
+            self.state.with_level(Level::Failed).with_by_size(by_size).with_settle_ticks(0);
+        self.tallies.set_doubts(0);
         self.past.loss_ppm()
     }
 

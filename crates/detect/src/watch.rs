@@ -154,8 +154,9 @@ impl LinkMonitor {
     pub fn handle_report(&mut self, heard: &ReportSummary, tuning: &DetectorTuning) {
         let lost_before = self.lost();
         if heard.restarted {
-            self.inbound.handle_restart();
-            self.outbound.handle_restart();
+            // The counts begin afresh, so frames that were in the air will never be seen to arrive.
+            self.inbound.close_cases();
+            self.outbound.close_cases();
         }
         self.inbound.handle_surplus(heard.surpluses[0]);
         self.outbound.handle_surplus(heard.surpluses[1]);
@@ -271,9 +272,14 @@ impl LinkMonitor {
         self.flags = self.flags.with_copies_in(copies_in).with_copies_out(copies_out);
     }
 
+    /// Whether a loss in either direction is still being followed up with probes.
+    fn is_probed(&self) -> bool {
+        self.inbound.is_following_up() || self.outbound.is_following_up()
+    }
+
     fn count_outage(&mut self, sample: Sample, tuning: &DetectorTuning) {
         let clean_frames = self.inbound.clean_frames().min(self.outbound.clean_frames());
-        if self.outages.add(sample, clean_frames, tuning) {
+        if self.outages.add(sample, clean_frames, self.is_probed(), tuning) {
             // The next outage is to start the hold-down again, so that the link does not return between two.
             let apart_ticks = self.inbound.clean_ticks().min(self.outbound.clean_ticks());
             self.damping.hold_for_at_least(tuning.tick * apart_ticks.into() * 3 / 2);
@@ -292,7 +298,8 @@ impl LinkMonitor {
         let lost_in = self.inbound.tick_by_reports(tick, threshold, awaits_report);
         let one_way = if lost_out > lost_in { outward } else { outward.reversed() };
         let lossy = |direction, loss_ppm| Finding { symptom: Symptom::Lossy, direction, loss_ppm };
-        let outages = self.outages.tick(tick).then(|| lossy(Direction::Both, FAULTY_PPM));
+        let outages =
+            self.outages.tick(tick, self.is_probed()).then(|| lossy(Direction::Both, FAULTY_PPM));
         let missed = self.take_missed_probes(outward);
         let direction = if both { Direction::Both } else { one_way };
         lost_out.max(lost_in).map(|loss_ppm| lossy(direction, loss_ppm)).or(outages).or(missed)

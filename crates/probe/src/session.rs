@@ -24,7 +24,7 @@ const MS: Duration = Duration::from_millis(1);
 pub(crate) const LONG_TRAIN: usize = 64;
 pub(crate) const SHORT_TRAIN: usize = 8;
 /// A long train has met a full queue, or a fault that short trains will soon show, if it loses over one probe in
-/// `CROWD`, or a run of `RUN` at its end or after a delay.
+/// `CROWD` (and over `RUN`, if they are small), or a run of `RUN` at its end or after a delay.
 const CROWD: usize = 6;
 const RUN: usize = 3;
 const CONGESTED_FOR: Duration = Duration::from_millis(500);
@@ -64,6 +64,8 @@ struct Train {
     replies: Vec<Option<Reply>>,
     /// Whether a queue or a socket on its way was known to be long or full.
     is_marked: bool,
+    /// Whether it lost a run on the way that it does not try. There its frames share datagrams, so that is no sign of a queue.
+    is_void: bool,
     /// When its last probe, or a later one, was echoed.
     overtaken_at: Option<Time>,
 }
@@ -79,6 +81,11 @@ impl Train {
             && 3 * lost <= length
             && self.replies[..length / 2].iter().any(Option::is_none)
     }
+}
+
+/// Which of [`WAYS`] lost most of the probes that are `missed` between two echoes, by what the reflector had heard at each.
+fn way_of_loss(missed: usize, [earlier, later]: [u16; 2]) -> usize {
+    usize::from(2 * usize::from(later.wrapping_sub(earlier).wrapping_sub(1)) > missed)
 }
 
 /// Probes that tried one direction, how many were lost, and in how many runs.
@@ -135,6 +142,8 @@ pub(crate) struct Session {
     owed_since: Option<Time>,
     /// The newest probe that was echoed, and a bit for it and each of those before that was not.
     unechoed: (u32, u32),
+    /// How many probes the reflector had had by then.
+    heard: u16,
     /// The least round trip in this period and the last, and when this one began.
     base: ([Duration; 2], Time),
     congested_until: Time,
@@ -164,6 +173,7 @@ impl Session {
             trains: VecDeque::new(),
             owed_since: None,
             unechoed: (0, 0),
+            heard: 0,
             base: ([Duration::MAX; 2], Time::ZERO),
             congested_until: Time::ZERO,
             crowded_out: None,
@@ -204,15 +214,15 @@ impl Session {
         if self.trains.len() == MOST_TRAINS {
             self.trains.pop_front();
         }
-        let (is_marked, overtaken_at) = (false, None);
         self.trains.push_back(Train {
             first,
             sent_at: now,
             size,
             focus,
             replies,
-            is_marked,
-            overtaken_at,
+            is_marked: false,
+            is_void: false,
+            overtaken_at: None,
         });
         first
     }
@@ -229,6 +239,7 @@ impl Session {
         echo: &Echo,
         is_first: bool,
     ) -> Option<Duration> {
+        self.note_run(echo);
         self.note_echoed(echo.probe.number);
         let place = |train: &Train| echo.probe.number.wrapping_sub(train.first) as usize;
         let index = self.trains.iter().rposition(|train| place(train) < train.replies.len())?;
@@ -256,6 +267,22 @@ impl Session {
         least[0] = least[0].min(round_trip);
         self.owed_since = None;
         Some(round_trip)
+    }
+
+    /// Voids the trains that have lost a run of probes just before this one, on a way that they do not try.
+    fn note_run(&mut self, echo: &Echo) {
+        let first = self.unechoed.0.wrapping_add(1);
+        let Ok(missed) = usize::try_from(echo.probe.number.wrapping_sub(first) as i32) else {
+            return;
+        };
+        let earlier = std::mem::replace(&mut self.heard, echo.heard);
+        if missed > RUN && !self.queues_mark {
+            let way = WAYS[way_of_loss(missed, [earlier, echo.heard])];
+            for train in self.trains.iter_mut().filter(|it| !covers(it.focus, way)) {
+                let start = i64::from(train.first.wrapping_sub(first) as i32);
+                train.is_void |= start < missed as i64 && start + train.replies.len() as i64 > 0;
+            }
+        }
     }
 
     /// An echo that was overtaken, however far, makes up for one that is missing. So reordering leaves them dense.
@@ -297,7 +324,7 @@ impl Session {
     /// What the oldest train showed, once that is known. `costs` are the times that a probe of each size takes.
     pub fn poll_outcome(&mut self, now: Time, costs: [Duration; 2]) -> Option<Outcome> {
         let train = (self.next_outcome() <= now).then(|| self.trains.pop_front())??;
-        let (Train { size, focus, is_marked, .. }, length) = (&train, train.replies.len());
+        let (Train { size, focus, is_marked, is_void, .. }, length) = (&train, train.replies.len());
         let echoed: Vec<_> =
             train.replies.iter().enumerate().filter_map(|(at, it)| Some((at, (*it)?))).collect();
         let (base, lost) = (self.base_round_trip(), length - echoed.len());
@@ -309,11 +336,13 @@ impl Session {
             to.0 - from.0 > RUN && delay(&to.1) > 2 * EMPTY_QUEUE
         };
         let was_congested = now < self.congested_until;
+        let is_crowd = CROWD * lost > length && (lost > RUN || *size == Size::Full);
         let is_crowded = !self.queues_mark
+            && !is_void
             && !train.has_scattered_losses()
             && (length > SHORT_TRAIN || *size == Size::Full && !was_congested)
             && (pairs().any(is_overflow)
-                || echoed.last().is_some_and(|it| CROWD * lost > length || it.0 + RUN < length));
+                || echoed.last().is_some_and(|it| is_crowd || it.0 + RUN < length));
         if !was_congested {
             self.overflow_delay = None;
         } else if let Some(met) = least_delay.filter(|_| lost > 1) {
@@ -338,7 +367,7 @@ impl Session {
             && train.replies[tail].is_none()
             && !matches!(echoed[..], [(0, head), _] if is_empty(0, &head));
         let is_believed = |place: usize, reply: &Reply| match size {
-            _ if *is_marked || is_crowded || is_cut_short => false,
+            _ if *is_marked || *is_void || is_crowded || is_cut_short => false,
             Size::Small if self.queues_mark => true,
             // A host's own sending queue does not mark, and may admit a small frame after refusing a large one.
             Size::Full if self.queues_mark => {
@@ -352,11 +381,11 @@ impl Session {
 
         let mut counts = [Counts::default(); 2];
         for (&(from, earlier), &(to, later)) in pairs() {
-            let (missed, reached) =
-                (to - from - 1, later.heard.wrapping_sub(earlier.heard).wrapping_sub(1));
-            let way = usize::from(
-                self.location != Location::Loopback && 2 * usize::from(reached) > missed,
-            );
+            let missed = to - from - 1;
+            let way = match self.location {
+                Location::Loopback => 0,
+                _ => way_of_loss(missed, [earlier.heard, later.heard]),
+            };
             let tried = (0..2).filter(|&it| covers(*focus, WAYS[it]) && is_believed(to, &later));
             for tried in tried {
                 let lost = if tried == way { missed } else { 0 };
@@ -369,7 +398,8 @@ impl Session {
         }
         self.missing.drain(..self.missing.len().saturating_sub(MOST_TRAINS));
 
-        let is_unexplained = lost > 0 && !is_marked && counts.iter().all(|it| it.lost == 0.0);
+        let is_unexplained =
+            lost > 0 && !is_marked && !is_void && counts.iter().all(|it| it.lost == 0.0);
         if is_crowded
             || *is_marked && self.queues_mark
             || was_congested && is_unexplained && (lost > 1 || is_cut_short)
@@ -398,3 +428,6 @@ impl Session {
         })
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -29,6 +29,8 @@ const INTERVAL: Duration = Duration::from_millis(6);
 /// After this many rounds the peers are likely not there, and the rounds are five times as far apart.
 const HURRIED_ROUNDS: usize = 80;
 const GRACE: Duration = Duration::from_millis(40);
+/// A queue of unknown size may fill at once, before any probe has measured it. With this a silence lasts for 100 ms.
+const UNSEEN_QUEUE: Duration = Duration::from_millis(60);
 /// The rounds that a grace must hold, or it may have been this process that was not running.
 const GRACE_ROUNDS: usize = 6;
 /// A prime, so that single probes do not keep step with whatever fills the queue.
@@ -54,10 +56,14 @@ pub(crate) struct EchoTimeout {
     drain_times: Option<[Duration; 2]>,
     /// When the first round is due, unless an echo comes first.
     alarm_at: Option<Time>,
+    /// When the first probe went that has had no echo.
+    began_at: Time,
     rounds: usize,
     round_at: Time,
     queue_probe_at: Option<Time>,
     sightings: Vec<Sighting>,
+    /// When the newest liveness check that has been answered was sent.
+    last_answered: Time,
     /// When an echo last came from another rail of each server.
     sent_out_at: BTreeMap<u32, Time>,
     /// When payload was last acknowledged.
@@ -89,6 +95,7 @@ impl EchoTimeout {
             let wait = self.stalls.worst(now).max(self.queueing.worst(now)).min(GRACE / 2);
             let alarm_at = now + INTERVAL + self.longest_round_trip() + wait;
             (self.alarm_at, self.round_at) = (Some(alarm_at), alarm_at);
+            self.began_at = now;
         }
     }
 
@@ -188,7 +195,11 @@ impl EchoTimeout {
         if !self.is_alarmed(check.sent) {
             return false;
         }
-        self.note_stall(now, now - check.sent);
+        // An answer that another has overtaken waited for one paused process, and not for whatever forwards frames.
+        if check.sent > self.last_answered || self.drain_times.is_some() {
+            self.note_stall(now, now - check.sent);
+        }
+        self.last_answered = self.last_answered.max(check.sent);
         let reflector = check.reflector;
         let Some(sighting) = self.sightings.iter().position(|it| it.reflector == reflector) else {
             self.queue_probe_at =
@@ -205,7 +216,15 @@ impl EchoTimeout {
         let stall = self.stalls.worst(now) * if self.drain_times.is_some() { 4 } else { 1 };
         // What gets into a full queue still has to get out of it.
         let is_drained = self.trickle.is_some() && now < self.drained_at + GRACE / 2;
-        let queueing = if is_drained { Duration::ZERO } else { self.queueing.worst(now) };
+        let queueing = match (is_drained, self.drain_times) {
+            (true, _) => Duration::ZERO,
+            (false, Some(_)) => self.queueing.worst(now),
+            (false, None) => {
+                let unseen = if self.trickle.is_none() { UNSEEN_QUEUE } else { Duration::ZERO };
+                let waited = self.sightings[sighting].at - self.began_at;
+                self.queueing.worst(now).max(unseen).saturating_sub(waited)
+            }
+        };
         let grace = stall.max(GRACE + self.longest_round_trip()) + queueing;
         let may_be_queued = self.trickle.is_none() && self.rounds < HURRIED_ROUNDS;
         if may_be_queued && check.sent < self.acknowledged_at + GRACE {

@@ -179,6 +179,37 @@ fn known_issue_on_busy_cores_a_link_that_loses_nearly_everything_is_late() {
     }
 }
 
+/// A job on busy cores, where a path that passes for congested gives no more evidence.
+fn on_busy_cores(seed: u64) -> Job {
+    let mut job =
+        Job { busy: true, ..Job::new(Links { rate: Rate(100_000_000), ..DIRECT }, 4, seed) };
+    for (nic, turn) in job.star.hosts.iter_mut().zip(seed..) {
+        nic.prober.never_rest();
+        (nic.slice, nic.is_tunnelled) = ((3 + turn % 3, turn % 3), true);
+    }
+    job.run(5 * seed as u32 * MS);
+    job
+}
+
+#[test]
+fn a_datagram_that_is_lost_on_the_way_that_is_not_tried_is_no_sign_of_a_queue() {
+    for seed in 0..12 {
+        let mut job = on_busy_cores(seed);
+        job.star.hosts[0].loses_every = 10;
+        let took = job.detect(down(0.005));
+        assert!(took < 200, "seed {seed}: {took} ms");
+    }
+}
+
+#[test]
+#[should_panic(expected = "late")]
+fn known_issue_on_busy_cores_a_heavy_loss_both_ways_is_late() {
+    for seed in 0..8 {
+        let took = on_busy_cores(seed).detect(Fault { loss_up: 0.2, ..down(0.2) });
+        assert!(took < 200, "late on seed {seed}: {took} ms");
+    }
+}
+
 #[test]
 fn among_three_servers_two_deaf_links_do_not_take_the_third_with_them() {
     for seed in 0..8 {

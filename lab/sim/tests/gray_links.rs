@@ -164,6 +164,18 @@ fn a_short_call_in_direct_mode_is_pipelined() {
 }
 
 #[test]
+#[should_panic(expected = "over 15%")]
+fn known_issue_a_call_of_twice_that_size_is_dear_beside_a_dead_link() {
+    let fabric = r#"switches = "plain", subnets = "rail", servers = 4, nics = 8, spines = 1, nic_rate = "10Gbit", frame_bytes = 4096, link_delay = "10us""#;
+    let job = r#"buckets = ["f32[524288]"], steps = 6, compute = "105ms""#;
+    for link in ["s1.n0", "s0.n0", "s2.n3", "s3.n7", "s1.n5", "s0.n4"] {
+        let dead = format!(r#"at = "gap 2", target = "{link}", kind = "loss", rate = 1.0"#);
+        let report = report(fabric, job, &[&dead]);
+        assert!(report.faults[0].settled_comm_ratio.unwrap() <= 1.15, "over 15%: {report}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "late")]
 fn known_issue_loss_of_large_frames_beside_a_tenant_is_late() {
     let tenant = r#"target = "s1.n1", kind = "cross", load = 0.6, direction = "up""#;
@@ -256,9 +268,11 @@ fn known_issue_a_cut_of_under_100_ms_hides_a_verdict() {
 #[test]
 #[should_panic(expected = "leaked")]
 fn known_issue_one_of_two_servers_cannot_tell_that_it_was_cut_off() {
-    let fabric = r#"switches = "plain", subnets = "rail", servers = 2, nics = 2, spines = 1, link_delay = "100us""#;
     let job = r#"steps = 4, compute = "20ms", buckets = ["f32[1000000]"]"#;
-    for onset_us in [0, 10_000, 60_000] {
+    for (subnets, onset_us) in [("rail", 0), ("rail", 10_000), ("rail", 60_000), ("routed", 0)] {
+        let fabric = &format!(
+            r#"switches = "plain", subnets = "{subnets}", servers = 2, nics = 2, spines = 1, link_delay = "100us""#
+        );
         let loss = format!(
             r#"at = "step 2 + {onset_us}us", target = "s1.n1", kind = "loss", rate = 0.05, direction = "up""#
         );

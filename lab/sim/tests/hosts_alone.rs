@@ -66,12 +66,28 @@ fn the_jobs_old_queues_do_not_hold_up_the_verdict_on_a_link_that_loses_nearly_ev
     }
 }
 
+/// As it wakes, the rank answers liveness checks that are 350 ms old.
+#[test]
+fn a_peers_pause_does_not_hold_up_the_next_verdict_on_a_dead_link() {
+    let dead = r#"target = "s1.n1", kind = "loss", rate = 1.0"#;
+    let events = [
+        r#"at = "50ms", for = "430ms", target = "rank7", kind = "pause""#,
+        &format!(r#"at = "100ms", for = "400ms", {dead}"#),
+        &format!(r#"at = "1900ms", {dead}"#),
+    ];
+    let report =
+        report(1, SMALL, r#"steps = 20, compute = "100ms", buckets = ["f32[1024]"]"#, &events);
+    assert!(report.faults[2].rerouted_ms.is_some_and(|ms| (1.0..=200.0).contains(&ms)), "{report}");
+}
+
 /// Its queues hold 100 ms of the job's own frames.
 #[test]
 #[should_panic(expected = "late")]
 fn known_issue_a_job_that_never_pauses_is_late_on_slower_links() {
     let job = r#"steps = 4, compute = "0ms", buckets = ["2 x f32[262144]"]"#;
-    assert_left(&SMALL.replace("100Mbit", "40Mbit"), job, &[GRAY], 200.0);
+    for loss in [GRAY, &GRAY.replace("down", "up"), &GRAY.replace("1500ms", "900ms")] {
+        assert_left(&SMALL.replace("100Mbit", "40Mbit"), job, &[loss], 200.0);
+    }
 }
 
 const NONSTOP: &str = r#"steps = 7, compute = "0ms", buckets = ["2 x f32[524288]"]"#;
@@ -125,6 +141,24 @@ fn known_issue_now_and_then_one_of_them_is_left() {
         let loss = format!(r#"at = "100ms", target = "access", kind = "loss", rate = {rate}"#);
         assert_none_left(seed, SMALL, &loss);
     }
+}
+
+/// The queue holds 80 ms, and no probe has yet met it.
+#[test]
+fn a_tenants_first_volley_silences_no_slow_link() {
+    let fabric = r#"servers = 4, nics = 2, nic_rate = "40Mbit", queue_frames = 280"#;
+    let tenant = r#"at = "20ms", target = "s1.n1", kind = "incast", senders = 16, every = "200ms""#;
+    assert_none_left(1, fabric, tenant);
+}
+
+/// The job has lately kept 110 ms of its own frames queued.
+#[test]
+fn a_dead_link_is_left_in_time_in_a_job_that_fills_long_queues() {
+    let fabric = r#"servers = 4, nics = 8, spines = 1, nic_rate = "40Mbit", queue_frames = 280"#;
+    let job = r#"steps = 4, compute = "40ms", buckets = ["f32[524288]"]"#;
+    let report =
+        report(3, fabric, job, &[r#"at = "500ms", target = "s1.n1", kind = "loss", rate = 1.0"#]);
+    assert!(report.faults[0].rerouted_ms.is_some_and(|ms| ms <= 200.0), "{report}");
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use graywire_probe::{Prober, Reachability};
+use graywire_probe::{Batching, Prober, Reachability};
 use graywire_topology::Layout;
 use graywire_transport::{Endpoint, HEAD_BYTES, PrivateHeap, Recovery, TransportMessage};
 use graywire_wire::frame::{HEADER_BYTES, MAX_OVERHEAD_BYTES, seal_on_path};
@@ -38,6 +38,9 @@ pub struct Nic {
     socket: Vec<(Time, Vec<u8>)>,
     /// If no router joins the rails, its frames for the other rail. Those enter by the NIC of its own.
     pub astray: Option<Vec<(Rank, Vec<u8>)>>,
+    /// One in so many of the datagrams that its probes share is lost on the way up, if not zero.
+    pub loses_every: u32,
+    shared_frames: u32,
     /// When the prober sent each of its frames.
     pub probed_at: Vec<Time>,
 }
@@ -54,6 +57,15 @@ impl Nic {
             0 => at,
             wait => Time((ms + wait).saturating_mul(1_000_000)),
         }
+    }
+
+    /// Forty frames share a datagram, if they may.
+    fn is_lost_with_its_datagram(&mut self, frame: &[u8]) -> bool {
+        if self.loses_every == 0 || Batching::of(frame) != Batching::Shared {
+            return false;
+        }
+        self.shared_frames += 1;
+        (1 + self.shared_frames / 40).is_multiple_of(self.loses_every)
     }
 
     fn read_socket(&mut self, now: Time) {
@@ -113,6 +125,9 @@ impl Host for Nic {
             astray.push((to, out[..length].to_vec()));
             probe = self.prober.poll_frame(now, spare_for_probes, out);
         }
+        while probe.is_some_and(|(_, length)| self.is_lost_with_its_datagram(&out[..length])) {
+            probe = self.prober.poll_frame(now, spare_for_probes, out);
+        }
         self.probed_at.extend(probe.map(|_| now));
         probe.or_else(|| self.transport.poll_frame(now, spare, out))
     }
@@ -156,6 +171,8 @@ impl Job {
                 resumes_at: Time::ZERO,
                 socket: Vec::new(),
                 astray: None,
+                loses_every: 0,
+                shared_frames: 0,
                 probed_at: Vec::new(),
             }
         };

@@ -221,16 +221,19 @@ fn known_issue_short_outages_are_late_from_the_first() {
     assert!(rig.run_until(ms(180), is_out).is_some(), "late");
 }
 
-/// The probes that each one orders make the next seem short.
+/// The probes that each one orders must not make the next seem short.
 #[test]
-#[should_panic(expected = "late")]
-fn known_issue_close_outages_on_the_way_down_take_more_than_three() {
-    let mut rig = Rig::new(pair(0));
-    for _ in 0..3 {
-        rig.inject(Site::Access(0), Down, Effect::CUT);
-        rig.run(ms(20));
-        rig.heal();
-        rig.run(ms(80));
+fn close_outages_take_no_more_than_those_that_are_far_apart() {
+    for (dead, alive, most) in [(20, 80, 3), (20, 50, 3), (12, 60, 6)] {
+        for direction in [Down, Up, Both] {
+            let mut rig = Rig::new(pair(0));
+            for _ in 0..most {
+                rig.inject(Site::Access(0), direction, Effect::CUT);
+                rig.run(ms(dead));
+                rig.heal();
+                rig.run(ms(alive));
+            }
+            assert!(is_out(&rig), "late at {dead} ms in {}, {direction:?}", dead + alive);
+        }
     }
-    assert!(is_out(&rig), "late");
 }

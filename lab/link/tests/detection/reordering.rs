@@ -239,10 +239,9 @@ fn a_host_that_restarts_among_late_frames_keeps_its_link_until_that_loses() {
     }
 }
 
-/// A case is doubted only once, and here the load trebles after that.
+/// The load trebles after the case was first doubted.
 #[test]
-#[should_panic(expected = "left")]
-fn known_issue_extreme_reordering_can_pass_for_loss_as_the_load_rises() {
+fn extreme_reordering_does_not_pass_for_loss_as_the_load_rises() {
     let mut rig = Rig::new(Config { nic_rate: Rate(1000 * MBIT), frame_bytes: 200, ..pair(104) });
     rig.load(1, 0.3);
     rig.inject(Site::Access(0), Both, copies(0.0, 30));
@@ -259,8 +258,7 @@ fn known_issue_extreme_reordering_can_pass_for_loss_as_the_load_rises() {
 }
 
 #[test]
-#[should_panic(expected = "left")]
-fn known_issue_a_host_that_keeps_restarting_among_late_frames_can_lose_its_link() {
+fn a_host_that_keeps_restarting_among_late_frames_keeps_its_link() {
     let mut rig = Rig::new(Config { nic_rate: Rate(12 * MBIT), ..pair(775) });
     rig.load(1, 1.0);
     rig.inject(Site::Access(0), Both, copies(0.0, 5));
@@ -270,6 +268,75 @@ fn known_issue_a_host_that_keeps_restarting_among_late_frames_can_lose_its_link(
         rig.start_host(0);
     }
     assert_eq!(rig.removals(), 0, "it was left");
+}
+
+/// Until it runs, the only probes that the leaf hears are late ones of the process before.
+#[test]
+fn so_does_one_that_is_paused_as_it_restarts() {
+    for seed in 0..40 {
+        let mut rig = Rig::new(pair(seed));
+        rig.load(1, (seed % 2) as f64);
+        rig.inject(Site::Access(0), Both, reorder(0.05, 5));
+        rig.run(ms(8 + seed));
+        rig.start_host(0);
+        rig.run(Duration::from_micros(400));
+        rig.hosts[0].paused = true;
+        rig.run(ms(55));
+        rig.hosts[0].paused = false;
+        assert_eq!(rig.run_until(ms(100), is_out), None, "seed {seed}");
+    }
+}
+
+/// Those that are in the air are never counted.
+#[test]
+fn and_one_that_restarts_before_any_frame_is_seen_to_be_late() {
+    let (nic_rate, link_delay) = (Rate(50 * MBIT), Duration::from_micros(20));
+    let mut rig = Rig::new(Config { nic_rate, link_delay, ..pair(388) });
+    rig.load(1, 0.3);
+    rig.inject(Site::Access(0), Both, copies(0.0, 1));
+    rig.run(ms(22));
+    rig.inject(Site::Access(0), Both, reorder(0.01, 2));
+    rig.run(Duration::from_micros(71_287));
+    rig.start_host(0);
+    assert_eq!(rig.run_until(ms(80), is_out), None);
+}
+
+/// The last probe that the host only followed was a late one.
+#[test]
+fn reordering_that_spans_the_first_meeting_is_not_taken_for_copies() {
+    for seed in [178, 532] {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let (nic_rate, link_delay) = (Rate(100 * MBIT), Duration::from_micros(500));
+        let mut rig = Rig::cold(Config {
+            nic_rate,
+            link_delay,
+            frame_bytes: 512,
+            queue_frames: 32,
+            ..pair(seed)
+        });
+        rig.start_switch(Leaf(0));
+        (0..2).for_each(|rank| rig.start_host(rank));
+        rig.run(Duration::from_micros(random.u64(10_000..50_000)));
+        rig.load(1, 0.3);
+        rig.inject(Site::Access(0), Both, reorder(0.3, 2));
+        rig.run(Duration::from_micros(random.u64(10_000..60_000)));
+        rig.heal();
+        rig.run(ms(80));
+        assert_eq!(rig.changes, [], "seed {seed}");
+    }
+}
+
+/// The first copy comes when the late frames have already opened a case.
+#[test]
+fn late_frames_do_not_pass_for_loss_as_their_first_copies_come() {
+    let (nic_rate, link_delay) = (Rate(50 * MBIT), Duration::from_micros(20));
+    let mut rig = Rig::new(Config { nic_rate, link_delay, frame_bytes: 200, ..pair(480) });
+    rig.load(1, 0.0);
+    rig.inject(Site::Access(0), Both, copies(0.05, 30));
+    rig.run(ms(14));
+    rig.inject(Site::Access(0), Both, reorder(0.01, 5));
+    rig.load(1, 1.0);
+    assert_eq!(rig.run_until(ms(100), is_out), None);
 }
 
 /// The wait for late frames counts only the ticks in which the host has run.
