@@ -1303,4 +1303,4 @@ With [X4601](bugs/X4601-a-dead-process-takes-its-count-with-it.md).
 | `known_issue_extreme_reordering_can_pass_for_loss_as_the_load_rises`, `known_issue_a_host_that_keeps_restarting_among_late_frames_can_lose_its_link` | Ordinary tests now, with the same bodies (X7, X5102) |
 | `time_to_a_verdict`, stored again | A record. Direct mode's four rows for dead links rose by 48 ms, to 127 at most (X6701). No other row moved |
 | `known_issue_one_of_two_servers_cannot_tell_that_it_was_cut_off` | Its three cases are kept, and no longer leak since X6703's fixes moved their timing: in the runs that were read, the other end leaves its own link too. A fourth, with a route between the rails, shows that R16 is still open |
-| `known_issue_a_job_that_never_pauses_is_late_on_slower_links` | Its six onsets are kept. Which are late moves with any change of timing, so it has twelve more |
+| `known_issue_a_job_that_never_pauses_is_late_on_slower_links` | Its six onsets are kept, and had all come to be in time. Which are late moves with any change of timing, so it has twelve more |
